@@ -1,0 +1,146 @@
+//! What a client sends to append, and what it gets back.
+
+use bytes::{BufMut, Bytes};
+
+use crate::{Lane, Malformed, Shard, Shards, Stamp, Wire, put_varint, take_number, take_slice};
+
+/// The most appends that a writer may have unsettled in one sequence. A lane remembers this many
+/// receipts for it.
+pub const WRITER_WINDOW: u64 = 4096;
+
+/// The most entries in one batch.
+pub const MAX_BATCH_ENTRIES: usize = 1 << 16;
+
+/// A batch of several entries stays within this size. A larger entry travels alone.
+pub const MAX_BATCH_BYTES: usize = 1 << 20;
+
+/// Whose sequence numbers an append uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
+pub struct WriterId {
+    /// Random for a client's own writer, and a hash of the name for a named one.
+    pub key: u64,
+    /// Zero for a client's own writer. A named writer's rises each time that it is opened.
+    pub incarnation: u64,
+}
+
+/// A writer numbers its appends to each lane in two independent sequences.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
+pub enum Sequence {
+    /// Batches are taken in order, and never past a gap.
+    Batches,
+    /// Atomic appends are taken one by one, in any order.
+    Atomics,
+}
+
+/// Identifies an append to a lane, across all of its retries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
+pub struct AppendId {
+    pub writer: WriterId,
+    pub sequence: Sequence,
+    /// Counted from 0.
+    pub serial: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub struct Append {
+    pub lane: Lane,
+    pub id: AppendId,
+    /// The client wants no more answers for serials below this: the lane forgets their receipts,
+    /// and bars any that it has not seen.
+    pub settled: u64,
+    /// The newest local stamp that the client had seen when it *first* sent this append. The entries
+    /// are stamped above it, which is also how a lane that forgot the writer knows a retry's age.
+    pub after: Stamp,
+    /// For a named writer, the application's number for the last entry here. Otherwise zero.
+    pub number: u64,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub enum Body {
+    /// Single-shard entries of one lane, written by [`put_batch_entry`].
+    Batch(Bytes),
+    /// One entry, on one shard or several, sent to its [decider](crate::Layout::decider).
+    Atomic {
+        /// Ascending.
+        shards: Shards,
+        key: Option<Key>,
+        data: Bytes,
+    },
+}
+
+/// Lets a caller that has lost its writer, by restarting or by speaking HTTP, repeat an append.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct Key {
+    /// 128 bits of a hash of the caller's key.
+    pub hash: (u64, u64),
+    /// A local stamp from before the key's first use, and no higher than the append's `after`.
+    pub since: Stamp,
+}
+
+/// An append's fate. Every retry gets the same one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub enum Receipt {
+    /// Durable. The first entry has this stamp, and the others follow it tick by tick.
+    Stamped(Stamp),
+    /// Not appended, and it never will be.
+    Refused(Refusal),
+    /// The lane no longer remembers whether this was appended, and will not append it now.
+    TooOld,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, thiserror::Error)]
+pub enum Refusal {
+    #[error("there is no shard {0}")]
+    UnknownShard(Shard),
+    #[error("an entry is over the limit of {limit_bytes} bytes; split it, or raise max_entry_bytes")]
+    TooLarge { limit_bytes: u64 },
+    #[error("an append must name 1 to 16 shards, each once")]
+    BadShardList,
+    #[error("the request is malformed, or was sent to the wrong lane")]
+    Malformed,
+    #[error("the context names a stamp that this region never issued")]
+    UnknownContext,
+    #[error("a replica's disk is full; free some space, shorten retention or restore the lagging region")]
+    DiskFull,
+    #[error("this writer has been opened again elsewhere, and may no longer append")]
+    Fenced,
+    #[error("an earlier append of this writer failed; open the writer again to learn where it stands")]
+    Interrupted,
+    #[error("the lane has too many named writers; reuse an existing name")]
+    TooManyWriters,
+    #[error("the token does not grant this")]
+    Forbidden,
+}
+
+/// What a lane knows of a named writer once its fence is committed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Standing {
+    /// The newest incarnation. If it is above the one asked for, the opener has lost a race.
+    pub incarnation: u64,
+    /// The number of the last batched entry here. All before it on this lane are committed too.
+    pub batched_through: u64,
+    /// The numbers of the atomic appends that this lane decided, ascending.
+    pub atomics: Vec<u64>,
+    /// Atomic numbers at or below this are no longer listed.
+    pub forgotten_through: u64,
+    /// A stamp above everything that earlier incarnations appended through this lane.
+    pub fence: Stamp,
+}
+
+/// Adds an entry to a [`Body::Batch`].
+#[inline]
+pub fn put_batch_entry(batch: &mut impl BufMut, shard: Shard, data: &[u8]) {
+    put_varint(batch, shard.0.into());
+    put_varint(batch, data.len() as u64);
+    batch.put_slice(data);
+}
+
+/// The entries of a [`Body::Batch`]. It stops after the first error.
+pub fn batch_entries(mut batch: &[u8]) -> impl Iterator<Item = Result<(Shard, &[u8]), Malformed>> {
+    fn take<'a>(batch: &mut &'a [u8]) -> Result<(Shard, &'a [u8]), Malformed> {
+        let (shard, length) = (Shard(take_number(batch)?), take_number(batch)?);
+        Ok((shard, take_slice(batch, length)?))
+    }
+    std::iter::from_fn(move || (!batch.is_empty()).then(|| take(&mut batch).inspect_err(|_| batch = &[])))
+}

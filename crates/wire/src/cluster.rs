@@ -1,0 +1,193 @@
+//! The cluster file: what every node and client of one cluster must agree on.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Key, Lane, MAX_ATOMIC_SHARDS, MAX_ORIGINS, NodeId, Origin, Refusal, Shard, Stamp, Wire, WriterId,
+};
+
+/// Chosen at random when a cluster is made, so that its nodes, disks and contexts fit no other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Wire)]
+#[serde(try_from = "String", into = "String")]
+pub struct ClusterId(pub u64);
+
+/// How shards map to lanes. It is fixed for the life of a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct Layout {
+    pub shards: u32,
+    /// The lanes that hold shards. The epoch lane is one more.
+    pub lanes: u16,
+    pub max_entry_bytes: u32,
+}
+
+impl Layout {
+    #[inline]
+    pub fn lane_of(&self, shard: Shard) -> Lane {
+        Lane((shard.0 % u32::from(self.lanes)) as u16)
+    }
+
+    pub fn shards_of(&self, lane: Lane) -> impl Iterator<Item = Shard> + use<> {
+        let first = if lane == self.epoch_lane() { self.shards } else { lane.0.into() };
+        (first..self.shards).step_by(self.lanes.into()).map(Shard)
+    }
+
+    /// The lane with no shards, whose head opens the region's epochs.
+    pub fn epoch_lane(&self) -> Lane {
+        Lane(self.lanes)
+    }
+
+    /// Every lane, the epoch lane last.
+    pub fn all_lanes(&self) -> impl Iterator<Item = Lane> + use<> {
+        (0..=self.lanes).map(Lane)
+    }
+
+    /// The lane that decides an atomic append. Retries agree on it, and hot shards share the work.
+    pub fn decider(&self, writer: WriterId, key: Option<Key>, ascending: &[Shard]) -> Lane {
+        let choice = key.map_or(writer.key, |key| key.hash.0);
+        self.lane_of(ascending[(choice % ascending.len() as u64) as usize])
+    }
+
+    /// The lane that hands out a named writer's incarnations.
+    pub fn home(&self, writer_key: u64) -> Lane {
+        Lane((writer_key % u64::from(self.lanes)) as u16)
+    }
+
+    #[inline]
+    pub fn check_entry(&self, shard: Shard, data: &[u8]) -> Result<(), Refusal> {
+        if shard.0 >= self.shards {
+            Err(Refusal::UnknownShard(shard))
+        } else if data.len() > self.max_entry_bytes as usize {
+            Err(Refusal::TooLarge { limit_bytes: self.max_entry_bytes.into() })
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn check_atomic(&self, ascending: &[Shard], data: &[u8]) -> Result<(), Refusal> {
+        if !(1..=MAX_ATOMIC_SHARDS).contains(&ascending.len()) || !ascending.is_sorted_by(|a, b| a < b) {
+            return Err(Refusal::BadShardList);
+        }
+        ascending.iter().try_for_each(|shard| self.check_entry(*shard, data))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Wire)]
+#[serde(deny_unknown_fields)]
+pub struct NodeInfo {
+    pub id: NodeId,
+    pub name: String,
+    /// Where clients and other nodes reach it, as `host:port`.
+    pub address: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub http: Option<String>,
+    /// Nodes that may fail together share a zone. Empty means a zone of its own.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub zone: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Region {
+    pub name: String,
+    pub nodes: Vec<NodeInfo>,
+}
+
+/// The contents of `cluster.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cluster {
+    pub id: ClusterId,
+    pub shards: u32,
+    pub lanes: u16,
+    #[serde(default = "Cluster::default_max_entry_bytes")]
+    pub max_entry_bytes: u32,
+    /// The certificate authority's PEM file, relative to this one. With it, everything speaks TLS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authority: Option<PathBuf>,
+    /// Only ever add to the end: a region's place here is its [`Origin`].
+    pub regions: Vec<Region>,
+}
+
+/// A mistake in a cluster file.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BadCluster(pub String);
+
+impl Cluster {
+    pub const fn default_max_entry_bytes() -> u32 {
+        1 << 20
+    }
+
+    pub fn parse(text: &str) -> Result<Self, BadCluster> {
+        let cluster: Self = toml::from_str(text).map_err(|error| BadCluster(error.to_string()))?;
+        cluster.check().map(|()| cluster)
+    }
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("every cluster can be written as TOML")
+    }
+
+    pub fn check(&self) -> Result<(), BadCluster> {
+        let require = |holds: bool, rule: &str| if holds { Ok(()) } else { Err(BadCluster(rule.into())) };
+        let nodes = || self.regions.iter().flat_map(|region| &region.nodes);
+        require((1..=1 << 20).contains(&self.shards), "shards must be from 1 to 1048576")?;
+        require((1..Stamp::MAX_LANE.0).contains(&self.lanes), "lanes must be from 1 to 4094")?;
+        require(u32::from(self.lanes) <= self.shards, "there must be no more lanes than shards")?;
+        require((1..=4 << 20).contains(&self.max_entry_bytes), "max_entry_bytes must be from 1 to 4194304")?;
+        require((1..=MAX_ORIGINS).contains(&self.regions.len()), "there must be 1 to 16 regions")?;
+        require(distinct(self.regions.iter().map(|region| &region.name)), "two regions have the same name")?;
+        require(distinct(nodes().map(|node| node.id)), "two nodes have the same id")?;
+        require(distinct(nodes().map(|node| &node.name)), "two nodes have the same name")?;
+        require(distinct(nodes().map(|node| &node.address)), "two nodes have the same address")
+    }
+
+    pub fn layout(&self) -> Layout {
+        Layout { shards: self.shards, lanes: self.lanes, max_entry_bytes: self.max_entry_bytes }
+    }
+
+    pub fn origins(&self) -> impl Iterator<Item = Origin> + use<> {
+        (0..self.regions.len() as u8).map(Origin)
+    }
+
+    pub fn region(&self, origin: Origin) -> Option<&Region> {
+        self.regions.get(usize::from(origin.0))
+    }
+
+    pub fn origin_named(&self, name: &str) -> Option<Origin> {
+        self.origins().zip(&self.regions).find(|(_, region)| region.name == name).map(|(origin, _)| origin)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = (Origin, &NodeInfo)> {
+        let regions = self.origins().zip(&self.regions);
+        regions.flat_map(|(origin, region)| region.nodes.iter().map(move |node| (origin, node)))
+    }
+}
+
+fn distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    items.all(|item| seen.insert(item))
+}
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl From<ClusterId> for String {
+    fn from(id: ClusterId) -> String {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for ClusterId {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        u64::from_str_radix(&text, 16).map(Self).map_err(|_| "a cluster's id is up to 16 hexadecimal digits")
+    }
+}

@@ -1,0 +1,309 @@
+//! The binary encoding: variable-length integers, and payloads that are shared instead of copied.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::{BufMut, Bytes, BytesMut};
+use smallvec::SmallVec;
+
+/// Payloads at least this long are passed by reference. Copying a shorter one is cheaper.
+const SHARE_BYTES: usize = 2048;
+
+/// The most items that a decoder reserves room for on the word of a length prefix.
+const RESERVE_ITEMS: usize = 256;
+
+/// Bytes that are not what they claim to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed data: {0}")]
+pub struct Malformed(pub &'static str);
+
+/// The checksum used everywhere: CRC-32C.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}
+
+/// A value with a binary encoding.
+pub trait Wire: Sized {
+    fn encode(&self, out: &mut Encoder);
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed>;
+
+    fn to_bytes(&self) -> Bytes {
+        let mut out = Encoder::default();
+        self.encode(&mut out);
+        out.into_bytes()
+    }
+
+    /// Decodes a value that fills `bytes` exactly.
+    fn from_bytes(bytes: Bytes) -> Result<Self, Malformed> {
+        let mut input = Decoder::new(bytes);
+        let value = Self::decode(&mut input)?;
+        if input.remaining() > 0 { Err(Malformed("trailing bytes")) } else { Ok(value) }
+    }
+}
+
+/// Appends `value`, seven bits to a byte.
+#[inline]
+pub fn put_varint(out: &mut impl BufMut, mut value: u64) {
+    while value >= 0x80 {
+        out.put_u8(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.put_u8(value as u8);
+}
+
+/// Takes a number written by [`put_varint`] from the front of `input`.
+#[inline]
+pub fn take_varint(input: &mut &[u8]) -> Result<u64, Malformed> {
+    let mut value = 0;
+    for (place, &byte) in input.iter().enumerate().take(10) {
+        value |= u64::from(byte & 0x7f) << (7 * place);
+        if byte < 0x80 {
+            *input = &input[place + 1..];
+            return Ok(value);
+        }
+    }
+    Err(Malformed("unfinished number"))
+}
+
+/// Takes a varint that must fit a narrower type.
+#[inline]
+pub fn take_number<T: TryFrom<u64>>(input: &mut &[u8]) -> Result<T, Malformed> {
+    T::try_from(take_varint(input)?).map_err(|_| Malformed("number out of range"))
+}
+
+/// Takes `length` bytes from the front of `input`.
+#[inline]
+pub fn take_slice<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8], Malformed> {
+    input.split_off(..length).ok_or(Malformed("cut short"))
+}
+
+/// Takes a little-endian `u32` from the front of `input`.
+#[inline]
+pub fn take_u32(input: &mut &[u8]) -> Result<u32, Malformed> {
+    let (number, rest) = input.split_first_chunk().ok_or(Malformed("cut short"))?;
+    *input = rest;
+    Ok(u32::from_le_bytes(*number))
+}
+
+/// Collects an encoding as a list of chunks, ready for a vectored write.
+#[derive(Debug, Default)]
+pub struct Encoder {
+    pub(crate) chunks: Vec<Bytes>,
+    pub(crate) open: BytesMut,
+}
+
+impl Encoder {
+    #[inline]
+    pub fn byte(&mut self, byte: u8) {
+        self.open.put_u8(byte);
+    }
+
+    #[inline]
+    pub fn varint(&mut self, value: u64) {
+        put_varint(&mut self.open, value);
+    }
+
+    /// Appends `bytes` with no length before them.
+    pub fn raw(&mut self, bytes: &Bytes) {
+        if bytes.len() < SHARE_BYTES {
+            self.open.extend_from_slice(bytes);
+        } else {
+            self.close_chunk();
+            self.chunks.push(bytes.clone());
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.chunks.is_empty() && self.open.is_empty()
+    }
+
+    /// Hands over all that has been encoded, and leaves the encoder ready for more.
+    pub fn drain(&mut self) -> impl Iterator<Item = Bytes> + '_ {
+        self.close_chunk();
+        self.chunks.drain(..)
+    }
+
+    pub fn into_bytes(mut self) -> Bytes {
+        if self.chunks.is_empty() {
+            return self.open.freeze();
+        }
+        self.close_chunk();
+        self.chunks.concat().into()
+    }
+
+    fn close_chunk(&mut self) {
+        if !self.open.is_empty() {
+            self.chunks.push(self.open.split().freeze());
+        }
+    }
+}
+
+/// Reads values from a buffer. Payloads come out as slices of it.
+#[derive(Debug)]
+pub struct Decoder {
+    bytes: Bytes,
+    at: usize,
+}
+
+impl Decoder {
+    pub fn new(bytes: Bytes) -> Self {
+        Self { bytes, at: 0 }
+    }
+
+    pub fn remaining(&self) -> usize {
+        self.bytes.len() - self.at
+    }
+
+    /// Lets one of the `take_*` functions consume some input.
+    #[inline]
+    pub fn take<T>(&mut self, take: impl FnOnce(&mut &[u8]) -> Result<T, Malformed>) -> Result<T, Malformed> {
+        let mut rest = &self.bytes[self.at..];
+        let value = take(&mut rest)?;
+        self.at = self.bytes.len() - rest.len();
+        Ok(value)
+    }
+
+    #[inline]
+    pub fn byte(&mut self) -> Result<u8, Malformed> {
+        self.take(|input| Ok(take_slice(input, 1)?[0]))
+    }
+
+    fn length(&mut self) -> Result<usize, Malformed> {
+        let length = self.take(take_number)?;
+        if length > self.remaining() { Err(Malformed("cut short")) } else { Ok(length) }
+    }
+}
+
+macro_rules! varints {
+    ($($number:ty),*) => {$(
+        impl Wire for $number {
+            #[inline]
+            fn encode(&self, out: &mut Encoder) {
+                out.varint(u64::from(*self));
+            }
+
+            #[inline]
+            fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+                input.take(take_number)
+            }
+        }
+    )*};
+}
+varints!(u8, u16, u32, u64);
+
+impl Wire for bool {
+    fn encode(&self, out: &mut Encoder) {
+        out.byte(u8::from(*self));
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        match input.byte()? {
+            byte @ (0 | 1) => Ok(byte == 1),
+            _ => Err(Malformed("neither true nor false")),
+        }
+    }
+}
+
+impl Wire for Bytes {
+    fn encode(&self, out: &mut Encoder) {
+        out.varint(self.len() as u64);
+        out.raw(self);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        let length = input.length()?;
+        input.at += length;
+        Ok(input.bytes.slice(input.at - length..input.at))
+    }
+}
+
+impl Wire for String {
+    fn encode(&self, out: &mut Encoder) {
+        out.varint(self.len() as u64);
+        out.open.extend_from_slice(self.as_bytes());
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        String::from_utf8(Bytes::decode(input)?.to_vec()).map_err(|_| Malformed("text is not UTF-8"))
+    }
+}
+
+impl<T: Wire> Wire for Option<T> {
+    fn encode(&self, out: &mut Encoder) {
+        self.is_some().encode(out);
+        if let Some(value) = self {
+            value.encode(out);
+        }
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        bool::decode(input)?.then(|| T::decode(input)).transpose()
+    }
+}
+
+impl<T: Wire> Wire for Box<T> {
+    fn encode(&self, out: &mut Encoder) {
+        T::encode(self, out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        T::decode(input).map(Box::new)
+    }
+}
+
+impl<A: Wire, B: Wire> Wire for (A, B) {
+    fn encode(&self, out: &mut Encoder) {
+        self.0.encode(out);
+        self.1.encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        Ok((A::decode(input)?, B::decode(input)?))
+    }
+}
+
+impl<T: Wire> Wire for Vec<T> {
+    fn encode(&self, out: &mut Encoder) {
+        out.varint(self.len() as u64);
+        self.iter().for_each(|item| item.encode(out));
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        let length = input.length()?;
+        let mut items = Vec::with_capacity(length.min(RESERVE_ITEMS));
+        for _ in 0..length {
+            items.push(T::decode(input)?);
+        }
+        Ok(items)
+    }
+}
+
+macro_rules! sequences {
+    ($([$($generics:tt)*] $sequence:ty),*) => {$(
+        impl<$($generics)*> Wire for $sequence {
+            fn encode(&self, out: &mut Encoder) {
+                out.varint(self.len() as u64);
+                self.iter().for_each(|item| item.encode(out));
+            }
+
+            fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+                (0..input.length()?).map(|_| T::decode(input)).collect()
+            }
+        }
+    )*};
+}
+sequences!([T: Wire] VecDeque<T>, [T: Wire + Ord] BTreeSet<T>, [T: Wire, const N: usize] SmallVec<[T; N]>);
+
+impl<K: Wire + Ord, V: Wire> Wire for BTreeMap<K, V> {
+    fn encode(&self, out: &mut Encoder) {
+        out.varint(self.len() as u64);
+        for (key, value) in self {
+            key.encode(out);
+            value.encode(out);
+        }
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        (0..input.length()?).map(|_| Wire::decode(input)).collect()
+    }
+}

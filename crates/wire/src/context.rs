@@ -1,0 +1,66 @@
+//! The two things that an application carries away: what a session has seen, and a reader's place.
+//!
+//! Both are short strings with a checksum, and both name the cluster that they came from.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+
+use crate::{ClusterId, Malformed, PerOrigin, Shard, Stamp, Wire, checksum};
+
+/// What a session has seen: the newest stamp from each origin. Whoever takes it on, in any region,
+/// writes after all of that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct Context {
+    pub cluster: ClusterId,
+    pub seen: PerOrigin<Stamp>,
+}
+
+/// A reader's place: its shards, and the last stamp delivered from each origin. It resumes in any
+/// region with nothing skipped or repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub struct Bookmark {
+    pub cluster: ClusterId,
+    /// The shards, as ascending inclusive ranges that do not touch. See [`shard_ranges`].
+    pub shards: Vec<(Shard, Shard)>,
+    pub delivered: PerOrigin<Stamp>,
+}
+
+/// Folds ascending shards into inclusive ranges.
+pub fn shard_ranges(shards: &[Shard]) -> Vec<(Shard, Shard)> {
+    let neighbours = shards.chunk_by(|left, right| left.0.checked_add(1) == Some(right.0));
+    neighbours.map(|range| (range[0], range[range.len() - 1])).collect()
+}
+
+macro_rules! as_text {
+    ($name:ident, $prefix:literal, $complaint:literal) => {
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{}{}", $prefix, seal(self))
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = Malformed;
+
+            fn from_str(text: &str) -> Result<Self, Malformed> {
+                text.trim().strip_prefix($prefix).and_then(unseal).ok_or(Malformed($complaint))
+            }
+        }
+    };
+}
+as_text!(Context, "c1.", "this is not a context, or it is damaged");
+as_text!(Bookmark, "b1.", "this is not a bookmark, or it is damaged");
+
+fn seal(value: &impl Wire) -> String {
+    let bytes = value.to_bytes();
+    BASE64_URL_SAFE_NO_PAD.encode([&bytes[..], &checksum(&bytes).to_le_bytes()].concat())
+}
+
+fn unseal<T: Wire>(text: &str) -> Option<T> {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+    let (body, sum) = bytes.split_last_chunk()?;
+    (checksum(body) == u32::from_le_bytes(*sum)).then(|| T::from_bytes(body.to_vec().into()).ok())?
+}

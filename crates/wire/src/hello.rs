@@ -1,0 +1,53 @@
+//! The first frame in each direction of every connection.
+
+use crate::{ClusterId, Layout, NodeId, Wire};
+
+/// The version of everything that crosses a socket.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// The most that a node reads from a caller whom it has not yet accepted.
+pub const MAX_HELLO_BYTES: usize = 4096;
+
+/// Sent by the caller, which need not wait for the answer before sending more.
+///
+/// The version comes first and always will, so that it can be read when the rest cannot.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub struct Hello {
+    pub version: u32,
+    pub cluster: ClusterId,
+    pub layout: Layout,
+    /// The node that the caller means to reach.
+    pub callee: NodeId,
+    pub caller: Caller,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub enum Caller {
+    Client { token: Option<String> },
+    Node(NodeId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub enum Greeting {
+    Welcome,
+    /// The connection is closed after this.
+    Rejected(Rejection),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Wire, thiserror::Error)]
+pub enum Rejection {
+    #[error("the node speaks protocol version {0}; upgrade the older side")]
+    Version(u32),
+    #[error("the node belongs to another cluster; check the addresses in the cluster file")]
+    OtherCluster,
+    #[error("the node disagrees about shards, lanes or the entry limit; use its cluster file")]
+    OtherLayout,
+    #[error("that address belongs to node {0}; check the addresses in the cluster file")]
+    OtherNode(NodeId),
+    #[error("the token or certificate is missing, unknown or revoked")]
+    Unauthenticated,
+    #[error("the node has too many connections")]
+    Crowded,
+    #[error("the node could not understand the greeting")]
+    Malformed,
+}

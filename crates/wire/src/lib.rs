@@ -1,0 +1,36 @@
+//! Sennit's vocabulary, and how each word of it is spelled in bytes.
+//!
+//! Everything that crosses a socket or rests on a disk is built from these types. Every decoder
+//! here takes hostile input: it returns [`Malformed`], and allocates in proportion to the input.
+
+extern crate self as sennit_wire;
+
+mod append;
+mod cluster;
+mod codec;
+mod context;
+pub mod frame;
+mod hello;
+mod ids;
+mod read;
+mod record;
+mod report;
+mod request;
+mod run;
+mod stamp;
+mod time;
+
+pub use append::*;
+pub use cluster::*;
+pub use codec::*;
+pub use context::*;
+pub use hello::*;
+pub use ids::*;
+pub use read::*;
+pub use record::*;
+pub use report::*;
+pub use request::*;
+pub use run::*;
+pub use sennit_wire_derive::Wire;
+pub use stamp::*;
+pub use time::*;

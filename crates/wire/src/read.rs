@@ -1,0 +1,93 @@
+//! Reading one stream, a page at a time. The client merges streams; a server only finds runs.
+
+use bytes::Bytes;
+
+use crate::{Hold, Index, Links, Shard, Stamp, Stream, Summary, Wire};
+
+/// Where in a stream to begin: at the first record that meets all three conditions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Seek {
+    /// Its index is at least this.
+    pub from: Index,
+    /// Its clock is above this. The reader has, or does not want, every entry at or below it.
+    pub after: Stamp,
+    /// It links to at least this epoch of *some* origin named here, if any is named. This lets a
+    /// reader of [`Shard::ADMISSIONS`] leap over those that admit nothing that it waits for.
+    pub linking: Links,
+}
+
+impl Seek {
+    /// Whether the record that `summary` describes is at or past the beginning.
+    pub fn is_reached_by(&self, summary: &Summary) -> bool {
+        let mut wanted = self.linking.iter().peekable();
+        summary.position.index >= self.from
+            && summary.clock > self.after
+            && (wanted.peek().is_none() || wanted.any(|(origin, epoch)| summary.links[origin] >= epoch))
+    }
+}
+
+/// Which runs to return.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub enum Selection {
+    /// Every real shard of the lane. A page may carry admissions as well, to save cutting them out.
+    All,
+    /// These shards, ascending.
+    Only(Vec<Shard>),
+}
+
+impl Selection {
+    pub fn contains(&self, shard: Shard) -> bool {
+        match self {
+            Self::All => shard != Shard::ADMISSIONS,
+            Self::Only(shards) => shards.binary_search(&shard).is_ok(),
+        }
+    }
+}
+
+/// Identifies a read. A newer read from the same cursor replaces an older one that is waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
+pub struct ReadId {
+    pub cursor: u64,
+    pub serial: u64,
+}
+
+/// Asks any replica for committed runs. The replica waits until it has some, or until the
+/// selection's watermark reaches `need`, or for about two seconds, and then answers.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub struct Read {
+    pub id: ReadId,
+    pub stream: Stream,
+    pub selection: Selection,
+    pub seek: Seek,
+    /// Zero asks for an answer at once, and [`Stamp::MAX`] for entries only.
+    pub need: Stamp,
+    /// A page ends with the record that takes it to this size. Zero asks for exactly one record.
+    pub max_bytes: u32,
+}
+
+/// The selected runs of consecutive records, from the seek up to and including `through`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Page {
+    /// The last record that was covered or sought past. It is behind the seek if the replica is.
+    pub through: Summary,
+    /// The slots on selected shards that are open after that record, oldest first.
+    pub holds: Vec<Hold>,
+    /// Each chunk is some whole runs, end to end, in no promised order.
+    pub chunks: Vec<Bytes>,
+    /// If the seek fell among trimmed records, the links of the last of them. Otherwise empty.
+    pub trimmed_links: Links,
+    /// Whether the replica had nothing further.
+    pub at_end: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub enum ReadAnswer {
+    Page(Box<Page>),
+    /// Retention dropped an entry on a selected real shard, stamped above `seek.after`. This is the
+    /// last record dropped.
+    Trimmed(Box<Summary>),
+    /// This node does not have those records, or not yet. Ask another replica.
+    Elsewhere,
+    /// The token does not grant these shards.
+    Forbidden,
+}

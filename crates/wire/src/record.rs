@@ -1,0 +1,168 @@
+//! A record: all that a lane's head did in one round. It is encoded once, and then replicated,
+//! stored and shipped as the same bytes.
+//!
+//! ```text
+//! checksum:u32  length:u32  header │ length:u32  changes │ run…
+//! ```
+//!
+//! The header says all that a reader needs to know about the stream so far, so that any record
+//! can be understood without those before it.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{
+    Epoch, Generation, Index, Links, Malformed, Position, Run, RunsBuilder, Shard, Stamp, Stream, Wire,
+    checksum, runs, take_slice, take_u32,
+};
+
+/// A stream as of one of its records. Every field but the wall clock only ever rises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Summary {
+    pub position: Position,
+    /// The highest stamp so far. A later record has a lower one only where it ends a hold.
+    pub clock: Stamp,
+    /// The newest epoch that can gain no more entries in this stream.
+    pub closed: Epoch,
+    /// The links of the clock's epoch, and of every entry that this lane stamped in this record.
+    pub links: Links,
+    /// How many entries the stream has had.
+    pub entries: u64,
+    /// The newest epoch with an entry.
+    pub newest_entry: Epoch,
+    /// The head's wall clock, for reporting lag.
+    pub wall_ms: u64,
+}
+
+/// A tentative slot as a reader sees it: `shard` may yet gain one entry, stamped above `slot`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub struct Hold {
+    pub slot: Stamp,
+    pub shard: Shard,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Header {
+    pub stream: Stream,
+    pub summary: Summary,
+    /// The generation of the record before this one.
+    pub previous: Generation,
+    /// What the head knew to be committed when it wrote this.
+    pub committed: Index,
+    /// Every slot that is open after this record, oldest first.
+    pub holds: Vec<Hold>,
+}
+
+impl Header {
+    /// The bytes at the front of a record that say how long its header is.
+    pub const PREFIX_BYTES: usize = 8;
+
+    /// Reads and verifies the header at the front of `input`, which need not be a whole record.
+    pub fn take(input: &mut &[u8]) -> Result<Self, Malformed> {
+        let (sum, length) = (take_u32(input)?, take_u32(input)?);
+        let encoded = take_slice(input, length as usize)?;
+        if checksum(encoded) != sum {
+            return Err(Malformed("a record's header fails its checksum"));
+        }
+        Self::from_bytes(Bytes::copy_from_slice(encoded))
+    }
+}
+
+/// The stamp at or below which the shards that `holds` were chosen for can gain no more entries.
+pub fn watermark(clock: Stamp, holds: impl IntoIterator<Item = Hold>) -> Stamp {
+    holds.into_iter().map(|hold| hold.slot).fold(clock, Stamp::min)
+}
+
+/// An encoded record with its header parsed. Cloning it is cheap.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Record(Arc<Parsed>);
+
+#[derive(PartialEq, Eq)]
+struct Parsed {
+    header: Header,
+    bytes: Bytes,
+    changes_at: usize,
+    runs_at: usize,
+}
+
+impl Record {
+    /// Encodes a record, and leaves `runs` empty.
+    pub fn build(header: Header, changes: &[u8], runs: &mut RunsBuilder) -> Self {
+        let encoded = header.to_bytes();
+        let changes_at = Header::PREFIX_BYTES + encoded.len() + 4;
+        let runs_at = changes_at + changes.len();
+        let mut bytes = Vec::with_capacity(runs_at + runs.size_hint());
+        bytes.extend_from_slice(&checksum(&encoded).to_le_bytes());
+        for part in [&encoded[..], changes] {
+            bytes.extend_from_slice(&(part.len() as u32).to_le_bytes());
+            bytes.extend_from_slice(part);
+        }
+        runs.finish(&mut bytes);
+        Self(Arc::new(Parsed { header, bytes: bytes.into(), changes_at, runs_at }))
+    }
+
+    /// Checks the record's structure. The frame or disk item around it vouches for its contents.
+    pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
+        let mut input = &bytes[..];
+        let header = Header::take(&mut input)?;
+        let length = take_u32(&mut input)? as usize;
+        take_slice(&mut input, length)?;
+        runs(input).try_for_each(|run| run.map(drop))?;
+        let runs_at = bytes.len() - input.len();
+        Ok(Self(Arc::new(Parsed { header, bytes, changes_at: runs_at - length, runs_at })))
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.0.header
+    }
+
+    pub fn summary(&self) -> &Summary {
+        &self.0.header.summary
+    }
+
+    pub fn position(&self) -> Position {
+        self.summary().position
+    }
+
+    pub fn index(&self) -> Index {
+        self.position().index
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.0.bytes
+    }
+
+    /// What the record does to its lane's state. Only the protocol looks inside.
+    pub fn changes(&self) -> Bytes {
+        self.0.bytes.slice(self.0.changes_at..self.0.runs_at)
+    }
+
+    /// Where the runs begin in [`Self::bytes`]. They go on to its end.
+    pub fn runs_at(&self) -> usize {
+        self.0.runs_at
+    }
+
+    /// The runs, in shard order.
+    pub fn runs(&self) -> impl Iterator<Item = Run<'_>> {
+        runs(&self.0.bytes[self.0.runs_at..]).map_while(Result::ok)
+    }
+}
+
+impl Wire for Record {
+    fn encode(&self, out: &mut crate::Encoder) {
+        self.0.bytes.encode(out);
+    }
+
+    fn decode(input: &mut crate::Decoder) -> Result<Self, Malformed> {
+        Self::parse(Bytes::decode(input)?)
+    }
+}
+
+impl fmt::Debug for Record {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Position { generation, index } = self.position();
+        write!(f, "Record({index} of generation {generation}, clock {})", self.summary().clock)
+    }
+}

@@ -1,0 +1,106 @@
+//! What a node says about itself, for `sennit status` and for metrics.
+
+use crate::{Generation, Lane, NodeId, Origin, Routes, Shard, Summary, Wire};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Report {
+    pub node: NodeId,
+    /// These three are filled in by the process around the protocol.
+    pub pid: u32,
+    pub cpu_ms: u64,
+    pub peak_rss_bytes: u64,
+    pub routes: Routes,
+    pub controller: ControllerReport,
+    pub disk: DiskReport,
+    /// The lanes that this node is a replica of.
+    pub replicas: Vec<ReplicaReport>,
+    /// The other regions.
+    pub regions: Vec<RegionReport>,
+    pub totals: Totals,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct ControllerReport {
+    /// The leader, if one has been heard from lately.
+    pub leader: Option<NodeId>,
+    pub members: Vec<NodeId>,
+    /// With no leader: the nodes that must return, or be forgotten, before one can be formed again.
+    pub awaited: Vec<NodeId>,
+    pub draining: Vec<NodeId>,
+    pub forgotten: Vec<NodeId>,
+    /// How many replicas each lane should have.
+    pub replicas_wanted: u8,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct DiskReport {
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+    /// Since this process started.
+    pub written_bytes: u64,
+    pub syncs: u64,
+    /// Places found damaged since this process started.
+    pub damage_found: u64,
+    /// Appends are being refused for want of space.
+    pub full: bool,
+    /// How long the write in progress has taken so far.
+    pub busy_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct ReplicaReport {
+    pub lane: Lane,
+    pub generation: Generation,
+    pub head: bool,
+    /// Why the replica is not serving in this generation, if it is not.
+    pub waiting: Option<String>,
+    /// It has history still to fill in.
+    pub learner: bool,
+    /// The newest committed local record.
+    pub tip: Summary,
+    /// At the head: for each shard with an open slot, the oldest.
+    pub slots: Vec<SlotReport>,
+    pub copies: Vec<CopyReport>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct SlotReport {
+    pub shard: Shard,
+    pub decider: Lane,
+    pub age_ms: u64,
+}
+
+/// A replica's copy of one remote stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct CopyReport {
+    pub origin: Origin,
+    pub tip: Summary,
+    /// The newest record that a source has said it has.
+    pub offered: Summary,
+    /// The region that is feeding it, if any is answering.
+    pub source: Option<Origin>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct RegionReport {
+    pub origin: Origin,
+    pub reachable: bool,
+    pub retired: bool,
+    /// It answers, but it or we have been created anew since we first met.
+    pub impostor: bool,
+}
+
+/// Counts since this process started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Totals {
+    /// Entries stamped by this node's heads.
+    pub entries: u64,
+    pub entry_bytes: u64,
+    pub atomic_entries: u64,
+    pub refusals: u64,
+    pub duplicates: u64,
+    pub read_bytes: u64,
+    pub shipped_bytes: u64,
+    /// Generations that this node has opened as a head.
+    pub generations: u64,
+}

@@ -1,0 +1,126 @@
+//! The conversation between a client and a node. Any request may be lost, and all can be repeated.
+
+use crate::{
+    Append, AppendId, Generation, Lane, NodeId, NodeInfo, Origin, Read, ReadAnswer, ReadId, Receipt, Refusal,
+    Report, Selection, Stamp, Standing, Summary, Wire, WriterId,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub enum Request {
+    /// Answered by [`Response::Pong`]. Also sent as a keep-alive.
+    Ping,
+    /// To a lane's head.
+    Append(Append),
+    /// To a lane's head: fences all earlier incarnations of a named writer. Incarnation 0 asks for
+    /// a new one, and goes to the writer's [home](crate::Layout::home) first.
+    Fence {
+        id: u64,
+        lane: Lane,
+        writer: WriterId,
+    },
+    Read(Box<Read>),
+    /// Forgets a cursor's waiting read.
+    Cancel {
+        cursor: u64,
+        lane: Lane,
+    },
+    /// To a lane's head: raises its clock to a local stamp that the client has seen. No answer.
+    Floor {
+        lane: Lane,
+        stamp: Stamp,
+    },
+    /// To a lane's head: asks for a summary that covers everything acknowledged or delivered on the
+    /// selected shards before now.
+    End {
+        id: u64,
+        lane: Lane,
+        selection: Selection,
+    },
+    Report {
+        id: u64,
+    },
+    /// To every node of a region, until reports show that it has taken effect.
+    Order {
+        id: u64,
+        order: Order,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub enum Response {
+    /// Sent when a client connects, and whenever the routes change.
+    Routes(Box<Routes>),
+    /// The newest committed local stamp that the node knows. Also follows the first routes.
+    Pong {
+        clock: Stamp,
+    },
+    Receipt {
+        lane: Lane,
+        id: AppendId,
+        receipt: Receipt,
+    },
+    /// The node is not that lane's head, or has no room. It says nothing about any append's fate.
+    /// Send again what is outstanding on the lane, after new routes or a short wait.
+    Retry {
+        lane: Lane,
+    },
+    Fenced {
+        id: u64,
+        standing: Box<Standing>,
+    },
+    Read {
+        id: ReadId,
+        answer: ReadAnswer,
+    },
+    End {
+        id: u64,
+        summary: Box<Summary>,
+    },
+    Report {
+        id: u64,
+        report: Box<Report>,
+    },
+    /// The order was heard. It may not have taken effect.
+    Heard {
+        id: u64,
+    },
+    /// A fence, end, report or order will not be served.
+    Refused {
+        id: u64,
+        refusal: Refusal,
+    },
+}
+
+/// An operator's instruction to a region's controller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub enum Order {
+    /// Moves every replica off the node, without ever having fewer copies.
+    Drain(NodeId),
+    /// Undoes a drain.
+    Enlist(NodeId),
+    /// Declares the node and its disk gone for good, so that nothing waits to hear from it again.
+    Forget(NodeId),
+    /// Lets a waiting lane go on from the best log that it can find. This can lose entries.
+    Overrule(Lane),
+    /// Declares another region destroyed, so that retention no longer waits for it.
+    Retire(Origin),
+}
+
+/// Where a region's lanes are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Routes {
+    /// Higher is newer. Zero until the node has heard from a controller.
+    pub version: (u64, u64),
+    pub nodes: Vec<NodeInfo>,
+    /// Indexed by lane, the epoch lane last. Empty until the lanes have been placed.
+    pub lanes: Vec<Route>,
+    /// How many origins the node knows of, which may be more than the client's cluster file lists.
+    pub origins: u8,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Route {
+    pub generation: Generation,
+    /// The head first.
+    pub replicas: Vec<NodeId>,
+}
