@@ -8,7 +8,7 @@ use std::str::FromStr;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 
-use crate::{ClusterId, Malformed, PerOrigin, Shard, Stamp, Wire, checksum};
+use crate::{ClusterId, Malformed, PerOrigin, Shard, Stamp, Token, Wire, checksum};
 
 /// What a session has seen: the newest stamp from each origin. Whoever takes it on, in any region,
 /// writes after all of that.
@@ -53,6 +53,7 @@ macro_rules! as_text {
 }
 as_text!(Context, "c1.", "this is not a context, or it is damaged");
 as_text!(Bookmark, "b1.", "this is not a bookmark, or it is damaged");
+as_text!(Token, "t1.", "this is not a token, or it is damaged");
 
 fn seal(value: &impl Wire) -> String {
     let bytes = value.to_bytes();

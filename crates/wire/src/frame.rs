@@ -16,6 +16,9 @@ pub const PREFIX_BYTES: usize = 8;
 /// The largest frame that a node sends, to a client or to another node.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
 
+/// Small frames are cut from buffers of this size, so that each need not be allocated.
+const SHARED_BUFFER_BYTES: usize = 1024;
+
 /// Frames messages one after another, for a single vectored write.
 #[derive(Debug, Default)]
 pub struct Framer {
@@ -37,6 +40,9 @@ impl Framer {
             digest.update(open);
             digest.finalize() as u32
         };
+        if self.frames.open.capacity() < PREFIX_BYTES + open.len() {
+            self.frames.open.reserve(SHARED_BUFFER_BYTES.max(PREFIX_BYTES + open.len()));
+        }
         self.frames.open.extend_from_slice(&(length as u32).to_le_bytes());
         self.frames.open.extend_from_slice(&sum.to_le_bytes());
         chunks.drain(..).for_each(|chunk| self.frames.raw(&chunk));

@@ -19,6 +19,7 @@ mod request;
 mod run;
 mod stamp;
 mod time;
+mod token;
 
 pub use append::*;
 pub use cluster::*;
@@ -34,3 +35,4 @@ pub use run::*;
 pub use sennit_wire_derive::Wire;
 pub use stamp::*;
 pub use time::*;
+pub use token::*;

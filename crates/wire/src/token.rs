@@ -1,0 +1,103 @@
+//! A client's token: a secret, and what it grants.
+//!
+//! The grants are part of the token, and a node knows a token only by its hash. So they can never
+//! change, every node judges a request the same way on every retry, and a client can tell before
+//! sending an entry that it would be refused.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bytes::Bytes;
+
+use crate::{Malformed, Shard, Wire};
+
+#[derive(Clone, Wire)]
+pub struct Token {
+    pub grants: Grants,
+    pub secret: Bytes,
+}
+
+/// Any token may ask for status and metrics. All else must be granted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Grants {
+    pub append: ShardRanges,
+    pub read: ShardRanges,
+    /// May give [orders](crate::Order) to the controller.
+    pub admin: bool,
+}
+
+/// Inclusive ranges of shards, written as `3,7,10-19`, `all` or `none`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct ShardRanges(pub Vec<(Shard, Shard)>);
+
+const EVERY_SHARD: (Shard, Shard) = (Shard(0), Shard(u32::MAX));
+
+impl Grants {
+    pub fn everything() -> Self {
+        Self { append: ShardRanges::all(), read: ShardRanges::all(), admin: true }
+    }
+}
+
+impl ShardRanges {
+    pub fn all() -> Self {
+        Self(vec![EVERY_SHARD])
+    }
+
+    pub fn is_all(&self) -> bool {
+        self.0 == [EVERY_SHARD]
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    pub fn contains(&self, shard: Shard) -> bool {
+        self.0.iter().any(|(first, last)| (*first..=*last).contains(&shard))
+    }
+}
+
+impl FromStr for ShardRanges {
+    type Err = Malformed;
+
+    fn from_str(text: &str) -> Result<Self, Malformed> {
+        let range = |part: &str| {
+            let (first, last) = part.split_once('-').unwrap_or((part, part));
+            let (first, last) = (first.trim().parse().ok()?, last.trim().parse().ok()?);
+            (first <= last).then_some((Shard(first), Shard(last)))
+        };
+        match text {
+            "all" => Ok(Self::all()),
+            "none" => Ok(Self::default()),
+            _ => {
+                let ranges = text.split(',').map(range).collect::<Option<_>>();
+                ranges.map(Self).ok_or(Malformed("shards look like 3,7,10-19 or all"))
+            }
+        }
+    }
+}
+
+impl fmt::Display for ShardRanges {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let spell = |&(first, last): &(Shard, Shard)| {
+            if first == last { first.to_string() } else { format!("{first}-{last}") }
+        };
+        match self.0[..] {
+            [] => f.write_str("none"),
+            [EVERY_SHARD] => f.write_str("all"),
+            _ => f.write_str(&self.0.iter().map(spell).collect::<Vec<_>>().join(",")),
+        }
+    }
+}
+
+impl fmt::Display for Grants {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "append {}; read {}{}", self.append, self.read, if self.admin { "; admin" } else { "" })
+    }
+}
+
+impl fmt::Debug for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Token").field("grants", &self.grants).finish_non_exhaustive()
+    }
+}
