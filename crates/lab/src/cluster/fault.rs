@@ -1,0 +1,169 @@
+//! Everything that can be done to a running cluster, as data.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::error::At;
+use super::{ClusterError, LocalCluster, disk};
+
+/// In TOML: `{ fault = "kill", node = "east-1" }`. Nodes and regions go by name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "fault", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Fault {
+    /// Ends the process at once. It stays down until it is restarted.
+    Kill {
+        node: String,
+    },
+    /// Asks the process to shut down cleanly, and waits until it has.
+    Stop {
+        node: String,
+    },
+    /// Freezes the process, with its connections open.
+    Pause {
+        node: String,
+    },
+    Resume {
+        node: String,
+    },
+    /// Kills the process if it is running, and waits until a new one is listening.
+    Restart {
+        node: String,
+        #[serde(default)]
+        wipe: bool,
+    },
+    /// Kills the process, and empties its disk.
+    Wipe {
+        node: String,
+    },
+    /// Copies the disk as it is at one instant. The process is frozen meanwhile.
+    SaveDisk {
+        node: String,
+    },
+    /// Kills the process, and puts back the saved copy of its disk.
+    RestoreDisk {
+        node: String,
+    },
+    /// Inverts bytes at random places on the disk, whether or not the process is running.
+    Corrupt {
+        node: String,
+        bytes: u32,
+        #[serde(default)]
+        seed: u64,
+    },
+    /// Kills the process, and cuts off the last bytes that it wrote.
+    Tear {
+        node: String,
+        bytes: u64,
+    },
+    /// Silently cuts the link between two regions, or only what `from` sends to `to`.
+    Split {
+        from: String,
+        to: String,
+        #[serde(default)]
+        one_way: bool,
+    },
+    /// Mends every link.
+    Heal,
+    /// Lists one more node in the cluster file, and starts it.
+    AddNode {
+        region: String,
+    },
+    /// Lists one more region at the end of the cluster file, and starts it. The other nodes learn of
+    /// it as they are restarted.
+    AddRegion {
+        region: String,
+    },
+}
+
+impl LocalCluster {
+    /// Returns once the fault has taken effect. Faults on different nodes may be applied at once.
+    pub fn apply(&self, fault: &Fault) -> Result<(), ClusterError> {
+        match fault {
+            Fault::Kill { node } => self.node(node)?.process().kill(),
+            Fault::Stop { node } => self.node(node)?.stop()?,
+            Fault::Pause { node } | Fault::Resume { node } => {
+                if !self.node(node)?.process().set_paused(matches!(fault, Fault::Pause { .. })) {
+                    return Err(ClusterError::NotRunning(node.clone()));
+                }
+            }
+            Fault::Restart { node, wipe } => {
+                if *wipe {
+                    self.apply(&Fault::Wipe { node: node.clone() })?;
+                }
+                self.launch(&[self.node(node)?])?;
+            }
+            Fault::Wipe { node } => {
+                let node = self.node(node)?;
+                node.process().kill();
+                disk::wipe(&node.data()).at(&node.data())?;
+            }
+            Fault::SaveDisk { node } => {
+                let node = self.node(node)?;
+                let mut process = node.process();
+                let was_paused = process.paused;
+                process.set_paused(true);
+                let copied = disk::copy(&node.data(), &node.saved_data());
+                process.set_paused(was_paused);
+                copied.at(&node.data())?;
+            }
+            Fault::RestoreDisk { node: name } => {
+                let node = self.node(name)?;
+                if !node.saved_data().exists() {
+                    return Err(ClusterError::NothingSaved(name.clone()));
+                }
+                node.process().kill();
+                disk::copy(&node.saved_data(), &node.data()).at(&node.data())?;
+            }
+            Fault::Corrupt { node, bytes, seed } => {
+                let data = self.node(node)?.data();
+                if !disk::corrupt(&data, *bytes, *seed).at(&data)? {
+                    return Err(ClusterError::NothingWritten(node.clone()));
+                }
+            }
+            Fault::Tear { node: name, bytes } => {
+                let node = self.node(name)?;
+                node.process().kill();
+                if !disk::tear(&node.data(), *bytes).at(&node.data())? {
+                    return Err(ClusterError::NothingWritten(name.clone()));
+                }
+            }
+            Fault::Split { from, to, one_way } => {
+                if self.origin(from)? == self.origin(to)? {
+                    return Err(ClusterError::SameRegion);
+                }
+                self.network.cut(from, to);
+                if !one_way {
+                    self.network.cut(to, from);
+                }
+            }
+            Fault::Heal => self.network.heal(),
+            Fault::AddNode { region } => drop(self.add_node(region)?),
+            Fault::AddRegion { region } => self.add_region(region)?,
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Kill { node } => write!(f, "kill {node}"),
+            Self::Stop { node } => write!(f, "stop {node}"),
+            Self::Pause { node } => write!(f, "pause {node}"),
+            Self::Resume { node } => write!(f, "resume {node}"),
+            Self::Restart { node, wipe: false } => write!(f, "restart {node}"),
+            Self::Restart { node, wipe: true } => write!(f, "restart {node} with an empty disk"),
+            Self::Wipe { node } => write!(f, "wipe {node}"),
+            Self::SaveDisk { node } => write!(f, "save {node}'s disk"),
+            Self::RestoreDisk { node } => write!(f, "restore {node}'s old disk"),
+            Self::Corrupt { node, bytes, .. } => write!(f, "corrupt {bytes} bytes of {node}'s disk"),
+            Self::Tear { node, bytes } => write!(f, "tear {bytes} bytes from {node}'s log"),
+            Self::Split { from, to, one_way: false } => write!(f, "split {from} from {to}"),
+            Self::Split { from, to, one_way: true } => write!(f, "cut what {from} sends to {to}"),
+            Self::Heal => write!(f, "heal every link"),
+            Self::AddNode { region } => write!(f, "add a node to {region}"),
+            Self::AddRegion { region } => write!(f, "add the region {region}"),
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! A whole cluster on this machine, with every node a real process.
+//!
+//! ```text
+//! DIR/cluster.toml        what clients read
+//! DIR/shape.toml          what the folder was made for
+//! DIR/east-1/node.toml    written afresh each time that the node starts
+//! DIR/east-1/node.log
+//! DIR/east-1/data/
+//! ```
+//!
+//! Every call here blocks. From async code, use `spawn_blocking`.
+
+mod disk;
+mod error;
+mod fault;
+mod node;
+mod plan;
+mod ports;
+mod process;
+mod roster;
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use error::At;
+pub use error::ClusterError;
+pub use fault::Fault;
+use node::Node;
+pub use node::NodeState;
+pub use plan::Plan;
+pub use process::Usage;
+use process::Watchdog;
+use roster::{Roster, node_name, socket_address};
+use rustix::process::Signal;
+use sennit_wire::{Cluster, NodeInfo, Origin};
+use toml::Table;
+
+pub use crate::links::Link;
+use crate::links::Network;
+
+pub const CLUSTER_FILE: &str = "cluster.toml";
+
+/// A running node cannot be told of new links, so each region has links ready for nodes yet to come.
+const SPARE_LINKS: usize = 2;
+
+/// Dropping it kills every node, and leaves the data.
+pub struct LocalCluster {
+    plan: Plan,
+    nodes: Mutex<Vec<Arc<Node>>>,
+    roster: Mutex<Roster>,
+    /// The cluster as it was when its nodes were all started.
+    at_start: Cluster,
+    network: Network,
+    watchdog: Watchdog,
+    _folder_lock: File,
+}
+
+impl LocalCluster {
+    /// Returns once every node is listening. The lanes are placed a moment later.
+    pub fn start(mut plan: Plan) -> Result<Self, ClusterError> {
+        plan.check()?;
+        fs::create_dir_all(&plan.dir).at(&plan.dir)?;
+        plan.dir = plan.dir.canonicalize().at(&plan.dir)?;
+        let folder_lock = File::open(&plan.dir).at(&plan.dir)?;
+        if !eventually(Duration::from_secs(1), || folder_lock.try_lock().is_ok()) {
+            return Err(ClusterError::Running(plan.dir));
+        }
+        let roster = Roster::open(&plan)?;
+        let cluster = Self {
+            nodes: Mutex::default(),
+            at_start: roster.cluster.clone(),
+            roster: Mutex::new(roster),
+            network: Network::new(plan.rtt, plan.links.clone()).map_err(ClusterError::Links)?,
+            watchdog: Watchdog::start().at(Path::new(Watchdog::SHELL))?,
+            _folder_lock: folder_lock,
+            plan,
+        };
+        let mut nodes = Vec::new();
+        for region in &cluster.at_start.regions {
+            nodes.extend(cluster.enrol(&region.name, &region.nodes)?);
+        }
+        cluster.launch(&nodes).map(|()| cluster)
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    pub fn cluster(&self) -> Cluster {
+        self.roster.lock().unwrap().cluster.clone()
+    }
+
+    pub fn cluster_file(&self) -> PathBuf {
+        self.plan.dir.join(CLUSTER_FILE)
+    }
+
+    pub fn nodes(&self) -> Vec<NodeState> {
+        self.all_nodes().iter().map(|node| node.state()).collect()
+    }
+
+    pub fn state_of(&self, node: &str) -> Result<NodeState, ClusterError> {
+        self.node(node).map(|node| node.state())
+    }
+
+    /// The CPU time of all nodes together, and the peak memory of the largest.
+    pub fn usage(&self) -> Usage {
+        self.nodes().iter().fold(Usage::default(), |all, node| Usage {
+            cpu: all.cpu + node.usage.cpu,
+            peak_rss_bytes: all.peak_rss_bytes.max(node.usage.peak_rss_bytes),
+        })
+    }
+
+    /// Kills every node at one instant. A clean shutdown would have nobody to hand over to, and all
+    /// that was acknowledged is on disk.
+    pub fn stop(&self) {
+        let nodes = self.all_nodes();
+        // Frozen first, none sees another die.
+        nodes.iter().for_each(|node| _ = node.process().signal(Signal::STOP));
+        nodes.iter().for_each(|node| _ = node.process().signal(Signal::KILL));
+        nodes.iter().for_each(|node| node.process().kill());
+    }
+
+    /// Returns the new node's name.
+    pub fn add_node(&self, region: &str) -> Result<String, ClusterError> {
+        let origin = self.origin(region)?;
+        let mut roster = self.roster.lock().unwrap();
+        let count = roster.cluster.region(origin).map_or(0, |region| region.nodes.len());
+        if roster.cluster.regions.len() > 1 && count >= self.linked_nodes(origin) {
+            return Err(ClusterError::NoSpareLink(region.into()));
+        }
+        let node = [roster.add_node(origin)?];
+        roster.save(&self.plan.dir)?;
+        drop(roster);
+        self.launch(&self.enrol(region, &node)?).map(|()| node[0].name.clone())
+    }
+
+    fn add_region(&self, region: &str) -> Result<(), ClusterError> {
+        let mut roster = self.roster.lock().unwrap();
+        let nodes = roster.add_region(region, self.plan.nodes)?;
+        roster.save(&self.plan.dir)?;
+        drop(roster);
+        self.launch(&self.enrol(region, &nodes)?)
+    }
+
+    fn enrol(&self, region: &str, nodes: &[NodeInfo]) -> Result<Vec<Arc<Node>>, ClusterError> {
+        let enrol_one = |NodeInfo { name, address, .. }: &NodeInfo| {
+            let (address, folder) = (socket_address(address)?, self.plan.dir.join(name));
+            fs::create_dir_all(&folder).at(&folder)?;
+            self.network.attach(name, address);
+            let (name, region) = (name.clone(), region.into());
+            let node = Arc::new(Node { name, region, address, folder, process: Mutex::default() });
+            self.nodes.lock().unwrap().push(node.clone());
+            Ok(node)
+        };
+        nodes.iter().map(enrol_one).collect()
+    }
+
+    fn launch(&self, nodes: &[Arc<Node>]) -> Result<(), ClusterError> {
+        let binary = &self.plan.binary;
+        for node in nodes {
+            fs::write(node.config(), self.config_of(node)?.to_string()).at(&node.config())?;
+            let log = File::options().create(true).append(true).open(node.log()).at(&node.log())?;
+            node.process().start(binary, &node.config(), log, &self.watchdog).at(binary)?;
+        }
+        nodes.iter().try_for_each(|node| node.wait_until_listening())
+    }
+
+    fn config_of(&self, node: &Node) -> Result<Table, ClusterError> {
+        let mut config = self.plan.node_config.clone();
+        config.insert("name".into(), node.name.as_str().into());
+        config.insert("cluster".into(), format!("../{CLUSTER_FILE}").into());
+        config.insert("data".into(), "data".into());
+        if self.plan.nodes < 3
+            && let Some(tuning) = config.entry("tuning").or_insert(Table::new().into()).as_table_mut()
+        {
+            tuning.entry("replicas").or_insert((self.plan.nodes as i64).into());
+            tuning.entry("min_replicas").or_insert((self.plan.nodes as i64).into());
+        }
+        let cluster = self.cluster();
+        let mut dial = Table::new();
+        for (origin, region) in cluster.origins().zip(&cluster.regions) {
+            for number in (1..=self.linked_nodes(origin)).filter(|_| region.name != node.region) {
+                let name = node_name(&region.name, number);
+                let entrance = self.network.entrance(&node.region, &region.name, &name);
+                dial.insert(name, entrance.map_err(ClusterError::Links)?.to_string().into());
+            }
+        }
+        config.insert("dial".into(), dial.into());
+        Ok(config)
+    }
+
+    /// How many nodes of a region the other regions have links to.
+    fn linked_nodes(&self, origin: Origin) -> usize {
+        self.at_start.region(origin).map_or(self.plan.nodes, |region| region.nodes.len()) + SPARE_LINKS
+    }
+
+    fn all_nodes(&self) -> Vec<Arc<Node>> {
+        self.nodes.lock().unwrap().clone()
+    }
+
+    fn node(&self, name: &str) -> Result<Arc<Node>, ClusterError> {
+        let nodes = self.all_nodes();
+        nodes.iter().find(|node| node.name == name).cloned().ok_or_else(|| {
+            let known: Vec<&str> = nodes.iter().map(|node| node.name.as_str()).collect();
+            ClusterError::UnknownNode { name: name.into(), known: known.join(", ") }
+        })
+    }
+
+    fn origin(&self, name: &str) -> Result<Origin, ClusterError> {
+        let cluster = self.cluster();
+        cluster.origin_named(name).ok_or_else(|| {
+            let known: Vec<&str> = cluster.regions.iter().map(|region| region.name.as_str()).collect();
+            ClusterError::UnknownRegion { name: name.into(), known: known.join(", ") }
+        })
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+/// Whether `condition` came true within `timeout`.
+fn eventually(timeout: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let deadline = Instant::now() + timeout;
+    while !condition() {
+        if Instant::now() > deadline {
+            return false;
+        }
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    true
+}
+
+/// Whoever reads the file meanwhile sees all of the old text or all of the new.
+fn replace_file(path: &Path, text: &str) -> Result<(), ClusterError> {
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft).at(&draft)?;
+    file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).at(&draft)?;
+    fs::rename(&draft, path).at(path)
+}

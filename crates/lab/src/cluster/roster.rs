@@ -1,0 +1,91 @@
+//! Who is in a local cluster: its cluster file, and the ports that the file promises.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use sennit_wire::{Cluster, ClusterId, NodeId, NodeInfo, Origin, Region};
+
+use super::error::At;
+use super::plan::check_region_name;
+use super::ports::Ports;
+use super::{CLUSTER_FILE, ClusterError, Plan, replace_file};
+
+pub(super) struct Roster {
+    pub cluster: Cluster,
+    ports: Ports,
+}
+
+impl Roster {
+    /// Resumes the cluster in the plan's folder, or makes one there.
+    pub fn open(plan: &Plan) -> Result<Self, ClusterError> {
+        let file = plan.dir.join(CLUSTER_FILE);
+        if file.exists() { Self::resume(plan, &file) } else { Self::create(plan) }
+    }
+
+    fn create(plan: &Plan) -> Result<Self, ClusterError> {
+        let cluster = Cluster {
+            id: ClusterId(fastrand::u64(..)),
+            shards: plan.shards,
+            lanes: plan.lane_count(),
+            max_entry_bytes: Cluster::default_max_entry_bytes(),
+            authority: None,
+            regions: Vec::new(),
+        };
+        let mut roster = Self { cluster, ports: Ports::counting_from(plan.port) };
+        for region in &plan.regions {
+            roster.add_region(region, plan.nodes)?;
+        }
+        plan.mark_folder(socket_address(&roster.cluster.regions[0].nodes[0].address)?.port())?;
+        roster.save(&plan.dir).map(|()| roster)
+    }
+
+    fn resume(plan: &Plan, file: &Path) -> Result<Self, ClusterError> {
+        plan.check_against_folder()?;
+        let text = std::fs::read_to_string(file).at(file)?;
+        let cluster = Cluster::parse(&text).map_err(io::Error::other).at(file)?;
+        let mut ports = Ports::counting_from(None);
+        for address in cluster.nodes().flat_map(|(_, node)| [&node.address].into_iter().chain(&node.http)) {
+            ports.take(socket_address(address)?.port())?;
+        }
+        Ok(Self { cluster, ports })
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<(), ClusterError> {
+        replace_file(&dir.join(CLUSTER_FILE), &self.cluster.to_toml())
+    }
+
+    pub fn add_region(&mut self, name: &str, nodes: usize) -> Result<Vec<NodeInfo>, ClusterError> {
+        check_region_name(name)?;
+        self.cluster.regions.push(Region { name: name.into(), nodes: Vec::new() });
+        if let Err(mistake) = self.cluster.check() {
+            self.cluster.regions.pop();
+            return Err(ClusterError::BadPlan(mistake.0));
+        }
+        let origin = Origin(self.cluster.regions.len() as u8 - 1);
+        (0..nodes).map(|_| self.add_node(origin)).collect()
+    }
+
+    pub fn add_node(&mut self, origin: Origin) -> Result<NodeInfo, ClusterError> {
+        let id = NodeId(self.cluster.nodes().map(|(_, node)| node.id.0).max().unwrap_or(0) + 1);
+        let region = &mut self.cluster.regions[usize::from(origin.0)];
+        let node = NodeInfo {
+            id,
+            name: node_name(&region.name, region.nodes.len() + 1),
+            address: self.ports.take_next()?.to_string(),
+            http: Some(self.ports.take_next()?.to_string()),
+            zone: String::new(),
+        };
+        region.nodes.push(node.clone());
+        Ok(node)
+    }
+}
+
+pub(super) fn node_name(region: &str, number: usize) -> String {
+    format!("{region}-{number}")
+}
+
+pub(super) fn socket_address(address: &str) -> Result<SocketAddr, ClusterError> {
+    let local = address.parse().ok().filter(|address: &SocketAddr| address.ip().is_loopback());
+    local.ok_or_else(|| ClusterError::BadPlan(format!("{address} in the cluster file is not on loopback")))
+}

@@ -1,0 +1,4 @@
+//! Whole clusters on one machine, and the means to load them and to hurt them.
+
+pub mod cluster;
+pub mod links;
