@@ -1,0 +1,31 @@
+//! What clients sent and got, and a checker that judges it against Sennit's nine promises.
+//!
+//! The checker knows nothing of servers. Stamps are opaque to it, and it derives causality from the
+//! history alone. `docs/HISTORY.md` gives the file format, the rules for recorders, and every check.
+//!
+//! ```
+//! use sennit_history::{Checker, Event, Header, Outcome, Stamp};
+//!
+//! let mut checker = Checker::new(Header::new(["east", "far"]));
+//! let (id, session, shards) = (1, 7, [3].into_iter().collect());
+//! let begun =
+//!     Event::AppendBegun { id, session, client: 1, region: 0, shards, digest: 9, keyed: false, writer: None };
+//! checker.record(1_000, &begun);
+//! checker.record(2_000, &Event::AppendEnded { id, session, outcome: Outcome::Acknowledged(Stamp(41)) });
+//! let report = checker.finish();
+//! assert!(report.is_clean(), "{report}");
+//! ```
+
+mod check;
+mod event;
+mod file;
+mod header;
+#[expect(dead_code, reason = "the checks on order, which come next, read the rest")]
+mod ledger;
+mod report;
+
+pub use check::{Checker, check};
+pub use event::{Ending, Event, Outcome, Region, Shards, Stamp, Start, Time, Until, Writer};
+pub use file::{FileError, HistoryReader, HistoryWriter, check_file};
+pub use header::{Bounds, Header};
+pub use report::{Evidence, Promise, Report, Violation};
