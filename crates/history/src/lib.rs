@@ -20,7 +20,6 @@ mod check;
 mod event;
 mod file;
 mod header;
-#[expect(dead_code, reason = "the checks on order, which come next, read the rest")]
 mod ledger;
 mod report;
 

@@ -1,6 +1,31 @@
 //! The checker: it files events as they come, and judges them at the end.
+//!
+//! ```text
+//! outcomes      what exists was sent, was not refused, and has a stamp of its own
+//! lineage       follows each reader and its bookmarks, linking entries that were neighbours
+//! chains        lays those links out, and says what each reader is still owed
+//! real_time     the chains agree with the clock, and readers from the end start where they should
+//! fences        a fenced writer changed nothing
+//! completeness  a read to the end is owed nothing that was `due`
+//! precedence    every reason for one entry to come before another; a `cycle` is a violation
+//! timed         waits and flows, against the `timeline` of faults
+//! ```
 
+mod chains;
+mod completeness;
+mod cycle;
+mod due;
+mod fences;
+mod lineage;
+mod links;
 mod outcomes;
+mod precedence;
+mod real_time;
+mod timed;
+mod timeline;
+
+use chains::Chains;
+use timeline::Timeline;
 
 use crate::ledger::Ledger;
 use crate::{Event, Header, Report, Time};
@@ -24,6 +49,16 @@ impl Checker {
     pub fn finish(self) -> Report {
         let Self { mut ledger, mut report } = self;
         outcomes::check(&mut ledger, &mut report);
+        let timeline = Timeline::new(&ledger);
+        // Once readers contradict each other there is no order to judge, and stories about it would mislead.
+        if let Some(trails) = lineage::follow(&ledger, &mut report) {
+            let chains = Chains::new(&ledger, trails);
+            real_time::check(&ledger, &chains, &mut report);
+            fences::check(&ledger, &chains, &timeline, &mut report);
+            completeness::check(&ledger, &chains, &timeline, &mut report);
+            precedence::check(&ledger, &chains, &mut report);
+            timed::check(&ledger, &chains, &timeline, &mut report);
+        }
         report.violations.sort_by_key(|violation| violation.promise);
         report
     }

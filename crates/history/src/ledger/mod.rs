@@ -12,7 +12,8 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-pub(crate) use appends::{Entry, Repeats};
+pub(crate) use appends::Entry;
+use appends::Repeats;
 pub(crate) use reads::Reader;
 
 use crate::{Event, Header, Promise, Region, Report, Shards, Time, Writer};

@@ -7,7 +7,7 @@ use super::{Ledger, NEVER, Step};
 use crate::{Ending, Promise, Region, Report, Stamp, Start, Time, Until};
 
 pub(crate) struct Reader {
-    session: Option<u32>,
+    pub session: Option<u32>,
     pub client: u32,
     pub region: Region,
     pub shards: Vec<u32>,
