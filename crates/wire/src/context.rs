@@ -26,6 +26,9 @@ pub struct Bookmark {
     /// The shards, as ascending inclusive ranges that do not touch. See [`shard_ranges`].
     pub shards: Vec<(Shard, Shard)>,
     pub delivered: PerOrigin<Stamp>,
+    /// Where a reader that did not begin at the beginning began, for origins that have delivered
+    /// nothing since. These are bounds and not entries, so no region waits to admit them.
+    pub began: PerOrigin<Stamp>,
 }
 
 /// Folds ascending shards into inclusive ranges.

@@ -80,6 +80,18 @@ impl From<u32> for Shard {
     }
 }
 
+impl From<&u32> for Shard {
+    fn from(number: &u32) -> Self {
+        Self(*number)
+    }
+}
+
+impl From<&Shard> for Shard {
+    fn from(shard: &Shard) -> Self {
+        *shard
+    }
+}
+
 /// The log that one origin wrote for one lane. Every region stores every stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
 pub struct Stream {

@@ -1,0 +1,155 @@
+//! The handle on one region, which sessions, readers and writers share.
+
+use std::fmt;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+
+use ring::rand::SystemRandom;
+use sennit_wire::{Cluster, Links, NodeInfo, Order, Origin, Rejection, Report, Stamp, Token};
+
+use crate::connection::{self, Dialer, Failure};
+use crate::driver::{self, Shared, State};
+use crate::machine::{self, FindLinks, GatherReports, GiveOrder, OpenWriter};
+use crate::{AppendKey, ClientOptions, ConnectError, OrderError, ReadError, Session, Writer, WriterError};
+
+/// Connections to every node of one region. Clones share them.
+///
+/// It closes once it and its sessions, readers and writers are dropped, and every append has its
+/// outcome.
+#[derive(Clone)]
+pub struct Client(Arc<Handle>);
+
+struct Handle {
+    shared: Arc<Shared>,
+    cluster: Arc<Cluster>,
+    origin: Origin,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.shared.with(|state, _| state.is_closing = true);
+    }
+}
+
+impl Client {
+    /// Waits until some node of the region has accepted the client.
+    pub async fn connect(options: ClientOptions) -> Result<Self, ConnectError> {
+        let timeout = options.connect_timeout;
+        let client = Self::start(options)?;
+        let settled = poll_fn(|context| {
+            let mut state = client.shared().state.lock();
+            state.connecting = Some(context.waker().clone());
+            let all_failed = state.lines.values().all(|line| line.failure.is_some());
+            let is_settled =
+                state.machine.has_met_region() || all_failed && lasting_failure(&state).is_some();
+            if is_settled { Poll::Ready(()) } else { Poll::Pending }
+        });
+        tokio::time::timeout(timeout, settled).await.ok();
+        client.check_connected().map(|()| client)
+    }
+
+    /// Connects in the background, so it succeeds even if the region is down. It must be called
+    /// inside a Tokio runtime.
+    pub fn start(options: ClientOptions) -> Result<Self, ConnectError> {
+        let origin = options.origin()?;
+        let ClientOptions { cluster, token, dial, tuning, .. } = options;
+        let tls = cluster.authority.as_deref().map(connection::trust).transpose()?;
+        let cluster = Arc::new(cluster);
+        let seed = ring::rand::generate(&SystemRandom::new()).expect("the system has randomness").expose();
+        let mut machine = machine::Client::new(cluster.clone(), origin, tuning, u64::from_le_bytes(seed));
+        if let Some(Ok(Token { grants, .. })) = token.as_deref().map(str::parse) {
+            machine.limit_appends_to(grants.append);
+        }
+        let shared = Arc::new(Shared::new(machine));
+        tokio::spawn(driver::drive(
+            shared.clone(),
+            Arc::new(Dialer { cluster: cluster.clone(), token, dial, tls }),
+        ));
+        Ok(Self(Arc::new(Handle { shared, cluster, origin })))
+    }
+
+    fn check_connected(&self) -> Result<(), ConnectError> {
+        let state = self.shared().state.lock();
+        if state.machine.has_met_region() {
+            return Ok(());
+        }
+        Err(lasting_failure(&state).unwrap_or_else(|| {
+            let reasons = state.lines.values().map(|line| match &line.failure {
+                Some(failure) => format!("{}: {failure}", line.name),
+                None => format!("{}: it is silent", line.name),
+            });
+            let reasons = reasons.collect::<Vec<_>>().join("; ");
+            ConnectError::Unreachable { region: self.region_name(self.origin()), reasons }
+        }))
+    }
+
+    /// A session that has seen nothing yet. It is cheap: make one for each user or request.
+    pub fn session(&self) -> Session {
+        Session::new(self.clone())
+    }
+
+    /// Opens a named writer, and fences all who opened that name in this region before.
+    pub async fn writer(&self, name: &str) -> Result<Writer, WriterError> {
+        Ok(Writer::new(self.clone(), self.shared().run(OpenWriter::new(name)).await?))
+    }
+
+    /// A key for one append. Store it before appending, and a restarted caller can safely try again.
+    pub fn new_key(&self) -> AppendKey {
+        self.shared().state.lock().machine.new_key()
+    }
+
+    /// An entry's cross-links: the newest epoch of each other region that comes before it.
+    pub async fn links(&self, stamp: Stamp) -> Result<Links, ReadError> {
+        self.shared().run(FindLinks::new(stamp)).await
+    }
+
+    /// Each node of the region, with its report if it gave one.
+    pub async fn reports(&self) -> Vec<(NodeInfo, Option<Report>)> {
+        self.shared().run(GatherReports::default()).await
+    }
+
+    /// Gives the region's controller an order, and waits until a report shows that it was taken.
+    pub async fn order(&self, order: Order) -> Result<(), OrderError> {
+        self.shared().run(GiveOrder::new(order)).await
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.0.cluster
+    }
+
+    /// The region that this client appends and reads in.
+    pub fn origin(&self) -> Origin {
+        self.0.origin
+    }
+
+    pub fn region_name(&self, origin: Origin) -> String {
+        machine::region_name(self.cluster(), origin)
+    }
+
+    #[inline]
+    pub(crate) fn shared(&self) -> &Shared {
+        &self.0.shared
+    }
+}
+
+/// A node's reason for turning the client away, if trying again will not help.
+fn lasting_failure(state: &State) -> Option<ConnectError> {
+    state.lines.values().find_map(|line| {
+        let node = line.name.clone();
+        match line.failure.as_ref()? {
+            Failure::Rejected(Rejection::Crowded) => None,
+            Failure::Rejected(rejection) => {
+                Some(ConnectError::Rejected { node, rejection: rejection.clone() })
+            }
+            Failure::Untrusted(reason) => Some(ConnectError::Untrusted { node, reason: reason.clone() }),
+            _ => None,
+        }
+    })
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Client({})", self.region_name(self.origin()))
+    }
+}

@@ -1,0 +1,259 @@
+//! One connection to one node: dialled, greeted, watched for silence, and dialled again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use sennit_wire::frame::{self, Framer, Front, MAX_FRAME_BYTES};
+use sennit_wire::{
+    Caller, Cluster, Greeting, Hello, MAX_HELLO_BYTES, Malformed, NodeId, NodeInfo, PROTOCOL_VERSION,
+    Rejection, Response, Wire,
+};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
+
+use crate::ConnectError;
+use crate::driver::Shared;
+
+const FIRST_REDIAL: Duration = Duration::from_millis(20);
+const LONGEST_REDIAL: Duration = Duration::from_millis(500);
+
+/// Dialling afresh is quicker than waiting out TCP's own backoff.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The machine pings every second, so a whole period of this length with no bytes means a dead line.
+const SILENCE: Duration = Duration::from_millis(2500);
+
+/// A quiet connection reads into a small buffer, and one that fills its buffer gets a larger one.
+const MIN_READ_BYTES: usize = 4 << 10;
+const MAX_READ_BYTES: usize = 64 << 10;
+
+const MAX_WRITE_CHUNKS: usize = 64;
+
+/// Why a connection ended, or could not be made.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error(transparent)]
+    Rejected(Rejection),
+    #[error("{0}")]
+    Untrusted(String),
+    #[error("it closed the connection")]
+    Closed,
+    #[error("it is silent")]
+    Silent,
+}
+
+/// What all of a client's connections have in common.
+pub struct Dialer {
+    pub cluster: Arc<Cluster>,
+    pub token: Option<String>,
+    /// Addresses by node name, where they differ from the listed ones.
+    pub dial: BTreeMap<String, String>,
+    pub tls: Option<TlsConnector>,
+}
+
+/// Trusts the cluster's own authority, and no other.
+pub fn trust(authority: &Path) -> Result<TlsConnector, ConnectError> {
+    let build = || -> Result<_, Box<dyn std::error::Error>> {
+        let mut roots = rustls::RootCertStore::empty();
+        for certificate in CertificateDer::pem_file_iter(authority)? {
+            roots.add(certificate?)?;
+        }
+        if roots.is_empty() {
+            return Err("it holds no certificate".into());
+        }
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only a C compiler")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let builder =
+            rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+        Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into())
+    };
+    build().map_err(|error| ConnectError::File { path: authority.into(), reason: error.to_string() })
+}
+
+pub async fn maintain(shared: Arc<Shared>, dialer: Arc<Dialer>, node: NodeInfo) {
+    let mut wait = FIRST_REDIAL;
+    loop {
+        let Err(failure) = connect(&shared, &dialer, &node).await;
+        tracing::debug!(node = node.name, %failure, "no connection");
+        let (was_connected, connecting) = shared.with(|state, now| {
+            state.machine.handle_disconnected(now, node.id);
+            let line = state.lines.entry(node.id).or_default();
+            line.queue.clear();
+            (line.failure.replace(failure).is_none(), state.connecting.take())
+        });
+        connecting.into_iter().for_each(Waker::wake);
+        wait = if was_connected { FIRST_REDIAL } else { LONGEST_REDIAL.min(wait * 2) };
+        sleep(wait.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
+    }
+}
+
+async fn connect(shared: &Shared, dialer: &Dialer, node: &NodeInfo) -> Result<Infallible, Failure> {
+    let address = dialer.dial.get(&node.name).unwrap_or(&node.address);
+    let mut socket = timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await.or(Err(Failure::Silent))??;
+    socket.set_nodelay(true)?;
+    let Some(tls) = &dialer.tls else {
+        let (input, output) = socket.split();
+        return converse(shared, dialer, node.id, input, output).await;
+    };
+    let name =
+        ServerName::try_from(node.name.clone()).map_err(|error| Failure::Untrusted(error.to_string()))?;
+    // Left to itself, rustls would read its socket 4 KiB at a time.
+    let socket = BufReader::with_capacity(MAX_READ_BYTES, socket);
+    let stream = timeout(SILENCE, tls.connect(name, socket)).await.or(Err(Failure::Silent))?;
+    let (input, output) = tokio::io::split(stream.map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData => Failure::Untrusted(error.to_string()),
+        _ => error.into(),
+    })?);
+    converse(shared, dialer, node.id, input, output).await
+}
+
+async fn converse(
+    shared: &Shared,
+    dialer: &Dialer,
+    node: NodeId,
+    input: impl AsyncRead + Unpin,
+    output: impl AsyncWrite + Unpin,
+) -> Result<Infallible, Failure> {
+    let mut framer = Framer::default();
+    framer.push(&Hello {
+        version: PROTOCOL_VERSION,
+        cluster: dialer.cluster.id,
+        layout: dialer.cluster.layout(),
+        callee: node,
+        caller: Caller::Client { token: dialer.token.clone() },
+    });
+    let heard = AtomicBool::new(false);
+    let watch = async {
+        loop {
+            sleep(SILENCE).await;
+            if !heard.swap(false, Ordering::Relaxed) {
+                return Err(Failure::Silent);
+            }
+        }
+    };
+    let input = Input { socket: input, buffer: BytesMut::new(), read_bytes: MIN_READ_BYTES, heard: &heard };
+    tokio::select! {
+        biased;
+        failure = send(shared, node, framer, output) => failure,
+        failure = receive(shared, node, input) => failure,
+        failure = watch => failure,
+    }
+}
+
+async fn send(
+    shared: &Shared,
+    node: NodeId,
+    mut framer: Framer,
+    mut output: impl AsyncWrite + Unpin,
+) -> Result<Infallible, Failure> {
+    let (mut requests, mut chunks) = (Vec::new(), VecDeque::<Bytes>::new());
+    loop {
+        chunks.extend(framer.drain());
+        while !chunks.is_empty() {
+            let slices: Vec<_> =
+                chunks.iter().take(MAX_WRITE_CHUNKS).map(|chunk| IoSlice::new(chunk)).collect();
+            let mut written = output.write_vectored(&slices).await?;
+            if written == 0 {
+                return Err(Failure::Closed);
+            }
+            while let Some(chunk) = chunks.front_mut() {
+                if written < chunk.len() {
+                    chunk.advance(written);
+                    break;
+                }
+                written -= chunk.len();
+                chunks.pop_front();
+            }
+        }
+        output.flush().await?;
+        poll_fn(|context| {
+            let mut state = shared.state.lock();
+            let line = state.lines.entry(node).or_default();
+            if line.queue.is_empty() {
+                line.waker = Some(context.waker().clone());
+                return Poll::Pending;
+            }
+            std::mem::swap(&mut line.queue, &mut requests);
+            Poll::Ready(())
+        })
+        .await;
+        for request in requests.drain(..) {
+            framer.push(&request);
+        }
+    }
+}
+
+struct Input<'a, R> {
+    socket: R,
+    buffer: BytesMut,
+    read_bytes: usize,
+    heard: &'a AtomicBool,
+}
+
+impl<R: AsyncRead + Unpin> Input<'_, R> {
+    async fn next(&mut self, max_bytes: usize) -> Result<Bytes, Failure> {
+        loop {
+            let missing = match frame::take(&mut self.buffer, max_bytes)? {
+                Front::Message(message) => return Ok(message),
+                Front::Short(missing) => missing,
+            };
+            if self.buffer.capacity() - self.buffer.len() < missing.max(MIN_READ_BYTES / 4) {
+                self.buffer.reserve(missing + self.read_bytes);
+            }
+            let read = self.socket.read_buf(&mut self.buffer).await?;
+            if read == 0 {
+                return Err(Failure::Closed);
+            }
+            self.read_bytes = (2 * read).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
+            self.heard.store(true, Ordering::Relaxed);
+        }
+    }
+}
+
+async fn receive(
+    shared: &Shared,
+    node: NodeId,
+    mut input: Input<'_, impl AsyncRead + Unpin>,
+) -> Result<Infallible, Failure> {
+    if let Greeting::Rejected(rejection) = Greeting::from_bytes(input.next(MAX_HELLO_BYTES).await?)? {
+        return Err(Failure::Rejected(rejection));
+    }
+    shared.with(|state, now| {
+        state.lines.entry(node).or_default().failure = None;
+        state.machine.handle_connected(now, node);
+        state.machine.advance(now);
+    });
+    let mut responses = Vec::new();
+    loop {
+        responses.push(Response::from_bytes(input.next(MAX_FRAME_BYTES).await?)?);
+        while let Front::Message(message) = frame::take(&mut input.buffer, MAX_FRAME_BYTES)? {
+            responses.push(Response::from_bytes(message)?);
+        }
+        let may_name_nodes = responses.iter().any(|response| matches!(response, Response::Routes(_)));
+        let connecting = shared.with(|state, now| {
+            responses.drain(..).for_each(|response| state.machine.handle_response(now, node, response));
+            state.machine.advance(now);
+            state.connecting.take()
+        });
+        connecting.into_iter().for_each(Waker::wake);
+        if may_name_nodes {
+            shared.rouse.notify_one();
+        }
+    }
+}

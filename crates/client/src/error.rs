@@ -1,0 +1,148 @@
+//! What can go wrong, and what to do about it.
+
+use std::path::PathBuf;
+
+use sennit_wire::{Lane, Malformed, Refusal, Rejection, Shard, Stamp};
+use thiserror::Error;
+
+/// An append that was not acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+pub enum AppendError {
+    /// It is not in the log, and it never will be.
+    #[error("not appended: {0}")]
+    Refused(Refused),
+    /// It may be in the log, now or later. Sending it again may duplicate it, unless it has a key
+    /// or comes from a named writer.
+    #[error("the append's outcome is unknown: {0}")]
+    Unknown(Unknown),
+}
+
+impl AppendError {
+    /// Whether the append definitely did not happen.
+    pub fn is_definite(&self) -> bool {
+        matches!(self, Self::Refused(_))
+    }
+
+    /// The rule that the append broke, if it broke one.
+    pub fn refusal(&self) -> Option<Refusal> {
+        match self {
+            Self::Refused(Refused::Because(refusal)) => Some(*refusal),
+            _ => None,
+        }
+    }
+}
+
+impl From<Refusal> for AppendError {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(Refused::Because(refusal))
+    }
+}
+
+/// Why an append definitely did not happen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+pub enum Refused {
+    #[error(transparent)]
+    Because(Refusal),
+    #[error("lane {0} could not be reached in time, so it was never sent; see `sennit status`")]
+    NeverSent(Lane),
+    #[error("number {0} is used; a writer's numbers must rise from 1, and skip those that were committed")]
+    StaleNumber(u64),
+    #[error("the key was made in another region; a retry must go to the same region")]
+    ForeignKey,
+}
+
+/// Why nobody can say whether an append happened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+pub enum Unknown {
+    #[error("it was sent, but lane {0} did not answer in time; see `sennit status`")]
+    TimedOut(Lane),
+    #[error("it is too old for the lane to remember; read the shard to learn whether it is there")]
+    TooOld,
+}
+
+#[derive(Debug, Error)]
+pub enum ConnectError {
+    #[error("cannot read {}: {reason}", path.display())]
+    File { path: PathBuf, reason: String },
+    #[error("the cluster file is mistaken: {0}")]
+    BadCluster(String),
+    #[error("there is no region called {name}; the regions are {}", known.join(", "))]
+    UnknownRegion { name: String, known: Vec<String> },
+    #[error("{node} turned the client away: {rejection}")]
+    Rejected { node: String, rejection: Rejection },
+    #[error("TLS with {node} failed: {reason}; check the authority in the cluster file")]
+    Untrusted { node: String, reason: String },
+    #[error("no node of {region} answered ({reasons}); is the cluster running?")]
+    Unreachable { region: String, reasons: String },
+}
+
+/// A context, or the place that a bookmark names, cannot be honoured.
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum ContextError {
+    #[error("it comes from another cluster")]
+    OtherCluster,
+    #[error("it names stamp {0}, which this cluster never issued; it is forged or damaged")]
+    Forged(Stamp),
+    #[error("stamp {stamp} from {region} has not reached this region; try again, or see `sennit status`")]
+    NotYetHere { region: String, stamp: Stamp },
+    #[error("the region did not answer in time; see `sennit status`")]
+    Unavailable,
+    #[error(transparent)]
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum ReadError {
+    #[error("a read must name at least one shard")]
+    NoShards,
+    #[error("there is no shard {0}")]
+    UnknownShard(Shard),
+    #[error("the bookmark is for other shards; use it with the shards that it was taken on")]
+    OtherShards,
+    #[error("the bookmark cannot be used: {0}")]
+    Bookmark(ContextError),
+    #[error(
+        "retention has dropped entries from {region} that this reader had yet to get; \
+         start again from the oldest entry, or retain more"
+    )]
+    Trimmed { region: String },
+    #[error("this region has no entry stamped {0}")]
+    UnknownStamp(Stamp),
+    #[error("the token does not grant reading these shards")]
+    Forbidden,
+    #[error("lane {0} did not answer in time; see `sennit status`")]
+    Unavailable(Lane),
+    #[error("a node sent a page that cannot be right: {0}")]
+    Corrupt(#[from] Malformed),
+    #[error(transparent)]
+    Refused(Refusal),
+}
+
+impl From<Refusal> for ReadError {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Forbidden => Self::Forbidden,
+            Refusal::UnknownShard(shard) => Self::UnknownShard(shard),
+            other => Self::Refused(other),
+        }
+    }
+}
+
+/// A named writer could not be opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+pub enum WriterError {
+    #[error("the same name was opened elsewhere at the same time, and that one won")]
+    LostRace,
+    #[error("lane {0} did not answer in time, and every lane must; see `sennit status`")]
+    Unavailable(Lane),
+    #[error(transparent)]
+    Refused(Refusal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+pub enum OrderError {
+    #[error("the order has not been seen to take effect, though it still may; see `sennit status`")]
+    Unconfirmed,
+    #[error(transparent)]
+    Refused(Refusal),
+}

@@ -1,0 +1,68 @@
+//! Keys, which let a caller repeat an append after it has lost its client.
+
+use std::fmt;
+use std::str::FromStr;
+
+use ring::digest::{SHA256, digest};
+use sennit_wire::{Key, Malformed, Origin, Stamp};
+
+/// Appends with the same key and shards happen once, and all get the first one's stamp.
+///
+/// A lane remembers only its most recent keys. One from [`Client::new_key`](crate::Client::new_key)
+/// knows when it was made, so a repeat that comes too late is answered "too old". One made from a
+/// name does not, and a repeat that comes too late is appended again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct AppendKey {
+    hash: (u64, u64),
+    made: Option<(Origin, Stamp)>,
+}
+
+/// 128 bits of SHA-256.
+pub fn hash(bytes: &[u8]) -> (u64, u64) {
+    let digest = digest(&SHA256, bytes);
+    let (words, _) = digest.as_ref().as_chunks();
+    (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
+}
+
+impl AppendKey {
+    pub fn from_name(name: impl AsRef<[u8]>) -> Self {
+        Self { hash: hash(name.as_ref()), made: None }
+    }
+
+    pub(super) fn new(hash: (u64, u64), origin: Origin, since: Stamp) -> Self {
+        Self { hash, made: Some((origin, since)) }
+    }
+
+    /// None if the key was made in another region. `since` is lowered to the append's `after` when
+    /// it is sent, which errs toward "too old", and dates a key that has no date.
+    pub(super) fn in_region(&self, local: Origin) -> Option<Key> {
+        let (origin, since) = self.made.unwrap_or((local, Stamp::MAX));
+        (origin == local).then_some(Key { hash: self.hash, since })
+    }
+}
+
+impl fmt::Display for AppendKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "k1-{:016x}{:016x}", self.hash.0, self.hash.1)?;
+        self.made.map_or(Ok(()), |(origin, since)| write!(f, "-{origin}-{since}"))
+    }
+}
+
+impl FromStr for AppendKey {
+    type Err = Malformed;
+
+    fn from_str(text: &str) -> Result<Self, Malformed> {
+        let parse = || {
+            let (hash, made) = match text.trim().split('-').collect::<Vec<_>>()[..] {
+                ["k1", hash] => (hash, None),
+                ["k1", hash, origin, since] => {
+                    (hash, Some((Origin(origin.parse().ok()?), since.parse().ok()?)))
+                }
+                _ => return None,
+            };
+            let hash = u128::from_str_radix(hash, 16).ok().filter(|_| hash.len() == 32)?;
+            Some(Self { hash: ((hash >> 64) as u64, hash as u64), made })
+        };
+        parse().ok_or(Malformed("this is not an append key, or it is damaged"))
+    }
+}

@@ -1,0 +1,78 @@
+//! An append's outcome, shared by all the entries of its batch so that none needs one of its own.
+
+use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll, Waker};
+
+use parking_lot::Mutex;
+use sennit_wire::Stamp;
+
+use crate::AppendError;
+use crate::machine::Session;
+
+#[derive(Debug, Default)]
+pub struct Ticket {
+    /// The stamp of the batch's first entry.
+    outcome: OnceLock<Result<Stamp, AppendError>>,
+    waiting: Mutex<Vec<Waker>>,
+}
+
+impl Ticket {
+    pub fn settle(&self, outcome: Result<Stamp, AppendError>, wakers: &mut Vec<Waker>) {
+        self.outcome.set(outcome).expect("an append is settled once");
+        wakers.append(&mut self.waiting.lock());
+    }
+}
+
+/// An append that has been submitted. It goes ahead whether or not this is awaited or kept.
+#[derive(Debug)]
+pub struct Pending {
+    ticket: Arc<Ticket>,
+    session: Session,
+    /// The entry's place in its batch.
+    place: u32,
+    /// Where in the ticket's list this one's waker is.
+    waker: Option<u32>,
+}
+
+impl Pending {
+    #[inline]
+    pub(super) fn new(ticket: &Arc<Ticket>, place: u32, session: &Session) -> Self {
+        Self { ticket: ticket.clone(), session: session.clone(), place, waker: None }
+    }
+
+    pub(super) fn failed(error: impl Into<AppendError>, session: &Session) -> Self {
+        Self::new(&Arc::new(Ticket { outcome: Err(error.into()).into(), ..Ticket::default() }), 0, session)
+    }
+
+    /// The outcome, if it is known. Seeing a stamp adds it to the session's context.
+    #[inline]
+    pub fn try_result(&self) -> Option<Result<Stamp, AppendError>> {
+        let outcome = self.ticket.outcome.get()?.map(|first| first.plus(self.place.into()));
+        Some(outcome.inspect(|stamp| self.session.see(*stamp)))
+    }
+}
+
+impl Future for Pending {
+    type Output = Result<Stamp, AppendError>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let this = self.get_mut();
+        if let Some(outcome) = this.try_result() {
+            return Poll::Ready(outcome);
+        }
+        let mut waiting = this.ticket.waiting.lock();
+        // The ticket may have been settled, and its list emptied, since the look above.
+        if let Some(outcome) = this.try_result() {
+            return Poll::Ready(outcome);
+        }
+        match this.waker {
+            Some(place) => waiting[place as usize].clone_from(context.waker()),
+            None => {
+                this.waker = Some(waiting.len() as u32);
+                waiting.push(context.waker().clone());
+            }
+        }
+        Poll::Pending
+    }
+}

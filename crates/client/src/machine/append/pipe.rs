@@ -1,0 +1,141 @@
+//! All that one writer has under way to one lane: the batch being filled, and its two windows.
+//!
+//! Batching is natural. An entry to a quiet lane goes at once, and while the lane is busy with
+//! earlier batches the next one grows.
+
+use std::sync::Arc;
+
+use sennit_wire::{
+    Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Sequence, Shard, Time, WriterId, put_batch_entry,
+};
+
+use super::pending::{Pending, Ticket};
+use super::window::{Parcel, Window};
+use crate::machine::view::View;
+use crate::machine::{Session, Tuning};
+
+/// The most that a shard and a length take in a batch.
+const ENTRY_PREFIX_BYTES: usize = 8;
+
+/// The room that an entry takes beyond its data.
+pub const ENTRY_OVERHEAD_BYTES: usize = 16;
+
+/// A batch fails at its first entry's deadline. So that the last entry has most of its own time, a
+/// batch takes no more once this fraction of that time has gone.
+const OPEN_FRACTION: u32 = 32;
+
+struct OpenBatch {
+    encoded: Vec<u8>,
+    limit_bytes: usize,
+    entries: u32,
+    room_bytes: usize,
+    number: u64,
+    opened: Time,
+    ticket: Arc<Ticket>,
+}
+
+pub struct Pipe {
+    lane: Lane,
+    open: Option<OpenBatch>,
+    pub batches: Window,
+    pub atomics: Window,
+    /// The size of the last batch, which is the best guess at the next.
+    last_bytes: usize,
+    /// It is on the list for the next advance.
+    pub is_stirred: bool,
+}
+
+impl Pipe {
+    pub fn new(writer: WriterId, lane: Lane) -> Self {
+        Self {
+            lane,
+            open: None,
+            batches: Window::new(writer, lane, Sequence::Batches),
+            atomics: Window::new(writer, lane, Sequence::Atomics),
+            last_bytes: 0,
+            is_stirred: false,
+        }
+    }
+
+    pub fn window(&mut self, sequence: Sequence) -> &mut Window {
+        match sequence {
+            Sequence::Batches => &mut self.batches,
+            Sequence::Atomics => &mut self.atomics,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_none() && self.batches.is_empty() && self.atomics.is_empty()
+    }
+
+    /// Adds an entry to the open batch, if there is one and the entry fits.
+    #[inline]
+    pub fn join(&mut self, session: &Session, number: u64, shard: Shard, data: &[u8]) -> Option<Pending> {
+        let open = self.open.as_mut()?;
+        let fits = open.encoded.len() + ENTRY_PREFIX_BYTES + data.len() <= open.limit_bytes
+            && (open.entries as usize) < MAX_BATCH_ENTRIES;
+        if !fits && open.entries > 0 {
+            return None;
+        }
+        put_batch_entry(&mut open.encoded, shard, data);
+        open.entries += 1;
+        open.room_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
+        open.number = number;
+        Some(Pending::new(&open.ticket, open.entries - 1, session))
+    }
+
+    /// Closes the open batch and opens another, which takes a first entry of any size.
+    pub fn begin_batch(&mut self, now: Time, first_bytes: usize, tuning: &Tuning) {
+        self.close_batch(tuning);
+        let limit_bytes = tuning.batch_bytes.min(MAX_BATCH_BYTES);
+        let guess = (self.last_bytes + self.last_bytes / 2).min(limit_bytes);
+        self.open = Some(OpenBatch {
+            encoded: Vec::with_capacity(guess.max(first_bytes + ENTRY_PREFIX_BYTES)),
+            limit_bytes,
+            entries: 0,
+            room_bytes: 0,
+            number: 0,
+            opened: now,
+            ticket: Arc::default(),
+        });
+    }
+
+    pub fn close_batch(&mut self, tuning: &Tuning) {
+        let Some(open) = self.open.take() else { return };
+        self.last_bytes = open.encoded.len();
+        self.batches.waiting.push_back(Parcel {
+            body: Body::Batch(open.encoded.into()),
+            number: open.number,
+            entries: open.entries,
+            bytes: open.room_bytes,
+            deadline: open.opened + tuning.timeout,
+            ticket: open.ticket,
+        });
+    }
+
+    /// When the open batch is to be closed, unless it fills first.
+    fn close_at(&self, has_head: bool, tuning: &Tuning) -> Time {
+        let Some(open) = &self.open else { return Time::NEVER };
+        let in_flight = self.batches.in_flight();
+        if !has_head || !self.batches.is_clear() || in_flight >= tuning.batches_in_flight.max(1) {
+            open.opened + tuning.timeout / OPEN_FRACTION
+        } else if in_flight > 0 {
+            open.opened + tuning.linger
+        } else {
+            open.opened
+        }
+    }
+
+    /// Sends what can be sent, and returns when to look again.
+    pub fn transmit(&mut self, now: Time, view: &mut View) -> Time {
+        // Without a fresh `after`, a lane that has forgotten any writer would call this one too old.
+        let head = view.head(self.lane).filter(|_| view.has_pong);
+        self.batches.transmit(now, head, view);
+        if now >= self.close_at(head.is_some(), &view.tuning) {
+            self.close_batch(&view.tuning);
+            self.batches.transmit(now, head, view);
+        }
+        self.atomics.transmit(now, head, view);
+        self.close_at(head.is_some(), &view.tuning).min(self.batches.wake_at()).min(self.atomics.wake_at())
+    }
+}

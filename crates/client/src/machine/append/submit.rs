@@ -1,0 +1,200 @@
+//! The ways in for an append. Each checks it, finds it room and queues it; none sends anything.
+
+use std::sync::Arc;
+use std::task::Waker;
+
+use bytes::Bytes;
+use sennit_wire::{Body, Key, Lane, Refusal, Shard, ShardRanges, Shards, Time, WriterId};
+
+use super::pipe::ENTRY_OVERHEAD_BYTES;
+use super::{AppendKey, NamedWriter, NoRoom, Parcel, Pending, Writer, key};
+use crate::machine::{Client, Session};
+use crate::{AppendError, Refused};
+
+/// The room that an atomic append takes beyond its data.
+const ATOMIC_OVERHEAD_BYTES: usize = 256;
+
+/// Who an append is from.
+#[derive(Clone, Copy)]
+struct Sender<'a> {
+    session: &'a Session,
+    writer: WriterId,
+    number: u64,
+}
+
+impl Client {
+    /// The common case of [`Self::submit`] under load, which needs neither the time nor an
+    /// [advance](Self::advance): the entry joins a batch that is already waiting.
+    #[inline]
+    pub fn join_batch(&mut self, session: &Session, shard: Shard, data: &[u8]) -> Option<Pending> {
+        self.check_entry(shard, data).ok()?;
+        let (appends, lane) = (&mut self.appends, self.view.layout.lane_of(shard));
+        appends.room.check(lane).ok()?;
+        let pending = appends.pipe(appends.own, lane)?.join(session, 0, shard, data)?;
+        appends.room.take(lane, data.len() + ENTRY_OVERHEAD_BYTES);
+        Some(pending)
+    }
+
+    /// Entries submitted to one shard keep their order. A mistaken one comes back already failed.
+    pub fn submit(
+        &mut self,
+        now: Time,
+        session: &Session,
+        shard: Shard,
+        data: &[u8],
+    ) -> Result<Pending, NoRoom> {
+        self.queue_entry(now, Sender { session, writer: self.appends.own, number: 0 }, shard, data)
+    }
+
+    /// Submits one entry to all of `shards`, given in any order.
+    pub fn submit_atomic(
+        &mut self,
+        now: Time,
+        session: &Session,
+        shards: &[Shard],
+        key: Option<&AppendKey>,
+        data: &[u8],
+    ) -> Result<Pending, NoRoom> {
+        let key = match key.map(|key| key.in_region(self.view.origin)) {
+            Some(None) => return Ok(Pending::failed(AppendError::Refused(Refused::ForeignKey), session)),
+            key => key.flatten(),
+        };
+        self.queue_atomic(now, Sender { session, writer: self.appends.own, number: 0 }, shards, key, data)
+    }
+
+    /// Submits a named writer's entry, to one shard or several.
+    pub fn submit_numbered(
+        &mut self,
+        now: Time,
+        named: &NamedWriter,
+        number: u64,
+        shards: &[Shard],
+        data: &[u8],
+    ) -> Result<Pending, NoRoom> {
+        let (id, session) = (named.id(), named.session());
+        let writer =
+            self.appends.writers.entry(id).or_insert_with(|| Writer::new(id, self.view.layout.lanes));
+        if let Some(refusal) = writer.stopped {
+            return Ok(Pending::failed(refusal, session));
+        }
+        if number <= writer.last_number || named.was_committed(number, shards) != Some(false) {
+            return Ok(Pending::failed(AppendError::Refused(Refused::StaleNumber(number)), session));
+        }
+        let sender = Sender { session, writer: id, number };
+        let pending = match shards {
+            [shard] => self.queue_entry(now, sender, *shard, data),
+            _ => self.queue_atomic(now, sender, shards, None, data),
+        }?;
+        self.appends.writers.entry(id).and_modify(|writer| writer.last_number = number);
+        Ok(pending)
+    }
+
+    /// Lets the client forget a named writer once its appends are settled. It must submit no more.
+    pub fn close_writer(&mut self, named: &NamedWriter) {
+        self.appends.writers.entry(named.id()).and_modify(|writer| writer.is_closed = true);
+        self.appends.next_due = Time::default();
+    }
+
+    /// Refuses entries for other shards here, since a node would refuse the whole of their batch.
+    pub fn limit_appends_to(&mut self, granted: ShardRanges) {
+        self.appends.granted = granted;
+    }
+
+    /// A key that no other append has, and that knows when it was made.
+    pub fn new_key(&mut self) -> AppendKey {
+        self.appends.keys_made += 1;
+        let unique = [self.appends.own.key, self.appends.keys_made].map(u64::to_le_bytes);
+        AppendKey::new(key::hash(unique.as_flattened()), self.view.origin, self.view.after)
+    }
+
+    /// Has [`Self::take_wakers`] give `waker` when the lane has room.
+    pub fn wake_on_room(&mut self, NoRoom(lane): NoRoom, waker: &Waker) {
+        self.appends.room.wait(lane, waker, &mut self.view.wakers);
+    }
+
+    /// Whether every append that was submitted has its outcome.
+    pub fn is_settled(&self) -> bool {
+        self.appends.room.is_empty()
+    }
+
+    fn queue_entry(
+        &mut self,
+        now: Time,
+        sender: Sender,
+        shard: Shard,
+        data: &[u8],
+    ) -> Result<Pending, NoRoom> {
+        let Sender { session, writer, number } = sender;
+        let lane = self.view.layout.lane_of(shard);
+        if let Err(refusal) = self.check_entry(shard, data).and_then(|()| self.check_disk(now, lane)) {
+            return Ok(self.refuse(sender, refusal));
+        }
+        self.appends.room.check(lane)?;
+        self.appends.room.take(lane, data.len() + ENTRY_OVERHEAD_BYTES);
+        let pipe = self.appends.pipe(writer, lane).expect("the writer is open");
+        if let Some(pending) = pipe.join(session, number, shard, data) {
+            return Ok(pending);
+        }
+        pipe.begin_batch(now, data.len(), &self.view.tuning);
+        let pending = pipe.join(session, number, shard, data).expect("an empty batch takes any entry");
+        self.appends.stir(writer, lane);
+        Ok(pending)
+    }
+
+    fn queue_atomic(
+        &mut self,
+        now: Time,
+        sender: Sender,
+        shards: &[Shard],
+        key: Option<Key>,
+        data: &[u8],
+    ) -> Result<Pending, NoRoom> {
+        let Sender { session, writer, number } = sender;
+        let mut shards = Shards::from_slice(shards);
+        shards.sort_unstable();
+        let granted = shards.iter().try_for_each(|shard| self.check_entry(*shard, data));
+        if let Err(refusal) = self.view.layout.check_atomic(&shards, data).and(granted) {
+            return Ok(self.refuse(sender, refusal));
+        }
+        let lane = self.view.layout.decider(writer, key, &shards);
+        // A keyed append may be a repeat of one that happened, which only its lane can say.
+        if key.is_none()
+            && let Err(refusal) = self.check_disk(now, lane)
+        {
+            return Ok(self.refuse(sender, refusal));
+        }
+        self.appends.room.check(lane)?;
+        let parcel = Parcel {
+            body: Body::Atomic { shards, key, data: Bytes::copy_from_slice(data) },
+            number,
+            entries: 1,
+            bytes: data.len() + ATOMIC_OVERHEAD_BYTES,
+            deadline: now + self.view.tuning.timeout,
+            ticket: Arc::default(),
+        };
+        let pending = Pending::new(&parcel.ticket, 0, session);
+        self.appends.room.take(lane, parcel.bytes);
+        self.appends.pipe(writer, lane).expect("the writer is open").atomics.waiting.push_back(parcel);
+        self.appends.stir(writer, lane);
+        Ok(pending)
+    }
+
+    #[inline]
+    fn check_entry(&self, shard: Shard, data: &[u8]) -> Result<(), Refusal> {
+        self.view.layout.check_entry(shard, data)?;
+        if self.appends.granted.contains(shard) { Ok(()) } else { Err(Refusal::Forbidden) }
+    }
+
+    fn check_disk(&mut self, now: Time, lane: Lane) -> Result<(), Refusal> {
+        if now < self.appends.room.lane(lane).disk_full_until { Err(Refusal::DiskFull) } else { Ok(()) }
+    }
+
+    /// What a named writer has already queued came before this, and so goes ahead.
+    fn refuse(&mut self, sender: Sender, refusal: Refusal) -> Pending {
+        if sender.writer != self.appends.own {
+            let stop = |writer: &mut Writer| writer.stopped = Some(Refusal::Interrupted);
+            self.appends.writers.entry(sender.writer).and_modify(stop);
+        }
+        Pending::failed(refusal, sender.session)
+    }
+}

@@ -1,0 +1,189 @@
+//! One sequence of one writer to one lane: serials, retries and deadlines.
+//!
+//! ```text
+//!  first                        first + sent.len()
+//!    │ sent: ▣ ▢ ▣ ▣ ▢ ▣          │ waiting: ▣ ▣ ▣          ▢ answered out of order
+//! ```
+//!
+//! An append gets its serial and its `after` when it is first sent. One that never was has used no
+//! serial, and can be failed for certain.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use sennit_wire::{
+    Append, AppendId, Body, Lane, NodeId, Request, Sequence, Stamp, Time, WRITER_WINDOW, WriterId,
+};
+
+use super::pending::Ticket;
+use crate::machine::view::{SHORT_WAIT, View};
+
+/// A batch or an atomic append, whole and ready to go.
+pub struct Parcel {
+    pub body: Body,
+    pub number: u64,
+    pub entries: u32,
+    /// The room that it takes.
+    pub bytes: usize,
+    pub deadline: Time,
+    pub ticket: Arc<Ticket>,
+}
+
+struct Sent {
+    parcel: Parcel,
+    after: Stamp,
+}
+
+pub struct Window {
+    writer: WriterId,
+    lane: Lane,
+    sequence: Sequence,
+    first: u64,
+    /// The front is always unanswered.
+    sent: VecDeque<Option<Sent>>,
+    in_flight: usize,
+    pub waiting: VecDeque<Parcel>,
+    /// A named writer's failed batch. Settling it would let the lane take later ones past the gap.
+    stuck_at: Option<u64>,
+    resend_at: Time,
+    /// Resends since the front last moved.
+    resends: u32,
+    /// The head has dropped a batch, so new ones would only fall into the gap.
+    is_paused: bool,
+}
+
+impl Window {
+    pub fn new(writer: WriterId, lane: Lane, sequence: Sequence) -> Self {
+        Self {
+            writer,
+            lane,
+            sequence,
+            first: 0,
+            sent: VecDeque::new(),
+            in_flight: 0,
+            waiting: VecDeque::new(),
+            stuck_at: None,
+            resend_at: Time::NEVER,
+            resends: 0,
+            is_paused: false,
+        }
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sent.is_empty() && self.waiting.is_empty()
+    }
+
+    /// Whether a parcel added now would go at once, given a head to send it to.
+    pub fn is_clear(&self) -> bool {
+        self.waiting.is_empty() && self.has_serial()
+    }
+
+    fn has_serial(&self) -> bool {
+        !self.is_paused && (self.sent.len() as u64) < WRITER_WINDOW
+    }
+
+    /// Sends again what is due, and then sends what is waiting.
+    pub fn transmit(&mut self, now: Time, head: Option<NodeId>, view: &mut View) {
+        let Some(head) = head else {
+            // New routes or a new connection will ask for a resend.
+            self.resend_at = Time::NEVER;
+            return;
+        };
+        if now >= self.resend_at {
+            (0..self.sent.len()).for_each(|place| self.send(place, head, view));
+            self.resends += 1;
+            self.is_paused = false;
+            self.resend_at = now + view.backoff(view.tuning.resend_after, self.resends.min(3));
+        }
+        while self.has_serial()
+            && let Some(mut parcel) = self.waiting.pop_front()
+        {
+            if let Body::Atomic { key: Some(key), .. } = &mut parcel.body {
+                key.since = key.since.min(view.after);
+            }
+            if self.sent.is_empty() {
+                self.resend_at = now + view.backoff(view.tuning.resend_after, 0);
+            }
+            self.sent.push_back(Some(Sent { parcel, after: view.after }));
+            self.in_flight += 1;
+            self.send(self.sent.len() - 1, head, view);
+        }
+    }
+
+    fn send(&self, place: usize, head: NodeId, view: &mut View) {
+        let Some(Sent { parcel, after }) = &self.sent[place] else { return };
+        let append = Append {
+            lane: self.lane,
+            id: AppendId { writer: self.writer, sequence: self.sequence, serial: self.first + place as u64 },
+            settled: self.stuck_at.map_or(self.first, |stuck| stuck.min(self.first)),
+            after: *after,
+            number: parcel.number,
+            body: parcel.body.clone(),
+        };
+        view.outbox.push_back((head, Request::Append(append)));
+    }
+
+    /// Stops sending `serial`, and returns its parcel unless it was settled before.
+    pub fn settle(&mut self, now: Time, serial: u64, succeeded: bool, view: &mut View) -> Option<Parcel> {
+        let place = usize::try_from(serial.checked_sub(self.first)?).ok()?;
+        let parcel = self.sent.get_mut(place)?.take()?.parcel;
+        self.in_flight -= 1;
+        if !succeeded && self.writer.incarnation != 0 && self.sequence == Sequence::Batches {
+            self.stuck_at = Some(self.stuck_at.map_or(serial, |stuck| stuck.min(serial)));
+        }
+        while let Some(None) = self.sent.front() {
+            self.sent.pop_front();
+            self.first += 1;
+        }
+        if self.sent.is_empty() {
+            (self.resend_at, self.resends, self.is_paused) = (Time::NEVER, 0, false);
+        } else if place == 0 && succeeded {
+            // Only the front counts as progress: later answers must not hide that its own was lost.
+            self.resends = 0;
+            if !self.is_paused && self.resend_at > now {
+                self.resend_at = now + view.backoff(view.tuning.resend_after, 0);
+            }
+        }
+        Some(parcel)
+    }
+
+    /// The oldest parcel if its time is up, and whether it was ever sent.
+    pub fn pop_expired(&mut self, now: Time, view: &mut View) -> Option<(Parcel, bool)> {
+        if now < self.deadline() {
+            None
+        } else if self.sent.is_empty() {
+            Some((self.waiting.pop_front()?, false))
+        } else {
+            Some((self.settle(now, self.first, false, view)?, true))
+        }
+    }
+
+    /// Deadlines rise along the window, so the first is the earliest.
+    fn deadline(&self) -> Time {
+        let sent = self.sent.front().and_then(Option::as_ref).map(|sent| &sent.parcel);
+        sent.or(self.waiting.front()).map_or(Time::NEVER, |parcel| parcel.deadline)
+    }
+
+    /// The head is new, or the way to it is.
+    pub fn resend(&mut self, now: Time) {
+        if !self.sent.is_empty() {
+            (self.resend_at, self.resends) = (now, 0);
+        }
+    }
+
+    /// The head has said "not now".
+    pub fn back_off(&mut self, now: Time, view: &mut View) {
+        if !self.sent.is_empty() {
+            self.resend_at = self.resend_at.min(now + view.backoff(SHORT_WAIT, self.resends.min(5)));
+            self.is_paused = self.sequence == Sequence::Batches;
+        }
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.resend_at.min(self.deadline())
+    }
+}

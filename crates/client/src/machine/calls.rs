@@ -1,0 +1,298 @@
+//! Calls: requests other than appends, routed and repeated until they are answered.
+//!
+//! Each call belongs to a mailbox, which stands for one errand or reader. An answer stays with its
+//! call until the owner comes for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::task::Waker;
+use std::time::Duration;
+
+use sennit_wire::{Lane, NodeId, Read, ReadAnswer, ReadId, Request, Response, Stamp, Time};
+
+use super::view::{Reach, SHORT_WAIT, View};
+
+/// A replica answers a waiting read within about two seconds, with nothing if need be.
+const WAITING_READ_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Names the calls and the alarm of one errand or reader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mailbox(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CallId(u64);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Target {
+    Head(Lane),
+    Replica(Lane),
+    Node(NodeId),
+}
+
+#[derive(Default)]
+struct Owner {
+    calls: BTreeSet<CallId>,
+    alarm: Option<Time>,
+    waker: Option<Waker>,
+}
+
+struct Call {
+    mailbox: Mailbox,
+    target: Target,
+    /// Absent once it is answered.
+    request: Option<Request>,
+    answer: Option<Response>,
+    sent_to: Option<NodeId>,
+    sends: u32,
+    due: Time,
+    /// For a read: which replica to try, counted from the head.
+    turn: usize,
+    /// For a read: every serial from this one on has the same seek, so any of their pages will do.
+    first_serial: u64,
+}
+
+pub struct Calls {
+    owners: BTreeMap<Mailbox, Owner>,
+    calls: BTreeMap<CallId, Call>,
+    alarms: BTreeSet<(Time, Mailbox)>,
+    /// No call is due before this.
+    next_due: Time,
+    last_id: u64,
+}
+
+impl Call {
+    fn send(&mut self, now: Time, view: &mut View) {
+        let Some(request) = &mut self.request else { return };
+        let connected = |node: &NodeId| view.reach(*node) == Reach::Connected;
+        self.sent_to = match self.target {
+            Target::Head(lane) => view.head(lane),
+            Target::Node(node) => Some(node).filter(connected),
+            Target::Replica(lane) => {
+                let replicas = view.replicas(lane);
+                (0..replicas.len()).map(|step| replicas[(self.turn + step) % replicas.len()]).find(connected)
+            }
+        };
+        let Some(node) = self.sent_to else {
+            // New routes or a new connection will bring it back here.
+            self.due = Time::NEVER;
+            return;
+        };
+        self.due = now + view.backoff(view.tuning.resend_after, self.sends.min(3));
+        self.sends += 1;
+        if let Request::Read(read) = request {
+            read.id.serial += 1;
+            if read.need == Stamp::MAX {
+                self.due = now + WAITING_READ_TIMEOUT;
+            }
+        }
+        view.outbox.push_back((node, request.clone()));
+    }
+
+    fn read(&mut self) -> Option<&mut Read> {
+        match &mut self.request {
+            Some(Request::Read(read)) => Some(read),
+            _ => None,
+        }
+    }
+}
+
+impl Calls {
+    pub fn new(view: &mut View) -> Self {
+        Self {
+            owners: BTreeMap::new(),
+            calls: BTreeMap::new(),
+            alarms: BTreeSet::new(),
+            next_due: Time::NEVER,
+            last_id: view.random.u32(..).into(),
+        }
+    }
+
+    fn new_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub fn open(&mut self) -> Mailbox {
+        let mailbox = Mailbox(self.new_id());
+        self.owners.insert(mailbox, Owner::default());
+        mailbox
+    }
+
+    pub fn close(&mut self, mailbox: Mailbox, view: &mut View) {
+        self.cancel_all(mailbox, view);
+        if let Some(alarm) = self.owners.remove(&mailbox).and_then(|owner| owner.alarm) {
+            self.alarms.remove(&(alarm, mailbox));
+        }
+    }
+
+    pub fn cancel_all(&mut self, mailbox: Mailbox, view: &mut View) {
+        let Some(owner) = self.owners.get_mut(&mailbox) else { return };
+        for id in std::mem::take(&mut owner.calls) {
+            if let Some(Call {
+                target: Target::Replica(lane), request: Some(_), sent_to: Some(node), ..
+            }) = self.calls.remove(&id)
+            {
+                view.outbox.push_back((node, Request::Cancel { cursor: id.0, lane }));
+            }
+        }
+    }
+
+    /// Adds a call that has yet to ask for anything.
+    pub fn add(&mut self, mailbox: Mailbox, target: Target) -> CallId {
+        let id = CallId(self.new_id());
+        self.owners.get_mut(&mailbox).expect("the mailbox is open").calls.insert(id);
+        let (request, answer, sent_to, due) = (None, None, None, Time::NEVER);
+        let call =
+            Call { mailbox, target, request, answer, sent_to, sends: 0, due, turn: 0, first_serial: 1 };
+        self.calls.insert(id, call);
+        id
+    }
+
+    /// Sends the request that `build` makes from the call's id and its last serial.
+    pub fn ask(&mut self, now: Time, id: CallId, view: &mut View, build: impl FnOnce(ReadId) -> Request) {
+        let call = self.calls.get_mut(&id).expect("the call has not been cancelled");
+        call.request = Some(build(ReadId { cursor: id.0, serial: call.first_serial - 1 }));
+        call.sends = 0;
+        call.send(now, view);
+        self.next_due = self.next_due.min(call.due);
+    }
+
+    /// Replaces a waiting read with one that is answered as soon as `need` is reached.
+    pub fn hurry(&mut self, now: Time, id: CallId, need: Stamp, view: &mut View) {
+        let Some(call) = self.calls.get_mut(&id) else { return };
+        let Some(read) = call.read() else { return };
+        read.need = need;
+        call.sends = 0;
+        call.send(now, view);
+        self.next_due = self.next_due.min(call.due);
+    }
+
+    /// The call's answer, if it has come. A read's call stays, for the next page.
+    pub fn take(&mut self, id: CallId) -> Option<Response> {
+        let call = self.calls.get_mut(&id)?;
+        let answer = call.answer.take()?;
+        if !matches!(call.target, Target::Replica(_)) {
+            self.owners.get_mut(&call.mailbox)?.calls.remove(&id);
+            self.calls.remove(&id);
+        }
+        Some(answer)
+    }
+
+    pub fn was_repeated(&self, id: CallId) -> bool {
+        self.calls.get(&id).is_some_and(|call| call.sends > 1)
+    }
+
+    pub fn answer(&mut self, id: u64, response: Response, view: &mut View) {
+        let Some(call) = self.calls.get_mut(&CallId(id)) else { return };
+        match (&call.request, &response) {
+            (Some(Request::End { .. }), Response::End { summary, .. }) => view.see_summary(summary),
+            (Some(Request::Fence { .. }), Response::Fenced { standing, .. }) => view.see(standing.fence),
+            (Some(Request::Report { .. }), Response::Report { .. })
+            | (Some(Request::Order { .. }), Response::Heard { .. }) => {}
+            (Some(request), Response::Refused { .. }) if !matches!(request, Request::Read(_)) => {}
+            _ => return,
+        }
+        (call.request, call.answer, call.due) = (None, Some(response), Time::NEVER);
+        let mailbox = call.mailbox;
+        self.wake(mailbox, view);
+    }
+
+    pub fn answer_read(&mut self, id: ReadId, answer: ReadAnswer, view: &mut View) {
+        let Some(call) = self.calls.get_mut(&CallId(id.cursor)) else { return };
+        let first_serial = call.first_serial;
+        let Some(read) = call.read().filter(|_| id.serial >= first_serial) else { return };
+        let (origin, last_serial) = (read.stream.origin, read.id.serial);
+        if let ReadAnswer::Page(page) = &answer {
+            if origin == view.origin {
+                view.see_summary(&page.through);
+            }
+            // A follower is good for history, but the head is the first to know what is committed.
+            if page.at_end {
+                call.turn = 0;
+            }
+        }
+        call.first_serial = last_serial + 1;
+        (call.request, call.answer, call.due) = (None, Some(Response::Read { id, answer }), Time::NEVER);
+        let mailbox = call.mailbox;
+        self.wake(mailbox, view);
+    }
+
+    pub fn look_elsewhere(&mut self, now: Time, id: ReadId, view: &mut View) {
+        let Some(call) = self.calls.get_mut(&CallId(id.cursor)) else { return };
+        let Some(lane) = call.read().filter(|read| read.id == id).map(|read| read.stream.lane) else {
+            return;
+        };
+        let rounds = call.sends / view.replicas(lane).len().max(1) as u32;
+        call.due = if rounds == 0 { now } else { now + view.backoff(SHORT_WAIT, rounds.min(5)) };
+        self.next_due = self.next_due.min(call.due);
+    }
+
+    /// The lane's head has said "not now".
+    pub fn back_off(&mut self, now: Time, lane: Lane, view: &mut View) {
+        for call in self.calls.values_mut().filter(|call| call.target == Target::Head(lane)) {
+            if call.request.is_some() {
+                call.due = call.due.min(now + view.backoff(SHORT_WAIT, call.sends.min(5)));
+                self.next_due = self.next_due.min(call.due);
+            }
+        }
+    }
+
+    pub fn reroute(&mut self, now: Time, lane: Lane, view: &mut View) {
+        self.resend(now, view, |call| [Target::Head(lane), Target::Replica(lane)].contains(&call.target));
+    }
+
+    /// The connection to `node` has opened or closed.
+    pub fn reconsider(&mut self, now: Time, node: NodeId, view: &mut View) {
+        self.resend(now, view, |call| call.sent_to.is_none_or(|sent_to| sent_to == node));
+        self.wake_all(view);
+    }
+
+    fn resend(&mut self, now: Time, view: &mut View, affected: impl Fn(&Call) -> bool) {
+        for call in self.calls.values_mut().filter(|call| affected(call)) {
+            call.turn = 0;
+            call.send(now, view);
+            self.next_due = self.next_due.min(call.due);
+        }
+    }
+
+    pub fn advance(&mut self, now: Time, view: &mut View) {
+        while let Some(&(_, mailbox)) = self.alarms.first().filter(|(alarm, _)| *alarm <= now) {
+            self.alarms.pop_first();
+            self.owners.entry(mailbox).and_modify(|owner| owner.alarm = None);
+            self.wake(mailbox, view);
+        }
+        if now >= self.next_due {
+            for call in self.calls.values_mut().filter(|call| call.due <= now) {
+                call.turn += 1;
+                call.send(now, view);
+            }
+            self.next_due = self.calls.values().map(|call| call.due).min().unwrap_or(Time::NEVER);
+        }
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.alarms.first().map_or(self.next_due, |(alarm, _)| self.next_due.min(*alarm))
+    }
+
+    /// Wakes the mailbox's owner no later than `time`.
+    pub fn set_alarm(&mut self, mailbox: Mailbox, time: Time) {
+        let Some(owner) = self.owners.get_mut(&mailbox) else { return };
+        if time < owner.alarm.unwrap_or(Time::NEVER) {
+            if let Some(old) = owner.alarm.replace(time) {
+                self.alarms.remove(&(old, mailbox));
+            }
+            self.alarms.insert((time, mailbox));
+        }
+    }
+
+    pub fn set_waker(&mut self, mailbox: Mailbox, waker: &Waker) {
+        self.owners.entry(mailbox).and_modify(|owner| owner.waker = Some(waker.clone()));
+    }
+
+    fn wake(&mut self, mailbox: Mailbox, view: &mut View) {
+        view.wakers.extend(self.owners.get_mut(&mailbox).and_then(|owner| owner.waker.take()));
+    }
+
+    pub fn wake_all(&mut self, view: &mut View) {
+        view.wakers.extend(self.owners.values_mut().filter_map(|owner| owner.waker.take()));
+    }
+}

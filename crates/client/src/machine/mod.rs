@@ -1,0 +1,151 @@
+//! The whole client as a pure state machine: no sockets, clocks or threads, and seeded randomness.
+//!
+//! A driver repeats three steps:
+//!
+//! 1. Give it news: [`Client::handle_connected`], [`Client::handle_response`], [`Client::submit`]…
+//! 2. Call [`Client::advance`], and poll whatever is waiting: each [`Pending`] append, [`Running`]
+//!    errand and [`Reader`].
+//! 3. Send all that [`Client::poll_request`] gives, and sleep until news or [`Client::wake_at`].
+//!
+//! Requests and responses may be lost, repeated, delayed and reordered. Only routes are never asked
+//! for: a node sends them to each new connection, and whenever they change.
+
+mod admin;
+mod append;
+mod calls;
+mod errand;
+mod follow;
+mod read;
+mod session;
+mod tuning;
+mod view;
+
+use std::sync::Arc;
+use std::task::Waker;
+
+use sennit_wire::{Cluster, NodeId, NodeInfo, Origin, ReadAnswer, Request, Response, Routes, Stamp, Time};
+
+pub use self::admin::{GatherReports, GiveOrder};
+pub use self::append::{AppendKey, NamedWriter, NoRoom, OpenWriter, Pending};
+pub use self::calls::Mailbox;
+pub use self::errand::{Desk, Errand, Running};
+pub use self::follow::Follow;
+pub use self::read::{Entry, FindLinks, OpenReader, Reader, Start, Until};
+pub use self::session::Session;
+pub use self::tuning::Tuning;
+pub(crate) use self::view::region_name;
+use self::{append::Appends, calls::Calls, view::View};
+
+/// One client of one region.
+pub struct Client {
+    view: View,
+    appends: Appends,
+    calls: Calls,
+}
+
+impl Client {
+    /// The seed chooses the client's writer, so no two clients may have the same one.
+    pub fn new(cluster: Arc<Cluster>, origin: Origin, tuning: Tuning, seed: u64) -> Self {
+        let mut view = View::new(cluster, origin, tuning, seed);
+        Self { appends: Appends::new(&mut view), calls: Calls::new(&mut view), view }
+    }
+
+    /// A new connection to `node` is open. Whatever an earlier one carried may have been lost.
+    pub fn handle_connected(&mut self, now: Time, node: NodeId) {
+        self.view.connect(now, node);
+        for lane in self.view.layout.all_lanes().filter(|lane| self.view.head(*lane) == Some(node)) {
+            self.appends.resend(now, lane);
+        }
+        self.calls.reconsider(now, node, &mut self.view);
+    }
+
+    /// The connection to `node` closed, or could not be made.
+    pub fn handle_disconnected(&mut self, now: Time, node: NodeId) {
+        self.view.disconnect(node);
+        self.calls.reconsider(now, node, &mut self.view);
+    }
+
+    pub fn handle_response(&mut self, now: Time, from: NodeId, response: Response) {
+        let view = &mut self.view;
+        match response {
+            Response::Routes(routes) => self.handle_routes(now, *routes),
+            Response::Pong { clock } => {
+                view.see(clock);
+                if !std::mem::replace(&mut view.has_pong, true) {
+                    view.layout.all_lanes().for_each(|lane| self.appends.resend(now, lane));
+                    self.calls.wake_all(view);
+                }
+            }
+            Response::Receipt { lane, id, receipt } => self.appends.settle(now, lane, id, receipt, view),
+            Response::Retry { lane } if view.head(lane) == Some(from) => {
+                self.appends.back_off(now, lane, view);
+                self.calls.back_off(now, lane, view);
+            }
+            Response::Retry { .. } => {}
+            Response::Read { id, answer: ReadAnswer::Elsewhere } => self.calls.look_elsewhere(now, id, view),
+            Response::Read { id, answer } => self.calls.answer_read(id, answer, view),
+            Response::Fenced { id, .. }
+            | Response::End { id, .. }
+            | Response::Report { id, .. }
+            | Response::Heard { id }
+            | Response::Refused { id, .. } => self.calls.answer(id, response, view),
+        }
+    }
+
+    fn handle_routes(&mut self, now: Time, routes: Routes) {
+        for lane in self.view.reroute(routes) {
+            self.appends.resend(now, lane);
+            self.calls.reroute(now, lane, &mut self.view);
+        }
+        self.calls.wake_all(&mut self.view);
+    }
+
+    /// Cuts batches, and does whatever is due.
+    pub fn advance(&mut self, now: Time) {
+        self.view.ping(now);
+        self.appends.advance(now, &mut self.view);
+        self.calls.advance(now, &mut self.view);
+    }
+
+    /// When [`Self::advance`] next has work. It is in the past if there is some already.
+    pub fn wake_at(&self) -> Time {
+        self.view.ping_at.min(self.appends.wake_at()).min(self.calls.wake_at())
+    }
+
+    pub fn poll_request(&mut self) -> Option<(NodeId, Request)> {
+        self.view.outbox.pop_front()
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.view.outbox.is_empty()
+    }
+
+    /// A node to stay connected to: first those of the cluster file, then any that routes name.
+    pub fn poll_new_node(&mut self) -> Option<NodeInfo> {
+        self.view.new_nodes.pop_front()
+    }
+
+    /// The wakers whose waits are over. A driver that registers none can ignore this.
+    pub fn take_wakers(&mut self) -> Vec<Waker> {
+        std::mem::take(&mut self.view.wakers)
+    }
+
+    /// Whether a node has told the client the region's time.
+    pub fn has_met_region(&self) -> bool {
+        self.view.has_pong
+    }
+
+    /// The highest local stamp that any node has shown this client. New appends come after it.
+    pub fn after(&self) -> Stamp {
+        self.view.after
+    }
+
+    pub fn routes(&self) -> &Routes {
+        &self.view.routes
+    }
+
+    /// A session that has seen nothing.
+    pub fn session(&self) -> Session {
+        Session::new(self.view.cluster.id)
+    }
+}

@@ -1,0 +1,130 @@
+//! Which local epoch admitted which remote ones, as far as one reader needs to know.
+//!
+//! A region admits something a hundred times a second, and most of that is nothing to a reader of
+//! a few shards. So the reader says which remote epochs it waits for, and the server leaps to the
+//! first admission that reaches one. Often it need not even ask, because every local page ends
+//! with the links so far.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use sennit_wire::{
+    Epoch, Lane, Links, Malformed, Origin, Page, Read, Seek, Selection, Shard, Stamp, Stream, Summary, Wire,
+    runs,
+};
+
+use crate::machine::Desk;
+use crate::machine::calls::CallId;
+
+/// About the size of one admission in a page.
+const ADMISSION_BYTES: u32 = 32;
+
+const MAX_PAGE_BYTES: u32 = 32 << 10;
+
+#[derive(Clone, Copy)]
+pub struct Admission {
+    /// None stands for all the admissions that retention has dropped.
+    pub epoch: Option<Epoch>,
+    pub links: Links,
+}
+
+/// The highest stamp of `origin` that `links` admit.
+pub fn admitted(links: &Links, origin: Origin) -> Stamp {
+    if links[origin] == Epoch(0) { Stamp::ZERO } else { Stamp::end_of(links[origin]) }
+}
+
+/// Whether `links` admit any of the epochs that are awaited.
+fn reaches(links: &Links, awaited: &Links) -> bool {
+    awaited.iter().any(|(origin, epoch)| links[origin] >= epoch)
+}
+
+pub struct Admissions {
+    stream: Stream,
+    pub call: CallId,
+    queue: VecDeque<Admission>,
+    /// Each admission through this epoch is in the queue, or admits nothing that is undelivered.
+    pub known_through: Epoch,
+    /// For each remote origin, an epoch no later than that of its next undelivered entry.
+    awaited: Links,
+    /// The merge cannot go on without knowing more.
+    pub is_needed: bool,
+    pub has_answered: bool,
+    is_asking: bool,
+    undecoded: Option<Page>,
+    /// How many of the last page's admissions gave entries. It sizes the next page.
+    pub fruitful: u32,
+}
+
+impl Admissions {
+    pub fn new(desk: &mut Desk, stream: Stream) -> Self {
+        Self {
+            stream,
+            call: desk.add_cursor(stream.lane),
+            queue: VecDeque::new(),
+            known_through: Epoch(0),
+            awaited: Links::default(),
+            is_needed: false,
+            has_answered: false,
+            is_asking: false,
+            undecoded: None,
+            fruitful: 0,
+        }
+    }
+
+    pub fn lane(&self) -> Lane {
+        self.stream.lane
+    }
+
+    pub fn accept(&mut self, page: Page) {
+        (self.is_asking, self.is_needed, self.has_answered) = (false, false, true);
+        self.undecoded = Some(page);
+    }
+
+    pub fn decode(&mut self) -> Result<(), Malformed> {
+        let Some(page) = self.undecoded.take() else { return Ok(()) };
+        let mut found = vec![Admission { epoch: None, links: page.trimmed_links }];
+        for run in page.chunks.iter().flat_map(|chunk| runs(chunk)) {
+            let run = run?;
+            for entry in run.entries().filter(|_| run.shard == Shard::ADMISSIONS) {
+                let entry = entry?;
+                if entry.stamp.epoch() > self.known_through {
+                    let links = Links::from_bytes(Bytes::copy_from_slice(entry.data))?;
+                    found.push(Admission { epoch: Some(entry.stamp.epoch()), links });
+                }
+            }
+        }
+        found.sort_by_key(|admission| admission.epoch);
+        self.queue.extend(found);
+        self.known_through = self.known_through.max(page.through.clock.epoch());
+        Ok(())
+    }
+
+    /// The first admission that may still give an entry. `newest` is any local summary.
+    pub fn next(&mut self, awaited: Links, newest: &Summary) -> Option<Admission> {
+        self.awaited = awaited;
+        while self.queue.front().is_some_and(|admission| !reaches(&admission.links, &awaited)) {
+            self.queue.pop_front();
+        }
+        if self.queue.is_empty() && !reaches(&newest.links, &awaited) {
+            self.known_through = self.known_through.max(newest.clock.epoch());
+        }
+        self.queue.front().copied()
+    }
+
+    pub fn ask(&mut self, desk: &mut Desk, newest: Stamp) {
+        if !self.is_needed || self.is_asking {
+            return;
+        }
+        let need = match self.has_answered {
+            false => Stamp::ZERO,
+            true if newest.epoch() > self.known_through => Stamp::start_of(newest.epoch()),
+            true => Stamp::MAX,
+        };
+        let seek = Seek { from: 0, after: Stamp::end_of(self.known_through), linking: self.awaited };
+        let fruitful = std::mem::take(&mut self.fruitful);
+        let max_bytes = fruitful.saturating_add(1).saturating_mul(4 * ADMISSION_BYTES).min(MAX_PAGE_BYTES);
+        let (stream, selection) = (self.stream, Selection::Only(vec![Shard::ADMISSIONS]));
+        desk.read(self.call, |id| Read { id, stream, selection, seek, need, max_bytes });
+        self.is_asking = true;
+    }
+}

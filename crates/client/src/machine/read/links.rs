@@ -1,0 +1,65 @@
+//! Finding an entry's cross-links, which are in the header of the record that stamped it.
+
+use sennit_wire::{Links, Read, ReadAnswer, Seek, Selection, Stamp, Stream};
+
+use super::trimmed;
+use crate::ReadError;
+use crate::machine::calls::CallId;
+use crate::machine::{Desk, Errand};
+
+/// Gives the newest epoch of each other origin that comes before an entry.
+pub struct FindLinks {
+    stamp: Stamp,
+    cursor: Option<CallId>,
+    /// A replica has answered that it has nothing so new.
+    was_absent: bool,
+}
+
+impl FindLinks {
+    pub fn new(stamp: Stamp) -> Self {
+        Self { stamp, cursor: None, was_absent: false }
+    }
+
+    fn ask(&self, desk: &mut Desk, cursor: CallId) {
+        let stream = Stream { lane: self.stamp.lane(), origin: self.stamp.origin() };
+        let seek = Seek { after: self.stamp.just_before(), ..Seek::default() };
+        let (selection, need) = (Selection::Only(Vec::new()), self.stamp);
+        desk.read(cursor, |id| Read { id, stream, selection, seek, need, max_bytes: 0 });
+    }
+}
+
+impl Errand for FindLinks {
+    type Output = Result<Links, ReadError>;
+
+    fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
+        let (stamp, view) = (self.stamp, &desk.view);
+        if stamp.lane() >= view.layout.epoch_lane() || view.has_pong && stamp.origin().0 >= view.origins {
+            return Some(Err(ReadError::UnknownStamp(stamp)));
+        }
+        let Some(cursor) = self.cursor else {
+            let cursor = *self.cursor.insert(desk.add_cursor(stamp.lane()));
+            self.ask(desk, cursor);
+            return None;
+        };
+        Some(match desk.take_read(cursor)? {
+            ReadAnswer::Page(page) if page.trimmed_links != Links::default() => {
+                Err(trimmed(desk, stamp.origin()))
+            }
+            ReadAnswer::Page(page) if page.through.clock >= stamp => Ok(page.through.links),
+            ReadAnswer::Page(_) => {
+                self.was_absent = true;
+                self.ask(desk, cursor);
+                return None;
+            }
+            ReadAnswer::Trimmed(_) => Err(trimmed(desk, stamp.origin())),
+            ReadAnswer::Forbidden | ReadAnswer::Elsewhere => Err(ReadError::Forbidden),
+        })
+    }
+
+    fn give_up(&mut self, _: &mut Desk) -> Self::Output {
+        Err(match self.was_absent {
+            true => ReadError::UnknownStamp(self.stamp),
+            false => ReadError::Unavailable(self.stamp.lane()),
+        })
+    }
+}

@@ -1,0 +1,203 @@
+//! The merge: many cursors in, the region's one order out.
+//!
+//! That order is `(admitting epoch, stamp)`, so it falls into stretches that take turns:
+//!
+//! ```text
+//! local, before epoch a │ remote, admitted at a │ local, from a until b │ remote, admitted at b │ …
+//! ```
+//!
+//! Each stretch is a plain merge by stamp, up to the lowest watermark among its cursors.
+
+use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BinaryHeap, VecDeque};
+
+use sennit_wire::{Epoch, Lane, Links, Malformed, Origin, PerOrigin, Selection, Stamp, Stream, Summary};
+
+use super::Entry;
+use super::admissions::{Admission, Admissions, admitted};
+use super::cursor::Cursor;
+use crate::machine::Desk;
+
+/// The merge pauses after this many entries, so that the next pages are asked for in good time.
+const BATCH_ENTRIES: usize = 4096;
+
+/// Why a merge will give no more.
+pub enum Stop {
+    Finished,
+    /// An entry from this origin is here, but the record of its admission is gone.
+    Trimmed(Origin),
+    Corrupt(Malformed),
+}
+
+pub struct Merge {
+    pub local: Vec<Cursor>,
+    pub remote: Vec<Cursor>,
+    /// It stays idle when there is one origin.
+    pub admissions: Admissions,
+    pub origins: u8,
+    /// For each origin, the last stamp that was merged, or else where the merge began.
+    pub position: PerOrigin<Stamp>,
+    /// The local summary with the highest clock so far.
+    pub newest: Summary,
+    /// The last local stamp to deliver.
+    pub end: Option<Stamp>,
+    scratch: Vec<Entry>,
+}
+
+impl Merge {
+    pub fn new(desk: &mut Desk, lanes: &[(Lane, Selection)], start: PerOrigin<Stamp>) -> Self {
+        let (here, origins, tuning) = (desk.view.origin, desk.view.origins, &desk.view.tuning);
+        let limit_bytes =
+            (tuning.reader_bytes / lanes.len() / usize::from(origins)).min(2 * tuning.page_bytes);
+        let streams =
+            (0..origins).map(Origin).flat_map(|origin| lanes.iter().map(move |lane| (origin, lane)));
+        let cursors = streams.map(|(origin, (lane, selection))| {
+            Cursor::new(desk, Stream { lane: *lane, origin }, selection.clone(), start[origin], limit_bytes)
+        });
+        let (local, remote) = cursors.partition(|cursor| cursor.stream.origin == here);
+        let (lane, _) = lanes[desk.view.random.usize(..lanes.len())];
+        let admissions = Admissions::new(desk, Stream { lane, origin: here });
+        let (newest, scratch) = (Summary::default(), Vec::new());
+        Self { local, remote, admissions, origins, position: start, newest, end: None, scratch }
+    }
+
+    pub fn cursors(&mut self) -> impl Iterator<Item = &mut Cursor> {
+        self.local.iter_mut().chain(&mut self.remote)
+    }
+
+    /// Whether every stream has been heard from, and so has had its chance to say "trimmed".
+    pub fn has_heard_all(&mut self) -> bool {
+        if !self.remote.is_empty() && !self.admissions.has_answered {
+            self.admissions.next(self.awaited(), &Summary::default());
+            self.admissions.is_needed = true;
+            return false;
+        }
+        self.cursors().all(|cursor| cursor.has_answered)
+    }
+
+    /// Moves into `out` what can be delivered, and tells the cursors what it needs to go on.
+    pub fn run(&mut self, out: &mut VecDeque<Entry>) -> Result<(), Stop> {
+        for cursor in self.local.iter_mut().chain(&mut self.remote) {
+            cursor.buffer.decode(&cursor.selection, &mut self.scratch).map_err(Stop::Corrupt)?;
+        }
+        self.admissions.decode().map_err(Stop::Corrupt)?;
+        let end = self.end.unwrap_or(Stamp::MAX);
+        let watermark = self.local.iter().map(|cursor| cursor.watermark).min().expect("there is a lane");
+        let mut next = self.next_admission();
+        loop {
+            // Local entries go first, as far as the next admission or as far as admissions are known.
+            let local_limit = match next {
+                Some(Admission { epoch: Some(epoch), .. }) => Stamp::start_of(epoch).just_before(),
+                Some(Admission { epoch: None, .. }) => Stamp::ZERO,
+                None if self.remote.is_empty() => Stamp::MAX,
+                None => Stamp::end_of(self.admissions.known_through),
+            };
+            let limit = local_limit.min(watermark).min(end);
+            if !drain(&mut self.local, |_| limit, &mut self.position, out) {
+                break;
+            }
+            if self.end == Some(limit) {
+                return Err(Stop::Finished);
+            }
+            let Some(admission) = next else { break };
+            let Some(epoch) = admission.epoch else {
+                self.check_trimmed(&admission.links)?;
+                break;
+            };
+            if watermark < Stamp::start_of(epoch) {
+                break;
+            }
+            self.drain_admitted(&admission.links, out);
+            next = self.next_admission();
+            if next.is_some_and(|next| next.epoch == admission.epoch) {
+                break;
+            }
+        }
+        self.set_needs(next);
+        Ok(())
+    }
+
+    fn awaited(&self) -> Links {
+        let mut awaited = Links::default();
+        for cursors in self.remote.chunk_by(|left, right| left.stream.origin == right.stream.origin) {
+            let earliest = cursors.iter().map(Cursor::next_epoch).min().unwrap_or_default();
+            awaited[cursors[0].stream.origin] = earliest.max(Epoch(1));
+        }
+        awaited
+    }
+
+    fn next_admission(&mut self) -> Option<Admission> {
+        self.admissions.next(self.awaited(), &self.newest)
+    }
+
+    fn check_trimmed(&self, links: &Links) -> Result<(), Stop> {
+        let mut fronts = self.remote.iter().filter_map(|cursor| cursor.buffer.front());
+        let orphan = fronts.find(|front| *front <= admitted(links, front.origin()));
+        orphan.map_or(Ok(()), |orphan| Err(Stop::Trimmed(orphan.origin())))
+    }
+
+    fn drain_admitted(&mut self, links: &Links, out: &mut VecDeque<Entry>) {
+        // A cursor that has fetched all that is admitted from its origin holds nobody back.
+        let unfinished =
+            self.remote.iter().filter(|cursor| cursor.watermark < admitted(links, cursor.stream.origin));
+        let limit = unfinished.map(|cursor| cursor.watermark).min().unwrap_or(Stamp::MAX);
+        let before = out.len();
+        drain(&mut self.remote, |origin| limit.min(admitted(links, origin)), &mut self.position, out);
+        self.admissions.fruitful = self.admissions.fruitful.saturating_add((out.len() > before).into());
+    }
+
+    fn set_needs(&mut self, next: Option<Admission>) {
+        let first_local = self.local.iter().filter_map(|cursor| cursor.buffer.front()).chain(self.end).min();
+        let mut remote_fronts = self.remote.iter().filter_map(|cursor| cursor.buffer.front());
+        let (admitting, links) = match next {
+            Some(Admission { epoch, links }) => {
+                self.admissions.is_needed = false;
+                let has_entry = remote_fronts.any(|front| front <= admitted(&links, front.origin()));
+                (epoch.filter(|_| has_entry).map(Stamp::start_of), links)
+            }
+            None => {
+                let unknown = first_local.is_some_and(|first| first.epoch() > self.admissions.known_through);
+                self.admissions.is_needed =
+                    !self.remote.is_empty() && (unknown || remote_fronts.next().is_some());
+                (None, if unknown { self.newest.links } else { Links::default() })
+            }
+        };
+        let local_need = first_local.into_iter().chain(admitting).min().unwrap_or_default();
+        self.local.iter_mut().for_each(|cursor| cursor.need = local_need);
+        self.remote.iter_mut().for_each(|cursor| cursor.need = admitted(&links, cursor.stream.origin));
+    }
+}
+
+/// Merges by stamp the buffered entries at or below their origin's limit. Returns false if it
+/// paused with some left.
+fn drain(
+    cursors: &mut [Cursor],
+    limit: impl Fn(Origin) -> Stamp,
+    position: &mut PerOrigin<Stamp>,
+    out: &mut VecDeque<Entry>,
+) -> bool {
+    let front = |cursor: &Cursor| cursor.buffer.front().filter(|front| *front <= limit(cursor.stream.origin));
+    let fronts =
+        cursors.iter().enumerate().filter_map(|(place, cursor)| Some(Reverse((front(cursor)?, place))));
+    let mut heap: BinaryHeap<_> = fronts.collect();
+    while let Some(mut top) = heap.peek_mut() {
+        let Reverse((stamp, place)) = *top;
+        let cursor = &mut cursors[place];
+        let last = &mut position[cursor.stream.origin];
+        // An atomic entry comes once from each of its shards. The merge never pauses among them.
+        if stamp == *last {
+            cursor.buffer.pop();
+        } else if out.len() < BATCH_ENTRIES {
+            *last = stamp;
+            out.extend(cursor.buffer.pop());
+        } else {
+            return false;
+        }
+        match front(cursor) {
+            Some(next) => top.0.0 = next,
+            None => drop(PeekMut::pop(top)),
+        }
+    }
+    true
+}

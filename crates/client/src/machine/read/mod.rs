@@ -1,0 +1,236 @@
+//! Reading: a server only finds runs, and the reader merges them into the region's order.
+//!
+//! A reader's work has two halves. [`Reader::exchange`] trades pages for requests with the client,
+//! and is quick. [`Reader::merge`] decodes and sorts, and does not need the client at all, so a
+//! driver can do it outside the client's lock while the next pages are on their way.
+
+mod admissions;
+mod buffer;
+mod cursor;
+mod links;
+mod merge;
+mod open;
+
+use std::collections::VecDeque;
+use std::task::Poll;
+
+use sennit_wire::{Bookmark, Lane, Links, Origin, PerOrigin, ReadAnswer, Selection, Stamp, Summary, Time};
+
+use self::admissions::admitted;
+pub use self::buffer::Entry;
+pub use self::links::FindLinks;
+use self::merge::{Merge, Stop};
+pub use self::open::{OpenReader, Start, Until};
+use super::{Client, Desk, Mailbox, Session};
+use crate::ReadError;
+
+/// Some shards, merged. One that is dropped before it ends must be [closed](Client::close).
+pub struct Reader {
+    mailbox: Mailbox,
+    session: Session,
+    lanes: Vec<(Lane, Selection)>,
+    merge: Merge,
+    /// Merged, and not yet taken.
+    ready: VecDeque<Entry>,
+    /// It moves only as entries are taken.
+    bookmark: Bookmark,
+    /// It wants the oldest entries that are left and has merged none, so it may still move its start.
+    is_seeking: bool,
+    /// The merge has stopped, and the next exchange is to say why.
+    stop: Option<Stop>,
+    /// How it ended. An error is taken out when it is reported.
+    ending: Option<Result<(), ReadError>>,
+    /// Since when it has been waiting with no progress.
+    stalled_since: Option<Time>,
+}
+
+impl Reader {
+    pub fn mailbox(&self) -> Mailbox {
+        self.mailbox
+    }
+
+    /// The place just after the last entry that was taken.
+    pub fn bookmark(&self) -> Bookmark {
+        let mut bookmark = self.bookmark.clone();
+        for (origin, _) in
+            self.bookmark.began.iter().filter(|(origin, began)| bookmark.delivered[*origin] >= *began)
+        {
+            bookmark.began[origin] = Stamp::ZERO;
+        }
+        bookmark
+    }
+
+    /// Does both halves of the work and takes an entry, for a driver with no lock to care about.
+    pub fn poll(&mut self, client: &mut Client, now: Time) -> Poll<Option<Result<Entry, ReadError>>> {
+        while !self.has_output() {
+            self.merge();
+            if !self.exchange(client, now) && !self.has_output() {
+                return Poll::Pending;
+            }
+        }
+        Poll::Ready(self.take_entry())
+    }
+
+    /// Whether there is an entry or an ending to take.
+    #[inline]
+    pub fn has_output(&self) -> bool {
+        !self.ready.is_empty() || self.ending.is_some()
+    }
+
+    /// Once [`Self::has_output`], the next entry. None is the end, and so is whatever follows an error.
+    #[inline]
+    pub fn take_entry(&mut self) -> Option<Result<Entry, ReadError>> {
+        let Some(entry) = self.ready.pop_front() else { return self.take_error().map(Err) };
+        self.bookmark.delivered[entry.origin()] = entry.stamp;
+        self.session.see(entry.stamp);
+        Some(Ok(entry))
+    }
+
+    /// Like [`Self::take_entry`], but takes all that are ready.
+    pub fn take_batch(&mut self) -> Option<Result<Vec<Entry>, ReadError>> {
+        if self.ready.is_empty() {
+            return self.take_error().map(Err);
+        }
+        let room = self.ready.len();
+        let entries = Vec::from(std::mem::replace(&mut self.ready, VecDeque::with_capacity(room)));
+        entries.iter().for_each(|entry| self.bookmark.delivered[entry.origin()] = entry.stamp);
+        self.session.see_all(&self.bookmark.delivered);
+        Some(Ok(entries))
+    }
+
+    fn take_error(&mut self) -> Option<ReadError> {
+        std::mem::replace(self.ending.as_mut()?, Ok(())).err()
+    }
+
+    /// Decodes and merges what has been fetched. An exchange must follow.
+    pub fn merge(&mut self) {
+        if self.ending.is_some() || self.stop.is_some() || self.is_seeking && !self.merge.has_heard_all() {
+            return;
+        }
+        self.stop = self.merge.run(&mut self.ready).err();
+        if !self.ready.is_empty() {
+            (self.is_seeking, self.stalled_since) = (false, None);
+        }
+    }
+
+    /// Takes pages from the client and asks it for more. Returns whether another merge is called for.
+    pub fn exchange(&mut self, client: &mut Client, now: Time) -> bool {
+        if self.ending.is_some() {
+            return false;
+        }
+        let desk = &mut client.desk(self.mailbox, now);
+        let outcome = match self.stop.take() {
+            None => self.trade(desk).map(Some),
+            Some(Stop::Finished) => Ok(None),
+            Some(Stop::Trimmed(origin)) => Err(trimmed(desk, origin)),
+            Some(Stop::Corrupt(malformed)) => Err(malformed.into()),
+        };
+        if let Ok(Some(has_news)) = outcome {
+            return has_news;
+        }
+        self.ending = Some(outcome.map(drop));
+        client.close(self.mailbox);
+        false
+    }
+
+    fn trade(&mut self, desk: &mut Desk) -> Result<bool, ReadError> {
+        // The client sees each page's links before the reader does, so no new region is ever missed.
+        let mut has_news = desk.view.origins > self.merge.origins;
+        if has_news {
+            self.begin_again(desk, self.merge.position);
+        }
+        let mut start = self.merge.position;
+        has_news |= self.take_answers(desk, &mut start)?;
+        if start != self.merge.position {
+            self.bookmark.began = start;
+            self.begin_again(desk, start);
+        }
+        let newest = self.merge.newest.clock;
+        self.merge.cursors().for_each(|cursor| cursor.ask(desk, newest));
+        self.merge.admissions.ask(desk, newest);
+        self.check_progress(desk)?;
+        Ok(has_news)
+    }
+
+    /// A reader that is seeking raises `start` past whatever it hears was trimmed.
+    fn take_answers(&mut self, desk: &mut Desk, start: &mut PerOrigin<Stamp>) -> Result<bool, ReadError> {
+        let Merge { local, remote, admissions, newest, .. } = &mut self.merge;
+        let (here, mut has_news) = (desk.view.origin, false);
+        for cursor in local.iter_mut().chain(remote) {
+            let Some(answer) = desk.take_read(cursor.call) else { continue };
+            let origin = cursor.stream.origin;
+            has_news = true;
+            match answer {
+                ReadAnswer::Page(page) => {
+                    if origin == here {
+                        keep_newer(newest, &page.through);
+                    }
+                    let (before, was_in_the_way) = (cursor.watermark, cursor.is_in_the_way());
+                    cursor.accept(*page);
+                    if was_in_the_way && cursor.watermark > before {
+                        self.stalled_since = None;
+                    }
+                }
+                ReadAnswer::Trimmed(last) if self.is_seeking && last.clock > cursor.watermark => {
+                    start[origin] = start[origin].max(last.clock);
+                    if origin == here {
+                        skip_admitted(start, &last.links);
+                    }
+                }
+                ReadAnswer::Trimmed(_) => return Err(trimmed(desk, origin)),
+                ReadAnswer::Forbidden | ReadAnswer::Elsewhere => return Err(ReadError::Forbidden),
+            }
+        }
+        match desk.take_read(admissions.call) {
+            None => return Ok(has_news),
+            Some(ReadAnswer::Page(page)) => {
+                if self.is_seeking {
+                    skip_admitted(start, &page.trimmed_links);
+                }
+                keep_newer(newest, &page.through);
+                admissions.accept(*page);
+            }
+            Some(ReadAnswer::Trimmed(_)) => return Err(trimmed(desk, here)),
+            Some(ReadAnswer::Forbidden | ReadAnswer::Elsewhere) => return Err(ReadError::Forbidden),
+        }
+        Ok(true)
+    }
+
+    fn begin_again(&mut self, desk: &mut Desk, start: PerOrigin<Stamp>) {
+        desk.cancel_all();
+        let old = std::mem::replace(&mut self.merge, Merge::new(desk, &self.lanes, start));
+        (self.merge.newest, self.merge.end) = (old.newest, old.end);
+    }
+
+    /// A reader that follows waits for ever, but one with an end gives up on a lane that is stuck.
+    fn check_progress(&mut self, desk: &mut Desk) -> Result<(), ReadError> {
+        if self.merge.end.is_none() || !self.ready.is_empty() {
+            return Ok(());
+        }
+        let deadline = *self.stalled_since.get_or_insert(desk.now) + desk.view.tuning.timeout;
+        if !desk.has_come(deadline) {
+            return Ok(());
+        }
+        let stuck = self.merge.cursors().find(|cursor| cursor.is_in_the_way() || !cursor.has_answered);
+        Err(ReadError::Unavailable(
+            stuck.map(|cursor| cursor.stream.lane).unwrap_or(self.merge.admissions.lane()),
+        ))
+    }
+}
+
+fn trimmed(desk: &Desk, origin: Origin) -> ReadError {
+    ReadError::Trimmed { region: desk.view.region_name(origin) }
+}
+
+fn keep_newer(newest: &mut Summary, other: &Summary) {
+    if other.clock > newest.clock {
+        *newest = *other;
+    }
+}
+
+/// Raises `start` past every remote entry that `links` admit.
+fn skip_admitted(start: &mut PerOrigin<Stamp>, links: &Links) {
+    for (origin, _) in links.iter() {
+        start[origin] = start[origin].max(admitted(links, origin));
+    }
+}

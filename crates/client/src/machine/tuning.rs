@@ -1,0 +1,44 @@
+//! The client's knobs. No promise rests on any of them.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How long an append, or any other request, may take.
+    pub timeout: Duration,
+    /// How long a lane may make no progress before its requests are sent again. It then doubles.
+    pub resend_after: Duration,
+    /// With this many batches in flight to a lane, the next one waits unless it is full.
+    pub batches_in_flight: usize,
+    /// The size of a full batch.
+    pub batch_bytes: usize,
+    /// While a batch is in flight to a lane, the next one gathers entries for at least this long.
+    pub linger: Duration,
+    /// Submitting to a lane waits while this much is unacknowledged on it.
+    pub lane_bytes: usize,
+    /// The same for all lanes together. Each lane keeps a small share that the others cannot take.
+    pub client_bytes: usize,
+    /// About how much one reader fetches ahead, over all of its cursors.
+    pub reader_bytes: usize,
+    /// The most that a reader asks for at a time.
+    pub page_bytes: usize,
+    /// How long a reader lets a lane that is in its way catch up unasked, as a busy one will.
+    pub patience: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_secs(30),
+            resend_after: Duration::from_millis(400),
+            batches_in_flight: 2,
+            batch_bytes: 256 << 10,
+            linger: Duration::ZERO,
+            lane_bytes: 8 << 20,
+            client_bytes: 32 << 20,
+            reader_bytes: 64 << 20,
+            page_bytes: 512 << 10,
+            patience: Duration::from_millis(1),
+        }
+    }
+}

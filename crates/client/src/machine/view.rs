@@ -1,0 +1,160 @@
+//! The client's view of its region: where the lanes are, who can be reached, and what time it is.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use sennit_wire::{
+    Cluster, Lane, Layout, Links, MAX_ORIGINS, NodeId, NodeInfo, Origin, Request, Routes, Stamp, Summary,
+    Time,
+};
+
+use super::Tuning;
+
+const PING_EVERY: Duration = Duration::from_secs(1);
+
+/// A floor has no answer, so one that is still needed is repeated this often.
+pub const FLOOR_EVERY: Duration = Duration::from_millis(50);
+
+/// The first wait after a node says "not now".
+pub const SHORT_WAIT: Duration = Duration::from_millis(4);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    Untried,
+    Connected,
+    Down,
+}
+
+pub struct View {
+    pub cluster: Arc<Cluster>,
+    pub layout: Layout,
+    pub origin: Origin,
+    /// How many origins the cluster file, the routes or any links have shown there to be.
+    pub origins: u8,
+    pub tuning: Tuning,
+    pub random: fastrand::Rng,
+    pub routes: Routes,
+    pub nodes: BTreeMap<NodeId, (NodeInfo, Reach)>,
+    pub new_nodes: VecDeque<NodeInfo>,
+    /// The highest committed local stamp that a node has shown us. Nothing else ever raises it.
+    pub after: Stamp,
+    /// Remote epochs that were admitted at or before `after`.
+    pub links: Links,
+    pub has_pong: bool,
+    pub ping_at: Time,
+    pub outbox: VecDeque<(NodeId, Request)>,
+    pub wakers: Vec<Waker>,
+    /// The last floor asked of each lane, and when.
+    floors: BTreeMap<Lane, (Stamp, Time)>,
+}
+
+impl View {
+    pub fn new(cluster: Arc<Cluster>, origin: Origin, tuning: Tuning, seed: u64) -> Self {
+        let listed = cluster.region(origin).expect("the origin is one of the cluster's").nodes.clone();
+        let mut view = Self {
+            layout: cluster.layout(),
+            origins: cluster.regions.len() as u8,
+            cluster,
+            origin,
+            tuning,
+            random: fastrand::Rng::with_seed(seed),
+            routes: Routes::default(),
+            nodes: BTreeMap::new(),
+            new_nodes: VecDeque::new(),
+            after: Stamp::ZERO,
+            links: Links::default(),
+            has_pong: false,
+            ping_at: Time::NEVER,
+            outbox: VecDeque::new(),
+            wakers: Vec::new(),
+            floors: BTreeMap::new(),
+        };
+        listed.iter().for_each(|node| view.meet(node));
+        view
+    }
+
+    /// The first address given for a node stands, since the cluster file may know a better way there.
+    fn meet(&mut self, node: &NodeInfo) {
+        self.nodes.entry(node.id).or_insert_with(|| {
+            self.new_nodes.push_back(node.clone());
+            (node.clone(), Reach::Untried)
+        });
+    }
+
+    pub fn connect(&mut self, now: Time, node: NodeId) {
+        self.nodes.entry(node).and_modify(|(_, reach)| *reach = Reach::Connected);
+        self.ping_at = self.ping_at.min(now + PING_EVERY);
+    }
+
+    pub fn disconnect(&mut self, node: NodeId) {
+        self.nodes.entry(node).and_modify(|(_, reach)| *reach = Reach::Down);
+    }
+
+    pub fn reach(&self, node: NodeId) -> Reach {
+        self.nodes.get(&node).map_or(Reach::Down, |(_, reach)| *reach)
+    }
+
+    pub fn ping(&mut self, now: Time) {
+        if now >= self.ping_at {
+            self.ping_at = now + PING_EVERY;
+            let connected = self.nodes.iter().filter(|(_, (_, reach))| *reach == Reach::Connected);
+            self.outbox.extend(connected.map(|(node, _)| (*node, Request::Ping)));
+        }
+    }
+
+    /// Takes on `routes` if they are newer, and returns the lanes that have moved.
+    pub fn reroute(&mut self, routes: Routes) -> Vec<Lane> {
+        self.origins = self.origins.max(routes.origins.min(MAX_ORIGINS as u8));
+        if routes.version < self.routes.version || routes.lanes.len() < self.routes.lanes.len() {
+            return Vec::new();
+        }
+        routes.nodes.iter().for_each(|node| self.meet(node));
+        let old = std::mem::replace(&mut self.routes, routes);
+        let moved = |place: usize| old.lanes.get(place) != self.routes.lanes.get(place);
+        self.layout.all_lanes().filter(|lane| moved(lane.0.into())).collect()
+    }
+
+    pub fn replicas(&self, lane: Lane) -> &[NodeId] {
+        self.routes.lanes.get(usize::from(lane.0)).map_or(&[], |route| &route.replicas)
+    }
+
+    /// The lane's head, if it can be reached.
+    pub fn head(&self, lane: Lane) -> Option<NodeId> {
+        self.replicas(lane).first().copied().filter(|head| self.reach(*head) == Reach::Connected)
+    }
+
+    pub fn see(&mut self, local: Stamp) {
+        self.after = self.after.max(local);
+    }
+
+    pub fn see_summary(&mut self, local: &Summary) {
+        self.see(local.clock);
+        self.links.merge(&local.links);
+        self.origins = local.links.iter().map(|(origin, _)| origin.0 + 1).fold(self.origins, u8::max);
+    }
+
+    /// Asks the lane to raise its clock to `stamp`, unless a recent floor already meets `need`.
+    pub fn floor(&mut self, now: Time, lane: Lane, need: Stamp, stamp: Stamp) {
+        let asked = self.floors.get(&lane).is_some_and(|(last, at)| need <= *last && now < *at + FLOOR_EVERY);
+        if !asked && let Some(head) = self.head(lane) {
+            self.floors.insert(lane, (stamp, now));
+            self.outbox.push_back((head, Request::Floor { lane, stamp }));
+        }
+    }
+
+    /// `first`, doubled so many times, and stretched at random so that clients do not act in step.
+    pub fn backoff(&mut self, first: Duration, doublings: u32) -> Duration {
+        first * (1 << doublings) * self.random.u32(64..80) / 64
+    }
+
+    pub fn region_name(&self, origin: Origin) -> String {
+        region_name(&self.cluster, origin)
+    }
+}
+
+/// A region that was added after the cluster file was written goes by its number.
+pub fn region_name(cluster: &Cluster, origin: Origin) -> String {
+    cluster.region(origin).map_or_else(|| format!("region-{origin}"), |region| region.name.clone())
+}

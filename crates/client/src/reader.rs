@@ -1,0 +1,87 @@
+//! A reader as a stream. It merges in the task that polls it, outside the client's lock.
+
+use std::fmt;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use sennit_wire::Bookmark;
+
+use crate::{Client, Entry, ReadError, machine};
+
+/// Entries of some shards, in the region's order. It ends after its first error.
+///
+/// It fetches only a bounded way ahead, so a slow reader costs nobody anything. Dropping a call to
+/// [`Self::next`] or [`Self::next_batch`] loses no entry.
+pub struct Reader {
+    client: Client,
+    machine: Box<machine::Reader>,
+}
+
+impl Reader {
+    pub(crate) fn new(client: Client, machine: machine::Reader) -> Self {
+        Self { client, machine: Box::new(machine) }
+    }
+
+    pub async fn next(&mut self) -> Option<Result<Entry, ReadError>> {
+        poll_fn(|context| self.poll_output(context)).await;
+        self.machine.take_entry()
+    }
+
+    /// At least one entry, and all the others that are ready. This is the fast way to read.
+    pub async fn next_batch(&mut self) -> Option<Result<Vec<Entry>, ReadError>> {
+        poll_fn(|context| self.poll_output(context)).await;
+        self.machine.take_batch()
+    }
+
+    /// The place just after the last entry that was returned. It resumes in any region.
+    pub fn bookmark(&self) -> Bookmark {
+        self.machine.bookmark()
+    }
+
+    #[inline]
+    fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if self.machine.has_output() {
+            return Poll::Ready(());
+        }
+        let reader = &mut self.machine;
+        reader.merge();
+        let (has_news, has_asked) = self.client.shared().with(|state, now| {
+            let has_news = reader.exchange(&mut state.machine, now);
+            if !has_news && !reader.has_output() {
+                state.machine.wake_on_mail(reader.mailbox(), context.waker());
+            }
+            (has_news, state.machine.has_requests())
+        });
+        if reader.has_output() && !has_asked {
+            return Poll::Ready(());
+        }
+        // Yield before going on. The runtime holds a task that we woke on this thread until we do,
+        // and the connections must send for the next pages while we work on these.
+        if reader.has_output() || has_news {
+            context.waker().wake_by_ref();
+        }
+        Poll::Pending
+    }
+}
+
+impl futures::Stream for Reader {
+    type Item = Result<Entry, ReadError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        ready!(self.poll_output(context));
+        Poll::Ready(self.machine.take_entry())
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        self.client.shared().with(|state, _| state.machine.close(self.machine.mailbox()));
+    }
+}
+
+impl fmt::Debug for Reader {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Reader").field(&self.bookmark()).finish()
+    }
+}

@@ -1,0 +1,125 @@
+//! A session: one thread of cause and effect, such as a user or a request.
+
+use sennit_wire::{Context, Shard, Shards, Stamp};
+
+use crate::machine::{self, Follow, OpenReader};
+use crate::{AppendError, AppendKey, Client, ContextError, Pending, ReadError, Reader, Start, Until};
+
+/// Appends and reads. What it appends comes, in every region, after all that it has read or had
+/// acknowledged. Clones are the same session.
+#[derive(Clone, Debug)]
+pub struct Session {
+    client: Client,
+    seen: machine::Session,
+}
+
+pub(crate) fn collect_shards(shards: impl IntoIterator<Item = impl Into<Shard>>) -> Shards {
+    shards.into_iter().map(Into::into).collect()
+}
+
+impl Session {
+    pub(crate) fn new(client: Client) -> Self {
+        Self { seen: machine::Session::new(client.cluster().id), client }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Appends an entry, and returns its stamp once it is durable.
+    pub async fn append(
+        &self,
+        shard: impl Into<Shard>,
+        data: impl AsRef<[u8]>,
+    ) -> Result<Stamp, AppendError> {
+        self.submit(shard, data).await.await
+    }
+
+    /// Begins an append, waiting only for room. Entries submitted to one shard keep their order.
+    pub async fn submit(&self, shard: impl Into<Shard>, data: impl AsRef<[u8]>) -> Pending {
+        let (shard, data, shared) = (shard.into(), data.as_ref(), self.client.shared());
+        tokio::task::coop::consume_budget().await;
+        let joined = shared.state.lock().machine.join_batch(&self.seen, shard, data);
+        match joined {
+            Some(pending) => pending,
+            None => shared.submit(|machine, now| machine.submit(now, &self.seen, shard, data)).await,
+        }
+    }
+
+    /// Like [`Self::submit`], but does nothing if there is no room.
+    #[inline]
+    pub fn try_submit(&self, shard: impl Into<Shard>, data: impl AsRef<[u8]>) -> Option<Pending> {
+        let (shard, data, shared) = (shard.into(), data.as_ref(), self.client.shared());
+        let joined = shared.state.lock().machine.join_batch(&self.seen, shard, data);
+        joined.or_else(|| shared.with(|state, now| state.machine.submit(now, &self.seen, shard, data).ok()))
+    }
+
+    /// Appends one entry to up to 16 shards: to all of them or to none.
+    pub async fn append_atomic(
+        &self,
+        shards: impl IntoIterator<Item = impl Into<Shard>>,
+        data: impl AsRef<[u8]>,
+    ) -> Result<Stamp, AppendError> {
+        self.submit_atomic(shards, data).await.await
+    }
+
+    /// Begins an atomic append, waiting only for room. It is concurrent with others in flight.
+    pub async fn submit_atomic(
+        &self,
+        shards: impl IntoIterator<Item = impl Into<Shard>>,
+        data: impl AsRef<[u8]>,
+    ) -> Pending {
+        self.submit_singly(&collect_shards(shards), None, data.as_ref()).await
+    }
+
+    /// Like [`Self::submit_atomic`], but does nothing if there is no room.
+    pub fn try_submit_atomic(
+        &self,
+        shards: impl IntoIterator<Item = impl Into<Shard>>,
+        data: impl AsRef<[u8]>,
+    ) -> Option<Pending> {
+        let (shards, data) = (collect_shards(shards), data.as_ref());
+        self.client
+            .shared()
+            .with(|state, now| state.machine.submit_atomic(now, &self.seen, &shards, None, data).ok())
+    }
+
+    /// Appends unless an append with this key and these shards has been made, by anyone in this
+    /// region. A refusal speaks only for this attempt: an earlier one may still have happened.
+    pub async fn append_keyed(
+        &self,
+        key: &AppendKey,
+        shards: impl IntoIterator<Item = impl Into<Shard>>,
+        data: impl AsRef<[u8]>,
+    ) -> Result<Stamp, AppendError> {
+        self.submit_singly(&collect_shards(shards), Some(key), data.as_ref()).await.await
+    }
+
+    async fn submit_singly(&self, shards: &[Shard], key: Option<&AppendKey>, data: &[u8]) -> Pending {
+        self.client
+            .shared()
+            .submit(|machine, now| machine.submit_atomic(now, &self.seen, shards, key, data))
+            .await
+    }
+
+    /// Replays shards, merged in the region's order. An atomic entry comes once.
+    pub async fn read(
+        &self,
+        shards: impl IntoIterator<Item = impl Into<Shard>>,
+        start: Start,
+        until: Until,
+    ) -> Result<Reader, ReadError> {
+        let open = OpenReader::new(&self.seen, collect_shards(shards).into_vec(), start, until);
+        Ok(Reader::new(self.client.clone(), self.client.shared().run(open).await?))
+    }
+
+    /// All that the session has read or had acknowledged. It can be passed on as a short string.
+    pub fn context(&self) -> Context {
+        self.seen.context()
+    }
+
+    /// Takes on a context from any session in any region, waiting until this region has all of it.
+    pub async fn follow(&self, context: &Context) -> Result<(), ContextError> {
+        self.client.shared().run(Follow::new(&self.seen, *context)).await
+    }
+}

@@ -1,0 +1,68 @@
+//! The status for people: a few lines for each region, and then whatever is wrong.
+
+use std::fmt;
+
+use super::{NodeStatus, RegionStatus, Status};
+
+/// One dead node can trouble every lane, and the first few lines tell the story.
+const MAX_LINES: usize = 12;
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.regions.iter().try_for_each(|region| self.write_region(f, region))?;
+        if !self.lag.is_empty() {
+            writeln!(f, "lag")?;
+            let pairs: Vec<_> = self.lag.iter().map(|lag| format!("{} to {}", lag.from, lag.to)).collect();
+            let width = pairs.iter().map(String::len).max().unwrap_or_default();
+            for (pair, lag) in pairs.iter().zip(&self.lag) {
+                write!(f, "  {pair:width$}  {:>6} ms  {:>9} entries", lag.lag_ms, lag.entries)?;
+                lag.cause.iter().try_for_each(|cause| write!(f, "  {cause}"))?;
+                writeln!(f)?;
+            }
+            writeln!(f)?;
+        }
+        write!(f, "{}", if self.healthy { "healthy" } else { "not healthy" })?;
+        for lines in [&self.problems, &self.warnings] {
+            lines.iter().take(MAX_LINES).try_for_each(|line| write!(f, "\n  {line}"))?;
+            if lines.len() > MAX_LINES {
+                write!(f, "\n  and {} more; --json lists them all", lines.len() - MAX_LINES)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Status {
+    fn write_region(&self, f: &mut fmt::Formatter<'_>, region: &RegionStatus) -> fmt::Result {
+        if region.retired {
+            return writeln!(f, "{}: retired\n", region.name);
+        }
+        let lanes = || self.lanes.iter().filter(|lane| lane.region == region.name);
+        let serving = lanes().filter(|lane| lane.waiting.is_none()).count();
+        let entries: u64 = lanes().map(|lane| lane.entries).sum();
+        write!(f, "{}: {serving} of {} lanes serving, {entries} entries, ", region.name, lanes().count())?;
+        match &region.leader {
+            Some(leader) => writeln!(f, "controller led by {leader}")?,
+            None => writeln!(f, "no controller")?,
+        }
+        let width = self.nodes.iter().map(|node| node.name.len()).max().unwrap_or_default();
+        for node in self.nodes.iter().filter(|node| node.region == region.name) {
+            writeln!(f, "  {:width$}  {}  {}", node.name, node.address, condition(node))?;
+        }
+        writeln!(f)
+    }
+}
+
+fn condition(node: &NodeStatus) -> String {
+    if !node.up {
+        return if node.forgotten { "forgotten" } else { "DOWN" }.into();
+    }
+    let (used_mib, free_mib) = (node.disk_used_bytes >> 20, node.disk_free_bytes >> 20);
+    let notes =
+        [(node.draining, ", draining"), (node.forgotten, ", forgotten"), (node.disk_full, ", DISK FULL")];
+    let notes: String = notes.iter().filter(|(applies, _)| *applies).map(|(_, note)| *note).collect();
+    format!(
+        "up, heads {} of its {} lanes, {used_mib} MiB used, {free_mib} MiB free{notes}",
+        node.heads, node.replicas
+    )
+}

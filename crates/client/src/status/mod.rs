@@ -1,0 +1,123 @@
+//! The state of a whole cluster, pieced together from its nodes' reports.
+
+mod display;
+mod lag;
+mod region;
+
+use futures::future::join_all;
+use sennit_wire::{Cluster, NodeInfo, Origin, Report};
+use serde::Serialize;
+
+pub use self::lag::Lag;
+use self::region::Region;
+use crate::Client;
+
+/// What `sennit status` prints. Regions and nodes go by their names.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Status {
+    /// Every node is up, a controller leads, every lane is whole and serving, and regions can reach
+    /// each other. Retired regions and forgotten nodes do not count.
+    pub healthy: bool,
+    /// Why it is not healthy.
+    pub problems: Vec<String>,
+    /// What is worth knowing though it leaves the cluster healthy.
+    pub warnings: Vec<String>,
+    pub regions: Vec<RegionStatus>,
+    pub nodes: Vec<NodeStatus>,
+    pub lanes: Vec<LaneStatus>,
+    pub epoch_lanes: Vec<LaneStatus>,
+    pub held_shards: Vec<HeldShard>,
+    pub lag: Vec<Lag>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct RegionStatus {
+    pub name: String,
+    pub retired: bool,
+    /// The controller's leader.
+    pub leader: Option<String>,
+    pub controller: Vec<String>,
+    /// The nodes that must return, or be forgotten, before there can be a leader again.
+    pub awaited: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub region: String,
+    pub up: bool,
+    pub pid: Option<u32>,
+    pub address: String,
+    pub http: Option<String>,
+    pub draining: bool,
+    pub forgotten: bool,
+    /// How many lanes it is the head of, and how many it is a replica of.
+    pub heads: usize,
+    pub replicas: usize,
+    pub disk_full: bool,
+    pub disk_used_bytes: u64,
+    pub disk_free_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct LaneStatus {
+    pub region: String,
+    pub lane: u16,
+    pub shards: Vec<u32>,
+    pub generation: u64,
+    pub head: Option<String>,
+    /// The head first.
+    pub replicas: Vec<String>,
+    /// The replicas that are still filling in history.
+    pub learners: Vec<String>,
+    pub under_replicated: bool,
+    /// Why it is not serving, if it is not.
+    pub waiting: Option<String>,
+    /// How many entries the region has appended to it.
+    pub entries: u64,
+}
+
+/// A shard whose readers wait for an atomic append that is slow to be decided.
+#[derive(Clone, Debug, Serialize)]
+pub struct HeldShard {
+    pub region: String,
+    pub shard: u32,
+    /// The lane that has yet to decide.
+    pub decider: u16,
+    pub age_ms: u64,
+}
+
+/// Each node of one region, with its report if it gave one.
+pub type Reports = Vec<(NodeInfo, Option<Report>)>;
+
+impl Status {
+    /// Asks the regions of these clients, one client to a region. Make them with
+    /// [`Client::start`], so that a region that is down is reported and not an error.
+    pub async fn gather(clients: &[Client]) -> Self {
+        let reports =
+            join_all(clients.iter().map(async |client| (client.origin(), client.reports().await))).await;
+        clients.first().map_or_else(Self::default, |client| Self::from_reports(client.cluster(), &reports))
+    }
+
+    pub fn from_reports(cluster: &Cluster, reports: &[(Origin, Reports)]) -> Self {
+        let regions: Vec<_> =
+            reports.iter().map(|(origin, nodes)| Region::new(cluster, *origin, nodes)).collect();
+        let is_retired = |origin| regions.iter().any(|region| region.has_retired(origin));
+        let mut status = Self::default();
+        for region in &regions {
+            region.describe(is_retired(region.origin), &mut status);
+        }
+        for to in regions.iter().filter(|region| !is_retired(region.origin)) {
+            for from in cluster.origins().filter(|origin| *origin != to.origin) {
+                let lag = Lag::between(from, regions.iter().find(|region| region.origin == from), to);
+                if !lag.reachable && !is_retired(from) && to.reports().next().is_some() {
+                    let cause = lag.cause.as_deref().unwrap_or_default();
+                    status.problems.push(format!("{} cannot reach {}: {cause}", lag.to, lag.from));
+                }
+                status.lag.push(lag);
+            }
+        }
+        status.healthy = !regions.is_empty() && status.problems.is_empty();
+        status
+    }
+}

@@ -1,0 +1,199 @@
+//! One region's reports, and what they say about its nodes, its controller and its lanes.
+
+use sennit_wire::{
+    Cluster, ControllerReport, Lane, NodeId, NodeInfo, Origin, RegionReport, ReplicaReport, Report, Route,
+};
+
+use super::{HeldShard, LaneStatus, NodeStatus, RegionStatus, Reports, Status};
+use crate::machine::region_name;
+
+/// A slot younger than this is just an atomic append under way.
+const OLD_SLOT_MS: u64 = 1000;
+
+pub struct Region<'a> {
+    pub cluster: &'a Cluster,
+    pub origin: Origin,
+    pub name: String,
+    nodes: &'a Reports,
+    /// The report with the newest routes, from the controller's leader if it gave one.
+    newest: Option<&'a Report>,
+}
+
+impl<'a> Region<'a> {
+    pub fn new(cluster: &'a Cluster, origin: Origin, nodes: &'a Reports) -> Self {
+        let newest = nodes.iter().filter_map(|(_, report)| report.as_ref()).max_by_key(|report| {
+            (
+                report.routes.version,
+                report.controller.leader == Some(report.node),
+                report.controller.leader.is_some(),
+            )
+        });
+        Self { cluster, origin, name: region_name(cluster, origin), nodes, newest }
+    }
+
+    pub fn reports(&self) -> impl Iterator<Item = &'a Report> + use<'a> {
+        self.nodes.iter().filter_map(|(_, report)| report.as_ref())
+    }
+
+    fn report(&self, node: NodeId) -> Option<&'a Report> {
+        self.nodes.iter().find(|(info, _)| info.id == node)?.1.as_ref()
+    }
+
+    /// What this region's nodes say about another region.
+    pub fn views_of(&self, origin: Origin) -> impl Iterator<Item = &'a RegionReport> + use<'a> {
+        self.reports().flat_map(|report| &report.regions).filter(move |region| region.origin == origin)
+    }
+
+    pub fn has_retired(&self, origin: Origin) -> bool {
+        self.views_of(origin).any(|view| view.retired)
+    }
+
+    fn node_name(&self, node: NodeId) -> String {
+        let listed = self.nodes.iter().find(|(info, _)| info.id == node);
+        listed.map_or_else(|| format!("node-{node}"), |(info, _)| info.name.clone())
+    }
+
+    fn node_names(&self, nodes: &[NodeId]) -> Vec<String> {
+        nodes.iter().map(|node| self.node_name(*node)).collect()
+    }
+
+    fn route(&self, lane: Lane) -> Option<&'a Route> {
+        self.newest?.routes.lanes.get(usize::from(lane.0)).filter(|route| !route.replicas.is_empty())
+    }
+
+    fn replica(&self, node: NodeId, lane: Lane) -> Option<&'a ReplicaReport> {
+        self.report(node)?.replicas.iter().find(|replica| replica.lane == lane)
+    }
+
+    /// The reports of the lane's routed replicas, the head first.
+    pub fn replicas(&self, lane: Lane) -> impl Iterator<Item = &'a ReplicaReport> {
+        let members = self.route(lane).into_iter().flat_map(|route| &route.replicas);
+        members.filter_map(move |node| self.replica(*node, lane))
+    }
+
+    /// Why the lane is not serving in its routed generation, if it is not.
+    pub fn waiting(&self, lane: Lane) -> Option<String> {
+        let Some(route) = self.route(lane) else { return Some("it has not been placed".into()) };
+        route.replicas.iter().find_map(|node| {
+            let name = self.node_name(*node);
+            match self.replica(*node, lane) {
+                None if self.report(*node).is_none() => Some(format!("{name} is down")),
+                Some(replica) if replica.generation == route.generation => replica.waiting.clone(),
+                _ => Some(format!("{name} is not in generation {}", route.generation)),
+            }
+        })
+    }
+
+    pub fn lane_name(&self, lane: Lane) -> String {
+        match lane == self.cluster.layout().epoch_lane() {
+            true => format!("{}'s epoch lane", self.name),
+            false => format!("{}'s lane {lane}", self.name),
+        }
+    }
+
+    pub fn describe(&self, retired: bool, status: &mut Status) {
+        let controller = self.newest.map(|report| report.controller.clone()).unwrap_or_default();
+        let leader = controller.leader.filter(|leader| self.report(*leader).is_some());
+        let awaited = self.node_names(&controller.awaited);
+        let mut problems = Vec::new();
+        for (info, report) in self.nodes {
+            let node = self.describe_node(info, report.as_ref(), &controller);
+            if !node.up && !node.forgotten {
+                problems.push(format!("{} is down", node.name));
+            }
+            if node.disk_full {
+                status.warnings.push(format!("{}'s disk is full, so its lanes refuse appends", node.name));
+            }
+            status.nodes.push(node);
+        }
+        if leader.is_none() {
+            let waits = format!(", and waits for {} to return or be forgotten", awaited.join(", "));
+            let waits = if awaited.is_empty() { "" } else { &waits };
+            problems.push(format!("{}'s controller has no leader{waits}", self.name));
+        }
+        if self.newest.is_some_and(|report| !report.routes.lanes.is_empty()) {
+            self.describe_lanes(&controller, &mut problems, status);
+        } else {
+            problems.push(format!("{}'s lanes have not been placed, or no node can say where", self.name));
+        }
+        if !retired {
+            status.problems.append(&mut problems);
+        }
+        status.regions.push(RegionStatus {
+            name: self.name.clone(),
+            retired,
+            leader: leader.map(|leader| self.node_name(leader)),
+            controller: self.node_names(&controller.members),
+            awaited,
+        });
+    }
+
+    fn describe_node(
+        &self,
+        info: &NodeInfo,
+        report: Option<&Report>,
+        controller: &ControllerReport,
+    ) -> NodeStatus {
+        let replicas = report.map_or(&[][..], |report| &report.replicas);
+        let disk = report.map(|report| report.disk.clone()).unwrap_or_default();
+        NodeStatus {
+            name: info.name.clone(),
+            region: self.name.clone(),
+            up: report.is_some(),
+            pid: report.map(|report| report.pid),
+            address: info.address.clone(),
+            http: info.http.clone(),
+            draining: controller.draining.contains(&info.id),
+            forgotten: controller.forgotten.contains(&info.id),
+            heads: replicas.iter().filter(|replica| replica.head).count(),
+            replicas: replicas.len(),
+            disk_full: disk.full,
+            disk_used_bytes: disk.used_bytes,
+            disk_free_bytes: disk.free_bytes,
+        }
+    }
+
+    fn describe_lanes(&self, controller: &ControllerReport, problems: &mut Vec<String>, status: &mut Status) {
+        let layout = self.cluster.layout();
+        for lane in layout.all_lanes() {
+            let (described, name) = (self.describe_lane(lane, controller), self.lane_name(lane));
+            if let Some(reason) = &described.waiting {
+                problems.push(format!("{name} is waiting: {reason}"));
+            } else if described.under_replicated {
+                let (has, wanted) = (described.replicas.len(), controller.replicas_wanted);
+                problems.push(format!("{name} has {has} of {wanted} replicas"));
+            } else if !described.learners.is_empty() {
+                problems.push(format!("{name} is filling in history on {}", described.learners.join(", ")));
+            }
+            if lane == layout.epoch_lane() { &mut status.epoch_lanes } else { &mut status.lanes }
+                .push(described);
+            let slots = self.replicas(lane).filter(|replica| replica.head).flat_map(|head| &head.slots);
+            for slot in slots.filter(|slot| slot.age_ms >= OLD_SLOT_MS) {
+                let (region, shard, decider, age_ms) =
+                    (self.name.clone(), slot.shard.0, slot.decider.0, slot.age_ms);
+                status.warnings.push(format!(
+                    "readers of shard {shard} in {region} have waited {age_ms} ms for lane {decider} to decide an append"
+                ));
+                status.held_shards.push(HeldShard { region, shard, decider, age_ms });
+            }
+        }
+    }
+
+    fn describe_lane(&self, lane: Lane, controller: &ControllerReport) -> LaneStatus {
+        let route = self.route(lane).cloned().unwrap_or_default();
+        let is_learner = |node: &NodeId| self.replica(*node, lane).is_some_and(|replica| replica.learner);
+        let learners: Vec<NodeId> = route.replicas.iter().copied().filter(is_learner).collect();
+        LaneStatus {
+            region: self.name.clone(),
+            lane: lane.0,
+            shards: self.cluster.layout().shards_of(lane).map(|shard| shard.0).collect(),
+            generation: route.generation.0,
+            head: route.replicas.first().map(|head| self.node_name(*head)),
+            replicas: self.node_names(&route.replicas),
+            learners: self.node_names(&learners),
+            under_replicated: self.replicas(lane).count() < controller.replicas_wanted.into(),
+            waiting: self.waiting(lane),
+            entries: self.replicas(lane).map(|replica| replica.tip.entries).max().unwrap_or_default(),
+        }
+    }
+}
