@@ -1,0 +1,78 @@
+//! The newest committed records of one stream, for readers that keep up.
+//!
+//! Only a record that advances the tip gets in, so replaying old history evicts nothing.
+
+use std::collections::VecDeque;
+
+use sennit_wire::{Index, Record, Seek, Summary};
+
+use crate::Mark;
+
+/// About what a parsed header and the allocations around it take.
+const OVERHEAD_BYTES: u64 = 448;
+
+/// Consecutive records that end at the tip.
+#[derive(Debug, Default)]
+pub struct Cache {
+    records: VecDeque<(Record, Mark)>,
+    /// The record before the first, if it is known.
+    before: Option<Summary>,
+    bytes: u64,
+}
+
+fn cost(record: &Record) -> u64 {
+    record.bytes().len() as u64 + OVERHEAD_BYTES
+}
+
+impl Cache {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Adds the record that is about to replace `tip`.
+    pub fn push(&mut self, tip: &Summary, record: Record, mark: Mark) {
+        if record.index() != tip.position.index + 1 {
+            *self = Self::default();
+        } else if self.records.is_empty() {
+            self.before = Some(*tip);
+        }
+        self.bytes += cost(&record);
+        self.records.push_back((record, mark));
+    }
+
+    pub fn can_evict(&self, durable: Mark) -> bool {
+        self.records.front().is_some_and(|(_, mark)| *mark <= durable)
+    }
+
+    /// Drops the oldest records until `bytes` are freed, or the next is not on disk yet.
+    pub fn evict(&mut self, bytes: u64, durable: Mark) {
+        let target = self.bytes.saturating_sub(bytes);
+        while self.bytes > target
+            && self.can_evict(durable)
+            && let Some((record, _)) = self.records.pop_front()
+        {
+            self.bytes -= cost(&record);
+            self.before = Some(*record.summary());
+        }
+        if self.records.capacity() > 4 * self.records.len().max(64) {
+            self.records.shrink_to(2 * self.records.len());
+        }
+    }
+
+    /// For a seek that the tip reaches: the records from there on, or else the last index that the
+    /// disk needs to be asked about.
+    pub fn seek(&self, seek: &Seek) -> Result<impl Iterator<Item = &Record>, Index> {
+        let first = self.records.front().ok_or(Index::MAX)?.0.index();
+        let reaches = |(record, _): &(Record, Mark)| seek.is_reached_by(record.summary());
+        // A reader that keeps up names the very record that it wants.
+        let mut slot = seek.from.saturating_sub(first) as usize;
+        if !self.records.get(slot).is_some_and(reaches) {
+            slot = self.records.partition_point(|cached| !reaches(cached));
+        }
+        match &self.before {
+            Some(before) if slot == 0 && seek.is_reached_by(before) => Err(first - 1),
+            None if slot == 0 && seek.from < first => Err(first),
+            _ => Ok(self.records.range(slot..).map(|(record, _)| record)),
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! All that a node knows about its streams and its segments. Recovery and the live store build it
+//! by the same steps.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use sennit_wire::{Hold, Index, Links, Record, Stream, Summary, Wire};
+
+use crate::cache::Cache;
+use crate::format::index::{Directory, Draft, Extent, MAX_EXTENT_ROWS, Table};
+use crate::format::names::SegmentId;
+use crate::history::{Bound, ExtentId, History, Piece};
+use crate::span::Span;
+use crate::tail::{Placed, Tail};
+use crate::{Mark, Trim};
+
+/// A stream's newest committed record.
+#[derive(Clone, Debug, Wire)]
+pub struct Tip {
+    pub summary: Summary,
+    /// Unknown when the tip was reached by a jump.
+    pub holds: Option<Vec<Hold>>,
+}
+
+impl Default for Tip {
+    fn default() -> Self {
+        Self { summary: Summary::default(), holds: Some(Vec::new()) }
+    }
+}
+
+impl Tip {
+    pub fn index(&self) -> Index {
+        self.summary.position.index
+    }
+
+    pub fn move_to(&mut self, record: &Record) {
+        self.summary = *record.summary();
+        self.holds.get_or_insert_default().clone_from(&record.header().holds);
+    }
+
+    /// Keeps the holds if this is no jump at all.
+    pub fn jump_to(&mut self, summary: Summary, holds: Option<Vec<Hold>>) {
+        if holds.is_some() || summary.position != self.summary.position {
+            self.holds = holds;
+        }
+        self.summary = summary;
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct StreamLog {
+    pub trim: Arc<Trim>,
+    /// After damage this can go beyond the tip. That part counts only once the tip gets there.
+    pub history: History,
+    pub tip: Tip,
+    pub tail: Tail,
+    pub cache: Cache,
+    /// How far the open segment proves the tail to be committed.
+    pub proven: Index,
+    /// The tip at the last maintenance, to tell a stream that has gone quiet.
+    pub tip_when_maintained: Index,
+}
+
+impl StreamLog {
+    pub fn gaps(&self) -> impl Iterator<Item = RangeInclusive<Index>> {
+        self.history.gaps(self.trim.index() + 1..=self.tip.index())
+    }
+
+    /// Takes on a trim that goes further than the present one, raising the tip to it if need be.
+    pub fn raise_trim(&mut self, trim: Trim) {
+        if trim.index() > self.trim.index() {
+            if trim.index() >= self.tip.index() {
+                self.tip.jump_to(trim.through, trim.holds.clone());
+                self.cache = Cache::default();
+            }
+            self.history.carve(0..=trim.index());
+            self.trim = Arc::new(trim);
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Segment {
+    pub id: SegmentId,
+    pub log_bytes: u64,
+    /// Nothing until the index is written.
+    pub index_bytes: Option<u64>,
+    /// When it was sealed, and the mark at which all of it is durable.
+    pub sealed: Option<(u64, Mark)>,
+    pub extents: Vec<Extent>,
+    /// For each origin, the newest epoch with an entry here.
+    pub newest_entry: Links,
+    pub index_is_damaged: bool,
+}
+
+impl Segment {
+    pub fn sealed(id: SegmentId, log_bytes: u64, sealed_ms: u64) -> Self {
+        Self { id, log_bytes, sealed: Some((sealed_ms, Mark::default())), ..Self::default() }
+    }
+
+    fn note_entries(&mut self, stream: Stream, last: &Summary) {
+        self.newest_entry[stream.origin] = self.newest_entry[stream.origin].max(last.newest_entry);
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Catalog {
+    pub streams: BTreeMap<Stream, StreamLog>,
+    pub segments: BTreeMap<u64, Segment>,
+}
+
+impl Catalog {
+    pub fn stream(&mut self, stream: Stream) -> &mut StreamLog {
+        self.streams.entry(stream).or_default()
+    }
+
+    pub fn segment(&mut self, number: u64) -> &mut Segment {
+        self.segments.get_mut(&number).expect("the segment is in the catalog")
+    }
+
+    /// Indexes a committed record, and hands it back.
+    pub fn index(&mut self, placed: Placed) -> Record {
+        let Placed { record, segment: number, row, .. } = placed;
+        let (stream, index, summary) = (record.header().stream, record.index(), record.summary());
+        let history = &mut self.streams.entry(stream).or_default().history;
+        let segment = self.segments.get_mut(&number).expect("a segment outlives its tails");
+        segment.note_entries(stream, summary);
+
+        let before = history.piece_at(index - 1).filter(|piece| piece.extent.segment == number);
+        if let Some(extent) = before.map(|piece| &mut segment.extents[piece.extent.number])
+            && extent.last == index - 1
+            && let Table::Draft(draft) = &mut extent.table
+            && draft.rows.len() < MAX_EXTENT_ROWS
+            && draft.rows.last().is_some_and(|last| last.spot.offset < row.spot.offset)
+        {
+            let draft = Arc::make_mut(draft);
+            draft.rows.push(row);
+            (draft.last, extent.last) = (*summary, index);
+            history.extend(summary);
+        } else {
+            let extent = ExtentId { segment: number, number: segment.extents.len() };
+            let table = Table::Draft(Arc::new(Draft { rows: vec![row], last: *summary }));
+            segment.extents.push(Extent { stream, first: index, last: index, table });
+            history.insert(Piece { first: index, last: index, extent, bound: Bound::new(summary) });
+        }
+        record
+    }
+
+    /// Adds a segment that is newer than all so far, from its index.
+    pub fn load(&mut self, id: SegmentId, log_bytes: u64, directory: &Directory, index_bytes: u64) {
+        let mut segment = Segment::sealed(id, log_bytes, directory.sealed_ms);
+        segment.index_bytes = Some(index_bytes);
+        segment.extents = directory.listings.iter().map(|listing| listing.extent()).collect();
+        for (number, listing) in directory.listings.iter().enumerate() {
+            let Extent { stream, first, last, .. } = segment.extents[number];
+            let extent = ExtentId { segment: id.number, number };
+            segment.note_entries(stream, &listing.last);
+            self.stream(stream).history.insert(Piece {
+                first,
+                last,
+                extent,
+                bound: Bound::new(&listing.last),
+            });
+        }
+        self.segments.insert(id.number, segment);
+    }
+
+    /// Adds a segment that was scanned afresh. It yields to every record that is already here, and
+    /// to the trims.
+    pub fn underlay(&mut self, segment: Segment) {
+        for (number, extent) in segment.extents.iter().enumerate().rev() {
+            let Table::Draft(draft) = &extent.table else { unreachable!("a scan makes only drafts") };
+            let log = self.stream(extent.stream);
+            let gaps: Vec<_> =
+                log.history.gaps(extent.first.max(log.trim.index() + 1)..=extent.last).collect();
+            for (first, last) in gaps.into_iter().map(RangeInclusive::into_inner) {
+                let extent = ExtentId { segment: segment.id.number, number };
+                log.history.insert(Piece { first, last, extent, bound: Bound::new(&draft.last) });
+            }
+        }
+        self.segments.insert(segment.id.number, segment);
+    }
+
+    /// The pieces that are read from a segment.
+    pub fn pieces_in(&self, number: u64) -> impl Iterator<Item = (Stream, &Piece)> {
+        self.segments[&number].extents.iter().enumerate().flat_map(move |(slot, extent)| {
+            let id = ExtentId { segment: number, number: slot };
+            let pieces = self.streams[&extent.stream].history.overlapping(extent.first..=extent.last);
+            pieces.filter(move |piece| piece.extent == id).map(|piece| (extent.stream, piece))
+        })
+    }
+
+    /// Forgets a segment. What was read from it becomes gaps.
+    pub fn remove(&mut self, number: u64) -> Segment {
+        let pieces = self.pieces_in(number).map(|(stream, piece)| (stream, piece.first..=piece.last));
+        for (stream, range) in pieces.collect::<Vec<_>>() {
+            self.stream(stream).history.carve(range);
+        }
+        self.segments.remove(&number).expect("the segment is in the catalog")
+    }
+
+    /// What a job needs to read the part of `piece` that is within `range`.
+    pub fn span(&self, piece: &Piece, range: &RangeInclusive<Index>) -> Span {
+        let segment = &self.segments[&piece.extent.segment];
+        Span {
+            segment: segment.id,
+            log_bytes: segment.log_bytes,
+            id: piece.extent,
+            extent: segment.extents[piece.extent.number].clone(),
+            first: piece.first.max(*range.start()),
+            last: piece.last.min(*range.end()),
+        }
+    }
+}

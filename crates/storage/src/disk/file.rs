@@ -1,0 +1,213 @@
+//! A real folder.
+//!
+//! Segments are written past the page cache where the filesystem allows: tailing readers are
+//! served from the store's own cache, so a second copy would cost CPU and gain nothing.
+
+use std::collections::VecDeque;
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use super::{Capacity, Disk};
+use crate::format::names::LOG_SUFFIX;
+
+#[derive(Debug)]
+pub struct FileDisk {
+    path: PathBuf,
+    folder: File,
+    // Three sets, so that the log's writer never waits while another thread opens a file.
+    readers: Handles<64>,
+    log_writers: Handles<2>,
+    other_writers: Handles<2>,
+}
+
+impl FileDisk {
+    /// Creates the folder if need be, and locks it until the disk is dropped.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::create_dir_all(&path)?;
+        for parent in path.ancestors().skip(1).take(missing) {
+            File::open(parent)?.sync_all()?;
+        }
+        let folder = File::open(&path)?;
+        folder.try_lock().map_err(|error| match error {
+            TryLockError::Error(error) => error,
+            TryLockError::WouldBlock => io::Error::new(
+                io::ErrorKind::ResourceBusy,
+                format!("{} is in use by another node; stop it, or choose another folder", path.display()),
+            ),
+        })?;
+        let (readers, log_writers, other_writers) = Default::default();
+        Ok(Self { path, folder, readers, log_writers, other_writers })
+    }
+
+    fn reader(&self, name: &str) -> io::Result<Arc<File>> {
+        self.readers.get(name, || File::open(self.path.join(name)).inspect(platform::forbid_readahead))
+    }
+
+    fn writer(&self, name: &str) -> io::Result<Arc<File>> {
+        let open = || OpenOptions::new().write(true).open(self.path.join(name));
+        if name.ends_with(LOG_SUFFIX) {
+            self.log_writers.get(name, || open().inspect(|file| platform::set_direct(file, true)))
+        } else {
+            self.other_writers.get(name, open)
+        }
+    }
+}
+
+impl Disk for FileDisk {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if let Ok(name) = entry.file_name().into_string() {
+                files.push((name, entry.metadata()?.len()));
+            }
+        }
+        files.sort();
+        Ok(files)
+    }
+
+    fn create(&self, name: &str) -> io::Result<()> {
+        self.remove(name)?;
+        File::create_new(self.path.join(name)).map(drop)
+    }
+
+    fn allocate(&self, name: &str, length: u64) -> io::Result<()> {
+        let file = File::create(self.path.join(name))?;
+        platform::allocate(&file, length).or_else(|_| file.write_all_at(&vec![0; length as usize], 0))
+    }
+
+    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let file = self.writer(name)?;
+        match file.write_all_at(bytes, offset) {
+            // Some filesystems accept the flag for direct writes, and then refuse the writes.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                platform::set_direct(&file, false);
+                file.write_all_at(bytes, offset)
+            }
+            result => result,
+        }
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.writer(name)?.sync_data()
+    }
+
+    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let file = self.reader(name)?;
+        let mut filled = 0;
+        while filled < buffer.len() {
+            match file.read_at(&mut buffer[filled..], offset + filled as u64) {
+                Ok(0) => break,
+                Ok(length) => filled += length,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(filled)
+    }
+
+    fn prefetch(&self, name: &str, offset: u64, length: u64) {
+        if let Ok(file) = self.reader(name) {
+            platform::prefetch(&file, offset, length);
+        }
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.path.join(name);
+        // The last handle to close pays for freeing the blocks. This one makes that our thread.
+        let _last = match File::open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            opened => opened,
+        };
+        fs::remove_file(&path)?;
+        self.readers.close(name);
+        self.log_writers.close(name);
+        self.other_writers.close(name);
+        Ok(())
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.folder.sync_all()
+    }
+
+    fn capacity(&self) -> io::Result<Capacity> {
+        let status = rustix::fs::fstatvfs(&self.folder)?;
+        Ok(Capacity {
+            free_bytes: status.f_bavail.saturating_mul(status.f_frsize),
+            total_bytes: status.f_blocks.saturating_mul(status.f_frsize),
+        })
+    }
+}
+
+/// The `LIMIT` most recently opened files.
+#[derive(Debug, Default)]
+struct Handles<const LIMIT: usize>(Mutex<VecDeque<(String, Arc<File>)>>);
+
+impl<const LIMIT: usize> Handles<LIMIT> {
+    fn lock(&self) -> MutexGuard<'_, VecDeque<(String, Arc<File>)>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn get(&self, name: &str, open: impl FnOnce() -> io::Result<File>) -> io::Result<Arc<File>> {
+        let mut handles = self.lock();
+        if let Some((_, file)) = handles.iter().find(|(held, _)| held == name) {
+            return Ok(file.clone());
+        }
+        let file = Arc::new(open()?);
+        handles.push_front((name.to_owned(), file.clone()));
+        handles.truncate(LIMIT);
+        Ok(file)
+    }
+
+    fn close(&self, name: &str) {
+        self.lock().retain(|(held, _)| held != name);
+    }
+}
+
+/// Hints, all of which may be ignored.
+#[cfg(target_os = "linux")]
+mod platform {
+    use std::fs::File;
+    use std::num::NonZeroU64;
+
+    use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate, fcntl_setfl};
+
+    pub fn set_direct(file: &File, direct: bool) {
+        let _ = fcntl_setfl(file, if direct { OFlags::DIRECT } else { OFlags::empty() });
+    }
+
+    /// Readahead would fetch other streams' records, and blocks that are still being written.
+    pub fn forbid_readahead(file: &File) {
+        let _ = fadvise(file, 0, None, Advice::Random);
+    }
+
+    pub fn prefetch(file: &File, offset: u64, length: u64) {
+        if length > 0 {
+            let _ = fadvise(file, offset, NonZeroU64::new(length), Advice::WillNeed);
+        }
+    }
+
+    pub fn allocate(file: &File, length: u64) -> std::io::Result<()> {
+        Ok(fallocate(file, FallocateFlags::empty(), 0, length)?)
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod platform {
+    use std::fs::File;
+
+    pub fn set_direct(_: &File, _: bool) {}
+
+    pub fn forbid_readahead(_: &File) {}
+
+    pub fn prefetch(_: &File, _: u64, _: u64) {}
+
+    pub fn allocate(_: &File, _: u64) -> std::io::Result<()> {
+        Err(std::io::ErrorKind::Unsupported.into())
+    }
+}

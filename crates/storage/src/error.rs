@@ -1,0 +1,47 @@
+//! Why a store cannot start, and why it cannot go on.
+
+use std::io;
+
+use sennit_wire::{ClusterId, NodeId, Origin};
+
+use crate::format::VERSION;
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error(
+        "the data folder belongs to another cluster ({found}, not {expected}); \
+         use this node's own folder, or an empty one"
+    )]
+    OtherCluster { found: ClusterId, expected: ClusterId },
+    #[error(
+        "the data folder belongs to another node (node {node} of region {origin}); \
+         use this node's own folder, or an empty one"
+    )]
+    OtherNode { node: NodeId, origin: Origin },
+    #[error(
+        "the data folder was written with {shards} shards in {lanes} lanes, and these cannot change; \
+         restore them in the cluster file"
+    )]
+    OtherLayout { shards: u32, lanes: u16 },
+    #[error(
+        "the data folder has format version {0}, and this program reads version {VERSION}; \
+         run the release that wrote it"
+    )]
+    Version(u32),
+    #[error("the data folder cannot be read or synced: {0}; check the disk and its permissions")]
+    Io(#[from] io::Error),
+}
+
+/// A write or a sync failed, so nobody knows what the disk holds. The node must stop.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the disk failed while {action}: {cause}; check or replace it, then restart the node")]
+pub struct Failure {
+    pub action: &'static str,
+    pub cause: String,
+}
+
+impl Failure {
+    pub(crate) fn new(action: &'static str, cause: &io::Error) -> Self {
+        Self { action, cause: cause.to_string() }
+    }
+}

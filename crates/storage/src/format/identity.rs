@@ -1,0 +1,41 @@
+//! Whose folder this is. It is written in a file of its own, and at the start of every segment.
+
+use bytes::Bytes;
+use sennit_wire::{ClusterId, Decoder, Layout, NodeId, Origin, Wire};
+
+use super::VERSION;
+use crate::OpenError;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct Identity {
+    pub cluster: ClusterId,
+    pub node: NodeId,
+    pub origin: Origin,
+    pub layout: Layout,
+}
+
+impl Identity {
+    /// The version comes first and always will, so that it can be read when the rest cannot.
+    pub(crate) fn label(&self) -> Bytes {
+        (VERSION, *self).to_bytes()
+    }
+
+    /// Refuses a label that is someone else's. Returns whether it could be read at all.
+    pub(crate) fn check(&self, label: Bytes) -> Result<bool, OpenError> {
+        let mut input = Decoder::new(label);
+        let Ok(version) = u32::decode(&mut input) else { return Ok(false) };
+        if version != VERSION {
+            return Err(OpenError::Version(version));
+        }
+        let Ok(Self { cluster, node, origin, layout }) = Self::decode(&mut input) else { return Ok(false) };
+        if cluster != self.cluster {
+            Err(OpenError::OtherCluster { found: cluster, expected: self.cluster })
+        } else if (node, origin) != (self.node, self.origin) {
+            Err(OpenError::OtherNode { node, origin })
+        } else if (layout.shards, layout.lanes) != (self.layout.shards, self.layout.lanes) {
+            Err(OpenError::OtherLayout { shards: layout.shards, lanes: layout.lanes })
+        } else {
+            Ok(true)
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! A segment's index. An *extent* is consecutive committed records of one stream in one segment.
+//!
+//! ```text
+//! file      directory  table…                    one table for each extent
+//! table     shards  rows  postings…              each of these is a blob
+//! shards    (shard, its newest stamp, the length of its postings)…
+//! rows      (offset, length)…                    one for each record
+//! postings  (row, offset, length)…               one for each run of one shard
+//! ```
+//!
+//! Until the file is written, an extent's table is a [`Draft`] in memory.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use sennit_wire::{
+    Index, Malformed, Record, Shard, Stamp, Stream, Summary, Wire, put_varint, take_number, take_varint,
+};
+
+use super::item::HEADER_BYTES;
+use super::names::SegmentId;
+use super::{MAX_NUMBER, VERSION, blob};
+use crate::disk::{Disk, is_full};
+
+/// Bounds the work that one read does on a table, and the cost of copying a draft that is in use.
+pub const MAX_EXTENT_ROWS: usize = 2048;
+
+/// Where an item is in its segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spot {
+    pub offset: u64,
+    pub body_bytes: u32,
+}
+
+impl Spot {
+    pub fn body_at(self) -> u64 {
+        self.offset + HEADER_BYTES as u64
+    }
+
+    pub fn end(self) -> u64 {
+        self.body_at() + u64::from(self.body_bytes)
+    }
+}
+
+/// A record's runs. The job that writes the record fills this in, so that the protocol's thread
+/// never has to walk them.
+#[derive(Clone, Debug, Default)]
+pub struct Outline(Arc<OnceLock<Box<[OutlinedRun]>>>);
+
+#[derive(Clone, Copy, Debug)]
+pub struct OutlinedRun {
+    pub shard: Shard,
+    pub length: u32,
+    pub newest: Stamp,
+}
+
+impl Outline {
+    pub fn fill(&self, record: &Record) {
+        let runs = record.runs();
+        let runs = runs.map(|run| OutlinedRun {
+            shard: run.shard,
+            length: run.bytes.len() as u32,
+            newest: run.newest,
+        });
+        self.0.get_or_init(|| runs.collect());
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Row {
+    pub spot: Spot,
+    pub outline: Outline,
+}
+
+impl Row {
+    /// Each run and its offset in the segment, once the record has been written.
+    pub fn runs(&self) -> Option<impl Iterator<Item = (u64, &OutlinedRun)>> {
+        let runs = self.outline.0.get()?;
+        let mut end = self.spot.end() - runs.iter().map(|run| u64::from(run.length)).sum::<u64>();
+        Some(runs.iter().map(move |run| {
+            end += u64::from(run.length);
+            (end - u64::from(run.length), run)
+        }))
+    }
+}
+
+/// An extent's rows, in ascending order of offset, and its last record.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    pub rows: Vec<Row>,
+    pub last: Summary,
+}
+
+/// Where an extent's table is in the index file.
+#[derive(Clone, Copy, Debug, Wire)]
+pub struct TableAt {
+    pub offset: u64,
+    pub shards_bytes: u32,
+    pub rows_bytes: u32,
+    pub postings_bytes: u32,
+}
+
+#[derive(Clone, Debug)]
+pub enum Table {
+    Draft(Arc<Draft>),
+    Filed(TableAt),
+}
+
+#[derive(Clone, Debug)]
+pub struct Extent {
+    pub stream: Stream,
+    pub first: Index,
+    pub last: Index,
+    pub table: Table,
+}
+
+#[derive(Clone, Copy, Debug, Wire)]
+pub struct ShardEntry {
+    pub shard: Shard,
+    pub newest: Stamp,
+    pub postings_bytes: u32,
+}
+
+/// Where one run is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Posting {
+    pub row: u32,
+    pub offset: u64,
+    pub length: u32,
+}
+
+#[derive(Debug, Wire)]
+pub struct Directory {
+    version: u32,
+    pub sealed_ms: u64,
+    pub listings: Vec<Listing>,
+}
+
+#[derive(Debug, Wire)]
+pub struct Listing {
+    stream: Stream,
+    first: Index,
+    pub last: Summary,
+    table: TableAt,
+}
+
+impl Listing {
+    pub fn extent(&self) -> Extent {
+        let Self { stream, first, last, table } = *self;
+        Extent { stream, first, last: last.position.index, table: Table::Filed(table) }
+    }
+
+    fn is_plausible(&self, tables_bytes: u64) -> bool {
+        let TableAt { offset, shards_bytes, rows_bytes, postings_bytes } = self.table;
+        let length: u64 = [shards_bytes, rows_bytes, postings_bytes].into_iter().map(u64::from).sum();
+        (1..MAX_NUMBER).contains(&self.first)
+            && (self.first..self.first + MAX_EXTENT_ROWS as u64).contains(&self.last.position.index)
+            && offset.saturating_add(length) <= tables_bytes
+    }
+}
+
+impl Directory {
+    /// Returns nothing if the directory is damaged.
+    pub fn read(disk: &dyn Disk, id: SegmentId, file_bytes: u64) -> io::Result<Option<Self>> {
+        let body = blob::read_first(disk, &id.index_name(), file_bytes)?;
+        Ok(body.and_then(|body| Self::decode_in(body, file_bytes)))
+    }
+
+    pub fn decode_in(body: Bytes, file_bytes: u64) -> Option<Self> {
+        let tables_at = (blob::PREFIX_BYTES + body.len()) as u64;
+        let tables_bytes = file_bytes.checked_sub(tables_at)?;
+        let directory = Self::from_bytes(body).ok().filter(|directory| directory.version == VERSION)?;
+        let plausible = directory.listings.iter().all(|listing| listing.is_plausible(tables_bytes));
+        plausible.then(|| directory.with_tables_at(tables_at))
+    }
+
+    /// Writes the index of a segment whose extents are all drafts, and returns its directory and its
+    /// length. Returns nothing if there is no room.
+    pub fn write(
+        disk: &dyn Disk,
+        id: SegmentId,
+        sealed_ms: u64,
+        extents: &[Extent],
+    ) -> io::Result<Option<(Self, u64)>> {
+        let (mut front, mut tables) = (Vec::new(), Vec::new());
+        let listings = extents.iter().map(|extent| {
+            let Table::Draft(draft) = &extent.table else { unreachable!("an index is written only once") };
+            let table = put_table(&mut tables, &draft.rows);
+            Listing { stream: extent.stream, first: extent.first, last: draft.last, table }
+        });
+        let directory = Self { version: VERSION, sealed_ms, listings: listings.collect() };
+        let tables_at = u64::from(blob::put(&mut front, &directory.to_bytes()));
+
+        // The directory goes last, so that a power cut cannot leave it pointing at torn tables.
+        let name = id.index_name();
+        for (offset, bytes) in [(tables_at, &tables), (0, &front)] {
+            let created = if offset > 0 { disk.create(&name) } else { Ok(()) };
+            match created.and_then(|()| disk.write_at(&name, offset, bytes)) {
+                Err(error) if is_full(&error) => return disk.remove(&name).map(|()| None),
+                written => written?,
+            }
+            disk.sync(&name)?;
+        }
+        Ok(Some((directory.with_tables_at(tables_at), tables_at + tables.len() as u64)))
+    }
+
+    fn with_tables_at(mut self, offset: u64) -> Self {
+        self.listings.iter_mut().for_each(|listing| listing.table.offset += offset);
+        self
+    }
+}
+
+fn put_table(out: &mut Vec<u8>, rows: &[Row]) -> TableAt {
+    let mut by_shard: BTreeMap<Shard, (Stamp, Posting, Vec<u8>)> = BTreeMap::new();
+    let (mut spots, mut end) = (Vec::new(), 0);
+    for (row, number) in rows.iter().zip(0..) {
+        put_varint(&mut spots, row.spot.offset - end);
+        put_varint(&mut spots, row.spot.body_bytes.into());
+        end = row.spot.end();
+        for (offset, run) in row.runs().expect("a segment is written before its index") {
+            let (newest, previous, encoded) = by_shard.entry(run.shard).or_default();
+            put_varint(encoded, (number - previous.row).into());
+            put_varint(encoded, offset - previous.offset);
+            put_varint(encoded, run.length.into());
+            *previous = Posting { row: number, offset, length: run.length };
+            *newest = run.newest.max(*newest);
+        }
+    }
+    let mut postings = Vec::new();
+    let shards = by_shard.into_iter().map(|(shard, (newest, _, encoded))| ShardEntry {
+        shard,
+        newest,
+        postings_bytes: blob::put(&mut postings, &encoded),
+    });
+    let offset = out.len() as u64;
+    let shards_bytes = blob::put(out, &shards.collect::<Vec<_>>().to_bytes());
+    let rows_bytes = blob::put(out, &spots);
+    out.extend_from_slice(&postings);
+    TableAt { offset, shards_bytes, rows_bytes, postings_bytes: postings.len() as u32 }
+}
+
+/// Decodes the body of a rows blob, for a segment of `log_bytes`.
+pub fn decode_rows(mut input: &[u8], log_bytes: u64) -> Result<Vec<Spot>, Malformed> {
+    let (mut spots, mut end) = (Vec::new(), 0u64);
+    while !input.is_empty() {
+        let offset = end.saturating_add(take_varint(&mut input)?).min(MAX_NUMBER);
+        let spot = Spot { offset, body_bytes: take_number(&mut input)? };
+        end = within(spot.end(), log_bytes)?;
+        spots.push(spot);
+    }
+    Ok(spots)
+}
+
+/// Decodes the body of a postings blob, for a segment of `log_bytes`.
+pub fn decode_postings(
+    mut input: &[u8],
+    log_bytes: u64,
+    mut each: impl FnMut(Posting),
+) -> Result<(), Malformed> {
+    let mut posting = Posting::default();
+    while !input.is_empty() {
+        posting.row = posting.row.saturating_add(take_number(&mut input)?);
+        posting.offset = posting.offset.saturating_add(take_varint(&mut input)?);
+        posting.length = take_number(&mut input)?;
+        within(posting.offset.saturating_add(posting.length.into()), log_bytes)?;
+        each(posting);
+    }
+    Ok(())
+}
+
+fn within(end: u64, log_bytes: u64) -> Result<u64, Malformed> {
+    if end <= log_bytes { Ok(end) } else { Err(Malformed("an index points beyond its segment")) }
+}

@@ -1,0 +1,115 @@
+//! A segment is a row of items. Each write begins a new block, and is padded with zeros.
+//!
+//! ```text
+//! kind:u32  length:u32  body checksum:u32  header checksum:u32  body
+//! ```
+//!
+//! The header's checksum also covers the segment's salt and the item's offset, so neither a payload
+//! nor a stale block can pass for an item.
+
+use bytes::Bytes;
+use sennit_wire::{Lane, Position, Record, Stream, Summary, Wire, checksum, take_u32};
+
+use super::MAX_NUMBER;
+use crate::Trim;
+use crate::catalog::Tip;
+
+pub const HEADER_BYTES: usize = 16;
+
+/// Added to the kind of every item of the checkpoint that opens a segment.
+const IN_CHECKPOINT: u32 = 0x100;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Staged = 1,
+    History = 2,
+    Fact = 3,
+}
+
+#[derive(Debug)]
+pub enum Item {
+    /// A local record that may yet be superseded.
+    Staged(Record),
+    /// A record that was already known to be committed.
+    History(Record),
+    Fact(Box<Fact>),
+}
+
+/// Everything in a segment that is not a record.
+#[derive(Debug, Wire)]
+pub enum Fact {
+    /// Begins a checkpoint, with the folder's [label](crate::Identity::label).
+    Opening(Bytes),
+    /// Ends a checkpoint.
+    Opened,
+    Note(Bytes),
+    /// A lane as of its tip, which leaves its tail alone.
+    Snapshot {
+        lane: Lane,
+        tip: Tip,
+        state: Bytes,
+    },
+    /// A jump of a lane's tip, which drops its tail.
+    Install {
+        lane: Lane,
+        /// The tip before. It is not a separate commit mark, which a torn write could lose.
+        from: Position,
+        tip: Summary,
+        state: Bytes,
+    },
+    RemoteTip(Stream, Tip),
+    /// This record is committed, and so are all before it.
+    Commit(Lane, Position),
+    Trim(Stream, Trim),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ItemHeader {
+    pub kind: Kind,
+    pub in_checkpoint: bool,
+    pub body_bytes: u32,
+    pub body_sum: u32,
+}
+
+impl ItemHeader {
+    pub fn encode(&self, salt: u64, offset: u64) -> [u8; HEADER_BYTES] {
+        let kind = self.kind as u32 | if self.in_checkpoint { IN_CHECKPOINT } else { 0 };
+        let mut salted = [0; HEADER_BYTES + 12];
+        salted[..4].copy_from_slice(&kind.to_le_bytes());
+        salted[4..8].copy_from_slice(&self.body_bytes.to_le_bytes());
+        salted[8..12].copy_from_slice(&self.body_sum.to_le_bytes());
+        salted[12..20].copy_from_slice(&salt.to_le_bytes());
+        salted[20..].copy_from_slice(&offset.to_le_bytes());
+        let mut header = [0; HEADER_BYTES];
+        header[..12].copy_from_slice(&salted[..12]);
+        header[12..].copy_from_slice(&checksum(&salted).to_le_bytes());
+        header
+    }
+
+    /// Reads the header at the front of `bytes`, if one was written at this very place.
+    pub fn decode(bytes: &[u8], salt: u64, offset: u64) -> Option<Self> {
+        let mut input = bytes;
+        let mut number = || take_u32(&mut input).ok();
+        let (tag, body_bytes, body_sum) = (number()?, number()?, number()?);
+        let kinds = [Kind::Staged, Kind::History, Kind::Fact];
+        let kind = kinds.into_iter().find(|kind| *kind as u32 == tag & !IN_CHECKPOINT)?;
+        let header = Self { kind, in_checkpoint: tag & IN_CHECKPOINT != 0, body_bytes, body_sum };
+        bytes.starts_with(&header.encode(salt, offset)).then_some(header)
+    }
+
+    /// The item, if `body` is what was written after this header.
+    pub fn item(&self, body: &[u8]) -> Option<Item> {
+        if body.len() != self.body_bytes as usize || checksum(body) != self.body_sum {
+            return None;
+        }
+        // A copy, so that a record which lives long does not pin the buffer that it was read into.
+        let body = Bytes::copy_from_slice(body);
+        let record =
+            |body| Record::parse(body).ok().filter(|record| (1..MAX_NUMBER).contains(&record.index()));
+        match self.kind {
+            Kind::Staged => record(body).map(Item::Staged),
+            Kind::History => record(body).map(Item::History),
+            Kind::Fact => Wire::from_bytes(body).ok().map(Item::Fact),
+        }
+    }
+}

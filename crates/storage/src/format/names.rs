@@ -1,0 +1,54 @@
+//! The files of a data folder.
+//!
+//! ```text
+//! identity            whose folder this is
+//! NUMBER-SALT.log     a segment
+//! NUMBER-SALT.index   where a sealed segment's records and runs are; it can be rebuilt
+//! NUMBER.trims        what retention has dropped
+//! *.ballast           space set aside for getting out of a full disk
+//! ```
+
+use super::MAX_NUMBER;
+
+pub const IDENTITY: &str = "identity";
+pub const LOG_BALLAST: &str = "log.ballast";
+pub const TRIMS_BALLAST: &str = "trims.ballast";
+pub const LOG_SUFFIX: &str = ".log";
+pub const INDEX_SUFFIX: &str = ".index";
+const TRIMS_SUFFIX: &str = ".trims";
+
+/// The salt is in the file's name, where no damage to its contents can take it away.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SegmentId {
+    pub number: u64,
+    pub salt: u64,
+}
+
+impl SegmentId {
+    pub fn log_name(self) -> String {
+        self.name(LOG_SUFFIX)
+    }
+
+    pub fn index_name(self) -> String {
+        self.name(INDEX_SUFFIX)
+    }
+
+    fn name(self, suffix: &str) -> String {
+        format!("{:012}-{:016x}{suffix}", self.number, self.salt)
+    }
+
+    pub fn parse(name: &str, suffix: &str) -> Option<Self> {
+        let (number, salt) = name.strip_suffix(suffix)?.split_once('-')?;
+        let id = Self { number: number.parse().ok()?, salt: u64::from_str_radix(salt, 16).ok()? };
+        (id.number < MAX_NUMBER && id.name(suffix) == name).then_some(id)
+    }
+}
+
+pub fn trims_name(number: u64) -> String {
+    format!("{number:012}{TRIMS_SUFFIX}")
+}
+
+pub fn trims_number(name: &str) -> Option<u64> {
+    let number = name.strip_suffix(TRIMS_SUFFIX)?.parse().ok()?;
+    (number < MAX_NUMBER && trims_name(number) == name).then_some(number)
+}

@@ -1,0 +1,70 @@
+//! Reads a segment from start to end, passing over whatever is torn or damaged.
+
+use std::io;
+
+use super::BLOCK_BYTES;
+use super::index::Spot;
+use super::item::{HEADER_BYTES, Item, ItemHeader};
+use super::names::SegmentId;
+use crate::disk::{Disk, read_or_zero};
+
+const WINDOW_BYTES: u64 = 1 << 20;
+
+pub struct Scanned {
+    pub spot: Spot,
+    pub in_checkpoint: bool,
+    pub item: Item,
+}
+
+pub struct Scanner<'a> {
+    disk: &'a dyn Disk,
+    name: String,
+    salt: u64,
+    file_bytes: u64,
+    offset: u64,
+    window: Vec<u8>,
+    window_at: u64,
+    /// How many stretches held something other than items and padding.
+    pub damage: u64,
+}
+
+impl<'a> Scanner<'a> {
+    pub fn new(disk: &'a dyn Disk, id: SegmentId, file_bytes: u64) -> Self {
+        let (name, salt) = (id.log_name(), id.salt);
+        Self { disk, name, salt, file_bytes, offset: 0, window: Vec::new(), window_at: 0, damage: 0 }
+    }
+
+    /// The next intact item.
+    pub fn next(&mut self) -> io::Result<Option<Scanned>> {
+        let (mut damaged, mut found) = (false, None);
+        while found.is_none() && self.offset + HEADER_BYTES as u64 <= self.file_bytes {
+            let (salt, offset) = (self.salt, self.offset);
+            let bytes = self.view(offset, HEADER_BYTES as u64)?;
+            let Some(header) = ItemHeader::decode(bytes, salt, offset) else {
+                damaged |= bytes[0] != 0;
+                self.offset = (offset + 1).next_multiple_of(BLOCK_BYTES);
+                continue;
+            };
+            let spot = Spot { offset, body_bytes: header.body_bytes };
+            self.offset = spot.end();
+            if spot.end() <= self.file_bytes {
+                let item = header.item(self.view(spot.body_at(), spot.body_bytes.into())?);
+                found = item.map(|item| Scanned { spot, in_checkpoint: header.in_checkpoint, item });
+            }
+            damaged |= found.is_none();
+        }
+        self.damage += u64::from(damaged);
+        Ok(found)
+    }
+
+    fn view(&mut self, offset: u64, length: u64) -> io::Result<&[u8]> {
+        if offset < self.window_at || offset + length > self.window_at + self.window.len() as u64 {
+            let window_bytes = length.max(WINDOW_BYTES).min(self.file_bytes - offset);
+            self.disk.prefetch(&self.name, offset + window_bytes, 2 * WINDOW_BYTES);
+            self.window.resize(window_bytes as usize, 0);
+            self.window_at = offset;
+            read_or_zero(self.disk, &self.name, offset, &mut self.window)?;
+        }
+        Ok(&self.window[(offset - self.window_at) as usize..][..length as usize])
+    }
+}

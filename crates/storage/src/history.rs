@@ -1,0 +1,144 @@
+//! Which committed records of one stream are on disk, and in which extents.
+//!
+//! Repair can write a record a second time, so extents may overlap. The newest wins, and what is
+//! left of each is a *piece*. Whatever no piece covers is a gap.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use sennit_wire::{Epoch, Index, Links, Origin, Position, Seek, Stamp, Summary};
+use smallvec::SmallVec;
+
+/// Names an extent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExtentId {
+    pub segment: u64,
+    pub number: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct Piece {
+    pub first: Index,
+    pub last: Index,
+    pub extent: ExtentId,
+    /// The *extent's* last record, which lies beyond a piece whose end was carved away.
+    pub bound: Bound,
+}
+
+/// A summary in half the space, since memory holds one for every stream in every segment.
+#[derive(Clone, Debug)]
+pub struct Bound {
+    position: Position,
+    clock: Stamp,
+    closed: Epoch,
+    links: SmallVec<[Epoch; 3]>,
+    entries: u64,
+    newest_entry: Epoch,
+    wall_ms: u64,
+}
+
+impl Bound {
+    pub fn new(summary: &Summary) -> Self {
+        let Summary { position, clock, closed, ref links, entries, newest_entry, wall_ms } = *summary;
+        let origins = links.iter().last().map_or(0, |(origin, _)| origin.0 + 1);
+        let links = (0..origins).map(|origin| links[Origin(origin)]).collect();
+        Self { position, clock, closed, links, entries, newest_entry, wall_ms }
+    }
+
+    pub fn summary(&self) -> Summary {
+        let Self { position, clock, closed, entries, newest_entry, wall_ms, .. } = *self;
+        let mut links = Links::default();
+        self.links.iter().zip(0..).for_each(|(epoch, origin)| links[Origin(origin)] = *epoch);
+        Summary { position, clock, closed, links, entries, newest_entry, wall_ms }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct History {
+    /// Ascending, and never overlapping.
+    pieces: VecDeque<Piece>,
+    /// How many records they cover.
+    held: u64,
+}
+
+impl History {
+    /// The slot of the first piece that ends at or after `index`.
+    fn slot(&self, index: Index) -> usize {
+        match self.pieces.back().map(|piece| (piece.first, piece.last)) {
+            Some((_, last)) if index > last => self.pieces.len(),
+            Some((first, _)) if index >= first => self.pieces.len() - 1,
+            _ => self.pieces.partition_point(|piece| piece.last < index),
+        }
+    }
+
+    pub fn last(&self) -> Index {
+        self.pieces.back().map_or(0, |piece| piece.last)
+    }
+
+    pub fn piece_at(&self, index: Index) -> Option<&Piece> {
+        self.overlapping(index..=index).next()
+    }
+
+    pub fn overlapping(&self, range: RangeInclusive<Index>) -> impl Iterator<Item = &Piece> {
+        let (first, last) = range.into_inner();
+        self.pieces.range(self.slot(first)..).take_while(move |piece| first <= last && piece.first <= last)
+    }
+
+    /// The first piece that may reach `seek`. A carved piece's bound is too high, so this can be
+    /// early, but never late.
+    pub fn seek(&self, seek: &Seek) -> Option<&Piece> {
+        let falls_short =
+            |piece: &Piece| piece.last < seek.from || !seek.is_reached_by(&piece.bound.summary());
+        self.pieces.get(self.pieces.partition_point(falls_short))
+    }
+
+    pub fn gaps(&self, range: RangeInclusive<Index>) -> impl Iterator<Item = RangeInclusive<Index>> {
+        let (mut next, last) = range.into_inner();
+        let front = self.pieces.front().map_or(Index::MAX, |piece| piece.first);
+        if front <= next && self.last() - front + 1 == self.held {
+            next = next.max(self.last() + 1);
+        }
+        let pieces = self.overlapping(next..=last).map(|piece| (piece.first, piece.last));
+        pieces.chain([(last.saturating_add(1), last)]).filter_map(move |(first, last)| {
+            let gap = (next < first).then(|| next..=first - 1);
+            next = last.saturating_add(1);
+            gap
+        })
+    }
+
+    /// Adds a piece over whatever was there.
+    pub fn insert(&mut self, piece: Piece) {
+        self.carve(piece.first..=piece.last);
+        self.held += piece.last - piece.first + 1;
+        self.pieces.insert(self.slot(piece.first), piece);
+    }
+
+    /// Lengthens the piece that ends just before this record.
+    pub fn extend(&mut self, summary: &Summary) {
+        let index = summary.position.index;
+        self.carve(index..=index);
+        let slot = self.slot(index - 1);
+        (self.pieces[slot].last, self.pieces[slot].bound) = (index, Bound::new(summary));
+        self.held += 1;
+    }
+
+    /// Makes a gap.
+    pub fn carve(&mut self, range: RangeInclusive<Index>) {
+        let (first, last) = range.into_inner();
+        let mut slot = self.slot(first);
+        while let Some(piece) = self.pieces.get_mut(slot).filter(|piece| piece.first <= last) {
+            self.held -= piece.last.min(last) - piece.first.max(first) + 1;
+            match (piece.first < first, piece.last > last) {
+                (true, true) => {
+                    let after = Piece { first: last + 1, ..piece.clone() };
+                    piece.last = first - 1;
+                    self.pieces.insert(slot + 1, after);
+                    return;
+                }
+                (true, false) => (piece.last, slot) = (first - 1, slot + 1),
+                (false, true) => piece.first = last + 1,
+                (false, false) => drop(self.pieces.remove(slot)),
+            }
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Background work, which no append ever waits for.
+
+use std::io;
+use std::sync::Arc;
+
+use sennit_wire::{Encoder, Index, Origin, Stream, Wire};
+
+use crate::catalog::Segment;
+use crate::disk::is_full;
+use crate::format::index::{Directory, Extent};
+use crate::format::names::{self, SegmentId};
+use crate::format::{BLOCK_BYTES, blob};
+use crate::replay::rescan;
+use crate::span::{Fault, Span};
+use crate::{Disk, Failure, Scratch, Trim};
+
+/// How much one step of the scrubber reads.
+const SCRUB_BYTES: u64 = 400 << 10;
+
+pub enum Chore {
+    /// Only learns the free space, as every chore does.
+    Measure,
+    Ballast(Ballast),
+    Index {
+        id: SegmentId,
+        sealed_ms: u64,
+        extents: Vec<Extent>,
+    },
+    Rescan(Origin, Segment),
+    /// Finds out what deleting a segment would lose.
+    Survey(u64, Vec<Survey>),
+    Delete(Deletion),
+    Scrub(Span),
+}
+
+pub enum Finished {
+    Nothing,
+    /// It could not be done now, and may be tried again later.
+    Postponed,
+    Ballasted,
+    Indexed {
+        number: u64,
+        extents: Vec<Extent>,
+        index_bytes: u64,
+    },
+    Rescanned(Segment),
+    Surveyed(u64, Vec<(Stream, Trim)>),
+    Deleted,
+    Scrubbed {
+        through: Index,
+        bytes: u64,
+        fault: Option<Fault>,
+    },
+}
+
+/// A stream's next trim, and the records that it has yet to account for.
+pub struct Survey {
+    pub stream: Stream,
+    pub trim: Trim,
+    pub spans: Vec<Span>,
+}
+
+/// The trims go to a file of their own, and not to the log, so that a log which is stuck for want
+/// of space cannot stop space from being freed.
+pub struct Deletion {
+    pub id: SegmentId,
+    pub trims: Vec<(Stream, Arc<Trim>)>,
+    pub new_trims_file: u64,
+    pub old_trims_files: Vec<u64>,
+}
+
+/// Files that hold space in reserve: one to let the log finish its writes, and one for retention.
+#[derive(Clone, Copy, Debug)]
+pub struct Ballast {
+    log_bytes: u64,
+    trims_bytes: u64,
+}
+
+impl Chore {
+    pub fn run(self, disk: &dyn Disk, scratch: &mut Scratch) -> Result<Finished, Failure> {
+        Ok(match self {
+            Self::Measure => Finished::Nothing,
+            Self::Ballast(ballast) => match ballast.lay(disk) {
+                Ok(true) => Finished::Ballasted,
+                Ok(false) => Finished::Nothing,
+                Err(error) => return Err(Failure::new("setting space aside", &error)),
+            },
+            Self::Index { id, sealed_ms, extents } => {
+                let written = Directory::write(disk, id, sealed_ms, &extents);
+                let written = written.map_err(|error| Failure::new("writing an index", &error))?;
+                written.map_or(Finished::Postponed, |(directory, index_bytes)| Finished::Indexed {
+                    number: id.number,
+                    extents: directory.listings.iter().map(|listing| listing.extent()).collect(),
+                    index_bytes,
+                })
+            }
+            Self::Rescan(origin, segment) => {
+                rescan(disk, origin, segment).map_or(Finished::Postponed, Finished::Rescanned)
+            }
+            Self::Survey(number, surveys) => {
+                Finished::Surveyed(number, surveys.into_iter().map(|survey| survey.run(disk)).collect())
+            }
+            Self::Delete(deletion) => {
+                deletion.run(disk).map_err(|error| Failure::new("deleting a segment", &error))?
+            }
+            Self::Scrub(span) => scrub(&span, disk, scratch),
+        })
+    }
+}
+
+impl Survey {
+    fn run(mut self, disk: &dyn Disk) -> (Stream, Trim) {
+        for span in &self.spans {
+            if span.newest_stamps(disk, |shard, stamp| self.trim.account_for(shard, stamp)).is_err() {
+                self.trim.assume_the_worst();
+            }
+        }
+        (self.stream, self.trim)
+    }
+}
+
+impl Deletion {
+    fn run(&self, disk: &dyn Disk) -> io::Result<Finished> {
+        let mut encoder = Encoder::default();
+        encoder.varint(self.trims.len() as u64);
+        for (stream, trim) in &self.trims {
+            stream.encode(&mut encoder);
+            trim.encode(&mut encoder);
+        }
+        let (name, trims) = (names::trims_name(self.new_trims_file), encoder.into_bytes());
+        if !blob::write_file(disk, &name, &trims)? {
+            disk.remove(names::TRIMS_BALLAST)?;
+            disk.remove(&self.id.index_name())?;
+            if !blob::write_file(disk, &name, &trims)? {
+                return Ok(Finished::Postponed);
+            }
+        }
+        disk.remove(&self.id.log_name())?;
+        disk.remove(&self.id.index_name())?;
+        self.old_trims_files.iter().try_for_each(|number| disk.remove(&names::trims_name(*number)))?;
+        Ok(Finished::Deleted)
+    }
+}
+
+impl Ballast {
+    pub fn for_segments_of(segment_bytes: u64) -> Self {
+        let log_bytes = (segment_bytes / 4).clamp(2 * BLOCK_BYTES, 16 << 20);
+        Self { log_bytes, trims_bytes: log_bytes / 4 }
+    }
+
+    /// Makes whichever files are missing, if there is room to spare. Returns whether both exist.
+    pub fn lay(self, disk: &dyn Disk) -> io::Result<bool> {
+        for (name, bytes) in [(names::TRIMS_BALLAST, self.trims_bytes), (names::LOG_BALLAST, self.log_bytes)]
+        {
+            if disk.read_at(name, 0, &mut [0]).is_ok() {
+                continue;
+            }
+            if disk.capacity()?.free_bytes < 2 * bytes {
+                return Ok(false);
+            }
+            match disk.allocate(name, bytes) {
+                Err(error) if is_full(&error) => return disk.remove(name).map(|()| false),
+                allocated => allocated?,
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Verifies the first records of a span, and after its last ones the extent's whole table.
+fn scrub(span: &Span, disk: &dyn Disk, scratch: &mut Scratch) -> Finished {
+    let (mut through, mut bytes) = (span.last, 0);
+    let mut verify = || {
+        let spots = span.spots(disk)?;
+        let spots = &spots[span.row(span.first)..=span.row(span.last)];
+        let mut count = 0;
+        while count < spots.len() && bytes < SCRUB_BYTES {
+            bytes += BLOCK_BYTES.max(spots[count].body_bytes.into());
+            count += 1;
+        }
+        through = span.first + count as u64 - 1;
+        span.read_records(disk, scratch, span.first, &spots[..count], drop)?;
+        if through == span.last { span.postings(disk, through..=through, |_| true).map(drop) } else { Ok(()) }
+    };
+    let fault = verify().err();
+    if let Some(Fault::Record(_, index, _)) = fault {
+        through = index;
+    }
+    Finished::Scrubbed { through, bytes, fault }
+}

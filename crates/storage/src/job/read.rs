@@ -1,0 +1,161 @@
+//! Answers a query from disk.
+
+use sennit_wire::{Index, Selection};
+
+use crate::format::index::Spot;
+use crate::query::page_through;
+use crate::span::{Fault, Span};
+use crate::{Answer, Disk, Query, Scratch, Ticket, Want};
+
+/// Bounds the separate reads behind one answer.
+const MAX_PARTS: usize = 8192;
+
+#[derive(Debug)]
+pub struct Read {
+    pub ticket: Ticket,
+    pub query: Query,
+    /// Consecutive, and never empty. The seek is not before the first, unless it is in a gap.
+    pub spans: Vec<Span>,
+    /// Whether the seek may lie in a gap that ends just before the spans.
+    pub after_gap: bool,
+    pub basis: Basis,
+}
+
+/// What a read was planned on. If this has changed when it comes back, it is planned again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Basis {
+    /// How many indexes had been rebuilt.
+    pub rebuilds: u64,
+    /// The trim, if the seek fell inside it.
+    pub trimmed: Index,
+}
+
+/// A record of one of the spans.
+#[derive(Clone, Copy)]
+struct Cursor {
+    span: usize,
+    index: Index,
+}
+
+struct Reader<'a> {
+    read: &'a Read,
+    disk: &'a dyn Disk,
+    /// The rows of the span that was last looked at.
+    spots: Option<(usize, Vec<Spot>)>,
+}
+
+impl Read {
+    pub fn run(&self, disk: &dyn Disk, scratch: &mut Scratch) -> Result<Answer, Fault> {
+        let mut reader = Reader { read: self, disk, spots: None };
+        match (reader.seek()?, &self.query.want) {
+            (Some(start), _) if self.after_gap && start.index == self.spans[0].first => Ok(Answer::Missing),
+            (Some(start), Want::Runs(selection @ Selection::Only(_))) => {
+                reader.runs(start, selection, scratch)
+            }
+            (Some(start), _) => reader.records(start, scratch),
+            (None, Want::Runs(selection)) => {
+                let span = self.spans.len() - 1;
+                reader.page(Cursor { span, index: self.spans[span].last }, selection, Vec::new())
+            }
+            (None, Want::Records { .. }) => Ok(Answer::Missing),
+        }
+    }
+}
+
+impl Reader<'_> {
+    fn spots(&mut self, span: usize) -> Result<&[Spot], Fault> {
+        let loaded = match self.spots.take() {
+            Some(loaded) if loaded.0 == span => loaded,
+            _ => (span, self.read.spans[span].spots(self.disk)?),
+        };
+        Ok(&self.spots.insert(loaded).1)
+    }
+
+    fn header(&mut self, at: Cursor) -> Result<sennit_wire::Header, Fault> {
+        let span = &self.read.spans[at.span];
+        let spot = self.spots(at.span)?[span.row(at.index)];
+        span.header(self.disk, at.index, spot)
+    }
+
+    /// The first record that reaches the seek.
+    fn seek(&mut self) -> Result<Option<Cursor>, Fault> {
+        let seek = &self.read.query.seek;
+        for (number, span) in self.read.spans.iter().enumerate() {
+            let (mut low, mut high) = (span.first.max(seek.from), span.last + 1);
+            // A reader that is paging wants the very first, so try that before halving.
+            let mut index = low;
+            while low < high {
+                if seek.is_reached_by(&self.header(Cursor { span: number, index })?.summary) {
+                    high = index;
+                } else {
+                    low = index + 1;
+                }
+                index = low.midpoint(high);
+            }
+            if low <= span.last {
+                return Ok(Some(Cursor { span: number, index: low }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads whole records.
+    fn records(&mut self, start: Cursor, scratch: &mut Scratch) -> Result<Answer, Fault> {
+        let (Read { query, spans, .. }, disk) = (self.read, self.disk);
+        let until = if let Want::Records { until } = query.want { until } else { Index::MAX };
+        let (mut records, mut size, mut full) = (Vec::new(), 0, false);
+        for (number, span) in spans.iter().enumerate().skip(start.span) {
+            let (first, last) = (span.first.max(start.index), span.last.min(until));
+            if full || first > last {
+                break;
+            }
+            let spots = &self.spots(number)?[span.row(first)..=span.row(last)];
+            let mut count = 0;
+            while count < spots.len() && !full {
+                size += spots[count].body_bytes as usize;
+                count += 1;
+                full = size >= query.limit_bytes() || records.len() + count >= MAX_PARTS;
+            }
+            span.read_records(disk, scratch, first, &spots[..count], |record| records.push(record))?;
+        }
+        Ok(query.answer_from(records.iter()))
+    }
+
+    /// Reads only the selected runs. An extent that has none costs one small read of its index.
+    fn runs(&mut self, start: Cursor, selection: &Selection, scratch: &mut Scratch) -> Result<Answer, Fault> {
+        let Read { query, spans, .. } = self.read;
+        let (mut bytes, mut parts, mut through, mut full) = (Vec::new(), 0, start, false);
+        for (number, span) in spans.iter().enumerate().skip(start.span) {
+            if number == start.span + 1 {
+                spans[number..].iter().for_each(|span| span.prefetch_table(self.disk));
+            }
+            let first = span.first.max(start.index);
+            through = Cursor { span: number, index: if query.max_bytes == 0 { first } else { span.last } };
+            let postings =
+                span.postings(self.disk, first..=through.index, |shard| selection.contains(shard))?;
+            let (mut count, mut size) = (0, 0);
+            for of_record in postings.chunk_by(|left, right| left.row == right.row) {
+                count += of_record.len();
+                size += of_record.iter().map(|posting| posting.length as usize).sum::<usize>();
+                full = bytes.len() + size >= query.limit_bytes() || parts + count >= MAX_PARTS;
+                if full {
+                    through.index = span.index(&of_record[0]);
+                    break;
+                }
+            }
+            parts += count;
+            span.read_runs(self.disk, scratch, &postings[..count], &mut bytes)?;
+            if full || query.max_bytes == 0 {
+                break;
+            }
+        }
+        self.page(through, selection, bytes)
+    }
+
+    fn page(&mut self, through: Cursor, selection: &Selection, runs: Vec<u8>) -> Result<Answer, Fault> {
+        let header = self.header(through)?;
+        let mut page = page_through(&header.summary, &header.holds, selection);
+        page.chunks.extend((!runs.is_empty()).then(|| runs.into()));
+        Ok(Answer::Page(page))
+    }
+}

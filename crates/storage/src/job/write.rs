@@ -1,0 +1,77 @@
+//! Writes one batch to the log: one copy, one write and one sync.
+
+use std::slice;
+
+use sennit_wire::checksum;
+
+use crate::disk::is_full;
+use crate::format::item::{HEADER_BYTES, ItemHeader, Kind};
+use crate::format::{BLOCK_BYTES, names};
+use crate::writer::{Batch, Body};
+use crate::{Disk, Failure, Scratch};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Written {
+    Synced,
+    /// The disk was full, and the batch took the ballast's place.
+    SyncedOverBallast,
+    NoRoom,
+}
+
+pub fn write(batch: &mut Batch, disk: &dyn Disk, scratch: &mut Scratch) -> Result<Written, Failure> {
+    let buffer = scratch.aligned((batch.end - batch.offset).next_multiple_of(BLOCK_BYTES) as usize);
+    encode(batch, buffer);
+
+    let name = batch.segment.log_name();
+    let attempt = || {
+        if batch.offset == 0 {
+            disk.create(&name)?;
+        }
+        disk.write_at(&name, batch.offset, buffer)
+    };
+    let written = match attempt() {
+        Err(error) if is_full(&error) => {
+            disk.remove(names::LOG_BALLAST).and_then(|()| attempt()).map(|()| Written::SyncedOverBallast)
+        }
+        result => result.map(|()| Written::Synced),
+    };
+    let written = match written {
+        Err(error) if is_full(&error) => return Ok(Written::NoRoom),
+        result => result.map_err(|error| Failure::new("writing the log", &error))?,
+    };
+    disk.sync(&name).map_err(|error| Failure::new("syncing the log", &error))?;
+    if batch.offset == 0 {
+        disk.sync_folder().map_err(|error| Failure::new("syncing the data folder", &error))?;
+    }
+    // Freed here, to spare the protocol's thread.
+    batch.bodies = Vec::new();
+    Ok(written)
+}
+
+fn encode(batch: &Batch, buffer: &mut [u8]) {
+    let mut end = 0;
+    for (number, body) in batch.bodies.iter().enumerate() {
+        let (kind, chunks) = match body {
+            Body::Record(kind, record, _) => (*kind, slice::from_ref(record.bytes())),
+            Body::Fact(chunks) => (Kind::Fact, &chunks[..]),
+        };
+        let (start, body_at) = (end, end + HEADER_BYTES);
+        end = body_at;
+        for chunk in chunks {
+            buffer[end..end + chunk.len()].copy_from_slice(chunk);
+            end += chunk.len();
+        }
+        let header = ItemHeader {
+            kind,
+            in_checkpoint: number < batch.checkpoint_items,
+            body_bytes: (end - body_at) as u32,
+            body_sum: checksum(&buffer[body_at..end]),
+        };
+        buffer[start..body_at]
+            .copy_from_slice(&header.encode(batch.segment.salt, batch.offset + start as u64));
+        if let Body::Record(_, record, outline) = body {
+            outline.fill(record);
+        }
+    }
+    buffer[end..].fill(0);
+}

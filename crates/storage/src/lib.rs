@@ -1,0 +1,39 @@
+//! One node's storage: a single append-only log, in segments, shared by all of its streams.
+//!
+//! The [`Store`] is pure bookkeeping, and lives on the protocol's thread. Whatever touches the
+//! [`Disk`] or a payload's bytes is a [`Job`], which a driver runs elsewhere and hands back.
+//!
+//! ```text
+//! stage, add, find ──▶ Store ──poll_job──▶ Job::run(disk) ──Done──▶ Store::handle_done
+//! ```
+//!
+//! Nothing on disk is ever cut or changed. What fails its checksum becomes a gap, and the protocol
+//! fills gaps from peers.
+
+mod cache;
+mod catalog;
+mod disk;
+mod error;
+mod format;
+mod history;
+mod job;
+mod options;
+mod query;
+mod recovery;
+mod replay;
+mod span;
+mod store;
+mod tail;
+mod trim;
+mod writer;
+
+pub use disk::{Capacity, Disk, FileDisk, MemoryDisk};
+pub use error::{Failure, OpenError};
+pub use format::identity::Identity;
+pub use job::{Done, Job, Queue, Scratch};
+pub use options::Options;
+pub use query::{Answer, Found, Query, Ticket, Want};
+pub use recovery::{Recovered, RecoveredLane};
+pub use store::{Space, Store};
+pub use trim::Trim;
+pub use writer::Mark;

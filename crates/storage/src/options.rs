@@ -1,0 +1,56 @@
+//! What an operator may choose about a node's storage.
+
+use std::time::Duration;
+
+use crate::format::BLOCK_BYTES;
+
+const DEFAULT_RESERVE_BYTES: u64 = 1 << 30;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// Lowered to an eighth of `retain_bytes` or `max_bytes`, since space is freed by the segment.
+    pub segment_bytes: u64,
+    /// Memory for the newest committed records of all streams together.
+    pub cache_bytes: u64,
+    /// Appends are refused once less than this is free. The default, 1 GiB, is lowered to a
+    /// twentieth of a small disk or quota.
+    pub reserve_bytes: u64,
+    /// A quota: the store reports on its space as if the disk were this size.
+    pub max_bytes: Option<u64>,
+    /// The oldest segments are deleted while the store is larger than this.
+    pub retain_bytes: Option<u64>,
+    /// Records are deleted when they have been here this long, or up to a quarter longer.
+    pub retain_age: Option<Duration>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            segment_bytes: 256 << 20,
+            cache_bytes: 192 << 20,
+            reserve_bytes: DEFAULT_RESERVE_BYTES,
+            max_bytes: None,
+            retain_bytes: None,
+            retain_age: None,
+        }
+    }
+}
+
+impl Options {
+    pub(crate) fn full_segment_bytes(&self) -> u64 {
+        let limits = [self.retain_bytes, self.max_bytes].into_iter().flatten();
+        limits.map(|limit| limit / 8).fold(self.segment_bytes, u64::min).max(2 * BLOCK_BYTES)
+    }
+
+    pub(crate) fn reserve_on(&self, disk_bytes: u64) -> u64 {
+        if self.reserve_bytes == DEFAULT_RESERVE_BYTES {
+            self.reserve_bytes.min(disk_bytes.min(self.max_bytes.unwrap_or(u64::MAX)) / 20)
+        } else {
+            self.reserve_bytes
+        }
+    }
+
+    pub(crate) fn retain_ms(&self) -> Option<u64> {
+        self.retain_age.map(|age| age.as_millis().try_into().unwrap_or(u64::MAX))
+    }
+}

@@ -1,0 +1,122 @@
+//! Questions about one stream's committed records, and their answers.
+
+use std::ops::Range;
+
+use sennit_wire::{Hold, Index, Page, Record, Seek, Selection, Shard, Stream, Summary};
+
+/// No answer grows past this by more than one record, whatever was asked for.
+const MAX_ANSWER_BYTES: u32 = 16 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Query {
+    pub stream: Stream,
+    pub seek: Seek,
+    pub want: Want,
+    /// The answer ends with the record that takes it to this size, or sooner. Zero asks for one.
+    pub max_bytes: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Want {
+    Runs(Selection),
+    /// Whole records, up to and including this one.
+    Records {
+        until: Index,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// If nothing is at or past the seek yet, this is an empty page through the tip.
+    Page(Box<Page>),
+    /// Consecutive, from the seek. Empty if there are none yet.
+    Records(Vec<Record>),
+    /// For runs, an entry on a selected real shard above the seek was dropped. For records, the
+    /// seek falls among those dropped.
+    Trimmed,
+    /// The seek may fall in a gap, or the data proved damaged, or too many reads are in flight.
+    Missing,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found {
+    Now(Answer),
+    /// [`Store::handle_done`](crate::Store::handle_done) will return the answer with this ticket.
+    Later(Ticket),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub(crate) u64);
+
+impl Query {
+    pub(crate) fn limit_bytes(&self) -> usize {
+        self.max_bytes.min(MAX_ANSWER_BYTES) as usize
+    }
+
+    /// Answers from consecutive records that begin at the seek. There must be at least one.
+    pub(crate) fn answer_from<'a>(&self, records: impl Iterator<Item = &'a Record>) -> Answer {
+        let mut size = 0;
+        match &self.want {
+            Want::Records { until } => {
+                let mut taken = Vec::new();
+                for record in records.take_while(|record| record.index() <= *until) {
+                    taken.push(record.clone());
+                    size += record.bytes().len();
+                    if size >= self.limit_bytes() {
+                        break;
+                    }
+                }
+                Answer::Records(taken)
+            }
+            Want::Runs(selection) => {
+                let (mut chunks, mut last) = (Vec::new(), None);
+                for record in records {
+                    select(record, selection, |range| {
+                        size += range.len();
+                        chunks.push(record.bytes().slice(range));
+                    });
+                    last = Some(record.header());
+                    if size >= self.limit_bytes() {
+                        break;
+                    }
+                }
+                let Some(last) = last else { return Answer::Missing };
+                let mut page = page_through(&last.summary, &last.holds, selection);
+                page.chunks = chunks;
+                Answer::Page(page)
+            }
+        }
+    }
+}
+
+pub(crate) fn page_through(through: &Summary, holds: &[Hold], selection: &Selection) -> Box<Page> {
+    let holds = holds.iter().copied().filter(|hold| selection.contains(hold.shard)).collect();
+    Box::new(Page { through: *through, holds, ..Page::default() })
+}
+
+/// Finds the selected runs in a record's bytes, joining neighbours.
+fn select(record: &Record, selection: &Selection, mut each: impl FnMut(Range<usize>)) {
+    let mut stretch = record.runs_at()..record.runs_at();
+    match selection {
+        // Admissions sort last, so the first run tells whether there is anything else.
+        Selection::All if record.runs().next().is_some_and(|run| run.shard != Shard::ADMISSIONS) => {
+            stretch.end = record.bytes().len();
+        }
+        Selection::All => {}
+        Selection::Only(shards) => {
+            for run in record.runs().take_while(|run| Some(&run.shard) <= shards.last()) {
+                let end = stretch.end + run.bytes.len();
+                if selection.contains(run.shard) {
+                    stretch.end = end;
+                } else if !stretch.is_empty() {
+                    each(std::mem::replace(&mut stretch, end..end));
+                } else {
+                    stretch = end..end;
+                }
+            }
+        }
+    }
+    if !stretch.is_empty() {
+        each(stretch);
+    }
+}

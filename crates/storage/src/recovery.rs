@@ -1,0 +1,195 @@
+//! Start-up: walk back to the newest complete checkpoint, and replay from there. Of older segments
+//! only the index's directory is read.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use sennit_wire::{Index, Lane, Origin, Record, Stream, Wire};
+
+use crate::catalog::{Catalog, Segment};
+use crate::format::index::Directory;
+use crate::format::item::{Fact, Item};
+use crate::format::names::{self, INDEX_SUFFIX, LOG_SUFFIX, SegmentId};
+use crate::format::scan::Scanner;
+use crate::format::{MAX_NUMBER, blob};
+use crate::replay::{Replay, rescan};
+use crate::{Disk, Identity, OpenError, Trim};
+
+/// What the protocol needs to take up where it left off.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    pub note: Option<Bytes>,
+    /// Every lane of the layout.
+    pub lanes: BTreeMap<Lane, RecoveredLane>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct RecoveredLane {
+    /// Without one, `records` begin at the stream's first.
+    pub state: Option<Bytes>,
+    /// The committed records after `state`, up to the tip.
+    pub records: Vec<Record>,
+    /// The highest commit seen anywhere. It is above the tip if the disk has lost something.
+    pub commit_seen: Index,
+}
+
+pub struct Recovery {
+    pub replay: Replay,
+    /// The newest segment with a complete checkpoint, or zero.
+    pub checkpointed: u64,
+    /// The highest number that any segment has had.
+    pub newest: u64,
+    pub trims_files: Vec<u64>,
+}
+
+/// How much of the checkpoint that opens a segment can be read.
+#[derive(PartialEq, Eq)]
+enum Opening {
+    Complete,
+    /// It never ended, and nothing follows: the segment only repeats part of the one before.
+    Torn,
+    Damaged,
+}
+
+pub fn recover(disk: &dyn Disk, identity: &Identity, wall_ms: u64) -> Result<Recovery, OpenError> {
+    let files: BTreeMap<String, u64> = disk.list()?.into_iter().collect();
+    let logs = files.iter().filter_map(|(name, bytes)| Some((SegmentId::parse(name, LOG_SUFFIX)?, *bytes)));
+    let mut logs: Vec<_> = logs.collect();
+    logs.sort();
+    logs.dedup_by_key(|(id, _)| id.number);
+    let newest = logs.last().map_or(0, |(id, _)| id.number);
+
+    // Nothing is changed until the folder has had every chance to show that it is someone else's.
+    let label_bytes = files.get(names::IDENTITY).copied();
+    let label = blob::read_first(disk, names::IDENTITY, label_bytes.unwrap_or(0))?;
+    let labelled = label.map_or(Ok(false), |label| identity.check(label))?;
+    let (mut base, mut torn) = (None, Vec::new());
+    for (slot, &(id, log_bytes)) in logs.iter().enumerate().rev() {
+        match read_opening(disk, identity, id, log_bytes)? {
+            Opening::Complete => {
+                base = Some(slot);
+                break;
+            }
+            Opening::Torn => torn.push(slot),
+            Opening::Damaged => {}
+        }
+    }
+    // A crash loop would otherwise leave one of these behind at every turn.
+    for slot in torn.into_iter().filter(|_| base.is_some()) {
+        disk.remove(&logs.remove(slot).0.log_name())?;
+    }
+
+    // Replay may prove more than an existing index says, so only the older segments keep theirs.
+    let (older, replayed) = logs.split_at(base.unwrap_or(0));
+    for name in files.keys() {
+        let is_stale = |id| older.binary_search_by_key(&id, |(id, _)| *id).is_err();
+        if SegmentId::parse(name, INDEX_SUFFIX).is_some_and(is_stale) {
+            disk.remove(name)?;
+        }
+    }
+    let mut replay = Replay::new(identity.origin, Catalog::default());
+    for &(id, log_bytes) in older {
+        let index_bytes = files.get(&id.index_name()).copied();
+        load(disk, &mut replay, identity.origin, Segment::sealed(id, log_bytes, wall_ms), index_bytes)?;
+    }
+    for &(id, log_bytes) in replayed {
+        // The last run may have died between a write and its sync.
+        disk.sync(&id.log_name())?;
+        replay.scan(disk, Segment::sealed(id, log_bytes, wall_ms))?;
+    }
+    let trims_files: Vec<_> = files.keys().filter_map(|name| names::trims_number(name)).collect();
+    for name in trims_files.iter().copied().map(names::trims_name) {
+        disk.sync(&name)?;
+        let trims = blob::read_first(disk, &name, files[&name])?.map(Vec::<(Stream, Trim)>::from_bytes);
+        replay.trims.extend(trims.into_iter().flatten().flatten());
+    }
+    if !labelled {
+        replay.damage += u64::from(label_bytes.is_some());
+        blob::write_file(disk, names::IDENTITY, &identity.label())?;
+    }
+    disk.sync_folder()?;
+
+    settle(&mut replay, identity);
+    Ok(Recovery { replay, checkpointed: base.map_or(0, |slot| logs[slot].0.number), newest, trims_files })
+}
+
+fn read_opening(
+    disk: &dyn Disk,
+    identity: &Identity,
+    id: SegmentId,
+    bytes: u64,
+) -> Result<Opening, OpenError> {
+    let mut scanner = Scanner::new(disk, id, bytes);
+    let (mut end, mut unbroken) = (0, true);
+    while let Some(scanned) = scanner.next()? {
+        unbroken &= scanned.spot.offset == end;
+        end = scanned.spot.end();
+        if !scanned.in_checkpoint {
+            return Ok(Opening::Damaged);
+        }
+        match scanned.item {
+            Item::Fact(fact) => match *fact {
+                Fact::Opening(label) => unbroken &= identity.check(label)?,
+                Fact::Opened if unbroken => return Ok(Opening::Complete),
+                Fact::Opened => return Ok(Opening::Damaged),
+                _ => {}
+            },
+            Item::Staged(_) | Item::History(_) => {}
+        }
+    }
+    Ok(Opening::Torn)
+}
+
+/// Adds a segment from before the checkpoint, rebuilding its index if need be.
+fn load(
+    disk: &dyn Disk,
+    replay: &mut Replay,
+    origin: Origin,
+    segment: Segment,
+    index_bytes: Option<u64>,
+) -> io::Result<()> {
+    let (id, log_bytes) = (segment.id, segment.log_bytes);
+    if let Some(index_bytes) = index_bytes
+        && let Some(directory) = Directory::read(disk, id, index_bytes)?
+    {
+        replay.catalog.load(id, log_bytes, &directory, index_bytes);
+        return Ok(());
+    }
+    replay.damage += u64::from(index_bytes.is_some());
+    let sealed_ms = segment.sealed.map_or(0, |(sealed_ms, _)| sealed_ms);
+    let segment = rescan(disk, origin, segment)?;
+    // Written at once, so that losing every index does not need memory for all of their tables.
+    match Directory::write(disk, id, sealed_ms, &segment.extents)? {
+        Some((directory, index_bytes)) => replay.catalog.load(id, log_bytes, &directory, index_bytes),
+        None => replay.catalog.underlay(segment),
+    }
+    Ok(())
+}
+
+/// Brings the trims and tips into agreement with what was found.
+fn settle(replay: &mut Replay, identity: &Identity) {
+    for (stream, trim) in std::mem::take(&mut replay.trims) {
+        let local = stream.origin == identity.origin;
+        if local {
+            replay.see_commit(stream.lane, trim.index());
+        }
+        // A local tip cannot move without its state. The trimmed part is then a gap, which is safe.
+        let log = replay.catalog.stream(stream);
+        if trim.index() <= if local { log.tip.index() } else { MAX_NUMBER } {
+            log.raise_trim(trim);
+        }
+    }
+    for (stream, log) in &mut replay.catalog.streams {
+        let last = log.history.last();
+        if let Some(piece) = log.history.piece_at(last).filter(|_| last > log.tip.index())
+            && stream.origin != identity.origin
+        {
+            log.tip.jump_to(piece.bound.summary(), None);
+        }
+    }
+    for lane in identity.layout.all_lanes() {
+        let last = replay.catalog.stream(Stream { lane, origin: identity.origin }).history.last();
+        replay.see_commit(lane, last);
+    }
+}

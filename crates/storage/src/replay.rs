@@ -1,0 +1,188 @@
+//! Works out from a segment's items what was committed, by the same rules as the live store.
+//!
+//! A commit is proven by a commit mark, or by a later record that says so *and* chains back to it.
+//! Records that damage has cut off from the tip are *orphans*. They never join the tail, but the
+//! same proofs hold among them, and then they are kept as history.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use bytes::Bytes;
+use sennit_wire::{Index, Lane, Origin, Position, Record, Stream};
+
+use crate::catalog::{Catalog, Segment, Tip};
+use crate::format::MAX_NUMBER;
+use crate::format::index::{Outline, Row};
+use crate::format::item::{Fact, Item};
+use crate::format::names::SegmentId;
+use crate::format::scan::{Scanned, Scanner};
+use crate::tail::{Fit, Placed, Tail};
+use crate::{Disk, Mark, Recovered, Trim};
+
+#[derive(Default)]
+pub struct Replay {
+    origin: Origin,
+    /// A scan that only rebuilds an index has no use for the records themselves.
+    keeps_records: bool,
+    orphans: BTreeMap<Lane, Tail>,
+    /// The tails as they stood when the segment began.
+    inherited: BTreeSet<(Lane, Position)>,
+    pub catalog: Catalog,
+    pub recovered: Recovered,
+    pub trims: Vec<(Stream, Trim)>,
+    /// Records whose proof took two segments, because a checkpoint was torn or damaged. They must
+    /// be written again, so that each segment can once more be scanned alone.
+    pub strays: Vec<Record>,
+    pub damage: u64,
+}
+
+/// Scans one segment alone, to rebuild its index.
+pub fn rescan(disk: &dyn Disk, origin: Origin, segment: Segment) -> io::Result<Segment> {
+    let (number, mut replay) = (segment.id.number, Replay { origin, ..Replay::default() });
+    replay.scan(disk, segment)?;
+    Ok(replay.catalog.remove(number))
+}
+
+impl Replay {
+    pub fn new(origin: Origin, catalog: Catalog) -> Self {
+        Self { origin, catalog, keeps_records: true, ..Self::default() }
+    }
+
+    /// Replays the next segment.
+    pub fn scan(&mut self, disk: &dyn Disk, segment: Segment) -> io::Result<()> {
+        let (id, mut scanner) = (segment.id, Scanner::new(disk, segment.id, segment.log_bytes));
+        self.catalog.segments.insert(id.number, segment);
+        self.orphans.clear();
+        let tails = self.catalog.streams.values().flat_map(|log| &log.tail.0);
+        self.inherited = tails.map(|placed| identify(&placed.record)).collect();
+        while let Some(scanned) = scanner.next()? {
+            self.apply(id, scanned);
+        }
+        self.damage += scanner.damage;
+        Ok(())
+    }
+
+    fn apply(&mut self, id: SegmentId, Scanned { spot, item, .. }: Scanned) {
+        let place = |record: Record| {
+            let outline = Outline::default();
+            outline.fill(&record);
+            Placed { record, segment: id.number, row: Row { spot, outline }, mark: Mark::default() }
+        };
+        match item {
+            Item::Staged(record) if record.header().stream.origin == self.origin => self.stage(place(record)),
+            Item::Staged(_) => {}
+            Item::History(record) => {
+                let record = self.catalog.index(place(record));
+                let stream = record.header().stream;
+                let tip = &mut self.catalog.stream(stream).tip;
+                if record.index() == tip.index()
+                    || (stream.origin != self.origin && record.index() > tip.index())
+                {
+                    tip.move_to(&record);
+                }
+            }
+            Item::Fact(fact) => self.learn(*fact),
+        }
+    }
+
+    fn learn(&mut self, fact: Fact) {
+        match fact {
+            Fact::Note(note) => self.recovered.note = Some(note),
+            Fact::Commit(lane, position) => self.prove(lane, position),
+            Fact::Snapshot { lane, tip, state } if tip.index() < MAX_NUMBER => {
+                self.prove(lane, tip.summary.position);
+                // Replay believes every record about commits at once, so it can be ahead of this.
+                let log = self.catalog.stream(self.local(lane));
+                if tip.index() >= log.tip.index() {
+                    if tip.summary.position != log.tip.summary.position {
+                        log.tail = Tail::default();
+                    }
+                    self.restart(lane, tip, state);
+                }
+            }
+            Fact::Install { lane, from, tip, state } if tip.position.index < MAX_NUMBER => {
+                self.prove(lane, from);
+                self.catalog.stream(self.local(lane)).tail = Tail::default();
+                self.see_commit(lane, tip.position.index);
+                self.restart(lane, Tip { summary: tip, holds: None }, state);
+            }
+            Fact::RemoteTip(stream, tip) if stream.origin != self.origin => {
+                let held = &mut self.catalog.stream(stream).tip;
+                if (held.index()..MAX_NUMBER).contains(&tip.index()) {
+                    held.jump_to(tip.summary, tip.holds);
+                }
+            }
+            Fact::Trim(stream, trim) => self.trims.push((stream, trim)),
+            _ => {}
+        }
+    }
+
+    fn restart(&mut self, lane: Lane, tip: Tip, state: Bytes) {
+        self.catalog.stream(self.local(lane)).tip.jump_to(tip.summary, tip.holds);
+        let recovered = self.recovered.lanes.entry(lane).or_default();
+        (recovered.state, recovered.records) = (Some(state), Vec::new());
+    }
+
+    fn stage(&mut self, placed: Placed) {
+        let header = placed.record.header();
+        let (lane, committed) = (header.stream.lane, header.committed.min(placed.record.index()));
+        self.see_commit(lane, committed);
+        let log = self.catalog.stream(self.local(lane));
+        if let Some(fit) = log.tail.fit(log.tip.summary.position, &placed.record) {
+            log.tail.put(fit, placed);
+            self.commit(lane, committed);
+        } else {
+            let orphans = self.orphans.entry(lane).or_default();
+            let base = orphans.0.front().map(|first| Position {
+                generation: first.record.header().previous,
+                index: first.record.index() - 1,
+            });
+            let fit = base.and_then(|base| orphans.fit(base, &placed.record));
+            orphans.put(fit.unwrap_or(Fit::New(0)), placed);
+            self.commit_orphans(lane, committed);
+        }
+    }
+
+    fn prove(&mut self, lane: Lane, position: Position) {
+        self.see_commit(lane, position.index);
+        if self.catalog.stream(self.local(lane)).tail.contains(position) {
+            self.commit(lane, position.index);
+        } else if self.orphans.get(&lane).is_some_and(|orphans| orphans.contains(position)) {
+            self.commit_orphans(lane, position.index);
+        }
+    }
+
+    fn commit(&mut self, lane: Lane, through: Index) {
+        let stream = self.local(lane);
+        while let Some(placed) = self.catalog.stream(stream).tail.pop_through(through) {
+            let record = self.catalog.index(placed);
+            self.catalog.stream(stream).tip.move_to(&record);
+            if self.inherited.contains(&identify(&record)) {
+                self.strays.push(record.clone());
+            }
+            if self.keeps_records {
+                self.recovered.lanes.entry(lane).or_default().records.push(record);
+            }
+        }
+    }
+
+    fn commit_orphans(&mut self, lane: Lane, through: Index) {
+        while let Some(placed) = self.orphans.get_mut(&lane).and_then(|orphans| orphans.pop_through(through))
+        {
+            self.catalog.index(placed);
+        }
+    }
+
+    pub fn see_commit(&mut self, lane: Lane, index: Index) {
+        let seen = &mut self.recovered.lanes.entry(lane).or_default().commit_seen;
+        *seen = index.max(*seen);
+    }
+
+    fn local(&self, lane: Lane) -> Stream {
+        Stream { lane, origin: self.origin }
+    }
+}
+
+fn identify(record: &Record) -> (Lane, Position) {
+    (record.header().stream.lane, record.position())
+}

@@ -1,0 +1,259 @@
+//! A span: some consecutive records of one extent, and all that a job needs to find them on disk.
+
+use std::io;
+use std::ops::{Range, RangeInclusive};
+
+use bytes::Bytes;
+use sennit_wire::{Header, Index, Record, Shard, Stamp, Stream, Wire, runs, take_u32};
+
+use crate::Scratch;
+use crate::disk::{Disk, read_or_zero};
+use crate::format::blob;
+use crate::format::index::{Extent, Posting, ShardEntry, Spot, Table, TableAt, decode_postings, decode_rows};
+use crate::format::item::{HEADER_BYTES, Item, ItemHeader};
+use crate::format::names::SegmentId;
+use crate::history::ExtentId;
+
+/// Ranges this close are read as one, since the disk reads whole blocks anyway.
+const NEARBY_BYTES: u64 = 4096;
+const MAX_JOINED_BYTES: u64 = 1 << 20;
+
+/// Nearly every record's header is shorter than this.
+const USUAL_HEADER_BYTES: usize = 512;
+
+/// Why a read came to nothing.
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    Record(Stream, Index, ExtentId),
+    Table(ExtentId),
+    /// An error that says nothing about the data, such as having too many files open.
+    Passing,
+}
+
+impl From<io::Error> for Fault {
+    fn from(_: io::Error) -> Self {
+        Self::Passing
+    }
+}
+
+#[derive(Debug)]
+pub struct Span {
+    pub segment: SegmentId,
+    pub log_bytes: u64,
+    pub id: ExtentId,
+    pub extent: Extent,
+    pub first: Index,
+    pub last: Index,
+}
+
+impl Span {
+    pub fn row(&self, index: Index) -> usize {
+        (index - self.extent.first) as usize
+    }
+
+    pub fn index(&self, posting: &Posting) -> Index {
+        self.extent.first + u64::from(posting.row)
+    }
+
+    /// Whether the span was written before this segment and offset.
+    pub fn ends_before(&self, place: (u64, u64)) -> bool {
+        match &self.extent.table {
+            Table::Draft(draft) => (self.segment.number, draft.rows[self.row(self.last)].spot.end()) <= place,
+            Table::Filed(_) => true,
+        }
+    }
+
+    pub fn prefetch_table(&self, disk: &dyn Disk) {
+        if let Table::Filed(table) = self.extent.table {
+            disk.prefetch(&self.segment.index_name(), table.offset, table.shards_bytes.into());
+        }
+    }
+
+    /// Where each of the extent's records is.
+    pub fn spots(&self, disk: &dyn Disk) -> Result<Vec<Spot>, Fault> {
+        match &self.extent.table {
+            Table::Draft(draft) => Ok(draft.rows.iter().map(|row| row.spot).collect()),
+            Table::Filed(table) => {
+                let bytes =
+                    self.read_table(disk, table, table.shards_bytes.into(), table.rows_bytes.into())?;
+                let spots = blob::body(&bytes).and_then(|body| decode_rows(body, self.log_bytes).ok());
+                spots
+                    .filter(|spots| spots.len() == self.row(self.extent.last) + 1)
+                    .ok_or(Fault::Table(self.id))
+            }
+        }
+    }
+
+    /// Stamps that are together at least each shard's newest in the span.
+    pub fn newest_stamps(&self, disk: &dyn Disk, mut each: impl FnMut(Shard, Stamp)) -> Result<(), Fault> {
+        match &self.extent.table {
+            Table::Draft(draft) => {
+                for row in &draft.rows[self.row(self.first)..=self.row(self.last)] {
+                    row.runs().ok_or(Fault::Passing)?.for_each(|(_, run)| each(run.shard, run.newest));
+                }
+            }
+            Table::Filed(table) => {
+                self.shards(disk, table)?.into_iter().for_each(|entry| each(entry.shard, entry.newest));
+            }
+        }
+        Ok(())
+    }
+
+    /// The runs of the wanted shards among these records, in the order that they lie on disk.
+    pub fn postings(
+        &self,
+        disk: &dyn Disk,
+        records: RangeInclusive<Index>,
+        wanted: impl Fn(Shard) -> bool,
+    ) -> Result<Vec<Posting>, Fault> {
+        let rows = self.row(*records.start())..=self.row(*records.end());
+        let mut postings = Vec::new();
+        match &self.extent.table {
+            Table::Draft(draft) => {
+                for row in rows {
+                    let runs =
+                        draft.rows[row].runs().ok_or(Fault::Passing)?.filter(|(_, run)| wanted(run.shard));
+                    postings.extend(runs.map(|(offset, run)| Posting {
+                        row: row as u32,
+                        offset,
+                        length: run.length,
+                    }));
+                }
+            }
+            Table::Filed(table) => {
+                let (mut blobs, mut end) = (Vec::new(), 0);
+                for entry in self.shards(disk, table)? {
+                    let start = end;
+                    end += entry.postings_bytes as usize;
+                    blobs.extend(wanted(entry.shard).then_some(start..end));
+                }
+                if end != table.postings_bytes as usize {
+                    return Err(Fault::Table(self.id));
+                }
+                let Some((first, last)) = blobs.first().zip(blobs.last()) else { return Ok(postings) };
+                let offset = u64::from(table.shards_bytes) + u64::from(table.rows_bytes) + first.start as u64;
+                let bytes = self.read_table(disk, table, offset, (last.end - first.start) as u64)?;
+                for range in &blobs {
+                    let body = blob::body(&bytes[range.start - first.start..range.end - first.start]);
+                    let keep = |posting: Posting| {
+                        postings.extend(rows.contains(&(posting.row as usize)).then_some(posting))
+                    };
+                    body.and_then(|body| decode_postings(body, self.log_bytes, keep).ok())
+                        .ok_or(Fault::Table(self.id))?;
+                }
+                postings.sort();
+            }
+        }
+        Ok(postings)
+    }
+
+    /// Reads one record's header, and nothing more of it.
+    pub fn header(&self, disk: &dyn Disk, index: Index, spot: Spot) -> Result<Header, Fault> {
+        let read = |length: usize| {
+            let mut bytes = vec![0; length.min(spot.body_bytes as usize)];
+            read_or_zero(disk, &self.segment.log_name(), spot.body_at(), &mut bytes).map(|()| bytes)
+        };
+        let mut bytes = read(USUAL_HEADER_BYTES)?;
+        let length = take_u32(&mut bytes.get(4..).unwrap_or_default()).unwrap_or(0) as usize;
+        if Header::PREFIX_BYTES + length > bytes.len() {
+            bytes = read(Header::PREFIX_BYTES + length)?;
+        }
+        let header = Header::take(&mut &bytes[..]).ok();
+        header.filter(|header| self.is_of(header, index)).ok_or(self.damaged(index))
+    }
+
+    /// Reads and verifies whole records, of which `first` is at the first spot.
+    pub fn read_records(
+        &self,
+        disk: &dyn Disk,
+        scratch: &mut Scratch,
+        first: Index,
+        spots: &[Spot],
+        mut each: impl FnMut(Record),
+    ) -> Result<(), Fault> {
+        let ranges: Vec<_> = spots.iter().map(|spot| spot.offset..spot.end()).collect();
+        self.read_ranges(disk, scratch, &ranges, |slot, bytes| {
+            let index = first + slot as u64;
+            let header = ItemHeader::decode(bytes, self.segment.salt, spots[slot].offset);
+            match header.and_then(|header| header.item(&bytes[HEADER_BYTES..])) {
+                Some(Item::Staged(record) | Item::History(record)) if self.is_of(record.header(), index) => {
+                    each(record);
+                    Ok(())
+                }
+                _ => Err(self.damaged(index)),
+            }
+        })
+    }
+
+    /// Reads and verifies runs, and appends them to `out`.
+    pub fn read_runs(
+        &self,
+        disk: &dyn Disk,
+        scratch: &mut Scratch,
+        postings: &[Posting],
+        out: &mut Vec<u8>,
+    ) -> Result<(), Fault> {
+        let ranges: Vec<_> =
+            postings.iter().map(|run| run.offset..run.offset + u64::from(run.length)).collect();
+        self.read_ranges(disk, scratch, &ranges, |slot, bytes| {
+            let run = runs(bytes).next().and_then(Result::ok);
+            let run = run.filter(|run| run.bytes.len() == bytes.len() && run.is_intact());
+            out.extend_from_slice(run.ok_or(self.damaged(self.index(&postings[slot])))?.bytes);
+            Ok(())
+        })
+    }
+
+    /// Reads ranges of the segment, joining those that are close, and asking for all at once so that
+    /// the disk can work on them in parallel.
+    fn read_ranges(
+        &self,
+        disk: &dyn Disk,
+        scratch: &mut Scratch,
+        ranges: &[Range<u64>],
+        mut each: impl FnMut(usize, &[u8]) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let mut reads: Vec<(Range<u64>, Range<usize>)> = Vec::new();
+        for (slot, range) in ranges.iter().enumerate() {
+            match reads.last_mut() {
+                Some((read, slots))
+                    if (read.end..=read.end + NEARBY_BYTES).contains(&range.start)
+                        && range.end - read.start <= MAX_JOINED_BYTES =>
+                {
+                    (read.end, slots.end) = (range.end, slot + 1);
+                }
+                _ => reads.push((range.clone(), slot..slot + 1)),
+            }
+        }
+        let name = self.segment.log_name();
+        reads.iter().skip(1).for_each(|(read, _)| disk.prefetch(&name, read.start, read.end - read.start));
+        for (read, slots) in reads {
+            let buffer = scratch.aligned((read.end - read.start) as usize);
+            read_or_zero(disk, &name, read.start, buffer)?;
+            for slot in slots {
+                let Range { start, end } = ranges[slot];
+                each(slot, &buffer[(start - read.start) as usize..(end - read.start) as usize])?;
+            }
+        }
+        Ok(())
+    }
+
+    fn shards(&self, disk: &dyn Disk, table: &TableAt) -> Result<Vec<ShardEntry>, Fault> {
+        let bytes = self.read_table(disk, table, 0, table.shards_bytes.into())?;
+        let shards = blob::body(&bytes).and_then(|body| Wire::from_bytes(bytes.slice_ref(body)).ok());
+        shards.ok_or(Fault::Table(self.id))
+    }
+
+    fn read_table(&self, disk: &dyn Disk, table: &TableAt, offset: u64, length: u64) -> io::Result<Bytes> {
+        let mut bytes = vec![0; length as usize];
+        read_or_zero(disk, &self.segment.index_name(), table.offset + offset, &mut bytes)?;
+        Ok(bytes.into())
+    }
+
+    fn is_of(&self, header: &Header, index: Index) -> bool {
+        header.stream == self.extent.stream && header.summary.position.index == index
+    }
+
+    fn damaged(&self, index: Index) -> Fault {
+        Fault::Record(self.extent.stream, index, self.id)
+    }
+}

@@ -1,0 +1,120 @@
+//! A checkpoint opens each segment, and repeats all that a start-up needs from before it.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use sennit_wire::{Lane, Record, Stream};
+
+use super::Store;
+use crate::catalog::Segment;
+use crate::format::item::{Fact, Kind};
+use crate::format::names::SegmentId;
+
+#[derive(Debug)]
+pub struct Checkpoints {
+    salts: Rng,
+    newest: u64,
+    /// The newest segment whose checkpoint is durable. It and all after it must be kept.
+    pub durable: u64,
+    /// The one before that, which a start-up would go back to if it found damage.
+    pub fallback: u64,
+    /// The size of the open segment's checkpoint.
+    bytes: u64,
+    /// When the open segment was first seen to hold a committed record.
+    pub occupied_ms: Option<u64>,
+    strays: Vec<Record>,
+}
+
+impl Checkpoints {
+    pub fn new(seed: u64, newest: u64, durable: u64, strays: Vec<Record>) -> Self {
+        Self {
+            salts: Rng::with_seed(seed),
+            newest,
+            durable,
+            fallback: 0,
+            bytes: 0,
+            occupied_ms: None,
+            strays,
+        }
+    }
+}
+
+impl Store {
+    /// True straight after opening, when the segment is full, and when its records must be sealed
+    /// so that they can expire.
+    pub fn wants_checkpoint(&self) -> bool {
+        let Some(open) = self.writer.open_segment() else { return true };
+        // However large the lanes' states grow, they take no more than half of what is written.
+        let full_bytes = self.options.full_segment_bytes().max(2 * self.checkpoints.bytes);
+        let ages = self.options.retain_ms().zip(self.checkpoints.occupied_ms);
+        let old = ages.is_some_and(|(retain_ms, since)| self.wall_ms.saturating_sub(since) >= retain_ms / 4);
+        open == self.checkpoints.durable && (self.writer.segment_bytes() >= full_bytes || old)
+    }
+
+    /// Begins a new segment. `states` has each lane's state as of its tip, and may leave out only
+    /// lanes whose tip is zero.
+    pub fn checkpoint(&mut self, states: Vec<(Lane, Bytes)>) {
+        self.seal();
+        self.checkpoints.newest += 1;
+        let id = SegmentId { number: self.checkpoints.newest, salt: self.checkpoints.salts.u64(..) };
+        self.catalog.segments.insert(id.number, Segment { id, ..Segment::default() });
+        self.writer.begin_checkpoint(id);
+
+        self.writer.put_fact(&Fact::Opening(self.identity.label()));
+        if let Some(note) = &self.note {
+            self.writer.put_fact(&Fact::Note(note.clone()));
+        }
+        let lanes: BTreeSet<Lane> = states.iter().map(|(lane, _)| *lane).collect();
+        for (lane, state) in states {
+            let tip = self.log(self.local(lane)).tip.clone();
+            self.writer.put_fact(&Fact::Snapshot { lane, tip, state });
+        }
+        for (stream, log) in &mut self.catalog.streams {
+            if stream.origin != self.identity.origin {
+                self.writer.put_fact(&Fact::RemoteTip(*stream, log.tip.clone()));
+            } else {
+                assert!(
+                    log.tip.index() == 0 || lanes.contains(&stream.lane),
+                    "lane {} has no state",
+                    stream.lane
+                );
+            }
+            if log.trim.index() > 0 {
+                self.writer.put_fact(&Fact::Trim(*stream, (*log.trim).clone()));
+            }
+            for placed in &mut log.tail.0 {
+                *placed = self.writer.put_record(Kind::Staged, placed.record.clone());
+            }
+            log.proven = log.tip.index();
+        }
+        for record in std::mem::take(&mut self.checkpoints.strays) {
+            if record.index() > self.log(record.header().stream).trim.index() {
+                self.catalog.index(self.writer.put_record(Kind::History, record));
+            }
+        }
+
+        self.writer.end_checkpoint();
+        (self.checkpoints.bytes, self.checkpoints.occupied_ms) = (self.writer.segment_bytes(), None);
+        self.count_sealed_bytes();
+    }
+
+    /// Ends the open segment with proof of its commits, so that it can be scanned alone.
+    fn seal(&mut self) {
+        let Some(number) = self.writer.open_segment() else { return };
+        for lane in self.identity.layout.all_lanes() {
+            self.prove_commits(self.local(lane));
+        }
+        let segment = self.catalog.segment(number);
+        segment.log_bytes = self.writer.segment_bytes();
+        segment.sealed = Some((self.wall_ms, self.writer.written));
+    }
+
+    /// Writes a commit mark for a local stream, unless its records already say as much.
+    pub(super) fn prove_commits(&mut self, stream: Stream) {
+        if let Some(log) = self.catalog.streams.get_mut(&stream).filter(|log| log.tip.index() > log.proven) {
+            log.proven = log.tip.index();
+            self.writer.put_fact(&Fact::Commit(stream.lane, log.tip.summary.position));
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! The store: what a node holds of each stream, and what has yet to be written.
+//!
+//! ```text
+//!  trimmed │ history, perhaps with gaps │ tail (local streams only)
+//!        trim                          tip                        last
+//! ```
+
+mod checkpoint;
+mod find;
+mod retention;
+mod scrub;
+mod space;
+mod upkeep;
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use sennit_wire::{DiskReport, Hold, Index, Lane, Position, Record, Stream, Summary};
+
+use self::checkpoint::Checkpoints;
+use self::find::Reads;
+use self::retention::Retention;
+use self::scrub::Scrubber;
+use self::space::Room;
+pub use self::space::Space;
+use self::upkeep::Upkeep;
+use crate::cache::Cache;
+use crate::catalog::{Catalog, StreamLog};
+use crate::format::item::{Fact, Kind};
+use crate::job::{Outcome, Work};
+use crate::recovery::{Recovery, recover};
+use crate::tail::{Fit, Placed, Tail};
+use crate::writer::Writer;
+use crate::{Answer, Disk, Done, Failure, Identity, Job, Mark, OpenError, Options, Recovered, Ticket, Trim};
+
+#[derive(Debug)]
+pub struct Store {
+    identity: Identity,
+    options: Options,
+    wall_ms: u64,
+    catalog: Catalog,
+    /// Stands for every stream that has had no record.
+    blank: StreamLog,
+    note: Option<Bytes>,
+    writer: Writer,
+    /// At least what the caches hold. It is counted afresh whenever it passes the budget.
+    cached_bytes: u64,
+    checkpoints: Checkpoints,
+    reads: Reads,
+    retention: Retention,
+    room: Room,
+    scrubber: Scrubber,
+    upkeep: Upkeep,
+    totals: DiskReport,
+}
+
+impl Store {
+    /// Recovers whatever the disk holds. `seed` salts new segments, and should be random.
+    pub fn open(
+        disk: &dyn Disk,
+        identity: Identity,
+        options: Options,
+        seed: u64,
+        wall_ms: u64,
+    ) -> Result<(Self, Recovered), OpenError> {
+        let Recovery { replay, checkpointed, newest, trims_files } = recover(disk, &identity, wall_ms)?;
+        let mut store = Self {
+            room: Room::new(disk, &options)?,
+            identity,
+            options,
+            wall_ms,
+            catalog: replay.catalog,
+            blank: StreamLog::default(),
+            note: replay.recovered.note.clone(),
+            writer: Writer::after(newest),
+            cached_bytes: 0,
+            checkpoints: Checkpoints::new(seed, newest, checkpointed, replay.strays),
+            reads: Reads::default(),
+            retention: Retention::new(trims_files),
+            scrubber: Scrubber::default(),
+            upkeep: Upkeep::default(),
+            totals: DiskReport { damage_found: replay.damage, ..DiskReport::default() },
+        };
+        store.count_sealed_bytes();
+        Ok((store, replay.recovered))
+    }
+
+    fn local(&self, lane: Lane) -> Stream {
+        Stream { lane, origin: self.identity.origin }
+    }
+
+    fn log(&self, stream: Stream) -> &StreamLog {
+        self.catalog.streams.get(&stream).unwrap_or(&self.blank)
+    }
+
+    /// Adds a local record to its lane's tail, superseding any others from its index on. Returns
+    /// false, and does nothing, unless it is above the tip and chains to the record before it.
+    pub fn stage(&mut self, record: Record) -> bool {
+        let stream = record.header().stream;
+        if stream.origin != self.identity.origin {
+            return false;
+        }
+        let log = self.catalog.stream(stream);
+        let Some(fit) = log.tail.fit(log.tip.summary.position, &record) else { return false };
+        if let Fit::New(_) = fit {
+            log.proven = log.proven.max(record.header().committed.min(record.index()));
+            log.tail.put(fit, self.writer.put_record(Kind::Staged, record));
+        }
+        true
+    }
+
+    pub fn tail(&self, lane: Lane) -> impl DoubleEndedIterator<Item = &Record> + ExactSizeIterator {
+        self.log(self.local(lane)).tail.0.iter().map(|placed| &placed.record)
+    }
+
+    /// The end of the tail, or else the tip.
+    pub fn last(&self, lane: Lane) -> Position {
+        let log = self.log(self.local(lane));
+        log.tail.0.back().map_or(log.tip.summary.position, |placed| placed.record.position())
+    }
+
+    /// Commits the tail's first record, if its index is at most `through`. This writes nothing, so
+    /// after a crash the record may be found in the tail again.
+    pub fn commit_next(&mut self, lane: Lane, through: Index) -> Option<Record> {
+        assert!(self.writer.open_segment().is_some(), "a store is checkpointed before anything is committed");
+        let placed = self.catalog.streams.get_mut(&self.local(lane))?.tail.pop_through(through)?;
+        Some(self.advance(placed))
+    }
+
+    /// Moves a lane's tip forward to another replica's. It drops the tail, and leaves a gap.
+    pub fn install(&mut self, lane: Lane, tip: Summary, state: Bytes) {
+        let stream = self.local(lane);
+        let from = self.tip(stream).position;
+        assert!(tip.position.index >= from.index, "a tip never goes back");
+        self.writer.put_fact(&Fact::Install { lane, from, tip, state });
+        let log = self.catalog.stream(stream);
+        log.tip.jump_to(tip, None);
+        (log.tail, log.cache, log.proven) = (Tail::default(), Cache::default(), tip.position.index);
+    }
+
+    /// Stores a record that is known to be committed: a remote copy, which may leap ahead, or the
+    /// filling of a gap. It is ignored if it is held or trimmed, or is local and above the tip.
+    pub fn add(&mut self, record: Record) {
+        let (stream, index) = (record.header().stream, record.index());
+        let log = self.catalog.stream(stream);
+        let ahead = index > log.tip.index();
+        if index <= log.trim.index()
+            || (ahead && stream.origin == self.identity.origin)
+            || log.history.piece_at(index).is_some()
+        {
+            return;
+        }
+        if index == log.tip.index() {
+            log.tip.move_to(&record);
+        }
+        let placed = self.writer.put_record(Kind::History, record);
+        if ahead {
+            self.advance(placed);
+        } else {
+            self.catalog.index(placed);
+        }
+    }
+
+    /// Makes a record its stream's tip.
+    fn advance(&mut self, placed: Placed) -> Record {
+        let mark = placed.mark;
+        let record = self.catalog.index(placed);
+        let log = self.catalog.stream(record.header().stream);
+        let before = log.cache.bytes();
+        log.cache.push(&log.tip.summary, record.clone(), mark);
+        log.tip.move_to(&record);
+        self.cached_bytes += log.cache.bytes().saturating_sub(before);
+        self.evict();
+        record
+    }
+
+    /// Evicts from the largest cache, so that a busy stream cannot push out the quiet ones.
+    fn evict(&mut self) {
+        let (budget, durable) = (self.options.cache_bytes, self.writer.durable);
+        while self.cached_bytes > budget {
+            self.cached_bytes = self.catalog.streams.values().map(|log| log.cache.bytes()).sum();
+            let caches = self.catalog.streams.values_mut().map(|log| &mut log.cache);
+            let largest = caches.filter(|cache| cache.can_evict(durable)).max_by_key(|cache| cache.bytes());
+            let Some(cache) = largest.filter(|_| self.cached_bytes > budget) else { return };
+            // Several records at a time, so that the search above is rare.
+            self.cached_bytes -= cache.bytes();
+            cache.evict(budget / 1024 + 1, durable);
+            self.cached_bytes += cache.bytes();
+        }
+    }
+
+    /// The newest committed record.
+    pub fn tip(&self, stream: Stream) -> &Summary {
+        &self.log(stream).tip.summary
+    }
+
+    /// The tip record's holds, if they are known.
+    pub fn tip_holds(&self, stream: Stream) -> Option<&[Hold]> {
+        self.log(stream).tip.holds.as_deref()
+    }
+
+    /// The records between the trim and the tip that are not here, ascending.
+    pub fn gaps(&self, stream: Stream) -> impl Iterator<Item = RangeInclusive<Index>> {
+        self.log(stream).gaps()
+    }
+
+    pub fn trim(&self, stream: Stream) -> &Trim {
+        &self.log(stream).trim
+    }
+
+    /// Takes on a peer's trim, if it goes further. It can raise a remote tip, but is ignored if it
+    /// is above a local one.
+    pub fn adopt_trim(&mut self, stream: Stream, trim: &Trim) {
+        let (log, local) = (self.log(stream), stream.origin == self.identity.origin);
+        if trim.index() <= log.trim.index() || (local && trim.index() > log.tip.index()) {
+            return;
+        }
+        if local {
+            self.prove_commits(stream);
+        }
+        self.writer.put_fact(&Fact::Trim(stream, trim.clone()));
+        self.catalog.stream(stream).raise_trim(trim.clone());
+    }
+
+    /// Replaces the one opaque value that the store keeps for its caller.
+    pub fn set_note(&mut self, note: Bytes) {
+        self.writer.put_fact(&Fact::Note(note.clone()));
+        self.note = Some(note);
+    }
+
+    /// Everything written so far survives a power cut once [`Self::durable`] reaches this.
+    pub fn written(&self) -> Mark {
+        self.writer.written
+    }
+
+    pub fn durable(&self) -> Mark {
+        self.writer.durable
+    }
+
+    /// The store takes whatever it is given, so its caller must keep this bounded.
+    pub fn unsynced_bytes(&self) -> u64 {
+        self.writer.unsynced_bytes
+    }
+
+    /// Whether a write to the log is in flight.
+    pub fn is_writing(&self) -> bool {
+        self.writer.in_flight
+    }
+
+    /// The next job to run. This cuts a batch of all that is waiting, if no write is in flight.
+    pub fn poll_job(&mut self) -> Option<Job> {
+        let work =
+            self.poll_write().or_else(|| self.poll_read().map(Work::Read)).or_else(|| self.poll_chore());
+        work.map(|work| Job(Box::new(work)))
+    }
+
+    /// Takes back a finished job. After a failure the store must not be used again.
+    pub fn handle_done(&mut self, done: Done) -> Result<Option<(Ticket, Answer)>, Failure> {
+        match *done.0 {
+            Outcome::Write(batch, written) => self.handle_written(batch, written?),
+            Outcome::Chore(finished, capacity) => self.handle_chore(finished?, capacity),
+            Outcome::Read { ticket, query, basis, result } => {
+                return Ok(self.handle_read(ticket, query, basis, result).map(|answer| (ticket, answer)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Everything but `busy_ms`, which only the driver knows.
+    pub fn report(&self) -> DiskReport {
+        DiskReport {
+            used_bytes: self.used_bytes(),
+            free_bytes: self.free_bytes(),
+            full: self.space() != Space::Plenty,
+            ..self.totals.clone()
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Retention deletes whole segments, oldest first.
+//!
+//! ```text
+//! survey what each shard would lose ──▶ raise the trims ──▶ make them durable, then delete
+//! ```
+
+use std::collections::BTreeMap;
+
+use sennit_wire::{Links, Stream, Summary};
+
+use super::Store;
+use crate::Trim;
+use crate::catalog::Segment;
+use crate::format::names::SegmentId;
+use crate::job::chore::{Chore, Deletion, Survey};
+
+#[derive(Debug, Default)]
+pub struct Retention {
+    /// For each origin, the newest epoch that no other region still needs from here.
+    pub shipped: Links,
+    /// A segment that is out of the catalog, and still on disk.
+    doomed: Option<SegmentId>,
+    pub deleting: bool,
+    trims_files: Vec<u64>,
+}
+
+impl Retention {
+    pub fn new(trims_files: Vec<u64>) -> Self {
+        Self { trims_files, ..Self::default() }
+    }
+
+    fn next_trims_file(&self) -> u64 {
+        self.trims_files.iter().max().map_or(1, |newest| newest + 1)
+    }
+}
+
+impl Store {
+    pub(super) fn plan_retention(&mut self) -> Option<Chore> {
+        if self.retention.doomed.is_none() {
+            let checkpoints = &self.checkpoints;
+            let (&number, oldest) = self.catalog.segments.range(..checkpoints.durable).next()?;
+            if self.has_expired(oldest) && self.retention.shipped.covers(&oldest.newest_entry) {
+                return Some(Chore::Survey(number, self.plan_surveys(number)));
+            }
+            // A segment that nothing is read from need not wait. Each restart can leave one.
+            let mut behind = self.catalog.segments.range(..checkpoints.fallback);
+            let unused = behind.find(|(other, segment)| {
+                segment.extents.is_empty()
+                    || (**other == number && self.catalog.pieces_in(number).next().is_none())
+            });
+            self.condemn(*unused?.0, Vec::new());
+        }
+        if self.room.stuck && self.writer.in_flight {
+            return None;
+        }
+        self.retention.deleting = true;
+        let trims = self.catalog.streams.iter().filter(|(_, log)| log.trim.index() > 0);
+        Some(Chore::Delete(Deletion {
+            id: self.retention.doomed?,
+            trims: trims.map(|(stream, log)| (*stream, log.trim.clone())).collect(),
+            new_trims_file: self.retention.next_trims_file(),
+            old_trims_files: self.retention.trims_files.clone(),
+        }))
+    }
+
+    fn has_expired(&self, segment: &Segment) -> bool {
+        let age_ms = segment.sealed.map_or(0, |(sealed_ms, _)| self.wall_ms.saturating_sub(sealed_ms));
+        self.options.retain_bytes.is_some_and(|bytes| self.used_bytes() > bytes)
+            || self.options.retain_ms().is_some_and(|retain_ms| age_ms >= retain_ms)
+    }
+
+    /// A trim has no holes, so it takes in whatever comes before the segment's records: gaps, and
+    /// older records that repair has put in newer segments.
+    fn plan_surveys(&self, number: u64) -> Vec<Survey> {
+        let mut ends: BTreeMap<Stream, Summary> = BTreeMap::new();
+        for (stream, piece) in self.catalog.pieces_in(number) {
+            let tip = self.tip(stream);
+            if piece.first <= tip.position.index {
+                let last =
+                    std::cmp::min_by_key(piece.bound.summary(), *tip, |summary| summary.position.index);
+                let end = ends.entry(stream).or_default();
+                *end = std::cmp::max_by_key(*end, last, |summary| summary.position.index);
+            }
+        }
+        let surveys = ends.into_iter().map(|(stream, through)| {
+            let log = self.log(stream);
+            let range = log.trim.index() + 1..=through.position.index;
+            let mut trim = Trim::clone(&log.trim);
+            trim.through = through;
+            trim.holds = log.tip.holds.clone().filter(|_| trim.index() == log.tip.index());
+            if log.history.gaps(range.clone()).next().is_some() {
+                trim.assume_the_worst();
+            }
+            let spans = log.history.overlapping(range.clone()).map(|piece| self.catalog.span(piece, &range));
+            Survey { stream, trim, spans: spans.collect() }
+        });
+        surveys.collect()
+    }
+
+    /// Takes a segment out of use, so that no read begins on it.
+    pub(super) fn condemn(&mut self, number: u64, trims: Vec<(Stream, Trim)>) {
+        for (stream, trim) in trims {
+            self.catalog.stream(stream).raise_trim(trim);
+        }
+        self.retention.doomed = Some(self.catalog.remove(number).id);
+    }
+
+    pub(super) fn handle_deleted(&mut self) {
+        self.retention.trims_files = vec![self.retention.next_trims_file()];
+        self.retention.doomed = None;
+        // The deletion may have had to use its ballast.
+        self.room.ballast_is_laid = false;
+        self.room.may_retry = true;
+    }
+}

@@ -1,0 +1,99 @@
+//! How much room is left, and what the log does when there is none.
+
+use std::io;
+
+use super::Store;
+use crate::format::BLOCK_BYTES;
+use crate::job::Work;
+use crate::job::chore::Ballast;
+use crate::job::write::Written;
+use crate::writer::Batch;
+use crate::{Capacity, Disk, Options};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Space {
+    Plenty,
+    /// Inside the reserve: refuse appends.
+    Low,
+    /// Half of the reserve is gone: stop copying too.
+    Exhausted,
+}
+
+#[derive(Debug)]
+pub struct Room {
+    /// As last measured, less what has been written since.
+    pub capacity: Capacity,
+    /// The sealed segments and their indexes.
+    sealed_bytes: u64,
+    pub ballast: Ballast,
+    pub ballast_is_laid: bool,
+    /// The log's last write found the disk full.
+    pub stuck: bool,
+    pub may_retry: bool,
+}
+
+impl Room {
+    pub fn new(disk: &dyn Disk, options: &Options) -> io::Result<Self> {
+        let ballast = Ballast::for_segments_of(options.full_segment_bytes());
+        let (ballast_is_laid, capacity) = (ballast.lay(disk)?, disk.capacity()?);
+        Ok(Self { capacity, sealed_bytes: 0, ballast, ballast_is_laid, stuck: false, may_retry: false })
+    }
+}
+
+impl Store {
+    pub fn space(&self) -> Space {
+        let (free, reserve) = (self.free_bytes(), self.options.reserve_on(self.room.capacity.total_bytes));
+        if self.room.stuck || free <= reserve / 2 {
+            Space::Exhausted
+        } else if free <= reserve {
+            Space::Low
+        } else {
+            Space::Plenty
+        }
+    }
+
+    /// Counts what is still waiting to be written as used.
+    pub(super) fn free_bytes(&self) -> u64 {
+        let quota = self.options.max_bytes.map_or(u64::MAX, |max| max.saturating_sub(self.used_bytes()));
+        quota.min(self.room.capacity.free_bytes.saturating_sub(self.writer.unsynced_bytes))
+    }
+
+    pub(super) fn used_bytes(&self) -> u64 {
+        self.room.sealed_bytes + self.writer.segment_bytes()
+    }
+
+    pub(super) fn count_sealed_bytes(&mut self) {
+        let segments = self.catalog.segments.values();
+        self.room.sealed_bytes =
+            segments.map(|segment| segment.log_bytes + segment.index_bytes.unwrap_or(0)).sum();
+    }
+
+    pub(super) fn poll_write(&mut self) -> Option<Work> {
+        // A retry must not snatch the little space that a deletion frees for its own use.
+        if self.room.stuck && (!self.room.may_retry || self.retention.deleting) {
+            return None;
+        }
+        self.writer.cut().map(Work::Write)
+    }
+
+    pub(super) fn handle_written(&mut self, batch: Batch, written: Written) {
+        if written != Written::Synced {
+            (self.room.capacity.free_bytes, self.room.ballast_is_laid) = (0, false);
+        }
+        self.upkeep.due |= self.room.stuck || batch.offset == 0;
+        (self.room.stuck, self.room.may_retry) = (written == Written::NoRoom, false);
+        if self.room.stuck {
+            return self.writer.handle_refused(batch);
+        }
+        self.writer.handle_synced(&batch);
+        if batch.offset == 0 {
+            self.checkpoints.fallback =
+                std::mem::replace(&mut self.checkpoints.durable, batch.segment.number);
+        }
+        let bytes = (batch.end - batch.offset).next_multiple_of(BLOCK_BYTES);
+        self.room.capacity.free_bytes = self.room.capacity.free_bytes.saturating_sub(bytes);
+        self.totals.written_bytes += bytes;
+        self.totals.syncs += 1;
+        self.evict();
+    }
+}

@@ -1,0 +1,50 @@
+//! What retention has dropped from the front of a stream.
+//!
+//! A trim remembers each shard's newest dropped entry. So a bookmark on a quiet shard stays valid
+//! however much is dropped around it, and a reader that did miss an entry is always told.
+
+use std::collections::BTreeMap;
+
+use sennit_wire::{Hold, Index, Selection, Shard, Stamp, Summary, Wire};
+
+/// Each trim accounts for the whole stream up to `through`, so of two the further one says it all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Trim {
+    /// The last record dropped.
+    pub through: Summary,
+    newest: BTreeMap<Shard, Stamp>,
+    /// Records went unexamined, so any shard may have lost entries up to here.
+    blanket: Stamp,
+    /// The holds of `through`, if it was the tip. An idle stream has no other copy of them.
+    pub(crate) holds: Option<Vec<Hold>>,
+}
+
+impl Trim {
+    pub(crate) fn index(&self) -> Index {
+        self.through.position.index
+    }
+
+    /// Whether an entry on a selected real shard, stamped above `after`, may have been dropped.
+    pub fn dropped_above(&self, selection: &Selection, after: Stamp) -> bool {
+        match selection {
+            Selection::All => self.blanket > after || self.newest.values().any(|newest| *newest > after),
+            Selection::Only(shards) => {
+                shards.iter().filter(|shard| **shard != Shard::ADMISSIONS).any(|shard| {
+                    self.blanket > after || self.newest.get(shard).is_some_and(|newest| *newest > after)
+                })
+            }
+        }
+    }
+
+    /// Notes that `shard` lost entries up to `stamp`, or up to the trim's clock if that is lower.
+    pub(crate) fn account_for(&mut self, shard: Shard, stamp: Stamp) {
+        if shard != Shard::ADMISSIONS {
+            let newest = self.newest.entry(shard).or_default();
+            *newest = stamp.min(self.through.clock).max(*newest);
+        }
+    }
+
+    pub(crate) fn assume_the_worst(&mut self) {
+        self.blanket = self.through.clock;
+    }
+}
