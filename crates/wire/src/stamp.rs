@@ -151,6 +151,11 @@ impl<T: Copy + Default + Ord> PerOrigin<T> {
         self.0.iter_mut().zip(other.0).for_each(|(mine, theirs)| *mine = theirs.max(*mine));
     }
 
+    /// The lower of the two values for each origin.
+    pub fn lowest(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|origin| self.0[origin].min(other.0[origin])))
+    }
+
     /// Whether no value of `other` is higher.
     pub fn covers(&self, other: &Self) -> bool {
         self.0.iter().zip(&other.0).all(|(mine, theirs)| mine >= theirs)

@@ -1,0 +1,302 @@
+//! The lane that decides an atomic append. It holds no slot, so it can always give up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit_wire::{Body, Lane, Receipt, Shard, Shards, Stamp, Time};
+use smallvec::SmallVec;
+
+use super::{Attempt, Decision, Entry, Post, Repeat, Step, ToDecider, ToParticipant};
+use crate::head::{Caller, Pen, Reply, Submission};
+use crate::host::Host;
+use crate::lane::{Change, Known, Log};
+
+const MAX_UNFINISHED: usize = 4096;
+const MAX_UNDECIDED_BYTES: usize = 8 << 20;
+
+/// How long an attempt may keep some lanes' readers waiting for another lane's slot.
+const PATIENCE: Duration = Duration::from_millis(400);
+
+/// How many retries of one append may wait for its receipt.
+const MAX_CALLERS: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Decider {
+    next_number: u64,
+    undecided: BTreeMap<Attempt, Undecided>,
+    undecided_bytes: usize,
+    /// One for each decision in the pen's state.
+    unfinished: BTreeMap<Attempt, Unfinished>,
+    /// Lanes that let an attempt time out. Nothing is proposed for them until they answer again.
+    suspects: BTreeMap<Lane, Repeat>,
+}
+
+struct Undecided {
+    submission: Submission,
+    /// Each participant, and its slot once that is known.
+    slots: SmallVec<[(Lane, Option<Stamp>); 2]>,
+    repeat: Repeat,
+}
+
+struct Unfinished {
+    stamp: Stamp,
+    awaited: SmallVec<[Lane; 2]>,
+    callers: SmallVec<[Caller; 1]>,
+    repeat: Repeat,
+}
+
+impl Unfinished {
+    fn new(decision: &Decision, now: Time) -> Self {
+        let awaited = decision.slots.iter().map(|(lane, _)| *lane).collect();
+        Self { stamp: decision.entry.stamp, awaited, callers: SmallVec::new(), repeat: Repeat::new(now) }
+    }
+}
+
+fn parts(submission: &Submission) -> (&Shards, &bytes::Bytes) {
+    let Body::Atomic { shards, data, .. } = &submission.append.body else {
+        unreachable!("only atomic appends are decided")
+    };
+    (shards, data)
+}
+
+impl Decider {
+    /// Undecided attempts died with the old head. Its decisions are carried through.
+    pub fn inherit(host: &Host, pen: &mut Pen) -> Self {
+        let inherited = pen
+            .state
+            .decisions
+            .iter()
+            .map(|(attempt, decision)| (*attempt, Unfinished::new(decision, host.now)));
+        let decider = Self { unfinished: inherited.collect(), ..Self::default() };
+        for attempt in decider.unfinished.keys() {
+            reached!("a new head inherited a decision");
+            pen.reply(Reply::Announce(*attempt));
+        }
+        decider
+    }
+
+    pub fn can_begin(&self, host: &Host, shards: &[Shard]) -> bool {
+        self.undecided.len() + self.unfinished.len() < MAX_UNFINISHED
+            && self.undecided_bytes < MAX_UNDECIDED_BYTES
+            && !shards.iter().any(|shard| self.suspects.contains_key(&host.layout.lane_of(*shard)))
+    }
+
+    pub fn begin(&mut self, host: &mut Host, pen: &mut Pen, post: &mut Post, submission: Submission) {
+        let (shards, data) = parts(&submission);
+        let lanes = shards.iter().map(|shard| host.layout.lane_of(*shard));
+        let mut slots: SmallVec<_> =
+            lanes.filter(|lane| *lane != pen.stream.lane).map(|lane| (lane, None)).collect();
+        slots.sort_unstable();
+        slots.dedup();
+        self.next_number += 1;
+        self.undecided_bytes += data.len();
+        let attempt = Attempt { generation: pen.generation, number: self.next_number };
+        let undecided = Undecided { submission, slots, repeat: Repeat::new(host.now) };
+        if undecided.slots.is_empty() {
+            self.decide(host, pen, post, attempt, undecided);
+        } else {
+            undecided.propose(host, post, attempt);
+            self.undecided.insert(attempt, undecided);
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        host: &mut Host,
+        pen: &mut Pen,
+        post: &mut Post,
+        log: &Log,
+        from: Lane,
+        step: ToDecider,
+    ) {
+        self.suspects.remove(&from);
+        match step {
+            ToDecider::Proposed { attempt, slot } if self.undecided.contains_key(&attempt) => {
+                self.hear_slot(host, pen, post, from, attempt, slot);
+            }
+            ToDecider::Proposed { attempt, slot } => match pen.state.decisions.get(&attempt) {
+                Some(decision) if decision.slots.contains(&(from, slot)) => self.announce(log, post, attempt),
+                // No one can now decide for this slot: earlier heads are fenced once this reply's
+                // record is committed, and a later head would not let that record commit.
+                _ => {
+                    reached!("a decider disowned a slot");
+                    pen.reply(Reply::Step(from, Step::ToParticipant(ToParticipant::Abort { attempt, slot })));
+                }
+            },
+            ToDecider::Finished { attempt } => self.hear_finished(host, pen, from, attempt),
+            ToDecider::Alive => {}
+        }
+    }
+
+    fn hear_slot(
+        &mut self,
+        host: &mut Host,
+        pen: &mut Pen,
+        post: &mut Post,
+        from: Lane,
+        attempt: Attempt,
+        slot: Stamp,
+    ) {
+        // The participant will repeat it, and by then this lane will have asked for the epoch.
+        let Some(undecided) = self.undecided.get_mut(&attempt).filter(|_| slot.epoch() <= pen.clock.epoch())
+        else {
+            return;
+        };
+        undecided
+            .slots
+            .iter_mut()
+            .filter(|(lane, _)| *lane == from)
+            .for_each(|(_, known)| *known = Some(slot));
+        if undecided.silent().next().is_none()
+            && let Some(undecided) = self.undecided.remove(&attempt)
+        {
+            self.decide(host, pen, post, attempt, undecided);
+            pen.seal_if_full(host);
+        }
+    }
+
+    fn decide(
+        &mut self,
+        host: &mut Host,
+        pen: &mut Pen,
+        post: &mut Post,
+        attempt: Attempt,
+        undecided: Undecided,
+    ) {
+        let submission = &undecided.submission;
+        let (shards, data) = parts(submission);
+        self.undecided_bytes -= data.len();
+        // Another attempt or a fence may have come since this attempt began.
+        if let Known::Settled(receipt) = pen.state.writers.recall(submission.principal, &submission.append) {
+            reached!("an attempt lost to another of the same append");
+            undecided.abort(post, attempt);
+            return self.repeat(pen, submission.caller(), receipt);
+        }
+        if let Err(refusal) =
+            pen.state.writers.check_fence((submission.principal, submission.append.id.writer))
+        {
+            reached!("a writer was fenced during an attempt");
+            undecided.abort(post, attempt);
+            return submission.refuse(host, pen, refusal);
+        }
+        let slots: SmallVec<_> = undecided.proposed().collect();
+        let stamp =
+            pen.stamp(host, slots.iter().map(|(_, slot)| *slot).fold(submission.append.after, Stamp::max), 1);
+        pen.write_atomic(host, stamp, shards, Stamp::ZERO, data);
+        let receipt = submission.settle(host, pen, stamp, None);
+        host.totals.entries += 1;
+        host.totals.entry_bytes += data.len() as u64;
+        host.totals.atomic_entries += u64::from(shards.len() > 1);
+        if slots.is_empty() {
+            return pen.reply(submission.caller().reply(receipt));
+        }
+        let decision = Decision { entry: Entry { stamp, shards: shards.clone(), data: data.clone() }, slots };
+        let unfinished = self.unfinished.entry(attempt).or_insert(Unfinished::new(&decision, host.now));
+        unfinished.callers.push(submission.caller());
+        pen.change(host, Change::Decide(attempt, decision));
+        pen.reply(Reply::Announce(attempt));
+    }
+
+    /// Answers a retry, though not before the entry is in all of its shards.
+    pub fn repeat(&mut self, pen: &mut Pen, caller: Caller, receipt: Receipt) {
+        match self.unfinished.values_mut().find(|unfinished| receipt == Receipt::Stamped(unfinished.stamp)) {
+            Some(Unfinished { callers, .. }) => {
+                callers.truncate(MAX_CALLERS - 1);
+                callers.insert(0, caller);
+            }
+            None => pen.reply(caller.reply(receipt)),
+        }
+    }
+
+    /// Sends a decision to the participants that have yet to finish, if it is committed.
+    pub fn announce(&self, log: &Log, post: &mut Post, attempt: Attempt) {
+        if let (Some(decision), Some(unfinished)) =
+            (log.state.decisions.get(&attempt), self.unfinished.get(&attempt))
+        {
+            for &(lane, slot) in decision.slots.iter().filter(|(lane, _)| unfinished.awaited.contains(lane)) {
+                post.tell_participant(
+                    lane,
+                    ToParticipant::Commit { attempt, slot, entry: decision.entry.clone() },
+                );
+            }
+        }
+    }
+
+    fn hear_finished(&mut self, host: &mut Host, pen: &mut Pen, from: Lane, attempt: Attempt) {
+        let Some(unfinished) = self.unfinished.get_mut(&attempt) else { return };
+        unfinished.awaited.retain(|lane| *lane != from);
+        if unfinished.awaited.is_empty() {
+            unfinished
+                .callers
+                .iter()
+                .for_each(|caller| caller.respond(host, Receipt::Stamped(unfinished.stamp)));
+            self.unfinished.remove(&attempt);
+            pen.change(host, Change::Finish(attempt));
+        }
+    }
+
+    pub fn hear_of_new_head(&mut self, host: &Host, lane: Lane) {
+        self.suspects.remove(&lane);
+        let undecided = self.undecided.values_mut().filter(|it| it.silent().any(|silent| silent == lane));
+        let unfinished = self.unfinished.values_mut().filter(|it| it.awaited.contains(&lane));
+        let repeats = undecided.map(|it| &mut it.repeat).chain(unfinished.map(|it| &mut it.repeat));
+        repeats.for_each(|repeat| repeat.due = host.now);
+    }
+
+    /// Repeats unanswered steps, and returns the appends whose attempts it gave up.
+    pub fn tick(&mut self, host: &Host, log: &Log, post: &mut Post) -> Vec<Submission> {
+        let mut given_up = Vec::new();
+        for (attempt, mut undecided) in std::mem::take(&mut self.undecided) {
+            if host.now - undecided.repeat.since < PATIENCE {
+                if undecided.repeat.is_due(host.now) {
+                    undecided.propose(host, post, attempt);
+                }
+                self.undecided.insert(attempt, undecided);
+            } else {
+                reached!("an attempt was given up for a silent participant");
+                undecided.abort(post, attempt);
+                self.suspects
+                    .extend(undecided.silent().map(|lane| (lane, Repeat { since: host.now, due: host.now })));
+                self.undecided_bytes -= parts(&undecided.submission).1.len();
+                given_up.push(undecided.submission);
+            }
+        }
+        let due = self
+            .unfinished
+            .iter_mut()
+            .filter_map(|(attempt, it)| it.repeat.is_due(host.now).then_some(*attempt));
+        for attempt in due.collect::<Vec<_>>() {
+            self.announce(log, post, attempt);
+        }
+        for (lane, repeat) in &mut self.suspects {
+            if repeat.is_due(host.now) {
+                post.tell_participant(*lane, ToParticipant::Probe);
+            }
+        }
+        given_up
+    }
+}
+
+impl Undecided {
+    fn silent(&self) -> impl Iterator<Item = Lane> {
+        self.slots.iter().filter(|(_, slot)| slot.is_none()).map(|(lane, _)| *lane)
+    }
+
+    fn proposed(&self) -> impl Iterator<Item = (Lane, Stamp)> {
+        self.slots.iter().filter_map(|(lane, slot)| Some((*lane, (*slot)?)))
+    }
+
+    fn propose(&self, host: &Host, post: &mut Post, attempt: Attempt) {
+        for lane in self.silent() {
+            let shards =
+                parts(&self.submission).0.iter().copied().filter(|shard| host.layout.lane_of(*shard) == lane);
+            post.tell_participant(lane, ToParticipant::Propose { attempt, shards: shards.collect() });
+        }
+    }
+
+    /// Needs no record: only this head could have decided the attempt, and now it never will.
+    fn abort(&self, post: &mut Post, attempt: Attempt) {
+        self.proposed()
+            .for_each(|(lane, slot)| post.tell_participant(lane, ToParticipant::Abort { attempt, slot }));
+    }
+}

@@ -1,0 +1,143 @@
+//! Atomic appends: Skeen's agreement on a stamp, driven by servers.
+//!
+//! ```text
+//! decider                                    participant
+//!    ├───────────── Propose ────────────────────▶ commits a slot
+//!    ◀───────────── Proposed(slot) ───────────────┤
+//!  commits the entry, above every slot
+//!    ├───────────── Commit(slot, entry) ────────▶ commits the entry, closes the slot
+//!    ◀───────────── Finished ─────────────────────┤
+//!  answers the client
+//! ```
+//!
+//! The decider's log alone says what happened. Any step may be lost or repeated, and one that names
+//! another attempt or another slot changes nothing.
+
+mod decider;
+mod participant;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sennit_wire::{Generation, Lane, Shards, Stamp, Time, Wire};
+use smallvec::SmallVec;
+
+pub(crate) use self::decider::Decider;
+pub(crate) use self::participant::Participant;
+use crate::epoch::News;
+use crate::head::HeadMessage;
+use crate::host::Host;
+use crate::lane::Log;
+
+/// One try at one append. Only the head of that generation can decide it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub(crate) struct Attempt {
+    generation: Generation,
+    number: u64,
+}
+
+/// A participant's promise that readers of these shards will wait at this stamp.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Slot {
+    pub stamp: Stamp,
+    pub shards: Shards,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Decision {
+    entry: Entry,
+    /// The slots that the entry fills. Any other slot of the same attempt is aborted.
+    slots: SmallVec<[(Lane, Stamp); 2]>,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Entry {
+    stamp: Stamp,
+    shards: Shards,
+    data: Bytes,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum Step {
+    ToParticipant(ToParticipant),
+    ToDecider(ToDecider),
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum ToParticipant {
+    Propose {
+        attempt: Attempt,
+        shards: Shards,
+    },
+    Commit {
+        attempt: Attempt,
+        slot: Stamp,
+        entry: Entry,
+    },
+    Abort {
+        attempt: Attempt,
+        slot: Stamp,
+    },
+    /// Asks a lane that seemed to be down whether it can commit again.
+    Probe,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum ToDecider {
+    /// Sent when the slot is committed, and again for as long as it stays open.
+    Proposed {
+        attempt: Attempt,
+        slot: Stamp,
+    },
+    Finished {
+        attempt: Attempt,
+    },
+    Alive,
+}
+
+/// Gathers a burst's steps into one message for each lane.
+#[derive(Default)]
+pub(crate) struct Post(BTreeMap<Lane, Vec<Step>>);
+
+impl Post {
+    pub fn add(&mut self, to: Lane, step: Step) {
+        self.0.entry(to).or_default().push(step);
+    }
+
+    fn tell_participant(&mut self, to: Lane, step: ToParticipant) {
+        self.add(to, Step::ToParticipant(step));
+    }
+
+    /// The news that goes along lets the receiver adopt the epoch of any stamp in the steps.
+    pub fn send(&mut self, host: &mut Host, log: &Log) {
+        while let Some((to, steps)) = self.0.pop_first() {
+            let news = News::since(host, log, log.state.admissions.count().saturating_sub(1));
+            host.tell_head(to, HeadMessage::News { from: log.lane, news, steps });
+        }
+    }
+}
+
+/// When to repeat a step that has had no answer: soon at first, and then about once a second.
+#[derive(Clone, Copy)]
+struct Repeat {
+    since: Time,
+    due: Time,
+}
+
+impl Repeat {
+    const SOONEST: Duration = Duration::from_millis(50);
+    const LATEST: Duration = Duration::from_secs(1);
+
+    fn new(now: Time) -> Self {
+        Self { since: now, due: now + Self::SOONEST }
+    }
+
+    fn is_due(&mut self, now: Time) -> bool {
+        let due = now >= self.due;
+        if due {
+            self.due = now + ((now - self.since) / 8).clamp(Self::SOONEST, Self::LATEST);
+        }
+        due
+    }
+}

@@ -1,0 +1,96 @@
+//! A lane's part in atomic appends that another lane decides.
+
+use std::collections::BTreeMap;
+
+use sennit_wire::{Lane, SlotReport, Stamp};
+
+use super::{Attempt, Post, Repeat, Slot, Step, ToDecider, ToParticipant};
+use crate::head::{Pen, Reply};
+use crate::host::Host;
+use crate::lane::{Change, Log};
+
+/// The slots themselves are in the lane's state. This only knows how long each has waited.
+pub(crate) struct Participant {
+    waits: BTreeMap<(Lane, Attempt), Repeat>,
+}
+
+impl Participant {
+    pub fn inherit(host: &Host, pen: &Pen) -> Self {
+        if !pen.state.slots.is_empty() {
+            reached!("a new head inherited slots");
+        }
+        let overdue = Repeat { since: host.now, due: host.now };
+        Self { waits: pen.state.slots.keys().map(|key| (*key, overdue)).collect() }
+    }
+
+    pub fn handle(&mut self, host: &Host, pen: &mut Pen, decider: Lane, step: ToParticipant) {
+        let answer = match step {
+            ToParticipant::Propose { attempt, shards } => {
+                let slot =
+                    pen.state.slots.get(&(decider, attempt)).map(|slot| slot.stamp).unwrap_or_else(|| {
+                        let stamp = pen.stamp(host, Stamp::ZERO, 1);
+                        pen.change(host, Change::OpenSlot { decider, attempt, slot: Slot { stamp, shards } });
+                        self.waits.insert((decider, attempt), Repeat::new(host.now));
+                        stamp
+                    });
+                ToDecider::Proposed { attempt, slot }
+            }
+            // The decider will repeat it, and by then this lane will have asked for the epoch.
+            ToParticipant::Commit { entry, .. } if entry.stamp.epoch() > pen.clock.epoch() => return,
+            ToParticipant::Commit { attempt, slot, entry } => {
+                if self.close(host, pen, decider, attempt, slot) {
+                    pen.write_atomic(host, entry.stamp, &entry.shards, slot, &entry.data);
+                }
+                ToDecider::Finished { attempt }
+            }
+            ToParticipant::Abort { attempt, slot } => {
+                if self.close(host, pen, decider, attempt, slot) {
+                    reached!("a slot was aborted");
+                }
+                return;
+            }
+            ToParticipant::Probe => ToDecider::Alive,
+        };
+        pen.reply(Reply::Step(decider, Step::ToDecider(answer)));
+        pen.seal_if_full(host);
+    }
+
+    /// Returns whether that very slot was open.
+    fn close(&mut self, host: &Host, pen: &mut Pen, decider: Lane, attempt: Attempt, slot: Stamp) -> bool {
+        let open = pen.state.slots.get(&(decider, attempt)).is_some_and(|open| open.stamp == slot);
+        if open {
+            pen.change(host, Change::CloseSlot { decider, attempt });
+            self.waits.remove(&(decider, attempt));
+        }
+        open
+    }
+
+    pub fn hear_of_new_head(&mut self, host: &Host, lane: Lane) {
+        self.waits
+            .iter_mut()
+            .filter(|((decider, _), _)| *decider == lane)
+            .for_each(|(_, wait)| wait.due = host.now);
+    }
+
+    /// Reminds deciders of the committed slots that have waited too long.
+    pub fn tick(&mut self, host: &Host, log: &Log, post: &mut Post) {
+        for (&(decider, attempt), wait) in &mut self.waits {
+            if wait.is_due(host.now)
+                && let Some(slot) = log.state.slots.get(&(decider, attempt))
+            {
+                post.add(decider, Step::ToDecider(ToDecider::Proposed { attempt, slot: slot.stamp }));
+            }
+        }
+    }
+
+    pub fn reports(&self, host: &Host, pen: &Pen) -> Vec<SlotReport> {
+        let mut reports = Vec::new();
+        for (key @ (decider, _), slot) in &pen.state.slots {
+            let age_ms = self.waits.get(key).map_or(0, |wait| (host.now - wait.since).as_millis() as u64);
+            reports.extend(slot.shards.iter().map(|&shard| SlotReport { shard, decider: *decider, age_ms }));
+        }
+        reports.sort_by_key(|report| (report.shard, u64::MAX - report.age_ms));
+        reports.dedup_by_key(|report| report.shard);
+        reports
+    }
+}

@@ -1,0 +1,81 @@
+//! What a server is told as it starts.
+
+use std::time::Duration;
+
+use sennit_wire::{Cluster, NodeId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub cluster: Cluster,
+    /// This node, which must be in `cluster`.
+    pub node: NodeId,
+    pub tuning: Tuning,
+}
+
+/// How a head's records reach its followers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Topology {
+    /// Each replica forwards to the next, so each sends one copy.
+    Chain,
+    /// The head sends to every follower, which saves a hop.
+    FanOut,
+}
+
+/// Settings with good defaults. Give all nodes of a region the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// How many replicas each lane should have.
+    pub replicas: u8,
+    /// With fewer than this many, a lane takes no appends.
+    pub min_replicas: u8,
+    pub topology: Topology,
+    /// The least time between epochs.
+    #[serde(with = "humantime_serde")]
+    pub epoch: Duration,
+    /// The least time between a node's rounds of records. Longer is cheaper, and slower.
+    #[serde(with = "humantime_serde")]
+    pub round: Duration,
+    /// How long a node may be silent, or hold up a record, before it is replaced.
+    #[serde(with = "humantime_serde")]
+    pub failure_timeout: Duration,
+    /// How many writers, and how many keys, each lane remembers at the least.
+    pub remembered: u32,
+    /// How many bytes of copied records a node may have waiting for its disk. A local append can
+    /// queue behind this much.
+    pub unsynced_copy_bytes: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            replicas: 3,
+            min_replicas: 2,
+            topology: Topology::Chain,
+            epoch: Duration::from_millis(10),
+            round: Duration::from_micros(300),
+            failure_timeout: Duration::from_millis(400),
+            remembered: 1 << 16,
+            unsynced_copy_bytes: 2 << 20,
+        }
+    }
+}
+
+impl Tuning {
+    pub fn check(&self) -> Result<(), String> {
+        let require = |holds: bool, rule: &str| if holds { Ok(()) } else { Err(rule.to_owned()) };
+        let milliseconds = |duration: Duration| duration.as_millis();
+        require((1..=7).contains(&self.replicas), "replicas must be from 1 to 7")?;
+        require((1..=self.replicas).contains(&self.min_replicas), "min_replicas must be from 1 to replicas")?;
+        require((1..=1000).contains(&milliseconds(self.epoch)), "epoch must be from 1ms to 1s")?;
+        require(milliseconds(self.round) <= 50, "round must be at most 50ms")?;
+        require(
+            (100..=60_000).contains(&milliseconds(self.failure_timeout)),
+            "failure_timeout must be from 100ms to 1m",
+        )?;
+        require(self.remembered > 0, "remembered must be at least 1")?;
+        require(self.unsynced_copy_bytes > 0, "unsynced_copy_bytes must be at least 1")
+    }
+}

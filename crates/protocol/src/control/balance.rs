@@ -1,0 +1,289 @@
+//! Spreading lanes over nodes: by zone first, and then by measured load.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit_wire::{Lane, NodeId, Time};
+
+use super::map::{Map, Member, Placement, Service};
+use super::planner::{Scene, fewest};
+
+const WEIGH_EVERY: Duration = Duration::from_secs(1);
+
+/// How much of a lane's load figure is its latest second.
+const RESPONSIVENESS: f64 = 0.3;
+
+/// Entries a second below which a lane counts as idle.
+const IDLE_LOAD: f64 = 2000.0;
+
+/// A head's work, where a follower's is 1.
+const HEAD_SHARE: f64 = 2.0;
+
+/// A move must lower the busier node's load by this much of the mean, or it is not worth a pause.
+const WORTHWHILE: f64 = 0.06;
+const OVERLOADED: f64 = 1.12;
+
+const MOVE_EVERY: Duration = Duration::from_millis(250);
+
+/// How many lanes may be copying their history to a new node for the sake of balance.
+const MAX_MOVES: usize = 4;
+
+pub(super) struct Balance {
+    /// Each lane's count of entries when last weighed, and its entries a second.
+    loads: BTreeMap<Lane, (Option<u64>, f64)>,
+    weighed: Time,
+    move_at: Time,
+}
+
+/// How busy each node is.
+struct Burdens(BTreeMap<NodeId, f64>);
+
+impl Burdens {
+    fn of(&self, node: NodeId) -> f64 {
+        self.0.get(&node).copied().unwrap_or(0.0)
+    }
+}
+
+enum Move {
+    Head(Lane, NodeId),
+    Replica { lane: Lane, from: NodeId, to: NodeId },
+}
+
+impl Balance {
+    pub fn new(now: Time) -> Self {
+        Self { loads: BTreeMap::new(), weighed: now, move_at: now + 3 * WEIGH_EVERY }
+    }
+
+    pub fn weigh(&mut self, scene: &Scene, map: &Map) {
+        let elapsed = scene.host.now - self.weighed;
+        if elapsed < WEIGH_EVERY {
+            return;
+        }
+        self.weighed = scene.host.now;
+        for (lane, placement) in lanes(map) {
+            let entries =
+                scene.news(lane, placement, placement.head().node).filter(|it| it.whole).map(|it| it.entries);
+            let (before, load) = self.loads.entry(lane).or_default();
+            if let (Some(before), Some(entries)) = (std::mem::replace(before, entries), entries) {
+                *load +=
+                    RESPONSIVENESS * (entries.saturating_sub(before) as f64 / elapsed.as_secs_f64() - *load);
+            }
+        }
+    }
+
+    fn weight(&self, lane: Lane) -> f64 {
+        IDLE_LOAD + self.loads.get(&lane).map_or(0.0, |(_, load)| *load)
+    }
+
+    fn burdens(&self, map: &Map) -> Burdens {
+        let mut burdens = BTreeMap::new();
+        for (lane, placement) in lanes(map) {
+            for (place, node) in
+                placement.nodes().enumerate().filter(|(_, node)| placement.outgoing != Some(*node))
+            {
+                *burdens.entry(node).or_default() +=
+                    self.weight(lane) * if place == 0 { HEAD_SHARE } else { 1.0 };
+            }
+        }
+        Burdens(burdens)
+    }
+
+    /// Places every lane for the first time, once all of the region's nodes are there.
+    pub fn place_all(&self, scene: &Scene, map: &mut Map) {
+        let nodes: Vec<_> = scene.alive.values().copied().collect();
+        if nodes.len() < map.present_nodes().count().max(fewest(scene.host, map)) {
+            return;
+        }
+        for lane in scene.host.layout.all_lanes() {
+            // Low shards tend to be the hot ones, so heads and followers are both dealt out in turn.
+            let wanted = usize::from(scene.host.tuning.replicas).min(nodes.len());
+            let head = usize::from(lane.0) % nodes.len();
+            let stride = (nodes.len() / wanted).max(1);
+            let mut members = vec![nodes[head]];
+            while members.len() < wanted {
+                let from = head + members.len() * stride;
+                let others = (from..from + nodes.len())
+                    .map(|it| nodes[it % nodes.len()])
+                    .filter(|it| !members.contains(it));
+                members.extend(others.min_by_key(|it| zone_clashes(map, it.node, &members)));
+            }
+            map.lanes.push(Placement::first(map.version.incarnation, members, map.present_nodes()));
+        }
+    }
+
+    /// The best node to add to a lane. If `desperate`, one that is running will do.
+    pub fn recruit(
+        &self,
+        scene: &Scene,
+        map: &Map,
+        lane: Lane,
+        members: &[Member],
+        desperate: bool,
+    ) -> Option<Member> {
+        let burdens = self.burdens(map);
+        let is_willing = |node| scene.roll.alive(scene.host, node).is_some_and(|it| !it.health.leaving);
+        let candidates = scene.alive.values().filter(|it| {
+            members.iter().all(|member| member.node != it.node)
+                && (scene.fit.contains(&it.node) || (desperate && is_willing(it.node)))
+        });
+        let was_member =
+            |node| map.placement(lane).is_some_and(|placement| placement.nodes().any(|it| it == node));
+        let newest =
+            scene.alive.keys().filter_map(|node| scene.roll.news(*node, lane)).map(|it| it.tip.index).max();
+        let has_most = |node| scene.roll.news(node, lane).is_some_and(|it| Some(2 * it.tip.index) > newest);
+        let rank = |it: &&Member| {
+            let clashes = zone_clashes(map, it.node, members);
+            (
+                !scene.fit.contains(&it.node),
+                !was_member(it.node),
+                clashes,
+                !has_most(it.node),
+                burdens.of(it.node) as u64,
+            )
+        };
+        candidates.min_by_key(rank).copied()
+    }
+
+    /// Puts the best head first: one that stayed, that has the history, and that is least busy.
+    pub fn choose_head(
+        &self,
+        scene: &Scene,
+        map: &Map,
+        lane: Lane,
+        placement: &Placement,
+        members: &mut [Member],
+    ) {
+        let burdens = self.burdens(map);
+        members.sort_by_key(|it| {
+            let is_whole = scene.roll.news(it.node, lane).is_some_and(|news| news.whole);
+            (!placement.includes(*it), !scene.fit.contains(&it.node), !is_whole, burdens.of(it.node) as u64)
+        });
+    }
+
+    /// Finishes moves that are ready, and begins one more if all is quiet.
+    pub fn improve(&mut self, scene: &Scene, map: &mut Map) {
+        let is_steady = |placement: &Placement| {
+            placement.is_active()
+                && placement.roster.members.iter().all(|it| scene.alive.get(&it.node) == Some(it))
+        };
+        if scene.host.now < self.move_at || !map.lanes.iter().all(is_steady) {
+            return;
+        }
+        let incarnation = map.version.incarnation;
+        let finished = lanes(map)
+            .find_map(|(lane, placement)| Some((lane, self.without_surplus(scene, map, lane, placement)?)));
+        if let Some((lane, members)) = finished {
+            return map.lanes[usize::from(lane.0)].reform(incarnation, members);
+        }
+        let Some(chosen) = self.needed_move(scene, map).or_else(|| self.best_move(scene, map)) else {
+            self.move_at = scene.host.now + MOVE_EVERY;
+            return;
+        };
+        reached!("a lane was moved for balance");
+        self.move_at = scene.host.now + MOVE_EVERY;
+        let (Move::Head(lane, _) | Move::Replica { lane, .. }) = chosen;
+        let placement = &mut map.lanes[usize::from(lane.0)];
+        let mut members = placement.roster.members.clone();
+        match chosen {
+            Move::Head(_, head) => members.sort_by_key(|member| member.node != head),
+            Move::Replica { from, to, .. } => {
+                members.push(scene.alive[&to]);
+                placement.outgoing = Some(from);
+            }
+        }
+        placement.reform(incarnation, members);
+    }
+
+    /// The lane's members less the outgoing one, once the others can do without it.
+    fn without_surplus(
+        &self,
+        scene: &Scene,
+        map: &Map,
+        lane: Lane,
+        placement: &Placement,
+    ) -> Option<Vec<Member>> {
+        let mut members = placement.roster.members.clone();
+        let outgoing = placement.outgoing.or(members.last().map(|member| member.node))?;
+        members.retain(|member| member.node != outgoing);
+        let is_ready = members.len() >= usize::from(scene.host.tuning.replicas)
+            && members.iter().all(|member| scene.is_whole(lane, placement, member.node));
+        is_ready.then(|| {
+            if placement.head().node == outgoing {
+                self.choose_head(scene, map, lane, placement, &mut members);
+            }
+            members
+        })
+    }
+
+    /// The lanes that are not in the middle of a move, unless too many are.
+    fn movable<'a>(&self, scene: &'a Scene, map: &'a Map) -> impl Iterator<Item = (Lane, &'a Placement)> {
+        let is_settled = |(lane, placement): &(Lane, &Placement)| {
+            placement.roster.members.len() == usize::from(scene.host.tuning.replicas)
+                && placement.nodes().all(|node| scene.is_whole(*lane, placement, node))
+        };
+        let unsettled = lanes(map).filter(|it| !is_settled(it)).count();
+        lanes(map).filter(move |it| unsettled < MAX_MOVES && is_settled(it))
+    }
+
+    /// Takes a replica off a draining node, or out of a zone that has another.
+    fn needed_move(&self, scene: &Scene, map: &Map) -> Option<Move> {
+        self.movable(scene, map).find_map(|(lane, placement)| {
+            placement.roster.members.iter().rev().find_map(|&Member { node: from, .. }| {
+                let others: Vec<_> =
+                    placement.roster.members.iter().copied().filter(|it| it.node != from).collect();
+                let is_draining = map.service(from) == Some(Service::Draining);
+                let clashes = zone_clashes(map, from, &others);
+                let burdens = (is_draining || clashes > 0).then(|| self.burdens(map))?;
+                let outsiders =
+                    scene.fit.iter().copied().filter(|it| placement.nodes().all(|member| member != *it));
+                let to =
+                    outsiders.min_by_key(|it| (zone_clashes(map, *it, &others), burdens.of(*it) as u64))?;
+                (is_draining || zone_clashes(map, to, &others) < clashes).then_some(Move::Replica {
+                    lane,
+                    from,
+                    to,
+                })
+            })
+        })
+    }
+
+    /// The move that does most for an overloaded node, or for an underused one.
+    fn best_move(&self, scene: &Scene, map: &Map) -> Option<Move> {
+        let burdens = self.burdens(map);
+        let mean =
+            scene.fit.iter().map(|node| burdens.of(*node)).sum::<f64>() / scene.fit.len().max(1) as f64;
+        let mut best = (WORTHWHILE * mean, None);
+        let mut consider = |from: NodeId, to: NodeId, shifted: f64, preference: f64, candidate: Move| {
+            let (high, low) = (burdens.of(from), burdens.of(to));
+            let gain = preference * (high - (high - shifted).max(low + shifted));
+            if (high > OVERLOADED * mean || low * OVERLOADED * OVERLOADED < mean) && gain > best.0 {
+                best = (gain, Some(candidate));
+            }
+        };
+        for (lane, placement) in self.movable(scene, map) {
+            let (head, weight) = (placement.head().node, self.weight(lane));
+            for from in placement.nodes().skip(1) {
+                // Moving a head copies nothing, so it is preferred.
+                if scene.fit.contains(&from) {
+                    consider(head, from, (HEAD_SHARE - 1.0) * weight, 1.5, Move::Head(lane, from));
+                }
+                let others: Vec<_> =
+                    placement.roster.members.iter().copied().filter(|it| it.node != from).collect();
+                for &to in scene.fit.iter().filter(|it| placement.nodes().all(|member| member != **it)) {
+                    if zone_clashes(map, to, &others) <= zone_clashes(map, from, &others) {
+                        consider(from, to, weight, 1.0, Move::Replica { lane, from, to });
+                    }
+                }
+            }
+        }
+        best.1
+    }
+}
+
+fn lanes(map: &Map) -> impl Iterator<Item = (Lane, &Placement)> {
+    (0..).map(Lane).zip(&map.lanes)
+}
+
+fn zone_clashes(map: &Map, node: NodeId, others: &[Member]) -> usize {
+    others.iter().filter(|other| map.share_a_zone(node, other.node)).count()
+}

@@ -1,0 +1,83 @@
+//! Forming a controller where there is none: in a new region, after a power cut, or after most of
+//! the members have been lost.
+//!
+//! It takes a promise from *every* node. Any one of them might be the last to remember a generation
+//! that committed something, or be the last member of the old controller. So nothing that the old
+//! controller decided and anyone acted on is forgotten, and nothing more that it decides is followed.
+
+use std::collections::BTreeSet;
+
+use sennit_wire::NodeId;
+
+use super::consensus::Consensus;
+use super::map::{Incarnation, Map, Service, Version};
+use super::{Control, ControlMessage, send};
+use crate::host::Host;
+
+pub(super) struct Forming {
+    promised_by: BTreeSet<NodeId>,
+    newest: Map,
+}
+
+impl Control {
+    /// The node with the lowest id asks, once every node has said that it knows of no leader.
+    pub(super) fn consider_forming(&mut self, host: &mut Host) {
+        if self.leader(host).is_some() || self.consensus.as_ref().is_some_and(Consensus::is_leader) {
+            self.forming = None;
+            return;
+        }
+        let everyone =
+            self.everyone(host, self.forming.as_ref().map_or(&host.map, |forming| &forming.newest));
+        let is_orphan =
+            |node: &NodeId| self.roll.alive(host, *node).is_some_and(|heartbeat| heartbeat.orphan);
+        if everyone.first() != Some(&host.me.node)
+            || (self.forming.is_none() && !everyone.iter().all(is_orphan))
+        {
+            return;
+        }
+        if self.forming.is_none() {
+            self.promise(self.promised.next(host.random.u16(..)));
+            self.forming = Some(Forming { promised_by: BTreeSet::new(), newest: Map::clone(&host.map) });
+        }
+        // This node is asked each time, so that an answer comes even if the rest were forgotten.
+        let promised_by =
+            self.forming.as_ref().map(|forming| forming.promised_by.clone()).unwrap_or_default();
+        let me = host.me.node;
+        for node in everyone.into_iter().filter(|node| !promised_by.contains(node) || *node == me) {
+            send(host, node, ControlMessage::Form(self.promised));
+        }
+    }
+
+    pub(super) fn hear_promise(&mut self, host: &mut Host, from: NodeId, incarnation: Incarnation, map: Map) {
+        let Some(mut forming) = self.forming.take_if(|_| incarnation == self.promised) else { return };
+        forming.promised_by.insert(from);
+        if map.version > forming.newest.version {
+            forming.newest = map;
+        }
+        if self.everyone(host, &forming.newest).is_subset(&forming.promised_by) {
+            self.found(host, forming.newest);
+        } else {
+            self.forming = Some(forming);
+        }
+    }
+
+    fn found(&mut self, host: &mut Host, mut map: Map) {
+        tracing::info!(incarnation = ?self.promised, "forming the controller");
+        if map.has_history() {
+            reached!("the controller was formed again");
+        }
+        map.version = Version { incarnation: self.promised, number: 1 };
+        map.controllers = vec![host.me];
+        for (_, info) in host.cluster.nodes().filter(|(origin, _)| *origin == host.origin) {
+            map.nodes.entry(info.id).or_insert_with(|| (info.clone(), Service::Serving));
+        }
+        for (_, (_, service)) in map.nodes.iter_mut().filter(|(node, _)| self.forgotten.contains(node)) {
+            *service = Service::Forgotten;
+        }
+        if !map.births.is_known(host.origin) {
+            map.births.0[host.origin] = host.random.u64(1..);
+        }
+        self.consensus = Some(Consensus::found(host.me.run, host.tuning.failure_timeout, map));
+        self.roll.stir();
+    }
+}

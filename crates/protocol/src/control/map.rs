@@ -1,0 +1,227 @@
+//! The map: all that a region's controller has decided. Every node keeps the newest on its disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sennit_wire::{
+    Cluster, Generation, Lane, NodeId, NodeInfo, Origin, PerOrigin, Route, Routes, RunId, Wire,
+};
+
+/// One life of a region's controller. It is the high bits of every generation that it issues: a
+/// count, and then some random bits so that two lives never share a number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub(crate) struct Incarnation(u64);
+
+impl Incarnation {
+    const GENERATION_BITS: u32 = 28;
+    const RANDOM_BITS: u32 = 16;
+
+    pub fn of(generation: Generation) -> Self {
+        Self(generation.0 >> Self::GENERATION_BITS)
+    }
+
+    pub fn next(self, random: u16) -> Self {
+        Self(((self.0 >> Self::RANDOM_BITS) + 1) << Self::RANDOM_BITS | u64::from(random))
+    }
+
+    fn generation_after(self, generation: Generation) -> Generation {
+        Generation(generation.0.max(self.0 << Self::GENERATION_BITS) + 1)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub(crate) struct Version {
+    pub incarnation: Incarnation,
+    pub number: u64,
+}
+
+impl Version {
+    pub fn as_pair(self) -> (u64, u64) {
+        (self.incarnation.0, self.number)
+    }
+}
+
+/// One run of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub(crate) struct Member {
+    pub node: NodeId,
+    pub run: RunId,
+}
+
+/// A generation's members, the head first.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub(crate) struct Roster {
+    pub generation: Generation,
+    pub members: Vec<Member>,
+}
+
+impl Roster {
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().map(|member| member.node)
+    }
+
+    fn has_same_members(&self, other: &Self) -> bool {
+        self.members.len() == other.members.len()
+            && self.members.iter().all(|member| other.members.contains(member))
+    }
+}
+
+/// Where one lane is.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub(crate) struct Placement {
+    pub roster: Roster,
+    /// The newest generation known to have committed a record.
+    pub active: Generation,
+    /// Every earlier generation from that one on. The head must account for each.
+    pub earlier: Vec<Roster>,
+    /// An operator has let the lane go on from the best log that can be found.
+    pub overruled: bool,
+    /// A member that is to go once the others have all the history.
+    pub outgoing: Option<NodeId>,
+}
+
+impl Placement {
+    /// For a lane of which no map knows. In case a disk does, every node must be heard from.
+    pub fn first(
+        incarnation: Incarnation,
+        members: Vec<Member>,
+        nodes: impl Iterator<Item = NodeId>,
+    ) -> Self {
+        let generation = incarnation.generation_after(Generation(0));
+        let everyone =
+            Roster { generation, members: nodes.map(|node| Member { node, run: RunId(0) }).collect() };
+        let roster = Roster { generation, members };
+        Self { roster, active: Generation(0), earlier: vec![everyone], overruled: false, outgoing: None }
+    }
+
+    /// Moves the lane to its next generation.
+    pub fn reform(&mut self, incarnation: Incarnation, members: Vec<Member>) {
+        let generation = incarnation.generation_after(self.generation());
+        let replaced = std::mem::replace(&mut self.roster, Roster { generation, members });
+        // Whoever vouches for the later of two like rosters vouches for the earlier.
+        self.earlier.retain(|roster| !roster.has_same_members(&replaced));
+        self.earlier.push(replaced);
+        self.outgoing.take_if(|outgoing| self.roster.nodes().all(|node| node != *outgoing));
+    }
+
+    /// Notes that a generation has committed a record, which settles all before it.
+    pub fn confirm(&mut self, generation: Generation) {
+        if self.active < generation && generation <= self.generation() {
+            (self.active, self.overruled) = (generation, false);
+            let is_present = generation == self.generation();
+            self.earlier.retain(|roster| !is_present && roster.generation >= generation);
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.active == self.generation()
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.roster.generation
+    }
+
+    pub fn head(&self) -> Member {
+        self.roster.members[0]
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.roster.nodes()
+    }
+
+    pub fn includes(&self, member: Member) -> bool {
+        self.roster.members.contains(&member)
+    }
+}
+
+/// For each origin, the random number that its region drew when it was created, once that is known.
+/// A region made anew under the same name draws another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Births(pub PerOrigin<u64>);
+
+impl Births {
+    pub fn is_known(&self, origin: Origin) -> bool {
+        self.0[origin] != 0
+    }
+
+    pub fn is_same(&self, other: &Self, origin: Origin) -> bool {
+        self.is_known(origin) && self.0[origin] == other.0[origin]
+    }
+
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        self.0.iter().any(|(origin, birth)| other.is_known(origin) && other.0[origin] != birth)
+    }
+
+    /// The first birth heard of is the one that counts.
+    pub fn fill_from(&mut self, other: &Self) {
+        for (origin, birth) in other.0.iter() {
+            if !self.is_known(origin) {
+                self.0[origin] = birth;
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub(crate) enum Service {
+    Serving,
+    Draining,
+    Forgotten,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Map {
+    pub version: Version,
+    /// The members of the controller.
+    pub controllers: Vec<Member>,
+    pub nodes: BTreeMap<NodeId, (NodeInfo, Service)>,
+    /// Indexed by lane, or empty until the first placing.
+    pub lanes: Vec<Placement>,
+    pub births: Births,
+    pub retired: BTreeSet<Origin>,
+}
+
+impl Map {
+    pub fn placement(&self, lane: Lane) -> Option<&Placement> {
+        self.lanes.get(usize::from(lane.0))
+    }
+
+    pub fn has_history(&self) -> bool {
+        self.lanes.iter().any(|placement| placement.active > Generation(0))
+    }
+
+    pub fn nodes_in(&self, service: Service) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().filter(move |(_, (_, theirs))| *theirs == service).map(|(node, _)| *node)
+    }
+
+    /// All nodes but the forgotten.
+    pub fn present_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.keys().copied().filter(|node| !self.is_forgotten(*node))
+    }
+
+    pub fn service(&self, node: NodeId) -> Option<Service> {
+        self.nodes.get(&node).map(|(_, service)| *service)
+    }
+
+    pub fn is_forgotten(&self, node: NodeId) -> bool {
+        self.service(node) == Some(Service::Forgotten)
+    }
+
+    pub fn name_of(&self, node: NodeId) -> String {
+        self.nodes.get(&node).map_or_else(|| format!("node {node}"), |(info, _)| info.name.clone())
+    }
+
+    pub fn share_a_zone(&self, one: NodeId, other: NodeId) -> bool {
+        let zone = |node| self.nodes.get(&node).map(|(info, _)| &info.zone).filter(|zone| !zone.is_empty());
+        zone(one).is_some() && zone(one) == zone(other)
+    }
+
+    pub fn routes(&self, cluster: &Cluster) -> Routes {
+        let route = |it: &Placement| Route { generation: it.generation(), replicas: it.nodes().collect() };
+        Routes {
+            version: self.version.as_pair(),
+            nodes: self.present_nodes().map(|node| self.nodes[&node].0.clone()).collect(),
+            lanes: self.lanes.iter().map(route).collect(),
+            origins: cluster.regions.len() as u8,
+        }
+    }
+}

@@ -1,0 +1,300 @@
+//! The controller: which processes hold which lane.
+//!
+//! Every node sends heartbeats and follows the map. Up to five are also members of the Raft group
+//! that agrees on the map, and the one that leads it plans the next.
+
+mod balance;
+mod consensus;
+mod forming;
+mod map;
+mod planner;
+mod roll;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sennit_wire::{ControllerReport, Lane, NodeId, NodeInfo, Order, Position, Time, Wire};
+
+use self::consensus::{Consensus, RaftMessage};
+use self::forming::Forming;
+pub(crate) use self::map::{Births, Map, Member, Placement, Roster};
+use self::map::{Incarnation, Service, Version};
+use self::planner::Planner;
+use self::roll::Roll;
+use crate::Output;
+use crate::host::Host;
+use crate::message::Message;
+
+const HEARTBEAT_EVERY: Duration = Duration::from_millis(100);
+
+/// How many failure timeouts without a leader make a node an orphan.
+const ORPHANED_AFTER: u32 = 3;
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum ControlMessage {
+    Heartbeat(Box<Heartbeat>),
+    /// An agreed map, from anyone who has it.
+    Map(Box<Map>),
+    /// The leader's answer to a heartbeat.
+    Leading(Incarnation),
+    Raft(Incarnation, Box<RaftMessage>),
+    /// Asks for a promise to have done with all earlier incarnations.
+    Form(Incarnation),
+    Promise(Incarnation, Box<Map>),
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Heartbeat {
+    run: sennit_wire::RunId,
+    info: NodeInfo,
+    version: Version,
+    promised: Incarnation,
+    orphan: bool,
+    health: Health,
+    births: Births,
+}
+
+/// What a node says of its own condition.
+#[derive(Clone, Debug, Default, Wire)]
+pub(crate) struct Health {
+    pub leaving: bool,
+    /// How long its present write to disk has taken.
+    pub disk_busy_ms: u64,
+    pub disk_full: bool,
+    /// Every lane of which it has any records, in order.
+    pub lanes: Vec<LaneNews>,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct LaneNews {
+    pub lane: Lane,
+    /// The newest local record that the node knows to be committed.
+    pub tip: Position,
+    /// How many entries the lane has had, from all origins.
+    pub entries: u64,
+    /// It has all of the lane's history.
+    pub whole: bool,
+    /// From a head: the members that are holding the lane up.
+    pub laggards: Vec<NodeId>,
+}
+
+pub(crate) struct Control {
+    info: NodeInfo,
+    /// Maps of earlier incarnations are no longer followed.
+    promised: Incarnation,
+    leader: Option<(NodeId, Time)>,
+    heartbeat_at: Time,
+    roll: Roll,
+    consensus: Option<Consensus>,
+    planner: Option<Planner>,
+    forming: Option<Forming>,
+    /// Nodes that an operator has struck out since this process started.
+    forgotten: BTreeSet<NodeId>,
+}
+
+impl Control {
+    pub fn new(host: &Host, info: NodeInfo) -> Self {
+        let logged = host.layout.all_lanes().map(|lane| Incarnation::of(host.store.last(lane).generation));
+        Self {
+            info,
+            promised: logged.fold(host.map.version.incarnation, Incarnation::max),
+            leader: None,
+            heartbeat_at: host.now,
+            roll: Roll::new(host.now),
+            consensus: None,
+            planner: None,
+            forming: None,
+            forgotten: BTreeSet::new(),
+        }
+    }
+
+    fn leader(&self, host: &Host) -> Option<NodeId> {
+        let recent =
+            |(_, heard): &(NodeId, Time)| host.now - *heard < ORPHANED_AFTER * host.tuning.failure_timeout;
+        self.leader.filter(recent).map(|(node, _)| node)
+    }
+
+    /// Every node of the region that the cluster file or the map knows of, less the forgotten.
+    fn everyone(&self, host: &Host, map: &Map) -> BTreeSet<NodeId> {
+        let listed =
+            host.cluster.nodes().filter(|(origin, _)| *origin == host.origin).map(|(_, node)| node.id);
+        let known = listed.chain(map.nodes.keys().copied());
+        known.filter(|node| !map.is_forgotten(*node) && !self.forgotten.contains(node)).collect()
+    }
+
+    pub fn is_heartbeat_due(&self, now: Time) -> bool {
+        now >= self.heartbeat_at
+    }
+
+    pub fn heartbeat_at(&self) -> Time {
+        self.heartbeat_at
+    }
+
+    /// Has the next heartbeat sent no later than this.
+    pub fn hurry(&mut self, by: Time) {
+        self.heartbeat_at = self.heartbeat_at.min(by);
+    }
+
+    /// Heartbeats go to every member, so that a new leader already knows who is alive.
+    pub fn send_heartbeat(&mut self, host: &mut Host, health: Health) {
+        self.heartbeat_at = host.now + HEARTBEAT_EVERY.min(host.tuning.failure_timeout / 4);
+        let leader = self.leader(host);
+        let heartbeat = Heartbeat {
+            run: host.me.run,
+            info: self.info.clone(),
+            version: host.map.version,
+            promised: self.promised,
+            orphan: leader.is_none(),
+            health,
+            births: host.neighbours.births,
+        };
+        let members = host.map.controllers.iter().map(|member| member.node).chain(leader);
+        for node in if leader.is_some() { members.collect() } else { self.everyone(host, &host.map) } {
+            send(host, node, ControlMessage::Heartbeat(Box::new(heartbeat.clone())));
+        }
+    }
+
+    pub fn handle(&mut self, host: &mut Host, from: NodeId, message: ControlMessage) {
+        match message {
+            ControlMessage::Heartbeat(heartbeat) => self.hear_heartbeat(host, from, *heartbeat),
+            ControlMessage::Map(map) => self.adopt(host, *map),
+            ControlMessage::Leading(incarnation) if incarnation >= self.promised => {
+                self.leader = Some((from, host.now))
+            }
+            ControlMessage::Raft(incarnation, message)
+                if incarnation >= self.promised && message.is_for(host.me.run) =>
+            {
+                self.promise(incarnation);
+                let join = || Consensus::join(host.me.run, host.tuning.failure_timeout);
+                self.consensus.get_or_insert_with(join).handle(from, *message);
+            }
+            ControlMessage::Form(incarnation) if incarnation >= self.promised => {
+                self.promise(incarnation);
+                send(host, from, ControlMessage::Promise(incarnation, Box::new(Map::clone(&host.map))));
+            }
+            ControlMessage::Promise(incarnation, map) => self.hear_promise(host, from, incarnation, *map),
+            ControlMessage::Leading(_) | ControlMessage::Raft(..) | ControlMessage::Form(_) => {}
+        }
+    }
+
+    fn promise(&mut self, incarnation: Incarnation) {
+        if incarnation > self.promised {
+            self.promised = incarnation;
+            (self.consensus, self.planner, self.leader, self.forming) = (None, None, None, None);
+        }
+    }
+
+    fn hear_heartbeat(&mut self, host: &mut Host, from: NodeId, heartbeat: Heartbeat) {
+        if host.map.is_forgotten(from) {
+            return;
+        }
+        if !self.roll.has_met(from, &heartbeat.info)
+            && host.cluster.nodes().all(|(_, node)| *node != heartbeat.info)
+        {
+            host.outputs.push_back(Output::Meet(host.origin, heartbeat.info.clone()));
+        }
+        // A node that has promised can follow no older controller, so all must move on with it.
+        self.promise(heartbeat.promised);
+        let leads = self.consensus.as_ref().is_some_and(Consensus::is_leader);
+        if heartbeat.version < host.map.version
+            && (leads || heartbeat.orphan)
+            && host.map.version.incarnation >= heartbeat.promised
+        {
+            send(host, from, ControlMessage::Map(Box::new(Map::clone(&host.map))));
+        }
+        if leads {
+            send(host, from, ControlMessage::Leading(self.promised));
+        }
+        self.roll.hear(host.now, from, heartbeat);
+    }
+
+    /// The map goes into the store first, so it is on disk before any record written on its word.
+    fn adopt(&mut self, host: &mut Host, map: Map) {
+        if map.version > host.map.version && map.version.incarnation >= self.promised {
+            self.promise(map.version.incarnation);
+            host.store.set_note(map.to_bytes());
+            if map.controllers != host.map.controllers {
+                self.hurry(host.now);
+            }
+            host.map = Arc::new(map);
+        }
+    }
+
+    pub fn hear_down(&mut self, node: NodeId) {
+        self.roll.hear_down(node);
+        if let Some(consensus) = &mut self.consensus {
+            consensus.hear_down(node);
+        }
+    }
+
+    pub fn order(&mut self, order: Order) {
+        if let Order::Forget(node) = order {
+            self.forgotten.insert(node);
+        }
+        if let Some(planner) = &mut self.planner {
+            planner.order(order);
+            self.roll.stir();
+        }
+    }
+
+    pub fn tick(&mut self, host: &mut Host) {
+        self.roll.tick(host.now);
+        if let Some(consensus) = &mut self.consensus {
+            consensus.tick();
+        }
+        self.consider_forming(host);
+    }
+
+    pub fn advance(&mut self, host: &mut Host) {
+        self.agree(host);
+        let Some(consensus) = self.consensus.as_mut().filter(|consensus| consensus.is_leader()) else {
+            self.planner = None;
+            return;
+        };
+        let planner = self.planner.get_or_insert_with(|| {
+            tracing::info!("leading the controller");
+            Planner::new(host.now)
+        });
+        if consensus.can_propose()
+            && self.roll.take_stirred()
+            && let Some(map) = planner.plan(host, &self.roll, consensus.map())
+        {
+            consensus.propose(&map);
+            self.roll.stir();
+            self.agree(host);
+        }
+    }
+
+    fn agree(&mut self, host: &mut Host) {
+        let Some(consensus) = &mut self.consensus else { return };
+        for (node, message) in consensus.advance() {
+            send(host, node, ControlMessage::Raft(self.promised, Box::new(message)));
+        }
+        if consensus.map().version > host.map.version {
+            let (map, leads) = (consensus.map().clone(), consensus.is_leader());
+            self.adopt(host, map.clone());
+            for node in map.present_nodes().filter(|_| leads) {
+                send(host, node, ControlMessage::Map(Box::new(map.clone())));
+                send(host, node, ControlMessage::Leading(self.promised));
+            }
+        }
+    }
+
+    pub fn report(&self, host: &Host) -> ControllerReport {
+        let leader = self.leader(host);
+        let is_awaited = |node: &NodeId| leader.is_none() && self.roll.alive(host, *node).is_none();
+        ControllerReport {
+            leader,
+            members: host.map.controllers.iter().map(|member| member.node).collect(),
+            awaited: self.everyone(host, &host.map).into_iter().filter(is_awaited).collect(),
+            draining: host.map.nodes_in(Service::Draining).collect(),
+            forgotten: host.map.nodes_in(Service::Forgotten).collect(),
+            replicas_wanted: host.tuning.replicas.min(host.map.present_nodes().count().max(1) as u8),
+        }
+    }
+}
+
+fn send(host: &mut Host, to: NodeId, message: ControlMessage) {
+    host.send(to, Message::Control(message));
+}

@@ -1,0 +1,321 @@
+//! What the controller's leader does about what it hears: the next map.
+//!
+//! Nothing here is needed for safety. A bad plan costs time, because a head accounts for the
+//! earlier generations itself before it commits anything.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use sennit_wire::{Generation, Lane, NodeId, Order, Time};
+
+use super::balance::Balance;
+use super::map::{Map, Member, Placement, Roster, Service};
+use super::roll::Roll;
+use super::{Heartbeat, LaneNews};
+use crate::host::Host;
+
+const MAX_CONTROLLERS: usize = 5;
+
+/// How long a lane that is a replica short waits for the node to return, which saves copying its
+/// history to another.
+const RECRUIT_AFTER: Duration = Duration::from_millis(1500);
+
+/// How long a generation may take to commit its first record before another head is tried.
+const OPEN_WITHIN: Duration = Duration::from_secs(2);
+
+/// A node that holds a lane up is passed over for this long, and for twice as long each time.
+const FIRST_BENCH: Duration = Duration::from_secs(3);
+const MAX_STRIKES: u32 = 6;
+
+/// A head that complains twice within this time is itself the likelier fault.
+const SECOND_COMPLAINT: Duration = Duration::from_secs(6);
+
+/// How long a silent member keeps its seat in the controller.
+const UNSEAT_AFTER: Duration = Duration::from_secs(2);
+
+pub(super) struct Planner {
+    began: Time,
+    orders: Vec<Order>,
+    /// When each lane was last given a generation.
+    changed: BTreeMap<Lane, Time>,
+    /// Each lane's last complaint: by whom, and when.
+    complaints: BTreeMap<Lane, (NodeId, Time)>,
+    /// Until when each node is passed over, and how many times it has been.
+    benched: BTreeMap<NodeId, (Time, u32)>,
+    balance: Balance,
+}
+
+/// The nodes that can be given work, at one moment.
+pub(super) struct Scene<'a> {
+    pub host: &'a Host,
+    pub roll: &'a Roll,
+    /// Those that are running, and that hear the controller.
+    pub alive: BTreeMap<NodeId, Member>,
+    /// Those of them that have no mark against them.
+    pub fit: BTreeSet<NodeId>,
+}
+
+impl Scene<'_> {
+    fn heartbeat(&self, node: NodeId) -> Option<&Heartbeat> {
+        self.roll.alive(self.host, node)
+    }
+
+    fn is_running(&self, member: Member) -> bool {
+        self.alive.get(&member.node) == Some(&member)
+    }
+
+    fn is_leaving(&self, node: NodeId) -> bool {
+        self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.leaving)
+    }
+
+    fn is_disk_slow(&self, node: NodeId) -> bool {
+        let limit_ms = self.host.tuning.failure_timeout.as_millis() as u64 / 4;
+        self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.disk_busy_ms > limit_ms)
+    }
+
+    /// The member's news, if it is of the lane's present generation.
+    pub fn news(&self, lane: Lane, placement: &Placement, node: NodeId) -> Option<&LaneNews> {
+        self.roll.news(node, lane).filter(|news| news.tip.generation == placement.generation())
+    }
+
+    pub fn is_whole(&self, lane: Lane, placement: &Placement, node: NodeId) -> bool {
+        self.news(lane, placement, node).is_some_and(|news| news.whole)
+    }
+
+    /// Whether a head could account for the generation with the nodes that are running.
+    fn can_account_for(&self, map: &Map, roster: &Roster) -> bool {
+        roster.members.iter().any(|member| self.is_running(*member))
+            || roster.nodes().all(|node| self.alive.contains_key(&node) || map.is_forgotten(node))
+    }
+}
+
+impl Planner {
+    pub fn new(now: Time) -> Self {
+        let (changed, complaints, benched) = Default::default();
+        Self { began: now, orders: Vec::new(), changed, complaints, benched, balance: Balance::new(now) }
+    }
+
+    pub fn order(&mut self, order: Order) {
+        if !self.orders.contains(&order) && self.orders.len() < 1024 {
+            self.orders.push(order);
+        }
+    }
+
+    pub fn plan(&mut self, host: &Host, roll: &Roll, present: &Map) -> Option<Map> {
+        let mut map = present.clone();
+        for (member, heartbeat) in roll.all_alive(host) {
+            map.nodes
+                .entry(member.node)
+                .or_insert((heartbeat.info.clone(), Service::Serving))
+                .0
+                .clone_from(&heartbeat.info);
+            map.births.fill_from(&heartbeat.births);
+        }
+        let overruled = self.obey(host, &mut map);
+        let scene = self.scene(host, roll, &map);
+        self.balance.weigh(&scene, &map);
+        if map.lanes.is_empty() {
+            self.balance.place_all(&scene, &mut map);
+        }
+        for lane in (0..map.lanes.len() as u16).map(Lane) {
+            let mut placement = map.lanes[usize::from(lane.0)].clone();
+            let tips =
+                scene.alive.keys().filter_map(|node| roll.news(*node, lane)).map(|news| news.tip.generation);
+            placement.confirm(tips.max().unwrap_or(Generation(0)));
+            let is_overruled =
+                overruled.contains(&lane) && !placement.overruled && self.is_waiting(&scene, &placement);
+            placement.overruled |= is_overruled;
+            if let Some(members) = self.repair(&scene, &map, lane, &placement, is_overruled) {
+                placement.reform(map.version.incarnation, members);
+            }
+            map.lanes[usize::from(lane.0)] = placement;
+        }
+        if map == *present {
+            self.balance.improve(&scene, &mut map);
+        }
+        self.seat(&scene, &mut map);
+        self.note_changes(host, present, &map);
+        (map != *present).then(|| {
+            map.version.number += 1;
+            map
+        })
+    }
+
+    /// Carries out the operator's orders, and returns the lanes that are to be overruled.
+    fn obey(&mut self, host: &Host, map: &mut Map) -> Vec<Lane> {
+        let mut overruled = Vec::new();
+        for order in self.orders.drain(..) {
+            let mut set = |node, service| {
+                map.nodes
+                    .entry(node)
+                    .and_modify(|(_, it)| *it = if *it == Service::Forgotten { *it } else { service });
+            };
+            match order {
+                Order::Drain(node) => set(node, Service::Draining),
+                Order::Enlist(node) => set(node, Service::Serving),
+                Order::Forget(node) if node != host.me.node => set(node, Service::Forgotten),
+                Order::Overrule(lane) => overruled.push(lane),
+                Order::Retire(origin) if host.remote_origins().any(|it| it == origin) => {
+                    drop(map.retired.insert(origin))
+                }
+                Order::Forget(_) | Order::Retire(_) => {}
+            }
+        }
+        overruled
+    }
+
+    fn scene<'a>(&self, host: &'a Host, roll: &'a Roll, map: &Map) -> Scene<'a> {
+        let is_deaf = |node| {
+            roll.orphan_since(node).is_some_and(|since| host.now - since.max(self.began) >= UNSEAT_AFTER)
+        };
+        let alive = roll.all_alive(host).filter(|(it, _)| !map.is_forgotten(it.node) && !is_deaf(it.node));
+        let mut scene =
+            Scene { host, roll, alive: alive.map(|(it, _)| (it.node, it)).collect(), fit: BTreeSet::new() };
+        let is_fit = |node: &NodeId| {
+            map.service(*node) == Some(Service::Serving)
+                && scene.heartbeat(*node).is_some_and(|it| !it.health.leaving && !it.health.disk_full)
+                && self.benched.get(node).is_none_or(|(until, _)| host.now >= *until)
+        };
+        scene.fit = scene.alive.keys().copied().filter(is_fit).collect();
+        scene
+    }
+
+    /// A leader that has only just begun to hear from a node does not take silence for death.
+    fn is_gone(&self, scene: &Scene, member: Member) -> bool {
+        let is_new = scene.roll.last_heard(member.node).is_none()
+            && scene.host.now - self.began < scene.host.tuning.failure_timeout;
+        !scene.is_running(member) && !is_new
+    }
+
+    fn is_waiting(&self, scene: &Scene, placement: &Placement) -> bool {
+        !placement.is_active() || placement.roster.members.iter().any(|member| self.is_gone(scene, *member))
+    }
+
+    /// The members for the lane's next generation, if it needs one and could open it.
+    fn repair(
+        &mut self,
+        scene: &Scene,
+        map: &Map,
+        lane: Lane,
+        placement: &Placement,
+        forced: bool,
+    ) -> Option<Vec<Member>> {
+        let (host, present) = (scene.host, &placement.roster.members);
+        let (wanted, fewest) = (usize::from(host.tuning.replicas), fewest(host, map));
+        let mut rosters = placement.earlier.iter().chain([&placement.roster]);
+        if !placement.overruled && !rosters.all(|roster| scene.can_account_for(map, roster)) {
+            return None;
+        }
+        let age = host.now - self.changed.get(&lane).copied().unwrap_or(self.began);
+        let blamed = self.blame(scene, lane, placement);
+        let stays = |it: &Member| {
+            !self.is_gone(scene, *it) && !scene.is_leaving(it.node) && !blamed.contains(&it.node)
+        };
+        let mut members: Vec<_> = present.iter().copied().filter(stays).collect();
+        let is_hurt = members.len() < present.len();
+
+        // A node that has history is taken back at once. A stranger is taken at once only if the
+        // lane cannot go on without one.
+        while members.len() < wanted
+            && let Some(recruit) = self.balance.recruit(scene, map, lane, &members, members.len() < fewest)
+            && (members.len() < fewest
+                || present.iter().any(|it| it.node == recruit.node && !scene.is_running(*it))
+                || (!is_hurt && placement.is_active() && age >= RECRUIT_AFTER))
+            && !(blamed.contains(&recruit.node) && members.len() >= fewest)
+        {
+            members.push(recruit);
+        }
+        if members.len() < fewest {
+            return None;
+        }
+        if members.first() != present.first() {
+            self.balance.choose_head(scene, map, lane, placement, &mut members);
+        } else if members == *present && !placement.is_active() && age >= OPEN_WITHIN {
+            reached!("a head that could not open its generation was passed over");
+            members.rotate_left(1);
+            return Some(members);
+        }
+        (members != *present || forced).then_some(members)
+    }
+
+    /// The members to drop for holding the lane up, going by the head's complaint.
+    fn blame(&mut self, scene: &Scene, lane: Lane, placement: &Placement) -> Vec<NodeId> {
+        let (now, head) = (scene.host.now, placement.head().node);
+        let is_current = |heartbeat: &&Heartbeat| heartbeat.version == scene.host.map.version;
+        let news = scene.heartbeat(head).filter(is_current).and(scene.roll.news(head, lane));
+        let mut blamed = news.map_or_else(Vec::new, |news| news.laggards.clone());
+        let is_stalled_everywhere =
+            2 * scene.alive.keys().filter(|node| scene.is_disk_slow(**node)).count() > scene.alive.len();
+        // A member that has fallen silent is about to be dropped for that, and others may be behind
+        // it in the chain.
+        let has_silent = |node| {
+            scene
+                .roll
+                .last_heard(node)
+                .is_none_or(|heard| now - heard > scene.host.tuning.failure_timeout / 2)
+        };
+        if blamed.is_empty()
+            || blamed.len() == placement.roster.members.len()
+            || is_stalled_everywhere
+            || placement.nodes().any(has_silent)
+        {
+            return Vec::new();
+        }
+        let previous = self.complaints.insert(lane, (head, now));
+        let has_complained = previous.is_some_and(|(by, at)| by == head && now - at < SECOND_COMPLAINT);
+        if blamed.iter().any(|node| scene.is_disk_slow(*node)) {
+            blamed.retain(|node| scene.is_disk_slow(*node));
+        } else if blamed.len() > 1 || has_complained {
+            blamed = vec![head];
+        }
+        for node in &blamed {
+            reached!("a member was blamed for holding up its lane");
+            let (until, strikes) = self.benched.entry(*node).or_insert((now, 0));
+            if now >= *until {
+                tracing::warn!(%node, %lane, "passing over a node that held up a lane");
+                *strikes = if now - *until > 20 * FIRST_BENCH { 0 } else { MAX_STRIKES.min(*strikes + 1) };
+                *until = now + FIRST_BENCH * (1 << strikes.saturating_sub(1));
+            }
+        }
+        blamed
+    }
+
+    /// Makes at most one change to the controller's own members.
+    fn seat(&self, scene: &Scene, map: &mut Map) {
+        let host = scene.host;
+        let serving = map.nodes_in(Service::Serving).count();
+        let seats = if serving >= MAX_CONTROLLERS { MAX_CONTROLLERS } else { 3 };
+        let is_lost = |it: &Member| {
+            let silent = host.now - scene.roll.last_heard(it.node).unwrap_or(self.began) >= UNSEAT_AFTER;
+            let unwanted = map.service(it.node) != Some(Service::Serving) || scene.is_leaving(it.node);
+            *it != host.me && (scene.roll.has_ended(*it) || silent || unwanted)
+        };
+        let lost = map.controllers.iter().position(is_lost);
+        let seated = || map.controllers.iter().filter(|it| !is_lost(it));
+        let candidates = scene.alive.values().filter(|it| !map.controllers.contains(it) && !is_lost(it));
+        let candidate = candidates
+            .min_by_key(|it| seated().filter(|other| map.share_a_zone(it.node, other.node)).count());
+        match (lost, candidate.copied()) {
+            (Some(lost), candidate) if candidate.is_some() || map.controllers.len() > 3 => {
+                drop(map.controllers.remove(lost))
+            }
+            (None, Some(candidate)) if map.controllers.len() < seats => map.controllers.push(candidate),
+            _ => {}
+        }
+    }
+
+    fn note_changes(&mut self, host: &Host, before: &Map, after: &Map) {
+        for (lane, placement) in (0..).map(Lane).zip(&after.lanes) {
+            if before.placement(lane).is_none_or(|before| before.generation() != placement.generation()) {
+                let nodes: Vec<_> = placement.nodes().map(|node| after.name_of(node)).collect();
+                tracing::info!(%lane, generation = %placement.generation(), ?nodes, "placing a lane");
+                self.changed.insert(lane, host.now);
+            }
+        }
+    }
+}
+
+/// The fewest members that a generation may have. A region of one node has nothing to copy to.
+pub(super) fn fewest(host: &Host, map: &Map) -> usize {
+    usize::from(host.tuning.min_replicas).min(map.nodes.len().max(1))
+}

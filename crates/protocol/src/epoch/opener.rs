@@ -1,0 +1,134 @@
+//! The epoch lane's head opens an epoch when there are entries to close or to admit.
+//!
+//! It is not a sequencer. It sees no entry, and hears from each lane about once an epoch whatever
+//! the load.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit_storage::{Answer, Ticket};
+use sennit_wire::{Epoch, Lane, Links, Origin, Time};
+
+use super::cut::{Remote, widest};
+use super::{Admission, KEPT_ADMISSIONS, Progress};
+use crate::head::{HeadMessage, Pen};
+use crate::host::Host;
+
+/// How many epochs of a backlog a region may admit beyond what its neighbours have copied. Its own
+/// entries link to all that it admits, so running ahead would freeze them for the neighbour.
+const LEAD_EPOCHS: u64 = 200;
+
+/// A neighbour whose copy stands still for this long is not waited for.
+const NEIGHBOUR_PATIENCE: Duration = Duration::from_secs(1);
+
+const TELL_NEIGHBOURS_EVERY: Duration = Duration::from_millis(40);
+
+pub(crate) struct Opener {
+    lanes: Vec<Progress>,
+    remotes: Vec<Remote>,
+    /// For each neighbour and origin, how far it has copied, and when that last rose.
+    neighbours: BTreeMap<(Origin, Origin), (Epoch, Time)>,
+    told_neighbours: (Links, Time),
+    /// No epoch is opened before this.
+    earliest: Time,
+    /// Something has been heard since it last looked.
+    stirred: bool,
+}
+
+impl Opener {
+    pub fn new(host: &Host) -> Self {
+        Self {
+            lanes: host.layout.all_lanes().map(|_| Progress::default()).collect(),
+            remotes: host.remote_origins().map(Remote::new).collect(),
+            neighbours: BTreeMap::new(),
+            told_neighbours: (Links::default(), host.now),
+            earliest: host.now,
+            stirred: false,
+        }
+    }
+
+    /// Returns whether the lane has only repeated itself while behind, and so has missed an epoch.
+    pub fn hear(&mut self, host: &Host, lane: Lane, progress: &Progress) -> bool {
+        let Some(known) = self.lanes.get_mut(usize::from(lane.0)) else { return false };
+        let stood_still = known.epoch >= progress.epoch;
+        known.merge(progress);
+        self.stirred = true;
+        stood_still && progress.epoch < host.tip(host.layout.epoch_lane()).clock.epoch()
+    }
+
+    pub fn hear_neighbour(&mut self, host: &Host, neighbour: Origin, copied: &Links) {
+        for (origin, epoch) in copied.iter() {
+            let known = self.neighbours.entry((neighbour, origin)).or_default();
+            if epoch > known.0 {
+                *known = (epoch, host.now);
+            }
+        }
+        self.stirred = true;
+    }
+
+    pub fn hear_answer(&mut self, origin: Origin, ticket: Ticket, answer: Answer) {
+        if let Some(remote) = self.remotes.iter_mut().find(|remote| remote.origin() == origin) {
+            remote.hear_answer(ticket, answer);
+            self.stirred = true;
+        }
+    }
+
+    pub fn wake_at(&self) -> Time {
+        if self.stirred { self.earliest } else { Time::NEVER }
+    }
+
+    /// Returns whether it opened an epoch.
+    pub fn advance(&mut self, host: &mut Host, pen: &mut Pen) -> bool {
+        if !self.stirred || host.now < self.earliest {
+            return false;
+        }
+        self.stirred = false;
+        let (present, admitted) = (pen.clock.epoch(), *pen.links());
+        for remote in &mut self.remotes {
+            remote.note_admitted(&admitted);
+            remote.read_on(host, &admitted);
+        }
+        let mut newest_entries = Links::default();
+        self.lanes.iter().for_each(|lane| newest_entries.merge(&lane.newest_entries));
+        let copied = self.lanes.iter().fold(self.lanes[0].copied, |all, lane| all.lowest(&lane.copied));
+        self.tell_neighbours(host, &copied);
+
+        let links = widest(&self.remotes, host.origin, &admitted, &self.paced(host, copied));
+        // Admitting epochs without entries would have two idle regions answer each other for ever.
+        let brings_entries =
+            links.iter().any(|(origin, epoch)| epoch.min(newest_entries[origin]) > admitted[origin]);
+        let count = pen.state.admissions.count();
+        let admits =
+            brings_entries && self.lanes.iter().all(|lane| count < lane.admissions + KEPT_ADMISSIONS);
+        if admits {
+            let epoch = Epoch(links.iter().map(|(_, epoch)| epoch).fold(present, Epoch::max).0 + 1);
+            pen.enter(host, epoch, &[Admission { epoch, links }]);
+        } else if newest_entries[host.origin] >= present {
+            pen.enter(host, Epoch(present.0 + 1), &[]);
+        } else {
+            return false;
+        }
+        self.earliest = host.now + host.tuning.epoch;
+        true
+    }
+
+    fn paced(&self, host: &Host, mut copied: Links) -> Links {
+        for (&(_, origin), &(theirs, rose)) in &self.neighbours {
+            if host.now - rose < NEIGHBOUR_PATIENCE {
+                copied[origin] = copied[origin].min(Epoch(theirs.0.saturating_add(LEAD_EPOCHS)));
+            }
+        }
+        copied
+    }
+
+    fn tell_neighbours(&mut self, host: &mut Host, copied: &Links) {
+        let (told, at) = self.told_neighbours;
+        if self.remotes.len() > 1 && told != *copied && host.now - at >= TELL_NEIGHBOURS_EVERY {
+            self.told_neighbours = (*copied, host.now);
+            for origin in host.remote_origins() {
+                let message = HeadMessage::Copied(host.origin, Box::new(*copied));
+                host.tell_remote_head(origin, host.layout.epoch_lane(), message);
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! A lane's logical clock.
+//!
+//! Ticks follow the time since the head learned of the epoch. No promise rests on that. It only
+//! keeps a quiet lane level with a busy one, so that a reader of both seldom has to ask for a floor.
+
+use sennit_wire::{Epoch, Stamp, Stream, Time};
+
+const TICK_NANOSECONDS: u64 = 64;
+
+/// How far ahead of its own time a head will go on a client's word: about a second. The lead does
+/// not add up, and ends with the epoch.
+const TRUSTED_LEAD_TICKS: u64 = 1 << 24;
+
+/// Time alone takes the clock no further than this, so that an epoch can last for ever.
+const LAST_TIMED_TICK: u64 = Stamp::MAX_TICK / 2;
+
+pub(crate) struct Clock {
+    stream: Stream,
+    newest: Stamp,
+    /// A tick of the present epoch, and when it was.
+    anchor: (u64, Time),
+}
+
+impl Clock {
+    pub fn new(stream: Stream, newest: Stamp, now: Time) -> Self {
+        Self { stream, newest, anchor: (newest.tick(), now) }
+    }
+
+    pub fn newest(&self) -> Stamp {
+        self.newest
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.newest.epoch()
+    }
+
+    fn timed_tick(&self, now: Time) -> u64 {
+        let (tick, then) = self.anchor;
+        (tick + now.0.saturating_sub(then.0) / TICK_NANOSECONDS).min(LAST_TIMED_TICK.max(tick))
+    }
+
+    /// Whether the clock may be raised above a stamp that only a client vouches for.
+    pub fn can_follow(&self, now: Time, stamp: Stamp) -> bool {
+        stamp <= self.newest
+            || (stamp.epoch() == self.epoch() && stamp.tick() <= self.timed_tick(now) + TRUSTED_LEAD_TICKS)
+    }
+
+    /// Notes another lane's committed clock, so that stamps up to it can be followed.
+    pub fn hear(&mut self, now: Time, clock: Stamp) {
+        if clock.epoch() == self.epoch() && clock.tick() > self.timed_tick(now) + TRUSTED_LEAD_TICKS / 2 {
+            self.anchor = (clock.tick(), now);
+        }
+    }
+
+    pub fn enter(&mut self, now: Time, epoch: Epoch) {
+        assert!(epoch > self.epoch(), "epochs only rise");
+        *self = Self::new(self.stream, self.start_of(epoch), now);
+    }
+
+    pub fn start_of(&self, epoch: Epoch) -> Stamp {
+        Stamp::new(epoch, 0, self.stream.lane, self.stream.origin)
+    }
+
+    pub fn lift(&mut self, stamp: Stamp) {
+        assert!(stamp.epoch() <= self.epoch(), "a lane adopts an epoch before it uses its stamps");
+        self.newest = self.newest.max(stamp);
+    }
+
+    /// Issues `count` consecutive stamps above `after` and all before, and returns the first.
+    pub fn issue(&mut self, now: Time, after: Stamp, count: u64) -> Stamp {
+        self.lift(after);
+        let first = self.start_of(self.epoch()).plus(self.timed_tick(now).max(self.newest.tick() + 1));
+        self.newest = first.plus(count - 1);
+        first
+    }
+}

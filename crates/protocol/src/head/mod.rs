@@ -1,0 +1,315 @@
+//! A lane's head: it turns requests into records, and answers when those are committed.
+//!
+//! ```text
+//! request ─▶ Pen: stamps it into the draft ─▶ Pipeline: replicates the record ─▶ Reply
+//! ```
+//!
+//! Every answer waits for a committed record. A deposed head can commit nothing, so it says nothing.
+
+mod clock;
+mod ends;
+mod intake;
+mod pen;
+mod pipeline;
+
+use std::time::Duration;
+
+use sennit_storage::{Answer, Ticket};
+use sennit_wire::{
+    Generation, Lane, Links, NodeId, Origin, Principal, Refusal, Request, Response, SlotReport, Stamp, Time,
+    Wire, WriterId,
+};
+
+use self::ends::Ends;
+use self::intake::Intake;
+pub(crate) use self::intake::{Caller, Submission};
+pub(crate) use self::pen::{Pen, Reply};
+use self::pipeline::Pipeline;
+use crate::ConnectionId;
+use crate::atomic::{Decider, Participant, Post, Step};
+use crate::control::Placement;
+use crate::epoch::{News, Opener, Progress};
+use crate::host::Host;
+use crate::lane::{Change, Log, Sealed, Synced};
+
+/// How often a head repeats its progress to the epoch lane when nothing has changed.
+const REPORT_EVERY: Duration = Duration::from_millis(500);
+
+/// How soon a head may ask again about a stamp that it cannot place.
+const INQUIRE_EVERY: Duration = Duration::from_millis(2);
+
+/// From one head to another.
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum HeadMessage {
+    /// Asks for news from a lane that has `admissions` so far.
+    Inquiry { from: Lane, admissions: u64 },
+    /// The sender's clock, and any steps of atomic agreement.
+    News { from: Lane, news: News, steps: Vec<Step> },
+    /// To the epoch lane.
+    Progress(Lane, Box<Progress>),
+    /// To the epoch lane, from another region's: what that region has copied.
+    Copied(Origin, Box<Links>),
+}
+
+pub(crate) struct Head {
+    lane: Lane,
+    pen: Pen,
+    pipeline: Pipeline,
+    intake: Intake,
+    ends: Ends,
+    decider: Decider,
+    participant: Participant,
+    post: Post,
+    /// Only the epoch lane has one.
+    opener: Option<Opener>,
+    /// A stamp that a reader needs the clock to pass, but that the head cannot yet place.
+    floor: Option<(Stamp, Time)>,
+    inquire_again: Time,
+    reported: Option<(Progress, Time)>,
+    /// Every lane's generation, to notice when one has a new head.
+    generations: Vec<Generation>,
+}
+
+impl Head {
+    /// Opens a generation on top of a log that has every committed record.
+    pub fn open(host: &mut Host, log: &Log, placement: &Placement) -> Self {
+        tracing::info!(lane = %log.lane, generation = %placement.generation(), "leading");
+        host.totals.generations += 1;
+        let mut pen = Pen::new(host, log, placement.generation());
+        let mut pipeline = Pipeline::new(host, log.lane, placement);
+        pen.seal(host);
+        pipeline.send(host, &mut pen);
+        Self {
+            lane: log.lane,
+            decider: Decider::inherit(host, &mut pen),
+            participant: Participant::inherit(host, &pen),
+            pen,
+            pipeline,
+            intake: Intake::default(),
+            ends: Ends::default(),
+            post: Post::default(),
+            opener: (log.lane == host.layout.epoch_lane()).then(|| Opener::new(host)),
+            floor: None,
+            inquire_again: host.now,
+            reported: None,
+            generations: host.map.lanes.iter().map(Placement::generation).collect(),
+        }
+    }
+
+    pub fn request(&mut self, host: &mut Host, from: ConnectionId, principal: Principal, request: Request) {
+        match request {
+            Request::Append(append) => {
+                self.submit(host, Submission { from, principal, append, arrived: host.now })
+            }
+            Request::Fence { id, writer, .. } => self.fence(host, from, principal, id, writer),
+            Request::Floor { stamp, .. } => self.raise_floor(host, stamp),
+            Request::End { id, selection, .. } => {
+                self.ends.add(host, from, id, selection, self.pipeline.next_barrier())
+            }
+            _ => {}
+        }
+    }
+
+    fn fence(&mut self, host: &mut Host, to: ConnectionId, principal: Principal, id: u64, writer: WriterId) {
+        let name = (principal, writer.key);
+        if !self.pen.state.writers.has_room_for(name) {
+            return host.respond(to, Response::Refused { id, refusal: Refusal::TooManyWriters });
+        }
+        if !self.has_room() {
+            return host.respond(to, Response::Retry { lane: self.lane });
+        }
+        let newest = self.pen.state.writers.standing(name, Stamp::ZERO).incarnation;
+        let incarnation = if writer.incarnation == 0 { newest.saturating_add(1) } else { writer.incarnation };
+        self.pen.change(host, Change::Fence { name, incarnation });
+        let fence = self.pen.stamp(host, Stamp::ZERO, 1);
+        let standing = Box::new(self.pen.state.writers.standing(name, fence));
+        self.pen.reply(Reply::Client(to, Response::Fenced { id, standing }));
+    }
+
+    fn raise_floor(&mut self, host: &mut Host, stamp: Stamp) {
+        if stamp <= self.pen.clock.newest() {
+            return;
+        }
+        if self.pen.clock.can_follow(host.now, stamp) {
+            self.pen.stamp(host, stamp, 1);
+        } else {
+            self.floor = Some((stamp, host.now));
+            self.inquire(host, stamp.lane());
+        }
+    }
+
+    /// Asks for the clock of a lane, and for the epoch lane's in case that one is down.
+    fn inquire(&mut self, host: &mut Host, lane: Lane) {
+        if host.now >= self.inquire_again {
+            self.inquire_again = host.now + INQUIRE_EVERY;
+            let inquiry =
+                HeadMessage::Inquiry { from: self.lane, admissions: self.pen.state.admissions.count() };
+            host.tell_head(lane, inquiry.clone());
+            host.tell_head(host.layout.epoch_lane(), inquiry);
+        }
+    }
+
+    pub fn handle(&mut self, host: &mut Host, log: &Log, message: HeadMessage) {
+        match message {
+            HeadMessage::Inquiry { from, admissions } => self.tell_news(host, log, from, admissions),
+            HeadMessage::News { from, news, steps } => self.hear_news(host, log, from, &news, steps),
+            HeadMessage::Progress(lane, progress) => {
+                if self.opener.as_mut().is_some_and(|opener| opener.hear(host, lane, &progress)) {
+                    self.tell_news(host, log, lane, progress.admissions);
+                }
+            }
+            HeadMessage::Copied(region, copied) => {
+                self.opener.iter_mut().for_each(|opener| opener.hear_neighbour(host, region, &copied));
+            }
+        }
+    }
+
+    fn tell_news(&self, host: &mut Host, log: &Log, to: Lane, their_admissions: u64) {
+        if self.pipeline.is_active(host) {
+            let news = News::since(host, log, their_admissions);
+            host.tell_head(to, HeadMessage::News { from: self.lane, news, steps: Vec::new() });
+        }
+    }
+
+    fn hear_news(&mut self, host: &mut Host, log: &Log, from: Lane, news: &News, steps: Vec<Step>) {
+        // A head that cannot commit must not pile up records.
+        if self.pipeline.is_choked() {
+            return;
+        }
+        if !self.pen.adopt(host, news) {
+            reached!("news of an epoch skipped some admissions");
+            self.inquire(host, from);
+        }
+        self.intake.hear_clock(from, news.clock);
+        let Self { pen, post, decider, participant, .. } = self;
+        for step in steps {
+            match step {
+                Step::ToParticipant(step) => participant.handle(host, pen, from, step),
+                Step::ToDecider(step) => decider.handle(host, pen, post, log, from, step),
+            }
+        }
+    }
+
+    pub fn catch_up(&mut self, host: &mut Host, log: &Log, node: NodeId, theirs: &Sealed) {
+        self.pipeline.catch_up(host, log, node, theirs);
+    }
+
+    pub fn hear_synced(&mut self, from: NodeId, synced: Synced) {
+        self.pipeline.hear_synced(from, synced);
+    }
+
+    pub fn hear_copied(&mut self, host: &Host, from: NodeId, closed: &Links) {
+        self.pipeline.hear_copied(host, from, closed);
+    }
+
+    pub fn hear_answer(&mut self, origin: Origin, ticket: Ticket, answer: Answer) {
+        if let Some(opener) = &mut self.opener {
+            opener.hear_answer(origin, ticket, answer);
+        }
+    }
+
+    /// Stops waiting for answers from heads that have been replaced.
+    pub fn follow_map(&mut self, host: &Host) {
+        for ((lane, placement), known) in (0..).map(Lane).zip(&host.map.lanes).zip(&mut self.generations) {
+            if std::mem::replace(known, placement.generation()) != placement.generation() {
+                self.decider.hear_of_new_head(host, lane);
+                self.participant.hear_of_new_head(host, lane);
+                self.intake.stir();
+                self.reported = None;
+            }
+        }
+    }
+
+    pub fn advance(&mut self, host: &mut Host, log: &mut Log, copied: &Links) {
+        let epoch = host.tip(self.lane).clock.epoch();
+        while let Some(replies) = self.pipeline.commit_next(host, log) {
+            replies.into_iter().for_each(|reply| self.reply(host, log, reply));
+            self.intake.stir();
+        }
+        self.retry_waiting(host);
+        if let Some((stamp, _)) = self.floor.take_if(|(stamp, _)| self.pen.clock.can_follow(host.now, *stamp))
+        {
+            self.raise_floor(host, stamp);
+        }
+        if self.pipeline.is_active(host) {
+            self.ends.advance(host, log, self.pipeline.passed_barrier());
+            self.report_progress(host, log, copied);
+            self.advance_epochs(host, log, host.tip(self.lane).clock.epoch() > epoch);
+        }
+        self.pipeline.send(host, &mut self.pen);
+        self.post.send(host, log);
+    }
+
+    fn reply(&mut self, host: &mut Host, log: &Log, reply: Reply) {
+        match reply {
+            Reply::Client(to, response) => host.respond(to, response),
+            Reply::Step(lane, step) => self.post.add(lane, step),
+            Reply::Announce(attempt) => self.decider.announce(log, &mut self.post, attempt),
+        }
+    }
+
+    fn report_progress(&mut self, host: &mut Host, log: &Log, copied: &Links) {
+        let progress = Progress::of(host, log, self.pipeline.copied_by_all(copied));
+        if self.reported.as_ref().is_none_or(|(told, at)| *told != progress || host.now - *at >= REPORT_EVERY)
+        {
+            host.tell_head(host.layout.epoch_lane(), HeadMessage::Progress(self.lane, Box::new(progress)));
+            self.reported = Some((progress, host.now));
+        }
+    }
+
+    fn advance_epochs(&mut self, host: &mut Host, log: &Log, has_new_epoch: bool) {
+        let Some(opener) = &mut self.opener else { return };
+        if self.pipeline.is_empty() && opener.advance(host, &mut self.pen) {
+            self.pen.seal(host);
+        }
+        if has_new_epoch {
+            for lane in (0..host.layout.lanes).map(Lane) {
+                self.tell_news(host, log, lane, log.state.admissions.count().saturating_sub(2));
+            }
+        }
+    }
+
+    /// Whether [`Self::end_round`] has something to do.
+    pub fn wants_round(&self, host: &Host) -> bool {
+        self.pipeline.wants_barrier() || (!self.pen.is_blank() && self.pipeline.is_ready(host))
+    }
+
+    /// Makes a record of the draft, and starts it on its way.
+    pub fn end_round(&mut self, host: &mut Host) {
+        if !self.pen.is_blank() && self.pipeline.is_ready(host) {
+            self.pen.seal(host);
+        }
+        self.pipeline.send(host, &mut self.pen);
+        self.pipeline.send_barrier(host);
+    }
+
+    fn has_room(&self) -> bool {
+        self.pipeline.has_room(self.pen.unsent_bytes())
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.opener.as_ref().filter(|_| self.pipeline.is_empty()).map_or(Time::NEVER, Opener::wake_at)
+    }
+
+    pub fn tick(&mut self, host: &mut Host, log: &Log) {
+        self.pipeline.tick(host);
+        self.ends.tick(host);
+        self.intake.stir();
+        self.floor.take_if(|(_, asked)| host.now - *asked >= intake::PATIENCE);
+        if self.pipeline.is_active(host) {
+            self.participant.tick(host, log, &mut self.post);
+            for submission in self.decider.tick(host, log, &mut self.post) {
+                self.submit(host, submission);
+            }
+        }
+    }
+
+    /// The members, perhaps the head itself, that have kept the lane waiting for too long.
+    pub fn laggards(&self, host: &Host) -> Vec<NodeId> {
+        self.pipeline.laggards(host)
+    }
+
+    pub fn slot_reports(&self, host: &Host) -> Vec<SlotReport> {
+        self.participant.reports(host, &self.pen)
+    }
+}

@@ -1,0 +1,189 @@
+//! The head's pen: everything that is written goes through it, into the draft of the next record.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use sennit_wire::{
+    Encoder, Epoch, Generation, Header, Links, Position, Record, Response, RunsBuilder, Shard, Shards,
+    Spread, Stamp, Stream, Summary, Wire, watermark,
+};
+
+use super::clock::Clock;
+use crate::ConnectionId;
+use crate::atomic::{Attempt, Step};
+use crate::epoch::{Admission, News};
+use crate::host::Host;
+use crate::lane::{Change, Log, State};
+
+/// A draft this large becomes a record at once.
+const FULL_DRAFT_BYTES: usize = 512 << 10;
+
+/// About what a change or a reply weighs, so that drafts without payloads are bounded too.
+const BOOKKEEPING_BYTES: usize = 64;
+
+/// Something to do once the record that it waits with is committed.
+pub(crate) enum Reply {
+    Client(ConnectionId, Response),
+    Step(sennit_wire::Lane, Step),
+    /// Tell the participants of a decision.
+    Announce(Attempt),
+}
+
+pub(crate) struct Pen {
+    pub stream: Stream,
+    pub generation: Generation,
+    /// The lane's state as it will be once everything written is committed.
+    pub state: State,
+    pub clock: Clock,
+    /// The last record's summary, with the draft's entries and links added.
+    summary: Summary,
+    changes: Encoder,
+    runs: RunsBuilder,
+    replies: Vec<Reply>,
+    bookkeeping_bytes: usize,
+    /// Whether the draft has entries that were stamped under the present links.
+    has_entries: bool,
+    /// Records that the pipeline has yet to take.
+    sealed: VecDeque<(Record, Vec<Reply>)>,
+}
+
+impl Pen {
+    pub fn new(host: &Host, log: &Log, generation: Generation) -> Self {
+        let (mut state, mut summary) = (log.state.clone(), *host.tip(log.lane));
+        for record in host.store.tail(log.lane) {
+            state.apply_record(record, &host.tuning);
+            summary = *record.summary();
+        }
+        let stream = host.local(log.lane);
+        let mut clock = Clock::new(stream, summary.clock, host.now);
+        // Epoch 0 means "none" wherever epochs are counted, so a region's history begins with 1.
+        if clock.epoch() == Epoch(0) {
+            clock.enter(host.now, Epoch(1));
+        }
+        Self {
+            stream,
+            generation,
+            state,
+            clock,
+            summary,
+            changes: Encoder::default(),
+            runs: RunsBuilder::default(),
+            replies: Vec::new(),
+            bookkeeping_bytes: 0,
+            has_entries: false,
+            sealed: VecDeque::new(),
+        }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.bookkeeping_bytes == 0 && self.clock.newest() == self.summary.clock
+    }
+
+    fn draft_bytes(&self) -> usize {
+        self.runs.data_bytes() + self.bookkeeping_bytes
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        self.draft_bytes() + self.sealed.iter().map(|(record, _)| record.bytes().len()).sum::<usize>()
+    }
+
+    pub fn links(&self) -> &Links {
+        &self.summary.links
+    }
+
+    pub fn stamp(&mut self, host: &Host, after: Stamp, count: u64) -> Stamp {
+        self.clock.issue(host.now, after, count)
+    }
+
+    pub fn change(&mut self, host: &Host, change: Change) {
+        change.encode(&mut self.changes);
+        self.bookkeeping_bytes += BOOKKEEPING_BYTES;
+        self.state.apply(change, &host.tuning);
+    }
+
+    /// Even with nothing else to write, this makes a record: its commit proves that the head leads.
+    pub fn reply(&mut self, reply: Reply) {
+        self.bookkeeping_bytes += BOOKKEEPING_BYTES;
+        self.replies.push(reply);
+    }
+
+    pub fn write_batch(&mut self, first: Stamp, count: u64, batch: &Bytes) {
+        self.runs.add_batch(first, batch);
+        self.count_entries(first, count);
+    }
+
+    /// Writes an entry to those of its shards that are in this lane, ending `slot` if it had one.
+    pub fn write_atomic(&mut self, host: &Host, stamp: Stamp, shards: &Shards, slot: Stamp, data: &Bytes) {
+        self.clock.lift(stamp);
+        for &shard in shards.iter().filter(|shard| host.layout.lane_of(**shard) == self.stream.lane) {
+            let spread = (shards.len() > 1).then(|| Spread { shards: shards.clone(), slot });
+            self.runs.add(shard, stamp, spread, data.clone());
+        }
+        self.count_entries(stamp, u64::from(slot == Stamp::ZERO));
+    }
+
+    fn count_entries(&mut self, stamp: Stamp, count: u64) {
+        self.has_entries = true;
+        self.summary.entries += count;
+        self.summary.newest_entry = self.summary.newest_entry.max(stamp.epoch());
+    }
+
+    /// Takes on another lane's epoch, if it is newer. Returns false if that takes admissions which
+    /// the news leaves out.
+    pub fn adopt(&mut self, host: &Host, news: &News) -> bool {
+        if news.clock.epoch() > self.clock.epoch() {
+            let Some(missed) = news.admissions_after(self.state.admissions.count()) else { return false };
+            self.enter(host, news.clock.epoch(), missed);
+        }
+        self.clock.hear(host.now, news.clock);
+        true
+    }
+
+    pub fn enter(&mut self, host: &Host, epoch: Epoch, admissions: &[Admission]) {
+        // A record's links are those of all the entries stamped in it.
+        if self.has_entries && !admissions.is_empty() {
+            self.seal(host);
+        }
+        for admission in admissions {
+            self.runs.add(
+                Shard::ADMISSIONS,
+                self.clock.start_of(admission.epoch),
+                None,
+                admission.links.to_bytes(),
+            );
+            self.summary.links = admission.links;
+            self.change(host, Change::Admit(Box::new(*admission)));
+        }
+        self.clock.enter(host.now, epoch);
+    }
+
+    /// To be called between appends, each of which must be whole within one record.
+    pub fn seal_if_full(&mut self, host: &Host) {
+        if self.draft_bytes() >= FULL_DRAFT_BYTES {
+            self.seal(host);
+        }
+    }
+
+    pub fn seal(&mut self, host: &Host) {
+        let mut holds: Vec<_> = self.state.holds().collect();
+        holds.sort_unstable();
+        let Position { generation: previous, index } = self.summary.position;
+        let open = watermark(self.clock.newest(), holds.first().copied()).epoch();
+        self.summary = Summary {
+            position: Position { generation: self.generation, index: index + 1 },
+            clock: self.clock.newest(),
+            closed: Epoch(open.0 - 1),
+            wall_ms: host.wall_ms,
+            ..self.summary
+        };
+        let committed = host.tip(self.stream.lane).position.index;
+        let header = Header { stream: self.stream, summary: self.summary, previous, committed, holds };
+        let record = Record::build(header, &std::mem::take(&mut self.changes).into_bytes(), &mut self.runs);
+        self.sealed.push_back((record, std::mem::take(&mut self.replies)));
+        (self.bookkeeping_bytes, self.has_entries) = (0, false);
+    }
+
+    pub fn take_sealed(&mut self) -> Option<(Record, Vec<Reply>)> {
+        self.sealed.pop_front()
+    }
+}

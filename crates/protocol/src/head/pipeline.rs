@@ -1,0 +1,255 @@
+//! The records between the head's pen and their commit, and what each follower has of them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use sennit_storage::{Mark, Space};
+use sennit_wire::{Generation, Index, Lane, Links, NodeId, Record, Time};
+
+use super::{Pen, Reply};
+use crate::Topology;
+use crate::control::Placement;
+use crate::host::Host;
+use crate::lane::{Kind, Log, ReplicaMessage, Replicate, Sealed, Synced};
+
+/// With this many records uncommitted, the draft grows instead of becoming another.
+const EAGER_RECORDS: usize = 4;
+const MAX_RECORDS: usize = 256;
+const MAX_BYTES: usize = 8 << 20;
+
+/// How long a follower may stand still before the head asks where its log ends.
+const NUDGE_AFTER: Duration = Duration::from_millis(60);
+const KEEP_ALIVE: Duration = Duration::from_millis(500);
+
+/// Refusals are records too. On a full disk they are written seldom, to make the reserve last.
+const FULL_DISK_ROUND: Duration = Duration::from_millis(100);
+
+/// How many failure timeouts a follower may hold up the copying of remote streams. Only staleness
+/// is at stake.
+const COPY_PATIENCE: u32 = 10;
+
+pub(super) struct Pipeline {
+    lane: Lane,
+    generation: Generation,
+    followers: Vec<Peer>,
+    in_flight: VecDeque<InFlight>,
+    bytes: usize,
+    last_sent: Time,
+    /// The commit index that followers were last told.
+    told_committed: Index,
+    barrier: u64,
+    barrier_sent: Time,
+    barrier_wanted: bool,
+    own_copies: Links,
+}
+
+struct InFlight {
+    index: Index,
+    mark: Mark,
+    bytes: usize,
+    sent: Time,
+    replies: Vec<Reply>,
+}
+
+struct Peer {
+    node: NodeId,
+    synced: Synced,
+    /// What it had synced at the last tick, and how long it may stay there before a nudge.
+    stood_at: Index,
+    nudge_at: Time,
+    copied: Links,
+    /// When its copies last advanced, or were last level with the head's.
+    copied_at: Time,
+}
+
+impl Pipeline {
+    pub fn new(host: &Host, lane: Lane, placement: &Placement) -> Self {
+        let peer = |node| Peer {
+            node,
+            synced: Synced::default(),
+            stood_at: 0,
+            nudge_at: host.now + NUDGE_AFTER,
+            copied: Links::default(),
+            copied_at: host.now,
+        };
+        Self {
+            lane,
+            generation: placement.generation(),
+            followers: placement.nodes().skip(1).map(peer).collect(),
+            in_flight: VecDeque::new(),
+            bytes: 0,
+            last_sent: host.now,
+            told_committed: 0,
+            barrier: 0,
+            barrier_sent: host.now,
+            barrier_wanted: false,
+            own_copies: Links::default(),
+        }
+    }
+
+    /// Whether the opening record is committed, and with it everything inherited.
+    pub fn is_active(&self, host: &Host) -> bool {
+        host.tip(self.lane).position.generation == self.generation
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    pub fn is_ready(&self, host: &Host) -> bool {
+        self.in_flight.len() < EAGER_RECORDS
+            && (!self.is_disk_full(host) || host.now - self.last_sent >= FULL_DISK_ROUND)
+    }
+
+    pub fn has_room(&self, unsent_bytes: usize) -> bool {
+        self.bytes + unsent_bytes < MAX_BYTES && !self.is_choked()
+    }
+
+    pub fn is_choked(&self) -> bool {
+        self.in_flight.len() >= MAX_RECORDS || self.bytes >= 4 * MAX_BYTES
+    }
+
+    pub fn is_disk_full(&self, host: &Host) -> bool {
+        host.store.space() != Space::Plenty || self.followers.iter().any(|peer| peer.synced.disk_full)
+    }
+
+    /// Stages the pen's sealed records, and sends them on.
+    pub fn send(&mut self, host: &mut Host, pen: &mut Pen) {
+        while let Some((record, replies)) = pen.take_sealed() {
+            let (index, bytes) = (record.index(), record.bytes().len());
+            assert!(host.store.stage(record.clone()), "a head's record follows its own log");
+            self.in_flight.push_back(InFlight {
+                index,
+                mark: host.store.written(),
+                bytes,
+                sent: host.now,
+                replies,
+            });
+            self.bytes += bytes;
+            self.replicate(host, Some(record));
+        }
+    }
+
+    fn replicate(&mut self, host: &mut Host, record: Option<Record>) {
+        let chained = record.is_some() && host.tuning.topology == Topology::Chain;
+        let committed = host.tip(self.lane).position.index;
+        let replicate = Replicate { record, committed, barrier: self.barrier };
+        for peer in self.followers.iter().take(if chained { 1 } else { usize::MAX }) {
+            self.tell(host, peer.node, Kind::Replicate(replicate.clone()));
+        }
+        (self.last_sent, self.told_committed) = (host.now, committed);
+    }
+
+    fn tell(&self, host: &mut Host, node: NodeId, kind: Kind) {
+        host.tell_replica(node, self.lane, ReplicaMessage { generation: self.generation, kind });
+    }
+
+    fn peer(&mut self, node: NodeId) -> Option<&mut Peer> {
+        self.followers.iter_mut().find(|peer| peer.node == node)
+    }
+
+    /// Sends a follower whatever it lacks, whether it has just joined or has lost a message.
+    pub fn catch_up(&mut self, host: &mut Host, log: &Log, node: NodeId, theirs: &Sealed) {
+        if self.peer(node).is_some() {
+            log.send_transfer(host, node, self.generation, theirs);
+        }
+    }
+
+    pub fn hear_synced(&mut self, from: NodeId, synced: Synced) {
+        if let Some(Peer { synced: known, .. }) = self.peer(from) {
+            *known = Synced {
+                index: synced.index.max(known.index),
+                barrier: synced.barrier.max(known.barrier),
+                ..synced
+            };
+        }
+    }
+
+    pub fn hear_copied(&mut self, host: &Host, from: NodeId, closed: &Links) {
+        if let Some(peer) = self.peer(from).filter(|peer| !peer.copied.covers(closed)) {
+            peer.copied.merge(closed);
+            peer.copied_at = host.now;
+        }
+    }
+
+    /// The newest epoch of each origin that every member has wholly on disk.
+    pub fn copied_by_all(&mut self, own: &Links) -> Links {
+        self.own_copies = *own;
+        self.followers.iter().fold(*own, |all, peer| all.lowest(&peer.copied))
+    }
+
+    /// Commits the oldest record if every member has synced it, and returns what waited for that.
+    pub fn commit_next(&mut self, host: &mut Host, log: &mut Log) -> Option<Vec<Reply>> {
+        self.in_flight.front().filter(|oldest| self.awaited(host, oldest).next().is_none())?;
+        let InFlight { index, bytes, replies, .. } = self.in_flight.pop_front()?;
+        self.bytes -= bytes;
+        log.commit(host, index);
+        Some(replies)
+    }
+
+    fn awaited(&self, host: &Host, record: &InFlight) -> impl Iterator<Item = NodeId> {
+        let followers = self.followers.iter().filter(|peer| peer.synced.index < record.index);
+        followers.map(|peer| peer.node).chain((host.store.durable() < record.mark).then_some(host.me.node))
+    }
+
+    /// Asks for a barrier, and returns its number. Once all followers have echoed it, the head is
+    /// known to have led at some moment after this call.
+    pub fn next_barrier(&mut self) -> u64 {
+        self.barrier_wanted = true;
+        self.barrier + 1
+    }
+
+    pub fn passed_barrier(&self) -> u64 {
+        self.followers.iter().map(|peer| peer.synced.barrier).fold(self.barrier, u64::min)
+    }
+
+    /// One barrier is in flight at a time, and later arrivals share the next.
+    pub fn wants_barrier(&self) -> bool {
+        self.barrier_wanted && self.passed_barrier() == self.barrier
+    }
+
+    pub fn send_barrier(&mut self, host: &mut Host) {
+        if self.wants_barrier() {
+            (self.barrier, self.barrier_sent, self.barrier_wanted) = (self.barrier + 1, host.now, false);
+            self.replicate(host, None);
+        }
+    }
+
+    pub fn tick(&mut self, host: &mut Host) {
+        let newest = self.in_flight.back().map_or(0, |record| record.index);
+        for place in 0..self.followers.len() {
+            let peer = &mut self.followers[place];
+            if peer.copied.covers(&self.own_copies) {
+                peer.copied_at = host.now;
+            }
+            if std::mem::replace(&mut peer.stood_at, peer.synced.index) != peer.synced.index
+                || peer.stood_at >= newest
+            {
+                peer.nudge_at = host.now + NUDGE_AFTER;
+            } else if host.now >= peer.nudge_at {
+                reached!("a head nudged a follower that stood still");
+                peer.nudge_at = host.now + 3 * NUDGE_AFTER;
+                self.tell(host, self.followers[place].node, Kind::Seal);
+            }
+        }
+        let quiet = host.now - self.last_sent;
+        let untold = self.is_empty() && self.told_committed < host.tip(self.lane).position.index;
+        let unanswered = self.passed_barrier() < self.barrier && host.now - self.barrier_sent >= NUDGE_AFTER;
+        let uncopied = self.followers.iter().any(|peer| host.now - peer.copied_at >= KEEP_ALIVE);
+        if (untold && !quiet.is_zero()) || unanswered || uncopied || quiet >= KEEP_ALIVE {
+            self.replicate(host, None);
+        }
+    }
+
+    pub fn laggards(&self, host: &Host) -> Vec<NodeId> {
+        let timeout = host.tuning.failure_timeout;
+        if let Some(oldest) = self.in_flight.front().filter(|oldest| host.now - oldest.sent >= timeout) {
+            return self.awaited(host, oldest).collect();
+        }
+        let is_lagging = |peer: &&Peer| {
+            (peer.synced.barrier < self.barrier && host.now - self.barrier_sent >= timeout)
+                || (host.now - peer.copied_at >= COPY_PATIENCE * timeout && !peer.synced.disk_full)
+        };
+        self.followers.iter().filter(is_lagging).map(|peer| peer.node).collect()
+    }
+}

@@ -1,0 +1,100 @@
+//! What every part of a server works with: the time, the map, the store and the way out.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use sennit_storage::{Answer, Found, Query, Store, Ticket};
+use sennit_wire::{Cluster, Lane, Layout, NodeId, Origin, Response, Stream, Summary, Time, Totals};
+
+use crate::control::{Map, Member};
+use crate::head::HeadMessage;
+use crate::lane::ReplicaMessage;
+use crate::message::Message;
+use crate::replay::ReadKey;
+use crate::shipping::{FeedKey, Neighbours};
+use crate::{ConnectionId, Output, PeerMessage, Tuning};
+
+pub(crate) struct Host {
+    pub now: Time,
+    pub wall_ms: u64,
+    pub me: Member,
+    pub origin: Origin,
+    pub cluster: Cluster,
+    pub layout: Layout,
+    pub tuning: Tuning,
+    /// The newest map heard of. It reaches the store before anything that is done on its word.
+    pub map: Arc<Map>,
+    pub neighbours: Neighbours,
+    pub store: Store,
+    pub random: fastrand::Rng,
+    pub totals: Totals,
+    pub outputs: VecDeque<Output>,
+    /// Messages from this node to itself.
+    pub loopback: VecDeque<Message>,
+    pub askers: BTreeMap<Ticket, Asker>,
+}
+
+/// Who is waiting for a read from disk.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Asker {
+    Reader(ReadKey),
+    Feed(FeedKey),
+    Opener(Origin),
+}
+
+impl Host {
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.me.node {
+            self.loopback.push_back(message);
+        } else {
+            self.outputs.push_back(Output::Peer { to, message: PeerMessage(message) });
+        }
+    }
+
+    pub fn tell_replica(&mut self, to: NodeId, lane: Lane, message: ReplicaMessage) {
+        self.send(to, Message::Replica(lane, message));
+    }
+
+    pub fn tell_head(&mut self, lane: Lane, message: HeadMessage) {
+        if let Some(placement) = self.map.placement(lane) {
+            self.send(placement.head().node, Message::Head(lane, message));
+        }
+    }
+
+    pub fn tell_remote_head(&mut self, origin: Origin, lane: Lane, message: HeadMessage) {
+        if let Some(&head) = self.neighbours.replicas(origin, lane).first()
+            && self.neighbours.is_reachable(self.now, origin)
+        {
+            self.send(head, Message::Head(lane, message));
+        }
+    }
+
+    pub fn respond(&mut self, to: ConnectionId, response: Response) {
+        self.outputs.push_back(Output::Response { to, response });
+    }
+
+    /// The answer now, or else the ticket under which `asker` will be given it.
+    pub fn find(&mut self, query: Query, asker: Asker) -> Result<Answer, Ticket> {
+        match self.store.find(query) {
+            Found::Now(answer) => Ok(answer),
+            Found::Later(ticket) => {
+                self.askers.insert(ticket, asker);
+                Err(ticket)
+            }
+        }
+    }
+
+    pub fn local(&self, lane: Lane) -> Stream {
+        Stream { lane, origin: self.origin }
+    }
+
+    /// The newest record of the lane's local stream that this node knows to be committed.
+    pub fn tip(&self, lane: Lane) -> &Summary {
+        self.store.tip(self.local(lane))
+    }
+
+    pub fn remote_origins(&self) -> impl Iterator<Item = Origin> + use<> {
+        let local = self.origin;
+        self.cluster.origins().filter(move |origin| *origin != local)
+    }
+}

@@ -1,0 +1,90 @@
+//! A follower stages the head's records, passes them on, and says when they are on disk.
+
+use std::collections::VecDeque;
+
+use sennit_storage::{Mark, Space};
+use sennit_wire::{Generation, Index, Links, NodeId};
+
+use super::{Kind, Log, Replicate, Synced, Transfer};
+use crate::Topology;
+use crate::control::Placement;
+use crate::host::Host;
+
+pub(super) struct Follower {
+    generation: Generation,
+    head: NodeId,
+    /// The replica after this one in the chain.
+    next: Option<NodeId>,
+    unsynced: VecDeque<(Mark, Index)>,
+    synced: Synced,
+    /// What the head was last told. It is forgotten when the head may have missed it.
+    told: Option<Synced>,
+    told_copied: Links,
+}
+
+impl Follower {
+    pub fn join(host: &mut Host, log: &Log, placement: &Placement) -> Self {
+        let (generation, head) = (placement.generation(), placement.head().node);
+        // The head is about to ask.
+        log.tell(host, head, generation, Kind::Sealed(log.sealed(host)));
+        let next = placement.nodes().skip_while(|node| *node != host.me.node).nth(1);
+        Self {
+            generation,
+            head,
+            next: next.filter(|_| host.tuning.topology == Topology::Chain),
+            unsynced: VecDeque::new(),
+            synced: Synced::default(),
+            told: None,
+            told_copied: Links::default(),
+        }
+    }
+
+    pub fn accept(&mut self, host: &mut Host, log: &mut Log, transfer: Transfer) {
+        log.accept(host, transfer);
+        self.told = None;
+        self.note_staged(host, log);
+    }
+
+    pub fn replicate(&mut self, host: &mut Host, log: &mut Log, replicate: Replicate) {
+        self.synced.barrier = self.synced.barrier.max(replicate.barrier);
+        let committed = replicate.committed;
+        if let Some(record) = replicate.record.clone() {
+            if let Some(next) = self.next {
+                log.tell(host, next, self.generation, Kind::Replicate(replicate));
+            }
+            host.store.stage(record);
+        } else {
+            (self.told, self.told_copied) = (None, Links::default());
+        }
+        if self.note_staged(host, log) {
+            log.commit(host, committed);
+        }
+    }
+
+    /// Returns whether the log is a prefix of the head's, as it is once it ends in this generation.
+    fn note_staged(&mut self, host: &Host, log: &Log) -> bool {
+        let last = host.store.last(log.lane);
+        let joined = last.generation == self.generation;
+        if joined && self.unsynced.back().map_or(self.synced.index, |(_, index)| *index) < last.index {
+            self.unsynced.push_back((host.store.written(), last.index));
+        }
+        joined
+    }
+
+    pub fn advance(&mut self, host: &mut Host, log: &Log, copied: &Links) {
+        while let Some(&(mark, index)) = self.unsynced.front()
+            && mark <= host.store.durable()
+        {
+            self.synced.index = index;
+            self.unsynced.pop_front();
+        }
+        self.synced.disk_full = host.store.space() != Space::Plenty;
+        if self.told.replace(self.synced) != Some(self.synced) {
+            log.tell(host, self.head, self.generation, Kind::Synced(self.synced));
+        }
+        if self.told_copied != *copied {
+            self.told_copied = *copied;
+            log.tell(host, self.head, self.generation, Kind::Copied(Box::new(*copied)));
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! A replica's log: the records in the store, and the state that the committed ones add up to.
+
+use bytes::Bytes;
+use sennit_storage::RecoveredLane;
+use sennit_wire::{Generation, Index, Lane, NodeId, Position, Record, RunId, Summary, Wire};
+
+use super::{Kind, Lineage, ReplicaMessage, State};
+use crate::host::Host;
+
+pub(crate) struct Log {
+    pub lane: Lane,
+    /// As of the committed tip.
+    pub state: State,
+    /// The highest commit mark that start-up saw, even if damage cut the log short of it.
+    commit_seen: Index,
+    diverged: bool,
+}
+
+/// A replica's account of its log, given once it has left all older generations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub(crate) struct Sealed {
+    pub run: RunId,
+    pub last: Position,
+    pub committed: Index,
+    pub commit_seen: Index,
+}
+
+/// What one replica needs to make its log another's.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Transfer {
+    lineage: Lineage,
+    tip: Summary,
+    /// The state at `tip`, unless the receiver can work it out from its own records.
+    state: Option<Bytes>,
+    tail: Vec<Record>,
+}
+
+impl Log {
+    pub fn recover(lane: Lane, recovered: Option<RecoveredLane>, host: &Host) -> Self {
+        let mut log = Self { lane, state: State::default(), commit_seen: 0, diverged: false };
+        if let Some(RecoveredLane { state, records, commit_seen }) = recovered {
+            log.commit_seen = commit_seen;
+            if let Some(state) = state {
+                log.state = State::from_bytes(state).expect("a state that passed its checksum decodes");
+            }
+            records.iter().for_each(|record| log.state.apply_record(record, &host.tuning));
+        }
+        log
+    }
+
+    pub fn has_diverged(&self) -> bool {
+        self.diverged
+    }
+
+    pub fn tell(&self, host: &mut Host, to: NodeId, generation: Generation, kind: Kind) {
+        host.tell_replica(to, self.lane, ReplicaMessage { generation, kind });
+    }
+
+    pub fn commit(&mut self, host: &mut Host, through: Index) {
+        while let Some(record) = host.store.commit_next(self.lane, through) {
+            self.state.apply_record(&record, &host.tuning);
+        }
+    }
+
+    /// Commits as much of the tail as another replica's committed lineage confirms.
+    pub fn settle(&mut self, host: &mut Host, lineage: &Lineage, committed: Index) {
+        let confirmed = host.store.tail(self.lane).map(Record::position).take_while(|position| {
+            position.index <= committed && lineage.generation_at(position.index) == Some(position.generation)
+        });
+        if let Some(last) = confirmed.last() {
+            self.commit(host, last.index);
+        }
+    }
+
+    pub fn sealed(&self, host: &Host) -> Sealed {
+        let committed = host.tip(self.lane).position.index;
+        let commit_seen = self.commit_seen.max(committed);
+        Sealed { run: host.me.run, last: host.store.last(self.lane), committed, commit_seen }
+    }
+
+    pub fn send_transfer(&self, host: &mut Host, to: NodeId, generation: Generation, theirs: &Sealed) {
+        let tip = *host.tip(self.lane);
+        let tail = || host.store.tail(self.lane);
+        // Logs that share a record share all before it.
+        let shared = tail().position(|record| record.position() == theirs.last).map(|place| place + 1);
+        let has_tip = shared.is_some()
+            || theirs.committed >= tip.position.index
+            || (theirs.last.generation == tip.position.generation && theirs.last >= tip.position);
+        let transfer = Transfer {
+            lineage: self.state.lineage.clone(),
+            tip,
+            state: (!has_tip).then(|| self.state.to_bytes()),
+            tail: tail().skip(shared.unwrap_or(0)).cloned().collect(),
+        };
+        self.tell(host, to, generation, Kind::Transfer(Box::new(transfer)));
+    }
+
+    /// Only records that the sender's log replaces are dropped, and those were never committed.
+    pub fn accept(&mut self, host: &mut Host, transfer: Transfer) {
+        let Transfer { lineage, tip, state, tail } = transfer;
+        let mine = host.tip(self.lane).position;
+        let replaced = |record: &Record| record.index() == mine.index && record.position() != mine;
+        if (mine.index <= tip.position.index && lineage.contradicts(mine)) || tail.iter().any(replaced) {
+            if !std::mem::replace(&mut self.diverged, true) {
+                tracing::error!(lane = %self.lane, "this disk has committed records that the lane has lost");
+            }
+            return;
+        }
+        self.settle(host, &lineage, tip.position.index);
+        if host.tip(self.lane).position.index < tip.position.index {
+            let Some(state) = state else { return };
+            let Ok(decoded) = State::from_bytes(state.clone()) else { return };
+            reached!("a replica leapt to another's state");
+            self.state = decoded;
+            host.store.install(self.lane, tip, state);
+        }
+        for record in tail {
+            host.store.stage(record);
+        }
+    }
+}

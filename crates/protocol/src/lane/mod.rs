@@ -1,0 +1,226 @@
+//! One node's part in one lane: its replica of the lane's log, and the role that it plays.
+//!
+//! ```text
+//!            named head              knows it has every committed record
+//!  Idle ───────────────▶ Recovering ────────────────────────────────────▶ Head
+//!    │ named follower
+//!    └─────────────────▶ Follower             any role ── sealed ──▶ Idle
+//! ```
+
+mod follower;
+mod lineage;
+mod log;
+mod recovery;
+mod state;
+mod writers;
+
+use sennit_storage::RecoveredLane;
+use sennit_wire::{Generation, Index, Lane, Links, NodeId, Record, ReplicaReport, Wire};
+
+use self::follower::Follower;
+pub(crate) use self::lineage::Lineage;
+pub(crate) use self::log::{Log, Sealed, Transfer};
+use self::recovery::Recovery;
+pub(crate) use self::state::{Change, State};
+pub(crate) use self::writers::{Known, Settlement};
+use crate::control::LaneNews;
+use crate::head::Head;
+use crate::host::Host;
+
+/// Between the replicas of one lane. A replica ignores generations older than its own.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct ReplicaMessage {
+    pub generation: Generation,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum Kind {
+    /// From a head: take no further part in older generations, and say where your log ends.
+    Seal,
+    Sealed(Sealed),
+    /// From a recovering head whose log is not the best: send me what I lack.
+    Fetch(Sealed),
+    Transfer(Box<Transfer>),
+    Replicate(Replicate),
+    Synced(Synced),
+    /// To the head: the newest epoch of each origin that this follower has wholly on disk.
+    Copied(Box<Links>),
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Replicate {
+    pub record: Option<Record>,
+    pub committed: Index,
+    /// The head's newest barrier, to be echoed.
+    pub barrier: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Synced {
+    pub index: Index,
+    pub barrier: u64,
+    pub disk_full: bool,
+}
+
+enum Role {
+    Idle,
+    Follower(Follower),
+    Recovering(Recovery),
+    Head(Box<Head>),
+}
+
+pub(crate) struct Replica {
+    log: Log,
+    /// The newest generation heard of. It need not be on disk, because a restarted process is a
+    /// member of no earlier generation.
+    generation: Generation,
+    role: Role,
+    /// It has seen its generation commit, and has been a member ever since.
+    caught_up: bool,
+}
+
+impl Replica {
+    pub fn new(lane: Lane, recovered: Option<RecoveredLane>, host: &Host) -> Self {
+        let log = Log::recover(lane, recovered, host);
+        Self { log, generation: Generation(0), role: Role::Idle, caught_up: false }
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn serves_reads(&self) -> bool {
+        self.caught_up
+    }
+
+    pub fn as_head(&self) -> Option<&Head> {
+        if let Role::Head(head) = &self.role { Some(head) } else { None }
+    }
+
+    pub fn head(&mut self) -> Option<(&mut Head, &mut Log)> {
+        match &mut self.role {
+            Role::Head(head) => Some((head, &mut self.log)),
+            _ => None,
+        }
+    }
+
+    /// Takes up the role that the host's new map gives it.
+    pub fn follow_map(&mut self, host: &mut Host) {
+        let Some(placement) = host.map.placement(self.log.lane).cloned() else { return };
+        let generation = placement.generation();
+        self.seal(generation);
+        if !placement.includes(host.me) {
+            self.caught_up = false;
+        } else if generation == self.generation && matches!(self.role, Role::Idle) {
+            self.role = if placement.head() == host.me {
+                Role::Recovering(Recovery::begin(host, &self.log, placement))
+            } else {
+                Role::Follower(Follower::join(host, &self.log, &placement))
+            };
+        }
+    }
+
+    fn seal(&mut self, generation: Generation) {
+        if generation > self.generation {
+            if matches!(self.role, Role::Head(_)) {
+                reached!("a head was deposed");
+            }
+            (self.generation, self.role) = (generation, Role::Idle);
+        }
+    }
+
+    pub fn handle(&mut self, host: &mut Host, from: NodeId, message: ReplicaMessage) {
+        let ReplicaMessage { generation, kind } = message;
+        self.seal(generation);
+        if generation < self.generation {
+            reached!("a message from an old generation was refused");
+            return;
+        }
+        let log = &mut self.log;
+        match (kind, &mut self.role) {
+            (Kind::Seal, _) => log.tell(host, from, generation, Kind::Sealed(log.sealed(host))),
+            (Kind::Fetch(theirs), _) => log.send_transfer(host, from, generation, &theirs),
+            (Kind::Sealed(theirs), Role::Recovering(recovery)) => recovery.hear(host, from, theirs),
+            (Kind::Sealed(theirs), Role::Head(head)) => head.catch_up(host, log, from, &theirs),
+            (Kind::Transfer(transfer), Role::Recovering(_)) => log.accept(host, *transfer),
+            (Kind::Transfer(transfer), Role::Follower(follower)) => follower.accept(host, log, *transfer),
+            (Kind::Replicate(replicate), Role::Follower(follower)) => {
+                follower.replicate(host, log, replicate)
+            }
+            (Kind::Synced(synced), Role::Head(head)) => head.hear_synced(from, synced),
+            (Kind::Copied(closed), Role::Head(head)) => head.hear_copied(host, from, &closed),
+            _ => {}
+        }
+    }
+
+    /// Takes a member's word for what is committed, so that a former member can hand on the end of
+    /// its log.
+    pub fn settle(&mut self, host: &mut Host, lineage: &Lineage, committed: Index) {
+        if matches!(self.role, Role::Idle) {
+            self.log.settle(host, lineage, committed);
+        }
+    }
+
+    /// Acts on what the last burst of inputs made possible. `copied` is what this replica has on
+    /// disk of each remote stream.
+    pub fn advance(&mut self, host: &mut Host, copied: &Links) {
+        if let Role::Recovering(recovery) = &mut self.role
+            && let Some(head) = recovery.advance(host, &self.log)
+        {
+            self.role = Role::Head(Box::new(head));
+        }
+        match &mut self.role {
+            Role::Idle | Role::Recovering(_) => return,
+            Role::Follower(follower) => follower.advance(host, &self.log, copied),
+            Role::Head(head) => head.advance(host, &mut self.log, copied),
+        }
+        self.caught_up |= self.is_active(host);
+    }
+
+    pub fn tick(&mut self, host: &mut Host) {
+        match &mut self.role {
+            Role::Idle | Role::Follower(_) => {}
+            Role::Recovering(recovery) => recovery.tick(host, &self.log),
+            Role::Head(head) => head.tick(host, &self.log),
+        }
+    }
+
+    /// Whether it knows that its generation has committed a record.
+    pub fn is_active(&self, host: &Host) -> bool {
+        !matches!(self.role, Role::Idle) && host.tip(self.log.lane).position.generation == self.generation
+    }
+
+    /// What the controller should know. `whole` says that no history is missing.
+    pub fn news(&self, host: &Host, whole: bool) -> LaneNews {
+        let laggards = if let Role::Head(head) = &self.role { head.laggards(host) } else { Vec::new() };
+        let lane = self.log.lane;
+        let entries =
+            host.cluster.origins().map(|origin| host.store.tip(sennit_wire::Stream { lane, origin }).entries);
+        LaneNews { lane, tip: host.tip(lane).position, entries: entries.sum(), whole, laggards }
+    }
+
+    pub fn report(&self, host: &Host) -> ReplicaReport {
+        let waiting = match &self.role {
+            _ if self.is_active(host) => None,
+            _ if self.log.has_diverged() => {
+                Some("its disk holds records that the lane was overruled to go on without; wipe it".into())
+            }
+            Role::Idle => Some(
+                "it has restarted, and needs a member that has not, or else every member, and a controller"
+                    .into(),
+            ),
+            Role::Recovering(recovery) => Some(recovery.obstacle(host, &self.log)),
+            Role::Follower(_) | Role::Head(_) => Some("not every member has joined yet".into()),
+        };
+        ReplicaReport {
+            lane: self.log.lane,
+            generation: self.generation,
+            head: matches!(self.role, Role::Head(_) | Role::Recovering(_)),
+            waiting,
+            tip: *host.tip(self.log.lane),
+            slots: if let Role::Head(head) = &self.role { head.slot_reports(host) } else { Vec::new() },
+            ..ReplicaReport::default()
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! How a new head finds a log that has every committed record.
+//!
+//! A record is committed once *all* members of its generation have synced it. So one member that
+//! has not restarted since is a **witness**: it has whatever was committed, and once it is sealed
+//! that generation commits no more. A member that has restarted proves nothing, because an old
+//! copy of a disk looks whole. Without a witness, the head must hear from every member.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit_wire::{NodeId, Position, Time};
+
+use super::{Kind, Log, Sealed};
+use crate::control::{Placement, Roster};
+use crate::head::Head;
+use crate::host::Host;
+
+const ASK_EVERY: Duration = Duration::from_millis(50);
+
+/// A replica that has stopped answering cannot hand over its log, so another is looked for.
+const ANSWER_LASTS: Duration = Duration::from_secs(1);
+
+/// How long an overruled lane listens before it takes the best that it has heard of.
+const OVERRULE_AFTER: Duration = Duration::from_secs(1);
+
+pub(super) struct Recovery {
+    placement: Placement,
+    answers: BTreeMap<NodeId, (Sealed, Time)>,
+    began: Time,
+    asked: Time,
+    fetch_again: Time,
+}
+
+impl Recovery {
+    pub fn begin(host: &mut Host, log: &Log, placement: Placement) -> Self {
+        let now = host.now;
+        let mut recovery =
+            Self { placement, answers: BTreeMap::new(), began: now, asked: now, fetch_again: now };
+        recovery.ask(host, log);
+        recovery
+    }
+
+    fn ask(&mut self, host: &mut Host, log: &Log) {
+        self.asked = host.now;
+        let rosters = self.placement.earlier.iter().chain([&self.placement.roster]);
+        let mut nodes: Vec<_> =
+            rosters.flat_map(Roster::nodes).filter(|node| *node != host.me.node).collect();
+        nodes.sort();
+        nodes.dedup();
+        for node in nodes {
+            log.tell(host, node, self.placement.generation(), Kind::Seal);
+        }
+    }
+
+    pub fn hear(&mut self, host: &Host, from: NodeId, sealed: Sealed) {
+        self.answers.insert(from, (sealed, host.now));
+    }
+
+    pub fn tick(&mut self, host: &mut Host, log: &Log) {
+        self.answers.retain(|_, (_, heard)| host.now - *heard < ANSWER_LASTS);
+        if host.now - self.asked >= ASK_EVERY {
+            self.ask(host, log);
+        }
+    }
+
+    /// Becomes the head once this replica's own log is known to be complete.
+    pub fn advance(&mut self, host: &mut Host, log: &Log) -> Option<Head> {
+        let mine = log.sealed(host);
+        self.hear(host, host.me.node, mine);
+        let (holder, best) = self.best();
+        let overruled = self.placement.overruled && host.now - self.began >= OVERRULE_AFTER;
+        if self.is_complete(host, mine.last) || (overruled && mine.last == best) {
+            let mut head = Head::open(host, log, &self.placement);
+            self.answers.iter().for_each(|(node, (theirs, _))| head.catch_up(host, log, *node, theirs));
+            return Some(head);
+        }
+        if (overruled || self.is_complete(host, best)) && host.now >= self.fetch_again {
+            reached!("a new head fetched a better log than its own");
+            self.fetch_again = host.now + 4 * ASK_EVERY;
+            log.tell(host, holder, self.placement.generation(), Kind::Fetch(mine));
+        }
+        None
+    }
+
+    fn best(&self) -> (NodeId, Position) {
+        let logs = self.answers.iter().map(|(node, (sealed, _))| (*node, sealed.last));
+        logs.max_by_key(|(_, last)| *last).unwrap_or_default()
+    }
+
+    /// Whether a log that ends at `last` is sure to have every committed record.
+    fn is_complete(&self, host: &Host, last: Position) -> bool {
+        last.generation >= self.placement.active
+            && self.in_doubt(last).all(|roster| self.vouches(host, roster, last))
+    }
+
+    /// The generations that could have committed something beyond `last`. The head that wrote
+    /// `last` had already accounted for those before its own.
+    fn in_doubt(&self, last: Position) -> impl Iterator<Item = &Roster> {
+        self.placement.earlier.iter().filter(move |roster| roster.generation >= last.generation)
+    }
+
+    fn vouches(&self, host: &Host, roster: &Roster, last: Position) -> bool {
+        let no_further = |node: NodeId| {
+            self.answers.get(&node).map(|(sealed, _)| sealed).filter(|sealed| sealed.last <= last)
+        };
+        let witnessed =
+            |member: &crate::control::Member| no_further(member.node).is_some_and(|it| it.run == member.run);
+        let accounted_for = |node| {
+            host.map.is_forgotten(node) || no_further(node).is_some_and(|it| it.commit_seen <= last.index)
+        };
+        roster.members.iter().any(witnessed) || roster.nodes().all(accounted_for)
+    }
+
+    /// Why the lane is waiting, in words for an operator.
+    pub fn obstacle(&self, host: &Host, log: &Log) -> String {
+        let best = self.best().1.max(host.store.last(log.lane));
+        let unvouched = self.in_doubt(best).filter(|roster| !self.vouches(host, roster, best));
+        let silent = unvouched.flat_map(Roster::nodes).find(|node| !self.answers.contains_key(node));
+        match silent {
+            Some(node) => {
+                format!("{} may hold committed records that no one else does", host.map.name_of(node))
+            }
+            None if self.is_complete(host, best) => "the head is fetching the best log".into(),
+            None => "no replica has every committed record; restore a disk, or overrule the lane".into(),
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! What a lane remembers besides its entries, and the changes by which records alter it.
+
+use std::collections::BTreeMap;
+
+use sennit_wire::{Decoder, Hold, Lane, Record, Wire};
+
+use super::writers::{Name, Writers};
+use super::{Lineage, Settlement};
+use crate::Tuning;
+use crate::atomic::{Attempt, Decision, Slot};
+use crate::epoch::{Admission, Admissions};
+
+/// The same on every replica at the same record. Checkpoints and transfers carry all of it.
+#[derive(Clone, Debug, Default, Wire)]
+pub(crate) struct State {
+    pub lineage: Lineage,
+    pub writers: Writers,
+    /// Room left for atomic appends that other lanes are deciding.
+    pub slots: BTreeMap<(Lane, Attempt), Slot>,
+    /// This lane's decisions that some slot has yet to hear, kept whatever the retention.
+    pub decisions: BTreeMap<Attempt, Decision>,
+    pub admissions: Admissions,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum Change {
+    Settle(Settlement),
+    Fence { name: Name, incarnation: u64 },
+    OpenSlot { decider: Lane, attempt: Attempt, slot: Slot },
+    CloseSlot { decider: Lane, attempt: Attempt },
+    Decide(Attempt, Decision),
+    Finish(Attempt),
+    Admit(Box<Admission>),
+}
+
+impl State {
+    pub fn apply_record(&mut self, record: &Record, tuning: &Tuning) {
+        self.lineage.extend(record.position());
+        let mut changes = Decoder::new(record.changes());
+        while changes.remaining() > 0 {
+            self.apply(Change::decode(&mut changes).expect("a head writes only valid changes"), tuning);
+        }
+    }
+
+    pub fn apply(&mut self, change: Change, tuning: &Tuning) {
+        match change {
+            Change::Settle(settlement) => self.writers.settle(&settlement, tuning.remembered as usize),
+            Change::Fence { name, incarnation } => self.writers.fence(name, incarnation),
+            Change::OpenSlot { decider, attempt, slot } => drop(self.slots.insert((decider, attempt), slot)),
+            Change::CloseSlot { decider, attempt } => drop(self.slots.remove(&(decider, attempt))),
+            Change::Decide(attempt, decision) => drop(self.decisions.insert(attempt, decision)),
+            Change::Finish(attempt) => drop(self.decisions.remove(&attempt)),
+            Change::Admit(admission) => self.admissions.push(*admission),
+        }
+    }
+
+    /// The open slots as readers see them, in no order.
+    pub fn holds(&self) -> impl Iterator<Item = Hold> {
+        self.slots.values().flat_map(|slot| slot.shards.iter().map(|&shard| Hold { slot: slot.stamp, shard }))
+    }
+}

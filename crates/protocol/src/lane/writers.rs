@@ -1,0 +1,240 @@
+//! The memory that makes a retry harmless: each writer's receipts, recent keys, and fences.
+//!
+//! It is bounded, so it forgets. What keeps that safe is that an append's entries are stamped above
+//! its `after`: if everything forgotten is older than that, no earlier attempt can be among it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use sennit_wire::{
+    Append, AppendId, Body, Principal, Receipt, Refusal, Sequence, Stamp, Standing, WRITER_WINDOW, Wire,
+    WriterId,
+};
+
+/// Names hold fences, so they are never forgotten.
+const MAX_NAMES: usize = 1 << 16;
+
+/// How many of a named writer's atomic appends it can ask about when it opens again.
+const LISTED_ATOMICS: usize = WRITER_WINDOW as usize;
+
+/// A writer, which is always some one principal's.
+type Author = (Principal, WriterId);
+
+/// A named writer, whatever its incarnation.
+pub(crate) type Name = (Principal, u64);
+
+type KeyHash = (u64, u64);
+
+/// The fate of one append, as a record holds it.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Settlement {
+    principal: Principal,
+    id: AppendId,
+    /// How far the append's serial is beyond those that its client has settled.
+    lead: u64,
+    number: u64,
+    key: Option<KeyHash>,
+    /// The first entry's stamp, or for a refusal a stamp spent to date it.
+    stamp: Stamp,
+    refusal: Option<Refusal>,
+}
+
+impl Settlement {
+    pub fn new(principal: Principal, append: &Append, stamp: Stamp, refusal: Option<Refusal>) -> Self {
+        let key = if let Body::Atomic { key: Some(key), .. } = &append.body { Some(key.hash) } else { None };
+        let lead = append.id.serial - append.settled;
+        Self { principal, id: append.id, lead, number: append.number, key, stamp, refusal }
+    }
+
+    pub fn receipt(&self) -> Receipt {
+        self.refusal.map_or(Receipt::Stamped(self.stamp), Receipt::Refused)
+    }
+}
+
+/// What a lane knows of an append.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Known {
+    Settled(Receipt),
+    /// A batch before it has yet to arrive.
+    Early,
+    New,
+}
+
+#[derive(Clone, Debug, Default, Wire)]
+pub(crate) struct Writers {
+    writers: BTreeMap<Author, Writer>,
+    /// The newest stamp of any writer that has been forgotten.
+    writers_forgotten: Stamp,
+    keys: BTreeMap<(Principal, KeyHash), Stamp>,
+    keys_forgotten: Stamp,
+    names: BTreeMap<Name, Named>,
+}
+
+#[derive(Clone, Debug, Default, Wire)]
+struct Writer {
+    newest: Stamp,
+    /// The writer may have been known and forgotten before, up to this stamp.
+    blind_through: Stamp,
+    batches: Receipts,
+    atomics: Receipts,
+}
+
+#[derive(Clone, Debug, Default, Wire)]
+struct Receipts {
+    /// Serials below this are barred.
+    settled: u64,
+    /// By ascending serial.
+    kept: VecDeque<(u64, Receipt)>,
+}
+
+#[derive(Clone, Debug, Default, Wire)]
+struct Named {
+    incarnation: u64,
+    /// One of this incarnation's batches was refused. None after it is taken, so that what is
+    /// committed is always a prefix.
+    interrupted: bool,
+    batched_through: u64,
+    atomics: BTreeSet<u64>,
+    forgotten_through: u64,
+}
+
+impl Writers {
+    pub fn recall(&self, principal: Principal, append: &Append) -> Known {
+        let AppendId { writer, sequence, serial } = append.id;
+        let writer = self.writers.get(&(principal, writer));
+        let receipts = writer.map(|writer| match sequence {
+            Sequence::Batches => &writer.batches,
+            Sequence::Atomics => &writer.atomics,
+        });
+        if let Some(receipt) = receipts.and_then(|receipts| receipts.of(serial)) {
+            return Known::Settled(receipt);
+        }
+        if append.after < writer.map_or(self.writers_forgotten, |writer| writer.blind_through) {
+            reached!("a retry was older than the lane's memory");
+            return Known::Settled(Receipt::TooOld);
+        }
+        match &append.body {
+            Body::Batch(_) if serial > receipts.map_or(0, Receipts::next).max(append.settled) => Known::Early,
+            Body::Atomic { key: Some(key), .. } => match self.keys.get(&(principal, key.hash)) {
+                Some(stamp) => Known::Settled(Receipt::Stamped(*stamp)),
+                None if key.since < self.keys_forgotten => Known::Settled(Receipt::TooOld),
+                None => Known::New,
+            },
+            _ => Known::New,
+        }
+    }
+
+    /// Whether a named writer still has the right to append.
+    pub fn check_fence(&self, (principal, writer): Author) -> Result<(), Refusal> {
+        if writer.incarnation == 0 {
+            return Ok(());
+        }
+        match self.names.get(&(principal, writer.key)) {
+            Some(named) if named.incarnation > writer.incarnation => Err(Refusal::Fenced),
+            Some(named) if named.incarnation == writer.incarnation && named.interrupted => {
+                Err(Refusal::Interrupted)
+            }
+            Some(named) if named.incarnation == writer.incarnation => Ok(()),
+            _ => Err(Refusal::Malformed),
+        }
+    }
+
+    pub fn has_room_for(&self, name: Name) -> bool {
+        self.names.len() < MAX_NAMES || self.names.contains_key(&name)
+    }
+
+    pub fn standing(&self, name: Name, fence: Stamp) -> Standing {
+        self.names.get(&name).map_or_else(Standing::default, |named| Standing {
+            incarnation: named.incarnation,
+            batched_through: named.batched_through,
+            atomics: named.atomics.iter().copied().collect(),
+            forgotten_through: named.forgotten_through,
+            fence,
+        })
+    }
+
+    pub fn fence(&mut self, name: Name, incarnation: u64) {
+        let named = self.names.entry(name).or_default();
+        if incarnation > named.incarnation {
+            (named.incarnation, named.interrupted) = (incarnation, false);
+        }
+    }
+
+    pub fn settle(&mut self, settlement: &Settlement, remembered: usize) {
+        let Settlement { principal, id, stamp, .. } = *settlement;
+        let blind_through = self.writers_forgotten;
+        let writer = self
+            .writers
+            .entry((principal, id.writer))
+            .or_insert_with(|| Writer { blind_through, ..Writer::default() });
+        writer.newest = stamp;
+        let receipts = match id.sequence {
+            Sequence::Batches => &mut writer.batches,
+            Sequence::Atomics => &mut writer.atomics,
+        };
+        receipts.keep(id.serial, id.serial - settlement.lead, settlement.receipt());
+        forget_oldest(&mut self.writers, |writer| writer.newest, remembered, &mut self.writers_forgotten);
+
+        if let (Some(key), None) = (settlement.key, settlement.refusal) {
+            self.keys.insert((principal, key), stamp);
+            forget_oldest(&mut self.keys, |stamp| *stamp, remembered, &mut self.keys_forgotten);
+        }
+        if id.writer.incarnation != 0
+            && let Some(named) = self.names.get_mut(&(principal, id.writer.key))
+            && named.incarnation == id.writer.incarnation
+        {
+            named.note(settlement);
+        }
+    }
+}
+
+/// Lets the table grow by a quarter and then cuts it back, so that the cost is spread thin.
+fn forget_oldest<K: Ord, V>(
+    table: &mut BTreeMap<K, V>,
+    age: impl Fn(&V) -> Stamp,
+    remembered: usize,
+    forgotten: &mut Stamp,
+) {
+    if table.len() > remembered + remembered / 4 {
+        let mut stamps: Vec<_> = table.values().map(&age).collect();
+        *forgotten = *stamps.select_nth_unstable(table.len() - remembered - 1).1;
+        table.retain(|_, value| age(value) > *forgotten);
+    }
+}
+
+impl Receipts {
+    fn of(&self, serial: u64) -> Option<Receipt> {
+        if serial < self.settled {
+            return Some(Receipt::TooOld);
+        }
+        self.kept.binary_search_by_key(&serial, |(kept, _)| *kept).ok().map(|place| self.kept[place].1)
+    }
+
+    fn next(&self) -> u64 {
+        self.kept.back().map_or(self.settled, |(serial, _)| serial.saturating_add(1))
+    }
+
+    fn keep(&mut self, serial: u64, settled: u64, receipt: Receipt) {
+        self.settled = self.settled.max(settled);
+        while self.kept.front().is_some_and(|(kept, _)| *kept < self.settled) {
+            self.kept.pop_front();
+        }
+        self.kept.insert(self.kept.partition_point(|(kept, _)| *kept < serial), (serial, receipt));
+    }
+}
+
+impl Named {
+    fn note(&mut self, settlement: &Settlement) {
+        match (settlement.id.sequence, settlement.refusal) {
+            (Sequence::Batches, None) => self.batched_through = settlement.number,
+            (Sequence::Batches, Some(_)) => self.interrupted = true,
+            (Sequence::Atomics, Some(_)) => {}
+            (Sequence::Atomics, None) => {
+                self.atomics.insert(settlement.number);
+                if self.atomics.len() > LISTED_ATOMICS {
+                    self.forgotten_through =
+                        self.forgotten_through.max(self.atomics.pop_first().unwrap_or(0));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! A Sennit server as one pure state machine.
+//!
+//! [`Server`] has no sockets, clocks or threads. A driver feeds it [`Input`]s, tells it the time,
+//! and carries out its [`Output`]s. The real node and the simulator are both such drivers.
+//!
+//! | Module | Its question |
+//! |---|---|
+//! | `control` | Which processes hold which lane? |
+//! | `lane` | What does a replica remember, and how does a new generation take over? |
+//! | `head` | How does an append become a committed record? |
+//! | `atomic` | How do several lanes agree on one stamp? |
+//! | `epoch` | When does a region admit another's entries? |
+//! | `shipping` | How do committed records reach those who lack them? |
+//! | `replay` | When is a reader answered? |
+
+/// Notes that a rare branch was taken, so that the simulator can show that it got here.
+macro_rules! reached {
+    ($mark:literal) => {
+        tracing::debug!(mark = $mark)
+    };
+}
+
+mod atomic;
+mod config;
+mod control;
+mod epoch;
+mod head;
+mod host;
+mod lane;
+mod message;
+mod replay;
+mod server;
+mod shipping;
+
+pub use config::{Config, Topology, Tuning};
+pub use message::{Channel, ConnectionId, Input, Now, Output, PeerMessage};
+pub use server::Server;

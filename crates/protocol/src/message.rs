@@ -1,0 +1,93 @@
+//! All that goes into a server and comes out of it.
+
+use sennit_storage::{Done, Failure, Job};
+use sennit_wire::{Lane, NodeId, NodeInfo, Origin, Principal, Request, Response, Time, Wire};
+
+use crate::control::ControlMessage;
+use crate::head::HeadMessage;
+use crate::lane::ReplicaMessage;
+use crate::shipping::ShippingMessage;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub time: Time,
+    /// Used only for retention by age and for reporting lag. It may jump.
+    pub wall_ms: u64,
+}
+
+/// A client's connection. The driver never reuses a number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+pub enum Input {
+    Peer {
+        from: NodeId,
+        message: PeerMessage,
+    },
+    /// A connection to the node has just been made.
+    PeerUp(NodeId),
+    /// The node closed or refused a connection, so its process is gone. Silence is not reported.
+    PeerDown(NodeId),
+    Connected(ConnectionId),
+    Request {
+        from: ConnectionId,
+        principal: Principal,
+        request: Request,
+    },
+    Disconnected(ConnectionId),
+    Disk(Done),
+    /// Hand over every lane, and then say [`Output::Left`].
+    Leave,
+}
+
+pub enum Output {
+    Peer {
+        to: NodeId,
+        message: PeerMessage,
+    },
+    Response {
+        to: ConnectionId,
+        response: Response,
+    },
+    Disk(Job),
+    /// A node that the cluster file does not list, or lists at another address.
+    Meet(Origin, NodeInfo),
+    Left,
+    /// The disk can no longer be trusted, and the process must stop.
+    Halt(Failure),
+}
+
+/// A message between servers. It may be lost, repeated or delayed.
+#[derive(Clone, Debug, Wire)]
+pub struct PeerMessage(pub(crate) Message);
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum Message {
+    Control(ControlMessage),
+    /// Between the replicas of one lane.
+    Replica(Lane, ReplicaMessage),
+    /// To the head of a lane, from another head.
+    Head(Lane, HeadMessage),
+    Shipping(ShippingMessage),
+}
+
+/// Messages that should share a connection, so that small urgent ones never queue behind large ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Channel {
+    /// Heartbeats and the like. Best kept in order.
+    Control,
+    /// The path of an append. Best kept in order.
+    Data,
+    /// Copies of committed records, which may be spread over many connections.
+    Bulk,
+}
+
+impl PeerMessage {
+    pub fn channel(&self) -> Channel {
+        match &self.0 {
+            Message::Replica(..) | Message::Head(..) => Channel::Data,
+            Message::Shipping(ShippingMessage::Records { .. }) => Channel::Bulk,
+            Message::Control(_) | Message::Shipping(_) => Channel::Control,
+        }
+    }
+}

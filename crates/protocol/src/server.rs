@@ -1,0 +1,420 @@
+//! The server: it hands each input to the part that it is for, and gives every part its turn.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use sennit_storage::{Done, Recovered, Space, Store};
+use sennit_wire::{
+    DiskReport, Lane, Links, NodeId, Principal, ReplicaReport, Report, Request, Response, RunId, Stamp, Time,
+    Totals, Wire,
+};
+
+use crate::control::{Control, Health, Map, Member};
+use crate::host::{Asker, Host};
+use crate::lane::Replica;
+use crate::message::Message;
+use crate::replay::Replay;
+use crate::shipping::{Copies, Feeds, Neighbours, ShippingMessage};
+use crate::{Config, ConnectionId, Input, Now, Output};
+
+/// Every timeout is checked this often.
+pub(crate) const TICK: Duration = Duration::from_millis(20);
+
+const MAINTAIN_EVERY: Duration = Duration::from_millis(100);
+
+/// One node's whole protocol.
+///
+/// Call [`handle`](Self::handle) for a burst of inputs and [`advance`](Self::advance) once, drain
+/// [`poll_output`](Self::poll_output), and sleep until another input or [`wake_at`](Self::wake_at).
+/// The larger the burst, the less each append costs.
+pub struct Server {
+    host: Host,
+    control: Control,
+    /// One for every lane, whether or not this node is a member.
+    replicas: Vec<Replica>,
+    copies: Copies,
+    feeds: Feeds,
+    replay: Replay,
+    clients: BTreeSet<ConnectionId>,
+    /// The map that the parts above have been told of.
+    followed: Arc<Map>,
+    tick_at: Time,
+    maintain_at: Time,
+    /// No round of records begins before this.
+    round_at: Time,
+    writing_since: Option<Time>,
+    life: Life,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Life {
+    Serving,
+    Leaving,
+    Left,
+    Halted,
+}
+
+impl Server {
+    /// `run` must be random and not zero.
+    pub fn new(config: Config, run: RunId, store: Store, mut recovered: Recovered, now: Now) -> Self {
+        let Config { cluster, node, tuning } = config;
+        let (origin, info) =
+            cluster.nodes().find(|(_, info)| info.id == node).expect("the node is in the cluster");
+        let info = info.clone();
+        let map = recovered.note.and_then(|note| Map::from_bytes(note).ok()).unwrap_or_default();
+        let host = Host {
+            now: now.time,
+            wall_ms: now.wall_ms,
+            me: Member { node, run },
+            origin,
+            layout: cluster.layout(),
+            cluster,
+            tuning,
+            map: Arc::new(map),
+            neighbours: Neighbours::default(),
+            store,
+            random: fastrand::Rng::with_seed(run.0),
+            totals: Totals::default(),
+            outputs: VecDeque::new(),
+            loopback: VecDeque::new(),
+            askers: BTreeMap::new(),
+        };
+        let replica = |lane| Replica::new(lane, recovered.lanes.remove(&lane), &host);
+        let mut server = Self {
+            control: Control::new(&host, info),
+            replicas: host.layout.all_lanes().map(replica).collect(),
+            host,
+            copies: Copies::default(),
+            feeds: Feeds::default(),
+            replay: Replay::default(),
+            clients: BTreeSet::new(),
+            followed: Arc::default(),
+            tick_at: now.time,
+            maintain_at: now.time,
+            round_at: now.time,
+            writing_since: None,
+            life: Life::Serving,
+        };
+        server.checkpoint();
+        server.follow_map();
+        server
+    }
+
+    pub fn handle(&mut self, now: Now, input: Input) {
+        if self.life == Life::Halted {
+            return;
+        }
+        (self.host.now, self.host.wall_ms) = (now.time, now.wall_ms);
+        match input {
+            Input::Peer { from, message } => self.hear(from, message.0),
+            Input::PeerUp(_) => {}
+            Input::PeerDown(node) => {
+                self.control.hear_down(node);
+                self.copies.hear_down(node);
+            }
+            Input::Connected(client) => {
+                self.clients.insert(client);
+                self.send_routes(client);
+                self.pong(client);
+            }
+            Input::Request { from, principal, request } => self.request(from, principal, request),
+            Input::Disconnected(client) => {
+                self.clients.remove(&client);
+                self.replay.disconnect(client);
+            }
+            Input::Disk(done) => self.hear_disk(done),
+            Input::Leave if self.life == Life::Serving => {
+                self.life = Life::Leaving;
+                self.control.hurry(now.time);
+            }
+            Input::Leave => {}
+        }
+    }
+
+    fn hear(&mut self, from: NodeId, message: Message) {
+        let host = &mut self.host;
+        match message {
+            Message::Control(message) => {
+                self.control.handle(host, from, message);
+                self.follow_map();
+            }
+            Message::Replica(lane, message) => {
+                if let Some(replica) = self.replicas.get_mut(usize::from(lane.0)) {
+                    replica.handle(host, from, message);
+                }
+            }
+            Message::Head(lane, message) => {
+                if let Some((head, log)) = self.replicas.get_mut(usize::from(lane.0)).and_then(Replica::head)
+                {
+                    head.handle(host, log, message);
+                }
+            }
+            Message::Shipping(message) => self.hear_shipping(from, message),
+        }
+    }
+
+    fn hear_shipping(&mut self, from: NodeId, message: ShippingMessage) {
+        let host = &mut self.host;
+        match message {
+            ShippingMessage::Hail { known_routes } => Neighbours::answer_hail(host, from, known_routes),
+            ShippingMessage::Answer(answer) => Neighbours::hear_answer(host, *answer),
+            ShippingMessage::Pull(pull) => {
+                let stream = pull.subject.stream;
+                let Some(replica) = self.replicas.get_mut(usize::from(stream.lane.0)) else { return };
+                if let Some((lineage, committed)) =
+                    pull.committed.as_ref().filter(|_| stream.origin == host.origin)
+                {
+                    replica.settle(host, lineage, *committed);
+                }
+                self.feeds.pull(host, from, &pull, replica.serves_reads());
+            }
+            ShippingMessage::Records { subject, token, from: index, births, records } => {
+                self.copies.hear_records(host, from, (subject, token, index), &births, records);
+            }
+            ShippingMessage::Status { subject, token, status } => {
+                self.copies.hear_status(host, from, subject, token, *status)
+            }
+        }
+    }
+
+    fn request(&mut self, from: ConnectionId, principal: Principal, request: Request) {
+        let host = &mut self.host;
+        match request {
+            Request::Ping => self.pong(from),
+            Request::Append(sennit_wire::Append { lane, .. })
+            | Request::Fence { lane, .. }
+            | Request::Floor { lane, .. }
+            | Request::End { lane, .. } => {
+                match self.replicas.get_mut(usize::from(lane.0)).and_then(Replica::head) {
+                    Some((head, _)) => head.request(host, from, principal, request),
+                    None => host.respond(from, Response::Retry { lane }),
+                }
+            }
+            Request::Read(read) => {
+                let is_serving =
+                    self.replicas.get(usize::from(read.stream.lane.0)).is_some_and(Replica::serves_reads);
+                self.replay.read(host, from, *read, is_serving);
+            }
+            Request::Cancel { cursor, lane } => self.replay.cancel(from, lane, cursor),
+            Request::Report { id } => {
+                let report = Box::new(self.report());
+                self.host.respond(from, Response::Report { id, report });
+            }
+            Request::Order { id, order } => {
+                self.control.order(order);
+                host.respond(from, Response::Heard { id });
+            }
+        }
+    }
+
+    fn pong(&mut self, to: ConnectionId) {
+        let host = &mut self.host;
+        let clock = host.layout.all_lanes().map(|lane| host.tip(lane).clock).fold(Stamp::ZERO, Stamp::max);
+        host.respond(to, Response::Pong { clock });
+    }
+
+    fn send_routes(&mut self, to: ConnectionId) {
+        let routes = Box::new(self.host.map.routes(&self.host.cluster));
+        self.host.respond(to, Response::Routes(routes));
+    }
+
+    fn hear_disk(&mut self, done: Done) {
+        let host = &mut self.host;
+        let answered = host.store.handle_done(done).unwrap_or_else(|failure| {
+            self.life = Life::Halted;
+            host.outputs.push_back(Output::Halt(failure));
+            None
+        });
+        self.writing_since.take_if(|_| !host.store.is_writing());
+        let Some((ticket, answer)) = answered else { return };
+        match host.askers.remove(&ticket) {
+            Some(Asker::Reader(key)) => self.replay.hear_answer(host, key, ticket, answer),
+            Some(Asker::Feed(key)) => self.feeds.hear_answer(host, key, ticket, answer),
+            Some(Asker::Opener(origin)) => {
+                if let Some((head, _)) = self.replicas.last_mut().and_then(Replica::head) {
+                    head.hear_answer(origin, ticket, answer);
+                }
+            }
+            None => {}
+        }
+    }
+
+    fn follow_map(&mut self) {
+        if Arc::ptr_eq(&self.followed, &self.host.map) {
+            return;
+        }
+        let host = &mut self.host;
+        let before = std::mem::replace(&mut self.followed, host.map.clone());
+        for (node, (info, _)) in &self.followed.nodes {
+            let is_known = before.nodes.get(node).is_some_and(|(known, _)| known == info);
+            if !is_known && host.cluster.nodes().all(|(_, listed)| listed != info) {
+                host.outputs.push_back(Output::Meet(host.origin, info.clone()));
+            }
+        }
+        for replica in &mut self.replicas {
+            replica.follow_map(host);
+            if let Some((head, _)) = replica.head() {
+                head.follow_map(host);
+            }
+        }
+        self.copies.follow_map(host);
+        let (old, new) = (before.routes(&host.cluster), host.map.routes(&host.cluster));
+        if (old.lanes, old.nodes) != (new.lanes, new.nodes) {
+            self.clients.clone().into_iter().for_each(|client| self.send_routes(client));
+        }
+    }
+
+    pub fn advance(&mut self, now: Now) {
+        if self.life == Life::Halted {
+            return;
+        }
+        (self.host.now, self.host.wall_ms) = (now.time, now.wall_ms);
+        if now.time >= self.tick_at {
+            self.tick();
+        }
+        loop {
+            self.advance_parts();
+            if self.host.loopback.is_empty() {
+                break;
+            }
+            while let Some(message) = self.host.loopback.pop_front() {
+                self.hear(self.host.me.node, message);
+            }
+        }
+        self.end_round();
+        self.feeds.advance(&mut self.host);
+        self.replay.advance(&mut self.host);
+        self.write();
+    }
+
+    fn advance_parts(&mut self) {
+        if self.control.is_heartbeat_due(self.host.now) {
+            let health = self.health();
+            self.control.send_heartbeat(&mut self.host, health);
+        }
+        self.control.advance(&mut self.host);
+        self.follow_map();
+        self.copies.advance(&mut self.host, &self.replicas);
+        for (lane, replica) in (0..).map(Lane).zip(&mut self.replicas) {
+            let was_active = replica.is_active(&self.host);
+            replica.advance(&mut self.host, self.copies.closed(lane).unwrap_or(&Links::default()));
+            if !was_active && replica.is_active(&self.host) {
+                self.control.hurry(self.host.now + Duration::from_millis(2));
+            }
+        }
+    }
+
+    /// All heads seal together, so that one write and one message to each peer carry them all.
+    fn end_round(&mut self) {
+        if self.host.now >= self.round_at && self.wants_round() {
+            self.round_at = self.host.now + self.host.tuning.round;
+            self.replicas
+                .iter_mut()
+                .filter_map(Replica::head)
+                .for_each(|(head, _)| head.end_round(&mut self.host));
+        }
+    }
+
+    fn wants_round(&self) -> bool {
+        self.replicas.iter().filter_map(Replica::as_head).any(|head| head.wants_round(&self.host))
+    }
+
+    fn write(&mut self) {
+        if self.host.store.wants_checkpoint() {
+            self.checkpoint();
+        }
+        while let Some(job) = self.host.store.poll_job() {
+            self.host.outputs.push_back(Output::Disk(job));
+        }
+        if self.host.store.is_writing() {
+            self.writing_since.get_or_insert(self.host.now);
+        }
+    }
+
+    fn checkpoint(&mut self) {
+        let logs =
+            self.replicas.iter().map(Replica::log).filter(|log| self.host.tip(log.lane).position.index > 0);
+        let states = logs.map(|log| (log.lane, log.state.to_bytes())).collect();
+        self.host.store.checkpoint(states);
+    }
+
+    fn tick(&mut self) {
+        let host = &mut self.host;
+        self.tick_at = host.now + TICK;
+        self.control.tick(host);
+        Neighbours::tick(host);
+        self.replicas.iter_mut().for_each(|replica| replica.tick(host));
+        self.copies.tick(host, &self.replicas);
+        self.replay.tick(host, |lane| self.replicas[usize::from(lane.0)].serves_reads());
+        if host.now >= self.maintain_at {
+            self.maintain_at = host.now + MAINTAIN_EVERY;
+            let shipped = Neighbours::shipped(host);
+            host.store.maintain(host.wall_ms, &shipped);
+        }
+        // Until the next generation has committed, this process may be its only witness.
+        let is_needed = |it: &crate::control::Placement| {
+            it.includes(host.me) || it.earlier.iter().any(|it| it.members.contains(&host.me))
+        };
+        if self.life == Life::Leaving && !host.map.lanes.iter().any(is_needed) {
+            self.life = Life::Left;
+            host.outputs.push_back(Output::Left);
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.host.outputs.pop_front()
+    }
+
+    pub fn wake_at(&self) -> Time {
+        if self.life == Life::Halted {
+            return Time::NEVER;
+        }
+        let round = if self.wants_round() { self.round_at } else { Time::NEVER };
+        let epoch =
+            self.replicas.last().and_then(Replica::as_head).map_or(Time::NEVER, |head| head.wake_at());
+        self.tick_at.min(round).min(epoch).min(self.control.heartbeat_at())
+    }
+
+    fn disk_busy_ms(&self) -> u64 {
+        self.writing_since.map_or(0, |since| (self.host.now - since).as_millis() as u64)
+    }
+
+    fn health(&self) -> Health {
+        let host = &self.host;
+        let known = self
+            .replicas
+            .iter()
+            .filter(|it| host.tip(it.log().lane).position.index > 0 || it.as_head().is_some());
+        Health {
+            leaving: self.life != Life::Serving,
+            disk_busy_ms: self.disk_busy_ms(),
+            disk_full: host.store.space() != Space::Plenty,
+            lanes: known.map(|replica| replica.news(host, Copies::is_whole(host, replica.log()))).collect(),
+        }
+    }
+
+    pub fn report(&self) -> Report {
+        let host = &self.host;
+        let is_placed = |replica: &&Replica| {
+            host.map
+                .placement(replica.log().lane)
+                .is_some_and(|placement| placement.nodes().any(|it| it == host.me.node))
+        };
+        let describe = |replica: &Replica| ReplicaReport {
+            learner: !Copies::is_whole(host, replica.log()),
+            copies: self.copies.reports(host, replica.log().lane),
+            ..replica.report(host)
+        };
+        Report {
+            node: host.me.node,
+            routes: host.map.routes(&host.cluster),
+            controller: self.control.report(host),
+            disk: DiskReport { busy_ms: self.disk_busy_ms(), ..host.store.report() },
+            replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
+            regions: Neighbours::reports(host),
+            totals: host.totals.clone(),
+            ..Report::default()
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The sending side: a feed pushes records as they commit, as far as its puller's credit allows.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit_storage::{Answer, Query, Ticket, Want};
+use sennit_wire::{Index, NodeId, Record, Seek, Time};
+
+use super::{Pull, ShippingMessage, Status, Subject};
+use crate::host::{Asker, Host};
+use crate::message::Message;
+
+const MESSAGE_BYTES: u32 = 512 << 10;
+const FORGET_AFTER: Duration = Duration::from_secs(2);
+
+pub(crate) type FeedKey = (NodeId, Subject);
+
+#[derive(Default)]
+pub(crate) struct Feeds(BTreeMap<FeedKey, Feed>);
+
+struct Feed {
+    token: u64,
+    seek: Seek,
+    until: Index,
+    sent: u64,
+    allowed: u64,
+    heard: Time,
+    reading: Option<Ticket>,
+    /// The stream's tip when there was last nothing to send.
+    drained_at: Option<Index>,
+}
+
+impl Feeds {
+    /// `is_member` says whether this node is keeping the stream up to date.
+    pub fn pull(&mut self, host: &mut Host, from: NodeId, pull: &Pull, is_member: bool) {
+        let (key, token) = ((from, pull.subject), pull.token);
+        if pull.births.conflicts_with(&host.map.births) || host.map.retired.contains(&pull.region) {
+            return;
+        }
+        if !is_member && !pull.subject.history {
+            self.0.remove(&key);
+            return tell(host, key, token, Status::Missing);
+        }
+        if self.0.get(&key).is_none_or(|feed| feed.token != token) {
+            let seek = Seek { from: pull.from, after: pull.after, ..Seek::default() };
+            let (until, sent) = (pull.until, pull.received);
+            self.0.insert(
+                key,
+                Feed {
+                    token,
+                    seek,
+                    until,
+                    sent,
+                    allowed: 0,
+                    heard: host.now,
+                    reading: None,
+                    drained_at: None,
+                },
+            );
+        }
+        if let Some(feed) = self.0.get_mut(&key) {
+            (feed.allowed, feed.heard) = (feed.allowed.max(pull.allowed), host.now);
+            let tip = *host.store.tip(pull.subject.stream);
+            tell(host, key, token, Status::Feeding { next: feed.seek.from, tip });
+        }
+    }
+
+    pub fn advance(&mut self, host: &mut Host) {
+        self.0.retain(|key, feed| host.now - feed.heard < FORGET_AFTER && feed.pump(host, *key));
+    }
+
+    pub fn hear_answer(&mut self, host: &mut Host, key: FeedKey, ticket: Ticket, answer: Answer) {
+        if let Some(feed) = self.0.get_mut(&key)
+            && feed.reading.take_if(|reading| *reading == ticket).is_some()
+            && !feed.send(host, key, answer)
+        {
+            self.0.remove(&key);
+        }
+    }
+}
+
+impl Feed {
+    /// Returns whether the feed can go on.
+    fn pump(&mut self, host: &mut Host, key: FeedKey) -> bool {
+        let stream = key.1.stream;
+        let tip = host.store.tip(stream).position.index;
+        while self.reading.is_none()
+            && self.sent < self.allowed
+            && self.seek.from <= self.until
+            && self.drained_at != Some(tip)
+        {
+            let query = Query {
+                stream,
+                seek: self.seek,
+                want: Want::Records { until: self.until },
+                max_bytes: MESSAGE_BYTES,
+            };
+            match host.find(query, Asker::Feed(key)) {
+                Ok(Answer::Records(records)) if records.is_empty() && !key.1.history => {
+                    self.drained_at = Some(tip)
+                }
+                Ok(answer) => {
+                    if !self.send(host, key, answer) {
+                        return false;
+                    }
+                }
+                Err(ticket) => self.reading = Some(ticket),
+            }
+            if self.seek.from > tip && !key.1.history {
+                self.drained_at = Some(tip);
+            }
+        }
+        true
+    }
+
+    /// Returns whether the feed can go on.
+    fn send(&mut self, host: &mut Host, key: FeedKey, answer: Answer) -> bool {
+        let (node, subject) = key;
+        let status = match answer {
+            Answer::Records(records) if !records.is_empty() => {
+                let next = records.last().map_or(0, Record::index) + 1;
+                let (from, bytes) = (std::mem::replace(&mut self.seek.from, next), weight(&records));
+                self.sent += bytes;
+                host.totals.shipped_bytes += bytes;
+                let births = Box::new(host.map.births);
+                let message = ShippingMessage::Records { subject, token: self.token, from, births, records };
+                host.send(node, Message::Shipping(message));
+                return true;
+            }
+            Answer::Trimmed => Status::Trimmed(host.store.trim(subject.stream).clone()),
+            _ => Status::Missing,
+        };
+        tell(host, key, self.token, status);
+        false
+    }
+}
+
+/// What records cost in credit. Tiny ones are charged for their keep in memory.
+pub(super) fn weight(records: &[Record]) -> u64 {
+    records.iter().map(|record| record.bytes().len() as u64 + 256).sum()
+}
+
+fn tell(host: &mut Host, (node, subject): FeedKey, token: u64, status: Status) {
+    host.send(node, Message::Shipping(ShippingMessage::Status { subject, token, status: Box::new(status) }));
+}

@@ -1,0 +1,96 @@
+//! Getting committed records to a replica that lacks them.
+//!
+//! Committed records never change, so copying them needs no agreement, and one mechanism serves
+//! every purpose: shipping between regions, relaying round a cut, filling in a learner's history
+//! and replacing what a disk damaged.
+//!
+//! ```text
+//! puller ── Pull(from here, up to this many bytes) ──▶ feed       repeated, as credit and keep-alive
+//!        ◀─ Records, over any number of connections ──
+//!        ◀─ Status ───────────────────────────────────            one for each Pull
+//! ```
+
+mod backfill;
+mod copies;
+mod feeds;
+mod neighbours;
+mod puller;
+
+use sennit_storage::Trim;
+use sennit_wire::{Index, Links, Origin, Record, Routes, Stamp, Stream, Summary, Wire};
+
+pub(crate) use self::copies::Copies;
+pub(crate) use self::feeds::{FeedKey, Feeds};
+pub(crate) use self::neighbours::Neighbours;
+use crate::control::Births;
+use crate::lane::Lineage;
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum ShippingMessage {
+    /// To another region: are you there, and where are your lanes?
+    Hail {
+        known_routes: (u64, u64),
+    },
+    Answer(Box<HailAnswer>),
+    Pull(Box<Pull>),
+    /// Consecutive records. They answer a seek that began at `from`, and may begin later.
+    Records {
+        subject: Subject,
+        token: u64,
+        from: Index,
+        births: Box<Births>,
+        records: Vec<Record>,
+    },
+    Status {
+        subject: Subject,
+        token: u64,
+        status: Box<Status>,
+    },
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct HailAnswer {
+    origin: Origin,
+    births: Births,
+    /// What that region has admitted.
+    links: Links,
+    routes: Option<Routes>,
+}
+
+/// What a puller is after. A replica has at most one puller for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub(crate) struct Subject {
+    pub stream: Stream,
+    /// Whether it wants a gap filled, and not the growing end.
+    history: bool,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Pull {
+    pub subject: Subject,
+    /// A new token starts the feed afresh from `from`.
+    token: u64,
+    from: Index,
+    /// Records may be leapt over as long as their clocks are at or below this.
+    after: Stamp,
+    until: Index,
+    /// Both count bytes since the token was new.
+    received: u64,
+    allowed: u64,
+    /// The puller's region, and the regions that it takes the origins to be.
+    region: Origin,
+    births: Births,
+    /// With a pull of local history: what is committed, in case the source does not know.
+    pub committed: Option<(Lineage, Index)>,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum Status {
+    /// Everything before `next` has been sent.
+    Feeding {
+        next: Index,
+        tip: Summary,
+    },
+    Missing,
+    Trimmed(Trim),
+}

@@ -1,0 +1,132 @@
+//! What a node knows of the other regions: whether they answer, who they are, where their lanes are.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit_wire::{Epoch, Lane, Links, NodeId, Origin, RegionReport, Routes, Stream, Time};
+
+use super::{HailAnswer, ShippingMessage};
+use crate::Output;
+use crate::control::Births;
+use crate::host::Host;
+use crate::message::Message;
+
+const HAIL_EVERY: Duration = Duration::from_millis(200);
+
+/// After this much silence another node of the region is tried.
+const TRY_ANOTHER_AFTER: Duration = Duration::from_millis(500);
+const UNREACHABLE_AFTER: Duration = Duration::from_millis(1200);
+
+#[derive(Default)]
+pub(crate) struct Neighbours {
+    regions: BTreeMap<Origin, Neighbour>,
+    hail_at: Time,
+    /// Births that were heard of, for the controller to pin.
+    pub births: Births,
+}
+
+#[derive(Default)]
+struct Neighbour {
+    routes: Routes,
+    links: Links,
+    heard: Option<Time>,
+    impostor: bool,
+    /// Chooses which of its nodes to hail.
+    turn: usize,
+}
+
+impl Neighbours {
+    pub fn is_reachable(&self, now: Time, origin: Origin) -> bool {
+        self.regions.get(&origin).and_then(|it| it.heard).is_some_and(|heard| now - heard < UNREACHABLE_AFTER)
+    }
+
+    /// The lane's replicas in that region, the head first.
+    pub fn replicas(&self, origin: Origin, lane: Lane) -> &[NodeId] {
+        let route = self.regions.get(&origin).and_then(|it| it.routes.lanes.get(usize::from(lane.0)));
+        route.map_or(&[], |route| &route.replicas)
+    }
+
+    pub fn tick(host: &mut Host) {
+        if host.now < host.neighbours.hail_at {
+            return;
+        }
+        host.neighbours.hail_at = host.now + HAIL_EVERY;
+        for origin in host.remote_origins() {
+            let turn = usize::from(host.me.node.0);
+            let neighbour =
+                host.neighbours.regions.entry(origin).or_insert(Neighbour { turn, ..Neighbour::default() });
+            neighbour.turn +=
+                usize::from(neighbour.heard.is_none_or(|heard| host.now - heard >= TRY_ANOTHER_AFTER));
+            let listed = host.cluster.region(origin).map_or(&[][..], |region| &region.nodes);
+            let nodes = if neighbour.routes.nodes.is_empty() { listed } else { &neighbour.routes.nodes };
+            if !nodes.is_empty() && !host.map.retired.contains(&origin) {
+                let (node, known_routes) = (nodes[neighbour.turn % nodes.len()].id, neighbour.routes.version);
+                host.send(node, Message::Shipping(ShippingMessage::Hail { known_routes }));
+            }
+        }
+    }
+
+    pub fn answer_hail(host: &mut Host, from: NodeId, known_routes: (u64, u64)) {
+        // Until a lane has committed something, a power cut could make the region forget its birth.
+        if host.map.has_history() {
+            let routes = (host.map.version.as_pair() > known_routes).then(|| host.map.routes(&host.cluster));
+            let answer = HailAnswer {
+                origin: host.origin,
+                births: host.map.births,
+                links: admitted_by(host, host.origin),
+                routes,
+            };
+            host.send(from, Message::Shipping(ShippingMessage::Answer(Box::new(answer))));
+        }
+    }
+
+    pub fn hear_answer(host: &mut Host, answer: HailAnswer) {
+        let Some(neighbour) = host.neighbours.regions.get_mut(&answer.origin) else { return };
+        neighbour.impostor = answer.births.conflicts_with(&host.map.births);
+        if neighbour.impostor {
+            reached!("a re-created region was refused");
+            return;
+        }
+        neighbour.heard = Some(host.now);
+        neighbour.links.merge(&answer.links);
+        if let Some(routes) = answer.routes.filter(|routes| routes.version > neighbour.routes.version) {
+            let listed = |node| host.cluster.nodes().any(|(_, listed)| listed == node);
+            let strangers =
+                routes.nodes.iter().filter(|node| !listed(*node) && !neighbour.routes.nodes.contains(node));
+            host.outputs.extend(strangers.map(|node| Output::Meet(answer.origin, node.clone())));
+            neighbour.routes = routes;
+        }
+        host.neighbours.births.fill_from(&answer.births);
+    }
+
+    /// For each origin, the newest epoch that every living region has admitted. Retention goes no
+    /// further.
+    pub fn shipped(host: &Host) -> Links {
+        let mut shipped = Links::default();
+        host.cluster.origins().for_each(|origin| shipped[origin] = Epoch(u64::MAX));
+        for region in host.cluster.origins().filter(|region| !host.map.retired.contains(region)) {
+            let mut admitted = admitted_by(host, region);
+            host.neighbours.regions.get(&region).inspect(|neighbour| admitted.merge(&neighbour.links));
+            admitted[region] = Epoch(u64::MAX);
+            shipped = shipped.lowest(&admitted);
+        }
+        shipped
+    }
+
+    pub fn reports(host: &Host) -> Vec<RegionReport> {
+        let report = |origin| RegionReport {
+            origin,
+            reachable: host.neighbours.is_reachable(host.now, origin),
+            retired: host.map.retired.contains(&origin),
+            impostor: host.neighbours.regions.get(&origin).is_some_and(|neighbour| neighbour.impostor),
+        };
+        host.remote_origins().map(report).collect()
+    }
+}
+
+/// What the streams on this node show a region to have admitted.
+fn admitted_by(host: &Host, origin: Origin) -> Links {
+    let mut links = Links::default();
+    host.layout.all_lanes().for_each(|lane| links.merge(&host.store.tip(Stream { lane, origin }).links));
+    links
+}

@@ -1,0 +1,192 @@
+//! The receiving side of one feed: it grants credit, puts messages back in order, and notices loss.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit_storage::Trim;
+use sennit_wire::{Index, NodeId, Origin, Record, Stamp, Summary, Time};
+
+use super::feeds::weight;
+use super::{Pull, ShippingMessage, Status, Subject};
+use crate::host::Host;
+use crate::lane::Lineage;
+use crate::message::Message;
+
+const BUSY_KEEP_ALIVE: Duration = Duration::from_millis(100);
+const IDLE_KEEP_ALIVE: Duration = Duration::from_millis(500);
+const SILENT_AFTER: Duration = Duration::from_millis(1200);
+
+/// Records that were sent this long ago, with none arriving since, are taken to be lost.
+const LOST_AFTER: Duration = Duration::from_millis(700);
+
+/// Credit is what was taken in the last one to two of these, within the bounds below. So it grows
+/// to fill a long link, and shrinks when the link or the disk is the limit.
+const RATE_PERIOD: Duration = Duration::from_millis(250);
+const MIN_WINDOW_BYTES: u64 = 2 << 20;
+const MAX_WINDOW_BYTES: u64 = 64 << 20;
+const HISTORY_WINDOW_BYTES: u64 = 4 << 20;
+
+/// A node to pull from, and its region.
+pub(super) type Source = (Origin, NodeId);
+
+/// Why a source is of no further use.
+pub(super) enum Fault {
+    Silent,
+    Missing,
+    Trimmed(Box<Trim>),
+}
+
+pub(super) struct Puller {
+    pub subject: Subject,
+    pub source: Source,
+    /// The next index wanted, and the last.
+    pub next: Index,
+    pub until: Index,
+    /// The source's newest record, when it last said.
+    pub offered: Summary,
+    /// When records were last taken, or else when the pull began.
+    pub advanced: Time,
+    pub fault: Option<Fault>,
+    after: Stamp,
+    committed: Option<(Lineage, Index)>,
+    /// Messages that have arrived and not been taken, by the index that they follow on from.
+    arrived: BTreeMap<Index, Vec<Record>>,
+    arrived_bytes: u64,
+    token: u64,
+    taken: u64,
+    allowed: u64,
+    /// Bytes taken in this period and in the one before, and when this one ends.
+    recent: (u64, u64, Time),
+    pulled: Time,
+    heard: Option<Time>,
+    /// Since when the source has been ahead of what has arrived.
+    behind: Option<Time>,
+}
+
+impl Puller {
+    pub fn new(
+        host: &mut Host,
+        subject: Subject,
+        source: Source,
+        range: (Index, Index),
+        after: Stamp,
+    ) -> Self {
+        Self {
+            subject,
+            source,
+            next: range.0,
+            until: range.1,
+            offered: Summary::default(),
+            advanced: host.now,
+            fault: None,
+            after,
+            committed: None,
+            arrived: BTreeMap::new(),
+            arrived_bytes: 0,
+            token: host.random.u64(..),
+            taken: 0,
+            allowed: 0,
+            recent: (0, 0, host.now),
+            pulled: host.now,
+            heard: None,
+            behind: None,
+        }
+    }
+
+    /// Tells the source what is committed along with each pull.
+    pub fn vouching(self, committed: Option<(Lineage, Index)>) -> Self {
+        Self { committed, ..self }
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.heard.is_some()
+    }
+
+    fn window(&self) -> u64 {
+        let most = if self.subject.history { HISTORY_WINDOW_BYTES } else { MAX_WINDOW_BYTES };
+        (2 * self.recent.0.max(self.recent.1)).clamp(MIN_WINDOW_BYTES, most)
+    }
+
+    /// Sends a pull if there is enough new credit to be worth a message.
+    pub fn extend_credit(&mut self, host: &mut Host) {
+        if self.taken + self.window() >= self.allowed + MIN_WINDOW_BYTES / 4 {
+            self.pull(host);
+        }
+    }
+
+    fn pull(&mut self, host: &mut Host) {
+        (self.allowed, self.pulled) = (self.allowed.max(self.taken + self.window()), host.now);
+        let pull = Pull {
+            subject: self.subject,
+            token: self.token,
+            from: self.next,
+            after: self.after,
+            until: self.until,
+            received: self.taken,
+            allowed: self.allowed,
+            region: host.origin,
+            births: host.map.births,
+            committed: self.committed.clone(),
+        };
+        host.send(self.source.1, Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
+    }
+
+    pub fn hear_records(&mut self, host: &Host, token: u64, from: Index, records: Vec<Record>) {
+        if token == self.token && from >= self.next && self.arrived_bytes < 2 * MAX_WINDOW_BYTES {
+            self.heard = Some(host.now);
+            self.arrived_bytes += weight(&records);
+            self.arrived_bytes -= self.arrived.insert(from, records).map_or(0, |repeat| weight(&repeat));
+        }
+    }
+
+    pub fn hear_status(&mut self, host: &Host, token: u64, status: Status) {
+        if token != self.token {
+            return;
+        }
+        self.heard = Some(host.now);
+        match status {
+            Status::Feeding { next, tip } => {
+                self.offered = tip;
+                self.behind = (next > self.next).then(|| self.behind.unwrap_or(host.now));
+            }
+            Status::Missing => self.fault = Some(Fault::Missing),
+            Status::Trimmed(trim) => self.fault = Some(Fault::Trimmed(Box::new(trim))),
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.arrived.first_key_value().is_some_and(|(from, _)| *from <= self.next)
+    }
+
+    /// The next records in order.
+    pub fn take(&mut self, host: &Host) -> Option<Vec<Record>> {
+        let (_, records) = self.is_ready().then(|| self.arrived.pop_first())??;
+        let bytes = weight(&records);
+        self.arrived_bytes -= bytes;
+        self.taken += bytes;
+        self.recent.0 += bytes;
+        self.next = records.last().map_or(self.next, |last| self.next.max(last.index().saturating_add(1)));
+        (self.advanced, self.behind) = (host.now, None);
+        Some(records)
+    }
+
+    pub fn tick(&mut self, host: &mut Host) {
+        if host.now >= self.recent.2 {
+            self.recent = (0, self.recent.0, host.now + RATE_PERIOD);
+        }
+        if host.now - self.heard.unwrap_or(self.advanced) >= SILENT_AFTER {
+            self.fault.get_or_insert(Fault::Silent);
+        }
+        if self.behind.is_some_and(|since| host.now - since >= LOST_AFTER) && !self.is_ready() {
+            reached!("shipped records were lost and pulled again");
+            self.arrived.clear();
+            (self.token, self.behind) = (host.random.u64(..), None);
+            (self.arrived_bytes, self.taken, self.allowed) = (0, 0, 0);
+            self.pull(host);
+        }
+        let is_idle = self.is_answered() && host.now - self.advanced >= SILENT_AFTER;
+        if host.now - self.pulled >= if is_idle { IDLE_KEEP_ALIVE } else { BUSY_KEEP_ALIVE } {
+            self.pull(host);
+        }
+    }
+}
