@@ -156,7 +156,7 @@ impl Planner {
                 Order::Forget(node) if node != host.me.node => set(node, Service::Forgotten),
                 Order::Overrule(lane) => overruled.push(lane),
                 Order::Retire(origin) if host.remote_origins().any(|it| it == origin) => {
-                    drop(map.retired.insert(origin))
+                    map.retired.insert(origin);
                 }
                 Order::Forget(_) | Order::Retire(_) => {}
             }
@@ -297,7 +297,7 @@ impl Planner {
             .min_by_key(|it| seated().filter(|other| map.share_a_zone(it.node, other.node)).count());
         match (lost, candidate.copied()) {
             (Some(lost), candidate) if candidate.is_some() || map.controllers.len() > 3 => {
-                drop(map.controllers.remove(lost))
+                map.controllers.remove(lost);
             }
             (None, Some(candidate)) if map.controllers.len() < seats => map.controllers.push(candidate),
             _ => {}
