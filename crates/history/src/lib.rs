@@ -7,9 +7,9 @@
 //! use sennit_history::{Checker, Event, Header, Outcome, Stamp};
 //!
 //! let mut checker = Checker::new(Header::new(["east", "far"]));
-//! let (id, session, shards) = (1, 7, [3].into_iter().collect());
-//! let begun =
-//!     Event::AppendBegun { id, session, client: 1, region: 0, shards, digest: 9, keyed: false, writer: None };
+//! let (id, session, client, region, digest) = (1, 7, 1, 0, 9);
+//! let (shards, keyed, writer) = ([3].into_iter().collect(), false, None);
+//! let begun = Event::AppendBegun { id, session, client, region, shards, digest, keyed, writer };
 //! checker.record(1_000, &begun);
 //! checker.record(2_000, &Event::AppendEnded { id, session, outcome: Outcome::Acknowledged(Stamp(41)) });
 //! let report = checker.finish();

@@ -42,7 +42,8 @@ fn check_incarnations_rise(ledger: &Ledger, piece: &[u32], report: &mut Report) 
         } else if writer.incarnation < incarnation {
             report.violate(Promise::DeadClients, || {
                 format!(
-                    "Incarnation {incarnation} of writer {} wrote {}.\nAfter it on shard {} comes {}, from incarnation {}.",
+                    "Incarnation {incarnation} of writer {} wrote {}.\n\
+                     After it on shard {} comes {}, from incarnation {}.",
                     writer.name,
                     ledger.entry_name(entry),
                     ledger.shard_name(slot.shard),

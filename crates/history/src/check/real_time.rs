@@ -71,7 +71,8 @@ fn check_starts_are_not_late(ledger: &Ledger, chains: &Chains, report: &mut Repo
         {
             report.violate(Promise::OneOrder, || {
                 format!(
-                    "At {}, {} had its start, yet it skipped {}, which began at {}.\nIt got the next: {}.",
+                    "At {}, {} had its start. It skipped {}, which began at {},\n\
+                     and got the next: {}.",
                     Seconds(arrival.opened),
                     ledger.reader_name(arrival.reader),
                     ledger.entry_name(ledger.slot(link.before).entry),

@@ -54,7 +54,11 @@ fn check_waits(ledger: &Ledger, chains: &Chains, timeline: &Timeline, allowance:
         if let Some(split) = timeline.splits.iter().find(is_overlong) {
             report.violate(Promise::Splits, || {
                 let (split, start, end) = (Seconds(split.start), Seconds(wait.start), Seconds(end));
-                format!("A split began at {split}.\nFrom {start} to {end}, {} had no answer.\nIts region had no fault.", name())
+                format!(
+                    "A split began at {split}.\n\
+                     From {start} to {end}, {} had no answer.\nIts region had no fault.",
+                    name()
+                )
             });
         }
     };

@@ -27,7 +27,7 @@ pub(super) struct Timeline {
     troubles: Vec<(Region, Range<Time>)>,
     deaths: FxHashMap<u32, Time>,
     pauses: FxHashMap<u32, Vec<Range<Time>>>,
-    /// For each writer, when each incarnation was open.
+    /// For each writer, when each new highest incarnation was open.
     openings: FxHashMap<(Region, u64), Vec<(Time, u64)>>,
 }
 
@@ -72,11 +72,10 @@ impl Timeline {
                     pauses.into_iter().flatten().for_each(|pause| pause.end = pause.end.min(at));
                 }
                 Event::WriterOpened { region, writer } => {
-                    timeline
-                        .openings
-                        .entry((*region, writer.name))
-                        .or_default()
-                        .push((at, writer.incarnation));
+                    let openings = timeline.openings.entry((*region, writer.name)).or_default();
+                    if openings.last().is_none_or(|(_, newest)| writer.incarnation > *newest) {
+                        openings.push((at, writer.incarnation));
+                    }
                 }
                 _ => {}
             }
@@ -131,9 +130,11 @@ impl Timeline {
     /// When a later incarnation of the entry's writer was first open.
     pub fn fenced(&self, ledger: &Ledger, entry: u32) -> Time {
         let Some(writer) = ledger.writers.get(&entry) else { return NEVER };
-        let mut openings =
-            self.openings.get(&(ledger.entry(entry).origin, writer.name)).into_iter().flatten();
-        openings.find(|(_, incarnation)| *incarnation > writer.incarnation).map_or(NEVER, |(at, _)| *at)
+        let Some(openings) = self.openings.get(&(ledger.entry(entry).origin, writer.name)) else {
+            return NEVER;
+        };
+        let later = openings.partition_point(|(_, incarnation)| *incarnation <= writer.incarnation);
+        openings.get(later).map_or(NEVER, |(at, _)| *at)
     }
 }
 
