@@ -70,23 +70,35 @@ pub enum Front {
     Short(usize),
 }
 
+/// What the first bytes of a frame say about its message.
+#[derive(Clone, Copy, Debug)]
+pub struct Prefix {
+    pub length: usize,
+    sum: u32,
+}
+
+impl Prefix {
+    pub fn parse(bytes: &[u8; PREFIX_BYTES], max_bytes: usize) -> Result<Self, Malformed> {
+        let mut bytes = &bytes[..];
+        let (length, sum) = (bytes.get_u32_le() as usize, bytes.get_u32_le());
+        if length > max_bytes { Err(Malformed("a frame is over the size limit")) } else { Ok(Self { length, sum }) }
+    }
+
+    pub fn verify(self, message: &[u8]) -> Result<(), Malformed> {
+        if checksum(message) == self.sum { Ok(()) } else { Err(Malformed("a frame fails its checksum")) }
+    }
+}
+
 /// Takes the next frame from `buffer`. After an error the connection is beyond use.
 pub fn take(buffer: &mut BytesMut, max_bytes: usize) -> Result<Front, Malformed> {
-    let Some(mut prefix) = buffer.get(..PREFIX_BYTES) else {
+    let Some(prefix) = buffer.first_chunk() else {
         return Ok(Front::Short(PREFIX_BYTES - buffer.len()));
     };
-    let (length, sum) = (prefix.get_u32_le() as usize, prefix.get_u32_le());
-    if length > max_bytes {
-        return Err(Malformed("a frame is over the size limit"));
-    }
-    if buffer.len() < PREFIX_BYTES + length {
-        return Ok(Front::Short(PREFIX_BYTES + length - buffer.len()));
+    let prefix = Prefix::parse(prefix, max_bytes)?;
+    if buffer.len() < PREFIX_BYTES + prefix.length {
+        return Ok(Front::Short(PREFIX_BYTES + prefix.length - buffer.len()));
     }
     buffer.advance(PREFIX_BYTES);
-    let message = buffer.split_to(length).freeze();
-    if checksum(&message) == sum {
-        Ok(Front::Message(message))
-    } else {
-        Err(Malformed("a frame fails its checksum"))
-    }
+    let message = buffer.split_to(prefix.length).freeze();
+    prefix.verify(&message).map(|()| Front::Message(message))
 }
