@@ -81,7 +81,11 @@ impl Prefix {
     pub fn parse(bytes: &[u8; PREFIX_BYTES], max_bytes: usize) -> Result<Self, Malformed> {
         let mut bytes = &bytes[..];
         let (length, sum) = (bytes.get_u32_le() as usize, bytes.get_u32_le());
-        if length > max_bytes { Err(Malformed("a frame is over the size limit")) } else { Ok(Self { length, sum }) }
+        if length > max_bytes {
+            Err(Malformed("a frame is over the size limit"))
+        } else {
+            Ok(Self { length, sum })
+        }
     }
 
     pub fn verify(self, message: &[u8]) -> Result<(), Malformed> {

@@ -1,0 +1,184 @@
+//! A node's config file, and the mistakes that can be made in it.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use sennit_protocol::Tuning;
+use sennit_storage::Options;
+use sennit_wire::{Cluster, NodeInfo, Origin};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::error::{NodeError, read_text};
+
+/// The contents of `node.toml`. Relative paths are relative to that file.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The node's name in the cluster file.
+    pub name: String,
+    pub cluster: PathBuf,
+    pub data: PathBuf,
+    /// By default, the node's `address` in the cluster file.
+    pub listen: Option<String>,
+    /// By default, the node's `http` address in the cluster file, if it has one.
+    pub http_listen: Option<String>,
+    /// The threads that serve clients and replication. By default 1 to 3, by the number of cores.
+    pub threads: Option<usize>,
+    /// By default 50,000, or what the limit on open files allows.
+    pub max_clients: Option<usize>,
+    /// The [tokens file](crate::TokensFile). Without one, any client may do anything.
+    pub tokens: Option<PathBuf>,
+    pub log: Option<LogFormat>,
+    pub tls: Option<TlsConfig>,
+    /// Where to reach a node from here, by name, if not at its listed address.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub dial: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub storage: StorageConfig,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+/// The node's PEM files. They must come from the cluster's authority.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+/// Changes to the default [`Options`]. A size is a number of bytes, or text such as `"100GiB"`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageConfig {
+    #[serde(with = "humantime_serde")]
+    pub retain_age: Option<Duration>,
+    #[serde(deserialize_with = "size")]
+    pub retain_bytes: Option<u64>,
+    #[serde(deserialize_with = "size")]
+    pub max_bytes: Option<u64>,
+    #[serde(deserialize_with = "size")]
+    pub segment_bytes: Option<u64>,
+    #[serde(deserialize_with = "size")]
+    pub cache_bytes: Option<u64>,
+    #[serde(deserialize_with = "size")]
+    pub reserve_bytes: Option<u64>,
+}
+
+/// A config that has been checked against its cluster file, with its paths resolved.
+pub(crate) struct Settings {
+    pub config: NodeConfig,
+    pub cluster: Cluster,
+    pub origin: Origin,
+    pub info: NodeInfo,
+}
+
+impl NodeConfig {
+    pub fn new(name: impl Into<String>, cluster: impl Into<PathBuf>, data: impl Into<PathBuf>) -> Self {
+        Self { name: name.into(), cluster: cluster.into(), data: data.into(), ..Self::default() }
+    }
+
+    /// Panics if a path is not UTF-8.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a config with UTF-8 paths can be written as TOML")
+    }
+
+    fn check(&self, cluster: &Cluster) -> Result<(), String> {
+        // The names in [dial] are not checked, since they may be of nodes that will be added later.
+        self.dial.values().try_for_each(|address| check_address(address))?;
+        cluster.nodes().try_for_each(|(_, node)| check_address(&node.address))?;
+        if self.threads.is_some_and(|threads| !(1..=64).contains(&threads)) {
+            return Err("threads must be from 1 to 64".into());
+        }
+        if self.max_clients.is_some_and(|clients| !(1..=10_000_000).contains(&clients)) {
+            return Err("max_clients must be from 1 to 10000000".into());
+        }
+        match (&cluster.authority, &self.tls) {
+            (Some(_), None) => {
+                return Err("the cluster uses TLS, so [tls] needs a certificate and a key".into());
+            }
+            (None, Some(_)) => return Err("[tls] is set, but the cluster file names no authority".into()),
+            _ => {}
+        }
+        self.storage.check().map_err(|mistake| format!("[storage] {mistake}"))?;
+        self.tuning.check().map_err(|mistake| format!("[tuning] {mistake}"))
+    }
+}
+
+impl StorageConfig {
+    pub(crate) fn options(&self) -> Options {
+        let usual = Options::default();
+        Options {
+            segment_bytes: self.segment_bytes.unwrap_or(usual.segment_bytes),
+            cache_bytes: self.cache_bytes.unwrap_or(usual.cache_bytes),
+            reserve_bytes: self.reserve_bytes.unwrap_or(usual.reserve_bytes),
+            max_bytes: self.max_bytes,
+            retain_bytes: self.retain_bytes,
+            retain_age: self.retain_age,
+        }
+    }
+
+    fn check(&self) -> Result<(), String> {
+        if self.segment_bytes.is_some_and(|bytes| !(4 << 10..=2 << 30).contains(&bytes)) {
+            Err("segment_bytes must be from 4KiB to 2GiB".into())
+        } else if self.max_bytes.is_some_and(|max_bytes| max_bytes <= self.reserve_bytes.unwrap_or(0)) {
+            Err("max_bytes leaves no room above reserve_bytes".into())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Settings {
+    pub fn load(path: &Path) -> Result<Self, NodeError> {
+        let mut config: NodeConfig =
+            toml::from_str(&read_text(path)?).map_err(|error| NodeError::mistake(path, error))?;
+        let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
+        for named in [&mut config.cluster, &mut config.data].into_iter().chain(&mut config.tokens).chain(tls)
+        {
+            *named = beside(path, named);
+        }
+        let mut cluster = read_cluster(&config.cluster)?;
+        cluster.authority = cluster.authority.map(|authority| beside(&config.cluster, &authority));
+        let Some((origin, info)) = cluster.nodes().find(|(_, node)| node.name == config.name) else {
+            let names: Vec<_> = cluster.nodes().map(|(_, node)| node.name.as_str()).collect();
+            let mistake = format!("the cluster has no node {:?}; it has {}", config.name, names.join(", "));
+            return Err(NodeError::mistake(path, mistake));
+        };
+        config.check(&cluster).map_err(|mistake| NodeError::mistake(path, mistake))?;
+        Ok(Self { origin, info: info.clone(), config, cluster })
+    }
+}
+
+pub(crate) fn read_cluster(path: &Path) -> Result<Cluster, NodeError> {
+    Cluster::parse(&read_text(path)?).map_err(|error| NodeError::mistake(path, error))
+}
+
+pub(crate) fn check_address(address: &str) -> Result<(), String> {
+    match address.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(()),
+        _ => Err(format!("the address {address:?} should look like host:port")),
+    }
+}
+
+fn beside(file: &Path, named: &Path) -> PathBuf {
+    file.parent().unwrap_or(Path::new("")).join(named)
+}
+
+fn size<'de, D: Deserializer<'de>>(input: D) -> Result<Option<u64>, D::Error> {
+    ByteSize::deserialize(input).map(|size| Some(size.as_u64()))
+}
+
+fn is_default<T: Default + Serialize>(table: &T) -> bool {
+    toml::to_string(table) == toml::to_string(&T::default())
+}

@@ -1,0 +1,38 @@
+//! What all of a node's threads share.
+
+use std::sync::atomic::AtomicBool;
+
+use sennit_wire::{Cluster, NodeInfo, Origin, RunId};
+use tokio::sync::watch;
+
+use crate::engine::inbox::Inbox;
+use crate::metrics::Metrics;
+use crate::net::switchboard::Switchboard;
+use crate::peer::directory::Directory;
+use crate::security::tls::Tls;
+use crate::security::tokens::Tokens;
+
+pub struct Host {
+    pub cluster: Cluster,
+    pub origin: Origin,
+    pub me: NodeInfo,
+    pub run: RunId,
+    /// The way to the engine.
+    pub inbox: Inbox,
+    /// The way to the network threads.
+    pub switchboard: Switchboard,
+    pub directory: Directory,
+    pub tls: Option<Tls>,
+    pub tokens: Tokens,
+    pub metrics: Metrics,
+    /// Set once the node has begun to hand over its lanes.
+    pub leaving: AtomicBool,
+    /// Set when every thread should end.
+    pub stopping: watch::Sender<bool>,
+}
+
+impl Host {
+    pub async fn stopped(&self) {
+        self.stopping.subscribe().wait_for(|stopping| *stopping).await.ok();
+    }
+}

@@ -1,0 +1,75 @@
+//! `POST /v1/append`, and the keys that make it safe to repeat.
+
+use std::error::Error;
+
+use axum::Json;
+use axum::body::{Body, Bytes, to_bytes};
+use axum::extract::Query;
+use axum::extract::rejection::QueryRejection;
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use http_body_util::LengthLimitError;
+use sennit::{AppendKey, Refusal};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use super::CALLER_TIMEOUT;
+use super::caller::Caller;
+use super::problem::Problem;
+
+const MAX_KEY_BYTES: usize = 1024;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    shards: String,
+    context: Option<String>,
+}
+
+pub async fn append(
+    caller: Caller,
+    parameters: Result<Query<Parameters>, QueryRejection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Value>, Problem> {
+    let key = headers.get("idempotency-key");
+    let attempt = async {
+        let data = read_entry(body, caller.gateway.host.cluster.max_entry_bytes).await?;
+        let Query(Parameters { shards, context }) = parameters?;
+        let (shards, key) = (caller.shards(&shards)?, key.map(parse_key).transpose()?);
+        let session = caller.session(context.as_deref()).await?;
+        let stamp = match (key, &shards[..]) {
+            (Some(key), _) => session.append_keyed(&key, shards, data).await?,
+            (None, [shard]) => session.append(*shard, data).await?,
+            (None, _) => session.append_atomic(shards, data).await?,
+        };
+        Ok(Json(json!({ "stamp": stamp.to_string(), "context": session.context().to_string() })))
+    };
+    attempt.await.map_err(|problem: Problem| problem.of_append(key.is_some()))
+}
+
+pub async fn new_key(caller: Caller) -> Result<Json<Value>, Problem> {
+    Ok(Json(json!({ "key": caller.client().await?.new_key().to_string() })))
+}
+
+async fn read_entry(body: Body, limit_bytes: u32) -> Result<Bytes, Problem> {
+    match timeout(CALLER_TIMEOUT, to_bytes(body, limit_bytes as usize)).await {
+        Ok(Ok(data)) => Ok(data),
+        Ok(Err(error)) if error.source().is_some_and(|cause| cause.is::<LengthLimitError>()) => {
+            Err(Refusal::TooLarge { limit_bytes: limit_bytes.into() }.into())
+        }
+        Ok(Err(error)) => Err(Problem::bad_request(format!("the body was cut short: {error}"))),
+        Err(_) => {
+            Err(Problem::new(StatusCode::REQUEST_TIMEOUT, "slow_body", "the body took too long to arrive"))
+        }
+    }
+}
+
+/// A damaged key of ours is an error, since as a name it would append a second time.
+fn parse_key(header: &HeaderValue) -> Result<AppendKey, Problem> {
+    match header.to_str().map(|text| text.trim_matches('"')) {
+        Ok(minted) if minted.starts_with("k1-") => Ok(minted.parse()?),
+        Ok(name) if (1..=MAX_KEY_BYTES).contains(&name.len()) => Ok(AppendKey::from_name(name)),
+        _ => Err(Problem::bad_request("an Idempotency-Key is 1 to 1024 ASCII characters")),
+    }
+}

@@ -1,0 +1,110 @@
+//! Who is asking, and the SDK client that acts for them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::FromRequestParts;
+use axum::http::HeaderMap;
+use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
+use parking_lot::Mutex;
+use sennit::{Client, ClientOptions, Refusal, Session, Shard};
+use sennit_wire::ShardRanges;
+use tokio::sync::OnceCell;
+
+use super::Gateway;
+use super::problem::Problem;
+use crate::host::Host;
+use crate::security::pass::Pass;
+use crate::security::tokens::Fingerprint;
+
+/// Shorter than the patience of most proxies, so that the caller hears our answer and not theirs.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How far each reader fetches ahead.
+const READER_BYTES: usize = 2 << 20;
+
+/// One client for each token in use, so that all of its requests share connections and batches.
+#[derive(Default)]
+pub struct Sdk {
+    clients: Mutex<BTreeMap<Fingerprint, Arc<OnceCell<Client>>>>,
+}
+
+impl Sdk {
+    pub fn forget_revoked(&self, host: &Host) {
+        self.clients.lock().retain(|fingerprint, _| host.tokens.honours(fingerprint));
+    }
+}
+
+/// A request with a token that is in force, or any request to a node that asks for none.
+#[derive(Clone)]
+pub struct Caller {
+    pub gateway: Arc<Gateway>,
+    pub pass: Pass,
+    token: Option<String>,
+}
+
+impl Caller {
+    pub fn identify(gateway: &Arc<Gateway>, headers: &HeaderMap) -> Result<Self, Problem> {
+        let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+        let bearer = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+        let token = bearer.map(|(_, token)| token.trim()).filter(|_| gateway.host.tokens.are_required());
+        let pass = gateway.host.tokens.admit(token).ok_or_else(Problem::unauthenticated)?;
+        Ok(Self { gateway: gateway.clone(), pass, token: token.map(Into::into) })
+    }
+
+    pub async fn client(&self) -> Result<Client, Problem> {
+        let cell = self.gateway.sdk.clients.lock().entry(self.pass.fingerprint).or_default().clone();
+        cell.get_or_try_init(|| Client::connect(self.options())).await.cloned().map_err(Problem::unavailable)
+    }
+
+    /// A session for this request alone, which has seen all that the context has.
+    pub async fn session(&self, context: Option<&str>) -> Result<Session, Problem> {
+        let context = context.map(str::parse).transpose()?;
+        let session = self.client().await?.session();
+        if let Some(context) = context {
+            session.follow(&context).await?;
+        }
+        Ok(session)
+    }
+
+    /// Spells out a list such as `3,7,10-19`. It has no more than the cluster has shards.
+    pub fn shards(&self, list: &str) -> Result<Vec<Shard>, Problem> {
+        let (ranges, count) = (list.parse::<ShardRanges>()?, self.gateway.host.cluster.shards);
+        if ranges.is_all() {
+            return Ok((0..count).map(Shard).collect());
+        }
+        if let Some((_, last)) = ranges.0.iter().find(|(_, last)| last.0 >= count) {
+            return Err(Refusal::UnknownShard(*last).into());
+        }
+        let mut shards = ranges.0.iter().flat_map(|(first, last)| first.0..=last.0).map(Shard);
+        let listed = shards.by_ref().take(count as usize).collect();
+        if shards.next().is_some() {
+            Err(Problem::bad_request("the list repeats shards"))
+        } else {
+            Ok(listed)
+        }
+    }
+
+    fn options(&self) -> ClientOptions {
+        let host = &self.gateway.host;
+        let region = &host.cluster.region(host.origin).expect("a node is in its own cluster").name;
+        let mut options = ClientOptions::new(host.cluster.clone()).region(region).timeout(REQUEST_TIMEOUT);
+        for (node, address) in host.directory.detours() {
+            options = options.dial(node, address);
+        }
+        if let Some(token) = &self.token {
+            options = options.token(token);
+        }
+        options.tune(|tuning| tuning.reader_bytes = READER_BYTES)
+    }
+}
+
+impl<State: Sync> FromRequestParts<State> for Caller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &State) -> Result<Self, Problem> {
+        parts.extensions.remove().unwrap_or_else(|| Err(Problem::unauthenticated()))
+    }
+}

@@ -1,0 +1,79 @@
+//! `/healthz`, `/readyz` and `/metrics`.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use sennit_wire::Report;
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use super::Gateway;
+use super::caller::Caller;
+use super::problem::Problem;
+use crate::process;
+
+/// Anyone may ask for health, so the engine is troubled at most this often.
+const FRESH_FOR: Duration = Duration::from_millis(100);
+
+const ENGINE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A write that takes this long means that the disk has hung.
+const HUNG_MS: u64 = 30_000;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(Default)]
+pub struct Health {
+    newest: Mutex<Option<(Instant, Arc<Report>)>>,
+}
+
+async fn report(gateway: &Gateway) -> Result<Arc<Report>, Problem> {
+    let ask = async {
+        let mut newest = gateway.health.newest.lock().await;
+        if newest.as_ref().is_none_or(|(at, _)| at.elapsed() > FRESH_FOR) {
+            let mut report = gateway.host.inbox.ask_for_report().await?;
+            process::describe(&mut report);
+            *newest = Some((Instant::now(), Arc::new(report)));
+        }
+        newest.as_ref().map(|(_, report)| report.clone())
+    };
+    timeout(ENGINE_TIMEOUT, ask)
+        .await
+        .ok()
+        .flatten()
+        .ok_or_else(|| Problem::unavailable("the server is not answering"))
+}
+
+/// Fails only if restarting the process might help.
+pub async fn alive(State(gateway): State<Arc<Gateway>>) -> Result<&'static str, Problem> {
+    if report(&gateway).await?.disk.busy_ms < HUNG_MS {
+        Ok("ok\n")
+    } else {
+        Err(Problem::unavailable("the disk has hung"))
+    }
+}
+
+/// It does not wait for history to be filled in, nor for other regions.
+pub async fn ready(State(gateway): State<Arc<Gateway>>) -> Result<&'static str, Problem> {
+    let report = report(&gateway).await?;
+    if gateway.host.leaving.load(Ordering::Relaxed) {
+        Err(Problem::unavailable("the node is shutting down"))
+    } else if report.routes.lanes.is_empty()
+        || report.controller.leader.is_none() && report.replicas.is_empty()
+    {
+        Err(Problem::unavailable("the node has not joined its region yet"))
+    } else if report.replicas.iter().any(|replica| replica.waiting.is_some()) {
+        Err(Problem::unavailable("one of the node's lanes is not serving yet"))
+    } else {
+        Ok("ready\n")
+    }
+}
+
+pub async fn metrics(State(gateway): State<Arc<Gateway>>, _: Caller) -> Result<impl IntoResponse, Problem> {
+    let (host, report) = (&gateway.host, Arc::unwrap_or_clone(report(&gateway).await?));
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], host.metrics.render(&host.cluster, host.origin, report)))
+}

@@ -1,0 +1,155 @@
+//! Failures, as status codes and JSON. Only 504 and 410 leave an append's fate in doubt.
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::http::header::WWW_AUTHENTICATE;
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use sennit::{AppendError, ContextError, ReadError, Refusal, Refused, Unknown};
+use sennit_wire::Malformed;
+use serde::Serialize;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Problem {
+    #[serde(skip)]
+    status: StatusCode,
+    error: &'static str,
+    message: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    outcome: Option<Outcome>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Outcome {
+    Refused,
+    Unknown,
+}
+
+impl Problem {
+    pub fn new(status: StatusCode, error: &'static str, message: impl Display) -> Self {
+        Self { status, error, message: message.to_string(), outcome: None }
+    }
+
+    pub fn bad_request(message: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "bad_request", message)
+    }
+
+    pub fn unavailable(message: impl Display) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+    }
+
+    pub fn unauthenticated() -> Self {
+        let message = "the token is missing, unknown or revoked; send it as `Authorization: Bearer TOKEN`";
+        Self::new(StatusCode::UNAUTHORIZED, "unauthenticated", message)
+    }
+
+    pub fn crowded() -> Self {
+        Self::new(
+            StatusCode::TOO_MANY_REQUESTS,
+            "crowded",
+            "this node has too many HTTP callers; try another",
+        )
+    }
+
+    /// Says what this means for an append. A keyed append that never reached its lane may be a
+    /// retry of one that did, so it is not called refused.
+    pub fn of_append(self, is_keyed: bool) -> Self {
+        match self.status {
+            StatusCode::SERVICE_UNAVAILABLE if is_keyed => {
+                Self { status: StatusCode::GATEWAY_TIMEOUT, outcome: Some(Outcome::Unknown), ..self }
+            }
+            StatusCode::GATEWAY_TIMEOUT | StatusCode::GONE => {
+                Self { outcome: Some(Outcome::Unknown), ..self }
+            }
+            _ => Self { outcome: Some(Outcome::Refused), ..self },
+        }
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(&self)).into_response();
+        if self.status == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        let (status, error) = match refusal {
+            Refusal::UnknownShard(_) => (StatusCode::BAD_REQUEST, "unknown_shard"),
+            Refusal::UnknownContext => (StatusCode::BAD_REQUEST, "bad_context"),
+            Refusal::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
+            Refusal::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
+            Refusal::DiskFull => (StatusCode::INSUFFICIENT_STORAGE, "disk_full"),
+            _ => return Self::bad_request(refusal),
+        };
+        Self::new(status, error, refusal)
+    }
+}
+
+impl From<AppendError> for Problem {
+    fn from(error: AppendError) -> Self {
+        match error {
+            AppendError::Refused(Refused::Because(refusal)) => refusal.into(),
+            AppendError::Refused(why @ Refused::NeverSent(_)) => Self::unavailable(why),
+            AppendError::Refused(why) => Self::bad_request(why),
+            AppendError::Unknown(Unknown::TooOld) => Self::new(StatusCode::GONE, "too_old", error),
+            AppendError::Unknown(_) => Self::new(StatusCode::GATEWAY_TIMEOUT, "unknown", error),
+        }
+    }
+}
+
+impl From<ContextError> for Problem {
+    fn from(error: ContextError) -> Self {
+        let message = format!("the context cannot be used: {error}");
+        match error {
+            ContextError::Refused(refusal) => refusal.into(),
+            ContextError::Unavailable => Self::unavailable(message),
+            ContextError::NotYetHere { .. } => {
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_yet_here", message)
+            }
+            ContextError::OtherCluster | ContextError::Forged(_) => {
+                Self::new(StatusCode::BAD_REQUEST, "bad_context", message)
+            }
+        }
+    }
+}
+
+impl From<ReadError> for Problem {
+    fn from(error: ReadError) -> Self {
+        let (status, code) = match &error {
+            ReadError::Refused(refusal) => return (*refusal).into(),
+            ReadError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
+            ReadError::UnknownShard(_) => (StatusCode::BAD_REQUEST, "unknown_shard"),
+            ReadError::NoShards | ReadError::UnknownStamp(_) => (StatusCode::BAD_REQUEST, "bad_request"),
+            ReadError::Trimmed { .. } => (StatusCode::GONE, "trimmed"),
+            ReadError::Corrupt(_) => (StatusCode::BAD_GATEWAY, "corrupt"),
+            ReadError::Bookmark(ContextError::NotYetHere { .. }) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "not_yet_here")
+            }
+            ReadError::Bookmark(ContextError::Unavailable) | ReadError::Unavailable(_) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
+            }
+            ReadError::Bookmark(_) | ReadError::OtherShards => (StatusCode::BAD_REQUEST, "bad_bookmark"),
+        };
+        Self::new(status, code, error)
+    }
+}
+
+impl From<Malformed> for Problem {
+    fn from(Malformed(complaint): Malformed) -> Self {
+        Self::bad_request(complaint)
+    }
+}
+
+impl From<QueryRejection> for Problem {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::bad_request(rejection.body_text())
+    }
+}

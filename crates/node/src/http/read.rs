@@ -1,0 +1,140 @@
+//! `GET /v1/read`, a page at a time, and `GET /v1/follow`, as server-sent events.
+
+use axum::Json;
+use axum::extract::Query;
+use axum::extract::rejection::QueryRejection;
+use axum::http::HeaderMap;
+use axum::response::IntoResponse;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use futures::{StreamExt, stream};
+use sennit::{Entry, Reader, Refusal, Session, Start, Until};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
+
+use super::caller::Caller;
+use super::problem::Problem;
+use crate::security::tokens::RELOAD_INTERVAL;
+
+const USUAL_PAGE_ENTRIES: usize = 1000;
+const MAX_PAGE_ENTRIES: usize = 10_000;
+
+/// A page ends with the entry that takes it to this size.
+const PAGE_BYTES: usize = 4 << 20;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    shards: String,
+    start: Option<Edge>,
+    bookmark: Option<String>,
+    context: Option<String>,
+    limit: Option<usize>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Edge {
+    Oldest,
+    End,
+}
+
+struct Reading {
+    caller: Caller,
+    session: Session,
+    reader: Reader,
+    _permit: OwnedSemaphorePermit,
+}
+
+pub async fn read(
+    caller: Caller,
+    parameters: Result<Query<Parameters>, QueryRejection>,
+) -> Result<Json<Value>, Problem> {
+    let Query(parameters) = parameters?;
+    let limit = parameters.limit.unwrap_or(USUAL_PAGE_ENTRIES);
+    if !(1..=MAX_PAGE_ENTRIES).contains(&limit) {
+        return Err(Problem::bad_request(format!("limit must be from 1 to {MAX_PAGE_ENTRIES}")));
+    }
+    let mut reading = Reading::open(caller, parameters, Until::End).await?;
+    let (mut entries, mut bytes, mut at_end) = (Vec::new(), 0, false);
+    while !at_end && entries.len() < limit && bytes < PAGE_BYTES {
+        match reading.reader.next().await.transpose()? {
+            Some(entry) => {
+                bytes += entry.data.len();
+                entries.push(reading.describe(&entry));
+            }
+            None => at_end = true,
+        }
+    }
+    let (bookmark, context) = (reading.reader.bookmark().to_string(), reading.session.context().to_string());
+    Ok(Json(json!({ "entries": entries, "bookmark": bookmark, "context": context, "at_end": at_end })))
+}
+
+pub async fn follow(
+    caller: Caller,
+    parameters: Result<Query<Parameters>, QueryRejection>,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, Problem> {
+    let Query(mut parameters) = parameters?;
+    if parameters.limit.is_some() {
+        return Err(Problem::bad_request("following has no limit; close the connection to stop"));
+    }
+    if let Some(last) = headers.get("last-event-id").filter(|last| !last.is_empty()) {
+        parameters.bookmark = Some(String::from_utf8_lossy(last.as_bytes()).into());
+    }
+    let reading = Reading::open(caller, parameters, Until::Forever).await?;
+    // A follower that is cut off before its first entry must still have a place to resume from.
+    let start = Event::default().event("start").id(reading.reader.bookmark().to_string()).data("{}");
+    let rest = stream::unfold(Some(reading), async |reading| {
+        let mut reading = reading?;
+        Some(match reading.next_event().await.transpose()? {
+            Ok(event) => (event, Some(reading)),
+            Err(problem) => (Event::default().event("problem").data(json!(problem).to_string()), None),
+        })
+    });
+    let events = stream::iter([start]).chain(rest).map(Ok::<_, std::convert::Infallible>);
+    Ok(Sse::new(events).keep_alive(KeepAlive::default()))
+}
+
+impl Reading {
+    async fn open(caller: Caller, parameters: Parameters, until: Until) -> Result<Self, Problem> {
+        let shards = caller.shards(&parameters.shards)?;
+        // The nodes would refuse too, but a follower would learn of it only after its 200.
+        if !shards.iter().all(|shard| caller.pass.grants.read.contains(*shard)) {
+            return Err(Refusal::Forbidden.into());
+        }
+        let start = match (parameters.bookmark, parameters.start) {
+            (Some(bookmark), _) => Start::Bookmark(bookmark.parse()?),
+            (None, Some(Edge::End)) => Start::End,
+            (None, Some(Edge::Oldest) | None) => Start::Oldest,
+        };
+        let permit = caller.gateway.readers.clone().try_acquire_owned().map_err(|_| Problem::crowded())?;
+        let session = caller.session(parameters.context.as_deref()).await?;
+        let reader = session.read(shards, start, until).await?;
+        Ok(Self { caller, session, reader, _permit: permit })
+    }
+
+    async fn next_event(&mut self) -> Result<Option<Event>, Problem> {
+        while self.caller.gateway.host.tokens.honours(&self.caller.pass.fingerprint) {
+            let Ok(next) = timeout(RELOAD_INTERVAL, self.reader.next()).await else { continue };
+            return Ok(next.transpose()?.map(|entry| {
+                let mut described = self.describe(&entry);
+                described["context"] = self.session.context().to_string().into();
+                Event::default().id(self.reader.bookmark().to_string()).data(described.to_string())
+            }));
+        }
+        Err(Problem::unauthenticated())
+    }
+
+    fn describe(&self, entry: &Entry) -> Value {
+        let (field, data) = match str::from_utf8(&entry.data) {
+            Ok(text) => ("data", text.to_owned()),
+            Err(_) => ("data_base64", BASE64_STANDARD.encode(&entry.data)),
+        };
+        let origin = self.session.client().region_name(entry.origin());
+        json!({ "origin": origin, "stamp": entry.stamp.to_string(), "shards": entry.shards(), field: data })
+    }
+}

@@ -1,0 +1,29 @@
+//! A Sennit server: the sockets, threads and disks around the pure [`sennit_protocol::Server`].
+//!
+//! ```text
+//!            ┌▶ net-N    clients, and records to peers ─┐           ┌▶ disk-log
+//! door ──────┼▶ control  heartbeats and Raft ───────────┼▶ engine ──┼▶ disk-background
+//! TLS, Hello └▶ bulk-N   shipping and repair ───────────┘  Server   └▶ disk-read-N
+//! ```
+//!
+//! Each name is a thread. Waking one costs more than anything else here, so every hand-over carries
+//! all that is ready: a whole read on the way in, and a whole round on the way out.
+
+mod config;
+mod engine;
+mod error;
+mod host;
+mod http;
+mod metrics;
+mod net;
+mod node;
+mod peer;
+mod process;
+pub mod provision;
+mod security;
+
+pub use config::{LogFormat, NodeConfig, StorageConfig, TlsConfig};
+pub use error::NodeError;
+pub use node::Node;
+pub use process::run;
+pub use security::tokens::{TokenEntry, TokensFile};

@@ -1,0 +1,230 @@
+//! Every metric, declared in one place. `deploy/alerts.yml` says which to watch.
+//!
+//! Most are read from the server's [`Report`] at each scrape, so they cost nothing in between.
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use sennit_wire::{AppendId, Cluster, CopyReport, Lane, Origin, Receipt, Report, Request, Response};
+
+use crate::engine::wall_ms;
+
+/// A connection times an append at most this often, and times at most so many at once.
+const TIMING_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_STOPWATCHES: usize = 16;
+
+/// What the network threads count for themselves.
+pub struct Metrics {
+    pub clients: Gauge,
+    pub rejected: Counter,
+    pub forbidden: Counter,
+    pub dropped: Counter,
+    append_seconds: Histogram,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            clients: Gauge::default(),
+            rejected: Counter::default(),
+            forbidden: Counter::default(),
+            dropped: Counter::default(),
+            append_seconds: Histogram::new(exponential_buckets(0.000_156_25, 2.0, 16)),
+        }
+    }
+}
+
+impl Metrics {
+    /// The page that Prometheus scrapes.
+    pub fn render(&self, cluster: &Cluster, origin: Origin, report: Report) -> String {
+        let scrape = Scrape { cluster: cluster.clone(), report };
+        let labels = [("region".into(), scrape.region_name(origin).into())];
+        let mut registry = Registry::with_prefix_and_labels("sennit", labels.into_iter());
+        registry.register("clients", "Clients connected", self.clients.clone());
+        registry.register("rejected_connections", "Callers turned away at the door", self.rejected.clone());
+        registry.register(
+            "forbidden_requests",
+            "Requests that a token did not grant",
+            self.forbidden.clone(),
+        );
+        registry.register(
+            "dropped_peer_messages",
+            "Messages for a link that was down or full",
+            self.dropped.clone(),
+        );
+        registry.register(
+            "append_seconds",
+            "From an append's arrival to its acknowledgement, sampled",
+            self.append_seconds.clone(),
+        );
+        registry.register_collector(Box::new(scrape));
+        let mut page = String::new();
+        text::encode(&mut page, &registry).expect("writing to a string cannot fail");
+        page
+    }
+}
+
+type RegionGauge = fn(&Report, Origin) -> f64;
+
+#[derive(Debug)]
+struct Scrape {
+    cluster: Cluster,
+    report: Report,
+}
+
+impl Scrape {
+    fn counters(&self) -> [(&str, &str, f64); 12] {
+        let Report { totals, disk, cpu_ms, .. } = &self.report;
+        [
+            ("entries", "Entries stamped by this node's heads", totals.entries as f64),
+            ("entry_bytes", "Bytes of those entries", totals.entry_bytes as f64),
+            ("atomic_entries", "Atomic entries among them", totals.atomic_entries as f64),
+            ("refusals", "Appends refused", totals.refusals as f64),
+            ("duplicates", "Retries answered without appending", totals.duplicates as f64),
+            ("read_bytes", "Bytes sent to readers", totals.read_bytes as f64),
+            ("shipped_bytes", "Bytes sent to other regions", totals.shipped_bytes as f64),
+            ("generations", "Generations opened as a head", totals.generations as f64),
+            ("disk_written_bytes", "Bytes written to disk", disk.written_bytes as f64),
+            ("disk_syncs", "Syncs of the disk", disk.syncs as f64),
+            ("disk_damage", "Places found damaged", disk.damage_found as f64),
+            ("cpu_seconds", "Processor time used", seconds(*cpu_ms)),
+        ]
+    }
+
+    fn gauges(&self) -> [(&str, &str, f64); 12] {
+        let Report { disk, replicas, routes, controller, peak_rss_bytes, .. } = &self.report;
+        let wanted = usize::from(controller.replicas_wanted);
+        let short = routes.lanes.iter().filter(|route| route.replicas.len() < wanted).count();
+        let slots = replicas.iter().flat_map(|replica| &replica.slots);
+        let waiting = replicas.iter().filter(|replica| replica.waiting.is_some()).count();
+        [
+            ("replicas", "Lanes that this node holds", replicas.len() as f64),
+            ("heads", "Lanes that it leads", replicas.iter().filter(|replica| replica.head).count() as f64),
+            (
+                "learners",
+                "Its lanes with history still to fill in",
+                replicas.iter().filter(|replica| replica.learner).count() as f64,
+            ),
+            ("waiting_replicas", "Its lanes that are not serving", waiting as f64),
+            ("under_replicated_lanes", "The region's lanes with too few replicas", short as f64),
+            (
+                "controller_has_leader",
+                "Whether a controller is in charge",
+                controller.leader.is_some().into(),
+            ),
+            (
+                "oldest_slot_seconds",
+                "The age of the oldest tentative slot",
+                seconds(slots.map(|slot| slot.age_ms).max().unwrap_or(0)),
+            ),
+            ("disk_used_bytes", "The size of the log", disk.used_bytes as f64),
+            ("disk_free_bytes", "Room left for it", disk.free_bytes as f64),
+            ("disk_full", "Whether appends are refused for want of space", disk.full.into()),
+            ("disk_busy_seconds", "How long the write in progress has taken", seconds(disk.busy_ms)),
+            ("peak_memory_bytes", "The most memory that the process has held", *peak_rss_bytes as f64),
+        ]
+    }
+
+    /// These have a value for each other region, under the label `from`.
+    fn region_gauges(&self) -> [(&str, &str, RegionGauge); 3] {
+        [
+            ("region_reachable", "Whether the other region answers", |report, from| {
+                report.regions.iter().any(|region| region.origin == from && region.reachable).into()
+            }),
+            ("lag_seconds", "How far this node's worst lane is behind the other region", |report, from| {
+                seconds(copies(report, from).map(lag_ms).max().unwrap_or(0))
+            }),
+            ("lag_entries", "Entries known to exist there that this node's heads lack", |report, from| {
+                copies(report, from)
+                    .map(|copy| copy.offered.entries.saturating_sub(copy.tip.entries))
+                    .sum::<u64>() as f64
+            }),
+        ]
+    }
+
+    fn region_name(&self, origin: Origin) -> String {
+        self.cluster.region(origin).map_or_else(|| origin.to_string(), |region| region.name.clone())
+    }
+}
+
+impl Collector for Scrape {
+    fn encode(&self, mut page: DescriptorEncoder) -> fmt::Result {
+        for (name, help, value) in self.counters() {
+            ConstCounter::new(value).encode(page.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Counter,
+            )?)?;
+        }
+        for (name, help, value) in self.gauges() {
+            ConstGauge::new(value).encode(page.encode_descriptor(name, help, None, MetricType::Gauge)?)?;
+        }
+        for (name, help, value) in self.region_gauges() {
+            let mut family = page.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            for region in self.report.regions.iter().filter(|region| !region.retired) {
+                let labels = [("from", self.region_name(region.origin))];
+                ConstGauge::new(value(&self.report, region.origin)).encode(family.encode_family(&labels)?)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn copies(report: &Report, from: Origin) -> impl Iterator<Item = &CopyReport> {
+    let heads = report.replicas.iter().filter(|replica| replica.head);
+    heads.flat_map(|head| &head.copies).filter(move |copy| copy.origin == from)
+}
+
+/// With no source answering, anything since the copy's last record may be missing.
+fn lag_ms(copy: &CopyReport) -> u64 {
+    let newest_ms = if copy.source.is_some() { copy.offered.wall_ms } else { wall_ms() };
+    if copy.tip.wall_ms == 0 { 0 } else { newest_ms.saturating_sub(copy.tip.wall_ms) }
+}
+
+fn seconds(milliseconds: u64) -> f64 {
+    milliseconds as f64 / 1000.0
+}
+
+/// The appends that are being timed on one connection.
+#[derive(Default)]
+pub struct Stopwatches {
+    running: Vec<(Lane, AppendId, Instant)>,
+    last_started: Option<Instant>,
+}
+
+impl Stopwatches {
+    pub fn start(&mut self, request: &Request) {
+        if let Request::Append(append) = request
+            && let now = Instant::now()
+            && self.last_started.is_none_or(|last| now - last >= TIMING_INTERVAL)
+        {
+            // The oldest are kept, so that a stall is measured, unless they will never be answered.
+            self.running.retain(|(_, _, started)| now - *started < Duration::from_secs(60));
+            if self.running.len() < MAX_STOPWATCHES {
+                self.running.push((append.lane, append.id, now));
+            }
+            self.last_started = Some(now);
+        }
+    }
+
+    pub fn stop(&mut self, response: &Response, metrics: &Metrics) {
+        self.running.retain(|(timed_lane, timed, started)| match response {
+            Response::Receipt { lane, id, receipt } if (lane, id) == (timed_lane, timed) => {
+                if let Receipt::Stamped(_) = receipt {
+                    metrics.append_seconds.observe(started.elapsed().as_secs_f64());
+                }
+                false
+            }
+            Response::Retry { lane } => lane != timed_lane,
+            _ => true,
+        });
+    }
+}

@@ -1,0 +1,98 @@
+//! A socket that one task reads and writes at the same time, and the ways in which that can end.
+
+use std::cell::{RefCell, RefMut};
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use sennit_wire::frame::{Framer, PREFIX_BYTES, Prefix};
+use sennit_wire::{MAX_HELLO_BYTES, Malformed, Rejection, Wire};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::time::error::Elapsed;
+
+use super::outbox::Outbox;
+use super::socket::Socket;
+
+/// Why a connection is of no more use.
+#[derive(Debug, thiserror::Error)]
+pub enum Broken {
+    #[error("the other side closed the connection")]
+    Closed,
+    #[error("the other side fell silent")]
+    Silent,
+    #[error("{0}")]
+    Dropped(&'static str),
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl From<io::Error> for Broken {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe => Self::Closed,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+impl From<Elapsed> for Broken {
+    fn from(_: Elapsed) -> Self {
+        Self::Silent
+    }
+}
+
+pub struct Connection(RefCell<Socket>);
+
+impl Connection {
+    pub fn new(socket: Socket) -> Self {
+        Self(RefCell::new(socket))
+    }
+
+    pub fn socket(&self) -> RefMut<'_, Socket> {
+        self.0.borrow_mut()
+    }
+
+    pub fn into_socket(self) -> Socket {
+        self.0.into_inner()
+    }
+
+    /// Reads one small frame, and not a byte beyond it.
+    pub async fn receive_one(mut self: &Self) -> Result<Bytes, Broken> {
+        let mut prefix = [0; PREFIX_BYTES];
+        self.read_exact(&mut prefix).await?;
+        let prefix = Prefix::parse(&prefix, MAX_HELLO_BYTES)?;
+        let mut message = vec![0; prefix.length];
+        self.read_exact(&mut message).await?;
+        prefix.verify(&message)?;
+        Ok(message.into())
+    }
+
+    pub async fn send_one(&self, message: &impl Wire) -> Result<(), Broken> {
+        let (outbox, mut framer) = (Outbox::default(), Framer::default());
+        framer.push(message);
+        outbox.push(framer.drain());
+        while outbox.bytes() > 0 {
+            outbox.write_to(self).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the other side to close. Closing first, with its bytes unread, would reset the
+    /// connection, and it might never see what it was last told.
+    pub async fn see_off(mut self: &Self) -> io::Result<()> {
+        poll_fn(|cx| Pin::new(&mut *self.socket()).poll_shutdown(cx)).await?;
+        tokio::io::copy(&mut self, &mut tokio::io::sink()).await.map(drop)
+    }
+}
+
+impl AsyncRead for &Connection {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.socket()).poll_read(cx, into)
+    }
+}

@@ -1,0 +1,156 @@
+//! The node's port: TLS, the Hello, and who may come in. Then a connection moves to the thread
+//! that will serve it, so that handshakes delay no one who is already inside.
+
+use std::cell::Cell;
+use std::net::{SocketAddr, TcpListener};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sennit_protocol::{Channel, ConnectionId};
+use sennit_wire::{Caller, Greeting, Hello, NodeId, PROTOCOL_VERSION, Rejection, Wire, take_number};
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{debug, warn};
+
+use super::connection::{Broken, Connection};
+use super::lobby;
+use super::socket::Socket;
+use super::switchboard::Arrival;
+use crate::host::Host;
+use crate::peer::Opening;
+use crate::security::pass::Pass;
+use crate::security::{tls, tokens};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Peers have seats of their own, so that clients cannot crowd them out.
+const MAX_PEER_CONNECTIONS: usize = 8192;
+
+/// Strangers get a warning in the log at most this often.
+const WARNING_INTERVAL: Duration = Duration::from_millis(250);
+
+struct Door {
+    host: Arc<Host>,
+    client_seats: Arc<Semaphore>,
+    peer_seats: Arc<Semaphore>,
+    clients_so_far: Cell<u64>,
+    next_warning: Cell<Instant>,
+}
+
+enum Guest {
+    Client(Pass),
+    Peer(NodeId),
+}
+
+pub async fn serve(host: Arc<Host>, listener: TcpListener, max_clients: usize) {
+    let door = Rc::new(Door {
+        host: host.clone(),
+        client_seats: Arc::new(Semaphore::new(max_clients)),
+        peer_seats: Arc::new(Semaphore::new(MAX_PEER_CONNECTIONS)),
+        clients_so_far: Cell::new(0),
+        next_warning: Cell::new(Instant::now()),
+    });
+    let callers = lobby::run(listener, |tcp, address, place| {
+        let door = door.clone();
+        async move {
+            door.receive(tcp, address).await;
+            drop(place);
+        }
+    });
+    tokio::join!(callers, watch_tokens(&host));
+}
+
+async fn watch_tokens(host: &Host) {
+    while host.tokens.are_required() {
+        sleep(tokens::RELOAD_INTERVAL).await;
+        if host.tokens.reload() {
+            host.switchboard.check_passes().await;
+        }
+    }
+}
+
+impl Door {
+    async fn receive(&self, tcp: TcpStream, address: SocketAddr) {
+        match timeout(HANDSHAKE_TIMEOUT, self.admit(tcp)).await.unwrap_or(Err(Broken::Silent)) {
+            Ok(()) => {}
+            // A peer that dials several times at once hangs up on all but the quickest.
+            Err(Broken::Closed) => debug!(%address, "a caller hung up"),
+            Err(reason) => {
+                self.host.metrics.rejected.inc();
+                if Instant::now() >= self.next_warning.get() {
+                    self.next_warning.set(Instant::now() + WARNING_INTERVAL);
+                    warn!(%address, %reason, "turned a caller away");
+                }
+            }
+        }
+    }
+
+    async fn admit(&self, tcp: TcpStream) -> Result<(), Broken> {
+        let acceptor = self.host.tls.as_ref().map(|tls| &tls.acceptor);
+        let connection = Connection::new(Socket::accept(tcp, acceptor).await?);
+        let judgement = match connection.receive_one().await {
+            Ok(hello) => self.judge(hello, &connection.socket()),
+            Err(Broken::Malformed(_)) => Err(Rejection::Malformed),
+            Err(broken) => return Err(broken),
+        };
+        let (guest, seat) = match judgement {
+            Ok(welcome) => welcome,
+            Err(rejection) => {
+                connection.send_one(&Greeting::Rejected(rejection.clone())).await?;
+                timeout(HANDSHAKE_TIMEOUT / 5, connection.see_off()).await.ok();
+                return Err(rejection.into());
+            }
+        };
+        connection.send_one(&Greeting::Welcome).await?;
+        let switchboard = &self.host.switchboard;
+        match guest {
+            Guest::Client(caller) => {
+                let id = ConnectionId(self.clients_so_far.replace(self.clients_so_far.get() + 1));
+                switchboard
+                    .hand_over_client(id, Arrival { socket: connection.into_socket(), caller, seat })
+                    .await;
+            }
+            Guest::Peer(node) => {
+                let caller = Opening::from_bytes(connection.receive_one().await?)?;
+                switchboard
+                    .hand_over_peer(node, Arrival { socket: connection.into_socket(), caller, seat })
+                    .await;
+                switchboard.redial(node, &[Channel::Control, Channel::Data, Channel::Bulk]);
+            }
+        }
+        Ok(())
+    }
+
+    fn judge(&self, hello: Bytes, socket: &Socket) -> Result<(Guest, OwnedSemaphorePermit), Rejection> {
+        let host = &self.host;
+        let version: u32 = take_number(&mut &hello[..]).map_err(|_| Rejection::Malformed)?;
+        if version != PROTOCOL_VERSION {
+            return Err(Rejection::Version(PROTOCOL_VERSION));
+        }
+        let hello = Hello::from_bytes(hello).map_err(|_| Rejection::Malformed)?;
+        if hello.cluster != host.cluster.id {
+            return Err(Rejection::OtherCluster);
+        }
+        let (guest, seats) = match hello.caller {
+            Caller::Client { token } => {
+                let pass = host.tokens.admit(token.as_deref()).ok_or(Rejection::Unauthenticated)?;
+                (Guest::Client(pass), &self.client_seats)
+            }
+            // The cluster file need not list it: a node that was added later is not in this copy.
+            Caller::Node(node) if host.tls.is_none() || tls::is_node(socket.certificate(), node) => {
+                (Guest::Peer(node), &self.peer_seats)
+            }
+            Caller::Node(_) => return Err(Rejection::Unauthenticated),
+        };
+        if hello.layout != host.cluster.layout() {
+            return Err(Rejection::OtherLayout);
+        }
+        if hello.callee != host.me.id {
+            return Err(Rejection::OtherNode(host.me.id));
+        }
+        Ok((guest, seats.clone().try_acquire_owned().map_err(|_| Rejection::Crowded)?))
+    }
+}

@@ -1,0 +1,11 @@
+//! Connections: accepting them, moving frames over them, and the threads that do it.
+
+pub mod client;
+pub mod connection;
+pub mod door;
+pub mod lobby;
+pub mod outbox;
+pub mod receiver;
+pub mod socket;
+pub mod switchboard;
+pub mod worker;

@@ -1,0 +1,115 @@
+//! The frames that wait for one connection. All that has gathered goes in one vectored write.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io::IoSlice;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker, ready};
+
+use bytes::{Buf, Bytes};
+use smallvec::SmallVec;
+use tokio::io::AsyncWrite;
+
+use super::connection::{Broken, Connection};
+use super::socket::Socket;
+
+/// The most slices that a system call takes.
+const MAX_SLICES: usize = 1024;
+
+/// An empty outbox keeps room for no more chunks than this.
+const IDLE_CHUNKS: usize = 64;
+
+#[derive(Default)]
+pub struct Outbox {
+    chunks: RefCell<VecDeque<Bytes>>,
+    bytes: Cell<usize>,
+    /// What TLS has taken but may still hold. It counts as waiting until it has been flushed.
+    unflushed_bytes: Cell<usize>,
+    writer: Cell<Option<Waker>>,
+    closed: Cell<Option<&'static str>>,
+}
+
+impl Outbox {
+    pub fn bytes(&self) -> usize {
+        self.bytes.get()
+    }
+
+    pub fn push(&self, chunks: impl IntoIterator<Item = Bytes>) {
+        if self.is_open() {
+            let count = |chunk: &Bytes| self.bytes.set(self.bytes() + chunk.len());
+            self.chunks.borrow_mut().extend(chunks.into_iter().inspect(count));
+            self.wake_writer();
+        }
+    }
+
+    /// Drops what is waiting, and makes the connection's task end for this reason.
+    pub fn close(&self, reason: &'static str) {
+        self.closed.set(Some(reason));
+        self.chunks.take();
+        self.bytes.set(0);
+        self.wake_writer();
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.closed.get().is_none()
+    }
+
+    /// Waits until there is something to write, or the outbox is closed.
+    pub async fn filled(&self) {
+        poll_fn(|cx| {
+            if self.bytes() > 0 || !self.is_open() {
+                return Poll::Ready(());
+            }
+            self.writer.set(Some(cx.waker().clone()));
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Writes as much as the socket will take. The outbox must be filled. It is safe to cancel.
+    pub async fn write_to(&self, connection: &Connection) -> Result<(), Broken> {
+        poll_fn(|cx| {
+            let polled = self.poll_write(cx, &mut connection.socket());
+            if polled.is_pending() {
+                self.writer.set(Some(cx.waker().clone()));
+            }
+            polled
+        })
+        .await
+    }
+
+    fn poll_write(&self, cx: &mut Context, socket: &mut Socket) -> Poll<Result<(), Broken>> {
+        if let Some(reason) = self.closed.get() {
+            return Poll::Ready(Err(Broken::Dropped(reason)));
+        }
+        if self.unflushed_bytes.get() == 0 {
+            let chunks = self.chunks.borrow();
+            let slices: SmallVec<[_; 16]> =
+                chunks.iter().take(MAX_SLICES).map(|chunk| IoSlice::new(chunk)).collect();
+            self.unflushed_bytes.set(ready!(Pin::new(&mut *socket).poll_write_vectored(cx, &slices))?);
+        }
+        ready!(Pin::new(socket).poll_flush(cx))?;
+        self.advance(self.unflushed_bytes.take());
+        Poll::Ready(Ok(()))
+    }
+
+    fn advance(&self, mut written: usize) {
+        self.bytes.set(self.bytes() - written);
+        let mut chunks = self.chunks.borrow_mut();
+        while let Some(chunk) = chunks.front_mut() {
+            if chunk.len() > written {
+                return chunk.advance(written);
+            }
+            written -= chunk.len();
+            chunks.pop_front();
+        }
+        chunks.shrink_to(IDLE_CHUNKS);
+    }
+
+    fn wake_writer(&self) {
+        if let Some(writer) = self.writer.take() {
+            writer.wake();
+        }
+    }
+}

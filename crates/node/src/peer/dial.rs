@@ -1,0 +1,273 @@
+//! Keeps a link up, and tells the server what becomes of its control connections.
+//!
+//! While a link is down, attempts overlap: a new one starts before the last has failed. Whichever
+//! starts first after a heal gets through, so no one waits out TCP's backoff.
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::future::{pending, poll_fn};
+use std::io::ErrorKind;
+use std::rc::Rc;
+use std::time::Duration;
+
+use sennit_protocol::{Channel, Input};
+use sennit_wire::{Caller, Greeting, Hello, MAX_HELLO_BYTES, PROTOCOL_VERSION, Wire};
+use tokio::net::TcpStream;
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{info, warn};
+
+use super::link::{Carrier, Link};
+use super::{PULSE_INTERVAL, Pulse};
+use crate::net::connection::{Broken, Connection};
+use crate::net::receiver::Receiver;
+use crate::net::socket::Socket;
+use crate::security::tls;
+
+const ATTEMPT_INTERVAL: Duration = Duration::from_millis(125);
+
+/// However often the dialler is stirred, it rests this long between attempts.
+const REST: Duration = Duration::from_millis(10);
+
+/// For connecting, and again for the greeting.
+const STEP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Enough for every attempt to run its course, with some to spare for widening.
+const MAX_ATTEMPTS: usize = 48;
+
+/// A node that answers and says no is asked again only this often.
+const REJECTED_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A connection that brings no pulse, or delivers nothing, for this long is dropped.
+const SILENCE: Duration = Duration::from_millis(1500);
+
+struct Dialler {
+    link: Rc<Link>,
+    attempts: Cell<usize>,
+    /// Whether to send without waiting for the greeting. Not after a connection was accepted and
+    /// then ignored, by a proxy or a paused process: messages are safer in the queue.
+    hopeful: Cell<bool>,
+    rejected: Cell<bool>,
+    was_cut: Cell<bool>,
+    /// How long the last connection took to be greeted.
+    setup: Cell<Duration>,
+    /// What was last logged, so that it is not logged at every attempt.
+    complaint: RefCell<String>,
+}
+
+pub async fn keep_up(link: Rc<Link>) {
+    let dialler = Rc::new(Dialler {
+        link: link.clone(),
+        attempts: Cell::new(0),
+        hopeful: Cell::new(true),
+        rejected: Cell::new(false),
+        was_cut: Cell::new(false),
+        setup: Cell::default(),
+        complaint: RefCell::default(),
+    });
+    let mut roused = Instant::now();
+    loop {
+        link.drop_stale_messages();
+        let (attempts, pause) = match link.shortfall() {
+            0 => {
+                link.stir.notified().await;
+                continue;
+            }
+            _ if dialler.rejected.get() => (1, REJECTED_INTERVAL),
+            _ if !link.is_up() => (1, ATTEMPT_INTERVAL),
+            shortfall => (shortfall, ATTEMPT_INTERVAL + 2 * dialler.setup.get()),
+        };
+        if roused.elapsed() > SILENCE {
+            roused = Instant::now();
+            dialler.rouse_other_channels();
+        }
+        for _ in 0..attempts.min(MAX_ATTEMPTS - dialler.attempts.get()) {
+            dialler.attempts.set(dialler.attempts.get() + 1);
+            spawn_local(dialler.clone().run_connection());
+        }
+        sleep(REST).await;
+        timeout(pause - REST, link.stir.notified()).await.ok();
+    }
+}
+
+impl Dialler {
+    async fn run_connection(self: Rc<Self>) {
+        let began = Instant::now();
+        let attempt = self.attempt().await;
+        self.attempts.set(self.attempts.get() - 1);
+        let (connection, early) = match attempt {
+            Ok(greeted) => greeted,
+            Err(broken) => return self.handle_failure(&broken),
+        };
+        let was_up = self.link.is_up();
+        if let Some(carrier) = self.link.carry(early) {
+            self.setup.set(began.elapsed());
+            if !was_up {
+                self.handle_up();
+            }
+            let Err(broken) = tokio::select! {
+                biased;
+                ended = self.send(&carrier, &connection) => ended,
+                ended = self.heed_pulses(&carrier, &connection) => ended,
+            };
+            self.link.lose(&carrier);
+            self.handle_loss(&broken);
+        }
+        connection.into_socket().reset();
+    }
+
+    /// Returns a greeted connection, and its carrier if it is already carrying messages.
+    async fn attempt(&self) -> Result<(Connection, Option<Rc<Carrier>>), Broken> {
+        let connection = self.call().await?;
+        let early = self.hopeful.replace(false).then(|| self.link.carry_early()).flatten();
+        let send_early = async {
+            match &early {
+                Some(carrier) => self.send(carrier, &connection).await,
+                None => pending().await,
+            }
+        };
+        let greeting = async {
+            match Greeting::from_bytes(timeout(STEP_TIMEOUT, connection.receive_one()).await??)? {
+                Greeting::Welcome => Ok(()),
+                Greeting::Rejected(rejection) => Err(Broken::Rejected(rejection)),
+            }
+        };
+        let greeted = tokio::select! {
+            biased;
+            greeted = greeting => greeted,
+            Err(broken) = send_early => Err(broken),
+        };
+        match greeted {
+            Ok(()) => Ok((connection, early)),
+            Err(broken) => {
+                early.inspect(|carrier| self.link.lose(carrier));
+                connection.into_socket().reset();
+                Err(broken)
+            }
+        }
+    }
+
+    async fn call(&self) -> Result<Connection, Broken> {
+        let (host, to) = (&self.link.worker.host, self.link.to);
+        let (origin, node) =
+            host.directory.find(to).ok_or(Broken::Dropped("its address is not known yet"))?;
+        if origin != host.origin {
+            self.link.note_other_region();
+        }
+        let hello = Hello {
+            version: PROTOCOL_VERSION,
+            cluster: host.cluster.id,
+            layout: host.cluster.layout(),
+            callee: to,
+            caller: Caller::Node(host.me.id),
+        };
+        let call = async {
+            let tls = host.tls.as_ref().map(|tls| (&tls.connector, tls::name_of_node(to)));
+            let connection =
+                Connection::new(Socket::call(TcpStream::connect(&node.address).await?, tls).await?);
+            connection.send_one(&hello).await.map(|()| connection)
+        };
+        timeout(STEP_TIMEOUT, call).await?
+    }
+
+    async fn send(&self, carrier: &Carrier, connection: &Connection) -> Result<Infallible, Broken> {
+        loop {
+            carrier.outbox.filled().await;
+            carrier.outbox.write_to(connection).await?;
+            self.link.deal();
+        }
+    }
+
+    async fn heed_pulses(&self, carrier: &Carrier, connection: &Connection) -> Result<Infallible, Broken> {
+        let patience = SILENCE.max(3 * self.setup.get());
+        let mut receiver = Receiver::new(MAX_HELLO_BYTES);
+        let mut stalled_since = None;
+        loop {
+            let before = carrier.received_bytes.get();
+            let heed = |pulse| {
+                Pulse::from_bytes(pulse).map(|pulse| carrier.received_bytes.set(pulse.received_bytes))
+            };
+            timeout(
+                patience,
+                poll_fn(|cx| receiver.poll_receive(cx, &mut *connection.socket(), MAX_HELLO_BYTES, heed)),
+            )
+            .await??;
+            // Pulses can still come through a link that is cut only in the other direction.
+            if carrier.received_bytes.get() > before || carrier.backlog_bytes() == 0 {
+                stalled_since = None;
+            } else if stalled_since.get_or_insert_with(Instant::now).elapsed()
+                > patience - PULSE_INTERVAL * 3 / 2
+            {
+                return Err(Broken::Silent);
+            }
+            if self.link.can_spare(carrier) {
+                return Err(Broken::Dropped("the link has narrowed"));
+            }
+        }
+    }
+
+    fn handle_up(&self) {
+        let Link { worker, to, channel, stir, .. } = &*self.link;
+        self.hopeful.set(true);
+        self.rejected.set(false);
+        stir.notify_one();
+        // After a cut there will be a backlog.
+        if self.was_cut.take() {
+            self.link.widen();
+        }
+        if !self.complaint.take().is_empty() {
+            info!(peer = self.peer_name(), ?channel, "a link is up");
+        }
+        if *channel == Channel::Control {
+            worker.host.inbox.tell(Input::PeerUp(*to));
+            self.rouse_other_channels();
+        }
+    }
+
+    /// They have nothing to send during a cut, and would otherwise start dialling only after the heal.
+    fn rouse_other_channels(&self) {
+        if self.link.channel == Channel::Control {
+            self.link.worker.host.switchboard.redial(self.link.to, &[Channel::Data, Channel::Bulk]);
+        }
+    }
+
+    fn handle_loss(&self, broken: &Broken) {
+        self.link.stir.notify_one();
+        match broken {
+            Broken::Closed => self.report_down(),
+            Broken::Silent => self.was_cut.set(true),
+            _ => {}
+        }
+        self.complain(broken);
+    }
+
+    fn handle_failure(&self, broken: &Broken) {
+        match broken {
+            Broken::Io(error) if error.kind() == ErrorKind::ConnectionRefused => self.report_down(),
+            // TLS reports a certificate that either side will not accept as invalid data.
+            Broken::Io(error) if error.kind() == ErrorKind::InvalidData => self.rejected.set(true),
+            Broken::Rejected(_) | Broken::Malformed(_) => self.rejected.set(true),
+            _ => {}
+        }
+        self.complain(broken);
+    }
+
+    fn report_down(&self) {
+        if self.link.channel == Channel::Control && !self.link.is_up() {
+            self.hopeful.set(true);
+            self.link.worker.host.inbox.tell(Input::PeerDown(self.link.to));
+        }
+    }
+
+    fn complain(&self, broken: &Broken) {
+        let reason = broken.to_string();
+        if !self.link.is_up() && self.complaint.replace(reason.clone()) != reason {
+            warn!(peer = self.peer_name(), channel = ?self.link.channel, reason, "a link is down");
+        }
+    }
+
+    fn peer_name(&self) -> String {
+        let found = self.link.worker.host.directory.find(self.link.to);
+        found.map_or_else(|| self.link.to.to_string(), |(_, node)| node.name)
+    }
+}

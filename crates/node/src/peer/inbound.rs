@@ -1,0 +1,107 @@
+//! The receiving end of a link: messages go to the engine, and pulses go back.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::rc::Rc;
+
+use rustc_hash::FxHashMap;
+use sennit_protocol::{Channel, Input};
+use sennit_wire::NodeId;
+use sennit_wire::frame::MAX_FRAME_BYTES;
+use tokio::task::{AbortHandle, spawn_local, yield_now};
+use tokio::time::{MissedTickBehavior, interval, timeout};
+use tracing::{debug, warn};
+
+use super::parcel::Parcel;
+use super::{Opening, PULSE_BYTES, PULSE_INTERVAL, Pulse};
+use crate::engine::inbox::Allowance;
+use crate::net::connection::{Broken, Connection};
+use crate::net::receiver::Receiver;
+use crate::net::switchboard::Arrival;
+use crate::net::worker::Worker;
+
+/// The most that one connection may have waiting for the engine.
+const WAITING_BYTES: u32 = 8 << 20;
+
+/// How much is read from one connection before the others get a turn.
+const TURN_BYTES: usize = 512 << 10;
+
+/// The links that end on one network thread.
+pub struct Inbound {
+    worker: Rc<Worker>,
+    /// For each channel that keeps order, the one connection that may deliver.
+    newest: FxHashMap<(NodeId, Channel), (Opening, AbortHandle)>,
+}
+
+impl Inbound {
+    pub fn new(worker: Rc<Worker>) -> Self {
+        Self { worker, newest: FxHashMap::default() }
+    }
+
+    pub fn serve(&mut self, from: NodeId, arrival: Arrival<Opening>) {
+        let Arrival { mut socket, caller: opening, seat } = arrival;
+        let (worker, channel) = (self.worker.clone(), opening.channel);
+        if let Some((known, task)) = self.newest.get(&(from, channel))
+            && known.run == opening.run
+        {
+            if known.serial > opening.serial {
+                return;
+            }
+            task.abort();
+        }
+        if socket.move_here().is_err() {
+            return;
+        }
+        let task = spawn_local(async move {
+            let Err(broken) = listen(&worker, from, channel, &Connection::new(socket)).await;
+            match broken {
+                Broken::Malformed(_) => warn!(peer = from.0, reason = %broken, "closed a peer's connection"),
+                _ => debug!(peer = from.0, ?channel, %broken, "a peer's connection ended"),
+            }
+            drop(seat);
+        });
+        if channel != Channel::Bulk {
+            self.newest.insert((from, channel), (opening, task.abort_handle()));
+        }
+    }
+}
+
+async fn listen(
+    worker: &Worker,
+    from: NodeId,
+    channel: Channel,
+    connection: &Connection,
+) -> Result<Infallible, Broken> {
+    let (mut receiver, allowance) = (Receiver::new(MAX_FRAME_BYTES), Allowance::new(WAITING_BYTES));
+    let (mut received_bytes, mut reported_bytes) = (0, 0);
+    let mut pulses = interval(PULSE_INTERVAL);
+    pulses.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let (mut inputs, mut held_bytes) = (Vec::new(), 0);
+        let read = poll_fn(|cx| {
+            receiver.poll_receive(cx, &mut *connection.socket(), TURN_BYTES, |frame| {
+                let (message, bytes) = Parcel::open(frame)?;
+                held_bytes += bytes + size_of::<Input>();
+                inputs.push(Input::Peer { from, message });
+                Ok(())
+            })
+        });
+        let (read_bytes, pulse_is_due) = tokio::select! {
+            biased;
+            _ = pulses.tick() => (0, true),
+            read_bytes = read => (read_bytes?, false),
+        };
+        if !inputs.is_empty() {
+            worker.host.inbox.push_from_peer(inputs, allowance.take(held_bytes).await);
+            worker.ring();
+        }
+        received_bytes += read_bytes as u64;
+        if pulse_is_due || (channel == Channel::Bulk && received_bytes - reported_bytes >= PULSE_BYTES) {
+            reported_bytes = received_bytes;
+            timeout(PULSE_INTERVAL * 10, connection.send_one(&Pulse { received_bytes })).await??;
+        }
+        if read_bytes >= TURN_BYTES {
+            yield_now().await;
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Links between nodes. A link carries one channel's messages one way, and is dialled by the sender.
+//!
+//! ```text
+//! caller ──▶  Hello     Opening  Parcel  Parcel  Parcel …
+//! caller ◀──     Greeting            Pulse            Pulse …
+//! ```
+//!
+//! The caller trusts the pulses and not TCP, which can take minutes to notice either a cut or a heal.
+
+mod dial;
+pub mod directory;
+pub mod inbound;
+pub mod link;
+mod parcel;
+
+use std::time::Duration;
+
+use sennit_protocol::Channel;
+use sennit_wire::{Decoder, Encoder, Malformed, RunId, Wire};
+
+/// The callee sends a pulse at least this often.
+const PULSE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// On the bulk channel it also sends one for every so many bytes.
+const PULSE_BYTES: u64 = 256 << 10;
+
+/// Sent when the caller has chosen a connection to carry messages.
+pub struct Opening {
+    pub channel: Channel,
+    run: RunId,
+    /// Counts the link's connections, so that a straggler cannot put old messages after new ones.
+    serial: u64,
+}
+
+#[derive(Wire)]
+struct Pulse {
+    /// All that has been read since the opening.
+    received_bytes: u64,
+}
+
+impl Wire for Opening {
+    fn encode(&self, out: &mut Encoder) {
+        out.byte(match self.channel {
+            Channel::Control => 0,
+            Channel::Data => 1,
+            Channel::Bulk => 2,
+        });
+        (self.run, self.serial).encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        let channel = match input.byte()? {
+            0 => Channel::Control,
+            1 => Channel::Data,
+            2 => Channel::Bulk,
+            _ => return Err(Malformed("an unknown channel")),
+        };
+        let (run, serial) = Wire::decode(input)?;
+        Ok(Self { channel, run, serial })
+    }
+}

@@ -1,0 +1,95 @@
+//! A node as a whole process: its signals, logs, limits and use of the machine.
+
+use std::io::{IsTerminal, stderr};
+use std::path::Path;
+use std::{env, fs, panic, process};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+use sennit_wire::Report;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::{Level, info};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::config::Settings;
+use crate::{LogFormat, Node, NodeError};
+
+const USUAL_MAX_CLIENTS: u64 = 50_000;
+
+/// Runs a node until SIGTERM or SIGINT, or until its disk fails. The process should then exit.
+///
+/// With `insecure` it will listen beyond loopback without TLS and tokens.
+pub fn run(config_path: &Path, insecure: bool) -> Result<(), NodeError> {
+    let settings = Settings::load(config_path)?;
+    log_to_stderr(settings.config.log.unwrap_or_default());
+    abort_on_panic();
+    raise_file_limit();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.map_err(NodeError::System)?.block_on(async {
+        let mut terminate = signal(SignalKind::terminate()).map_err(NodeError::System)?;
+        let mut interrupt = signal(SignalKind::interrupt()).map_err(NodeError::System)?;
+        let signalled = async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        };
+        let mut node = Node::start_with(settings, insecure)?;
+        let outcome = node.serve_until(signalled).await;
+        node.abandon();
+        outcome.inspect(|()| info!("stopped"))
+    })
+}
+
+/// `SENNIT_LOG` chooses what is logged, as in `debug` or `info,sennit_node=debug`.
+fn log_to_stderr(format: LogFormat) {
+    let chosen = env::var("SENNIT_LOG").ok().and_then(|targets| targets.parse().ok());
+    let filter = chosen.unwrap_or_else(|| Targets::new().with_default(Level::INFO));
+    let lines = tracing_subscriber::fmt::layer().with_writer(stderr).log_internal_errors(false);
+    let lines = match format {
+        LogFormat::Text => lines.with_ansi(stderr().is_terminal()).boxed(),
+        LogFormat::Json => lines.json().flatten_event(true).boxed(),
+    };
+    // A program that embeds the node may have chosen its own subscriber.
+    tracing_subscriber::registry().with(lines).with(filter).try_init().ok();
+}
+
+/// A node that has lost a thread could look alive to its peers while it does nothing.
+fn abort_on_panic() {
+    let explain = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        explain(panic);
+        process::abort();
+    }));
+}
+
+fn raise_file_limit() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    // Some systems report no maximum, and yet refuse all but a modest limit.
+    for wanted in [maximum.unwrap_or(1 << 20), 10_240] {
+        let raised = Rlimit { current: Some(wanted), maximum };
+        if current.is_none_or(|current| current >= wanted) || setrlimit(Resource::Nofile, raised).is_ok() {
+            return;
+        }
+    }
+}
+
+pub(crate) fn file_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Clients may not take the files that the disk and the peers need.
+pub(crate) fn room_for_clients() -> usize {
+    (file_limit() / 8 * 5).min(USUAL_MAX_CLIENTS) as usize
+}
+
+/// Fills in what the protocol cannot know. Peak memory is known only on Linux.
+pub(crate) fn describe(report: &mut Report) {
+    let cpu = clock_gettime(ClockId::ProcessCPUTime);
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    report.pid = process::id();
+    report.cpu_ms = cpu.tv_sec as u64 * 1000 + cpu.tv_nsec as u64 / 1_000_000;
+    report.peak_rss_bytes = peak.and_then(|kib| kib.trim().parse().ok()).unwrap_or(0) * 1024;
+}

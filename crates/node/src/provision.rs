@@ -1,0 +1,193 @@
+//! Makes the files of a secure cluster, and adds nodes to it.
+//!
+//! ```text
+//! cluster.toml  authority.pem   for every node and client
+//! tokens.toml                   for every node
+//! east-1/                       for that node: node.toml, node.pem, node.key
+//! authority.key  admin.token    for the operator alone
+//! ```
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::str::FromStr;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::pki_types::DnsName;
+use sennit_wire::{Cluster, ClusterId, Grants, NodeId, NodeInfo, Region};
+
+use crate::config::read_cluster;
+use crate::error::read_text;
+use crate::security::{random, tls};
+use crate::{NodeConfig, NodeError, TlsConfig, TokensFile};
+
+pub const CLUSTER_FILE: &str = "cluster.toml";
+pub const TOKENS_FILE: &str = "tokens.toml";
+pub const ADMIN_TOKEN_FILE: &str = "admin.token";
+const AUTHORITY_FILE: &str = "authority.pem";
+const AUTHORITY_KEY_FILE: &str = "authority.key";
+
+const USUAL_PORT: u16 = 7400;
+
+/// HTTP is served this far above a node's own port.
+const HTTP_PORT_OFFSET: u16 = 1000;
+
+/// Where a node will run, written as `HOST[:PORT][@ZONE]`.
+#[derive(Clone, Debug)]
+pub struct Site {
+    pub address: String,
+    pub http: Option<String>,
+    pub zone: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a node looks like HOST, HOST:PORT or HOST:PORT@ZONE, with a port below 64536")]
+pub struct BadSite;
+
+impl FromStr for Site {
+    type Err = BadSite;
+
+    fn from_str(text: &str) -> Result<Self, BadSite> {
+        let (address, zone) = text.split_once('@').unwrap_or((text, ""));
+        let (host, port) = match address.rsplit_once(':').filter(|_| !address.ends_with(']')) {
+            Some((host, port)) => (host, port.parse().map_err(|_| BadSite)?),
+            None => (address, USUAL_PORT),
+        };
+        let http_port = port.checked_add(HTTP_PORT_OFFSET).filter(|_| !host.is_empty()).ok_or(BadSite)?;
+        Ok(Self {
+            address: format!("{host}:{port}"),
+            http: Some(format!("{host}:{http_port}")),
+            zone: zone.into(),
+        })
+    }
+}
+
+/// Makes a new cluster's authority, certificates, configs and first token in `folder`.
+pub fn init(
+    folder: &Path,
+    shards: u32,
+    lanes: u16,
+    regions: &[(String, Vec<Site>)],
+) -> Result<Cluster, NodeError> {
+    let path = folder.join(CLUSTER_FILE);
+    if path.exists() || folder.join(AUTHORITY_KEY_FILE).exists() {
+        return Err(NodeError::mistake(folder, "there is already a cluster here; choose another folder"));
+    }
+    let mut cluster = Cluster {
+        id: ClusterId(u64::from_le_bytes(random())),
+        shards,
+        lanes,
+        max_entry_bytes: Cluster::default_max_entry_bytes(),
+        authority: Some(AUTHORITY_FILE.into()),
+        regions: Vec::new(),
+    };
+    for (region, site) in
+        regions.iter().flat_map(|(region, sites)| sites.iter().map(move |site| (region, site)))
+    {
+        enlist(&mut cluster, region, site).map_err(|mistake| NodeError::mistake(&path, mistake))?;
+    }
+    cluster.check().map_err(|mistake| NodeError::mistake(&path, mistake))?;
+
+    let key = KeyPair::generate()?;
+    write_file(&folder.join(AUTHORITY_KEY_FILE), &key.serialize_pem(), Secrecy::Secret)?;
+    write_file(
+        &folder.join(AUTHORITY_FILE),
+        &authority(cluster.id).self_signed(&key)?.pem(),
+        Secrecy::Public,
+    )?;
+    let issuer = Issuer::new(authority(cluster.id), key);
+    cluster.nodes().try_for_each(|(_, node)| equip(folder, node, &issuer))?;
+    TokensFile::default().write(&folder.join(TOKENS_FILE))?;
+    let token = TokensFile::add(&folder.join(TOKENS_FILE), "admin", Grants::everything())?;
+    write_file(&folder.join(ADMIN_TOKEN_FILE), &format!("{token}\n"), Secrecy::Secret)?;
+    write_file(&path, &cluster.to_toml(), Secrecy::Public).map(|()| cluster)
+}
+
+/// Adds a node to a region that [`init`] made, or to a new region.
+pub fn add_node(cluster_file: &Path, region: &str, site: &Site) -> Result<NodeInfo, NodeError> {
+    let folder = cluster_file.parent().unwrap_or(Path::new(""));
+    let (mut cluster, key_path) = (read_cluster(cluster_file)?, folder.join(AUTHORITY_KEY_FILE));
+    let key =
+        KeyPair::from_pem(&read_text(&key_path)?).map_err(|error| NodeError::mistake(&key_path, error))?;
+    let node =
+        enlist(&mut cluster, region, site).map_err(|mistake| NodeError::mistake(cluster_file, mistake))?;
+    equip(folder, &node, &Issuer::new(authority(cluster.id), key))?;
+    write_file(cluster_file, &cluster.to_toml(), Secrecy::Public).map(|()| node)
+}
+
+/// Names and numbers a node, and lists it in the cluster.
+fn enlist(cluster: &mut Cluster, region: &str, site: &Site) -> Result<NodeInfo, String> {
+    if region.contains('.') || DnsName::try_from(region).is_err() {
+        return Err(format!("the region {region:?} should be named with letters, digits and hyphens"));
+    }
+    let last_id = cluster.nodes().map(|(_, node)| node.id.0).max().unwrap_or(0);
+    let id = NodeId(last_id.checked_add(1).ok_or("the cluster has run out of node ids")?);
+    let number = |node: &NodeInfo| node.name.strip_prefix(region)?.strip_prefix('-')?.parse::<u32>().ok();
+    let name =
+        format!("{region}-{}", cluster.nodes().filter_map(|(_, node)| number(node)).max().unwrap_or(0) + 1);
+    let Site { address, http, zone } = site.clone();
+    let node = NodeInfo { id, name, address, http, zone };
+    match cluster.regions.iter_mut().find(|listed| listed.name == region) {
+        Some(listed) => listed.nodes.push(node.clone()),
+        None => cluster.regions.push(Region { name: region.into(), nodes: vec![node.clone()] }),
+    }
+    cluster.check().map(|()| node).map_err(|mistake| mistake.0)
+}
+
+fn authority(cluster: ClusterId) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, format!("Sennit cluster {cluster}"));
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+/// Writes a node's folder. Its certificate also names its hosts, which is what curl checks.
+fn equip(folder: &Path, node: &NodeInfo, issuer: &Issuer<KeyPair>) -> Result<(), NodeError> {
+    let addresses = [&node.address].into_iter().chain(&node.http);
+    let hosts =
+        addresses.filter_map(|address| Some(address.rsplit_once(':')?.0.trim_matches(['[', ']']).into()));
+    let mut names = vec![node.name.clone(), tls::name_of_node(node.id).to_str().into_owned()];
+    names.extend(hosts);
+    names.dedup();
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name.push(DnType::CommonName, node.name.as_str());
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    params.use_authority_key_identifier_extension = true;
+
+    let (folder, key) = (folder.join(&node.name), KeyPair::generate()?);
+    let files = TlsConfig { certificate: "node.pem".into(), key: "node.key".into() };
+    write_file(&folder.join(&files.key), &key.serialize_pem(), Secrecy::Secret)?;
+    write_file(&folder.join(&files.certificate), &params.signed_by(&key, issuer)?.pem(), Secrecy::Public)?;
+    let config = NodeConfig {
+        tls: Some(files),
+        tokens: Some(Path::new("..").join(TOKENS_FILE)),
+        ..NodeConfig::new(&node.name, Path::new("..").join(CLUSTER_FILE), "data")
+    };
+    write_file(&folder.join("node.toml"), &config.to_toml(), Secrecy::Public)
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Secrecy {
+    Public = 0o644,
+    Secret = 0o600,
+}
+
+/// Replaces a file all at once, since a running node may be reading it.
+pub(crate) fn write_file(path: &Path, text: &str, secrecy: Secrecy) -> Result<(), NodeError> {
+    let draft = path.with_extension(format!("{:08x}.draft", u32::from_le_bytes(random())));
+    let write = || {
+        path.parent().map(fs::create_dir_all).transpose()?;
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(secrecy as u32).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&draft, path)
+    };
+    write().map_err(|cause| NodeError::Unwritable { path: path.into(), cause })
+}

@@ -1,0 +1,123 @@
+//! TLS from the cluster's own authority.
+//!
+//! A node's certificate holds its name, which clients check, and its id, which peers check. So a
+//! peer proves who it is even to a node that has never heard of it.
+
+use std::fmt::Display;
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::{self, cipher_suite};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use sennit_wire::NodeId;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::config::Settings;
+use crate::error::{NodeError, read_text};
+
+pub struct Tls {
+    /// Asks callers for a certificate, and lets in those with none: they may only be clients.
+    pub acceptor: TlsAcceptor,
+    /// Does not ask, since a browser would then ask its user.
+    pub http_acceptor: TlsAcceptor,
+    pub connector: TlsConnector,
+}
+
+impl Tls {
+    pub fn load(settings: &Settings) -> Result<Option<Self>, NodeError> {
+        let (Some(authority), Some(files)) = (&settings.cluster.authority, &settings.config.tls) else {
+            return Ok(None);
+        };
+        let mut roots = RootCertStore::empty();
+        for certificate in read_certificates(authority)? {
+            roots.add(certificate).map_err(blame(authority))?;
+        }
+        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
+        let chain = read_certificates(&files.certificate)?;
+        let key =
+            PrivateKeyDer::from_pem_slice(read_text(&files.key)?.as_bytes()).map_err(blame(&files.key))?;
+
+        let callees = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let callees = callees.build().map_err(blame(authority))?;
+        let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let callers = callers.allow_unauthenticated().build().map_err(blame(authority))?;
+        let name =
+            ServerName::try_from(settings.info.name.clone()).map_err(blame(&settings.config.cluster))?;
+        for name in [name, name_of_node(settings.info.id)] {
+            callees.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now()).map_err(
+                |error| {
+                    let mistake = format!(
+                        "others would not take this for {}'s certificate: {error}",
+                        settings.info.name
+                    );
+                    NodeError::mistake(&files.certificate, mistake)
+                },
+            )?;
+        }
+
+        let build = || {
+            let acceptor = |callers| {
+                let mut config = ServerConfig::builder_with_provider(provider.clone())
+                    .with_safe_default_protocol_versions()?
+                    .with_client_cert_verifier(callers)
+                    .with_single_cert(chain.clone(), key.clone_key())?;
+                config.ignore_client_order = true;
+                config.send_tls13_tickets = 0;
+                Ok::<_, rustls::Error>(TlsAcceptor::from(Arc::new(config)))
+            };
+            let mut calling = ClientConfig::builder_with_provider(provider.clone())
+                .with_safe_default_protocol_versions()?
+                .with_webpki_verifier(callees)
+                .with_client_auth_cert(chain.clone(), key.clone_key())?;
+            calling.resumption = Resumption::disabled();
+            Ok::<_, rustls::Error>(Self {
+                acceptor: acceptor(callers)?,
+                http_acceptor: acceptor(WebPkiClientVerifier::no_client_auth())?,
+                connector: Arc::new(calling).into(),
+            })
+        };
+        build().map(Some).map_err(blame(&files.key))
+    }
+}
+
+/// How a certificate spells a node's id. No real host has a name under `.invalid`.
+pub fn name_of_node(node: NodeId) -> ServerName<'static> {
+    ServerName::try_from(format!("node-{node}.sennit.invalid")).expect("this is a valid DNS name")
+}
+
+pub fn is_node(certificate: Option<&CertificateDer>, node: NodeId) -> bool {
+    let parsed = certificate.and_then(|certificate| ParsedCertificate::try_from(certificate).ok());
+    parsed.is_some_and(|parsed| verify_server_name(&parsed, &name_of_node(node)).is_ok())
+}
+
+/// AES-128 comes first, as the cheapest for each byte.
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only a C compiler")]
+fn provider() -> CryptoProvider {
+    let cipher_suites = vec![
+        cipher_suite::TLS13_AES_128_GCM_SHA256,
+        cipher_suite::TLS13_AES_256_GCM_SHA384,
+        cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    ];
+    CryptoProvider { cipher_suites, ..ring::default_provider() }
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, NodeError> {
+    let text = read_text(path)?;
+    let certificates: Vec<_> =
+        CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>().map_err(blame(path))?;
+    if certificates.is_empty() {
+        Err(NodeError::mistake(path, "there is no PEM certificate here"))
+    } else {
+        Ok(certificates)
+    }
+}
+
+fn blame<E: Display>(path: &Path) -> impl Fn(E) -> NodeError {
+    move |error| NodeError::mistake(path, error)
+}

@@ -1,0 +1,140 @@
+//! The tokens file. It holds only hashes, so reading it gains a thief nothing.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use parking_lot::{Mutex, RwLock};
+use ring::digest::{SHA256, digest};
+use sennit_wire::{Grants, Token};
+use serde::{Deserialize, Serialize};
+use tracing::{error, info};
+
+use super::pass::Pass;
+use super::random;
+use crate::error::{NodeError, read_text};
+use crate::provision::{Secrecy, write_file};
+
+/// How often a node looks for changes to the file.
+pub const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The SHA-256 of a token's text.
+pub type Fingerprint = [u8; 32];
+
+/// The contents of `tokens.toml`: the tokens that are in force.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokensFile {
+    /// Has no default, so that a file caught half copied is an error and not a revocation of all.
+    pub tokens: Vec<TokenEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenEntry {
+    pub name: String,
+    /// What the token grants, for people. The grants are in the token itself, and cannot be edited.
+    pub note: String,
+    pub sha256: String,
+}
+
+impl TokensFile {
+    pub fn read(path: &Path) -> Result<Self, NodeError> {
+        toml::from_str(&read_text(path)?).map_err(|error| NodeError::mistake(path, error))
+    }
+
+    /// Makes a token and adds it to the file. Only the caller ever has the token itself.
+    pub fn add(path: &Path, name: &str, grants: Grants) -> Result<Token, NodeError> {
+        let mut file = Self::read(path)?;
+        if file.tokens.iter().any(|entry| entry.name == name) {
+            return Err(NodeError::mistake(path, format!("there is already a token named {name:?}")));
+        }
+        let token = Token { grants, secret: random::<32>().to_vec().into() };
+        if token.to_string().len() > sennit_wire::MAX_HELLO_BYTES / 2 {
+            return Err(NodeError::mistake(path, "a token cannot hold that many ranges of shards"));
+        }
+        let sha256 = BASE64_STANDARD.encode(fingerprint(&token.to_string()));
+        file.tokens.push(TokenEntry { name: name.into(), note: token.grants.to_string(), sha256 });
+        file.write(path).map(|()| token)
+    }
+
+    pub fn revoke(path: &Path, name: &str) -> Result<(), NodeError> {
+        let mut file = Self::read(path)?;
+        if file.tokens.extract_if(.., |entry| entry.name == name).count() == 0 {
+            return Err(NodeError::mistake(path, format!("there is no token named {name:?}")));
+        }
+        file.write(path)
+    }
+
+    pub(crate) fn write(&self, path: &Path) -> Result<(), NodeError> {
+        write_file(path, &toml::to_string(self).expect("tokens can be written as TOML"), Secrecy::Public)
+    }
+}
+
+/// The tokens that a running node honours.
+pub struct Tokens {
+    path: Option<PathBuf>,
+    in_force: RwLock<BTreeSet<Fingerprint>>,
+    /// What was last logged, so that a mistake is not logged at every look.
+    complaint: Mutex<String>,
+}
+
+impl Tokens {
+    pub fn load(path: Option<PathBuf>) -> Result<Self, NodeError> {
+        let in_force = path.as_deref().map(read_fingerprints).transpose()?.unwrap_or_default();
+        Ok(Self { path, in_force: RwLock::new(in_force), complaint: Mutex::default() })
+    }
+
+    pub fn are_required(&self) -> bool {
+        self.path.is_some()
+    }
+
+    pub fn admit(&self, token: Option<&str>) -> Option<Pass> {
+        if !self.are_required() {
+            return Some(Pass { fingerprint: Fingerprint::default(), grants: Grants::everything() });
+        }
+        let pass = Pass { fingerprint: fingerprint(token?), grants: token?.parse::<Token>().ok()?.grants };
+        self.honours(&pass.fingerprint).then_some(pass)
+    }
+
+    pub fn honours(&self, fingerprint: &Fingerprint) -> bool {
+        !self.are_required() || self.in_force.read().contains(fingerprint)
+    }
+
+    /// Returns whether the tokens have changed. A file with a mistake in it changes nothing.
+    pub fn reload(&self) -> bool {
+        match self.path.as_deref().map(read_fingerprints) {
+            Some(Ok(in_force)) => {
+                self.complaint.lock().clear();
+                let changed = in_force != *self.in_force.read();
+                if changed {
+                    info!(tokens = in_force.len(), "the tokens have changed");
+                    *self.in_force.write() = in_force;
+                }
+                return changed;
+            }
+            Some(Err(mistake)) => {
+                let mistake = mistake.to_string();
+                if std::mem::replace(&mut *self.complaint.lock(), mistake.clone()) != mistake {
+                    error!(mistake, "keeping the tokens as they were");
+                }
+            }
+            None => {}
+        }
+        false
+    }
+}
+
+fn fingerprint(token: &str) -> Fingerprint {
+    digest(&SHA256, token.trim().as_bytes()).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+}
+
+fn read_fingerprints(path: &Path) -> Result<BTreeSet<Fingerprint>, NodeError> {
+    let decode = |entry: &TokenEntry| {
+        let hash = BASE64_STANDARD.decode(&entry.sha256).ok().and_then(|hash| hash.try_into().ok());
+        hash.ok_or_else(|| NodeError::mistake(path, format!("the hash of {:?} is damaged", entry.name)))
+    };
+    TokensFile::read(path)?.tokens.iter().map(decode).collect()
+}

@@ -1,0 +1,107 @@
+//! Mistakes that stop a node from starting, and what it says about each.
+
+use std::fs;
+
+use sennit_node::provision::{self, Site};
+use sennit_node::{Node, NodeConfig, NodeError};
+
+use crate::fixture::Fixture;
+
+fn complaint(fixture: &Fixture, name: &str) -> String {
+    Node::start(&fixture.config_file(name), false).err().expect("the node should not start").to_string()
+}
+
+#[test]
+fn each_mistake_in_a_config_is_named() {
+    let fixture = Fixture::plain(&[("east", 3)]);
+    let good = "name = 'east-1'\ncluster = '../cluster.toml'\ndata = 'data'\n";
+    for (text, expected) in [
+        (good.replace("east-1", "west-1"), "it has east-1, east-2, east-3"),
+        (good.replace("../", ""), "cannot read"),
+        (good.replace("data = 'data'", ""), "missing field `data`"),
+        (good.replace("'data'", "'node.toml'"), "cannot open the data folder"),
+        (format!("{good}thread = 3"), "unknown field `thread`"),
+        (format!("{good}threads = 0"), "threads must be"),
+        (format!("{good}listen = 'nowhere'"), "cannot listen on nowhere"),
+        (format!("{good}tokens = 'absent.toml'"), "absent.toml"),
+        (format!("{good}[dial]\neast-2 = 'localhost'"), "host:port"),
+        (format!("{good}[storage]\nretain_bytes = 'lots'"), "retain_bytes"),
+        (format!("{good}[storage]\nretain_age = 'old'"), "retain_age"),
+        (format!("{good}[storage]\nsegment_bytes = 1"), "segment_bytes"),
+        (format!("{good}[tuning]\nmin_replicas = 9"), "min_replicas"),
+        (format!("{good}[tls]\ncertificate = 'node.pem'\nkey = 'node.key'"), "names no authority"),
+    ] {
+        fs::write(fixture.config_file("east-1"), &text).unwrap();
+        let complaint = complaint(&fixture, "east-1");
+        assert!(complaint.contains(expected), "{text}\n{complaint}");
+    }
+}
+
+#[test]
+fn sizes_and_ages_may_be_written_with_units() {
+    let text = "name = 'a'\ncluster = 'b'\ndata = 'c'\n[storage]\nretain_age = '7d'\nretain_bytes = '100GiB'";
+    let config: NodeConfig = toml::from_str(text).unwrap();
+    assert_eq!(config.storage.retain_bytes, Some(100 << 30));
+    assert_eq!(config.storage.retain_age.unwrap().as_secs(), 7 * 24 * 3600);
+    assert_eq!(toml::from_str::<NodeConfig>(&config.to_toml()).unwrap().storage, config.storage);
+}
+
+#[test]
+fn a_node_will_not_listen_beyond_loopback_without_both_tls_and_tokens() {
+    let is_exposed = |fixture: &Fixture, insecure| {
+        matches!(Node::start(&fixture.config_file("east-1"), insecure), Err(NodeError::Exposed(_)))
+    };
+    // This address is kept for documentation, so even a node that may listen on it cannot.
+    let beyond = || Some("192.0.2.1:7400".to_owned());
+    let plain = Fixture::plain(&[("east", 1)]);
+    plain.configure("east-1", |config| config.http_listen = beyond());
+    assert!(is_exposed(&plain, false) && !is_exposed(&plain, true));
+
+    let secure = Fixture::secure(&[("east", 1)]);
+    secure.configure("east-1", |config| config.listen = beyond());
+    assert!(!is_exposed(&secure, false));
+    secure.configure("east-1", |config| config.tokens = None);
+    assert!(is_exposed(&secure, false));
+}
+
+#[test]
+fn a_node_will_not_start_with_the_wrong_certificate_or_key() {
+    let (fixture, other) = (Fixture::secure(&[("east", 4)]), Fixture::secure(&[("east", 4)]));
+    fs::copy(fixture.path("east-4/node.pem"), fixture.path("east-1/node.pem")).unwrap();
+    assert!(complaint(&fixture, "east-1").contains("would not take this for east-1's certificate"));
+    fs::copy(other.path("east-2/node.pem"), fixture.path("east-2/node.pem")).unwrap();
+    assert!(complaint(&fixture, "east-2").contains("would not take this for east-2's certificate"));
+    fs::copy(fixture.path("east-4/node.key"), fixture.path("east-3/node.key")).unwrap();
+    assert!(complaint(&fixture, "east-3").contains("node.key"));
+    fixture.configure("east-4", |config| config.tls = None);
+    assert!(complaint(&fixture, "east-4").contains("[tls] needs a certificate"));
+}
+
+#[test]
+fn a_data_folder_serves_only_its_own_node_and_one_process_at_a_time() {
+    let (mut fixture, other) = (Fixture::plain(&[("east", 2)]), Fixture::plain(&[("east", 2)]));
+    fixture.start("east-1");
+    assert!(complaint(&fixture, "east-1").contains("cannot open the data folder"));
+    drop(fixture.take("east-1"));
+    for (thief, name) in [(&fixture, "east-2"), (&other, "east-1")] {
+        thief.configure(name, |config| config.data = fixture.path("east-1/data"));
+        assert!(complaint(thief, name).contains("cannot use the data"));
+    }
+}
+
+#[test]
+fn init_never_overwrites_a_cluster_and_writes_nothing_for_a_bad_one() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let region = |name: &str, sites: &[&str]| {
+        [(name.into(), sites.iter().map(|site| site.parse().unwrap()).collect())]
+    };
+    assert!(provision::init(&fixture.path(""), 8, 2, &region("east", &["a"])).is_err());
+    for (shards, regions) in
+        [(8, region("east", &["a", "a"])), (8, region("far east", &["a"])), (1, region("east", &["a"]))]
+    {
+        assert!(provision::init(&fixture.path("second"), shards, 2, &regions).is_err());
+        assert!(!fixture.path("second").exists());
+    }
+    assert!(["", ":1", "a:b", "a:65000"].iter().all(|site| site.parse::<Site>().is_err()));
+    assert_eq!("[::1]@rack".parse::<Site>().unwrap().address, "[::1]:7400");
+}

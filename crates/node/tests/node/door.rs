@@ -1,0 +1,96 @@
+//! Callers who get it wrong. Each is told why or is closed, and the node goes on.
+
+use bytes::Bytes;
+use sennit::{Start, Until};
+use sennit_wire::{
+    Caller, ClusterId, Greeting, Hello, Layout, NodeId, PROTOCOL_VERSION, Rejection, Request, Response,
+};
+
+use crate::fixture::{Fixture, eventually};
+use crate::raw::{Raw, hello};
+
+async fn assert_serving(fixture: &Fixture) {
+    fixture.client("east", "").await.session().append(0, b"still here").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_mistaken_hello_is_told_what_is_wrong() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let good = hello(&fixture, Caller::Client { token: None });
+    for (hello, rejection) in [
+        (Hello { cluster: ClusterId(7), ..good.clone() }, Rejection::OtherCluster),
+        (Hello { layout: Layout { lanes: 3, ..good.layout }, ..good.clone() }, Rejection::OtherLayout),
+        (Hello { callee: NodeId(99), ..good.clone() }, Rejection::OtherNode(good.callee)),
+    ] {
+        assert_eq!(Raw::plain(&fixture).await.greet(&hello).await, Some(Greeting::Rejected(rejection)));
+    }
+    let future = (PROTOCOL_VERSION + 1, "a hello of some other shape".to_owned());
+    let greeting = Raw::plain(&fixture).await.greet(&future).await;
+    assert_eq!(greeting, Some(Greeting::Rejected(Rejection::Version(PROTOCOL_VERSION))));
+
+    let mut browser = Raw::plain(&fixture).await;
+    browser.write(b"GET / HTTP/1.1\r\nHost: sennit\r\n\r\n").await;
+    assert_eq!(browser.receive().await, Some(Greeting::Rejected(Rejection::Malformed)));
+    assert_serving(&fixture).await;
+}
+
+#[tokio::test]
+async fn a_bad_frame_closes_only_its_own_connection() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let mut bystander = Raw::client(&fixture, None).await.unwrap();
+    let (oversized, damaged) = ([0, 0, 0, 1, 0, 0, 0, 0], [1, 0, 0, 0, 9, 9, 9, 9, 0]);
+    for bytes in [&oversized[..], &damaged, &[0; 8]] {
+        let mut client = Raw::client(&fixture, None).await.unwrap();
+        client.write(bytes).await;
+        client.until_closed().await;
+    }
+
+    // A node that the cluster file does not list is let in, and then held to the same rules.
+    let mut peer = Raw::plain(&fixture).await;
+    assert_eq!(peer.greet(&hello(&fixture, Caller::Node(NodeId(99)))).await, Some(Greeting::Welcome));
+    peer.send(&(0_u8, (1_u64, 1_u64))).await;
+    peer.send(&Bytes::from_static(b"not a message")).await;
+    peer.until_closed().await;
+
+    bystander.send(&Request::Report { id: 1 }).await;
+    let Some(Response::Report { report, .. }) = bystander.answer().await else { panic!("no report") };
+    assert_eq!(report.pid, std::process::id());
+    assert_serving(&fixture).await;
+}
+
+#[tokio::test]
+async fn clients_beyond_the_limit_are_told_so_and_peers_still_get_in() {
+    let fixture = Fixture::plain(&[("east", 1)]);
+    fixture.configure("east-1", |config| config.max_clients = Some(1));
+    let fixture = fixture.started();
+    let first = Raw::client(&fixture, None).await.unwrap();
+    let second = Raw::plain(&fixture).await.greet(&hello(&fixture, Caller::Client { token: None })).await;
+    assert_eq!(second, Some(Greeting::Rejected(Rejection::Crowded)));
+    let peer = Raw::plain(&fixture).await.greet(&hello(&fixture, Caller::Node(NodeId(99)))).await;
+    assert_eq!(peer, Some(Greeting::Welcome));
+    drop(first);
+    eventually(async || Raw::client(&fixture, None).await.is_some()).await;
+}
+
+#[tokio::test]
+async fn a_caller_that_says_nothing_is_closed() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let idler = Raw::plain(&fixture).await;
+    assert_serving(&fixture).await;
+    idler.until_closed().await;
+}
+
+#[tokio::test]
+async fn entries_of_the_largest_size_pass_through_tls_and_replication() {
+    let fixture = Fixture::secure(&[("east", 3)]).started();
+    let session = fixture.client("east", &fixture.admin).await.session();
+    let entry: Vec<u8> = (0..fixture.cluster.max_entry_bytes).map(|_| fastrand::u8(..)).collect();
+    let appends = (0..24).map(|_| session.append_atomic([0, 1], &entry));
+    futures::future::try_join_all(appends).await.unwrap();
+    let (mut reader, mut count) = (session.read([1], Start::Oldest, Until::End).await.unwrap(), 0);
+    while let Some(read) = reader.next().await {
+        assert!(read.unwrap().data == entry);
+        count += 1;
+    }
+    assert_eq!(count, 24);
+}

@@ -1,0 +1,261 @@
+//! The HTTP port, over TLS, as curl would use it.
+
+use std::fs;
+
+use reqwest::{Certificate, Method, RequestBuilder, Response};
+use sennit_wire::{ClusterId, Context, Epoch, Lane, Origin, Stamp};
+use serde_json::{Value, json};
+
+use crate::fixture::{Fixture, eventually, patiently};
+
+/// One node's port, and a token for it.
+struct Port {
+    client: reqwest::Client,
+    url: String,
+    token: String,
+}
+
+impl Port {
+    fn of(fixture: &Fixture, name: &str, token: &str) -> Self {
+        let authority = Certificate::from_pem(&fs::read(fixture.path("authority.pem")).unwrap()).unwrap();
+        let client = reqwest::Client::builder().no_proxy().add_root_certificate(authority).build().unwrap();
+        let scheme = if fixture.cluster.authority.is_some() { "https" } else { "http" };
+        Self {
+            client,
+            url: format!("{scheme}://{}", fixture.node(name).http.as_ref().unwrap()),
+            token: token.into(),
+        }
+    }
+
+    async fn ready(fixture: &Fixture, name: &str) -> Self {
+        let port = Self::of(fixture, name, &fixture.admin);
+        eventually(async || answer(port.get("/readyz")).await.0 == 200).await;
+        port
+    }
+
+    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.client.request(method, format!("{}{path}", self.url)).bearer_auth(&self.token)
+    }
+
+    fn get(&self, path: &str) -> RequestBuilder {
+        self.request(Method::GET, path)
+    }
+
+    fn append(&self, query: &str, data: impl Into<Vec<u8>>) -> RequestBuilder {
+        self.request(Method::POST, &format!("/v1/append?{query}")).body(data.into())
+    }
+}
+
+async fn answer(request: RequestBuilder) -> (u16, Value) {
+    let response = request.send().await.unwrap();
+    (response.status().as_u16(), response.json().await.unwrap_or_default())
+}
+
+async fn success(request: RequestBuilder) -> Value {
+    let (status, body) = answer(request).await;
+    assert_eq!(status, 200, "{body}");
+    body
+}
+
+fn text(value: &Value) -> &str {
+    value.as_str().unwrap()
+}
+
+struct Events(Response, String);
+
+impl Events {
+    async fn of(request: RequestBuilder) -> Self {
+        Self(request.send().await.unwrap().error_for_status().unwrap(), String::new())
+    }
+
+    /// The next event's id and data.
+    async fn next(&mut self) -> Option<(String, Value)> {
+        loop {
+            while let Some(end) = self.1.find("\n\n") {
+                let event: String = self.1.drain(..end + 2).collect();
+                let field = |name| event.lines().find_map(|line| line.strip_prefix(name));
+                if let Some(data) = field("data: ") {
+                    return Some((field("id: ").unwrap_or_default().into(), data.parse().unwrap()));
+                }
+            }
+            self.1 += str::from_utf8(&patiently(self.0.chunk()).await.unwrap()?).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn appends_come_back_in_pages() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    let first = success(port.append("shards=3", "plain")).await;
+    success(port.append("shards=4,3", "atomic")).await;
+    success(port.append("shards=3", [0xff, 0])).await;
+
+    let page = success(port.get("/v1/read?shards=3-4&limit=2")).await;
+    assert_eq!(
+        page["entries"][0],
+        json!({"origin": "east", "stamp": first["stamp"], "shards": [3], "data": "plain"})
+    );
+    assert_eq!((&page["entries"][1]["shards"], &page["at_end"]), (&json!([3, 4]), &json!(false)));
+    let page = success(port.get(&format!("/v1/read?shards=3,4&bookmark={}", text(&page["bookmark"])))).await;
+    assert_eq!(page["entries"].as_array().unwrap().len(), 1);
+    assert_eq!((&page["entries"][0]["data_base64"], &page["at_end"]), (&json!("/wA="), &json!(true)));
+}
+
+#[tokio::test]
+async fn a_key_appends_once_through_any_node() {
+    let fixture = Fixture::secure(&[("east", 3)]).started();
+    let (one, other) = (Port::ready(&fixture, "east-1").await, Port::ready(&fixture, "east-2").await);
+    let minted = success(one.request(Method::POST, "/v1/keys")).await;
+    for key in [text(&minted["key"]), "order-17"] {
+        let first = success(one.append("shards=0,1", key).header("Idempotency-Key", key)).await;
+        let again = success(other.append("shards=0,1", key).header("Idempotency-Key", key)).await;
+        assert_eq!(first["stamp"], again["stamp"]);
+    }
+    assert_eq!(success(one.get("/v1/read?shards=all")).await["entries"].as_array().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn a_minted_key_that_the_lane_has_forgotten_is_too_old() {
+    let fixture = Fixture::plain(&[("east", 1)]);
+    fixture.configure("east-1", |config| config.tuning.remembered = 4);
+    let fixture = fixture.started();
+    let port = Port::ready(&fixture, "east-1").await;
+    let keyed = |key: &str| port.append("shards=0", key).header("Idempotency-Key", key);
+    let mint = async || text(&success(port.request(Method::POST, "/v1/keys")).await["key"]).to_owned();
+    let old = mint().await;
+    success(keyed(&old)).await;
+    for _ in 0..20 {
+        success(keyed(&mint().await)).await;
+    }
+    let (status, problem) = answer(keyed(&old)).await;
+    assert_eq!((status, text(&problem["error"]), text(&problem["outcome"])), (410, "too_old", "unknown"));
+}
+
+#[tokio::test]
+async fn an_append_that_cannot_commit_is_never_called_refused_if_it_has_a_key() {
+    let mut fixture = Fixture::plain(&[("east", 3)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    success(port.append("shards=0", "before")).await;
+    drop((fixture.take("east-2"), fixture.take("east-3")));
+    let (status, problem) = answer(port.append("shards=0", "alone").header("Idempotency-Key", "alone")).await;
+    assert_eq!((status, text(&problem["outcome"])), (504, "unknown"));
+}
+
+#[tokio::test]
+async fn a_context_makes_another_region_wait_for_what_it_has_seen() {
+    let fixture = Fixture::secure(&[("east", 1), ("far", 1)]).started();
+    let (east, far) = (Port::ready(&fixture, "east-1").await, Port::ready(&fixture, "far-1").await);
+    let cause = success(east.append("shards=0", "cause")).await;
+    success(far.append(&format!("shards=1&context={}", text(&cause["context"])), "effect")).await;
+    let page = success(far.get("/v1/read?shards=0,1")).await;
+    assert_eq!([text(&page["entries"][0]["data"]), text(&page["entries"][1]["data"])], ["cause", "effect"]);
+}
+
+#[tokio::test]
+async fn a_follower_resumes_from_its_last_event_and_ends_when_its_token_is_revoked() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let token = fixture.add_token("follower", "none", "0");
+    let fixture = fixture.started();
+    let (port, follower) = (Port::ready(&fixture, "east-1").await, Port::of(&fixture, "east-1", &token));
+    let follow = || follower.get("/v1/follow?shards=0&start=end");
+    success(port.append("shards=0", "too early")).await;
+    let (mut place, _) = Events::of(follow()).await.next().await.unwrap();
+    for data in ["one", "two\n\nlines"] {
+        success(port.append("shards=0", data)).await;
+        let mut events = Events::of(follow().header("Last-Event-ID", &place)).await;
+        events.next().await.unwrap();
+        let (id, entry) = events.next().await.unwrap();
+        assert_eq!(entry["data"], data);
+        place = id;
+    }
+    let mut events = Events::of(follow()).await;
+    events.next().await.unwrap();
+    fixture.revoke("follower");
+    assert_eq!(events.next().await.unwrap().1["error"], "unauthenticated");
+    assert!(events.next().await.is_none());
+}
+
+#[tokio::test]
+async fn bad_requests_get_clear_errors_and_append_nothing() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let token = fixture.add_token("clerk", "0", "0");
+    let fixture = fixture.started();
+    let port = Port::ready(&fixture, "east-1").await;
+    let (clerk, stranger) = (Port::of(&fixture, "east-1", &token), Port::of(&fixture, "east-1", "t1.guess"));
+    let bookmark = success(port.get("/v1/read?shards=1")).await["bookmark"].clone();
+    let foreign = Context { cluster: ClusterId(7), seen: Default::default() };
+    let mut future = Context { cluster: fixture.cluster.id, ..foreign };
+    future.seen[Origin(0)] = Stamp::new(Epoch(1 << 40), 1, Lane(0), Origin(0));
+
+    for (request, status, error) in [
+        (port.append("", "x"), 400, "bad_request"),
+        (port.append("shards=", "x"), 400, "bad_request"),
+        (port.append("shards=none", "x"), 400, "bad_request"),
+        (port.append("shards=1,1", "x"), 400, "bad_request"),
+        (port.append("shards=1&contxt=c", "x"), 400, "bad_request"),
+        (port.append("shards=0-4000000000", "x"), 400, "unknown_shard"),
+        (port.append("shards=1&context=c1.AAAA", "x"), 400, "bad_request"),
+        (port.append(&format!("shards=1&context={foreign}"), "x"), 400, "bad_context"),
+        (port.append(&format!("shards=1&context={future}"), "x"), 400, "bad_context"),
+        (port.append("shards=1", "x").header("Idempotency-Key", "k1-damaged"), 400, "bad_request"),
+        (port.append("shards=1", vec![0; (1 << 20) + 1]), 413, "too_large"),
+        (clerk.append("shards=0,1", "x"), 403, "forbidden"),
+        (clerk.get("/v1/follow?shards=1"), 403, "forbidden"),
+        (stranger.append("shards=0", "x"), 401, "unauthenticated"),
+        (stranger.get("/v1/read?shards=0"), 401, "unauthenticated"),
+        (stranger.get("/metrics"), 401, "unauthenticated"),
+        (port.get("/v1/read?shards=0&limit=0"), 400, "bad_request"),
+        (port.get("/v1/read?shards=0&bookmark=junk"), 400, "bad_request"),
+        (port.get(&format!("/v1/read?shards=0&bookmark={}", text(&bookmark))), 400, "bad_bookmark"),
+        (port.get("/v1/append?shards=0"), 405, "wrong_method"),
+        (port.get("/v2"), 404, "no_such_path"),
+    ] {
+        let asked = format!("{request:?}");
+        let (got, problem) = answer(request).await;
+        assert_eq!((got, text(&problem["error"])), (status, error), "{asked}: {problem}");
+    }
+    assert_eq!(success(port.get("/v1/read?shards=all")).await["entries"], json!([]));
+}
+
+#[tokio::test]
+async fn a_node_is_alive_at_once_and_ready_when_its_region_is() {
+    let mut fixture = Fixture::secure(&[("east", 2)]);
+    fixture.start("east-1");
+    let stranger = Port::of(&fixture, "east-1", "");
+    assert_eq!(
+        (answer(stranger.get("/healthz")).await.0, answer(stranger.get("/readyz")).await.0),
+        (200, 503)
+    );
+    fixture.start("east-2");
+    Port::ready(&fixture, "east-1").await;
+}
+
+#[tokio::test]
+async fn every_path_that_is_described_is_served() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    for (path, methods) in success(port.get("/openapi.json")).await["paths"].as_object().unwrap() {
+        for method in methods.as_object().unwrap().keys() {
+            let request = port.request(method.to_uppercase().parse().unwrap(), &format!("{path}?shards=0"));
+            assert_eq!(request.send().await.unwrap().status(), 200, "{method} {path}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn metrics_count_appends_and_include_all_that_the_alerts_use() {
+    let fixture = Fixture::secure(&[("east", 1), ("far", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    success(port.append("shards=0", "counted")).await;
+    let scrape = async || port.get("/metrics").send().await.unwrap().text().await.unwrap();
+    eventually(async || scrape().await.contains("sennit_entries_total{region=\"east\"} 1")).await;
+    let page = scrape().await;
+    assert!(page.contains("sennit_append_seconds_count{region=\"east\"} 1"), "{page}");
+    assert!(page.contains("sennit_lag_seconds{region=\"east\",from=\"far\"}"), "{page}");
+    let words = include_str!("../../../../deploy/alerts.yml")
+        .split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    for name in words.filter(|word| word.starts_with("sennit_")) {
+        assert!(page.contains(&format!("\n{name}{{")), "{name} is not in\n{page}");
+    }
+}

@@ -1,0 +1,87 @@
+//! Links between nodes: through cuts, deaths and departures.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use sennit::{Client, Start, Until};
+use sennit_wire::NodeId;
+
+use crate::fixture::{Fixture, SHARDS, eventually, patiently};
+use crate::relay::Relay;
+
+/// Two regions of one node. All that east sends to far crosses the relay.
+async fn relayed_regions() -> (Fixture, Arc<Relay>) {
+    let fixture = Fixture::secure(&[("east", 1), ("far", 1)]);
+    let relay = Relay::to(fixture.node("far-1").address.clone()).await;
+    fixture.configure("east-1", |config| config.dial = [("far-1".into(), relay.address.clone())].into());
+    (fixture.started(), relay)
+}
+
+async fn holds_a_lane(client: &Client, node: NodeId) -> bool {
+    let reports = client.reports().await;
+    let mut routes = reports.iter().flat_map(|(_, report)| report).flat_map(|report| &report.routes.lanes);
+    routes.any(|route| route.replicas.contains(&node))
+}
+
+#[tokio::test]
+async fn a_link_that_is_cut_either_way_is_dialled_afresh() {
+    let (fixture, relay) = relayed_regions().await;
+    let east = fixture.client("east", &fixture.admin).await.session();
+    let far = fixture.client("far", &fixture.admin).await.session();
+    let mut reader = far.read([0], Start::Oldest, Until::Forever).await.unwrap();
+    for cut in [&relay.cut_forth, &relay.cut_back] {
+        let before = east.append(0, b"before").await.unwrap();
+        assert_eq!(patiently(reader.next()).await.unwrap().unwrap().stamp, before);
+
+        cut.store(true, SeqCst);
+        let accepted = relay.accepted.load(SeqCst);
+        let during = east.append(0, b"during").await.unwrap();
+        eventually(async || relay.accepted.load(SeqCst) > accepted + 20).await;
+        cut.store(false, SeqCst);
+        assert_eq!(patiently(reader.next()).await.unwrap().unwrap().stamp, during);
+    }
+}
+
+#[tokio::test]
+async fn entries_that_compress_cross_between_regions_compressed() {
+    let (fixture, relay) = relayed_regions().await;
+    let east = fixture.client("east", &fixture.admin).await.session();
+    let far = fixture.client("far", &fixture.admin).await.session();
+    let mut reader = far.read([0], Start::Oldest, Until::Forever).await.unwrap();
+    let entry = "sold 1 lamp; ".repeat(40_000);
+    for _ in 0..20 {
+        east.append(0, &entry).await.unwrap();
+        assert!(patiently(reader.next()).await.unwrap().unwrap().data == entry);
+    }
+    assert!(relay.forwarded_bytes.load(SeqCst) < 10 * entry.len() as u64);
+}
+
+#[tokio::test]
+async fn a_closed_connection_causes_a_failover_without_waiting_for_silence() {
+    let fixture = Fixture::plain(&[("east", 3)]);
+    for name in fixture.names() {
+        fixture.configure(&name, |config| config.tuning.failure_timeout = crate::fixture::PATIENCE);
+    }
+    let mut fixture = fixture.started();
+    let session = fixture.client("east", "").await.session();
+    session.append(0, b"before").await.unwrap();
+    drop(fixture.take("east-3"));
+    for shard in 0..SHARDS {
+        tokio::time::timeout(crate::fixture::PATIENCE / 2, session.append(shard, b"after"))
+            .await
+            .unwrap()
+            .unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_node_added_later_is_trusted_and_takes_over_from_one_that_leaves() {
+    let mut fixture = Fixture::secure(&[("east", 3)]).started();
+    let client = fixture.client("east", &fixture.admin).await;
+    client.session().append(0, b"before").await.unwrap();
+    let newcomer = fixture.add_node("east");
+    fixture.start(&newcomer.name);
+    fixture.take("east-2").serve_until(async {}).await.unwrap();
+    eventually(async || holds_a_lane(&client, newcomer.id).await).await;
+    client.session().append(0, b"after").await.unwrap();
+}

@@ -1,0 +1,149 @@
+//! Who gets in, and what each token may do.
+
+use std::fs;
+
+use bytes::Bytes;
+use sennit_wire::{
+    Append, AppendId, Body, Caller, Grants, Greeting, Lane, NodeId, Order, Origin, Read, ReadAnswer, ReadId,
+    Receipt, Refusal, Rejection, Request, Response, Seek, Selection, Sequence, Shard, Stamp, Stream, Token,
+    WriterId, put_batch_entry,
+};
+
+use crate::fixture::{Fixture, eventually};
+use crate::raw::{Raw, hello};
+
+const UNAUTHENTICATED: Option<Greeting> = Some(Greeting::Rejected(Rejection::Unauthenticated));
+const WRITER: WriterId = WriterId { key: 0, incarnation: 0 };
+
+fn append(sequence: Sequence, body: Body) -> Request {
+    let id = AppendId { writer: WRITER, sequence, serial: 0 };
+    Request::Append(Append { lane: Lane(0), id, settled: 0, after: Stamp::ZERO, number: 0, body })
+}
+
+fn batch(shards: &[u32]) -> Request {
+    let mut batch = Vec::new();
+    shards.iter().for_each(|shard| put_batch_entry(&mut batch, Shard(*shard), b"entry"));
+    append(Sequence::Batches, Body::Batch(batch.into()))
+}
+
+fn atomic(shards: &[u32]) -> Request {
+    let shards = shards.iter().copied().map(Shard).collect();
+    append(Sequence::Atomics, Body::Atomic { shards, key: None, data: Bytes::new() })
+}
+
+fn read(selection: Selection) -> Request {
+    let (id, stream) = (ReadId { cursor: 1, serial: 1 }, Stream { lane: Lane(0), origin: Origin(0) });
+    Request::Read(Box::new(Read {
+        id,
+        stream,
+        selection,
+        seek: Seek::default(),
+        need: Stamp::ZERO,
+        max_bytes: 100,
+    }))
+}
+
+async fn is_forbidden(client: &mut Raw, request: &Request) -> bool {
+    client.send(request).await;
+    matches!(
+        client.answer().await.unwrap(),
+        Response::Receipt { receipt: Receipt::Refused(Refusal::Forbidden), .. }
+            | Response::Read { answer: ReadAnswer::Forbidden, .. }
+            | Response::Refused { refusal: Refusal::Forbidden, .. }
+    )
+}
+
+#[tokio::test]
+async fn a_client_needs_tls_and_a_token_that_was_issued() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let modest: Token = fixture.add_token("modest", "0", "0").parse().unwrap();
+    let fixture = fixture.started();
+    let promoted = Token { grants: Grants::everything(), ..modest.clone() };
+    for token in [None, Some(String::new()), Some("t1.nonsense".into()), Some(promoted.to_string())] {
+        let greeting = Raw::tls(&fixture, None).await.greet(&hello(&fixture, Caller::Client { token })).await;
+        assert_eq!(greeting, UNAUTHENTICATED);
+    }
+    let mut in_the_clear = Raw::plain(&fixture).await;
+    in_the_clear.send(&hello(&fixture, Caller::Client { token: Some(modest.to_string()) })).await;
+    in_the_clear.until_closed().await;
+    assert!(Raw::client(&fixture, Some(&modest.to_string())).await.is_some());
+    assert!(!fs::read_to_string(fixture.path("tokens.toml")).unwrap().contains(&modest.to_string()));
+}
+
+#[tokio::test]
+async fn a_peer_must_hold_the_certificate_of_the_node_that_it_claims_to_be() {
+    let (mut fixture, other) = (Fixture::secure(&[("east", 3)]), Fixture::secure(&[("east", 3)]));
+    fixture.start("east-1");
+    let claim = async |identity, name| {
+        Raw::tls(&fixture, identity).await.greet(&hello(&fixture, Caller::Node(fixture.node(name).id))).await
+    };
+    assert_eq!(claim(Some((&fixture, "east-2")), "east-2").await, Some(Greeting::Welcome));
+    assert_eq!(claim(Some((&fixture, "east-2")), "east-3").await, UNAUTHENTICATED);
+    assert_eq!(claim(None, "east-2").await, UNAUTHENTICATED);
+    assert_eq!(claim(Some((&other, "east-2")), "east-2").await, None);
+}
+
+#[tokio::test]
+async fn the_node_refuses_what_a_token_does_not_grant() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let (clerk, monitor) =
+        (fixture.add_token("clerk", "0-2", "0,4"), fixture.add_token("monitor", "none", "none"));
+    let fixture = fixture.started();
+    fixture.client("east", &fixture.admin).await.session().append(0, b"the lanes are up").await.unwrap();
+    let only = |shard| Selection::Only(vec![Shard(0), Shard(shard)]);
+    let end = |selection| Request::End { id: 1, lane: Lane(0), selection };
+    let order = Request::Order { id: 1, order: Order::Enlist(NodeId(1)) };
+    let fence = Request::Fence { id: 1, lane: Lane(0), writer: WriterId { key: 2, incarnation: 0 } };
+
+    let mut client = Raw::client(&fixture, Some(&clerk)).await.unwrap();
+    for request in
+        [batch(&[0, 4]), atomic(&[0, 3]), read(only(2)), read(Selection::All), end(only(2)), order.clone()]
+    {
+        assert!(is_forbidden(&mut client, &request).await, "{request:?}");
+    }
+    for request in [batch(&[0, 2]), atomic(&[0, 1]), read(only(4)), end(only(4)), fence.clone()] {
+        assert!(!is_forbidden(&mut client, &request).await, "{request:?}");
+    }
+    let mut client = Raw::client(&fixture, Some(&monitor)).await.unwrap();
+    assert!(is_forbidden(&mut client, &fence).await && is_forbidden(&mut client, &batch(&[0])).await);
+    assert!(!is_forbidden(&mut client, &Request::Report { id: 1 }).await);
+    assert!(!is_forbidden(&mut Raw::client(&fixture, Some(&fixture.admin)).await.unwrap(), &order).await);
+}
+
+#[tokio::test]
+async fn a_forbidden_entry_does_not_fail_its_neighbours() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let token = fixture.add_token("clerk", "0-2", "none");
+    let fixture = fixture.started();
+    let client = fixture.client("east", &token).await;
+    let (careful, careless) = (client.session(), client.session());
+    let pending =
+        (careful.submit(0, b"a").await, careless.submit(4, b"b").await, careful.submit(2, b"c").await);
+    assert!(pending.0.await.is_ok() && pending.1.await.unwrap_err().is_definite() && pending.2.await.is_ok());
+}
+
+#[tokio::test]
+async fn tokens_can_be_added_and_revoked_while_the_node_runs() {
+    let fixture = Fixture::secure(&[("east", 1)]).started();
+    let token = fixture.add_token("visitor", "all", "all");
+    eventually(async || Raw::client(&fixture, Some(&token)).await.is_some()).await;
+    let visitor = Raw::client(&fixture, Some(&token)).await.unwrap();
+    let mut admin = Raw::client(&fixture, Some(&fixture.admin)).await.unwrap();
+    fixture.revoke("visitor");
+    visitor.until_closed().await;
+    assert!(Raw::client(&fixture, Some(&token)).await.is_none());
+    assert!(!is_forbidden(&mut admin, &Request::Report { id: 1 }).await);
+}
+
+#[tokio::test]
+async fn one_token_cannot_fence_the_writer_of_another() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let tokens = [fixture.add_token("ours", "all", "all"), fixture.add_token("theirs", "all", "all")];
+    let fixture = fixture.started();
+    let (ours, theirs) = (fixture.client("east", &tokens[0]).await, fixture.client("east", &tokens[1]).await);
+    let writer = ours.writer("billing").await.unwrap();
+    let first = writer.next_number();
+    writer.append(first, [0], b"first").await.unwrap();
+    assert_eq!(theirs.writer("billing").await.unwrap().next_number(), first);
+    writer.append(first + 1, [0], b"second").await.unwrap();
+}
