@@ -1,0 +1,92 @@
+# Prometheus alert rules for Sennit. Scrape /metrics on every node's http address, as the job "sennit".
+groups:
+  - name: sennit
+    rules:
+      - alert: SennitNodeDown
+        expr: up{job="sennit"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Restart it, or replace the machine."
+
+      - alert: SennitLaneWaiting
+        expr: max by (region) (sennit_waiting_replicas) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "A lane in {{ $labels.region }} is not serving. `sennit status` says what it waits for."
+
+      - alert: SennitNoController
+        expr: max by (region) (sennit_controller_has_leader) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.region }} cannot fail over. `sennit status` names the nodes that it awaits."
+
+      - alert: SennitUnderReplicated
+        expr: max by (region) (sennit_under_replicated_lanes) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} lanes in {{ $labels.region }} have too few replicas. Add or restore a node."
+
+      - alert: SennitSlowRepair
+        expr: sennit_learners > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has been filling in history for an hour."
+
+      - alert: SennitSlotStuck
+        expr: sennit_oldest_slot_seconds > 5
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "An undecided atomic append is holding up readers. `sennit status` names the shards."
+
+      - alert: SennitRegionUnreachable
+        expr: max by (region, from) (sennit_region_reachable) == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.region }} cannot reach {{ $labels.from }}. Disks may fill until it can."
+
+      - alert: SennitRegionLagging
+        expr: max by (region, from) (sennit_lag_seconds) > 10
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.region }} is {{ $value | humanizeDuration }} behind {{ $labels.from }}."
+
+      - alert: SennitSlowAppends
+        expr: histogram_quantile(0.99, sum by (region, le) (rate(sennit_append_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of appends in {{ $labels.region }} is {{ $value | humanizeDuration }}."
+
+      - alert: SennitFailoversRepeat
+        expr: sum by (region) (increase(sennit_generations_total[15m])) > 3 * sum by (region) (sennit_heads)
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Lanes in {{ $labels.region }} keep changing replicas. Look for a bad disk or link."
+
+      - alert: SennitDiskFilling
+        expr: predict_linear(sennit_disk_free_bytes[30m], 4 * 3600) < 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within four hours."
+
+      - alert: SennitDiskFull
+        expr: sennit_disk_full == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has no room, so appends are refused. Free space, or shorten retention."
+
+      - alert: SennitDiskDamaged
+        expr: increase(sennit_disk_damage_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found damaged data, which it repairs from its peers. Replace the disk."
