@@ -1,0 +1,141 @@
+//! `sennit admin`: an operator's orders. Each returns once it has taken effect.
+
+use anyhow::{Context, bail};
+use clap::{Args, Subcommand};
+use sennit::{Client, Cluster, Lane, NodeId, Order, Origin, Status};
+
+use crate::exit::Exit;
+use crate::status::POLL_EVERY;
+use crate::target::{Target, origin_named};
+
+#[derive(Args)]
+pub struct Admin {
+    #[command(subcommand)]
+    order: Command,
+    /// Go ahead with an order that can lose entries
+    #[arg(long, global = true)]
+    yes: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Move every replica off a node, without ever having fewer copies
+    Drain { node: String },
+    /// Let a drained node hold replicas again
+    Enlist { node: String },
+    /// Declare a node and its disk gone for good, so that nothing waits for it
+    Forget { node: String },
+    /// Let a waiting lane of the region go on from the best log that it can find
+    Overrule { lane: u16 },
+    /// Tell all the other regions that one is destroyed, so that retention stops waiting for it
+    Retire {
+        #[arg(value_name = "REGION")]
+        destroyed: String,
+    },
+}
+
+impl Admin {
+    pub async fn run(self, target: &Target) -> anyhow::Result<()> {
+        let cluster = target.cluster()?;
+        let connect = async |origin| anyhow::Ok(Client::connect(target.options(origin)?).await?);
+        match &self.order {
+            Command::Drain { node } => {
+                let (origin, id) = node_named(&cluster, node)?;
+                let client = connect(origin).await?;
+                client.order(Order::Drain(id)).await?;
+                wait_until_drained(client, node).await?;
+                eprintln!("{node} holds no replica, and may be stopped");
+            }
+            Command::Enlist { node } => {
+                let (origin, id) = node_named(&cluster, node)?;
+                connect(origin).await?.order(Order::Enlist(id)).await?;
+                eprintln!("{node} may hold replicas again");
+            }
+            Command::Forget { node } => {
+                let (origin, id) = node_named(&cluster, node)?;
+                self.confirm(format!(
+                    "nothing will wait for {node} again, so whatever only its disk still holds is lost. \
+                     Forget a node only if that disk will never return"
+                ))?;
+                connect(origin).await?.order(Order::Forget(id)).await?;
+                eprintln!("{node} is forgotten");
+            }
+            Command::Overrule { lane } => {
+                if *lane > cluster.lanes {
+                    let epoch_lane = cluster.lanes;
+                    return Err(Exit::usage(format!(
+                        "there is no lane {lane}; the last is the epoch lane, {epoch_lane}"
+                    )));
+                }
+                self.confirm(format!(
+                    "lane {lane} will go on without the replicas that it waits for, so acknowledged entries \
+                     that only they hold are lost. Bring them back instead if you can"
+                ))?;
+                connect(target.origin(&cluster)?).await?.order(Order::Overrule(Lane(*lane))).await?;
+                eprintln!("lane {lane} is serving");
+            }
+            Command::Retire { destroyed } => {
+                let origin = origin_named(&cluster, destroyed)?;
+                if cluster.regions.len() == 1 {
+                    return Err(Exit::usage(format!("{destroyed} is the only region")));
+                }
+                self.confirm(format!(
+                    "{destroyed} can never return, and whatever it has not shipped is lost. \
+                     Retire a region only if it is destroyed, and not just cut off"
+                ))?;
+                retire(target.start_all()?, origin).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn confirm(&self, danger: String) -> anyhow::Result<()> {
+        if self.yes { Ok(()) } else { Err(Exit::usage(format!("{danger}. To go ahead, add --yes"))) }
+    }
+}
+
+fn node_named(cluster: &Cluster, name: &str) -> anyhow::Result<(Origin, NodeId)> {
+    let found = cluster.nodes().find(|(_, node)| node.name == name);
+    found.map(|(origin, node)| (origin, node.id)).ok_or_else(|| {
+        let known: Vec<&str> = cluster.nodes().map(|(_, node)| node.name.as_str()).collect();
+        Exit::usage(format!("there is no node {name}; the nodes are {}", known.join(", ")))
+    })
+}
+
+/// It takes as long as copying the node's history does, so there is no timeout.
+async fn wait_until_drained(client: Client, node: &String) -> anyhow::Result<()> {
+    let mut said = 0;
+    loop {
+        let status = Status::gather(std::slice::from_ref(&client)).await;
+        let lanes = || status.lanes.iter().chain(&status.epoch_lanes);
+        let left = lanes().filter(|lane| lane.replicas.contains(node)).count();
+        if left == 0 && lanes().count() > 0 && lanes().all(|lane| lane.learners.is_empty()) {
+            return Ok(());
+        }
+        let mut others = status.nodes.iter().filter(|other| !other.draining && !other.forgotten);
+        let needed = lanes().map(|lane| lane.replicas.len()).min().unwrap_or(0);
+        if left > 0 && others.nth(needed.saturating_sub(1)).is_none() {
+            bail!(
+                "{node} is marked as draining, but its replicas have nowhere to go; add a node, or enlist it"
+            );
+        }
+        if std::mem::replace(&mut said, left) != left && left > 0 {
+            eprintln!("{node} is still a replica of {left} lanes");
+        }
+        tokio::time::sleep(POLL_EVERY).await;
+    }
+}
+
+/// Tells every surviving region, even if one of them cannot be told.
+async fn retire(mut clients: Vec<Client>, destroyed: Origin) -> anyhow::Result<()> {
+    clients.retain(|client| client.origin() != destroyed);
+    let regions = Status::gather(&clients).await.regions;
+    let survivors = clients.iter().zip(&regions).filter(|(_, region)| !region.retired);
+    let orders = survivors.map(async |(client, region)| {
+        let outcome = client.order(Order::Retire(destroyed)).await;
+        outcome.with_context(|| format!("run this again when {} answers", region.name))?;
+        eprintln!("{} has retired {}", region.name, client.region_name(destroyed));
+        Ok(())
+    });
+    futures::future::join_all(orders).await.into_iter().collect()
+}

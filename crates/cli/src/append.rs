@@ -1,0 +1,218 @@
+//! `sennit append`: one entry, or a pipeline of lines.
+//!
+//! ```text
+//! stdin ──lines──▶ submit ──pending appends──▶ print ──▶ stdout, then the context file
+//! ```
+//!
+//! The first failure stops the submitting. Every append already submitted is still accounted for.
+
+use std::ffi::OsString;
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use clap::Args;
+use sennit::{AppendError, AppendKey, Pending, Session, Shard, Stamp, Writer};
+use sennit_wire::MAX_ATOMIC_SHARDS;
+use tokio::sync::mpsc;
+
+use crate::exit::{self, Exit};
+use crate::kept::Seen;
+use crate::shards::ShardList;
+use crate::target::Target;
+
+/// The most lines that are submitted and not yet printed.
+const MAX_PENDING: usize = 1 << 16;
+
+const INPUT_BUFFER_BYTES: usize = 256 << 10;
+
+/// Later failures are only counted, since one cause can fail a whole pipeline.
+const MAX_FAILURES_SHOWN: u64 = 10;
+
+#[derive(Args)]
+pub struct Append {
+    /// The shard. With several, such as 3,7, each entry goes to all of them or to none
+    #[arg(long, value_name = "N[,M…]")]
+    shard: ShardList,
+    /// The entry [default: each line of stdin]
+    data: Option<OsString>,
+    /// Append after all that this file has seen, and keep it up to date
+    #[arg(long, value_name = "FILE")]
+    context: Option<PathBuf>,
+    /// Append as this named writer, and fence whoever had the name before
+    #[arg(long, value_name = "NAME")]
+    writer: Option<String>,
+    /// Make it safe to repeat: while the lane remembers the key, a repeat gets the first stamp
+    #[arg(long, requires = "data", conflicts_with = "writer")]
+    key: Option<String>,
+    /// Print {"line": 1, "stamp": "…"} for each acknowledgement, not just the stamp
+    #[arg(long)]
+    json: bool,
+}
+
+type Lines = mpsc::Receiver<io::Result<Vec<Vec<u8>>>>;
+
+impl Append {
+    pub async fn run(self, target: &Target) -> anyhow::Result<()> {
+        let shards = &self.shard.0;
+        if shards.len() > MAX_ATOMIC_SHARDS {
+            return Err(Exit::usage(format!("an append may name at most {MAX_ATOMIC_SHARDS} shards")));
+        }
+        let client = target.connect().await?;
+        // Opening a writer fences another, which a mistyped shard should not do.
+        client.cluster().layout().check_atomic(shards, &[])?;
+        let session = client.session();
+        let seen = Seen::follow(self.context, &session).await?;
+        let writer = match &self.writer {
+            Some(name) => Some(client.writer(name).await.context("cannot open the writer")?),
+            None => None,
+        };
+        let interrupted = exit::interruption(Duration::from_secs(5), exit::UNKNOWN)?;
+        let mut receipts = Receipts::new(seen, self.json);
+        let data = self.data.map(OsString::into_vec);
+        if let (Some(key), Some(data)) = (&self.key, &data) {
+            let key = key.parse().unwrap_or_else(|_| AppendKey::from_name(key));
+            receipts.note(session.append_keyed(&key, shards.iter().copied(), data).await);
+            return receipts.finish();
+        }
+
+        let lines = read_lines(data, client.cluster().max_entry_bytes.into());
+        let (submitted, pending) = mpsc::channel(MAX_PENDING);
+        let writer = writer.as_ref();
+        let submitting = async move {
+            tokio::select! {
+                outcome = submit(lines, &session, writer, shards, &submitted) => outcome,
+                () = submitted.closed() => Ok(()),
+                () = interrupted => bail!("interrupted before the end of the input"),
+            }
+        };
+        let (input, ()) = tokio::join!(submitting, receipts.collect(pending));
+        receipts.finish().and(input)
+    }
+}
+
+/// Reads on a thread of its own, and hands over all the lines that are ready at once.
+fn read_lines(only: Option<Vec<u8>>, max_bytes: u64) -> Lines {
+    let (sender, lines) = mpsc::channel(4);
+    std::thread::spawn(move || {
+        if let Some(only) = only {
+            return sender.blocking_send(Ok(vec![only]));
+        }
+        let (mut input, mut ready) = (BufReader::with_capacity(INPUT_BUFFER_BYTES, io::stdin()), Vec::new());
+        loop {
+            let mut line = Vec::new();
+            match input.by_ref().take(max_bytes + 1).read_until(b'\n', &mut line) {
+                Ok(0) => return Ok(()),
+                Ok(_) => line.pop_if(|last| *last == b'\n'),
+                Err(error) => return sender.blocking_send(Err(error)),
+            };
+            // The start of an overlong line is passed on to be refused. The rest must not pass for a line.
+            let overlong = line.len() as u64 > max_bytes;
+            ready.push(line);
+            if overlong || !input.buffer().contains(&b'\n') {
+                sender.blocking_send(Ok(std::mem::take(&mut ready)))?;
+            }
+            if overlong {
+                return Ok(());
+            }
+        }
+    });
+    lines
+}
+
+async fn submit(
+    mut lines: Lines,
+    session: &Session,
+    writer: Option<&Writer>,
+    shards: &[Shard],
+    submitted: &mpsc::Sender<Pending>,
+) -> anyhow::Result<()> {
+    let mut numbers = writer.map_or(0, Writer::next_number)..;
+    while let Some(ready) = lines.recv().await {
+        for (line, number) in ready.context("cannot read stdin")?.into_iter().zip(&mut numbers) {
+            // Room comes first, so that nothing is submitted whose outcome would go unreported.
+            let Ok(room) = submitted.reserve().await else { return Ok(()) };
+            room.send(match (writer, shards) {
+                (Some(writer), _) => writer.submit(number, shards.iter().copied(), line).await,
+                (None, [shard]) => session.submit(*shard, line).await,
+                (None, _) => session.submit_atomic(shards.iter().copied(), line).await,
+            });
+        }
+    }
+    Ok(())
+}
+
+/// The outcomes so far, in the order of the input.
+struct Receipts {
+    out: BufWriter<io::Stdout>,
+    json: bool,
+    seen: Seen,
+    /// Why stdout or the context file cannot be written.
+    broken: Option<anyhow::Error>,
+    lines: u64,
+    refused: u64,
+    unknown: u64,
+}
+
+impl Receipts {
+    fn new(seen: Seen, json: bool) -> Self {
+        Self { out: BufWriter::new(io::stdout()), json, seen, broken: None, lines: 0, refused: 0, unknown: 0 }
+    }
+
+    async fn collect(&mut self, mut appends: mpsc::Receiver<Pending>) {
+        while let Some(pending) = appends.recv().await {
+            if pending.try_result().is_none() {
+                self.flush();
+            }
+            self.note(pending.await);
+            if appends.is_empty() {
+                self.flush();
+            }
+            if self.refused + self.unknown > 0 || self.broken.is_some() {
+                appends.close();
+            }
+        }
+    }
+
+    fn note(&mut self, outcome: Result<Stamp, AppendError>) {
+        self.lines += 1;
+        let line = self.lines;
+        match outcome {
+            Ok(stamp) => {
+                self.seen.note(stamp);
+                let printed = match self.json {
+                    true => writeln!(self.out, r#"{{"line": {line}, "stamp": "{stamp}"}}"#),
+                    false => writeln!(self.out, "{stamp}"),
+                };
+                self.broken = self.broken.take().or(printed.context("cannot write to stdout").err());
+            }
+            Err(error) => {
+                if self.refused + self.unknown < MAX_FAILURES_SHOWN {
+                    eprintln!("line {line}: {error}");
+                }
+                *if error.is_definite() { &mut self.refused } else { &mut self.unknown } += 1;
+            }
+        }
+    }
+
+    fn flush(&mut self) {
+        if self.broken.is_none() {
+            self.broken =
+                self.out.flush().context("cannot write to stdout").and_then(|()| self.seen.save()).err();
+        }
+    }
+
+    fn finish(mut self) -> anyhow::Result<()> {
+        self.flush();
+        let Self { lines, refused, unknown, .. } = self;
+        let appended = lines - refused - unknown;
+        if unknown > 0 {
+            return Err(Exit::unknown(format!("{appended} appended, {refused} refused, {unknown} unknown")));
+        } else if refused > 0 {
+            bail!("{appended} appended, {refused} refused");
+        }
+        self.broken.map_or(Ok(()), |error| Err(error.context(format!("stopped, with {appended} appended"))))
+    }
+}

@@ -1,0 +1,174 @@
+//! `sennit dev`: a whole cluster on this machine, in the foreground.
+
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use clap::Args;
+use humantime::{format_duration, parse_duration};
+use sennit_lab::cluster::{CLUSTER_FILE, ClusterError, Link, LocalCluster, Plan};
+
+use crate::exit::{self, Exit};
+use crate::target::{DEV_CLUSTER_FILE, Target};
+use crate::{control, status};
+
+/// After this long the cluster is announced anyway, since mending it may take a person.
+const READY_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Args)]
+#[command(
+    after_help = "A folder that already holds a cluster is resumed, with the shape that it was made with."
+)]
+pub struct Dev {
+    /// Where the configs, logs and data go
+    #[arg(long, default_value = ".sennit")]
+    dir: PathBuf,
+    /// One to eight names [default: east,central,far]
+    #[arg(long, value_delimiter = ',', value_name = "NAMES")]
+    regions: Option<Vec<String>>,
+    /// Nodes in each region [default: 4]
+    #[arg(long)]
+    nodes: Option<usize>,
+    /// How many shards there are [default: 400]
+    #[arg(long)]
+    shards: Option<u32>,
+    /// Groups of shards that are replicated together [default: 16, or one for each shard]
+    #[arg(long)]
+    lanes: Option<u16>,
+    /// The round trip between regions
+    #[arg(long, default_value = "150ms", value_parser = parse_duration)]
+    rtt: Duration,
+    /// One link's own conditions, such as east,far,rtt=300ms,jitter=20ms,mbit=100. May be repeated
+    #[arg(long, value_name = "A,B,CONDITIONS")]
+    link: Vec<String>,
+    /// The nodes' ports count up from here [default: any that are free]
+    #[arg(long, value_name = "N")]
+    port: Option<u16>,
+    /// Drop entries older than this, such as 10m
+    #[arg(long, value_name = "AGE", value_parser = parse_duration)]
+    retain_age: Option<Duration>,
+    /// Drop a node's oldest entries when it holds more than this, such as 1GiB
+    #[arg(long, value_name = "SIZE")]
+    retain_bytes: Option<ByteSize>,
+    /// Give each node a disk of only this size
+    #[arg(long, value_name = "SIZE")]
+    max_bytes: Option<ByteSize>,
+}
+
+impl Dev {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let interrupted = exit::interruption(Duration::from_secs(10), exit::FAILED)?;
+        let started = Instant::now();
+        let cluster = Arc::new(LocalCluster::start(self.plan()?).map_err(|error| match error {
+            ClusterError::BadPlan(_) => Exit::usage(error),
+            _ => error.into(),
+        })?);
+        let _socket = control::serve(&cluster.plan().dir, Arc::downgrade(&cluster))?;
+        tokio::select! {
+            outcome = self.attend(&cluster, started) => outcome?,
+            () = interrupted => {}
+        }
+        cluster.stop();
+        let _ = writeln!(io::stderr(), "Stopped. Run it again to resume from {}.", self.dir.display());
+        Ok(())
+    }
+
+    fn plan(&self) -> anyhow::Result<Plan> {
+        let usual = Plan::new(std::env::current_exe()?, &self.dir).resuming()?;
+        let mut plan = Plan {
+            regions: self.regions.clone().unwrap_or(usual.regions),
+            nodes: self.nodes.unwrap_or(usual.nodes),
+            shards: self.shards.unwrap_or(usual.shards),
+            lanes: self.lanes.or(usual.lanes),
+            port: self.port.or(usual.port),
+            rtt: self.rtt,
+            links: self.link.iter().map(|text| parse_link(text, self.rtt)).collect::<Result<_, _>>()?,
+            ..usual
+        };
+        if let Some(age) = self.retain_age {
+            plan.set("storage", "retain_age", format_duration(age).to_string());
+        }
+        for (key, size) in [("retain_bytes", self.retain_bytes), ("max_bytes", self.max_bytes)] {
+            if let Some(size) = size {
+                plan.set("storage", key, i64::try_from(size.as_u64()).unwrap_or(i64::MAX));
+            }
+        }
+        Ok(plan)
+    }
+
+    /// Announces the cluster once it is healthy, and then any node that fails by itself.
+    async fn attend(&self, cluster: &LocalCluster, started: Instant) -> anyhow::Result<()> {
+        let target = Target { cluster: Some(cluster.cluster_file()), ..Target::default() };
+        let status = status::wait_for_health(&target, READY_TIMEOUT).await?;
+        let headline = match status.healthy {
+            true => format!("Ready in {:.1} s.", started.elapsed().as_secs_f64()),
+            false => format!("{status}\nRunning, but not healthy yet."),
+        };
+        // The cluster is worth keeping even if nobody is reading.
+        let _ = writeln!(io::stdout(), "{headline} {}", self.welcome(cluster.plan()));
+        let mut mourned = BTreeSet::new();
+        loop {
+            for node in cluster.nodes() {
+                match node.exit.filter(|exit| !exit.success()) {
+                    Some(exit) if mourned.insert(node.name.clone()) => {
+                        let _ = writeln!(
+                            io::stderr(),
+                            "{} is down ({exit}); see {}",
+                            node.name,
+                            node.log.display()
+                        );
+                    }
+                    Some(_) => {}
+                    None => _ = mourned.remove(&node.name),
+                }
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    }
+
+    fn welcome(&self, Plan { regions, nodes, shards, binary, .. }: &Plan) -> String {
+        let (first, last, shard) = (&regions[0], &regions[regions.len() - 1], 3.min(shards - 1));
+        let mut steps =
+            vec![format!("export PATH=\"{}:$PATH\"", binary.parent().unwrap_or(binary).display())];
+        let file = self.dir.join(CLUSTER_FILE);
+        if file != Path::new(DEV_CLUSTER_FILE) {
+            steps.push(format!("export SENNIT_CLUSTER=\"{}\"", file.display()));
+        }
+        steps.push(format!("sennit append --shard {shard} hello"));
+        steps.push(format!("sennit read --shard {shard} --region {last}"));
+        steps.push(format!("sennit fault kill {first}-1"));
+        if first != last {
+            steps.push(format!("sennit fault split {first} {last}"));
+        }
+        steps.push("sennit status".into());
+        format!(
+            "{shards} shards, on {nodes} nodes in {}.\n\nIn another terminal, in this folder, try:\n\n  {}\n\n\
+             Logs are in {}. Ctrl-C stops everything, and keeps the data.",
+            if first == last { first.clone() } else { format!("each of {}", regions.join(", ")) },
+            steps.join("\n  "),
+            self.dir.join("*/node.log").display(),
+        )
+    }
+}
+
+fn parse_link(text: &str, rtt: Duration) -> anyhow::Result<Link> {
+    let parse = || {
+        let mut parts = text.split(',');
+        let mut link = Link { between: [parts.next()?.into(), parts.next()?.into()], rtt, ..Link::default() };
+        for part in parts {
+            match part.split_once('=')? {
+                ("rtt", value) => link.rtt = parse_duration(value).ok()?,
+                ("jitter", value) => link.jitter = parse_duration(value).ok()?,
+                ("mbit", value) => link.mbit_per_s = Some(value.parse().ok()?),
+                _ => return None,
+            }
+        }
+        Some(link)
+    };
+    parse().ok_or_else(|| {
+        Exit::usage(format!("--link {text} should look like east,far,rtt=300ms,jitter=20ms,mbit=100"))
+    })
+}

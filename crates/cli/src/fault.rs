@@ -1,0 +1,63 @@
+//! `sennit fault`: breaks a `dev` cluster, or mends it.
+
+use std::path::Path;
+
+use clap::Subcommand;
+use sennit_lab::cluster::Fault as Applied;
+
+use crate::control;
+use crate::target::Target;
+
+#[derive(Subcommand)]
+pub enum Fault {
+    /// Cut the link between two regions silently, as a cable would
+    Split {
+        a: String,
+        b: String,
+        /// Cut only what A sends to B. No new connection can be made either way
+        #[arg(long)]
+        one_way: bool,
+    },
+    /// Mend every link
+    Heal,
+    /// Kill a node's process. It stays down until it is restarted
+    Kill { node: String },
+    /// Shut a node down cleanly. It stays down until it is restarted
+    Stop { node: String },
+    /// Freeze a node's process, with its connections open
+    Pause { node: String },
+    /// Wake a paused node
+    Resume { node: String },
+    /// Start a node again, killing it first if it is running
+    Restart {
+        node: String,
+        /// Empty its disk first
+        #[arg(long)]
+        wipe: bool,
+    },
+    /// Start one more node in a region
+    AddNode {
+        #[arg(value_name = "REGION")]
+        to: String,
+    },
+}
+
+impl Fault {
+    pub fn run(self, target: &Target) -> anyhow::Result<()> {
+        let fault = match self {
+            Self::Split { a, b, one_way } => Applied::Split { from: a, to: b, one_way },
+            Self::Heal => Applied::Heal,
+            Self::Kill { node } => Applied::Kill { node },
+            Self::Stop { node } => Applied::Stop { node },
+            Self::Pause { node } => Applied::Pause { node },
+            Self::Resume { node } => Applied::Resume { node },
+            Self::Restart { node, wipe } => Applied::Restart { node, wipe },
+            Self::AddNode { to } => Applied::AddNode { region: to },
+        };
+        let file = target.file();
+        let dir = file.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        control::send(dir, &fault)?;
+        eprintln!("done: {fault}");
+        Ok(())
+    }
+}

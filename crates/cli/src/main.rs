@@ -1,0 +1,89 @@
+//! The `sennit` command. Each subcommand has a file of its own.
+//!
+//! Data goes to stdout, and progress and errors to stderr. [`exit`] has the exit statuses.
+
+mod admin;
+mod append;
+mod check;
+mod control;
+mod dev;
+mod exit;
+mod fault;
+mod kept;
+mod read;
+mod shards;
+mod status;
+mod target;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::target::Target;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A shared log that every region appends to, and replays in causal order.
+#[derive(Parser)]
+#[command(name = "sennit", version, after_help = exit::HELP)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole cluster on this machine, until Ctrl-C
+    Dev(dev::Dev),
+    /// Run one node
+    Node {
+        /// The node's config file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Listen beyond loopback without TLS and authentication
+        #[arg(long)]
+        insecure: bool,
+    },
+    /// Append an entry, or each line of stdin
+    Append(append::Append),
+    /// Replay shards, merged in the region's order
+    Read(read::Read),
+    /// Follow shards from their present end
+    Tail(read::Tail),
+    /// Show nodes, lanes, and the lag between regions
+    Status(status::Status),
+    /// Break a `dev` cluster, or mend it
+    #[command(subcommand)]
+    Fault(fault::Fault),
+    /// Drain a node, or declare something lost for good
+    Admin(admin::Admin),
+    /// Check a recorded history against every promise
+    Check(check::Check),
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, target } = Arguments::parse();
+    exit::report(match command {
+        Command::Dev(dev) => block_on(dev.run()),
+        Command::Node { config, insecure } => sennit_node::run(&config, insecure).map_err(Into::into),
+        Command::Append(append) => block_on(append.run(&target)),
+        Command::Read(read) => block_on(read.run(&target)),
+        Command::Tail(tail) => block_on(tail.run(&target)),
+        Command::Status(status) => block_on(status.run(&target)),
+        Command::Fault(fault) => fault.run(&target),
+        Command::Admin(admin) => block_on(admin.run(&target)),
+        Command::Check(check) => check.run(),
+    })
+}
+
+/// The command runs on this thread and its connections on others, so it may block on stdout.
+fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    runtime.shutdown_background();
+    outcome
+}

@@ -1,0 +1,70 @@
+//! `sennit status`: nodes, lanes, and the lag between regions.
+
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use clap::Args;
+use sennit::{Client, ConnectError};
+use tokio::time::sleep;
+
+use crate::target::Target;
+
+pub const POLL_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+#[command(after_help = "It covers every region, and exits with 0 only if all are healthy.")]
+pub struct Status {
+    /// Wait up to this long for the cluster to be healthy
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    wait: Option<Duration>,
+    /// Print it all as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+impl Status {
+    pub async fn run(self, target: &Target) -> anyhow::Result<()> {
+        let status = wait_for_health(target, self.wait.unwrap_or_default()).await?;
+        let text = if self.json { serde_json::to_string(&status)? } else { status.to_string() };
+        // The exit status is an answer too, even for a reader that has stopped listening.
+        let _ = writeln!(io::stdout(), "{text}");
+        if !status.nodes.iter().any(|node| node.up) {
+            explain_silence(target).await?;
+        }
+        ensure!(status.healthy, "the cluster is not healthy");
+        Ok(())
+    }
+}
+
+/// Returns the first healthy status, or else the last one.
+pub async fn wait_for_health(target: &Target, wait: Duration) -> anyhow::Result<sennit::Status> {
+    let start = Instant::now();
+    // A `dev` that was started a moment ago may not have written the file yet.
+    while !target.file().exists() && start.elapsed() < wait {
+        sleep(POLL_EVERY).await;
+    }
+    target.origin(&target.cluster()?)?;
+    let clients = target.start_all()?;
+    loop {
+        let status = sennit::Status::gather(&clients).await;
+        if status.healthy || start.elapsed() >= wait {
+            return Ok(status);
+        }
+        sleep(POLL_EVERY).await;
+    }
+}
+
+/// Nodes that turn us away look the same as dead ones, so ask whether that is what happened.
+async fn explain_silence(target: &Target) -> anyhow::Result<()> {
+    let options = target.options(target.origin(&target.cluster()?)?)?;
+    match Client::connect(options.connect_timeout(Duration::from_millis(500))).await {
+        Err(error @ (ConnectError::Rejected { .. } | ConnectError::Untrusted { .. })) => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+fn parse_seconds(text: &str) -> Result<Duration, &'static str> {
+    let bare = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    bare.or_else(|| humantime::parse_duration(text).ok()).ok_or("give a number of seconds, such as 30")
+}
