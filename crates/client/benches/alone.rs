@@ -1,0 +1,174 @@
+//! The client's own speed, over loopback, against a node that does no work: it acknowledges at once,
+//! and answers reads from pages made beforehand.
+//!
+//! `cargo bench -p sennit`
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::{Bytes, BytesMut};
+use futures::future::try_join_all;
+use sennit::{Client, ClientOptions, Start, Until};
+use sennit_wire::frame::{self, Framer, Front};
+use sennit_wire::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+const LAYOUT: Layout = Layout { shards: 400, lanes: 16, max_entry_bytes: 1 << 20 };
+const NODES: u16 = 4;
+const EPOCHS: u64 = 200;
+const RECORDS_PER_EPOCH: u64 = 10;
+const ENTRIES_PER_RECORD: u64 = 60;
+
+type History = BTreeMap<Stream, Vec<Record>>;
+
+/// Three origins at about a million entries a second each, whose lanes interleave tick by tick.
+fn write_stream(stream: Stream) -> Vec<Record> {
+    let (shards, data) = (LAYOUT.shards_of(stream.lane).collect::<Vec<_>>(), Bytes::from(vec![7; 200]));
+    let (mut records, mut runs, mut summary) = (Vec::new(), RunsBuilder::default(), Summary::default());
+    for epoch in (1..=EPOCHS + 1).map(Epoch) {
+        summary.clock = Stamp::new(epoch, 0, stream.lane, stream.origin);
+        (0..3)
+            .map(Origin)
+            .filter(|other| *other != stream.origin)
+            .for_each(|other| summary.links[other].0 = epoch.0 - 1);
+        runs.add(Shard::ADMISSIONS, summary.clock, None, summary.links.to_bytes());
+        for _ in 0..RECORDS_PER_EPOCH {
+            for _ in (0..ENTRIES_PER_RECORD).filter(|_| epoch.0 <= EPOCHS) {
+                summary.clock = summary.clock.plus(fastrand::u64(1..30));
+                runs.add(shards[fastrand::usize(..shards.len())], summary.clock, None, data.clone());
+            }
+            summary.position.index += 1;
+            records.push(Record::build(Header { stream, summary, ..Header::default() }, &[], &mut runs));
+        }
+    }
+    records
+}
+
+fn find(records: &[Record], read: &Read) -> Option<Box<Page>> {
+    let (mut page, mut bytes) = (Box::<Page>::default(), 0);
+    page.through = *records.last()?.summary();
+    for record in &records[records.partition_point(|record| !read.seek.is_reached_by(record.summary()))..] {
+        let chunk = match read.selection {
+            Selection::All => Some(record.bytes().slice(record.runs_at()..)),
+            _ => record
+                .runs()
+                .last()
+                .filter(|run| read.selection.contains(run.shard))
+                .map(|run| record.bytes().slice_ref(run.bytes)),
+        };
+        bytes += chunk.as_ref().map_or(0, Bytes::len);
+        page.chunks.extend(chunk);
+        page.through = *record.summary();
+        if bytes >= read.max_bytes as usize {
+            break;
+        }
+    }
+    (bytes > 0 || page.through.clock >= read.need).then_some(page)
+}
+
+fn answer(history: &History, request: Request) -> Option<Response> {
+    Some(match request {
+        Request::Ping => Response::Pong { clock: Stamp::ZERO },
+        Request::Append(Append { lane, id, .. }) => {
+            Response::Receipt { lane, id, receipt: Receipt::Stamped(Stamp::start_of(Epoch(1))) }
+        }
+        Request::Read(read) => {
+            Response::Read { id: read.id, answer: ReadAnswer::Page(find(&history[&read.stream], &read)?) }
+        }
+        _ => return None,
+    })
+}
+
+async fn serve(mut socket: TcpStream, history: Arc<History>) -> std::io::Result<()> {
+    socket.set_nodelay(true)?;
+    let route = |lane: Lane| Route { generation: Generation(1), replicas: vec![NodeId(lane.0 % NODES)] };
+    let (mut input, mut output) = (BytesMut::new(), Framer::default());
+    output.push(&Greeting::Welcome);
+    output.push(&Response::Routes(Box::new(Routes {
+        lanes: LAYOUT.all_lanes().map(route).collect(),
+        ..Routes::default()
+    })));
+    output.push(&Response::Pong { clock: Stamp::ZERO });
+    loop {
+        socket.write_all(&output.drain().collect::<Vec<_>>().concat()).await?;
+        input.reserve(64 << 10);
+        if socket.read_buf(&mut input).await? == 0 {
+            return Ok(());
+        }
+        while let Ok(Front::Message(message)) = frame::take(&mut input, frame::MAX_FRAME_BYTES) {
+            if let Some(response) =
+                Request::from_bytes(message).ok().and_then(|request| answer(&history, request))
+            {
+                output.push(&response);
+            }
+        }
+    }
+}
+
+async fn start_nodes() -> Cluster {
+    let streams = (0..3).flat_map(|origin| {
+        (0..LAYOUT.lanes).map(move |lane| Stream { lane: Lane(lane), origin: Origin(origin) })
+    });
+    let history: Arc<History> = Arc::new(streams.map(|stream| (stream, write_stream(stream))).collect());
+    let mut regions = ["east", "central", "far"].map(|name| Region { name: name.into(), nodes: Vec::new() });
+    for id in (0..NODES).map(NodeId) {
+        let (listener, history) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), history.clone());
+        let address = listener.local_addr().unwrap().to_string();
+        regions[0].nodes.push(NodeInfo { id, name: id.to_string(), address, ..NodeInfo::default() });
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                tokio::spawn(serve(socket, history.clone()));
+            }
+        });
+    }
+    let Layout { shards, lanes, max_entry_bytes } = LAYOUT;
+    Cluster { id: ClusterId(1), shards, lanes, max_entry_bytes, authority: None, regions: regions.into() }
+}
+
+/// Each client has one task, which keeps `depth` appends in flight across its sessions.
+async fn append(cluster: &Cluster, clients: usize, sessions: usize, depth: usize, each: usize) {
+    let connect = |_| Client::connect(ClientOptions::new(cluster.clone()));
+    let (connected, began) = (try_join_all((0..clients).map(connect)).await.unwrap(), Instant::now());
+    let tasks = connected.into_iter().map(|client| {
+        tokio::spawn(async move {
+            let sessions: Vec<_> = (0..sessions / clients).map(|_| client.session()).collect();
+            let mut in_flight = VecDeque::new();
+            for session in sessions.iter().cycle().take(each) {
+                in_flight.push_back(session.submit(fastrand::u32(..LAYOUT.shards), [7; 200]).await);
+                if in_flight.len() >= depth {
+                    in_flight.pop_front().unwrap().await.unwrap();
+                }
+            }
+            try_join_all(in_flight).await.unwrap();
+        })
+    });
+    try_join_all(tasks).await.unwrap();
+    report(&format!("{clients} clients, {depth} in flight each"), clients * each, began);
+}
+
+async fn read(cluster: Cluster) {
+    let session = Client::connect(ClientOptions::new(cluster)).await.unwrap().session();
+    let total = (3 * u64::from(LAYOUT.lanes) * EPOCHS * RECORDS_PER_EPOCH * ENTRIES_PER_RECORD) as usize;
+    let (mut seen, began) = (0, Instant::now());
+    let mut reader = session.read(0..LAYOUT.shards, Start::Oldest, Until::Forever).await.unwrap();
+    while seen < total {
+        seen += reader.next_batch().await.unwrap().unwrap().len();
+    }
+    report("one reader of 48 streams", total, began);
+}
+
+fn report(work: &str, entries: usize, began: Instant) {
+    println!("{work}: {:.2} million entries a second", entries as f64 / began.elapsed().as_secs_f64() / 1e6);
+}
+
+#[tokio::main]
+async fn main() {
+    let cluster = start_nodes().await;
+    for _ in 0..3 {
+        append(&cluster, 16, 5008, 4000, 2_000_000).await;
+        append(&cluster, 100, 100, 1, 5000).await;
+        tokio::spawn(read(cluster.clone())).await.unwrap();
+    }
+}

@@ -1,0 +1,296 @@
+//! The append side of the machine, against scripted answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sennit::machine::{Client, NamedWriter, NoRoom, OpenWriter, Pending, Session, Tuning};
+use sennit::{AppendError, AppendKey, Refused, Unknown, WriterError};
+use sennit_wire::*;
+
+/// Two lanes: node 0 heads lane 0 and its even shards, and node 1 heads lane 1.
+struct Script {
+    client: Client,
+    session: Session,
+    now: Time,
+}
+
+fn stamp(tick: u64) -> Stamp {
+    Stamp::new(Epoch(1), tick, Lane(0), Origin(0))
+}
+
+fn serials(appends: &[Append]) -> Vec<(u64, u64)> {
+    appends.iter().map(|append| (append.id.serial, append.settled)).collect()
+}
+
+fn error(pending: &Pending) -> AppendError {
+    pending.try_result().unwrap().unwrap_err()
+}
+
+impl Script {
+    fn unmet(tuning: Tuning) -> Self {
+        let nodes = (0..2).map(|id| NodeInfo { id: NodeId(id), ..NodeInfo::default() }).collect();
+        let regions = vec![Region { name: "east".into(), nodes }];
+        let cluster =
+            Cluster { id: ClusterId(1), shards: 4, lanes: 2, max_entry_bytes: 100, authority: None, regions };
+        let client = Client::new(Arc::new(cluster), Origin(0), tuning, 1);
+        let mut script = Self { session: client.session(), client, now: Time(0) };
+        (0..2).for_each(|node| script.client.handle_connected(Time(0), NodeId(node)));
+        script.route(1, [0, 1]);
+        script
+    }
+
+    fn new(tuning: Tuning) -> Self {
+        let mut script = Self::unmet(tuning);
+        script.hear(Response::Pong { clock: stamp(5) });
+        script
+    }
+
+    fn route(&mut self, version: u64, heads: [u16; 2]) {
+        let lanes =
+            heads.map(|head| Route { generation: Generation(version), replicas: vec![NodeId(head)] }).into();
+        self.hear(Response::Routes(Box::new(Routes { version: (1, version), lanes, ..Routes::default() })));
+    }
+
+    fn hear(&mut self, response: Response) {
+        self.client.handle_response(self.now, NodeId(0), response);
+    }
+
+    fn answer(&mut self, append: &Append, receipt: Receipt) {
+        self.hear(Response::Receipt { lane: append.lane, id: append.id, receipt });
+    }
+
+    fn submit(&mut self, shard: u32) -> Pending {
+        self.client.submit(self.now, &self.session, Shard(shard), b"data").unwrap()
+    }
+
+    /// What is sent in the next so many milliseconds, waking the client only when it asks.
+    fn requests(&mut self, wait_ms: u64) -> Vec<Request> {
+        let until = self.now + Duration::from_millis(wait_ms);
+        while self.client.wake_at() <= until {
+            self.now = self.now.max(self.client.wake_at());
+            self.client.advance(self.now);
+        }
+        self.now = until;
+        std::iter::from_fn(|| self.client.poll_request()).map(|(_, request)| request).collect()
+    }
+
+    fn sent(&mut self, wait_ms: u64) -> Vec<Append> {
+        let append = |request| if let Request::Append(append) = request { Some(append) } else { None };
+        self.requests(wait_ms).into_iter().filter_map(append).collect()
+    }
+
+    fn send(&mut self, shard: u32) -> (Pending, Append) {
+        (self.submit(shard), self.sent(0).remove(0))
+    }
+
+    /// Opens a writer, with each lane answering as `standing` says, given the incarnation asked for.
+    fn open(&mut self, standing: impl Fn(Lane, u64) -> Standing) -> Result<NamedWriter, WriterError> {
+        let mut opening = self.client.begin(self.now, OpenWriter::new("billing"));
+        loop {
+            if let Some(outcome) = opening.poll(&mut self.client, self.now) {
+                return outcome;
+            }
+            for request in self.requests(0) {
+                let Request::Fence { id, lane, writer } = request else { continue };
+                self.hear(Response::Fenced { id, standing: Box::new(standing(lane, writer.incarnation)) });
+            }
+        }
+    }
+
+    fn numbered(&mut self, writer: &NamedWriter, number: u64, shard: u32) -> Pending {
+        self.client.submit_numbered(self.now, writer, number, &[Shard(shard)], b"data").unwrap()
+    }
+}
+
+#[test]
+fn nothing_is_sent_before_the_region_has_told_its_time() {
+    let mut script = Script::unmet(Tuning::default());
+    script.submit(0);
+    assert_eq!(script.sent(100), []);
+    script.hear(Response::Pong { clock: stamp(9) });
+    assert_eq!(script.sent(0)[0].after, stamp(9));
+}
+
+#[test]
+fn entries_gather_while_the_lane_is_busy_and_get_consecutive_stamps() {
+    let mut script = Script::new(Tuning::default());
+    let (_, first) = script.send(0);
+    script.send(0);
+    let gathered = [script.submit(0), script.submit(2), script.submit(0)];
+    assert_eq!(script.sent(100), []);
+    script.answer(&first, Receipt::Stamped(stamp(10)));
+    let third = script.sent(0).remove(0);
+    assert_eq!((third.id.serial, third.settled, third.after), (2, 1, stamp(10)));
+    script.answer(&third, Receipt::Stamped(stamp(20)));
+    assert_eq!(gathered.map(|pending| pending.try_result().unwrap().unwrap()), [20, 21, 22].map(stamp));
+    assert_eq!((script.client.after(), script.session.context().seen[Origin(0)]), (stamp(22), stamp(22)));
+}
+
+#[test]
+fn a_retry_is_the_same_append_and_goes_in_order() {
+    let mut script = Script::new(Tuning::default());
+    let sent = [script.send(0).1, script.send(0).1];
+    script.hear(Response::Pong { clock: stamp(99) });
+    assert_eq!(script.sent(390), []);
+    assert_eq!(script.sent(120), sent, "after a timeout");
+    assert_eq!(script.sent(600), [], "the timeout has doubled");
+    script.route(2, [1, 1]);
+    assert_eq!(script.sent(0), sent, "to a new head");
+    script.route(1, [0, 1]);
+    assert_eq!(script.sent(0), [], "old routes change nothing");
+    script.client.handle_disconnected(script.now, NodeId(1));
+    assert_eq!(script.sent(5000), []);
+    script.client.handle_connected(script.now, NodeId(1));
+    assert_eq!(script.sent(0), sent, "on a new connection");
+    script.client.handle_response(script.now, NodeId(1), Response::Retry { lane: Lane(0) });
+    assert_eq!(script.sent(20), sent, "when asked");
+}
+
+#[test]
+fn later_receipts_do_not_hide_that_an_earlier_one_was_lost() {
+    let mut script = Script::new(Tuning::default());
+    script.send(0);
+    for _ in 0..3 {
+        let (_, later) = script.send(0);
+        script.answer(&later, Receipt::Stamped(stamp(10)));
+        script.sent(100);
+    }
+    assert_eq!(serials(&script.sent(200)), [(0, 0)]);
+}
+
+#[test]
+fn the_three_outcomes_are_never_confused() {
+    let mut script = Script::new(Tuning::default());
+    let (refused, append) = script.send(0);
+    script.answer(&append, Receipt::Refused(Refusal::UnknownContext));
+    script.answer(&append, Receipt::Stamped(stamp(10)));
+    assert_eq!(error(&refused), Refusal::UnknownContext.into());
+    let (too_old, append) = script.send(0);
+    script.answer(&append, Receipt::TooOld);
+    assert_eq!(error(&too_old), AppendError::Unknown(Unknown::TooOld));
+
+    let (unanswered, _) = script.send(0);
+    script.client.handle_disconnected(script.now, NodeId(0));
+    let unsent = script.submit(0);
+    script.sent(20_000);
+    let late = script.submit(0);
+    script.sent(10_000);
+    assert_eq!(error(&unanswered), AppendError::Unknown(Unknown::TimedOut(Lane(0))));
+    assert_eq!(error(&unsent), AppendError::Refused(Refused::NeverSent(Lane(0))));
+    assert_eq!(late.try_result(), None);
+    script.client.handle_connected(script.now, NodeId(0));
+    assert_eq!(serials(&script.sent(0)), [(3, 3)], "the lane is told to bar the one given up on");
+}
+
+#[test]
+fn mistakes_are_refused_without_asking() {
+    let mut script = Script::new(Tuning::default());
+    script.client.limit_appends_to("0-2".parse().unwrap());
+    assert_eq!(error(&script.submit(4)), Refusal::UnknownShard(Shard(4)).into());
+    assert_eq!(error(&script.submit(3)), Refusal::Forbidden.into());
+    let mut atomic = |shards: &[u32], data: &[u8]| {
+        let shards: Shards = shards.iter().map(Shard::from).collect();
+        error(&script.client.submit_atomic(Time(0), &script.session, &shards, None, data).unwrap())
+    };
+    assert_eq!(atomic(&[], b""), Refusal::BadShardList.into());
+    assert_eq!(atomic(&[1, 0, 1], b""), Refusal::BadShardList.into());
+    assert_eq!(atomic(&[0, 3], b""), Refusal::Forbidden.into());
+    assert_eq!(atomic(&[0, 1], &[0; 101]), Refusal::TooLarge { limit_bytes: 100 }.into());
+    assert_eq!(script.sent(0), []);
+}
+
+#[test]
+fn a_full_disk_is_left_alone_for_a_second() {
+    let mut script = Script::new(Tuning::default());
+    let (_, append) = script.send(0);
+    script.answer(&append, Receipt::Refused(Refusal::DiskFull));
+    assert_eq!(error(&script.submit(0)), Refusal::DiskFull.into());
+    assert_eq!(script.sent(1000), []);
+    script.send(0);
+}
+
+#[test]
+fn a_dead_lane_fills_up_without_blocking_the_others() {
+    let mut script = Script::new(Tuning { client_bytes: 1000, ..Tuning::default() });
+    let mut submit = || script.client.submit(Time(0), &script.session, Shard(0), &[0; 100]);
+    assert_eq!((0..20).find_map(|_| submit().err()), Some(NoRoom(Lane(0))));
+    script.submit(1);
+    assert_eq!(script.sent(0).len(), 2);
+}
+
+#[test]
+fn serials_stay_inside_the_window() {
+    let mut script = Script::new(Tuning::default());
+    for _ in 0..=WRITER_WINDOW {
+        script.client.submit_atomic(Time(0), &script.session, &[Shard(2), Shard(0)], None, b"").unwrap();
+    }
+    let sent = script.sent(0);
+    script.answer(&sent[1], Receipt::Stamped(stamp(10)));
+    assert_eq!((sent.len() as u64, script.sent(0)), (WRITER_WINDOW, vec![]));
+    script.answer(&sent[0], Receipt::Stamped(stamp(11)));
+    assert_eq!(serials(&script.sent(0)), [(WRITER_WINDOW, 2)]);
+}
+
+#[test]
+fn a_key_keeps_its_date_and_raises_no_clock() {
+    let mut script = Script::new(Tuning::default());
+    let made = script.client.new_key();
+    assert_eq!(made.to_string().parse(), Ok(made));
+    assert_ne!(script.client.new_key(), made);
+    script.hear(Response::Pong { clock: stamp(8) });
+    let mut since = |key: AppendKey| {
+        script.client.submit_atomic(Time(0), &script.session, &[Shard(0)], Some(&key), b"").unwrap();
+        match script.sent(0).pop()? {
+            Append { body: Body::Atomic { key, .. }, after, .. } if after == stamp(8) => Some(key?.since),
+            other => panic!("{other:?}"),
+        }
+    };
+    let altered = |to| made.to_string().replace("-0-1.5.", to).parse().unwrap();
+    assert_eq!(since(made), Some(stamp(5)));
+    assert_eq!(since(AppendKey::from_name("order-17")), Some(stamp(8)));
+    assert_eq!(since(altered("-0-999.5.")), Some(stamp(8)));
+    assert_eq!(since(altered("-1-1.5.")), None, "it is from another region");
+}
+
+#[test]
+fn a_named_writer_learns_what_was_committed() {
+    let mut script = Script::new(Tuning::default());
+    let standing = |lane: Lane, _| Standing {
+        incarnation: 3,
+        batched_through: [7, 4][usize::from(lane.0)],
+        atomics: vec![3, 9],
+        forgotten_through: 2,
+        fence: stamp(50),
+    };
+    let writer = script.open(standing).unwrap();
+    assert_eq!(writer.next_number(), 10);
+    assert_eq!([0, 1].map(|shard| writer.was_committed(6, &[Shard(shard)])), [Some(true), Some(false)]);
+    assert_eq!(
+        [1, 3, 8].map(|number| writer.was_committed(number, &[Shard(1), Shard(0)])),
+        [None, Some(true), Some(false)]
+    );
+    assert_eq!(error(&script.numbered(&writer, 6, 0)), AppendError::Refused(Refused::StaleNumber(6)));
+    script.numbered(&writer, 6, 1);
+    assert_eq!(error(&script.numbered(&writer, 5, 1)), AppendError::Refused(Refused::StaleNumber(5)));
+    let sent = script.sent(0).remove(0);
+    assert_eq!((sent.id.writer.incarnation, sent.number, sent.after), (3, 6, stamp(50)));
+
+    let raced = script.open(|_, asked| Standing { incarnation: asked + 1, ..Standing::default() });
+    assert_eq!(raced.err(), Some(WriterError::LostRace));
+}
+
+#[test]
+fn a_named_writer_stops_at_its_first_failure_and_never_settles_past_it() {
+    let mut script = Script::new(Tuning::default());
+    let writer = script.open(|_, _| Standing { incarnation: 1, ..Standing::default() }).unwrap();
+    let first = script.numbered(&writer, 1, 0);
+    script.sent(15_000);
+    let second = script.numbered(&writer, 2, 0);
+    script.sent(14_999);
+    let unsent = script.numbered(&writer, 3, 0);
+    script.sent(1);
+    assert_eq!((error(&first).is_definite(), second.try_result()), (false, None));
+    assert_eq!(error(&unsent), Refusal::Interrupted.into());
+    assert_eq!(error(&script.numbered(&writer, 4, 1)), Refusal::Interrupted.into());
+    assert_eq!(serials(&script.sent(5000))[0], (1, 0));
+}

@@ -1,0 +1,193 @@
+//! A client and the three replicas that serve it from the model, across a network that loses,
+//! repeats and reorders.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sennit::machine::{Client, Tuning};
+use sennit_wire::*;
+
+use crate::world::World;
+
+const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+
+enum Message {
+    Request(NodeId, Request),
+    Response(NodeId, Response),
+}
+
+pub struct Region {
+    pub client: Client,
+    pub origin: Origin,
+    pub now: Time,
+    /// In percent.
+    pub loss: u8,
+    pub requests: usize,
+    /// How often a cursor has gone back after looking ahead.
+    pub rewinds: usize,
+    furthest: BTreeMap<u64, Index>,
+    in_flight: Vec<Message>,
+    reads: BTreeMap<(NodeId, u64), (Read, Time)>,
+    /// Each with the clock that it arrived at.
+    ends: Vec<(u64, Stream, Selection, Stamp)>,
+}
+
+impl Region {
+    pub fn new(world: &mut World, origin: Origin) -> Self {
+        let nodes: Vec<_> = NODES.iter().map(|id| NodeInfo { id: *id, ..NodeInfo::default() }).collect();
+        let regions = world
+            .origins()
+            .map(|origin| sennit_wire::Region { name: format!("r{origin}"), nodes: nodes.clone() });
+        let Layout { shards, lanes, max_entry_bytes } = world.layout;
+        let cluster = Cluster {
+            id: ClusterId(7),
+            shards,
+            lanes,
+            max_entry_bytes,
+            authority: None,
+            regions: regions.collect(),
+        };
+        let page_bytes = [1, 100, 1000, 1 << 20][world.random.usize(..4)];
+        let tuning = Tuning { page_bytes, resend_after: Duration::from_millis(20), ..Tuning::default() };
+        let (mut client, now) =
+            (Client::new(Arc::new(cluster), origin, tuning, world.random.u64(..)), Time(0));
+        let lanes = vec![Route { generation: Generation(1), replicas: NODES.into() }; usize::from(lanes) + 1];
+        NODES.iter().for_each(|node| client.handle_connected(now, *node));
+        let routes = Routes { version: (1, 1), nodes, lanes, origins: world.sites.len() as u8 };
+        client.handle_response(now, NODES[0], Response::Routes(Box::new(routes)));
+        client.handle_response(now, NODES[0], Response::Pong { clock: Stamp::ZERO });
+        let (loss, furthest, reads) = ([0, 0, 3][world.random.usize(..3)], BTreeMap::new(), BTreeMap::new());
+        Self {
+            client,
+            origin,
+            now,
+            loss,
+            requests: 0,
+            rewinds: 0,
+            furthest,
+            in_flight: Vec::new(),
+            reads,
+            ends: Vec::new(),
+        }
+    }
+
+    /// Lets a little time pass, or as much as it takes for something to happen.
+    pub fn step(&mut self, world: &mut World) {
+        self.client.advance(self.now);
+        while let Some((node, request)) = self.client.poll_request() {
+            if let Request::Read(read) = &request {
+                let furthest = self.furthest.insert(read.id.cursor, read.seek.from);
+                self.rewinds += usize::from(furthest > Some(read.seek.from));
+            }
+            self.requests += 1;
+            self.post(world, || Message::Request(node, request.clone()));
+        }
+        let is_quiet = self.in_flight.is_empty();
+        let next = self.client.wake_at().min(self.now + Duration::from_millis(if is_quiet { 20 } else { 0 }));
+        self.now = next.max(self.now + Duration::from_micros(200));
+        for message in std::mem::take(&mut self.in_flight) {
+            match message {
+                _ if world.random.u8(..3) == 0 => self.in_flight.push(message),
+                Message::Request(node, request) => self.receive(world, node, request),
+                Message::Response(node, response) => self.client.handle_response(self.now, node, response),
+            }
+        }
+        self.serve(world);
+    }
+
+    fn post(&mut self, world: &mut World, message: impl Fn() -> Message) {
+        for chance in [100 - self.loss, self.loss] {
+            if world.random.u8(..100) < chance {
+                self.in_flight.push(message());
+            }
+        }
+    }
+
+    fn receive(&mut self, world: &mut World, node: NodeId, request: Request) {
+        let local = |lane| Stream { lane, origin: self.origin };
+        match request {
+            Request::Read(read) => {
+                let key = (node, read.id.cursor);
+                if self.reads.get(&key).is_none_or(|(old, _)| old.id.serial < read.id.serial) {
+                    self.reads.insert(key, (*read, self.now + Duration::from_secs(2)));
+                }
+            }
+            Request::Cancel { cursor, .. } => drop(self.reads.remove(&(node, cursor))),
+            Request::End { id, lane, selection } => {
+                self.ends.push((id, local(lane), selection, world.log(local(lane)).summary.clock));
+            }
+            Request::Floor { lane, stamp } => {
+                assert_eq!(stamp.origin(), self.origin);
+                assert!(world.log(local(stamp.lane())).summary.clock >= stamp, "no lane vouches for {stamp}");
+                if stamp > world.log(local(lane)).summary.clock {
+                    world.commit(local(lane), stamp, RunsBuilder::default());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn serve(&mut self, world: &mut World) {
+        for (id, stream, selection, clock) in std::mem::take(&mut self.ends) {
+            let log = world.log(stream);
+            if log.holds.iter().any(|hold| hold.slot <= clock && selection.contains(hold.shard)) {
+                self.ends.push((id, stream, selection, clock));
+            } else {
+                let response = Response::End { id, summary: Box::new(log.summary) };
+                self.post(world, || Message::Response(NODES[0], response.clone()));
+            }
+        }
+        for ((node, cursor), (read, deadline)) in std::mem::take(&mut self.reads) {
+            let answer = match world.random.u8(..100) < self.loss {
+                true => Some(ReadAnswer::Elsewhere),
+                false => self.find(world, node, &read, self.now >= deadline),
+            };
+            match answer.map(|answer| Response::Read { id: read.id, answer }) {
+                Some(response) => self.post(world, || Message::Response(node, response.clone())),
+                None => drop(self.reads.insert((node, cursor), (read, deadline))),
+            }
+        }
+    }
+
+    fn find(&self, world: &mut World, node: NodeId, read: &Read, must_answer: bool) -> Option<ReadAnswer> {
+        let behind = if node == NODES[0] { 0 } else { world.random.usize(..4) };
+        let records = world.records(self.origin, read.stream);
+        let trimmed = world.site(self.origin).trimmed.get(&read.stream).copied().unwrap_or_default();
+        let records = &records[..records.len().saturating_sub(behind).max(trimmed)];
+        let first = records.partition_point(|record| !read.seek.is_reached_by(record.summary()));
+        let (mut page, mut next) = (Page::default(), first.max(trimmed));
+        if first < trimmed {
+            let is_lost = |run: Run| {
+                run.shard != Shard::ADMISSIONS
+                    && read.selection.contains(run.shard)
+                    && run.newest > read.seek.after
+            };
+            let last = *records[trimmed - 1].summary();
+            if records[first..trimmed].iter().flat_map(Record::runs).any(is_lost) {
+                return Some(ReadAnswer::Trimmed(Box::new(last)));
+            }
+            page.trimmed_links = last.links;
+        }
+        let mut bytes = 0;
+        while next < records.len() && (next == first.max(trimmed) || bytes < read.max_bytes as usize) {
+            for run in records[next]
+                .runs()
+                .filter(|run| read.selection == Selection::All || read.selection.contains(run.shard))
+            {
+                bytes += run.bytes.len();
+                page.chunks.insert(page.chunks.len() / 2, Bytes::copy_from_slice(run.bytes));
+            }
+            next += 1;
+        }
+        if let Some(through) = records[..next].last().map(Record::header) {
+            page.through = through.summary;
+            page.holds =
+                through.holds.iter().copied().filter(|hold| read.selection.contains(hold.shard)).collect();
+        }
+        page.at_end = next == records.len();
+        let is_enough = watermark(page.through.clock, page.holds.iter().copied()) >= read.need;
+        (bytes > 0 || is_enough || must_answer).then(|| ReadAnswer::Page(Box::new(page)))
+    }
+}

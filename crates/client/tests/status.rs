@@ -1,0 +1,117 @@
+//! What the status makes of a healthy cluster's reports, and of each kind of trouble.
+
+use sennit::Status;
+use sennit::status::Reports;
+use sennit_wire::*;
+use serde_json::json;
+
+/// Two regions of two nodes, with one lane, after `change` has had its way with east's reports.
+fn status(change: impl FnOnce(&mut Reports)) -> Status {
+    let region = |name: &str| {
+        let node = |id| NodeInfo { id: NodeId(id), name: format!("{name}-{id}"), ..NodeInfo::default() };
+        Region { name: name.into(), nodes: vec![node(1), node(2)] }
+    };
+    let regions = vec![region("east"), region("far")];
+    let cluster =
+        Cluster { id: ClusterId(1), shards: 2, lanes: 1, max_entry_bytes: 1, authority: None, regions };
+    let report = |node, other| {
+        let (generation, copies) =
+            (Generation(1), vec![CopyReport { origin: other, ..CopyReport::default() }]);
+        let replica = |lane| ReplicaReport {
+            lane,
+            generation,
+            head: node == NodeId(1),
+            copies: copies.clone(),
+            ..Default::default()
+        };
+        Report {
+            node,
+            routes: Routes {
+                lanes: vec![Route { generation, replicas: vec![NodeId(1), NodeId(2)] }; 2],
+                ..Routes::default()
+            },
+            controller: ControllerReport {
+                leader: Some(NodeId(1)),
+                replicas_wanted: 2,
+                ..Default::default()
+            },
+            replicas: cluster.layout().all_lanes().map(replica).collect(),
+            regions: vec![RegionReport { origin: other, reachable: true, ..RegionReport::default() }],
+            ..Report::default()
+        }
+    };
+    let mut reports = [0, 1].map(|origin| {
+        let nodes = cluster.regions[usize::from(origin)].nodes.iter();
+        (
+            Origin(origin),
+            nodes.map(|node| (node.clone(), Some(report(node.id, Origin(1 - origin))))).collect(),
+        )
+    });
+    change(&mut reports[0].1);
+    Status::from_reports(&cluster, &reports)
+}
+
+fn with_each(change: impl Fn(&mut Report)) -> Status {
+    status(|reports| reports.iter_mut().flat_map(|(_, report)| report).for_each(change))
+}
+
+#[test]
+fn a_healthy_cluster_has_the_promised_fields() {
+    let status = serde_json::to_value(status(|_| {})).unwrap();
+    assert_eq!(status["healthy"], true);
+    assert!(
+        ["name", "region", "up", "pid", "address", "http"]
+            .iter()
+            .all(|field| status["nodes"][0].get(field).is_some())
+    );
+    let lane = ["region", "shards", "head", "replicas"].map(|field| status["lanes"][1][field].clone());
+    assert_eq!(json!(lane), json!(["far", [0, 1], "far-1", ["far-1", "far-2"]]));
+}
+
+#[test]
+fn each_kind_of_trouble_is_named() {
+    let first = |status: Status| status.problems.first().cloned().filter(|_| !status.healthy).unwrap();
+    assert_eq!(
+        status(|reports| reports[1].1 = None).problems[..2],
+        ["east-2 is down", "east's lane 0 is waiting: east-2 is down"]
+    );
+    assert_eq!(first(with_each(|report| report.controller.leader = None)), "east's controller has no leader");
+    assert_eq!(
+        first(with_each(|report| report.controller.replicas_wanted = 3)),
+        "east's lane 0 has 2 of 3 replicas"
+    );
+    assert_eq!(
+        first(with_each(|report| report.replicas[1].generation = Generation(0))),
+        "east's epoch lane is waiting: east-1 is not in generation 1"
+    );
+    assert_eq!(
+        first(with_each(|report| report.replicas[0].learner = !report.replicas[0].head)),
+        "east's lane 0 is filling in history on east-2"
+    );
+    assert_eq!(
+        first(with_each(|report| report.regions[0].reachable = false)),
+        "east cannot reach far: the link is down"
+    );
+    assert!(
+        with_each(|report| report.regions[0] =
+            RegionReport { origin: Origin(1), retired: true, ..Default::default() })
+        .healthy
+    );
+}
+
+#[test]
+fn lag_and_old_slots_name_their_lane() {
+    let status = with_each(|report| {
+        let at = |index, wall_ms| Summary {
+            position: Position { index, ..Position::default() },
+            entries: 10 * index,
+            wall_ms,
+            ..Summary::default()
+        };
+        (report.replicas[0].copies[0].tip, report.replicas[0].copies[0].offered) = (at(1, 1000), at(5, 4000));
+        report.replicas[0].slots = vec![SlotReport { shard: Shard(1), decider: Lane(3), age_ms: 5000 }];
+    });
+    let lag = &status.lag[0];
+    assert_eq!((lag.lag_ms, lag.entries, lag.cause.as_deref()), (3000, 40, Some("east's lane 0 is behind")));
+    assert!(status.to_string().contains("readers of shard 1 in east have waited 5000 ms for lane 3"));
+}
