@@ -142,6 +142,9 @@ impl Span {
                         .ok_or(Fault::Table(self.id))?;
                 }
                 postings.sort();
+                if !postings.is_sorted_by(|run, next| run.offset + u64::from(run.length) <= next.offset) {
+                    return Err(Fault::Table(self.id));
+                }
             }
         }
         Ok(postings)

@@ -40,6 +40,8 @@ pub struct Batch {
 pub struct Writer {
     segment: Option<SegmentId>,
     end: u64,
+    /// How many items follow the open segment's checkpoint.
+    pub segment_items: u64,
     in_checkpoint: bool,
     /// The caller bounds this, by watching `unsynced_bytes`.
     waiting: VecDeque<Batch>,
@@ -74,7 +76,7 @@ impl Writer {
 
     pub fn end_checkpoint(&mut self) {
         self.put_fact(&Fact::Opened);
-        self.in_checkpoint = false;
+        (self.in_checkpoint, self.segment_items) = (false, 0);
     }
 
     pub fn put_record(&mut self, kind: Kind, record: Record) -> Placed {
@@ -101,6 +103,7 @@ impl Writer {
         let batch = self.waiting.back_mut().expect("a batch is being gathered");
         let spot = Spot { offset: batch.end, body_bytes: length.try_into().expect("an item is under 4 GiB") };
         self.written.0 += 1;
+        self.segment_items += 1;
         self.end = spot.end();
         self.unsynced_bytes += spot.end() - spot.offset;
         (batch.end, batch.mark) = (self.end, self.written);

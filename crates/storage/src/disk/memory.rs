@@ -247,9 +247,12 @@ impl Disk for MemoryDisk {
 
     fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let mut image = self.for_reading()?;
-        let rest = image.file(name)?.data.get(offset as usize..).unwrap_or_default();
-        let length = rest.len().min(buffer.len());
-        buffer[..length].copy_from_slice(&rest[..length]);
+        let file = image.file(name)?;
+        let length = file.length().saturating_sub(offset).min(buffer.len() as u64) as usize;
+        let rest = file.data.get(offset as usize..).unwrap_or_default();
+        let written = rest.len().min(length);
+        buffer[..written].copy_from_slice(&rest[..written]);
+        buffer[written..length].fill(0);
         Ok(length)
     }
 

@@ -62,7 +62,8 @@ pub(crate) fn read_or_zero(disk: &dyn Disk, name: &str, offset: u64, buffer: &mu
         Err(_) => {
             let first_block = (BLOCK_BYTES - offset % BLOCK_BYTES) as usize;
             if buffer.len() > first_block {
-                let middle = first_block + (buffer.len() - first_block) / 2 / 4096 * 4096;
+                let half = (buffer.len() - first_block) / 2;
+                let middle = first_block + half - half % BLOCK_BYTES as usize;
                 let (left, right) = buffer.split_at_mut(middle);
                 read_or_zero(disk, name, offset, left)?;
                 return read_or_zero(disk, name, offset + middle as u64, right);

@@ -152,7 +152,7 @@ impl Ballast {
     pub fn lay(self, disk: &dyn Disk) -> io::Result<bool> {
         for (name, bytes) in [(names::TRIMS_BALLAST, self.trims_bytes), (names::LOG_BALLAST, self.log_bytes)]
         {
-            if disk.read_at(name, 0, &mut [0]).is_ok() {
+            if disk.read_at(name, 0, &mut [0]).is_ok_and(|length| length > 0) {
                 continue;
             }
             if disk.capacity()?.free_bytes < 2 * bytes {

@@ -11,6 +11,9 @@ use crate::catalog::Segment;
 use crate::format::item::{Fact, Kind};
 use crate::format::names::SegmentId;
 
+/// Each record of the open segment costs memory, and more at start-up, however small it is.
+const FULL_SEGMENT_ITEMS: u64 = 1 << 17;
+
 #[derive(Debug)]
 pub struct Checkpoints {
     salts: Rng,
@@ -49,7 +52,9 @@ impl Store {
         let full_bytes = self.options.full_segment_bytes().max(2 * self.checkpoints.bytes);
         let ages = self.options.retain_ms().zip(self.checkpoints.occupied_ms);
         let old = ages.is_some_and(|(retain_ms, since)| self.wall_ms.saturating_sub(since) >= retain_ms / 4);
-        open == self.checkpoints.durable && (self.writer.segment_bytes() >= full_bytes || old)
+        let full =
+            self.writer.segment_bytes() >= full_bytes || self.writer.segment_items >= FULL_SEGMENT_ITEMS;
+        open == self.checkpoints.durable && (full || old)
     }
 
     /// Begins a new segment. `states` has each lane's state as of its tip, and may leave out only

@@ -1,0 +1,114 @@
+//! Damage becomes a gap, and never a wrong answer.
+
+use sennit_storage::*;
+use sennit_wire::*;
+
+use crate::rig::*;
+
+#[test]
+fn a_read_turns_just_the_damaged_record_into_a_gap_and_its_repair_lasts() {
+    for want in [Want::Runs(only(0)), Want::Runs(Selection::All), Want::Records { until: 40 }] {
+        let mut rig = Rig::new(small());
+        rig.fill(LOCAL, 1..=41);
+        rig.spoil_entry(11);
+        assert_eq!(rig.ask(LOCAL, from(1), want, 1 << 20), Answer::Missing);
+        assert_eq!((rig.gaps(LOCAL), rig.store.report().damage_found), (vec![(11, 11)], 1));
+        rig.fill(LOCAL, 11..=11);
+        let mut rig = rig.crash().crash();
+        assert_eq!(rig.read(LOCAL, 1)[..40], records(LOCAL, 1..=40));
+        for index in 1..40 {
+            let page = rig.page(LOCAL, Seek { after: clock(LOCAL, index), ..from(0) }, only(0), 0);
+            assert_eq!(stamps(&page), [clock(LOCAL, index + 1)]);
+        }
+    }
+}
+
+#[test]
+fn the_scrubber_finds_damage_that_nobody_reads() {
+    let mut rig = Rig::new(small());
+    rig.fill(REMOTE, 1..=40);
+    [7, 40].into_iter().for_each(|index| rig.spoil_entry(index));
+    rig.pass(7 * 3_600_000);
+    (0..20).for_each(|_| rig.pass(100));
+    assert_eq!(rig.gaps(REMOTE), [(7, 7), (40, 40)]);
+}
+
+#[test]
+fn damage_anywhere_in_an_index_loses_nothing() {
+    let mut whole = Rig::new(small());
+    whole.fill(LOCAL, 1..=30);
+    let name = &whole.files(".index")[1];
+    for offset in 0..whole.contents(name).len() {
+        let rig = Rig::open(whole.disk.clone(), small(), 0);
+        rig.flip(name, offset);
+        let mut rig = rig.restart();
+        (0..20).for_each(|_| rig.pass(100));
+        assert_eq!(rig.store.report().damage_found, 1);
+        assert_eq!(rig.read(LOCAL, 1)[..29], records(LOCAL, 1..=29));
+        assert_eq!(rig.contents(name).len(), whole.contents(name).len());
+    }
+}
+
+#[test]
+fn lost_indexes_are_rebuilt() {
+    let mut rig = Rig::new(small());
+    rig.fill(LOCAL, 1..=30);
+    let names = rig.files(".index");
+    names.iter().for_each(|name| rig.disk.remove(name).unwrap());
+    let mut rig = rig.restart();
+    assert_eq!(rig.read(LOCAL, 1)[..29], records(LOCAL, 1..=29));
+    assert!(rig.files(".index").starts_with(&names));
+}
+
+#[test]
+fn records_beyond_damage_are_not_in_the_tail_but_count_after_an_install() {
+    let mut rig = Rig::new(Options::default());
+    rig.fill(LOCAL, 1..=20);
+    rig.spoil_entry(8);
+    let mut rig = rig.restart();
+    assert_eq!((rig.store.last(LANE).index, rig.recovered.lanes[&LANE].commit_seen), (7, 19));
+    assert_eq!(rig.read(LOCAL, 1), records(LOCAL, 1..=6));
+    rig.store.install(LANE, *record(LOCAL, 19).summary(), "nineteen".into());
+    assert_eq!(rig.gaps(LOCAL), [(7, 8)]);
+    assert_eq!(rig.page(LOCAL, from(20), Selection::All, 1).holds, header(LOCAL, 19).holds);
+}
+
+#[test]
+fn a_damaged_checkpoint_falls_back_on_the_segment_before() {
+    let mut rig = Rig::new(Options::default());
+    rig.fill(LOCAL, 1..=5);
+    rig.store.checkpoint(vec![(LANE, "the state".into())]);
+    rig.fill(LOCAL, 6..=9);
+    rig.spoil(b"the state");
+    assert_eq!(rig.restart().recovered.lanes[&LANE].records, records(LOCAL, 1..=8));
+}
+
+#[test]
+fn with_its_only_snapshot_damaged_a_lane_starts_from_nothing() {
+    let mut rig = Rig::new(Options::default());
+    rig.store.install(LANE, *record(LOCAL, 5).summary(), "the state".into());
+    rig.fill(LOCAL, 6..=9);
+    rig.spoil(b"the state");
+    let mut rig = rig.restart();
+    let lane = &rig.recovered.lanes[&LANE];
+    assert_eq!((lane.records.len(), lane.commit_seen, rig.store.last(LANE).index), (0, 8, 0));
+    assert_eq!((rig.gaps(LOCAL), rig.read(LOCAL, 6)), (vec![], vec![]));
+    rig.store.install(LANE, *record(LOCAL, 8).summary(), "eight".into());
+    assert_eq!(rig.read(LOCAL, 6), records(LOCAL, 6..=8));
+}
+
+#[test]
+fn a_segment_inside_a_payload_cannot_pass_for_items() {
+    let mut other = Rig::open(MemoryDisk::new(), Options::default(), 99);
+    other.fill(REMOTE, 1..=5);
+    let image = other.contents(&other.files(".log")[0]);
+    for padding in 3900..4096 {
+        let mut rig = Rig::new(Options::default());
+        let mut runs = RunsBuilder::default();
+        runs.add(Shard(0), clock(LOCAL, 1), None, [&vec![1; padding][..], &image].concat().into());
+        rig.store.stage(Record::build(header(LOCAL, 1), b"", &mut runs));
+        rig.settle();
+        rig.flip(&rig.files(".log")[0], 4096);
+        assert_eq!(rig.restart().tip(REMOTE), 0);
+    }
+}

@@ -1,0 +1,60 @@
+//! Real files, and whose they are.
+
+use sennit_storage::*;
+use sennit_wire::*;
+
+use crate::rig::*;
+
+fn refusal(disk: &MemoryDisk, identity: Identity) -> OpenError {
+    let before = disk.list().unwrap();
+    let error = Store::open(disk, identity, small(), 0, 0).unwrap_err();
+    assert_eq!(disk.list().unwrap(), before);
+    error
+}
+
+#[test]
+fn a_real_folder_rolls_expires_and_recovers() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, options) =
+        (folder.path().join("new/data"), Options { retain_bytes: Some(256 << 10), ..small() });
+    let mut rig = Rig::open(FileDisk::open(&path).unwrap(), options.clone(), 0);
+    rig.fill(LOCAL, 1..=100);
+    assert!(FileDisk::open(&path).unwrap_err().to_string().contains("in use"));
+    drop(rig);
+    let mut rig = Rig::open(FileDisk::open(&path).unwrap(), options, 1);
+    let first = rig.store.trim(LOCAL).through.position.index + 1;
+    assert!((2..80).contains(&first));
+    assert_eq!(rig.read(LOCAL, first), records(LOCAL, first..=rig.tip(LOCAL)));
+    assert_eq!(stamps(&rig.page(LOCAL, from(85), only(2), 1)), [clock(LOCAL, 90)]);
+}
+
+#[test]
+fn someone_elses_folder_is_refused_even_if_its_identity_file_is_damaged() {
+    let rig = Rig::new(small());
+    for _ in ["whole", "damaged"] {
+        let cluster = refusal(&rig.disk, Identity { cluster: ClusterId(8), ..IDENTITY });
+        assert!(matches!(cluster, OpenError::OtherCluster { found: ClusterId(7), .. }));
+        let node = refusal(&rig.disk, Identity { node: NodeId(2), ..IDENTITY });
+        assert!(matches!(node, OpenError::OtherNode { node: NodeId(1), .. }));
+        let layout =
+            refusal(&rig.disk, Identity { layout: Layout { lanes: 3, ..IDENTITY.layout }, ..IDENTITY });
+        assert!(matches!(layout, OpenError::OtherLayout { lanes: 2, .. }));
+        rig.flip("identity", 9);
+    }
+}
+
+#[test]
+fn a_damaged_identity_file_is_written_again() {
+    let rig = Rig::new(small());
+    let whole = rig.contents("identity");
+    rig.flip("identity", 8);
+    assert_eq!(rig.restart().contents("identity"), whole);
+}
+
+#[test]
+fn a_later_format_is_refused() {
+    let (disk, label) = (MemoryDisk::new(), [1, 0, 0, 0, 99]);
+    disk.create("identity").unwrap();
+    disk.write_at("identity", 0, &[&checksum(&label).to_le_bytes()[..], &label].concat()).unwrap();
+    assert!(matches!(refusal(&disk, IDENTITY), OpenError::Version(99)));
+}

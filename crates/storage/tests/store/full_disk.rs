@@ -1,0 +1,54 @@
+//! A full disk costs time, and nothing else.
+
+use std::time::Duration;
+
+use sennit_storage::*;
+
+use crate::rig::*;
+
+/// A store whose log has used its ballast, and is stuck. Returns its last durable record too.
+fn stuck(options: Options) -> (Rig, u64) {
+    let mut rig = Rig::new(options);
+    rig.fill(REMOTE, 1..=50);
+    rig.disk.set_capacity(rig.disk.used_bytes());
+    while rig.store.unsynced_bytes() == 0 {
+        let next = rig.tip(REMOTE) + 1;
+        rig.fill(REMOTE, next..=next);
+    }
+    let durable = rig.tip(REMOTE) - 1;
+    assert!(durable > 50 && rig.store.space() == Space::Exhausted && !rig.store.is_writing());
+    (rig, durable)
+}
+
+#[test]
+fn a_quota_runs_low_before_it_is_exhausted() {
+    let mut rig = Rig::new(Options { max_bytes: Some(1 << 20), ..small() });
+    let mut seen = Vec::new();
+    for index in 1..=260 {
+        rig.fill(REMOTE, index..=index);
+        seen.push(rig.store.space());
+    }
+    seen.dedup();
+    assert_eq!(seen, [Space::Plenty, Space::Low, Space::Exhausted]);
+}
+
+#[test]
+fn a_stuck_log_goes_on_when_space_appears() {
+    let (mut rig, durable) = stuck(small());
+    (0..5).for_each(|_| rig.pass(100));
+    assert!(rig.store.durable() < rig.store.written());
+    rig.disk.set_capacity(1 << 30);
+    (0..2).for_each(|_| rig.pass(100));
+    assert_eq!((rig.store.space(), rig.files(".ballast").len()), (Space::Plenty, 2));
+    assert_eq!(rig.crash().read(REMOTE, 1), records(REMOTE, 1..=durable + 1));
+}
+
+#[test]
+fn a_store_opens_and_serves_on_a_full_disk_and_retention_gets_it_out() {
+    let (rig, durable) = stuck(Options { retain_age: Some(Duration::from_secs(8)), ..small() });
+    let mut rig = rig.restart().restart();
+    assert_eq!(rig.store.space(), Space::Exhausted);
+    assert_eq!(rig.read(REMOTE, 1)[..durable as usize], records(REMOTE, 1..=durable));
+    (0..3).for_each(|_| rig.pass(10_000));
+    assert_eq!((rig.store.space(), rig.store.durable()), (Space::Plenty, rig.store.written()));
+}

@@ -1,0 +1,11 @@
+//! The store's behaviour, through its public interface.
+
+mod commits;
+mod damage;
+mod folder;
+mod full_disk;
+mod hostile;
+mod model;
+mod reading;
+mod retention;
+mod rig;

@@ -1,0 +1,125 @@
+//! Seeks and pages, from the cache and from disk.
+
+use sennit_storage::*;
+use sennit_wire::*;
+
+use crate::rig::*;
+
+/// The same hundred records, in a store that reads them from disk and in one that has them cached.
+fn rigs() -> [Rig; 2] {
+    [0, 1 << 20].map(|cache_bytes| {
+        let mut rig = Rig::new(Options { cache_bytes, ..small() });
+        rig.fill(LOCAL, 1..=100);
+        rig
+    })
+}
+
+#[test]
+fn a_seek_lands_on_the_first_record_that_meets_every_condition() {
+    for mut rig in rigs() {
+        let mut linking = Links::default();
+        linking[Origin(2)] = Epoch(20);
+        let after = clock(LOCAL, 41);
+        for (seek, index) in
+            [(from(17), 17), (Seek { after, ..from(0) }, 42), (Seek { from: 5, after, linking }, 60)]
+        {
+            let page = rig.page(LOCAL, seek, Selection::All, 0);
+            assert_eq!((page.through.position.index, stamps(&page)[0]), (index, clock(LOCAL, index)));
+        }
+    }
+}
+
+#[test]
+fn a_page_has_only_the_selected_runs_and_holds() {
+    for mut rig in rigs() {
+        let page = rig.page(LOCAL, from(15), only(2), 1200);
+        assert_eq!(stamps(&page), [20, 30, 40].map(|index| clock(LOCAL, index)));
+        assert_eq!((page.through.position.index, page.at_end, page.holds), (40, false, vec![]));
+        let page = rig.page(LOCAL, from(41), only(2), 0);
+        assert_eq!((page.through.position.index, page.chunks), (41, vec![]));
+        assert_eq!(page.holds, header(LOCAL, 41).holds);
+    }
+}
+
+#[test]
+fn a_seek_beyond_the_tip_gets_the_tip_even_after_a_restart() {
+    let mut rig = Rig::new(small());
+    rig.fill(REMOTE, 1..=6);
+    let mut rig = rig.crash().crash();
+    let (page, tip) = (rig.page(REMOTE, from(9), Selection::All, 100), header(REMOTE, 6));
+    assert_eq!(page, Page { through: tip.summary, holds: tip.holds, at_end: true, ..Page::default() });
+    assert_eq!(rig.ask(REMOTE, from(7), Want::Records { until: 9 }, 100), Answer::Records(vec![]));
+}
+
+#[test]
+fn admissions_alone_add_nothing_to_a_read_of_all_shards() {
+    let mut rig = Rig::new(small());
+    rig.store.add(build(header(REMOTE, 1), &[Shard::ADMISSIONS.0], 10));
+    for _ in ["cached", "on disk"] {
+        assert!(rig.page(REMOTE, from(1), Selection::All, 100).chunks.is_empty());
+        assert_eq!(rig.page(REMOTE, from(1), only(Shard::ADMISSIONS.0), 100).chunks.len(), 1);
+        rig.settle();
+    }
+}
+
+#[test]
+fn a_seek_that_may_fall_in_a_gap_is_refused() {
+    let mut rig = Rig::new(small());
+    rig.fill(REMOTE, 1..=5);
+    rig.fill(REMOTE, 20..=25);
+    let after = |index| Seek { after: clock(REMOTE, index), ..from(0) };
+    for seek in [from(6), from(19), after(5), after(19)] {
+        assert_eq!(rig.ask(REMOTE, seek, Want::Runs(only(0)), 1 << 20), Answer::Missing);
+    }
+    assert_eq!(rig.page(REMOTE, from(1), only(0), 1 << 20).through.position.index, 5);
+    assert_eq!(stamps(&rig.page(REMOTE, after(20), only(0), 1 << 20)).len(), 5);
+}
+
+#[test]
+fn a_gap_can_be_read_as_soon_as_it_is_filled() {
+    let mut rig = Rig::new(small());
+    rig.fill(REMOTE, 2..=2);
+    rig.store.add(record(REMOTE, 1));
+    assert_eq!(rig.read(REMOTE, 1), records(REMOTE, 1..=2));
+}
+
+#[test]
+fn neither_a_busy_stream_nor_a_replay_evicts_a_quiet_stream() {
+    let mut rig = Rig::new(Options { cache_bytes: 20_000, ..small() });
+    rig.fill(REMOTE, 1..=3);
+    rig.fill(LOCAL, 1..=200);
+    rig.read(LOCAL, 1);
+    let mut is_cached = |stream, index| {
+        let query = Query { stream, seek: from(index), want: Want::Runs(Selection::All), max_bytes: 1 };
+        matches!(rig.store.find(query), Found::Now(Answer::Page(_)))
+    };
+    assert!(is_cached(REMOTE, 1) && is_cached(LOCAL, 195) && !is_cached(LOCAL, 150));
+}
+
+#[test]
+fn a_cold_shard_and_a_restart_each_read_a_small_part_of_the_log() {
+    let mut rig = Rig::open(MeteredDisk::default(), Options { segment_bytes: 512 << 10, ..small() }, 0);
+    for index in 1..=1000 {
+        rig.store.add(build(
+            header(REMOTE, index),
+            if index % 250 == 0 { &[0, 2, 4] } else { &[0, 4] },
+            8000,
+        ));
+        rig.settle();
+    }
+    let used = rig.store.report().used_bytes;
+    rig.disk.take_read_bytes();
+    assert_eq!(stamps(&rig.page(REMOTE, from(1), only(2), 1 << 20)).len(), 4);
+    assert!(rig.disk.take_read_bytes() < 2 * 4 * 8000);
+    assert!(rig.restart().disk.take_read_bytes() < used / 10);
+}
+
+#[test]
+fn thousands_of_tiny_records_and_one_huge_one_read_back() {
+    let mut rig = Rig::new(Options { segment_bytes: 64 << 20, ..small() });
+    let length = |index| if index == 3000 { 30 << 20 } else { 1 };
+    let all: Vec<_> = (1..=5000).map(|index| build(header(REMOTE, index), &[0], length(index))).collect();
+    all.iter().for_each(|record| rig.store.add(record.clone()));
+    rig.settle();
+    assert!(rig.crash().read(REMOTE, 1) == all);
+}
