@@ -181,6 +181,10 @@ fn settle(replay: &mut Replay, identity: &Identity) {
         }
     }
     for (stream, log) in &mut replay.catalog.streams {
+        if stream.origin == identity.origin && stream.lane > identity.layout.epoch_lane() {
+            // No such lane exists, so nobody could give its state for the next checkpoint.
+            (log.tip, log.tail) = Default::default();
+        }
         let last = log.history.last();
         if let Some(piece) = log.history.piece_at(last).filter(|_| last > log.tip.index())
             && stream.origin != identity.origin
@@ -188,6 +192,7 @@ fn settle(replay: &mut Replay, identity: &Identity) {
             log.tip.jump_to(piece.bound.summary(), None);
         }
     }
+    replay.recovered.lanes.retain(|lane, _| *lane <= identity.layout.epoch_lane());
     for lane in identity.layout.all_lanes() {
         let last = replay.catalog.stream(Stream { lane, origin: identity.origin }).history.last();
         replay.see_commit(lane, last);

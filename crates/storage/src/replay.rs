@@ -102,9 +102,14 @@ impl Replay {
             }
             Fact::Install { lane, from, tip, state } if tip.position.index < MAX_NUMBER => {
                 self.prove(lane, from);
-                self.catalog.stream(self.local(lane)).tail = Tail::default();
                 self.see_commit(lane, tip.position.index);
-                self.restart(lane, Tip { summary: tip, holds: None }, state);
+                // A torn write can keep an install and lose the records before it. The tail may then
+                // hold durable records whose commit is unproven, and they must not be dropped.
+                let log = self.catalog.stream(self.local(lane));
+                if log.tip.index() >= from.index || log.tail.0.is_empty() {
+                    log.tail = Tail::default();
+                    self.restart(lane, Tip { summary: tip, holds: None }, state);
+                }
             }
             Fact::RemoteTip(stream, tip) if stream.origin != self.origin => {
                 let held = &mut self.catalog.stream(stream).tip;

@@ -133,3 +133,21 @@ fn a_crash_loop_does_not_pile_up_segments() {
     assert!(rig.files(".log").len() <= 3, "{:?}", rig.files(""));
     assert_eq!(rig.read(REMOTE, 1), records(REMOTE, 1..=3));
 }
+
+#[test]
+fn a_torn_install_does_not_drop_durable_records() {
+    for seed in 0..300 {
+        let mut rig = Rig::new(Options::default());
+        rig.store.stage(unproving(1));
+        rig.settle();
+        rig.store.stage(build(Header { committed: 0, ..header(LOCAL, 2) }, &[0], 2000));
+        while rig.store.commit_next(LANE, 2).is_some() {}
+        rig.store.install(LANE, *record(LOCAL, 9).summary(), "nine".into());
+        rig.disk.fail_after(1);
+        drop(rig.store.poll_job().unwrap().run(&rig.disk, &mut Scratch::default()));
+        rig.disk.power_loss(seed);
+        let mut rig = rig.restart();
+        let first = rig.read(LOCAL, 1).first().or(rig.store.tail(LANE).next()).cloned();
+        assert_eq!(first, Some(unproving(1)));
+    }
+}

@@ -38,7 +38,7 @@ struct World {
     promises: Vec<(Mark, Promise)>,
     jobs: Vec<Job>,
     dones: Vec<Done>,
-    /// Reads in flight, and whether their stream had gaps when they began.
+    /// Reads in flight, and whether they have had a gap ahead of them at any time since they began.
     reads: BTreeMap<Ticket, (Query, bool)>,
     may_damage: bool,
     damaged: bool,
@@ -61,6 +61,11 @@ fn random_operations_and_faults_never_give_a_wrong_answer_or_lose_what_was_durab
 }
 
 #[test]
+fn seeds_that_once_failed_still_pass() {
+    [18415, 20136].into_iter().for_each(|seed| drop(run(seed)));
+}
+
+#[test]
 fn a_seed_leaves_the_same_files_every_time() {
     assert_eq!(run(5), run(5));
 }
@@ -70,6 +75,10 @@ fn run(seed: u64) -> Vec<(String, u64)> {
     (0..STEPS).for_each(|_| world.step());
     world.heal();
     world.disk.list().unwrap()
+}
+
+fn has_gap_ahead(store: &Store, query: &Query) -> bool {
+    store.gaps(query.stream).any(|gap| *gap.end() >= query.seek.from)
 }
 
 impl World {
@@ -222,7 +231,7 @@ impl World {
 
     fn ask(&mut self, which: usize) {
         let query = self.truths[which].invent_query(&mut self.random);
-        let had_gaps = self.store.gaps(query.stream).next().is_some();
+        let had_gaps = has_gap_ahead(&self.store, &query);
         match self.store.find(query.clone()) {
             Found::Now(answer) => self.check_answer(&query, &answer, had_gaps),
             Found::Later(ticket) => assert!(self.reads.insert(ticket, (query, had_gaps)).is_none()),
@@ -231,6 +240,9 @@ impl World {
 
     /// Runs one job or hands one back, in any order. Returns whether there was any.
     fn work(&mut self) -> bool {
+        for (query, had_gaps) in self.reads.values_mut() {
+            *had_gaps |= has_gap_ahead(&self.store, query);
+        }
         self.jobs.extend(std::iter::from_fn(|| self.store.poll_job()));
         for queue in [Queue::Log, Queue::Background] {
             let queues = self.jobs.iter().map(Job::queue).chain(self.dones.iter().map(Done::queue));
