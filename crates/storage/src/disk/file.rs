@@ -9,9 +9,12 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
 
 use super::{Capacity, Disk};
 use crate::format::names::LOG_SUFFIX;
+
+const SHRINK_STEP_BYTES: u64 = 4 << 20;
 
 #[derive(Debug)]
 pub struct FileDisk {
@@ -120,7 +123,7 @@ impl Disk for FileDisk {
     fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.path.join(name);
         // The last handle to close pays for freeing the blocks. This one makes that our thread.
-        let _last = match File::open(&path) {
+        let last = match OpenOptions::new().write(true).open(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             opened => opened,
         };
@@ -128,6 +131,8 @@ impl Disk for FileDisk {
         self.readers.close(name);
         self.log_writers.close(name);
         self.other_writers.close(name);
+        // Closing the file frees whatever an error leaves.
+        let _ = last.and_then(|file| shrink_gently(&file));
         Ok(())
     }
 
@@ -142,6 +147,19 @@ impl Disk for FileDisk {
             total_bytes: status.f_blocks.saturating_mul(status.f_frsize),
         })
     }
+}
+
+/// Freeing a whole segment at once can hold up the log's syncs for tens of milliseconds, so this
+/// takes small steps, and leaves the disk alone for half of the time.
+fn shrink_gently(file: &File) -> io::Result<()> {
+    let mut length = file.metadata()?.len();
+    while length > SHRINK_STEP_BYTES {
+        let began = Instant::now();
+        length -= SHRINK_STEP_BYTES;
+        file.set_len(length)?;
+        std::thread::sleep(began.elapsed());
+    }
+    Ok(())
 }
 
 /// The `LIMIT` most recently opened files.

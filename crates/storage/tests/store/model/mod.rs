@@ -77,8 +77,11 @@ fn run(seed: u64) -> Vec<(String, u64)> {
     world.disk.list().unwrap()
 }
 
+/// A seek beyond the tip needs the tip's own record, for its holds.
 fn has_gap_ahead(store: &Store, query: &Query) -> bool {
-    store.gaps(query.stream).any(|gap| *gap.end() >= query.seek.from)
+    store
+        .gaps(query.stream)
+        .any(|gap| *gap.end() >= query.seek.from.min(store.tip(query.stream).position.index))
 }
 
 impl World {
