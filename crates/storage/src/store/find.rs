@@ -144,9 +144,14 @@ impl Store {
         result: Result<Answer, Fault>,
     ) -> Option<Answer> {
         self.reads.count -= 1;
+        let tip = self.log(query.stream).tip.index();
         match result {
             // What a read found says nothing if its records were trimmed or moved while it was out.
             _ if basis != self.basis(&query) => self.begin(ticket, query),
+            // It went only for the holds of a tip that has since moved on.
+            Ok(Answer::Page(page)) if page.through.position.index < query.seek.from.min(tip) => {
+                self.begin(ticket, query)
+            }
             Ok(answer) => Some(self.complete(&query, answer)),
             Err(fault) => {
                 self.handle_fault(fault);

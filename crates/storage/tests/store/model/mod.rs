@@ -62,7 +62,7 @@ fn random_operations_and_faults_never_give_a_wrong_answer_or_lose_what_was_durab
 
 #[test]
 fn seeds_that_once_failed_still_pass() {
-    [18415, 20136].into_iter().for_each(|seed| drop(run(seed)));
+    [18415, 20136, 67635, 113626, 122016].into_iter().for_each(|seed| drop(run(seed)));
 }
 
 #[test]
