@@ -9,11 +9,13 @@ mod control;
 mod dev;
 mod exit;
 mod fault;
+mod init;
 mod kept;
 mod read;
 mod shards;
 mod status;
 mod target;
+mod token;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -39,6 +41,13 @@ struct Arguments {
 enum Command {
     /// Run a whole cluster on this machine, until Ctrl-C
     Dev(dev::Dev),
+    /// Make the certificates, configs and first token of a real cluster
+    Init(init::Init),
+    /// Make the certificate and config of one more node
+    AddNode(init::AddNode),
+    /// Make, revoke or list client tokens
+    #[command(subcommand)]
+    Token(token::Token),
     /// Run one node
     Node {
         /// The node's config file
@@ -69,6 +78,9 @@ fn main() -> ExitCode {
     let Arguments { command, target } = Arguments::parse();
     exit::report(match command {
         Command::Dev(dev) => block_on(dev.run()),
+        Command::Init(init) => init.run(),
+        Command::AddNode(add) => add.run(&target),
+        Command::Token(token) => token.run(&target),
         Command::Node { config, insecure } => sennit_node::run(&config, insecure).map_err(Into::into),
         Command::Append(append) => block_on(append.run(&target)),
         Command::Read(read) => block_on(read.run(&target)),

@@ -18,8 +18,9 @@ use crate::process;
 
 const MAX_STRANGERS: u64 = 1024;
 
-/// No one is put out sooner than this, which is time for a handshake from the far side of the world.
-const GRACE: Duration = Duration::from_secs(1);
+/// No one is put out sooner than this. It is time for a handshake from another continent, and yet
+/// lets a caller through a full backlog of idlers before it gives up.
+const GRACE: Duration = Duration::from_millis(400);
 
 /// How often a lobby that cannot take anyone looks again.
 const RETRY: Duration = Duration::from_millis(5);

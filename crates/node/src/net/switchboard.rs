@@ -5,6 +5,7 @@
 
 use sennit_protocol::{Channel, ConnectionId, PeerMessage};
 use sennit_wire::{NodeId, Response};
+use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::socket::Socket;
@@ -116,8 +117,10 @@ impl Round {
     pub fn finish(&mut self, switchboard: &Switchboard) {
         for (errands, thread) in self.errands.iter_mut().zip(&switchboard.threads) {
             if !errands.is_empty() {
-                let next = Vec::with_capacity(errands.len());
-                thread.blocking_send(std::mem::replace(errands, next)).ok();
+                let round = std::mem::replace(errands, Vec::with_capacity(errands.len()));
+                if let Err(TrySendError::Full(round)) = thread.try_send(round) {
+                    thread.blocking_send(round).ok();
+                }
             }
         }
     }

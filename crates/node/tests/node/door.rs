@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use sennit::{Start, Until};
+use sennit_wire::frame::Framer;
 use sennit_wire::{
-    Caller, ClusterId, Greeting, Hello, Layout, NodeId, PROTOCOL_VERSION, Rejection, Request, Response,
+    Caller, ClusterId, Greeting, Hello, Layout, NodeId, PROTOCOL_VERSION, Read, ReadId, Rejection, Request,
+    Response, Seek, Selection, Stamp, Stream,
 };
 
 use crate::fixture::{Fixture, eventually};
@@ -78,6 +80,30 @@ async fn a_caller_that_says_nothing_is_closed() {
     let idler = Raw::plain(&fixture).await;
     assert_serving(&fixture).await;
     idler.until_closed().await;
+}
+
+#[tokio::test]
+async fn a_client_that_asks_for_much_and_takes_nothing_is_closed() {
+    let fixture = Fixture::plain(&[("east", 1)]);
+    fixture.configure("east-1", |config| config.max_clients = Some(2));
+    let fixture = fixture.started();
+    let session = fixture.client("east", "").await.session();
+    session.append(0, vec![7; 1 << 20]).await.unwrap();
+
+    let (mut stuck, mut requests) = (Raw::client(&fixture, None).await.unwrap(), Framer::default());
+    for cursor in 0..1000 {
+        requests.push(&Request::Read(Box::new(Read {
+            id: ReadId { cursor, serial: 1 },
+            stream: Stream::default(),
+            selection: Selection::All,
+            seek: Seek::default(),
+            need: Stamp::ZERO,
+            max_bytes: 1 << 20,
+        })));
+    }
+    stuck.write(&requests.drain().collect::<Vec<_>>().concat()).await;
+    session.append(0, b"meanwhile").await.unwrap();
+    eventually(async || Raw::client(&fixture, None).await.is_some()).await;
 }
 
 #[tokio::test]

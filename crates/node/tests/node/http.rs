@@ -144,10 +144,17 @@ async fn an_append_that_cannot_commit_is_never_called_refused_if_it_has_a_key() 
 
 #[tokio::test]
 async fn a_context_makes_another_region_wait_for_what_it_has_seen() {
-    let fixture = Fixture::secure(&[("east", 1), ("far", 1)]).started();
+    let fixture = Fixture::secure(&[("east", 1), ("far", 1)]);
+    let token = fixture.add_token("appender", "1-2", "none");
+    let fixture = fixture.started();
     let (east, far) = (Port::ready(&fixture, "east-1").await, Port::ready(&fixture, "far-1").await);
-    let cause = success(east.append("shards=0", "cause")).await;
-    success(far.append(&format!("shards=1&context={}", text(&cause["context"])), "effect")).await;
+    let (appender, mut last) =
+        (Port::of(&fixture, "far-1", &token), success(east.append("shards=0", "cause")).await);
+    for shard in [1, 2] {
+        last =
+            success(appender.append(&format!("shards={shard}&context={}", text(&last["context"])), "effect"))
+                .await;
+    }
     let page = success(far.get("/v1/read?shards=0,1")).await;
     assert_eq!([text(&page["entries"][0]["data"]), text(&page["entries"][1]["data"])], ["cause", "effect"]);
 }

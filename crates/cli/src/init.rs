@@ -1,0 +1,72 @@
+//! `sennit init` and `sennit add-node`: the certificates and configs of a real cluster.
+
+use std::path::PathBuf;
+
+use clap::Args;
+use sennit_node::provision::{self, ADMIN_TOKEN_FILE, CLUSTER_FILE, Site};
+
+use crate::target::Target;
+
+const USUAL_LANES: u32 = 16;
+
+#[derive(Args)]
+pub struct Init {
+    /// Each region and its nodes, as in east=10.0.1.1,10.0.1.2:7401,10.0.1.3@rack-b
+    #[arg(value_name = "REGION=HOST[:PORT][@ZONE],…", required = true, value_parser = parse_region)]
+    regions: Vec<(String, Vec<Site>)>,
+    /// The folder to write to
+    #[arg(long, default_value = "sennit-cluster")]
+    dir: PathBuf,
+    /// How many shards there will ever be
+    #[arg(long, default_value_t = 400)]
+    shards: u32,
+    /// How many lanes share them out; allow a few for each node of the largest region to come [default: 16]
+    #[arg(long)]
+    lanes: Option<u16>,
+}
+
+#[derive(Args)]
+pub struct AddNode {
+    /// Its region. A new name makes a new region
+    #[arg(value_name = "REGION")]
+    home: String,
+    #[arg(value_name = "HOST[:PORT][@ZONE]")]
+    site: Site,
+}
+
+impl Init {
+    pub fn run(self) -> anyhow::Result<()> {
+        let lanes = self.lanes.unwrap_or(self.shards.min(USUAL_LANES) as u16);
+        let cluster = provision::init(&self.dir, self.shards, lanes, &self.regions)?;
+        let dir = self.dir.display();
+        eprintln!("Made a cluster in {dir}. Keep authority.key and {ADMIN_TOKEN_FILE} to yourself.\n");
+        eprintln!(
+            "Copy {CLUSTER_FILE}, authority.pem, tokens.toml and a node's folder to its machine, and run:"
+        );
+        for (_, node) in cluster.nodes() {
+            eprintln!("  sennit node --config {dir}/{}/node.toml    # {}", node.name, node.address);
+        }
+        eprintln!(
+            "\nThen:\n  export SENNIT_CLUSTER={dir}/{CLUSTER_FILE} SENNIT_TOKEN=$(cat {dir}/{ADMIN_TOKEN_FILE})"
+        );
+        eprintln!("  sennit status");
+        Ok(())
+    }
+}
+
+impl AddNode {
+    pub fn run(self, target: &Target) -> anyhow::Result<()> {
+        let node = provision::add_node(&target.file(), &self.home, &self.site)?;
+        eprintln!(
+            "Copy the new cluster file, authority.pem, tokens.toml and this node's folder to its machine."
+        );
+        println!("{}", target.file().with_file_name(node.name).join("node.toml").display());
+        Ok(())
+    }
+}
+
+fn parse_region(text: &str) -> anyhow::Result<(String, Vec<Site>)> {
+    let (name, sites) =
+        text.split_once('=').ok_or(anyhow::anyhow!("a region looks like east=HOST,HOST,HOST"))?;
+    Ok((name.into(), sites.split(',').map(str::parse).collect::<Result<_, _>>()?))
+}

@@ -1,0 +1,58 @@
+//! `sennit token`: edits the tokens file beside the cluster file.
+
+use clap::Subcommand;
+use sennit_node::TokensFile;
+use sennit_node::provision::TOKENS_FILE;
+use sennit_wire::{Grants, ShardRanges};
+
+use crate::exit::Exit;
+use crate::target::Target;
+
+#[derive(Subcommand)]
+pub enum Token {
+    /// Make a token and print it. It is not stored, so it cannot be shown again
+    Add {
+        name: String,
+        /// The shards that it may append to, as in 3,7,10-19 or all
+        #[arg(long, value_name = "SHARDS", default_value = "none")]
+        append: ShardRanges,
+        /// The shards that it may read
+        #[arg(long, value_name = "SHARDS", default_value = "none")]
+        read: ShardRanges,
+        /// Let it use `sennit admin`
+        #[arg(long)]
+        admin: bool,
+    },
+    /// Withdraw a token, and close its connections
+    Revoke { name: String },
+    /// Show each token's name and grants
+    List,
+}
+
+impl Token {
+    pub fn run(self, target: &Target) -> anyhow::Result<()> {
+        let path = target.file().with_file_name(TOKENS_FILE);
+        match self {
+            Self::Add { name, append, read, admin } => {
+                let shards = target.cluster()?.shards;
+                let last = |ranges: &ShardRanges| {
+                    ranges.0.iter().map(|(_, last)| last.0).max().filter(|_| !ranges.is_all())
+                };
+                if let Some(last) = last(&append).max(last(&read)).filter(|last| *last >= shards) {
+                    return Err(Exit::usage(format!("there is no shard {last}; the cluster has {shards}")));
+                }
+                println!("{}", TokensFile::add(&path, &name, Grants { append, read, admin })?);
+            }
+            Self::Revoke { name } => TokensFile::revoke(&path, &name)?,
+            Self::List => {
+                TokensFile::read(&path)?
+                    .tokens
+                    .iter()
+                    .for_each(|token| println!("{}\t{}", token.name, token.note));
+                return Ok(());
+            }
+        }
+        eprintln!("This takes effect on a node once you have copied {} to it.", path.display());
+        Ok(())
+    }
+}

@@ -1,0 +1,177 @@
+//! A cluster made by `sennit init`, run as production runs it.
+
+use std::fs::{self, File};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Child, Command, ExitStatus, Output};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+const SENNIT: &str = env!("CARGO_BIN_EXE_sennit");
+
+/// The files of a cluster of one node, and that node's process once it is started.
+struct Site {
+    folder: TempDir,
+    address: String,
+    admin: String,
+    node: Option<Child>,
+    /// Other local clusters leave a TCP port alone while its UDP twin is held.
+    _lease: UdpSocket,
+}
+
+impl Site {
+    fn new() -> Self {
+        let free = |address: String| {
+            let lease = UdpSocket::bind(&address).ok()?;
+            TcpListener::bind(&address).is_ok().then_some((address, lease))
+        };
+        let (address, lease) = eventually(|| free(format!("127.0.0.1:{}", fastrand::u16(10_000..32_000))));
+        let folder = TempDir::new().unwrap();
+        let mut site = Self { folder, address, admin: String::new(), node: None, _lease: lease };
+        site.succeed("", &format!("init --dir . --shards 8 east={}", site.address));
+        site.admin = site.read("admin.token").trim().into();
+        let extra =
+            "log = 'json'\nhttp_listen = '127.0.0.1:0'\ntuning = { replicas = 1, min_replicas = 1 }\n";
+        let config = extra.to_owned() + &site.read("east-1/node.toml");
+        fs::write(site.folder.path().join("east-1/node.toml"), config).unwrap();
+        site
+    }
+
+    /// Starts the node after a shell command, which may lower its limits.
+    fn start(&mut self, limits: &str) {
+        let script = format!("{limits}; exec \"$0\" node --config east-1/node.toml");
+        let log = File::create(self.folder.path().join("log")).unwrap();
+        let mut shell = Command::new("sh");
+        self.node =
+            Some(shell.args(["-c", &script, SENNIT]).current_dir(&self.folder).stderr(log).spawn().unwrap());
+        eventually(|| self.run(&self.admin, "status").status.success().then_some(()));
+    }
+
+    fn run(&self, token: &str, words: &str) -> Output {
+        let mut command = Command::new(SENNIT);
+        command.args(words.split(' ')).current_dir(&self.folder);
+        command.env("SENNIT_CLUSTER", "cluster.toml").env("SENNIT_TOKEN", token).output().unwrap()
+    }
+
+    fn succeed(&self, token: &str, words: &str) -> String {
+        let output = self.run(token, words);
+        assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap().trim().into()
+    }
+
+    fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.node.as_mut()?.try_wait().unwrap()
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.folder.path().join(name)).unwrap()
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        if let Some(node) = &mut self.node {
+            node.kill().ok();
+            node.wait().ok();
+        }
+    }
+}
+
+fn eventually<T>(mut attempt: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = attempt() {
+            return found;
+        }
+        assert!(began.elapsed() < Duration::from_secs(60), "this should have happened by now");
+        sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn a_token_works_on_its_shards_until_it_is_revoked() {
+    let mut site = Site::new();
+    let clerk = site.succeed("", "token add clerk --append 0-3 --read all");
+    assert!(site.succeed("", "token list").ends_with("clerk\tappend 0-3; read all"));
+    site.start(":");
+    site.succeed(&clerk, "append --shard 3 granted");
+    assert!(site.succeed(&clerk, "read --shard 3").contains("granted"));
+    for (token, words) in
+        [(&*clerk, "append --shard 4 x"), (&clerk, "admin drain east-1"), ("", "read --shard 3")]
+    {
+        assert_eq!(site.run(token, words).status.code(), Some(1), "{words}");
+    }
+    site.succeed("", "token revoke clerk");
+    eventually(|| (!site.run(&clerk, "read --shard 3").status.success()).then_some(()));
+}
+
+#[test]
+fn mistaken_commands_change_no_file_and_secrets_stay_private() {
+    let site = Site::new();
+    let before = (site.read("cluster.toml"), site.read("tokens.toml"), site.read("authority.key"));
+    for words in [
+        "init --dir . east=10.0.0.1",
+        "init --dir other east",
+        "token add admin",
+        "token add wide --read 0-8",
+        "token add backwards --read 5-1",
+        "token revoke nobody",
+        &format!("add-node east {}", site.address),
+    ] {
+        assert!(!site.run("", words).status.success(), "{words}");
+    }
+    assert_eq!((site.read("cluster.toml"), site.read("tokens.toml"), site.read("authority.key")), before);
+
+    assert_eq!(site.succeed("", "add-node far 10.0.0.1@rack-b"), "far-1/node.toml");
+    for secret in ["authority.key", "admin.token", "east-1/node.key", "far-1/node.key"] {
+        assert_eq!(fs::metadata(site.folder.path().join(secret)).unwrap().permissions().mode() & 0o077, 0);
+    }
+}
+
+#[test]
+fn sigterm_ends_a_node_cleanly_and_its_log_is_json() {
+    let mut site = Site::new();
+    site.start(":");
+    kill_process(Pid::from_child(site.node.as_ref().unwrap()), Signal::TERM).unwrap();
+    assert!(eventually(|| site.exit_status()).success());
+    let lines: Vec<serde_json::Value> = site.read("log").lines().map(|line| line.parse().unwrap()).collect();
+    assert!(lines.iter().any(|line| line["message"] == "stopped"));
+}
+
+#[test]
+fn a_failed_write_stops_the_node_with_a_reason() {
+    let mut site = Site::new();
+    site.start("trap '' XFSZ; ulimit -f 40000");
+    fs::write(site.folder.path().join("lines"), ("x".repeat(500_000) + "\n").repeat(100)).unwrap();
+    let mut append = Command::new(SENNIT);
+    append.args([
+        "append",
+        "--shard",
+        "0",
+        "--cluster",
+        "cluster.toml",
+        "--timeout",
+        "3s",
+        "--token",
+        &site.admin,
+    ]);
+    eventually(|| {
+        let lines = File::open(site.folder.path().join("lines")).unwrap();
+        append.current_dir(&site.folder).stdin(lines).output().unwrap();
+        site.exit_status()
+    });
+    assert_eq!(site.exit_status().unwrap().code(), Some(1));
+    assert!(site.read("log").contains("the disk can no longer be trusted"));
+}
+
+#[test]
+fn strangers_that_outnumber_the_nodes_files_do_not_stop_it() {
+    let mut site = Site::new();
+    site.start("ulimit -n 160");
+    let _strangers: Vec<_> = (0..170).map(|_| TcpStream::connect(&site.address).unwrap()).collect();
+    eventually(|| site.run(&site.admin, "append --shard 0 served").status.success().then_some(()));
+    assert!(!site.read("log").contains("cannot accept"));
+}
