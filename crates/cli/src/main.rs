@@ -4,6 +4,7 @@
 
 mod admin;
 mod append;
+mod bench;
 mod check;
 mod control;
 mod dev;
@@ -70,6 +71,8 @@ enum Command {
     Fault(fault::Fault),
     /// Drain a node, or declare something lost for good
     Admin(admin::Admin),
+    /// Drive a cluster with a workload, measure it, and check what comes back
+    Bench(bench::Bench),
     /// Check a recorded history against every promise
     Check(check::Check),
 }
@@ -88,6 +91,7 @@ fn main() -> ExitCode {
         Command::Status(status) => block_on(status.run(&target)),
         Command::Fault(fault) => fault.run(&target),
         Command::Admin(admin) => block_on(admin.run(&target)),
+        Command::Bench(bench) => block_on(bench.run(&target)),
         Command::Check(check) => check.run(),
     })
 }

@@ -59,12 +59,17 @@ struct Tables {
     exits: BTreeMap<String, Arc<OnceLock<SocketAddr>>>,
 }
 
+/// If the limit cannot rise, a small cluster still fits.
+pub(crate) fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum });
+}
+
 impl Network {
     /// Pairs of regions that `links` does not mention are `rtt` apart, with nothing else in the way.
     pub fn new(rtt: Duration, links: Vec<Link>) -> io::Result<Self> {
-        // Each connection takes two descriptors here. If the limit cannot rise, a small cluster still fits.
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum });
+        // Each connection takes two descriptors here.
+        raise_open_file_limit();
         let threads = std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 8).clamp(1, 4));
         let runtime =
             Builder::new_multi_thread().worker_threads(threads).thread_name("link").enable_all().build()?;

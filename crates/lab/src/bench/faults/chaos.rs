@@ -1,0 +1,81 @@
+//! Random faults that stay within what Sennit promises to survive.
+//!
+//! They come in episodes of one or two, and each episode starts from health in every region. So at
+//! most two of a lane's three copies are ever at risk. Rot may lie unnoticed through a health check,
+//! so only a region's last node ever rots, and two disks are lost together only if one is that node's.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use fastrand::Rng;
+use futures::future::join_all;
+use sennit_wire::{Cluster, Shard};
+
+use super::Saboteur;
+use crate::bench::load::VICTIM_LEAD_US;
+use crate::bench::workload::{Chaos, Harm, Mishap, Target};
+
+impl Saboteur<'_> {
+    pub(super) async fn wreak(&self, chaos: &Chaos) {
+        let (run, end_us) = (self.run, self.run.workload.end_us());
+        let mut random = run.random("chaos");
+        run.sleep_until(run.workload.time_us(Duration::ZERO).saturating_sub(VICTIM_LEAD_US)).await;
+        while run.now_us() + 2 * VICTIM_LEAD_US < end_us {
+            let (episode, start_us) =
+                (episode(chaos, &run.cluster, &mut random), run.now_us() + VICTIM_LEAD_US);
+            let time_us = |after: Duration| end_us.min(start_us + after.as_micros() as u64);
+            let during_us =
+                |it: &Mishap| -> Range<u64> { time_us(it.at)..time_us(it.at + it.lasts.unwrap_or_default()) };
+            join_all(episode.iter().map(|mishap| self.inflict(mishap, during_us(mishap)))).await;
+            if join_all(self.monitors.iter().map(|monitor| monitor.healthy(run))).await.contains(&false) {
+                return;
+            }
+        }
+    }
+}
+
+fn episode(chaos: &Chaos, cluster: &Cluster, random: &mut Rng) -> Vec<Mishap> {
+    let region = random.usize(..cluster.regions.len());
+    let mut first = mishap(chaos, cluster, region, random);
+    // Trouble during recovery finds the most, so the second fault is usually close by.
+    let nearby = if random.u8(..4) > 0 { region } else { random.usize(..cluster.regions.len()) };
+    let mut second = mishap(chaos, cluster, nearby, random);
+    second.at = first.lasts.unwrap_or_default().mul_f64(1.2 * random.f64());
+    if random.bool() || (first.fault == Harm::Split && second.fault == Harm::Split) {
+        return vec![first];
+    }
+    let harms = [first.fault, second.fault];
+    if nearby == region && harms.iter().all(|harm| harm.loses_data()) && !harms.contains(&Harm::Corrupt) {
+        first.node = Some(rotting_node(cluster, region));
+    }
+    vec![first, second]
+}
+
+fn mishap(chaos: &Chaos, cluster: &Cluster, region: usize, random: &mut Rng) -> Mishap {
+    let fault = chaos.faults[random.usize(..chaos.faults.len())];
+    let (nodes, shard) = (&cluster.regions[region].nodes, Shard(random.u32(..cluster.shards)));
+    let target = match random.u8(..6) {
+        _ if fault == Harm::Corrupt => rotting_node(cluster, region),
+        0 | 1 => Target::Head(shard),
+        2 => Target::Follower(shard),
+        3 => Target::EpochHead,
+        4 => Target::ControllerLeader,
+        _ => Target::Named(nodes[random.usize(..nodes.len())].name.clone()),
+    };
+    // Drawing the region itself cuts it off from all the others.
+    let other = random.usize(..cluster.regions.len());
+    Mishap {
+        fault,
+        at: Duration::ZERO,
+        lasts: Some(chaos.longest.mul_f64(random.f64().powi(2))),
+        every: None,
+        region: Some(cluster.regions[region].name.clone()),
+        node: fault.needs_node().then_some(target),
+        from: (other != region).then(|| cluster.regions[other].name.clone()),
+        one_way: random.u8(..3) == 0,
+    }
+}
+
+fn rotting_node(cluster: &Cluster, region: usize) -> Target {
+    Target::Named(cluster.regions[region].nodes.last().expect("a region has nodes").name.clone())
+}

@@ -1,0 +1,90 @@
+//! Readers beside the tails: replays, slow readers, stuck ones, and a history's final reads.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use sennit::Until;
+use sennit_wire::{Origin, Shard};
+
+use super::{excuse, open};
+use crate::bench::check::{Inspector, Seen};
+use crate::bench::recorder::Departure;
+use crate::bench::results::Replay;
+use crate::bench::run::{Gate, Run, Worker};
+use crate::bench::workload::{ExtraReader, Manner};
+
+pub fn start_extras(run: &Arc<Run>, gate: &Gate) -> Vec<Worker> {
+    let start = |(number, reader): (usize, &ExtraReader)| {
+        let ExtraReader { kind, region, shards, at, rate } = reader.clone();
+        let origin =
+            Some(run.origin_of(&region)).filter(|origin| run.leads(*origin) && at < run.workload.duration)?;
+        let shards = shards.unwrap_or_else(|| (0..run.cluster.shards).map(Shard).collect());
+        let name = format!("reader {number} ({kind:?}, {} of the shards)", shards.len()).to_lowercase();
+        let (mut seen, gate) = (Seen::new(name, origin, shards), gate.clone());
+        seen.from_the_start = kind == Manner::Replay && !run.may_trim;
+        Some(run.spawn("reader", async move |run| {
+            if gate.pass(Ok(())).await.is_some() {
+                run.sleep_until(run.workload.time_us(at)).await;
+                if let Some(replay) = read_aside(run, seen, kind, rate).await {
+                    run.results().replays.push(replay);
+                }
+            }
+        }))
+    };
+    (1..).zip(&run.workload.reader).filter_map(start).collect()
+}
+
+/// Replays each region whole, once all is over.
+pub fn start_final_reads(run: &Arc<Run>, settled: bool) -> Vec<Worker> {
+    let start = |origin: &Origin| {
+        let shards = (0..run.cluster.shards).map(Shard).collect();
+        let mut seen = Seen::new(format!("{}'s final read", run.name_of(*origin)), *origin, shards);
+        (seen.from_the_start, seen.to_the_end) = (!run.may_trim, settled && !run.may_trim);
+        run.spawn("reader", async move |run| drop(read_aside(run, seen, Manner::Replay, None).await))
+    };
+    run.origins.iter().filter(|origin| run.leads(**origin)).map(start).collect()
+}
+
+/// Returns the speed of a replay that reached its end.
+async fn read_aside(run: &Run, seen: Seen, manner: Manner, rate: Option<f64>) -> Option<Replay> {
+    let (reader, shards, began) = (seen.reader.clone(), seen.shards.len(), Instant::now());
+    let replays = manner == Manner::Replay;
+    let (from, until) =
+        if replays { (Departure::OLDEST, Until::End) } else { (Departure::END, Until::Forever) };
+    let opened = open(run, &seen, from, until).await;
+    let (_, mut reading) =
+        opened.map_err(|error| run.violation(format!("{reader} could not start: {error}"))).ok()?;
+    let (mut inspector, mut entries) = (Inspector::new(run.tag, seen, &[]), 0);
+    let read_all = async {
+        loop {
+            let was_loading = run.is_loading();
+            let batch = match tokio::time::timeout(run.workload.patience, reading.next_batch()).await {
+                Ok(None) => return true,
+                Ok(Some(Ok(batch))) => batch,
+                Ok(Some(Err(error))) => {
+                    excuse(run, &reader, &error);
+                    break;
+                }
+                Err(_) if was_loading => continue,
+                Err(_) => break run.violation(format!("{reader} is stuck after {entries} entries")),
+            };
+            batch.iter().for_each(|entry| _ = inspector.inspect(entry.stamp, entry.shards(), &entry.data));
+            entries += batch.len() as u64;
+            if manner == Manner::Stuck {
+                std::future::pending::<()>().await;
+            }
+            if let Some(rate) = rate.filter(|_| run.is_loading()) {
+                tokio::time::sleep_until((began + Duration::from_secs_f64(entries as f64 / rate)).into())
+                    .await;
+            }
+        }
+        false
+    };
+    let reached_end = tokio::select! {
+        reached_end = read_all => reached_end,
+        () = run.sleep_until(run.workload.end_us()), if !replays => false,
+    };
+    let seconds = began.elapsed().as_secs_f64();
+    run.results().seen.push(inspector.finish());
+    reached_end.then(|| Replay { reader, shards, entries, seconds, entries_per_s: entries as f64 / seconds })
+}

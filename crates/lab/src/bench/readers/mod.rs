@@ -1,0 +1,38 @@
+//! Readers: those that tail every shard and are timed, and those that replay, lag or stick.
+//!
+//! Each has a thread and a client to itself, and every entry that it gets is checked.
+
+mod aside;
+mod tail;
+
+pub(super) use aside::{start_extras, start_final_reads};
+use sennit::{ReadError, Until};
+use sennit_history::Ending;
+pub(super) use tail::start_tails;
+
+use super::BenchError;
+use super::check::Seen;
+use super::recorder::{Actor, Departure, Reading, ending_of};
+use super::run::Run;
+
+async fn open<'run>(
+    run: &'run Run,
+    seen: &Seen,
+    from: Departure,
+    until: Until,
+) -> Result<(Actor, Reading<'run>), BenchError> {
+    let actor = Actor::new(run, &run.connect(seen.region).await?);
+    let reading = actor.read(run, &seen.shards, from, until).await;
+    Ok((actor, reading.map_err(|error| run.unreachable(seen.region, error))?))
+}
+
+/// Reports a reader's error, and returns whether it breaks no promise.
+fn excuse(run: &Run, reader: &str, error: &ReadError) -> bool {
+    let overtaken = run.may_trim && ending_of(error) == Ending::Trimmed;
+    if overtaken {
+        run.warn(format!("{reader} was overtaken by retention, so the rest of its entries went unchecked"));
+    } else {
+        run.violation(format!("{reader} failed: {error}"));
+    }
+    overtaken
+}

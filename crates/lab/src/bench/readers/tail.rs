@@ -1,0 +1,141 @@
+//! The readers that follow every shard from the start of a run to its end. Their waits are timed.
+
+use std::sync::Arc;
+
+use sennit::{Entry, ReadError, Until};
+use sennit_wire::Shard;
+
+use super::{excuse, open};
+use crate::bench::check::{Inspector, Role, Seen};
+use crate::bench::load::{Causes, Prompter};
+use crate::bench::recorder::{Actor, Departure, Reading};
+use crate::bench::results::{Count, Meter, Sample, Trace, Wait};
+use crate::bench::run::{Gate, Run, Worker};
+
+/// Follows some shards until every writer's last entry has come.
+struct Tailer<'run> {
+    run: &'run Run,
+    actor: Actor,
+    shards: Vec<Shard>,
+    inspector: Inspector,
+    meter: Meter,
+    /// For each origin, how far the reader has got and how it got there.
+    progress: Vec<(Sample, Trace)>,
+    prompter: Option<Prompter>,
+    /// Of a reader's copies, only the first is traced, so that a backlog is counted once.
+    traced: bool,
+}
+
+pub fn start_tails(run: &Arc<Run>, gate: &Gate, causes: Option<Causes>) -> Vec<Worker> {
+    let (tail, layout, parts) = (&run.workload.tail, run.cluster.layout(), usize::from(run.part.count));
+    let readers = tail.readers.next_multiple_of(parts).min(layout.shards as usize);
+    // A reader needs a cursor for each lane that it touches, so whole lanes are dealt out if they can be.
+    let group =
+        |shard: Shard| if readers <= layout.lanes.into() { layout.lane_of(shard).0.into() } else { shard.0 };
+    let mut workers = Vec::new();
+    for &origin in &run.origins {
+        for reader in (usize::from(run.part.index)..readers).step_by(parts) {
+            for copy in 0..tail.copies {
+                let shards =
+                    (0..layout.shards).map(Shard).filter(|shard| group(*shard) as usize % readers == reader);
+                let name = format!("{}'s tail {}.{}", run.name_of(origin), reader + 1, copy + 1);
+                let seen = Seen::new(name, origin, shards.collect());
+                let sharers = run.cluster.regions.len() * readers * tail.copies;
+                let random = run.random(("prompter", origin, reader, copy));
+                let prompter = causes.clone().map(|causes| Prompter::new(run, causes, sharers, random));
+                let gate = gate.clone();
+                workers.push(run.spawn("tail", async move |run| {
+                    let opened = open(run, &seen, Departure::END, Until::Forever).await;
+                    if let Some((actor, reading)) = gate.pass(opened).await {
+                        Tailer::new(run, actor, seen, prompter, copy == 0).follow(reading).await;
+                    }
+                }));
+            }
+        }
+    }
+    workers
+}
+
+impl<'run> Tailer<'run> {
+    fn new(run: &'run Run, actor: Actor, mut seen: Seen, prompter: Option<Prompter>, traced: bool) -> Self {
+        (seen.from_the_start, seen.to_the_end) = (true, true);
+        let progress =
+            run.cluster.origins().map(|origin| (Sample::default(), Trace::new(seen.region, origin)));
+        let (progress, shards) = (progress.collect(), seen.shards.clone());
+        let inspector = Inspector::new(run.tag, seen, &run.writers);
+        Self { run, actor, shards, inspector, meter: run.meter(), progress, prompter, traced }
+    }
+
+    async fn follow(mut self, mut reading: Reading<'run>) {
+        let run = self.run;
+        let mut trouble = None;
+        while trouble.is_none() && !self.inspector.has_everything() {
+            let was_loading = run.is_loading();
+            match tokio::time::timeout(run.workload.patience, reading.next_batch()).await {
+                Ok(Some(Ok(batch))) => self.take(&batch),
+                Ok(Some(Err(error))) => trouble = Some(Trouble::Error(error)),
+                Ok(None) => trouble = Some(Trouble::Ended),
+                Err(_) if was_loading => {}
+                Err(_) => trouble = Some(Trouble::Starved),
+            }
+        }
+        let awaited = self.inspector.first_awaited();
+        let mut seen = self.inspector.finish();
+        let name = &seen.reader;
+        match (trouble, awaited) {
+            (Some(Trouble::Error(error)), _) => seen.to_the_end = !excuse(run, name, &error),
+            (Some(Trouble::Starved), Some((origin, part, shard))) => run.violation(format!(
+                "{name} waited in vain for the last entry of {}, part {}, on shard {shard}",
+                run.name_of(origin),
+                part + 1
+            )),
+            (Some(_), _) => run.violation(format!("{name} came to an end, though it was to follow for ever")),
+            (None, _) => {}
+        }
+        let mut results = run.results();
+        results.seen.push(seen);
+        results.traces.extend(self.progress.into_iter().map(|(_, trace)| trace).filter(|_| self.traced));
+    }
+
+    fn take(&mut self, batch: &[Entry]) {
+        let now_us = self.run.now_us();
+        self.meter.set_time(now_us);
+        for entry in batch {
+            let Some(label) = self.inspector.inspect(entry.stamp, entry.shards(), &entry.data) else {
+                continue;
+            };
+            let origin = label.source.origin();
+            let wait = match (label.role, origin == self.actor.origin) {
+                (Role::Ordinary | Role::Hot, true) => Some(Wait::LocalDelivery),
+                (Role::Ordinary | Role::Hot, false) => Some(Wait::RemoteDelivery),
+                (Role::Doomed, true) => Some(Wait::DoomedDelivery),
+                _ => None,
+            };
+            if let Some(wait) = wait {
+                self.meter.record(wait, label.due_us, now_us);
+            }
+            let sample = &mut self.progress[usize::from(origin.0)].0;
+            sample.reached_ms = sample.reached_ms.max((label.due_us / 1_000) as u32);
+            // An atomic entry is counted by the reader of its first shard.
+            if label.places.len() == 1 || self.shards.binary_search(&label.places[0].shard).is_ok() {
+                sample.count += 1;
+                self.meter.add(Count::Delivered, 1);
+            }
+            if let Some(prompter) = &mut self.prompter {
+                prompter.consider(label, now_us);
+            }
+        }
+        for (sample, trace) in self.progress.iter_mut().filter(|(sample, _)| sample.count > 0) {
+            trace.note(Sample { at_ms: (now_us / 1_000) as u32, ..*sample });
+        }
+        if let Some(prompter) = &mut self.prompter {
+            prompter.prompt(self.run, &self.actor, &self.shards);
+        }
+    }
+}
+
+enum Trouble {
+    Error(ReadError),
+    Ended,
+    Starved,
+}
