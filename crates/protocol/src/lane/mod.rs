@@ -200,16 +200,27 @@ impl Replica {
         LaneNews { lane, tip: host.tip(lane).position, entries: entries.sum(), whole, laggards }
     }
 
+    /// Names the other members, since an operator must know whom to bring back.
+    fn why_idle(&self, host: &Host) -> String {
+        let members =
+            host.map.placement(self.log.lane).into_iter().flat_map(|placement| placement.roster.nodes());
+        let others = members
+            .filter(|node| *node != host.me.node)
+            .map(|node| format!("{} and ", host.map.name_of(node)));
+        format!(
+            "{} has restarted, and needs {}a controller",
+            host.map.name_of(host.me.node),
+            others.collect::<String>()
+        )
+    }
+
     pub fn report(&self, host: &Host) -> ReplicaReport {
         let waiting = match &self.role {
             _ if self.is_active(host) => None,
             _ if self.log.has_diverged() => {
                 Some("its disk holds records that the lane was overruled to go on without; wipe it".into())
             }
-            Role::Idle => Some(
-                "it has restarted, and needs a member that has not, or else every member, and a controller"
-                    .into(),
-            ),
+            Role::Idle => Some(self.why_idle(host)),
             Role::Recovering(recovery) => Some(recovery.obstacle(host, &self.log)),
             Role::Follower(_) | Role::Head(_) => Some("not every member has joined yet".into()),
         };
