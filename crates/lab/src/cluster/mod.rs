@@ -34,7 +34,6 @@ pub use plan::Plan;
 pub use process::Usage;
 use process::Watchdog;
 use roster::{Roster, node_name, socket_address};
-use rustix::process::Signal;
 use sennit_wire::{Cluster, NodeInfo, Origin};
 use toml::Table;
 
@@ -118,8 +117,7 @@ impl LocalCluster {
     pub fn stop(&self) {
         let nodes = self.all_nodes();
         // Frozen first, none sees another die.
-        nodes.iter().for_each(|node| _ = node.process().signal(Signal::STOP));
-        nodes.iter().for_each(|node| _ = node.process().signal(Signal::KILL));
+        nodes.iter().for_each(|node| _ = node.process().set_paused(true));
         nodes.iter().for_each(|node| node.process().kill());
     }
 

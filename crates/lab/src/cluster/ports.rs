@@ -7,6 +7,8 @@ use std::net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
 use std::ops::Range;
 use std::time::Duration;
 
+use tokio::net::TcpSocket;
+
 use super::{ClusterError, eventually};
 
 /// Below the ports that systems give to outgoing connections, which honour no lease.
@@ -44,7 +46,10 @@ impl Ports {
 
     fn lease(&mut self, port: u16) -> bool {
         let Ok(lease) = UdpSocket::bind(loopback(port)) else { return false };
-        if is_listening(loopback(port)) {
+        // This binds as a node will, but never listens, so that it cannot get in the node's way.
+        let trial = TcpSocket::new_v4()
+            .and_then(|socket| socket.set_reuseaddr(true).and(socket.bind(loopback(port))));
+        if trial.is_err() {
             return false;
         }
         self.leases.push(lease);

@@ -98,7 +98,7 @@ impl Process {
     }
 
     /// Returns whether there was a process to signal.
-    pub fn signal(&mut self, signal: Signal) -> bool {
+    fn signal(&mut self, signal: Signal) -> bool {
         let pid = self.pid().and_then(|pid| Pid::from_raw(pid as i32));
         pid.is_some_and(|pid| kill_process(pid, signal).is_ok())
     }
