@@ -1,0 +1,146 @@
+//! The client commands: what they print, the files that they keep, and how they exit.
+
+use rustix::process::Signal;
+use sennit_history::{Event, Header, HistoryWriter, Outcome, Stamp};
+use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+
+use crate::rig::{Rig, Running, Scratch, until};
+
+fn numbered_lines(count: usize) -> String {
+    (0..count).map(|number| format!("{number}\n")).collect()
+}
+
+fn number_in(line: &str) -> usize {
+    serde_json::from_str::<Value>(line).unwrap()["data"].as_str().unwrap().parse().unwrap()
+}
+
+async fn say(command: &mut Running, line: &str) {
+    command.child.stdin.as_mut().unwrap().write_all(line.as_bytes()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_is_appended_is_read_back_with_the_same_stamps() {
+    let rig = Rig::one_region(|_| {}).await;
+    let acks = rig.shell.feed("append --shard 3 --json", b"one\n\n\xff\xfe\n\"last\"").await.json();
+    let atomic = rig.shell.run("append --shard 7,3 both --json").await.json().remove(0);
+    assert_eq!(acks.iter().map(|ack| ack["line"].clone()).collect::<Vec<_>>(), [1, 2, 3, 4]);
+    assert_eq!(
+        rig.shell.run("read --shard 0-23 --json").await.json(),
+        [
+            json!({"origin": "east", "stamp": acks[0]["stamp"], "shards": [3], "data": "one"}),
+            json!({"origin": "east", "stamp": acks[1]["stamp"], "shards": [3], "data": ""}),
+            json!({"origin": "east", "stamp": acks[2]["stamp"], "shards": [3], "data_base64": "//4="}),
+            json!({"origin": "east", "stamp": acks[3]["stamp"], "shards": [3], "data": "\"last\""}),
+            json!({"origin": "east", "stamp": atomic["stamp"], "shards": [3, 7], "data": "both"}),
+        ]
+    );
+    let plain = rig.shell.run("read --shard 7").await.succeeds();
+    assert!(plain.lines().count() == 1 && plain.ends_with("both\n"), "{plain}");
+    assert_eq!(rig.shell.run("append --shard 3").await.succeeds(), "");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bookmark_file_repeats_nothing_after_ctrl_c_and_skips_nothing_after_a_kill() {
+    const LINES: usize = 100_000;
+    let rig = Rig::one_region(|_| {}).await;
+    let acks = rig.shell.feed("append --shard 3", numbered_lines(LINES).as_bytes()).await.succeeds();
+    assert_eq!(acks.lines().count(), LINES);
+    let (mut next, mut exact) = (0, true);
+    for signal in [Signal::INT, Signal::KILL, Signal::TERM] {
+        let mut reader = rig.shell.spawn("read --shard 3 --json --follow --bookmark mark");
+        let first = number_in(&reader.line().await.unwrap());
+        assert!(first == next || first < next && !exact, "resumed at {first}, after {next}");
+        reader.signal(signal);
+        (next, exact) = (first + 1, signal != Signal::KILL);
+        while let Some(line) = reader.line().await.filter(|line| line.ends_with('}')) {
+            assert_eq!(number_in(&line), next);
+            next += 1;
+        }
+        assert_eq!(reader.status().await, exact.then_some(0));
+    }
+    let rest = rig.shell.run("read --shard 3 --json --bookmark mark").await.succeeds();
+    assert!(rest.lines().map(number_in).eq(next..LINES));
+    assert_eq!(rig.shell.run("read --shard 3 --bookmark mark").await.succeeds(), "");
+
+    let mut reader = rig.shell.spawn("read --shard 3");
+    reader.line().await;
+    drop(reader.stdout);
+    assert!(reader.child.wait().await.unwrap().success(), "a closed pipe is no error");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tail_gives_only_what_comes_after_it() {
+    let rig = Rig::one_region(|_| {}).await;
+    rig.shell.run("append --shard 3 before").await.succeeds();
+    let mut tail = rig.shell.spawn("tail --shard 3,4");
+    let keep_appending =
+        until("the tail to print", async || rig.shell.run("append --shard 4 after").await.status != Some(0));
+    tokio::select! {
+        line = tail.line() => assert!(line.unwrap().ends_with("after")),
+        () = keep_appending => panic!("an append failed"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_appends_once_and_a_reopened_writer_fences_the_old_one() {
+    let rig = Rig::one_region(|_| {}).await;
+    let first = rig.shell.run("append --shard 3,4 order --key order-17").await.succeeds();
+    assert_eq!(rig.shell.run("append --shard 3,4 order --key order-17").await.succeeds(), first);
+
+    let mut old = rig.shell.spawn("append --shard 3 --writer billing");
+    say(&mut old, "early\n").await;
+    old.line().await.unwrap();
+    rig.shell.run("append --shard 3 --writer billing new").await.succeeds();
+    say(&mut old, "late\n").await;
+    assert_eq!((old.line().await, old.status().await), (None, Some(1)));
+    let entries = rig.shell.run("read --shard 3 --json").await.json();
+    assert_eq!(entries.iter().map(|entry| &entry["data"]).collect::<Vec<_>>(), ["order", "early", "new"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_append_that_is_never_answered_exits_with_three_and_one_never_sent_with_one() {
+    let rig = Rig::one_region(|_| {}).await;
+    let mut append = rig.shell.spawn("append --shard 3 --timeout 3s");
+    say(&mut append, "answered\n").await;
+    append.line().await.unwrap();
+    for node in rig.cluster.nodes() {
+        rig.apply(sennit_lab::cluster::Fault::Pause { node: node.name });
+    }
+    say(&mut append, "unanswered\n").await;
+    assert_eq!((append.line().await, append.status().await), (None, Some(3)));
+    rig.cluster.stop();
+    rig.shell.run("append --shard 3 unsent --timeout 1s").await.fails(1, "");
+    rig.shell.run("read --shard 3 --timeout 1s").await.fails(1, "");
+    rig.shell.run("status --wait 1").await.fails(1, "");
+}
+
+#[tokio::test]
+async fn check_passes_a_good_history_and_fails_a_bad_one() {
+    let scratch = Scratch::new();
+    let shell = scratch.shell();
+    for (name, stamps) in [("good", [1, 2]), ("bad", [1, 1])] {
+        let mut file = HistoryWriter::create(shell.path(name), &Header::new(["east"])).unwrap();
+        for (id, stamp) in (1..).zip(stamps) {
+            let (session, shards, outcome) = (1, [3][..].into(), Outcome::Acknowledged(Stamp(stamp)));
+            let begun = Event::AppendBegun {
+                id,
+                session,
+                client: 1,
+                region: 0,
+                shards,
+                digest: id,
+                keyed: false,
+                writer: None,
+            };
+            file.record(2 * id, &begun).unwrap();
+            file.record(2 * id + 1, &Event::AppendEnded { id, session, outcome }).unwrap();
+        }
+        file.finish().unwrap();
+    }
+    shell.run("check good").await.succeeds();
+    let bad = shell.run("check bad").await;
+    bad.fails(1, "breaks a promise");
+    assert!(bad.stdout.contains("is broken"));
+    shell.run("check missing").await.fails(1, "missing");
+}

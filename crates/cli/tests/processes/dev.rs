@@ -1,0 +1,127 @@
+//! `sennit dev` and `sennit fault`, driven as a script would drive them.
+
+use std::net::{TcpListener, TcpStream};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::rig::{Running, Scratch, Shell, turn, until};
+
+async fn dev(shell: &Shell, words: &str) -> Running {
+    let mut dev = shell.spawn(words);
+    let headline = dev.line().await.expect("dev exited");
+    assert!(headline.starts_with("Ready"), "{headline}");
+    dev
+}
+
+async fn status(shell: &Shell) -> Value {
+    serde_json::from_str(&shell.run("status --json").await.stdout).unwrap()
+}
+
+fn is_any_listening(status: &Value) -> bool {
+    let mut nodes = status["nodes"].as_array().unwrap().iter();
+    nodes.any(|node| TcpStream::connect(node["address"].as_str().unwrap()).is_ok())
+}
+
+async fn until_read(shell: &Shell, region: &str, expected: usize) -> Vec<Value> {
+    let words = format!("read --shard 3 --json --region {region}");
+    until(&format!("{expected} entries in {region}"), async || {
+        shell.run(&words).await.json().len() >= expected
+    })
+    .await;
+    shell.run(&words).await.json().iter().map(|entry| entry["data"].clone()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_default_cluster_takes_the_whole_tour_and_resumes_after_ctrl_c() {
+    let (_turn, scratch) = (turn().await, Scratch::new());
+    let shell = &scratch.shell();
+    let mut running = dev(shell, "dev").await;
+    let healthy = shell.run("status --json").await.json().remove(0);
+    assert_eq!((&healthy["healthy"], healthy["nodes"].as_array().unwrap().len()), (&true.into(), 12));
+    let (node, lane) = (&healthy["nodes"][0], &healthy["lanes"][0]);
+    assert_eq!([&node["name"], &node["region"], &lane["region"]], ["east-1", "east", "east"]);
+    assert!(node["up"] == true && node["pid"].is_u64() && node["http"].is_string());
+    assert!(lane["shards"].is_array() && lane["head"].is_string() && lane["replicas"][2].is_string());
+
+    shell.run("append --shard 3 hello").await.succeeds();
+    assert_eq!(until_read(shell, "far", 1).await, ["hello"]);
+    shell.run("fault split east far").await.succeeds();
+    shell.run("fault split central far --one-way").await.succeeds();
+    shell.run("append --shard 3 from-east").await.succeeds();
+    shell.run("append --shard 3 from-far --region far").await.succeeds();
+    assert_eq!(until_read(shell, "far", 2).await, ["hello", "from-far"]);
+    shell.run("fault heal").await.succeeds();
+    let order = until_read(shell, "far", 3).await;
+    assert_eq!(order, ["hello", "from-far", "from-east"]);
+
+    shell.run("fault kill far-1").await.succeeds();
+    let hurt = status(shell).await;
+    assert!(hurt["healthy"] == false && hurt["nodes"][8]["up"] == false);
+    shell.run("fault pause far-1").await.fails(1, "not running");
+    shell.run("fault kill far-9").await.fails(1, "there is no node far-9");
+    shell.run("fault split east west").await.fails(1, "there is no region west");
+    shell.run("fault restart far-1 --wipe").await.succeeds();
+    shell.run("status --wait 50").await.succeeds();
+    shell.run("dev").await.fails(1, "already running");
+
+    running.signal(Signal::INT);
+    assert_eq!(running.status().await, Some(0));
+    assert!(!is_any_listening(&healthy));
+    shell.run("fault heal").await.fails(1, "none is running");
+    shell.run("dev --shards 8").await.fails(1, "400 shards, not 8");
+    let _resumed = dev(shell, "dev").await;
+    assert_eq!(until_read(shell, "far", 3).await, order);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_node_outlives_a_killed_dev_even_if_it_was_paused() {
+    let (_turn, scratch) = (turn().await, Scratch::new());
+    let shell = &scratch.shell();
+    let mut running = dev(shell, "dev --regions east --shards 4 --retain-bytes 1GiB --retain-age 1h").await;
+    shell.run("append --shard 3 hello").await.succeeds();
+    let before = status(shell).await;
+    shell.run("fault pause east-2").await.succeeds();
+    running.signal(Signal::KILL);
+    running.status().await;
+    until("every node to die", async || !is_any_listening(&before)).await;
+
+    let _resumed = dev(shell, "dev").await;
+    assert_eq!(until_read(shell, "east", 1).await, ["hello"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_single_node_in_a_deep_folder_works() {
+    let (_turn, scratch) = (turn().await, Scratch::new());
+    let (shell, dir) = (&scratch.shell(), "deep/".repeat(30));
+    let _running = dev(shell, &format!("dev --dir {dir} --regions solo --nodes 1 --max-bytes 64MiB")).await;
+    shell.run(&format!("append --shard 3,4 hello --cluster {dir}cluster.toml")).await.succeeds();
+    shell.run(&format!("--cluster {dir}cluster.toml fault restart solo-1")).await.succeeds();
+    let mut read = shell.command("read --shard 4");
+    let read = read.env("SENNIT_CLUSTER", format!("{dir}cluster.toml")).output().await.unwrap();
+    assert!(String::from_utf8_lossy(&read.stdout).contains("hello"), "{read:?}");
+}
+
+#[tokio::test]
+async fn a_mistaken_plan_is_refused_with_the_reason() {
+    let scratch = Scratch::new();
+    let shell = scratch.shell();
+    for (arguments, reason) in [
+        ("--regions a,b,c,d,e,f,g,h,i", "1 to 8 regions"),
+        ("--regions east,east", "same name"),
+        ("--regions ../up", "cannot name a region"),
+        ("--nodes 0", "1 to 64 nodes"),
+        ("--shards 0", "shards must be"),
+        ("--shards 4 --lanes 5", "no more lanes than shards"),
+        ("--rtt soon", "--rtt"),
+        ("--link east,west,rtt=1s", "must join two of"),
+        ("--link east,far,loss=1", "should look like"),
+        ("--port 65530", "first port"),
+        ("--retain-bytes lots", "--retain-bytes"),
+    ] {
+        shell.run(&format!("dev {arguments}")).await.fails(2, reason);
+    }
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = taken.local_addr().unwrap().port();
+    shell.run(&format!("dev --regions east --nodes 1 --port {port}")).await.fails(1, "port");
+}

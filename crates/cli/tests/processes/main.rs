@@ -1,0 +1,15 @@
+//! Real node processes under load, while things go wrong. All that the clients send and get is
+//! recorded, and judged by `sennit-history`.
+//!
+//! A test that fails leaves its nodes' logs and its history behind, and says where.
+
+mod atomics;
+mod bad_input;
+mod command_line;
+mod dev;
+mod disks;
+mod failover;
+mod operations;
+mod regions;
+mod retention;
+mod rig;

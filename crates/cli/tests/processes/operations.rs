@@ -1,0 +1,88 @@
+//! What an operator does to a cluster, under load.
+
+use sennit::Status;
+use sennit_lab::cluster::Fault;
+use sennit_wire::Lane;
+
+use crate::rig::{CENTRAL, EAST, Rig, until};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_node_takes_over_from_one_that_is_drained() {
+    let rig = Rig::three_regions(|plan| {
+        plan.regions.truncate(2);
+        plan.nodes = 3;
+    });
+    let rig = rig.await.loaded().await;
+    let added = rig.cluster.add_node("east").unwrap();
+    rig.shell.run("admin drain east-1").await.succeeds();
+    let view = rig.until_whole(EAST).await;
+    assert!(view.holds_a_replica(&added) && !view.holds_a_replica("east-1"));
+    rig.flows(EAST, CENTRAL).await;
+    rig.flows(CENTRAL, EAST).await;
+
+    rig.shell.run("admin enlist east-1").await.succeeds();
+    rig.shell.run("admin drain east-2").await.succeeds();
+    rig.wipe("east-2");
+    rig.shell.run("admin forget east-2").await.fails(2, "--yes");
+    rig.shell.run("admin forget east-2 --yes").await.succeeds();
+    rig.shell.run("status --wait 50").await.succeeds();
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rolling_restart_is_clean() {
+    let rig = Rig::one_region(|_| {}).await.loaded().await;
+    for node in rig.nodes(EAST) {
+        rig.apply(Fault::Stop { node: node.clone() });
+        assert!(rig.cluster.state_of(&node).unwrap().exit.unwrap().success());
+        let before = rig.cluster.state_of(&node).unwrap().usage;
+        rig.restart(&node);
+        assert!(rig.cluster.state_of(&node).unwrap().usage.cpu >= before.cpu);
+        rig.progress().await;
+        rig.until_whole(EAST).await;
+    }
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_power_cut_a_region_goes_on_once_its_lost_node_is_forgotten() {
+    let rig = Rig::one_region(|_| {}).await.loaded().await;
+    rig.cluster.stop();
+    rig.wipe("east-4");
+    ["east-1", "east-2", "east-3"].into_iter().for_each(|node| rig.restart(node));
+    rig.until(EAST, "the region to wait", |view| {
+        view.reports().all(|report| report.controller.awaited.len() == 1)
+    })
+    .await;
+    assert!(rig.shell.run("status").await.stdout.contains("east-4"));
+    rig.shell.run("admin forget east-4 --yes").await.succeeds();
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lane_that_cannot_be_sure_of_its_log_waits_until_it_is_overruled() {
+    // Five nodes keep their controller when both replicas of a lane die.
+    let rig = Rig::one_region(|plan| {
+        plan.nodes = 5;
+        plan.set("tuning", "replicas", 2);
+    });
+    let rig = rig.await.loaded().await;
+    let view = rig.until_whole(EAST).await;
+    let pair = view.replicas(Lane(0));
+    pair.iter().for_each(|node| rig.apply(Fault::Pause { node: node.clone() }));
+    pair.iter().for_each(|node| rig.kill(node));
+    rig.restart(&pair[0]);
+    rig.shell.run("admin overrule 0").await.fails(2, "--yes");
+    for lane in view.lanes().filter(|lane| view.replicas(*lane).iter().all(|node| pair.contains(node))) {
+        until("status to say whom the lane waits for", async || {
+            let status = Status::gather(std::slice::from_ref(rig.client(EAST))).await;
+            let lanes = status.lanes.iter().chain(&status.epoch_lanes);
+            let mut reasons = lanes.filter(|it| it.lane == lane.0).flat_map(|it| &it.waiting);
+            reasons.any(|reason| reason.contains(&pair[1]))
+        })
+        .await;
+        rig.shell.run(&format!("admin overrule {lane} --yes")).await.succeeds();
+    }
+    // The disk that came back was whole, so here nothing is lost.
+    rig.finish().await;
+}
