@@ -394,6 +394,11 @@ impl Server {
         }
     }
 
+    /// For a simulator's checks, which judge what a server holds and not only what it says.
+    pub fn store(&self) -> &Store {
+        &self.host.store
+    }
+
     pub fn report(&self) -> Report {
         let host = &self.host;
         let is_placed = |replica: &&Replica| {

@@ -1,0 +1,62 @@
+//! The one true log of each stream. Whatever any node holds to be committed must be a part of it.
+
+use std::collections::BTreeMap;
+
+use sennit_wire::{Generation, Index, NodeId, Position, Record, Stream, Summary};
+
+#[derive(Default)]
+pub struct Commits(BTreeMap<Stream, Log>);
+
+#[derive(Default)]
+struct Log {
+    /// Every record that a head ever wrote.
+    written: BTreeMap<Position, Record>,
+    committed: Vec<Record>,
+}
+
+impl Commits {
+    pub fn note_written(&mut self, record: &Record) {
+        let (stream, position) = (record.header().stream, record.position());
+        let known =
+            self.0.entry(stream).or_default().written.entry(position).or_insert_with(|| record.clone());
+        assert!(known == record, "two records were written at one position: {stream:?} {position:?}");
+    }
+
+    /// Returns the records that no node had committed before.
+    pub fn note_tip(&mut self, node: NodeId, is_local: bool, stream: Stream, tip: &Summary) -> Vec<Record> {
+        let Log { written, committed } = self.0.entry(stream).or_default();
+        let (mut fresh, mut position) = (Vec::new(), tip.position);
+        while position.index > committed.len() as Index {
+            assert!(is_local, "a copy is ahead of what is committed: n{node} has {stream:?} {position:?}");
+            let record = written.get(&position);
+            let record = record.unwrap_or_else(|| {
+                panic!("no head wrote a committed record: n{node} {stream:?} {position:?}")
+            });
+            position = Position { generation: record.header().previous, index: position.index - 1 };
+            fresh.push(record.clone());
+        }
+        if let Some(known) = position.index.checked_sub(1).map(|place| &committed[place as usize]) {
+            assert!(
+                known.position() == position && (!fresh.is_empty() || known.summary() == tip),
+                "two records were committed at one index: n{node} has {position:?} of {stream:?}, against {known:?}"
+            );
+        }
+        fresh.reverse();
+        committed.extend(fresh.iter().cloned());
+        fresh
+    }
+
+    pub fn records(&self, stream: Stream) -> &[Record] {
+        self.0.get(&stream).map_or(&[], |log| &log.committed)
+    }
+
+    pub fn tip(&self, stream: Stream) -> Summary {
+        self.records(stream).last().map_or_else(Summary::default, |record| *record.summary())
+    }
+
+    /// The newest generation that has written anything, committed or not.
+    pub fn newest_generation(&self, stream: Stream) -> Generation {
+        let newest = self.0.get(&stream).and_then(|log| log.written.last_key_value());
+        newest.map_or(Generation(0), |(position, _)| position.generation)
+    }
+}

@@ -1,0 +1,86 @@
+//! What a cluster must come to once nothing is wrong with it: every lane whole and serving on all
+//! its replicas, no slot open, and every entry admitted everywhere.
+
+use sennit_wire::{Epoch, Lane, NodeId, Origin, Report, Stream};
+
+use crate::World;
+
+/// The first thing that is still amiss.
+pub fn obstacle(world: &World) -> Option<String> {
+    let regions = world.regions();
+    let inside = regions.iter().find_map(|region| judge_region(world, *region).err());
+    inside.or_else(|| regions.iter().find_map(|region| judge_admissions(world, *region, &regions).err()))
+}
+
+fn require(holds: bool, otherwise: impl FnOnce() -> String) -> Result<(), String> {
+    if holds { Ok(()) } else { Err(otherwise()) }
+}
+
+fn judge_region(world: &World, region: Origin) -> Result<(), String> {
+    let report = |node: NodeId| {
+        world.server(node).map(|it| it.report()).ok_or_else(|| format!("a node is down: n{node}"))
+    };
+    let reports = world.nodes_of(region).into_iter().map(report).collect::<Result<Vec<_>, _>>()?;
+    for Report { node, controller, routes, disk, .. } in &reports {
+        require(controller.leader.is_some(), || {
+            format!("a node has no leader: n{node}, awaiting {:?}", controller.awaited)
+        })?;
+        require(routes.version == reports[0].routes.version, || {
+            format!("nodes have different maps: n{node}")
+        })?;
+        require(!routes.lanes.is_empty(), || format!("the lanes are not placed: n{node}"))?;
+        require(routes.nodes.len() == reports.len(), || format!("a node is not forgotten: by n{node}"))?;
+        require(controller.draining.is_empty(), || format!("a node is draining: {:?}", controller.draining))?;
+        require(controller.members.len() >= reports.len().min(3), || {
+            format!("the controller is short: {controller:?}")
+        })?;
+        require(!disk.full, || format!("a disk is full: n{node}"))?;
+    }
+    world.cluster.layout().all_lanes().try_for_each(|lane| judge_lane(world, region, lane, &reports))
+}
+
+fn judge_lane(world: &World, region: Origin, lane: Lane, reports: &[Report]) -> Result<(), String> {
+    let route = &reports[0].routes.lanes[usize::from(lane.0)];
+    let wanted = usize::from(world.shape.tuning.replicas).min(reports.len());
+    let committed = world.checks.commits.tip(Stream { lane, origin: region });
+    for node in &route.replicas {
+        let place = || format!("lane {lane} on n{node} of {:?}", route.replicas);
+        let replicas =
+            reports.iter().filter(|report| report.node == *node).flat_map(|report| &report.replicas);
+        let replica = { replicas }
+            .find(|it| it.lane == lane)
+            .ok_or_else(|| format!("a replica is gone: {}", place()))?;
+        require(replica.waiting.is_none(), || {
+            format!("a replica is waiting: {}: {:?}", place(), replica.waiting)
+        })?;
+        require(!replica.learner, || format!("a replica lacks history: {}", place()))?;
+        require(replica.slots.is_empty(), || format!("a slot is open: {}", place()))?;
+        require(replica.tip == committed, || format!("a replica is behind: {}", place()))?;
+    }
+    require(committed.links == world.checks.admissions.admitted_by(region), || {
+        format!("a lane has not adopted the newest admission: lane {lane} of region {region}")
+    })?;
+    require(route.replicas.len() == wanted, || {
+        format!("a lane has too few or too many replicas: lane {lane} on {:?}", route.replicas)
+    })
+}
+
+fn judge_admissions(world: &World, region: Origin, living: &[Origin]) -> Result<(), String> {
+    let (commits, admissions) = (&world.checks.commits, &world.checks.admissions);
+    for origin in world.cluster.origins().filter(|origin| *origin != region) {
+        // Of a destroyed region, the survivors need only what one of them has admitted.
+        let survived =
+            living.iter().map(|survivor| admissions.admitted_by(*survivor)[origin]).max().unwrap_or_default();
+        let limit = if living.contains(&origin) { Epoch(u64::MAX) } else { survived };
+        let records =
+            world.cluster.layout().all_lanes().flat_map(|lane| commits.records(Stream { lane, origin }));
+        let due = records.map(|record| record.summary().newest_entry).filter(|epoch| *epoch <= limit).max();
+        let admitted = admissions.admitted_by(region)[origin];
+        require(due.unwrap_or_default() <= admitted, || {
+            format!(
+                "entries are not admitted: region {region} has epoch {admitted} of region {origin}, not {due:?}"
+            )
+        })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,113 @@
+//! Checks that see everything. They watch each server's store after every step, so they catch a
+//! fault as it is made, and not only if some client later trips over it.
+//!
+//! ```text
+//! commits      no two records are committed at one index, and every copy is of the one that was
+//! durability   a record is committed only once enough disks have really synced it
+//! entries      an append is committed once, above the watermark, before any client hears of it
+//! admissions   an epoch is admitted only when it is copied, and what it links to is admitted
+//! retention    nothing is trimmed that some region has yet to admit
+//! health       what a healed cluster must come to
+//! ```
+//!
+//! What clients saw is judged apart from all this, by `sennit-history`.
+
+mod admissions;
+mod commits;
+mod durability;
+mod entries;
+pub mod health;
+mod retention;
+
+use std::collections::BTreeSet;
+
+use sennit_protocol::Server;
+use sennit_wire::{Layout, NodeId, Origin, Position, Record, Stream};
+
+use self::admissions::Admissions;
+use self::commits::Commits;
+use self::durability::Durability;
+use self::entries::Entries;
+use crate::Shape;
+
+pub struct Checks {
+    pub commits: Commits,
+    pub entries: Entries,
+    pub admissions: Admissions,
+    durability: Durability,
+    layout: Layout,
+    origins: u8,
+    living: BTreeSet<Origin>,
+    /// For each node, each stream as it was last seen there.
+    seen: Vec<Vec<Seen>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    last: Position,
+    tip: Position,
+    trimmed: Position,
+}
+
+impl Checks {
+    pub fn new(Shape { cluster, tuning, .. }: &Shape) -> Self {
+        let streams = cluster.regions.len() * cluster.layout().all_lanes().count();
+        Self {
+            commits: Commits::default(),
+            entries: Entries::default(),
+            admissions: Admissions::new(cluster.layout(), tuning.min_replicas),
+            durability: Durability::new(tuning.min_replicas),
+            layout: cluster.layout(),
+            origins: cluster.regions.len() as u8,
+            living: cluster.origins().collect(),
+            seen: vec![vec![Seen::default(); streams]; cluster.nodes().count()],
+        }
+    }
+
+    pub fn observe(&mut self, node: NodeId, region: Origin, server: &Server) {
+        let (store, origins) = (server.store(), self.origins);
+        let streams = self
+            .layout
+            .all_lanes()
+            .flat_map(|lane| (0..origins).map(move |it| Stream { lane, origin: Origin(it) }));
+        for (stream, seen) in streams.zip(&mut self.seen[usize::from(node.0)]) {
+            let (tip, is_local) = (store.tip(stream), stream.origin == region);
+            if is_local && has_moved(&mut seen.last, store.last(stream.lane)) {
+                store.tail(stream.lane).for_each(|record| self.commits.note_written(record));
+            }
+            if has_moved(&mut seen.tip, tip.position) {
+                for record in self.commits.note_tip(node, is_local, stream, tip) {
+                    trace!("n{node} commits in {stream:?}: {record:?}");
+                    self.durability.judge(node, server, &record, tip.position.generation);
+                    self.entries.judge(&self.commits, &record);
+                    self.admissions.judge(&self.commits, &record);
+                }
+                if !is_local {
+                    self.admissions.note_copied(node, region, stream, tip.closed);
+                }
+            }
+            let trim = &store.trim(stream).through;
+            if has_moved(&mut seen.trimmed, trim.position) {
+                retention::judge(node, stream, trim, &self.living, &self.admissions);
+            }
+        }
+    }
+
+    /// Whether it would be news that the node has synced the record.
+    pub fn awaits_sync(&self, node: NodeId, record: &Record) -> bool {
+        record.index() > self.commits.tip(record.header().stream).position.index
+            && !self.durability.has(node, record)
+    }
+
+    pub fn note_synced(&mut self, node: NodeId, record: &Record) {
+        self.durability.note_synced(node, record);
+    }
+
+    pub fn note_destroyed(&mut self, region: Origin) {
+        self.living.remove(&region);
+    }
+}
+
+fn has_moved(seen: &mut Position, now: Position) -> bool {
+    std::mem::replace(seen, now) != now
+}

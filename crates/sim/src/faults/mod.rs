@@ -1,0 +1,199 @@
+//! The faults of one seed. Each seed draws only a few kinds, so that it can go deep with them.
+//!
+//! ```text
+//! kinds    what can go wrong, and which of it a seed chooses
+//! strike   how each is done
+//! model    which disks may be damaged without breaking what Sennit assumes
+//! ```
+
+mod kinds;
+mod model;
+mod strike;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use fastrand::Rng;
+use sennit_storage::MemoryDisk;
+use sennit_wire::{NodeId, Order, Origin, Time};
+
+pub use self::kinds::Fault;
+use crate::dice::{Dice, ms};
+use crate::world::Agenda;
+use crate::{ClientId, Notice, Party, Scope, World};
+
+const REPEAT_ORDERS_EVERY: Duration = ms(200);
+/// How long before a fault the workload may be stirred.
+const WARNING: Duration = ms(30);
+
+pub struct Faults {
+    random: Rng,
+    mix: Vec<Fault>,
+    /// Most faults strike here, so that they meet.
+    focus: Origin,
+    mean_gap: Duration,
+    /// How many more faults may be aimed at a moment of recovery.
+    ambushes: u32,
+    agenda: Agenda<Deed>,
+    /// What the operator keeps ordering.
+    orders: Vec<(Origin, Order)>,
+    backups: BTreeMap<NodeId, Vec<MemoryDisk>>,
+    /// The nodes whose disks may have a flipped bit.
+    flipped: BTreeSet<NodeId>,
+    /// How many cuts there are between regions.
+    splits: u32,
+    pub counts: BTreeMap<Fault, u64>,
+}
+
+enum Deed {
+    Draw,
+    Strike(Fault, NodeId),
+    Backup,
+    RepeatOrders,
+    Start(NodeId),
+    /// Ends a process that is taking too long to leave.
+    Evict(NodeId),
+    Mend {
+        links: Vec<(Party, Party)>,
+        is_split: bool,
+    },
+    Clear(Scope),
+    MakeRoom(NodeId),
+    Quicken(NodeId),
+    Wake(ClientId),
+    Enlist(NodeId),
+}
+
+impl Faults {
+    pub fn new(world: &World, mut random: Rng, mix: Vec<Fault>, length: Duration) -> Self {
+        let mut faults = Self {
+            focus: random.pick(&world.regions()),
+            mean_gap: length / random.pick(&[2, 4, 8, 16]),
+            ambushes: random.pick(&[0, 2, 6]),
+            agenda: Agenda::default(),
+            orders: Vec::new(),
+            backups: BTreeMap::new(),
+            flipped: BTreeSet::new(),
+            splits: 0,
+            counts: BTreeMap::new(),
+            mix,
+            random,
+        };
+        faults.agenda.push(world.now() + faults.random.up_to(faults.mean_gap), Deed::Draw);
+        faults.agenda.push(world.now(), Deed::RepeatOrders);
+        if faults.mix.iter().any(|fault| fault.needs_backups()) {
+            faults.agenda.push(world.now(), Deed::Backup);
+        }
+        faults
+    }
+
+    pub fn next_at(&self) -> Time {
+        self.agenda.next_at()
+    }
+
+    /// Does the next deed that is due. Returns the region that a fault is about to strike, if one is.
+    pub fn act(&mut self, world: &mut World) -> Option<Origin> {
+        match self.agenda.pop_due(world.now())? {
+            Deed::Draw => return Some(self.draw(world)),
+            Deed::Strike(fault, node) => self.strike(world, fault, node),
+            Deed::Backup => self.back_up(world),
+            Deed::RepeatOrders => {
+                self.repeat_orders(world);
+                self.agenda.push(world.now() + REPEAT_ORDERS_EVERY, Deed::RepeatOrders);
+            }
+            deed => self.undo(world, deed),
+        }
+        None
+    }
+
+    fn draw(&mut self, world: &World) -> Origin {
+        let regions = world.regions();
+        let is_focused = regions.contains(&self.focus) && !self.random.one_in(4);
+        let region = if is_focused { self.focus } else { self.random.pick(&regions) };
+        let leader = self.random.one_in(6).then(|| world.leader(region)).flatten();
+        let node = leader.unwrap_or_else(|| self.random.pick(&world.nodes_of(region)));
+        self.agenda.push(
+            world.now() + self.random.any_scale(WARNING),
+            Deed::Strike(self.random.pick(&self.mix), node),
+        );
+        self.agenda.push(world.now() + self.random.up_to(2 * self.mean_gap), Deed::Draw);
+        region
+    }
+
+    pub fn react(&mut self, world: &World, notice: Notice) {
+        match notice {
+            Notice::Exited(node) => self.later(world, Deed::Start(node)),
+            Notice::Recovering(node) if self.ambushes > 0 && self.random.one_in(12) => {
+                self.ambushes -= 1;
+                let neighbours = world.nodes_of(world.region_of(node));
+                let victim = self.random.choice(neighbours).filter(|_| self.random.bool()).unwrap_or(node);
+                let deed = Deed::Strike(self.random.pick(&self.mix), victim);
+                self.agenda.push(world.now() + self.random.any_scale(4 * world.shape.disk_job), deed);
+            }
+            _ => {}
+        }
+    }
+
+    /// Some faults are over before anyone notices, some at about the time that they do, and some
+    /// outlast every timeout.
+    fn duration(&mut self, world: &World) -> Duration {
+        let longest =
+            self.random.pick(&[ms(20), ms(200), 2 * world.shape.tuning.failure_timeout, ms(1500), ms(5000)]);
+        self.random.up_to(longest)
+    }
+
+    fn later(&mut self, world: &World, deed: Deed) {
+        let duration = self.duration(world);
+        self.agenda.push(world.now() + duration, deed);
+    }
+
+    fn back_up(&mut self, world: &World) {
+        for node in world.all_nodes().filter(|node| !world.node(*node).has_failing_sync) {
+            if self.random.bool() {
+                self.backups.entry(node).or_default().push(world.disk(node).clone());
+            }
+        }
+        self.agenda.push(world.now() + self.random.up_to(2 * self.mean_gap), Deed::Backup);
+    }
+
+    pub fn repeat_orders(&self, world: &mut World) {
+        self.orders.iter().for_each(|(region, order)| world.order(*region, *order));
+    }
+
+    fn undo(&mut self, world: &mut World, deed: Deed) {
+        match deed {
+            Deed::Draw | Deed::Strike(..) | Deed::Backup | Deed::RepeatOrders => {}
+            Deed::Start(node) => world.start(node),
+            Deed::Evict(node) => {
+                world.crash(node);
+                world.start(node);
+            }
+            Deed::Mend { links, is_split } => {
+                trace!("mended: {links:?}");
+                links.into_iter().for_each(|(from, to)| world.mend(from, to));
+                self.splits -= u32::from(is_split);
+                if is_split && self.splits == 0 {
+                    world.declare_split(None);
+                }
+            }
+            Deed::Clear(scope) => world.set_weather(scope, None),
+            Deed::MakeRoom(node) => world.fill_disk(node, None),
+            Deed::Quicken(node) => world.slow_disk(node, Duration::ZERO),
+            Deed::Wake(client) => world.resume_client(client),
+            Deed::Enlist(node) => {
+                let drains = self.orders.iter_mut().filter(|(_, order)| *order == Order::Drain(node));
+                drains.for_each(|(_, order)| *order = Order::Enlist(node));
+            }
+        }
+    }
+
+    /// Ends every fault that can be ended.
+    pub fn heal(&mut self, world: &mut World) {
+        trace!("healing");
+        world.all_nodes().for_each(|node| world.put_out_fuse(node));
+        while let Some(deed) = self.agenda.pop_due(Time::NEVER) {
+            self.undo(world, deed);
+        }
+        world.all_nodes().for_each(|node| world.resume(node));
+    }
+}

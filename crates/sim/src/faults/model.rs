@@ -1,0 +1,98 @@
+//! Which disks may be damaged without breaking what Sennit assumes.
+//!
+//! It assumes that for every committed record, some replica that synced it keeps an undamaged disk
+//! until repair is done. So before a disk is harmed, copies of the region's disks are opened to see
+//! what each would really give back. The harm is allowed if each lane is left one *keeper*: a disk
+//! with all that the lane has committed and admitted. Everything else may go, controller included.
+
+use std::collections::BTreeSet;
+
+use sennit_storage::{Answer, Found, MemoryDisk, Query, Scratch, Store, Want};
+use sennit_wire::{Index, Lane, NodeId, Origin, Seek, Stream};
+
+use crate::World;
+
+/// For each lane, its keepers.
+pub struct Keepers(Vec<Vec<NodeId>>);
+
+impl Keepers {
+    /// A disk that may have a `flipped` bit is read through, and not only opened.
+    pub fn find(world: &World, region: Origin, flipped: &BTreeSet<NodeId>) -> Self {
+        let mut keepers: Vec<_> = world.cluster.layout().all_lanes().map(|_| Vec::new()).collect();
+        for node in world.nodes_of(region).into_iter().filter(|node| !is_undermined(world, *node)) {
+            let disk = world.disk(node).clone();
+            disk.power_loss(0);
+            let options = world.shape.storage.clone();
+            let Ok((store, _)) = Store::open(&disk, world.identity(node), options, 0, 0) else { continue };
+            let mut copy = Copy { disk, store, is_suspect: flipped.contains(&node) };
+            for (lane, keepers) in (0..).map(Lane).zip(&mut keepers) {
+                keepers.extend(copy.keeps(world, region, lane).then_some(node));
+            }
+        }
+        Self(keepers)
+    }
+
+    /// Counts the node's disk as lost, if every lane can spare it.
+    pub fn spare(&mut self, node: NodeId) -> Option<()> {
+        let can = self.0.iter().all(|keepers| keepers.iter().any(|keeper| *keeper != node));
+        can.then(|| self.0.iter_mut().for_each(|keepers| keepers.retain(|keeper| *keeper != node)))
+    }
+
+    /// A running process goes on committing on top of damage that it has not noticed. So there must
+    /// never be enough of those to make up a generation.
+    pub fn may_undermine(world: &World, node: NodeId) -> bool {
+        let others = world.nodes_of(world.region_of(node)).into_iter().filter(|other| *other != node);
+        let undermined = others.filter(|other| is_undermined(world, *other)).count();
+        world.server(node).is_none() || undermined + 1 < world.shape.tuning.min_replicas.into()
+    }
+}
+
+fn is_undermined(world: &World, node: NodeId) -> bool {
+    world.node(node).process.as_ref().is_some_and(|process| process.is_undermined)
+}
+
+struct Copy {
+    disk: MemoryDisk,
+    store: Store,
+    is_suspect: bool,
+}
+
+impl Copy {
+    fn keeps(&mut self, world: &World, region: Origin, lane: Lane) -> bool {
+        let (commits, local) = (&world.checks.commits, Stream { lane, origin: region });
+        let (last, admitted) = (self.store.last(lane), world.checks.admissions.admitted_by(region));
+        // A member of the newest generation will also have whatever is about to be committed.
+        last.generation == commits.newest_generation(local)
+            && last.index >= commits.tip(local).position.index
+            && world.cluster.origins().all(|origin| {
+                let stream = Stream { lane, origin };
+                self.store.tip(stream).closed >= admitted[origin]
+                    && self.store.gaps(stream).next().is_none()
+                    && (!self.is_suspect || self.can_read(stream))
+            })
+    }
+
+    fn can_read(&mut self, stream: Stream) -> bool {
+        let mut from = self.store.trim(stream).through.position.index + 1;
+        while from <= self.store.tip(stream).position.index {
+            let (seek, want) = (Seek { from, ..Seek::default() }, Want::Records { until: Index::MAX });
+            match self.find(Query { stream, seek, want, max_bytes: u32::MAX }) {
+                Some(Answer::Records(records)) if !records.is_empty() => from += records.len() as Index,
+                _ => return false,
+            }
+        }
+        true
+    }
+
+    fn find(&mut self, query: Query) -> Option<Answer> {
+        if let Found::Now(answer) = self.store.find(query) {
+            return Some(answer);
+        }
+        loop {
+            let done = self.store.poll_job()?.run(&self.disk, &mut Scratch::default());
+            if let Some((_, answer)) = self.store.handle_done(done).ok()? {
+                return Some(answer);
+            }
+        }
+    }
+}

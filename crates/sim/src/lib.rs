@@ -1,0 +1,58 @@
+//! Sennit's real servers, stores and clients, on a seeded network, disk and clock.
+//!
+//! [`run_seed`] lets one seed choose a cluster, a workload and a mix of faults. It checks safety at
+//! every step, then heals everything and demands that the cluster converges. The same seed always
+//! does the same thing.
+//!
+//! A [`World`] can also be driven by a script. The same checks watch it, and panic with the story
+//! of whatever they catch:
+//!
+//! ```
+//! use sennit_sim::{Fate, Shape, World};
+//! use sennit_wire::{Lane, Origin};
+//!
+//! let (east, mut world) = (Origin(0), World::new(Shape::plain(1), 7));
+//! world.await_health();
+//! let session = world.new_session(east);
+//!
+//! // The head commits an append, and dies before the client hears of it.
+//! world.filter(|envelope| if envelope.mentions("Receipt") { Fate::Lose } else { Fate::Deliver });
+//! let append = world.append(session, &[0]);
+//! world.run_until("the commit", |world| world.is_committed(append));
+//! world.clear_filter();
+//! world.crash(world.replicas(east, Lane(0))[0]);
+//!
+//! assert!(world.await_append(append).is_ok());
+//! assert_eq!(world.replay(east, &[0]), [append]);
+//! world.finish();
+//! ```
+//!
+//! | Module | Its part |
+//! |---|---|
+//! | `world` | Machines, network and clients, and the ways to harm them |
+//! | `check` | What must hold at every step, judged with a view of everything |
+//! | `shape`, `workload`, `faults` | What a seed chooses |
+//! | `run`, `liveness` | One seed from start to finish |
+//! | `campaign` | Many seeds on many cores |
+
+#[macro_use]
+mod transcript;
+
+mod campaign;
+mod check;
+mod dice;
+mod faults;
+mod liveness;
+mod run;
+mod shape;
+mod workload;
+mod world;
+
+pub use campaign::{Campaign, run_seeds};
+pub use run::{Outcome, Tally, run_seed};
+pub use shape::Shape;
+pub use transcript::{MARKS, Transcript};
+pub use world::{
+    AppendId, ClientId, Death, Envelope, Fate, Keepsake, Message, Notice, Party, ReaderId, Reading, Scope,
+    SessionId, Weather, World, WriterId,
+};

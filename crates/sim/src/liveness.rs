@@ -1,0 +1,126 @@
+//! What is demanded once the faults are over: health, new appends, all entries everywhere, and
+//! then rest.
+
+use std::time::Duration;
+
+use sennit::{ReadError, Start, Until};
+
+use crate::check::health;
+use crate::dice::ms;
+use crate::faults::Faults;
+use crate::{AppendId, SessionId, World};
+
+/// A probe may meet the last effects of a fault, or a lane that has forgotten its writer.
+const TRIES: u32 = 8;
+const RETRY_AFTER: Duration = ms(1100);
+
+/// `rest` is how long the cluster must at last go without writing.
+pub fn demand(world: &mut World, faults: &Faults, rest: Duration) {
+    converge(world, faults);
+    let probes = probe(world, faults);
+    converge(world, faults);
+    world.outwait(|world| straggler(world, &probes));
+    world.declare_settled();
+    read_everything(world, faults);
+    demand_rest(world, faults, rest);
+}
+
+/// An operator and a supervisor stand by: a failing sync may still be lying in wait.
+fn attend(world: &mut World, faults: &Faults) {
+    world.all_nodes().for_each(|node| world.start(node));
+    faults.repeat_orders(world);
+}
+
+fn converge(world: &mut World, faults: &Faults) {
+    world.outwait(|world| {
+        attend(world, faults);
+        health::obstacle(world).or_else(|| world.unfinished_operation())
+    });
+}
+
+/// Every client that lived through the faults must be able to append to every lane.
+fn probe(world: &mut World, faults: &Faults) -> Vec<(u32, AppendId)> {
+    trace!("probing");
+    let clients: Vec<_> = world.regions().into_iter().flat_map(|region| world.clients_of(region)).collect();
+    let mut wanted: Vec<(SessionId, u32)> = Vec::new();
+    for client in clients {
+        let session = world.new_session_on(client);
+        wanted.extend((0..world.cluster.lanes.into()).map(|shard| (session, shard)));
+    }
+    let mut probes = Vec::new();
+    for tries in 1.. {
+        let sent: Vec<_> = wanted
+            .drain(..)
+            .map(|(session, shard)| (session, shard, world.append(session, &[shard])))
+            .collect();
+        converge(world, faults);
+        for (session, shard, append) in sent {
+            match world.await_append(append) {
+                Ok(_) => probes.push((shard, append)),
+                Err(_) if tries < TRIES => wanted.push((session, shard)),
+                Err(error) => {
+                    panic!("a healthy cluster takes no appends: {append:?} of {session:?}: {error}")
+                }
+            }
+        }
+        if wanted.is_empty() {
+            break;
+        }
+        world.run_for(RETRY_AFTER);
+    }
+    probes
+}
+
+/// A reader that was following through the faults, and has yet to get a probe.
+fn straggler(world: &World, probes: &[(u32, AppendId)]) -> Option<String> {
+    world.live_readers().into_iter().find_map(|reader| {
+        let reading = world.reading(reader);
+        // One that starts from the oldest entry may find that retention got there first.
+        let is_owed = |shard: &u32| {
+            reading.shards.contains(shard) && !(world.shape.may_trim() && reading.delivered.is_empty())
+        };
+        let (_, missed) =
+            probes.iter().find(|(shard, probe)| is_owed(shard) && !reading.delivered.contains(probe))?;
+        Some(format!("a follower is stuck: {reader:?} lacks {missed:?}"))
+    })
+}
+
+fn read_everything(world: &mut World, faults: &Faults) {
+    let shards: Vec<_> = (0..world.cluster.shards).collect();
+    let mut sessions: Vec<_> = world.regions().into_iter().map(|region| world.new_session(region)).collect();
+    for tries in 1.. {
+        let readers: Vec<_> =
+            sessions.drain(..).map(|it| world.read(it, &shards, Start::Oldest, Until::End)).collect();
+        converge(world, faults);
+        for reading in readers.into_iter().map(|reader| world.reading(reader)) {
+            match reading.ending.as_ref().expect("every operation is finished") {
+                Ok(()) => {}
+                Err(ReadError::Trimmed { .. } | ReadError::Unavailable(_)) if tries < TRIES => {
+                    sessions.push(reading.session)
+                }
+                Err(error) => panic!("a healthy cluster cannot be read: {:?}: {error}", reading.session),
+            }
+        }
+        if sessions.is_empty() {
+            break;
+        }
+    }
+}
+
+fn demand_rest(world: &mut World, faults: &Faults, rest: Duration) {
+    trace!("awaiting rest");
+    let written = |world: &World| world.nodes.iter().map(|node| node.written_bytes).collect::<Vec<_>>();
+    let (mut before, mut since, mut writer) = (written(world), world.now(), None);
+    world.outwait(|world| {
+        attend(world, faults);
+        let now = written(world);
+        if now != before {
+            writer = now.iter().zip(&before).position(|(now, before)| now != before);
+            (before, since) = (now, world.now());
+        }
+        match world.now() - since < rest {
+            true => Some(format!("an idle cluster keeps writing: node {writer:?}")),
+            false => health::obstacle(world),
+        }
+    });
+}

@@ -1,0 +1,161 @@
+//! One seed, from start to finish: faults under load, then healing, then the history's verdict.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+use std::time::Duration;
+
+use fastrand::Rng;
+use sennit_history::Promise;
+
+use crate::dice::{Dice, ms};
+use crate::faults::{Fault, Faults};
+use crate::workload::Workload;
+use crate::{MARKS, Shape, Transcript, World, liveness};
+
+/// What came of one seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    pub seed: u64,
+    /// What the seed chose, in words.
+    pub choices: String,
+    /// The story of the first check that failed, or of a panic in the code under test.
+    pub failure: Option<String>,
+    pub tally: Tally,
+    /// Empty unless it was asked for.
+    pub trace: String,
+}
+
+/// How much one seed did, or many.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub simulated: Duration,
+    pub steps: u64,
+    pub marks: BTreeMap<&'static str, u64>,
+    faults: BTreeMap<Fault, u64>,
+    /// The chances that each promise had to be seen broken.
+    evidence: BTreeMap<(Promise, &'static str), u64>,
+}
+
+pub fn run_seed(seed: u64, trace: bool) -> Outcome {
+    let (mut choices, mut tally) = (String::new(), Tally::default());
+    Transcript::begin(trace);
+    let failure = catch(|| simulate(seed, &mut choices, &mut tally));
+    let Transcript { marks, trace } = Transcript::take();
+    Outcome { seed, choices, failure, tally: Tally { marks, ..tally }, trace }
+}
+
+fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
+    let mut random = Rng::with_seed(seed);
+    let shape = Shape::random(&mut random);
+    let is_gentle = shape.cluster.regions.len() > 1 && random.one_in(12);
+    let mix = if is_gentle { Fault::gentle_mix(&mut random) } else { Fault::random_mix(&mut random) };
+    let length = ms(if is_gentle { 7000 } else { random.pick(&[500, 1500, 1500, 3000, 6000]) });
+    *choices = format!("{shape}\n{length:?} of {mix:?}");
+
+    let mut world = World::new(shape, random.u64(..));
+    // Some clusters meet their faults while they are still being born.
+    if is_gentle || !random.one_in(6) {
+        world.await_health();
+        world.regions().into_iter().for_each(|region| world.declare_calm(region));
+    }
+    let mut workload = Workload::new(&mut world, random.fork(), length);
+    let mut faults = Faults::new(&world, random.fork(), mix, length);
+    torment(&mut world, &mut workload, &mut faults, length);
+    faults.heal(&mut world);
+    liveness::demand(&mut world, &faults, ms(if random.one_in(16) { 5000 } else { 600 }));
+
+    (tally.simulated, tally.steps, tally.faults) =
+        (Duration::from_nanos(world.now().0), world.steps, faults.counts);
+    tally.evidence = world.finish().evidence.iter().map(|it| ((it.promise, it.what), it.count)).collect();
+}
+
+fn torment(world: &mut World, workload: &mut Workload, faults: &mut Faults, length: Duration) {
+    let end = world.now() + length;
+    while world.now() < end {
+        world.step(end.min(workload.next_at()).min(faults.next_at()));
+        while let Some(notice) = world.take_notice() {
+            workload.react(world, notice);
+            faults.react(world, notice);
+        }
+        if world.now() >= workload.next_at() {
+            workload.act(world);
+        }
+        if let Some(region) = faults.act(world) {
+            workload.stir(world, region);
+        }
+    }
+}
+
+/// Runs `work`, and returns the story of its panic in place of printing it.
+fn catch(work: impl FnOnce()) -> Option<String> {
+    thread_local! {
+        static CAUGHT: RefCell<Option<String>> = const { RefCell::new(None) };
+    }
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |info| match CAUGHT.take() {
+            None => usual(info),
+            Some(_) => {
+                let story = info.to_string();
+                let (place, message) = story.split_once(":\n").unwrap_or(("", &story));
+                CAUGHT.set(Some(format!("{message}\n({place})")));
+            }
+        }));
+    });
+    CAUGHT.set(Some(String::new()));
+    let result = panic::catch_unwind(AssertUnwindSafe(work));
+    CAUGHT.take().filter(|_| result.is_err())
+}
+
+impl Tally {
+    pub fn add(&mut self, other: &Self) {
+        fn add_counts<K: Ord + Copy>(sum: &mut BTreeMap<K, u64>, more: &BTreeMap<K, u64>) {
+            more.iter().for_each(|(key, count)| *sum.entry(*key).or_default() += count);
+        }
+        self.simulated += other.simulated;
+        self.steps += other.steps;
+        add_counts(&mut self.marks, &other.marks);
+        add_counts(&mut self.faults, &other.faults);
+        add_counts(&mut self.evidence, &other.evidence);
+    }
+
+    /// The marks in the code under test that were never reached.
+    pub fn unreached(&self) -> impl Iterator<Item = &'static str> {
+        MARKS.iter().copied().filter(|mark| !self.marks.contains_key(mark))
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "Faults injected:")?;
+        self.faults.iter().try_for_each(|(fault, count)| writeln!(f, "{count:>12}  {fault:?}"))?;
+        writeln!(f, "Chances for a promise to be seen broken:")?;
+        for ((promise, what), count) in &self.evidence {
+            writeln!(f, "{count:>12}  {}: {what}", promise.title())?;
+        }
+        writeln!(f, "Rare branches reached:")?;
+        self.marks.iter().try_for_each(|(mark, count)| writeln!(f, "{count:>12}  {mark}"))?;
+        self.unreached().try_for_each(|mark| writeln!(f, "{:>12}  {mark}", "never"))?;
+        let (faults, seconds) = (self.faults.values().sum::<u64>(), self.simulated.as_secs_f64());
+        write!(
+            f,
+            "{seconds:.1} s simulated ({:.1} h) in {} steps, with {faults} faults",
+            seconds / 3600.0,
+            self.steps
+        )
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}{}", self.trace, self.choices)?;
+        match &self.failure {
+            None => write!(f, "{}\nSeed {} passed.", self.tally, self.seed),
+            Some(failure) => write!(f, "Seed {} failed: {failure}", self.seed),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! What the code under test says through `tracing`: its marks, and on request a full trace.
+//!
+//! A world lives on one thread, so each thread keeps its own transcript.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::fmt::{self, Write};
+use std::sync::Once;
+
+use sennit_wire::Time;
+use tracing::field::{Field, Visit};
+use tracing::{Event, Level, Metadata, Subscriber, span};
+
+/// Every `reached!` mark in the code under test, sorted.
+pub const MARKS: &[&str] = include!(concat!(env!("OUT_DIR"), "/marks.rs"));
+
+/// Adds a line to the trace, if one is being kept.
+macro_rules! trace {
+    ($($words:tt)*) => {
+        if $crate::transcript::is_tracing() {
+            $crate::transcript::write_line(format_args!($($words)*));
+        }
+    };
+}
+
+thread_local! {
+    static TRANSCRIPT: RefCell<Transcript> = RefCell::default();
+    static TRACING: Cell<bool> = const { Cell::new(false) };
+    static NOW: Cell<Time> = const { Cell::new(Time(0)) };
+    static STIRRED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// All that this thread's worlds have said since [`Transcript::begin`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Transcript {
+    /// How often each mark was reached.
+    pub marks: BTreeMap<&'static str, u64>,
+    pub trace: String,
+}
+
+impl Transcript {
+    /// Starts afresh. With `trace`, every message and every step is written down.
+    pub fn begin(trace: bool) {
+        TRACING.set(trace);
+        TRANSCRIPT.take();
+    }
+
+    pub fn take() -> Self {
+        TRANSCRIPT.take()
+    }
+
+    pub fn times_reached(mark: &str) -> u64 {
+        assert!(MARKS.contains(&mark), "there is no mark called {mark:?}");
+        TRANSCRIPT.with_borrow(|transcript| transcript.marks.get(mark).copied().unwrap_or(0))
+    }
+}
+
+pub fn listen() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        tracing::subscriber::set_global_default(Listener).expect("no one else listens to tracing")
+    });
+}
+
+pub fn set_time(now: Time) {
+    NOW.set(now);
+}
+
+pub fn is_tracing() -> bool {
+    TRACING.get()
+}
+
+pub fn write_line(words: fmt::Arguments) {
+    let microseconds = NOW.get().0 / 1000;
+    let line = format!("{:3}.{:06} {words}\n", microseconds / 1_000_000, microseconds % 1_000_000);
+    TRANSCRIPT.with_borrow_mut(|transcript| transcript.trace.push_str(&line));
+}
+
+/// Whether anything has been said since the last call. A server speaks only when it is recovering
+/// from something, which is a good moment for another fault.
+pub fn take_stirred() -> bool {
+    STIRRED.take()
+}
+
+struct Listener;
+
+impl Subscriber for Listener {
+    fn enabled(&self, metadata: &Metadata) -> bool {
+        metadata.is_event() && *metadata.level() <= Level::DEBUG && metadata.target().starts_with("sennit")
+    }
+
+    fn event(&self, event: &Event) {
+        let mut words = Words(String::new());
+        event.record(&mut words);
+        STIRRED.set(true);
+        trace!("    {}{}", event.metadata().level(), words.0);
+    }
+
+    fn new_span(&self, _: &span::Attributes) -> span::Id {
+        span::Id::from_u64(1)
+    }
+
+    fn record(&self, _: &span::Id, _: &span::Record) {}
+    fn record_follows_from(&self, _: &span::Id, _: &span::Id) {}
+    fn enter(&self, _: &span::Id) {}
+    fn exit(&self, _: &span::Id) {}
+}
+
+struct Words(String);
+
+impl Visit for Words {
+    fn record_str(&mut self, field: &Field, value: &str) {
+        if let Some(mark) = MARKS.iter().find(|mark| field.name() == "mark" && **mark == value) {
+            TRANSCRIPT.with_borrow_mut(|transcript| *transcript.marks.entry(mark).or_default() += 1);
+        }
+        self.record_debug(field, &value);
+    }
+
+    fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {
+        if is_tracing() {
+            write!(self.0, " {field}={value:?}").expect("a string takes anything");
+        }
+    }
+}

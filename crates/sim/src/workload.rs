@@ -1,0 +1,222 @@
+//! What the clients do, chosen at random. Each seed leaves out some kinds of work and favours others.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use sennit::{Start, Until};
+use sennit_wire::{Origin, Time};
+
+use crate::dice::{Dice, ms};
+use crate::{AppendId, Keepsake, Notice, SessionId, World, WriterId};
+
+const MAX_READERS: usize = 8;
+
+#[derive(Clone, Copy, Debug)]
+enum Work {
+    Append,
+    Pipeline,
+    Atomic,
+    Keyed,
+    RepeatKey,
+    OpenWriter,
+    WriterAppends,
+    Tail,
+    Replay,
+    KeepBookmark,
+    ResumeBookmark,
+    PassContext,
+    Abandon,
+}
+
+pub struct Workload {
+    random: Rng,
+    /// Some kinds are here several times.
+    mix: Vec<Work>,
+    /// Work comes in flurries, because a cluster is cheap to simulate while it rests.
+    flurry: u32,
+    rest: Duration,
+    next_at: Time,
+    /// How many more appends may be made the moment that a session learns something.
+    replies_left: u32,
+    sessions: Vec<SessionId>,
+    keyed: Vec<(Origin, AppendId)>,
+    writers: Vec<WriterId>,
+    bookmarks: Vec<Keepsake>,
+}
+
+impl Workload {
+    pub fn new(world: &mut World, mut random: Rng, length: Duration) -> Self {
+        use Work::*;
+        let mut mix = vec![Append];
+        let optional = [Pipeline, Atomic, Atomic, Keyed, RepeatKey, OpenWriter, WriterAppends, WriterAppends];
+        for work in
+            optional.into_iter().chain([Tail, Replay, KeepBookmark, ResumeBookmark, PassContext, Abandon])
+        {
+            mix.extend(std::iter::repeat_n(work, random.pick(&[0, 1, 1, 3])));
+        }
+        let mut workload = Self {
+            mix,
+            flurry: random.pick(&[2, 6, 6, 16]),
+            rest: length / random.pick(&[4, 8, 16]),
+            next_at: world.now(),
+            replies_left: 0,
+            sessions: Vec::new(),
+            keyed: Vec::new(),
+            writers: Vec::new(),
+            bookmarks: Vec::new(),
+            random,
+        };
+        for region in world.regions() {
+            (0..workload.random.pick(&[1, 2, 2, 3])).for_each(|_| workload.hire(world, region));
+            if !workload.random.one_in(3) {
+                let (session, shards) =
+                    (workload.sessions[workload.sessions.len() - 1], workload.some_shards(world));
+                world.read(session, &shards, Start::Oldest, Until::Forever);
+            }
+        }
+        workload
+    }
+
+    fn hire(&mut self, world: &mut World, region: Origin) {
+        let client = world.new_client(region);
+        self.sessions.extend((0..self.random.u8(1..=2)).map(|_| world.new_session_on(client)));
+    }
+
+    pub fn next_at(&self) -> Time {
+        self.next_at
+    }
+
+    pub fn act(&mut self, world: &mut World) {
+        self.sessions.retain(|session| world.is_alive(world.client_of(*session)));
+        for region in world.regions() {
+            if world.clients_of(region).is_empty() {
+                self.hire(world, region);
+            }
+        }
+        let (work, session) = (self.random.pick(&self.mix), self.random.pick(&self.sessions));
+        self.work(world, work, session);
+        self.replies_left += u32::from(self.random.one_in(4));
+        let is_over = self.random.one_in(self.flurry);
+        self.next_at = world.now()
+            + if is_over { self.random.up_to(2 * self.rest) } else { self.random.any_scale(ms(8)) };
+    }
+
+    /// Gives a fault that is about to strike the region some work to interrupt.
+    pub fn stir(&mut self, world: &mut World, region: Origin) {
+        let sessions: Vec<_> =
+            self.sessions.iter().copied().filter(|session| world.home_of(*session) == region).collect();
+        for _ in 0..self.random.u8(..4).min(4 * sessions.len() as u8) {
+            let (work, session) = (self.random.pick(&self.mix), self.random.pick(&sessions));
+            self.work(world, work, session);
+        }
+    }
+
+    pub fn react(&mut self, world: &mut World, notice: Notice) {
+        match notice {
+            Notice::Learned(session) if self.replies_left > 0 && self.random.one_in(4) => {
+                self.replies_left -= 1;
+                let work = self.random.pick(&[
+                    Work::Append,
+                    Work::Append,
+                    Work::Atomic,
+                    Work::PassContext,
+                    Work::Replay,
+                ]);
+                self.work(world, work, session);
+            }
+            Notice::WriterOpened(writer) => {
+                self.writers.push(writer);
+                self.write(world, writer);
+            }
+            _ => {}
+        }
+    }
+
+    fn work(&mut self, world: &mut World, work: Work, session: SessionId) {
+        let (client, region) = (world.client_of(session), world.home_of(session));
+        if !world.is_awake(client) {
+            return;
+        }
+        let readers = world.live_readers();
+        match work {
+            Work::Append => drop(world.append(session, &self.shards(world, 1))),
+            Work::Pipeline => {
+                let shards = self.shards(world, 2);
+                for _ in 0..self.random.u8(2..8) {
+                    world.append(session, &[self.random.pick(&shards)]);
+                }
+            }
+            Work::Atomic => {
+                let count = self.random.pick(&[2, 2, 3, 5]);
+                world.append(session, &self.shards(world, count));
+            }
+            Work::Keyed => {
+                let count = self.random.pick(&[1, 2, 3]);
+                let append = world.append_keyed(session, &self.shards(world, count));
+                self.keyed.push((region, append));
+            }
+            Work::RepeatKey => {
+                let recent = self
+                    .keyed
+                    .iter()
+                    .rev()
+                    .filter(|(home, _)| *home == region)
+                    .take(self.random.pick(&[1, 8]));
+                recent.last().into_iter().for_each(|(_, append)| world.repeat_keyed(session, *append));
+            }
+            Work::OpenWriter => drop(world.open_writer(client, self.random.u64(..2))),
+            Work::WriterAppends => {
+                // An older opening is a zombie, which does not know that it has been fenced.
+                let mut recent = self.writers.iter().rev().take(self.random.pick(&[1, 2, 4]));
+                recent.next_back().copied().into_iter().for_each(|writer| self.write(world, writer));
+            }
+            Work::Tail | Work::Replay | Work::ResumeBookmark if readers.len() >= MAX_READERS => {}
+            Work::Tail => {
+                let start = if self.random.bool() { Start::Oldest } else { Start::End };
+                world.read(session, &self.some_shards(world), start, Until::Forever);
+            }
+            Work::Replay => {
+                let start = if self.random.one_in(6) { Start::End } else { Start::Oldest };
+                world.read(session, &self.some_shards(world), start, Until::End);
+            }
+            Work::KeepBookmark => {
+                self.bookmarks.extend(readers.iter().filter_map(|reader| world.keepsake(*reader)))
+            }
+            Work::ResumeBookmark => {
+                let until = self.random.pick(&[Until::End, Until::End, Until::Forever]);
+                let fresh = self.random.choice(&readers).and_then(|reader| world.keepsake(*reader));
+                let kept = self.random.choice(&self.bookmarks).cloned();
+                if let Some(bookmark) = if self.random.bool() { fresh.or(kept) } else { kept.or(fresh) } {
+                    world.resume_reading(session, &bookmark, until);
+                }
+            }
+            Work::PassContext => world.pass_context(session, self.random.pick(&self.sessions)),
+            Work::Abandon => {
+                let own = readers.into_iter().find(|reader| world.reading(*reader).session == session);
+                own.into_iter().for_each(|reader| world.abandon(reader));
+            }
+        }
+    }
+
+    fn write(&mut self, world: &mut World, writer: WriterId) {
+        if world.is_awake(world.client_of(world.session_of(writer))) {
+            for _ in 0..self.random.u8(1..5) {
+                let count = self.random.pick(&[1, 1, 2]);
+                world.append_as(writer, &self.shards(world, count));
+            }
+        }
+    }
+
+    /// Up to so many different shards.
+    fn shards(&mut self, world: &World, count: usize) -> Vec<u32> {
+        let mut shards: Vec<_> = (0..world.cluster.shards).collect();
+        self.random.shuffle(&mut shards);
+        shards.truncate(count);
+        shards
+    }
+
+    fn some_shards(&mut self, world: &World) -> Vec<u32> {
+        let count = self.random.pick(&[1, 2, 3, usize::MAX]);
+        self.shards(world, count)
+    }
+}

@@ -1,0 +1,107 @@
+//! A client's connections: dialling, and how each end learns that one is over.
+
+use std::time::Duration;
+
+use sennit_protocol::{ConnectionId, Input};
+use sennit_wire::{NodeId, Principal, Request, Response, Time};
+
+use super::client::News;
+use super::{ClientId, Event, Party, World};
+use crate::dice::{Dice, ms};
+
+const FIRST_REDIAL: Duration = ms(20);
+const LONGEST_REDIAL: Duration = ms(500);
+/// A client hangs up on a node that has said nothing for this long.
+const SILENCE: Duration = ms(2500);
+
+/// One client's way to one node.
+#[derive(Default)]
+pub(super) struct Line {
+    pub connection: Option<ConnectionId>,
+    /// The latest arrival at the node, and at the client.
+    pub arrivals: [Time; 2],
+    failures: u32,
+}
+
+impl World {
+    pub(super) fn line(&mut self, client: ClientId, node: NodeId) -> &mut Line {
+        self.clients[client.0].lines.entry(node).or_default()
+    }
+
+    pub(super) fn dial(&mut self, client: ClientId, node: NodeId) {
+        if !self.is_alive(client) {
+            return;
+        }
+        let (near, far) = (Party::Client(client), Party::Node(node));
+        let is_cut = self.network.is_cut(near, far) || self.network.is_cut(far, near);
+        self.network.last_connection += 1;
+        let connection = ConnectionId(self.network.last_connection);
+        let Some(process) = self.node_mut(node).process.as_mut().filter(|_| !is_cut) else {
+            return self.redial(client, node);
+        };
+        process.connections.insert(connection, client);
+        *self.line(client, node) = Line { connection: Some(connection), ..Line::default() };
+        self.give(node, Input::Connected(connection));
+        self.tell(client, News::Connected(node));
+    }
+
+    fn redial(&mut self, client: ClientId, node: NodeId) {
+        let line = self.line(client, node);
+        let wait = LONGEST_REDIAL.min(FIRST_REDIAL * (1 << line.failures.min(8)));
+        (line.connection, line.failures) = (None, line.failures + 1);
+        self.tell(client, News::Disconnected(node));
+        self.schedule(wait, Event::Dial(client, node));
+    }
+
+    /// Ends the connection once the client has had time to notice that something is wrong.
+    pub(super) fn doom(&mut self, client: ClientId, node: NodeId, connection: ConnectionId) {
+        let wait = self.random.any_scale(SILENCE);
+        self.schedule(wait, Event::Reset(client, node, connection));
+    }
+
+    /// Breaks the client's connection to the node, if it has one.
+    pub fn disconnect(&mut self, client: ClientId, node: NodeId) {
+        if let Some(connection) = self.line(client, node).connection {
+            self.reset(client, node, connection);
+        }
+    }
+
+    pub(super) fn reset(&mut self, client: ClientId, node: NodeId, connection: ConnectionId) {
+        if self.line(client, node).connection != Some(connection) {
+            return;
+        }
+        trace!("c{} loses its connection to n{node}", client.0);
+        self.redial(client, node);
+        if self.node_mut(node).process.as_mut().is_some_and(|it| it.connections.remove(&connection).is_some())
+        {
+            self.give(node, Input::Disconnected(connection));
+        }
+    }
+
+    pub(super) fn receive_request(
+        &mut self,
+        client: ClientId,
+        node: NodeId,
+        from: ConnectionId,
+        request: Request,
+    ) {
+        if self.node(node).process.as_ref().is_some_and(|process| process.connections.contains_key(&from)) {
+            self.give(node, Input::Request { from, principal: Principal::default(), request });
+        } else {
+            let wait = if self.node(node).is_silent { SILENCE } else { self.shape.local_hop };
+            self.schedule(wait, Event::Reset(client, node, from));
+        }
+    }
+
+    pub(super) fn receive_response(
+        &mut self,
+        client: ClientId,
+        node: NodeId,
+        on: ConnectionId,
+        response: Response,
+    ) {
+        if self.line(client, node).connection == Some(on) {
+            self.tell(client, News::Response(node, response));
+        }
+    }
+}

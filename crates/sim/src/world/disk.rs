@@ -1,0 +1,108 @@
+//! Running a node's disk jobs, and watching what they really write and sync.
+
+use std::io;
+use std::sync::Mutex;
+
+use sennit_protocol::Input;
+use sennit_storage::{Capacity, Disk, Job, MemoryDisk, Queue};
+use sennit_wire::{NodeId, Record};
+
+use super::{Event, World};
+use crate::dice::Dice;
+
+impl World {
+    pub(super) fn begin_job(&mut self, id: NodeId, job: Job) {
+        let usual = self.shape.disk_job / 4 + self.random.up_to(self.shape.disk_job * 3 / 4);
+        let delay = usual + self.random.up_to(self.node(id).disk_delay);
+        let number = self.random.u64(..);
+        self.node_mut(id).process.as_mut().expect("the job has an owner").jobs.push((number, job));
+        self.schedule(delay, Event::Disk(id, number));
+    }
+
+    /// A job does all its work as it ends. One that is cut short is run as its process [dies](Self::kill).
+    pub(super) fn finish_job(&mut self, id: NodeId, number: u64) {
+        let node = &mut self.nodes[usize::from(id.0)];
+        let Some(process) = &mut node.process else { return };
+        let Some(place) = process.jobs.iter().position(|(own, _)| *own == number) else { return };
+        let (_, job) = process.jobs.swap_remove(place);
+        trace!("n{id} finishes {job:?}");
+
+        let mut awaited = Vec::new();
+        if job.queue() == Queue::Log {
+            let tails = self.cluster.layout().all_lanes().flat_map(|lane| process.server.store().tail(lane));
+            awaited.extend(tails.filter(|record| self.checks.awaits_sync(id, record)).cloned());
+        }
+        let watched = Watched { disk: &node.disk, awaited, seen: Mutex::default() };
+        let done = job.run(&watched, &mut self.scratch);
+        let seen = watched.seen.into_inner().expect("nothing panicked");
+        node.written_bytes += seen.bytes;
+        seen.synced.iter().for_each(|record| self.checks.note_synced(id, record));
+
+        if node.disk.is_dead() { self.fall_over(id, &done) } else { self.give(id, Input::Disk(done)) }
+    }
+}
+
+/// Looks for whole records among the bytes that reach a disk. It takes the store's word for nothing.
+struct Watched<'a> {
+    disk: &'a MemoryDisk,
+    awaited: Vec<Record>,
+    seen: Mutex<Seen>,
+}
+
+#[derive(Default)]
+struct Seen {
+    bytes: u64,
+    /// Records that were written, and to which file.
+    written: Vec<(Record, String)>,
+    synced: Vec<Record>,
+}
+
+impl Disk for Watched<'_> {
+    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.disk.write_at(name, offset, bytes)?;
+        let mut seen = self.seen.lock().expect("nothing panicked");
+        seen.bytes += bytes.len() as u64;
+        let is_here = |record: &&Record| {
+            let first = record.bytes()[0];
+            memchr::memchr_iter(first, bytes).any(|at| bytes[at..].starts_with(record.bytes()))
+        };
+        seen.written
+            .extend(self.awaited.iter().filter(is_here).map(|record| (record.clone(), name.to_owned())));
+        Ok(())
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.disk.sync(name)?;
+        let Seen { written, synced, .. } = &mut *self.seen.lock().expect("nothing panicked");
+        synced.extend(written.extract_if(.., |(_, file)| file == name).map(|(record, _)| record));
+        Ok(())
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.disk.list()
+    }
+
+    fn create(&self, name: &str) -> io::Result<()> {
+        self.disk.create(name)
+    }
+
+    fn allocate(&self, name: &str, length: u64) -> io::Result<()> {
+        self.disk.allocate(name, length)
+    }
+
+    fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        self.disk.read_at(name, offset, buffer)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.disk.remove(name)
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.disk.sync_folder()
+    }
+
+    fn capacity(&self) -> io::Result<Capacity> {
+        self.disk.capacity()
+    }
+}

@@ -1,0 +1,298 @@
+//! The network: how long a message takes, and whether it gets there.
+//!
+//! In fair weather each channel between two parties keeps its order, as a TCP connection would.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use sennit_protocol::{Channel, ConnectionId, Input, PeerMessage};
+use sennit_wire::{NodeId, Origin, Request, Response, Time, Wire};
+
+use super::{ClientId, Event, World};
+use crate::dice::{Dice, ms};
+
+/// How often a node that dials a dead process is refused.
+const REFUSED_EVERY: Duration = ms(125);
+/// One message in this many travels as bytes.
+const ENCODE_ONE_IN: u32 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Party {
+    Node(NodeId),
+    Client(ClientId),
+}
+
+#[derive(Clone, Debug)]
+pub enum Message {
+    Peer(PeerMessage),
+    Request(ConnectionId, Request),
+    Response(ConnectionId, Response),
+}
+
+#[derive(Clone, Debug)]
+pub struct Envelope {
+    pub from: Party,
+    pub to: Party,
+    pub message: Message,
+}
+
+impl Envelope {
+    /// Whether the message's debug form has this text, such as `"Proposed"` or `"Replica(Lane(1)"`.
+    pub fn mentions(&self, text: &str) -> bool {
+        format!("{:?}", self.message).contains(text)
+    }
+}
+
+/// What a [filter](World::filter) does with a message as it is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Deliver,
+    Lose,
+    /// Keeps it for [`World::take_held`].
+    Hold,
+    /// Delivers it, and keeps a copy as well.
+    Copy,
+    Delay(Duration),
+}
+
+/// The links that share their weather.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Scope {
+    Inside(Origin),
+    BetweenRegions,
+}
+
+/// What happens to each hundred messages.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub lost: u8,
+    pub repeated: u8,
+    /// Others overtake these.
+    pub delayed: u8,
+    pub longest_delay: Duration,
+}
+
+type Filter = Box<dyn FnMut(&Envelope) -> Fate>;
+
+pub(super) struct Network {
+    /// How many cuts each one-way link has.
+    cuts: BTreeMap<(Party, Party), u32>,
+    weather: BTreeMap<Scope, Weather>,
+    /// For each sender and receiver among the nodes.
+    links: Vec<Link>,
+    filter: Option<Filter>,
+    held: Vec<Envelope>,
+    pub last_connection: u64,
+}
+
+#[derive(Clone, Default)]
+struct Link {
+    /// The latest arrival on the control channel, and on the data channel.
+    arrivals: [Time; 2],
+    refuse_at: Time,
+}
+
+impl Network {
+    pub fn new(nodes: usize) -> Self {
+        let (cuts, weather, links) = (BTreeMap::new(), BTreeMap::new(), vec![Link::default(); nodes * nodes]);
+        Self { cuts, weather, links, filter: None, held: Vec::new(), last_connection: 0 }
+    }
+
+    pub fn is_cut(&self, from: Party, to: Party) -> bool {
+        self.cuts.contains_key(&(from, to))
+    }
+}
+
+impl World {
+    /// Silently loses what `from` sends to `to`, until each such cut has been mended.
+    pub fn cut(&mut self, from: Party, to: Party) {
+        *self.network.cuts.entry((from, to)).or_default() += 1;
+    }
+
+    pub fn mend(&mut self, from: Party, to: Party) {
+        if let Some(cuts @ 2..) = self.network.cuts.remove(&(from, to)) {
+            self.network.cuts.insert((from, to), cuts - 1);
+        }
+    }
+
+    pub fn mend_all(&mut self) {
+        self.network.cuts.clear();
+    }
+
+    pub fn set_weather(&mut self, scope: Scope, weather: Option<Weather>) {
+        trace!("weather {scope:?}: {weather:?}");
+        match weather {
+            Some(weather) => self.network.weather.insert(scope, weather),
+            None => self.network.weather.remove(&scope),
+        };
+    }
+
+    /// Has `filter` judge every message from now on, in place of any earlier filter.
+    pub fn filter(&mut self, filter: impl FnMut(&Envelope) -> Fate + 'static) {
+        self.network.filter = Some(Box::new(filter));
+    }
+
+    pub fn clear_filter(&mut self) {
+        self.network.filter = None;
+    }
+
+    /// The messages that filters have kept, oldest first.
+    pub fn held(&self) -> &[Envelope] {
+        &self.network.held
+    }
+
+    pub fn take_held(&mut self) -> Vec<Envelope> {
+        std::mem::take(&mut self.network.held)
+    }
+
+    /// Delivers a message at once, past any filter.
+    pub fn deliver(&mut self, envelope: Envelope) {
+        self.schedule(Duration::ZERO, Event::Arrival(Box::new(envelope)));
+    }
+
+    pub fn release_held(&mut self) {
+        self.take_held().into_iter().for_each(|envelope| self.deliver(envelope));
+    }
+
+    fn scope(&self, from: Party, to: Party) -> Scope {
+        let region = |party| match party {
+            Party::Node(node) => self.region_of(node),
+            Party::Client(client) => self.clients[client.0].region,
+        };
+        if region(from) == region(to) { Scope::Inside(region(from)) } else { Scope::BetweenRegions }
+    }
+
+    pub(super) fn hop(&mut self, from: Party, to: Party) -> Duration {
+        let local = self.shape.local_hop / 2 + self.random.up_to(self.shape.local_hop / 2);
+        if self.scope(from, to) == Scope::BetweenRegions { self.shape.remote_hop + local } else { local }
+    }
+
+    pub(super) fn send(&mut self, from: Party, to: Party, message: Message) {
+        let message = if self.random.one_in(ENCODE_ONE_IN) { through_bytes(message) } else { message };
+        let envelope = Box::new(Envelope { from, to, message });
+        let fate = self.network.filter.as_mut().map_or(Fate::Deliver, |filter| filter(&envelope));
+        let mut arrival = self.now + self.hop(from, to);
+        if let Some(latest) = self.latest_arrival(&envelope) {
+            arrival = arrival.max(*latest);
+            *latest = arrival;
+        }
+        match fate {
+            Fate::Deliver => {}
+            Fate::Lose => return self.lose(&envelope),
+            Fate::Hold => return self.network.held.push(*envelope),
+            Fate::Copy => self.network.held.push(Envelope::clone(&envelope)),
+            Fate::Delay(delay) => arrival = arrival + delay,
+        }
+        if let Some(&weather) = self.network.weather.get(&self.scope(from, to)) {
+            if self.random.u8(..100) < weather.lost {
+                return self.lose(&envelope);
+            }
+            if self.random.u8(..100) < weather.repeated {
+                self.agenda.push(
+                    arrival + self.random.any_scale(weather.longest_delay),
+                    Event::Arrival(envelope.clone()),
+                );
+            }
+            if self.random.u8(..100) < weather.delayed {
+                arrival = arrival + self.random.any_scale(weather.longest_delay);
+            }
+        }
+        self.agenda.push(arrival, Event::Arrival(envelope));
+    }
+
+    fn link(&mut self, from: NodeId, to: NodeId) -> &mut Link {
+        &mut self.network.links[usize::from(from.0) * self.nodes.len() + usize::from(to.0)]
+    }
+
+    /// When the last message that this one must follow will arrive.
+    fn latest_arrival(&mut self, envelope: &Envelope) -> Option<&mut Time> {
+        match (envelope.from, envelope.to, &envelope.message) {
+            (Party::Node(from), Party::Node(to), Message::Peer(message)) => match message.channel() {
+                Channel::Control => Some(&mut self.link(from, to).arrivals[0]),
+                Channel::Data => Some(&mut self.link(from, to).arrivals[1]),
+                Channel::Bulk => None,
+            },
+            (Party::Client(client), Party::Node(node), _) => Some(&mut self.line(client, node).arrivals[0]),
+            (Party::Node(node), Party::Client(client), _) => Some(&mut self.line(client, node).arrivals[1]),
+            _ => None,
+        }
+    }
+
+    /// Routes are never asked for, so a connection that loses them must end, as a real one would.
+    fn lose(&mut self, envelope: &Envelope) {
+        trace!("lost: {envelope}");
+        if let (Party::Node(node), Party::Client(client)) = (envelope.from, envelope.to)
+            && let Message::Response(connection, Response::Routes(_)) = envelope.message
+        {
+            self.doom(client, node, connection);
+        }
+    }
+
+    pub(super) fn arrive(&mut self, envelope: Envelope) {
+        if self.network.is_cut(envelope.from, envelope.to) {
+            return self.lose(&envelope);
+        }
+        trace!("{envelope}");
+        match (envelope.from, envelope.to, envelope.message) {
+            (Party::Node(from), Party::Node(to), Message::Peer(message)) => match self.server(to) {
+                Some(_) => self.give(to, Input::Peer { from, message }),
+                None => self.refuse(from, to),
+            },
+            (Party::Client(client), Party::Node(node), Message::Request(connection, request)) => {
+                self.receive_request(client, node, connection, request);
+            }
+            (Party::Node(node), Party::Client(client), Message::Response(connection, response)) => {
+                self.receive_response(client, node, connection, response);
+            }
+            (from, to, message) => panic!("{from} cannot send {to} {message:?}"),
+        }
+    }
+
+    /// A machine whose process is gone says so, unless the machine is gone too.
+    pub(super) fn refuse(&mut self, hearer: NodeId, gone: NodeId) {
+        let (now, from, to) = (self.now, Party::Node(gone), Party::Node(hearer));
+        if !self.node(gone).is_silent
+            && !self.network.is_cut(from, to)
+            && now >= self.link(hearer, gone).refuse_at
+        {
+            self.link(hearer, gone).refuse_at = now + REFUSED_EVERY;
+            let hop = self.hop(from, to);
+            self.schedule(hop, Event::PeerDown { hearer, gone });
+        }
+    }
+}
+
+fn through_bytes(message: Message) -> Message {
+    fn round_trip<T: Wire>(value: &T) -> T {
+        let bytes = value.to_bytes();
+        let decoded = T::from_bytes(bytes.clone()).expect("a message decodes");
+        assert_eq!(decoded.to_bytes(), bytes, "a message changed on the wire");
+        decoded
+    }
+    match message {
+        Message::Peer(message) => Message::Peer(round_trip(&message)),
+        Message::Request(connection, request) => Message::Request(connection, round_trip(&request)),
+        Message::Response(connection, response) => Message::Response(connection, round_trip(&response)),
+    }
+}
+
+impl fmt::Display for Party {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(node) => write!(f, "n{node}"),
+            Self::Client(client) => write!(f, "c{}", client.0),
+        }
+    }
+}
+
+impl fmt::Display for Envelope {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} > {} ", self.from, self.to)?;
+        match &self.message {
+            Message::Peer(message) => write!(f, "{message:?}"),
+            Message::Request(_, request) => write!(f, "{request:?}"),
+            Message::Response(_, response) => write!(f, "{response:?}"),
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! A machine: its disk, its clocks, and the server that may be running on it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fastrand::Rng;
+use sennit_protocol::{Config, ConnectionId, Input, Now, Output, Server};
+use sennit_storage::{Identity, Job, MemoryDisk, Store};
+use sennit_wire::{NodeId, Origin, RunId, Time};
+
+use super::{ClientId, Death, Message, Notice, Party, World};
+use crate::dice::{Dice, ms};
+use crate::transcript;
+
+/// The wall clock as a world begins.
+const DAWN_MS: u64 = 1_800_000_000_000;
+
+pub struct Node {
+    pub region: Origin,
+    pub disk: MemoryDisk,
+    pub process: Option<Process>,
+    /// Nothing answers for the machine, so no one is told that its process is gone.
+    pub is_silent: bool,
+    pub is_destroyed: bool,
+    /// How much longer than usual each of its disk's jobs may take.
+    pub disk_delay: Duration,
+    /// How it is to die when its disk's [fuse](World::light_fuse) runs out.
+    pub fuse: Option<Death>,
+    pub has_failing_sync: bool,
+    /// How many bytes its servers have written.
+    pub written_bytes: u64,
+    pub clock_lead: Duration,
+    pub wall_lead_ms: u64,
+}
+
+pub struct Process {
+    pub server: Server,
+    pub inbox: Vec<Input>,
+    pub jobs: Vec<(u64, Job)>,
+    pub connections: BTreeMap<ConnectionId, ClientId>,
+    pub paused_until: Time,
+    /// A bit has flipped under it, so what it is writing may be built on damage.
+    pub is_undermined: bool,
+}
+
+impl Node {
+    pub fn new(region: Origin, random: &mut Rng) -> Self {
+        Self {
+            region,
+            disk: MemoryDisk::new(),
+            process: None,
+            is_silent: false,
+            is_destroyed: false,
+            disk_delay: Duration::ZERO,
+            fuse: None,
+            has_failing_sync: false,
+            written_bytes: 0,
+            clock_lead: Duration::ZERO,
+            wall_lead_ms: DAWN_MS + random.u64(..100),
+        }
+    }
+
+    pub fn clocks(&self, now: Time) -> Now {
+        Now { time: now + self.clock_lead, wall_ms: self.wall_lead_ms + now.0 / 1_000_000 }
+    }
+}
+
+impl World {
+    pub(crate) fn identity(&self, node: NodeId) -> Identity {
+        Identity {
+            cluster: self.cluster.id,
+            node,
+            origin: self.region_of(node),
+            layout: self.cluster.layout(),
+        }
+    }
+
+    /// Starts the node's process, unless it is running or was destroyed.
+    pub fn start(&mut self, id: NodeId) {
+        if self.server(id).is_some() || self.node(id).is_destroyed {
+            return;
+        }
+        trace!("n{id} starts");
+        let identity = self.identity(id);
+        let node = &mut self.nodes[usize::from(id.0)];
+        // A monotonic clock begins anywhere, and a real one begins at zero with its process.
+        node.clock_lead = self.random.up_to(ms(100_000));
+        node.is_silent = false;
+        let now = node.clocks(self.now);
+        let (store, recovered) = match Store::open(
+            &node.disk,
+            identity,
+            self.shape.storage.clone(),
+            self.random.u64(..),
+            now.wall_ms,
+        ) {
+            Ok(opened) if !node.disk.is_dead() => opened,
+            opened => return self.fall_over(id, &opened.err()),
+        };
+        let config =
+            Config { cluster: self.shape.cluster.clone(), node: id, tuning: self.shape.tuning.clone() };
+        node.process = Some(Process {
+            server: Server::new(config, RunId(self.random.u64(1..)), store, recovered, now),
+            inbox: Vec::new(),
+            jobs: Vec::new(),
+            connections: BTreeMap::new(),
+            paused_until: self.now,
+            is_undermined: false,
+        });
+        self.alarms[usize::from(id.0)] = self.now;
+        self.all_nodes().filter(|other| *other != id).for_each(|other| self.give(other, Input::PeerUp(id)));
+        self.notify(Notice::Recovering(id));
+    }
+
+    /// The process has met a disk error, which must be one that was injected.
+    pub(super) fn fall_over(&mut self, id: NodeId, error: &dyn std::fmt::Debug) {
+        let node = self.node_mut(id);
+        let death = node.fuse.filter(|_| node.disk.is_dead());
+        assert!(
+            death.is_some() || std::mem::take(&mut node.has_failing_sync),
+            "n{id} stopped unprovoked: {error:?}"
+        );
+        self.kill(id, death.unwrap_or(Death::Crash));
+        self.notify(Notice::Exited(id));
+    }
+
+    /// Hands an input to the node's process, if it has one.
+    pub fn give(&mut self, id: NodeId, input: Input) {
+        let Some(process) = &mut self.nodes[usize::from(id.0)].process else { return };
+        process.inbox.push(input);
+        if process.inbox.len() == 1 {
+            let alarm = &mut self.alarms[usize::from(id.0)];
+            *alarm =
+                (self.now + self.random.up_to(self.shape.reaction)).min(*alarm).max(process.paused_until);
+        }
+    }
+
+    pub(super) fn run_node(&mut self, id: NodeId) {
+        let node = &mut self.nodes[usize::from(id.0)];
+        let now = node.clocks(self.now);
+        let Process { server, inbox, .. } = node.process.as_mut().expect("only a process sets an alarm");
+        transcript::take_stirred();
+        trace!("n{id} runs");
+        inbox.drain(..).for_each(|input| server.handle(now, input));
+        server.advance(now);
+        self.alarms[usize::from(id.0)] =
+            self.now + (server.wake_at() - now.time).max(Duration::from_micros(1));
+        self.checks.observe(id, node.region, server);
+        if transcript::take_stirred() {
+            self.notify(Notice::Recovering(id));
+        }
+        while let Some(output) =
+            self.node_mut(id).process.as_mut().and_then(|process| process.server.poll_output())
+        {
+            self.carry_out(id, output);
+        }
+    }
+
+    fn carry_out(&mut self, id: NodeId, output: Output) {
+        match output {
+            Output::Peer { to, message } => {
+                self.send(Party::Node(id), Party::Node(to), Message::Peer(message))
+            }
+            Output::Response { to, response } => {
+                if let Some(&client) = self.node(id).process.as_ref().and_then(|it| it.connections.get(&to)) {
+                    self.send(Party::Node(id), Party::Client(client), Message::Response(to, response));
+                }
+            }
+            Output::Disk(job) => self.begin_job(id, job),
+            Output::Meet(..) => {}
+            Output::Left => {
+                self.crash(id);
+                self.notify(Notice::Exited(id));
+            }
+            Output::Halt(failure) => self.fall_over(id, &failure),
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Appends of every kind: plain, atomic, keyed, and from named writers.
+
+use sennit::machine::{NamedWriter, OpenWriter};
+use sennit::{AppendError, AppendKey, Refused};
+use sennit_history::{Event as Mark, Outcome};
+use sennit_wire::{Origin, Refusal, Shard, Stamp, checksum};
+
+use super::reading::opaque;
+use super::{Errand, SessionId};
+use crate::world::{ClientId, Notice, World};
+
+/// Also the first eight bytes of the append's payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AppendId(pub u64);
+
+/// One opening of a named writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WriterId(pub usize);
+
+pub(super) struct Append {
+    region: Origin,
+    shards: Vec<Shard>,
+    data: Vec<u8>,
+    key: Option<AppendKey>,
+    writer: Option<sennit_history::Writer>,
+    attempts: u32,
+    /// The latest answer to any attempt.
+    result: Option<Result<Stamp, AppendError>>,
+}
+
+impl AppendId {
+    pub(crate) fn in_payload(data: &[u8]) -> Self {
+        Self(u64::from_le_bytes(*data.first_chunk().expect("every payload begins with its append's id")))
+    }
+}
+
+impl World {
+    /// Begins an append to one shard, or an atomic one to several.
+    pub fn append(&mut self, session: SessionId, shards: &[u32]) -> AppendId {
+        let id = self.draft(session, shards);
+        self.attempt(id, session, None)
+    }
+
+    /// Begins an append under a new key.
+    pub fn append_keyed(&mut self, session: SessionId, shards: &[u32]) -> AppendId {
+        let (id, client) = (self.draft(session, shards), self.client_of(session));
+        self.book.appends[id.0 as usize].key = Some(self.clients[client.0].machine.new_key());
+        self.attempt(id, session, None)
+    }
+
+    /// Sends a keyed append again, from any session of its region.
+    pub fn repeat_keyed(&mut self, session: SessionId, id: AppendId) {
+        self.attempt(id, session, None);
+    }
+
+    /// Begins to open the name on the client. [`Notice::WriterOpened`] says that it has.
+    pub fn open_writer(&mut self, client: ClientId, name: u64) -> WriterId {
+        let (id, session) = (WriterId(self.book.writers.len()), self.new_session_on(client));
+        self.book.writers.push((session, name, None));
+        let running =
+            self.clients[client.0].machine.begin(self.now, OpenWriter::new(&format!("writer-{name}")));
+        self.add_errand(client, Errand::OpenWriter(id, Box::new(running)));
+        id
+    }
+
+    pub fn is_open(&self, writer: WriterId) -> bool {
+        self.book.writers[writer.0].2.is_some()
+    }
+
+    pub fn session_of(&self, writer: WriterId) -> SessionId {
+        self.book.writers[writer.0].0
+    }
+
+    /// Begins an append from a writer that is open.
+    pub fn append_as(&mut self, writer: WriterId, shards: &[u32]) -> AppendId {
+        let (session, name, named) = self.book.writers[writer.0].clone();
+        let (id, named) = (self.draft(session, shards), named.expect("the writer is open"));
+        self.book.appends[id.0 as usize].writer =
+            Some(sennit_history::Writer { name, incarnation: named.id().incarnation });
+        self.attempt(id, session, Some(&named))
+    }
+
+    /// The answer to the append's latest attempt, if it has had one.
+    pub fn result(&self, append: AppendId) -> Option<Result<Stamp, AppendError>> {
+        self.book.appends[append.0 as usize].result
+    }
+
+    /// Whether the append is in a committed record of any lane, whatever its client has heard.
+    pub fn is_committed(&self, append: AppendId) -> bool {
+        self.checks.entries.stamp_of(append).is_some()
+    }
+
+    fn draft(&mut self, session: SessionId, shards: &[u32]) -> AppendId {
+        let id = AppendId(self.book.appends.len() as u64);
+        let mut data = vec![id.0 as u8 | 1; self.random.u32(8..=self.shape.entry_bytes as u32) as usize];
+        data[..8].copy_from_slice(&id.0.to_le_bytes());
+        let (region, shards) = (self.home_of(session), shards.iter().map(Shard::from).collect());
+        self.book.appends.push(Append {
+            region,
+            shards,
+            data,
+            key: None,
+            writer: None,
+            attempts: 0,
+            result: None,
+        });
+        id
+    }
+
+    fn attempt(&mut self, id: AppendId, session: SessionId, named: Option<&NamedWriter>) -> AppendId {
+        let (client, seen) = &self.book.sessions[session.0];
+        let (client, now, machine) = (*client, self.now, &mut self.clients[client.0].machine);
+        let Append { region, shards, data, key, writer, attempts, result } =
+            &mut self.book.appends[id.0 as usize];
+        (*attempts, *result) = (*attempts + 1, None);
+        let pending = match (named, &shards[..], &key) {
+            (Some(named), ..) => machine.submit_numbered(now, named, id.0 + 1, shards, data),
+            (None, [shard], None) => machine.submit(now, seen, *shard, data),
+            (None, ..) => machine.submit_atomic(now, seen, shards, key.as_ref(), data),
+        };
+        let begun = Mark::AppendBegun {
+            id: id.0,
+            session: session.0 as u64,
+            client: client.0 as u64,
+            region: region.0,
+            shards: shards.iter().map(|shard| shard.0).collect(),
+            digest: checksum(data).into(),
+            keyed: key.is_some(),
+            writer: *writer,
+        };
+        self.record(begun);
+        self.clients[client.0].appends.push((
+            id,
+            session,
+            pending.expect("no simulated client fills its buffers"),
+        ));
+        self.rouse(client);
+        id
+    }
+
+    pub(in crate::world) fn poll_appends(&mut self, client: ClientId) {
+        let mut ended = Vec::new();
+        self.clients[client.0].appends.retain(|(id, session, pending)| {
+            pending.try_result().map(|result| ended.push((*id, *session, result))).is_none()
+        });
+        for (id, session, result) in ended {
+            trace!("{id:?} ends: {result:?}");
+            let append = &mut self.book.appends[id.0 as usize];
+            append.result = Some(result);
+            let outcome = match result {
+                Ok(stamp) => {
+                    self.checks.entries.expect_committed(id, stamp, &append.shards, "acknowledged");
+                    self.notify(Notice::Learned(session));
+                    Outcome::Acknowledged(opaque(stamp))
+                }
+                // A repeat that never left the client says nothing of the attempts before it.
+                Err(AppendError::Refused(Refused::NeverSent(_))) if append.attempts > 1 => Outcome::Unknown,
+                Err(AppendError::Unknown(_)) => Outcome::Unknown,
+                Err(AppendError::Refused(refused)) => {
+                    assert!(is_deserved(refused, append), "{id:?} was sound, but was refused: {refused}");
+                    Outcome::Refused
+                }
+            };
+            self.record(Mark::AppendEnded { id: id.0, session: session.0 as u64, outcome });
+        }
+    }
+
+    /// The writer asks what became of the last incarnation's appends. It cannot ask about older
+    /// ones, because a hole looks filled once another has appended past it.
+    pub(super) fn finish_opening(&mut self, id: WriterId, named: NamedWriter) {
+        let (session, name, _) = self.book.writers[id.0];
+        let (region, writer) =
+            (self.home_of(session), sennit_history::Writer { name, incarnation: named.id().incarnation });
+        self.record(Mark::WriterOpened { region: region.0, writer });
+
+        let life = |append: &Append| append.writer.filter(|it| it.name == name && append.region == region);
+        let last = self.book.appends.iter().filter_map(life).max_by_key(|life| life.incarnation);
+        let asked = (0..).zip(&self.book.appends).filter(|(_, append)| {
+            life(append).is_some_and(|life| Some(life) == last && life.incarnation < writer.incarnation)
+        });
+        let answers =
+            asked.filter_map(|(id, append)| Some((id, named.was_committed(id + 1, &append.shards)?)));
+        for (id, committed) in answers.collect::<Vec<_>>() {
+            self.record(Mark::WriterTold { id, committed });
+        }
+        self.book.sessions[session.0].1 = named.session().clone();
+        self.book.writers[id.0].2 = Some(named);
+        self.notify(Notice::WriterOpened(id));
+    }
+}
+
+/// Whether a well-formed append can rightly be refused for this reason.
+fn is_deserved(refused: Refused, append: &Append) -> bool {
+    match refused {
+        Refused::NeverSent(_) | Refused::Because(Refusal::DiskFull) => true,
+        Refused::Because(Refusal::Fenced | Refusal::Interrupted) => append.writer.is_some(),
+        _ => false,
+    }
+}

@@ -1,0 +1,179 @@
+//! Readers, and the bookmarks that they leave for others.
+
+use std::task::Poll;
+
+use sennit::machine::{self, OpenReader};
+use sennit::{ContextError, ReadError, Start, Until};
+use sennit_history::{self as history, Ending, Event as Mark};
+use sennit_wire::{Bookmark, Shard, Stamp, checksum};
+
+use super::{AppendId, Errand, SessionId};
+use crate::world::{ClientId, Notice, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReaderId(pub usize);
+
+/// A reader, and all that it has been given.
+pub struct Reading {
+    pub session: SessionId,
+    pub shards: Vec<u32>,
+    pub follows: bool,
+    pub delivered: Vec<AppendId>,
+    /// How it ended. One that was abandoned ended well.
+    pub ending: Option<Result<(), ReadError>>,
+    /// Its place, once it is open.
+    pub bookmark: Option<Bookmark>,
+}
+
+/// A bookmark, with whose it was.
+#[derive(Clone, Debug)]
+pub struct Keepsake {
+    reader: ReaderId,
+    deliveries: usize,
+    text: String,
+}
+
+impl World {
+    /// Begins a read from the oldest entry or from the end. For a bookmark, see [`Self::resume_reading`].
+    pub fn read(&mut self, session: SessionId, shards: &[u32], start: Start, until: Until) -> ReaderId {
+        let told = match start {
+            Start::Oldest => history::Start::Oldest,
+            Start::End => history::Start::End,
+            Start::Bookmark(_) => panic!("the history must know whose bookmark it is; use `resume_reading`"),
+        };
+        self.begin_reading(session, shards.to_vec(), (start, told), until)
+    }
+
+    /// The reader's present bookmark, once it is open.
+    pub fn keepsake(&self, reader: ReaderId) -> Option<Keepsake> {
+        let Reading { bookmark, delivered, .. } = self.reading(reader);
+        Some(Keepsake { reader, deliveries: delivered.len(), text: bookmark.as_ref()?.to_string() })
+    }
+
+    pub fn resume_reading(&mut self, session: SessionId, from: &Keepsake, until: Until) -> ReaderId {
+        let start = Start::Bookmark(from.text.parse().expect("a bookmark parses"));
+        let told =
+            history::Start::Bookmark { reader: from.reader.0 as u64, deliveries: from.deliveries as u64 };
+        self.begin_reading(session, self.reading(from.reader).shards.clone(), (start, told), until)
+    }
+
+    pub fn reading(&self, reader: ReaderId) -> &Reading {
+        &self.book.readings[reader.0]
+    }
+
+    /// The readers of living clients that have not ended.
+    pub fn live_readers(&self) -> Vec<ReaderId> {
+        let is_live =
+            |reading: &Reading| reading.ending.is_none() && self.is_alive(self.client_of(reading.session));
+        (0..self.book.readings.len()).map(ReaderId).filter(|reader| is_live(self.reading(*reader))).collect()
+    }
+
+    pub fn abandon(&mut self, id: ReaderId) {
+        let owner = self.client_of(self.reading(id).session);
+        let client = &mut self.clients[owner.0];
+        let is_it =
+            |errand: &Errand| matches!(errand, Errand::OpenReader(it, _) | Errand::Read(it, _) if *it == id);
+        let Some(place) = client.errands.iter().position(|(_, errand)| is_it(errand)) else { return };
+        client.machine.close(client.errands.remove(place).1.mailbox());
+        self.book.readings[id.0].ending = Some(Ok(()));
+        self.record(Mark::ReadEnded { reader: id.0 as u64, ending: Ending::Abandoned });
+        self.rouse(owner);
+    }
+
+    fn begin_reading(
+        &mut self,
+        session: SessionId,
+        shards: Vec<u32>,
+        (start, told): (Start, history::Start),
+        until: Until,
+    ) -> ReaderId {
+        let (id, client, follows) =
+            (ReaderId(self.book.readings.len()), self.client_of(session), until == Until::Forever);
+        self.record(Mark::ReadBegun {
+            reader: id.0 as u64,
+            session: Some(session.0 as u64),
+            client: client.0 as u64,
+            region: self.home_of(session).0,
+            shards: shards.iter().copied().collect(),
+            start: told,
+            until: if follows { history::Until::Forever } else { history::Until::End },
+        });
+        let open = OpenReader::new(
+            &self.book.sessions[session.0].1,
+            shards.iter().map(Shard::from).collect(),
+            start,
+            until,
+        );
+        let running = self.clients[client.0].machine.begin(self.now, open);
+        self.add_errand(client, Errand::OpenReader(id, Box::new(running)));
+        self.book.readings.push(Reading {
+            session,
+            shards,
+            follows,
+            delivered: Vec::new(),
+            ending: None,
+            bookmark: None,
+        });
+        id
+    }
+
+    /// Returns whether the reader goes on.
+    pub(super) fn poll_reader(
+        &mut self,
+        client: ClientId,
+        id: ReaderId,
+        reader: &mut machine::Reader,
+    ) -> bool {
+        loop {
+            let entry = match reader.poll(&mut self.clients[client.0].machine, self.now) {
+                Poll::Pending => return true,
+                Poll::Ready(Some(Ok(entry))) => entry,
+                Poll::Ready(ending) => {
+                    self.end_reading(id, ending.transpose().map(drop));
+                    return false;
+                }
+            };
+            let append = AppendId::in_payload(&entry.data);
+            self.checks.entries.expect_decided(append, entry.stamp, "delivered");
+            self.record(Mark::Delivered {
+                reader: id.0 as u64,
+                id: append.0,
+                digest: checksum(&entry.data).into(),
+                origin: entry.origin().0,
+                shards: entry.shards().iter().map(|shard| shard.0).collect(),
+                stamp: opaque(entry.stamp),
+            });
+            let reading = &mut self.book.readings[id.0];
+            reading.delivered.push(append);
+            reading.bookmark = Some(reader.bookmark());
+            self.notify(Notice::Learned(self.reading(id).session));
+        }
+    }
+
+    pub(super) fn end_reading(&mut self, id: ReaderId, result: Result<(), ReadError>) {
+        trace!("{id:?} ends: {result:?}");
+        let ending = match &result {
+            Ok(()) => Ending::ReachedEnd,
+            Err(ReadError::Trimmed { .. }) => Ending::Trimmed,
+            Err(ReadError::Unavailable(_)) => Ending::Failed,
+            Err(ReadError::Bookmark(error)) => {
+                judge_context_error(error);
+                Ending::Failed
+            }
+            Err(error) => panic!("a sound read failed: {id:?}: {error}"),
+        };
+        self.book.readings[id.0].ending = Some(result);
+        self.record(Mark::ReadEnded { reader: id.0 as u64, ending });
+    }
+}
+
+/// A real context may have to wait, but is never called false.
+pub(super) fn judge_context_error(error: &ContextError) {
+    let is_late = matches!(error, ContextError::NotYetHere { .. } | ContextError::Unavailable);
+    assert!(is_late, "a real context or bookmark was refused: {error}");
+}
+
+pub(super) fn opaque(stamp: Stamp) -> history::Stamp {
+    let rest = stamp.tick() << 16 | u64::from(stamp.lane().0) << 4 | u64::from(stamp.origin().0);
+    history::Stamp(u128::from(stamp.epoch().0) << 64 | u128::from(rest))
+}
