@@ -1,7 +1,7 @@
 //! The client's own speed, over loopback, against a node that does no work: it acknowledges at once,
 //! and answers reads from pages made beforehand.
 //!
-//! `cargo bench -p sennit`
+//! `cargo bench -p sennit --bench alone [append | read]`
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -166,9 +166,11 @@ fn report(work: &str, entries: usize, began: Instant) {
 #[tokio::main]
 async fn main() {
     let cluster = start_nodes().await;
-    for _ in 0..3 {
+    let is_wanted = |part: &str| std::env::args().skip(1).all(|word| word == part || word == "--bench");
+    for _ in (0..3).filter(|_| is_wanted("append")) {
         append(&cluster, 16, 5008, 4000, 2_000_000).await;
-        append(&cluster, 100, 100, 1, 5000).await;
+    }
+    for _ in (0..5).filter(|_| is_wanted("read")) {
         tokio::spawn(read(cluster.clone())).await.unwrap();
     }
 }
