@@ -15,6 +15,9 @@ use sennit_wire::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const LAYOUT: Layout = Layout { shards: 400, lanes: 16, max_entry_bytes: 1 << 20 };
 const NODES: u16 = 4;
 const EPOCHS: u64 = 200;

@@ -1,5 +1,6 @@
 //! Stamps place entries in their origin's order, and links say what an epoch comes after.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::ops;
 use std::str::FromStr;
@@ -10,7 +11,7 @@ use crate::{Decoder, Encoder, Epoch, Lane, MAX_ORIGINS, Malformed, Origin, Wire,
 
 /// An entry's identity, the same in every region: `(epoch, tick, lane, origin)`, in that order of
 /// significance. An origin's entries replay in stamp order everywhere.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Stamp {
     epoch: u64,
     /// 48 bits of tick, 12 of lane and 4 of origin.
@@ -79,6 +80,11 @@ impl Stamp {
         }
     }
 
+    #[inline]
+    fn wide(self) -> u128 {
+        u128::from(self.epoch) << 64 | u128::from(self.rest)
+    }
+
     /// Whether only the ticks differ.
     #[inline]
     pub(crate) fn is_sibling(self, other: Stamp) -> bool {
@@ -94,6 +100,21 @@ impl Stamp {
     #[inline]
     pub(crate) fn take(input: &mut &[u8]) -> Result<Self, Malformed> {
         Ok(Self { epoch: take_varint(input)?, rest: take_varint(input)? })
+    }
+}
+
+/// Stamps compare as one wide number, so that sorting and merging them need not branch.
+impl Ord for Stamp {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.wide().cmp(&other.wide())
+    }
+}
+
+impl PartialOrd for Stamp {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

@@ -1,46 +1,16 @@
-//! Entries, and the buffer that turns one cursor's pages into entries in stamp order.
+//! The buffer that turns one cursor's pages into entries in stamp order.
+//!
+//! It sorts small places that point into the pages, and makes an [`Entry`] only as one leaves.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use sennit_wire::{Malformed, Origin, RunEntry, Selection, Shard, Spread, Stamp, runs};
+use sennit_wire::{Malformed, RunEntry, Selection, Shard, Spread, Stamp, runs};
+
+use super::Entry;
 
 /// A chunk smaller than this is copied, so that its entries do not pin a whole receive buffer.
 const COPY_BYTES: usize = 2048;
-
-/// One entry of the log. Its data may share memory with its neighbours': copy it to keep it long.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Entry {
-    /// Its identity, the same in every region.
-    pub stamp: Stamp,
-    pub data: Bytes,
-    shards: EntryShards,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-enum EntryShards {
-    One(Shard),
-    Several(Box<Spread>),
-}
-
-impl Entry {
-    /// All the shards that it was appended to, ascending, whether or not they are being read.
-    pub fn shards(&self) -> &[Shard] {
-        match &self.shards {
-            EntryShards::One(shard) => std::slice::from_ref(shard),
-            EntryShards::Several(spread) => &spread.shards,
-        }
-    }
-
-    /// The region that it was appended in.
-    pub fn origin(&self) -> Origin {
-        self.stamp.origin()
-    }
-
-    fn weight(&self) -> usize {
-        self.data.len() + size_of::<Self>()
-    }
-}
 
 /// Which of a page's entries are wanted.
 #[derive(Clone, Copy)]
@@ -65,12 +35,38 @@ impl Sieve {
     }
 }
 
+/// Where an entry is.
+#[derive(Clone, Copy)]
+pub struct Place {
+    stamp: Stamp,
+    /// The number of its source. It wraps.
+    source: u32,
+    start: u32,
+    length: u32,
+    shard: Shard,
+}
+
+/// Bytes that places point into: a chunk of a page, or a single atomic entry.
+struct Source {
+    bytes: Bytes,
+    spread: Option<Box<Spread>>,
+    places: u32,
+}
+
 #[derive(Default)]
 pub struct Buffer {
     /// Pages are only queued while the client is locked, and decoded after.
     undecoded: Vec<(Vec<Bytes>, Sieve)>,
-    entries: VecDeque<Entry>,
+    places: VecDeque<Place>,
+    sources: VecDeque<Source>,
+    first_source: u32,
     bytes: usize,
+}
+
+impl Place {
+    fn weight(&self) -> usize {
+        self.length as usize + size_of::<Self>()
+    }
 }
 
 impl Buffer {
@@ -84,12 +80,29 @@ impl Buffer {
 
     #[inline]
     pub fn front(&self) -> Option<Stamp> {
-        self.entries.front().map(|entry| entry.stamp)
+        self.places.front().map(|place| place.stamp)
     }
 
     #[inline]
     pub fn pop(&mut self) -> Option<Entry> {
-        self.entries.pop_front().inspect(|entry| self.bytes -= entry.weight())
+        let place = self.places.pop_front()?;
+        self.bytes -= place.weight();
+        let source = &mut self.sources[place.source.wrapping_sub(self.first_source) as usize];
+        let data = source.bytes.slice(place.start as usize..(place.start + place.length) as usize);
+        let entry = Entry::new(place.stamp, data, place.shard, source.spread.take());
+        source.places -= 1;
+        if source.places == 0 {
+            source.bytes = Bytes::new();
+            self.drop_spent_sources();
+        }
+        Some(entry)
+    }
+
+    fn drop_spent_sources(&mut self) {
+        while self.sources.front().is_some_and(|source| source.places == 0) {
+            self.sources.pop_front();
+            self.first_source = self.first_source.wrapping_add(1);
+        }
     }
 
     pub fn add(&mut self, chunks: Vec<Bytes>, sieve: Sieve) {
@@ -100,51 +113,70 @@ impl Buffer {
     }
 
     /// `fresh` is scratch space, and is left empty.
-    pub fn decode(&mut self, selection: &Selection, fresh: &mut Vec<Entry>) -> Result<(), Malformed> {
-        for (chunks, sieve) in self.undecoded.drain(..) {
+    pub fn decode(&mut self, selection: &Selection, fresh: &mut Vec<Place>) -> Result<(), Malformed> {
+        let by_stamp = |place: &Place| place.stamp;
+        for (chunks, sieve) in std::mem::take(&mut self.undecoded) {
             for chunk in chunks {
-                self.bytes -= chunk.len();
-                decode_chunk(chunk, selection, &sieve, fresh)?;
+                // A chunk is usually one record, so this small sort leaves the large one nothing to do.
+                let before = fresh.len();
+                self.decode_chunk(chunk, selection, &sieve, fresh)?;
+                fresh[before..].sort_unstable_by_key(by_stamp);
             }
         }
-        let Some(lowest) = fresh.iter().map(|entry| entry.stamp).min() else { return Ok(()) };
-        self.bytes += fresh.iter().map(Entry::weight).sum::<usize>();
+        let Some(lowest) = fresh.iter().map(by_stamp).min() else { return Ok(()) };
+        self.bytes += fresh.iter().map(Place::weight).sum::<usize>();
         // An entry that ends a hold may belong among those that came before it.
-        let settled = self.entries.partition_point(|entry| entry.stamp <= lowest);
-        fresh.extend(self.entries.drain(settled..));
-        fresh.sort_by_cached_key(|entry| entry.stamp);
-        self.entries.extend(fresh.drain(..));
+        let settled = self.places.partition_point(|place| by_stamp(place) <= lowest);
+        fresh.extend(self.places.drain(settled..));
+        fresh.sort_by_key(by_stamp);
+        self.places.extend(fresh.iter());
+        fresh.clear();
         Ok(())
     }
-}
 
-fn decode_chunk(
-    chunk: Bytes,
-    selection: &Selection,
-    sieve: &Sieve,
-    out: &mut Vec<Entry>,
-) -> Result<(), Malformed> {
-    let chunk = if chunk.len() < COPY_BYTES { Bytes::copy_from_slice(&chunk) } else { chunk };
-    for run in runs(&chunk) {
-        let run = run?;
-        if !selection.contains(run.shard) {
-            continue;
-        }
-        for entry in run.entries() {
-            let entry = entry?;
-            if !sieve.keeps(&entry) {
+    fn decode_chunk(
+        &mut self,
+        chunk: Bytes,
+        selection: &Selection,
+        sieve: &Sieve,
+        out: &mut Vec<Place>,
+    ) -> Result<(), Malformed> {
+        self.bytes -= chunk.len();
+        let chunk = if chunk.len() < COPY_BYTES { Bytes::copy_from_slice(&chunk) } else { chunk };
+        let (mut shared, mut places) = (None, 0);
+        for run in runs(&chunk) {
+            let run = run?;
+            if !selection.contains(run.shard) {
                 continue;
             }
-            if entry.stamp <= sieve.watermark {
-                return Err(Malformed("an entry is behind its stream's watermark"));
+            for entry in run.entries() {
+                let entry = entry?;
+                if !sieve.keeps(&entry) {
+                    continue;
+                }
+                if entry.stamp <= sieve.watermark {
+                    return Err(Malformed("an entry is behind its stream's watermark"));
+                }
+                let (source, start) = if entry.atomic.is_some() {
+                    // It may wait long after its neighbours have gone, and must not pin them.
+                    (self.add_source(Bytes::copy_from_slice(entry.data), entry.atomic), 0)
+                } else {
+                    places += 1;
+                    let source = *shared.get_or_insert_with(|| self.add_source(chunk.clone(), None));
+                    (source, (entry.data.as_ptr().addr() - chunk.as_ptr().addr()) as u32)
+                };
+                let length = entry.data.len() as u32;
+                out.push(Place { stamp: entry.stamp, source, start, length, shard: run.shard });
             }
-            let data = match sieve.finding_through {
-                Some(_) => Bytes::copy_from_slice(entry.data),
-                None => chunk.slice_ref(entry.data),
-            };
-            let shards = entry.atomic.map_or(EntryShards::One(run.shard), EntryShards::Several);
-            out.push(Entry { stamp: entry.stamp, data, shards });
         }
+        if let Some(source) = shared {
+            self.sources[source.wrapping_sub(self.first_source) as usize].places = places;
+        }
+        Ok(())
     }
-    Ok(())
+
+    fn add_source(&mut self, bytes: Bytes, spread: Option<Box<Spread>>) -> u32 {
+        self.sources.push_back(Source { bytes, spread, places: 1 });
+        self.first_source.wrapping_add(self.sources.len() as u32 - 1)
+    }
 }

@@ -16,6 +16,7 @@ use sennit_wire::{Epoch, Lane, Links, Malformed, Origin, PerOrigin, Selection, S
 
 use super::Entry;
 use super::admissions::{Admission, Admissions, admitted};
+use super::buffer::Place;
 use super::cursor::Cursor;
 use crate::machine::Desk;
 
@@ -42,7 +43,7 @@ pub struct Merge {
     pub newest: Summary,
     /// The last local stamp to deliver.
     pub end: Option<Stamp>,
-    scratch: Vec<Entry>,
+    scratch: Vec<Place>,
 }
 
 impl Merge {
@@ -188,11 +189,11 @@ fn drain(
         // An atomic entry comes once from each of its shards. The merge never pauses among them.
         if stamp == *last {
             cursor.buffer.pop();
-        } else if out.len() < BATCH_ENTRIES {
-            *last = stamp;
-            out.extend(cursor.buffer.pop());
-        } else {
+        } else if out.len() >= BATCH_ENTRIES {
             return false;
+        } else if let Some(entry) = cursor.buffer.pop() {
+            *last = stamp;
+            out.push_back(entry);
         }
         match front(cursor) {
             Some(next) => top.0.0 = next,

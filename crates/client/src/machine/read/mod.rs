@@ -7,6 +7,7 @@
 mod admissions;
 mod buffer;
 mod cursor;
+mod entry;
 mod links;
 mod merge;
 mod open;
@@ -17,7 +18,7 @@ use std::task::Poll;
 use sennit_wire::{Bookmark, Lane, Links, Origin, PerOrigin, ReadAnswer, Selection, Stamp, Summary, Time};
 
 use self::admissions::admitted;
-pub use self::buffer::Entry;
+pub use self::entry::Entry;
 pub use self::links::FindLinks;
 use self::merge::{Merge, Stop};
 pub use self::open::{OpenReader, Start, Until};
@@ -148,7 +149,9 @@ impl Reader {
         let newest = self.merge.newest.clock;
         self.merge.cursors().for_each(|cursor| cursor.ask(desk, newest));
         self.merge.admissions.ask(desk, newest);
-        self.check_progress(desk)?;
+        if !has_news {
+            self.check_progress(desk)?;
+        }
         Ok(has_news)
     }
 
