@@ -92,7 +92,10 @@ pub async fn maintain(shared: Arc<Shared>, dialer: Arc<Dialer>, node: NodeInfo) 
         let Err(failure) = connect(&shared, &dialer, &node).await;
         tracing::debug!(node = node.name, %failure, "no connection");
         let (was_connected, connecting) = shared.with(|state, now| {
-            state.machine.handle_disconnected(now, node.id);
+            match failure {
+                Failure::Rejected(Rejection::Unauthenticated) => state.machine.handle_barred(now, node.id),
+                _ => state.machine.handle_disconnected(now, node.id),
+            }
             let line = state.lines.entry(node.id).or_default();
             line.queue.clear();
             (line.failure.replace(failure).is_none(), state.connecting.take())

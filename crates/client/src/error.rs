@@ -58,6 +58,8 @@ pub enum Unknown {
     TimedOut(Lane),
     #[error("it is too old for the lane to remember; read the shard to learn whether it is there")]
     TooOld,
+    #[error("it was sent, and then the nodes stopped accepting the token; get a new one")]
+    ShutOut,
 }
 
 #[derive(Debug, Error)]
@@ -108,7 +110,7 @@ pub enum ReadError {
     Trimmed { region: String },
     #[error("this region has no entry stamped {0}")]
     UnknownStamp(Stamp),
-    #[error("the token does not grant reading these shards")]
+    #[error("the token is revoked, or does not grant reading these shards")]
     Forbidden,
     #[error("lane {0} did not answer in time; see `sennit status`")]
     Unavailable(Lane),

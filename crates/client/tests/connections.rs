@@ -1,7 +1,7 @@
 //! The async shell against a node that is played by the test, over real sockets.
 
 use bytes::BytesMut;
-use sennit::{Client, ClientOptions, ConnectError, Status};
+use sennit::{Client, ClientOptions, ConnectError, ReadError, Start, Status, Until};
 use sennit_wire::frame::{self, Framer, Front};
 use sennit_wire::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -75,6 +75,21 @@ async fn a_rejection_is_a_clear_error() {
     let reject = Peer::accept(&listener, Greeting::Rejected(Rejection::Unauthenticated));
     let (client, _peer) = tokio::join!(Client::connect(options), reject);
     assert!(matches!(client, Err(ConnectError::Rejected { rejection: Rejection::Unauthenticated, .. })));
+}
+
+#[tokio::test]
+async fn a_revoked_token_fails_everything_and_leaves_what_was_sent_unknown() {
+    let (listener, options) = listen().await;
+    let (client, mut peer) = tokio::join!(Client::connect(options), Peer::welcome(&listener));
+    let session = client.unwrap().session();
+    let mut reader = session.read([0], Start::Oldest, Until::Forever).await.unwrap();
+    let sent = session.submit(0, "sent").await;
+    peer.next_append().await;
+    drop(peer);
+    let _peer = Peer::accept(&listener, Greeting::Rejected(Rejection::Unauthenticated)).await;
+    assert_eq!(sent.await, Err(sennit::AppendError::Unknown(sennit::Unknown::ShutOut)));
+    assert_eq!(session.append(0, "unsent").await, Err(Refusal::Forbidden.into()));
+    assert_eq!(reader.next().await, Some(Err(ReadError::Forbidden)));
 }
 
 #[tokio::test]

@@ -6,7 +6,6 @@ use std::time::Duration;
 use sennit_wire::{NodeId, NodeInfo, Order, Refusal, Report, Request, Response, Time};
 
 use super::calls::{CallId, Target};
-use super::view::Reach;
 use super::{Desk, Errand};
 use crate::OrderError;
 
@@ -36,7 +35,7 @@ impl Errand for GatherReports {
                 None => None,
             };
         }
-        let done = |node: &NodeId| self.answers.contains_key(node) || desk.view.reach(*node) == Reach::Down;
+        let done = |node: &NodeId| self.answers.contains_key(node) || desk.view.reach(*node).is_lost();
         nodes.iter().all(done).then(|| self.give_up(desk))
     }
 

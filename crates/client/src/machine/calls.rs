@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
 use std::time::Duration;
 
-use sennit_wire::{Lane, NodeId, Read, ReadAnswer, ReadId, Request, Response, Stamp, Time};
+use sennit_wire::{Lane, NodeId, Read, ReadAnswer, ReadId, Refusal, Request, Response, Stamp, Time};
 
 use super::view::{Reach, SHORT_WAIT, View};
 
@@ -73,7 +73,7 @@ impl Call {
         };
         let Some(node) = self.sent_to else {
             // New routes or a new connection will bring it back here.
-            self.due = Time::NEVER;
+            self.due = if view.is_shut_out() { now } else { Time::NEVER };
             return;
         };
         self.due = now + view.backoff(view.tuning.resend_after, self.sends.min(3));
@@ -261,12 +261,29 @@ impl Calls {
             self.wake(mailbox, view);
         }
         if now >= self.next_due {
+            if view.is_shut_out() {
+                self.forbid_all(view);
+            }
             for call in self.calls.values_mut().filter(|call| call.due <= now) {
                 call.turn += 1;
                 call.send(now, view);
             }
             self.next_due = self.calls.values().map(|call| call.due).min().unwrap_or(Time::NEVER);
         }
+    }
+
+    fn forbid_all(&mut self, view: &mut View) {
+        for (CallId(id), call) in &mut self.calls {
+            call.due = Time::NEVER;
+            call.answer = match call.request.take() {
+                Some(Request::Read(read)) => {
+                    Some(Response::Read { id: read.id, answer: ReadAnswer::Forbidden })
+                }
+                Some(_) => Some(Response::Refused { id: *id, refusal: Refusal::Forbidden }),
+                None => continue,
+            };
+        }
+        self.wake_all(view);
     }
 
     pub fn wake_at(&self) -> Time {

@@ -34,7 +34,7 @@ pub use self::read::{Entry, FindLinks, OpenReader, Reader, Start, Until};
 pub use self::session::Session;
 pub use self::tuning::Tuning;
 pub(crate) use self::view::region_name;
-use self::{append::Appends, calls::Calls, view::View};
+use self::{append::Appends, calls::Calls, view::Reach, view::View};
 
 /// One client of one region.
 pub struct Client {
@@ -61,8 +61,20 @@ impl Client {
 
     /// The connection to `node` closed, or could not be made.
     pub fn handle_disconnected(&mut self, now: Time, node: NodeId) {
-        self.view.disconnect(node);
+        self.lose(now, node, Reach::Down);
+    }
+
+    /// `node` does not accept the client's token. While no node does, everything fails at once.
+    pub fn handle_barred(&mut self, now: Time, node: NodeId) {
+        self.lose(now, node, Reach::Barred);
+    }
+
+    fn lose(&mut self, now: Time, node: NodeId, how: Reach) {
+        self.view.disconnect(node, how);
         self.calls.reconsider(now, node, &mut self.view);
+        if self.view.is_shut_out() {
+            self.view.layout.all_lanes().for_each(|lane| self.appends.resend(now, lane));
+        }
     }
 
     pub fn handle_response(&mut self, now: Time, from: NodeId, response: Response) {

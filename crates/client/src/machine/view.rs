@@ -25,6 +25,14 @@ pub enum Reach {
     Untried,
     Connected,
     Down,
+    /// It does not accept the client's token.
+    Barred,
+}
+
+impl Reach {
+    pub fn is_lost(self) -> bool {
+        matches!(self, Self::Down | Self::Barred)
+    }
 }
 
 pub struct View {
@@ -88,12 +96,18 @@ impl View {
         self.ping_at = self.ping_at.min(now + PING_EVERY);
     }
 
-    pub fn disconnect(&mut self, node: NodeId) {
-        self.nodes.entry(node).and_modify(|(_, reach)| *reach = Reach::Down);
+    pub fn disconnect(&mut self, node: NodeId, how: Reach) {
+        self.nodes.entry(node).and_modify(|(_, reach)| *reach = how);
     }
 
     pub fn reach(&self, node: NodeId) -> Reach {
         self.nodes.get(&node).map_or(Reach::Down, |(_, reach)| *reach)
+    }
+
+    /// Whether the token has been revoked, as far as can be told: no node that answers accepts it.
+    pub fn is_shut_out(&self) -> bool {
+        let reaches = || self.nodes.values().map(|(_, reach)| *reach);
+        reaches().all(Reach::is_lost) && reaches().any(|reach| reach == Reach::Barred)
     }
 
     pub fn ping(&mut self, now: Time) {

@@ -11,7 +11,7 @@ mod window;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{AppendId, Lane, Receipt, Refusal, Sequence, ShardRanges, Stamp, Time, WriterId};
+use sennit_wire::{AppendId, Lane, Receipt, Refusal, ShardRanges, Stamp, Time, WriterId};
 
 pub use self::key::AppendKey;
 pub use self::named::{NamedWriter, OpenWriter};
@@ -168,16 +168,15 @@ impl Appends {
     }
 
     fn expire(&mut self, now: Time, writer: WriterId, lane: Lane, view: &mut View) {
-        for sequence in [Sequence::Batches, Sequence::Atomics] {
-            while let Some((parcel, was_sent)) =
-                self.pipe(writer, lane).and_then(|pipe| pipe.window(sequence).pop_expired(now, view))
-            {
-                let error = match was_sent {
-                    true => AppendError::Unknown(Unknown::TimedOut(lane)),
-                    false => AppendError::Refused(Refused::NeverSent(lane)),
-                };
-                self.finish(writer, lane, parcel, Err(error), view);
-            }
+        let (now, unknown, refused) = match view.is_shut_out() {
+            true => (Time::NEVER, Unknown::ShutOut, Refused::Because(Refusal::Forbidden)),
+            false => (now, Unknown::TimedOut(lane), Refused::NeverSent(lane)),
+        };
+        while let Some((parcel, was_sent)) =
+            self.pipe(writer, lane).and_then(|pipe| pipe.pop_expired(now, view))
+        {
+            let error = if was_sent { AppendError::Unknown(unknown) } else { AppendError::Refused(refused) };
+            self.finish(writer, lane, parcel, Err(error), view);
         }
     }
 

@@ -113,6 +113,14 @@ impl Pipe {
         });
     }
 
+    /// A parcel whose time is up, and whether it was ever sent.
+    pub fn pop_expired(&mut self, now: Time, view: &mut View) -> Option<(Parcel, bool)> {
+        if self.open.as_ref().is_some_and(|open| now >= open.opened + view.tuning.timeout) {
+            self.close_batch(&view.tuning);
+        }
+        self.batches.pop_expired(now, view).or_else(|| self.atomics.pop_expired(now, view))
+    }
+
     /// When the open batch is to be closed, unless it fills first.
     fn close_at(&self, has_head: bool, tuning: &Tuning) -> Time {
         let Some(open) = &self.open else { return Time::NEVER };
