@@ -24,6 +24,9 @@ use crate::bench::run::Run;
 
 /// The most that one flow submits before the connections get a turn.
 const STEP_ENTRIES: usize = 2048;
+/// The most unanswered atomic appends that one step looks at. Looking at them all made an overloaded
+/// cluster overload the generator too. An answer is seen late by a few hundredths of its wait.
+const STEP_MISSES: usize = 512;
 /// How long after the end an overdue append may still be sent.
 const GRACE_US: u64 = 2_000_000;
 
@@ -58,7 +61,8 @@ pub struct Generator<'run> {
     queues: Vec<VecDeque<InFlight<[Place; 1]>>>,
     /// The queues that are not empty.
     busy: Vec<usize>,
-    atomics: Vec<InFlight<Places>>,
+    /// These end in any order, so they are polled round and round.
+    atomics: VecDeque<InFlight<Places>>,
     books: Books,
     label: Label,
     payload: Vec<u8>,
@@ -125,7 +129,7 @@ impl<'run> Generator<'run> {
             turn: 0,
             hot,
             busy: Vec::new(),
-            atomics: Vec::new(),
+            atomics: VecDeque::new(),
             label: Label::default(),
             payload: Vec::new(),
         })
@@ -249,7 +253,7 @@ impl<'run> Generator<'run> {
 
         let (seal, actor, bytes) = (Tag::seal_of(payload), self.turn as u32, payload.len() as u32);
         if atomic {
-            self.atomics.push(InFlight {
+            self.atomics.push_back(InFlight {
                 pending,
                 due_us,
                 seal,
@@ -282,7 +286,17 @@ impl<'run> Generator<'run> {
             }
             !queue.is_empty()
         });
-        self.atomics.retain(|append| !books.settle(run, actors, append, now_us));
+        let mut misses = 0;
+        for _ in 0..self.atomics.len() {
+            let Some(append) = self.atomics.pop_front() else { break };
+            if !books.settle(run, actors, &append, now_us) {
+                self.atomics.push_back(append);
+                misses += 1;
+                if misses == STEP_MISSES {
+                    break;
+                }
+            }
+        }
     }
 }
 

@@ -51,8 +51,10 @@ impl fmt::Display for Plot<'_> {
         let values = lines.iter().flat_map(|(line, _)| line.values.iter().flatten().copied());
         let axis = Axis::covering(values, self.logarithmic);
         self.draw_background(f, &axis)?;
-        for (line, colour) in &lines {
-            write!(f, "<path class='line' stroke='{colour}' d='")?;
+        for (place, (line, colour)) in lines.iter().enumerate() {
+            // The first line is broad, so that it shows under another with the same values.
+            let width = if place == 0 { 3.5 } else { 1.5 };
+            write!(f, "<path class='line' stroke='{colour}' stroke-width='{width}' d='")?;
             for (index, value) in line.values.iter().enumerate() {
                 let Some(value) = value else { continue };
                 let (x, y) = (self.x(self.span_s.start + index as f64 + 0.5), axis.y(*value));

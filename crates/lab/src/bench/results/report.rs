@@ -16,7 +16,7 @@ pre { background: #f6f6f6; padding: 1em; overflow-x: auto; white-space: pre-wrap
 .legend i { display: inline-block; width: 1.2em; height: 3px; margin-right: .4em; vertical-align: middle }
 text { font-size: 12px; fill: #555 } .number { fill: #c00 }
 .grid { stroke: #ddd } .warm { fill: #000; opacity: .05 } .fault { fill: #e00; opacity: .1 }
-.line { fill: none; stroke-width: 1.8; stroke-linecap: round; stroke-linejoin: round }
+.line { fill: none; stroke-linecap: round; stroke-linejoin: round }
 ol { columns: 2; font-size: .9em }";
 
 impl Results {
