@@ -203,6 +203,9 @@ impl Dialler {
             if self.link.can_spare(carrier) {
                 return Err(Broken::Dropped("the link has narrowed"));
             }
+            if carrier.backlog_bytes() == 0 {
+                self.link.probe(carrier);
+            }
         }
     }
 

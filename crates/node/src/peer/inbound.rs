@@ -13,7 +13,7 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 use tracing::{debug, warn};
 
 use super::parcel::Parcel;
-use super::{Opening, PULSE_BYTES, PULSE_INTERVAL, Pulse};
+use super::{Opening, PULSE_BYTES, PULSE_INTERVAL, Probe, Pulse};
 use crate::engine::inbox::Allowance;
 use crate::net::connection::{Broken, Connection};
 use crate::net::receiver::Receiver;
@@ -80,6 +80,9 @@ async fn listen(
         let (mut inputs, mut held_bytes) = (Vec::new(), 0);
         let read = poll_fn(|cx| {
             receiver.poll_receive(cx, &mut *connection.socket(), TURN_BYTES, |frame| {
+                if frame == Probe::BYTES {
+                    return Ok(());
+                }
                 let (message, bytes) = Parcel::open(frame)?;
                 held_bytes += bytes + size_of::<Input>();
                 inputs.push(Input::Peer { from, message });

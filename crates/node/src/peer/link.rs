@@ -18,7 +18,7 @@ use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 use super::parcel::{Packer, Parcel};
-use super::{Opening, PULSE_BYTES, dial};
+use super::{Opening, PULSE_BYTES, Probe, dial};
 use crate::net::outbox::Outbox;
 use crate::net::worker::{Frame, Worker};
 
@@ -77,6 +77,11 @@ pub struct Carrier {
 }
 
 impl Carrier {
+    fn give(&self, frame: Frame) {
+        self.given_bytes.set(self.given_bytes.get() + size(&frame) as u64);
+        self.outbox.push(frame);
+    }
+
     pub fn backlog_bytes(&self) -> u64 {
         self.given_bytes.get().saturating_sub(self.received_bytes.get())
     }
@@ -147,9 +152,7 @@ impl Link {
             else {
                 break;
             };
-            let frame = state.pop();
-            carrier.given_bytes.set(carrier.given_bytes.get() + size(&frame) as u64);
-            carrier.outbox.push(frame);
+            carrier.give(state.pop());
         }
         if state.packer.is_some()
             && state.carriers.first().is_some_and(|first| first.backlog_bytes() > LIGHT_BYTES)
@@ -222,6 +225,12 @@ impl Link {
         };
         carrier.greeted.set(true);
         Some(carrier)
+    }
+
+    /// Gives an idle connection something to deliver. Otherwise a cut in only this direction
+    /// would go unnoticed until the connection was next needed.
+    pub fn probe(&self, carrier: &Carrier) {
+        carrier.give(self.worker.frame(&Probe));
     }
 
     pub fn lose(&self, lost: &Rc<Carrier>) {

@@ -38,6 +38,24 @@ struct Pulse {
     received_bytes: u64,
 }
 
+/// Sent in place of a parcel on an idle connection, for the next pulse to count.
+struct Probe;
+
+impl Probe {
+    /// No parcel begins with this byte.
+    const BYTES: &[u8] = &[2];
+}
+
+impl Wire for Probe {
+    fn encode(&self, out: &mut Encoder) {
+        out.byte(Self::BYTES[0]);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        (input.byte()? == Self::BYTES[0]).then_some(Self).ok_or(Malformed("not a probe"))
+    }
+}
+
 impl Wire for Opening {
     fn encode(&self, out: &mut Encoder) {
         out.byte(match self.channel {
