@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_millis(400);
 /// How many retries of one append may wait for its receipt.
 const MAX_CALLERS: usize = 64;
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Decider {
     next_number: u64,
     undecided: BTreeMap<Attempt, Undecided>,
@@ -31,6 +31,7 @@ pub(crate) struct Decider {
     suspects: BTreeMap<Lane, Repeat>,
 }
 
+#[derive(Debug)]
 struct Undecided {
     submission: Submission,
     /// Each participant, and its slot once that is known.
@@ -38,6 +39,7 @@ struct Undecided {
     repeat: Repeat,
 }
 
+#[derive(Debug)]
 struct Unfinished {
     stamp: Stamp,
     awaited: SmallVec<[Lane; 2]>,

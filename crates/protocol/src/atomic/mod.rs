@@ -97,7 +97,7 @@ pub(crate) enum ToDecider {
 }
 
 /// Gathers a burst's steps into one message for each lane.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Post(BTreeMap<Lane, Vec<Step>>);
 
 impl Post {
@@ -119,7 +119,7 @@ impl Post {
 }
 
 /// When to repeat a step that has had no answer: soon at first, and then about once a second.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct Repeat {
     since: Time,
     due: Time,

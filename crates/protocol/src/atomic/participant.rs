@@ -10,6 +10,7 @@ use crate::host::Host;
 use crate::lane::{Change, Log};
 
 /// The slots themselves are in the lane's state. This only knows how long each has waited.
+#[derive(Debug)]
 pub(crate) struct Participant {
     waits: BTreeMap<(Lane, Attempt), Repeat>,
 }

@@ -15,6 +15,7 @@ const PAGE_BYTES: u32 = 32 << 10;
 
 /// The admissions of one remote region that lie in epochs not yet admitted here. They are read from
 /// the copy of its epoch lane.
+#[derive(Debug)]
 pub(super) struct Remote {
     origin: Origin,
     admissions: VecDeque<Admission>,

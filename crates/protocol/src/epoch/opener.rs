@@ -23,6 +23,7 @@ const NEIGHBOUR_PATIENCE: Duration = Duration::from_secs(1);
 
 const TELL_NEIGHBOURS_EVERY: Duration = Duration::from_millis(40);
 
+#[derive(Debug)]
 pub(crate) struct Opener {
     lanes: Vec<Progress>,
     remotes: Vec<Remote>,

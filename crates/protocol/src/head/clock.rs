@@ -14,6 +14,7 @@ const TRUSTED_LEAD_TICKS: u64 = 1 << 24;
 /// Time alone takes the clock no further than this, so that an epoch can last for ever.
 const LAST_TIMED_TICK: u64 = Stamp::MAX_TICK / 2;
 
+#[derive(Debug)]
 pub(crate) struct Clock {
     stream: Stream,
     newest: Stamp,

@@ -16,9 +16,10 @@ const MAX_WAITING: usize = 1 << 14;
 /// After this the request is dropped. The client will have asked again.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(super) struct Ends(Vec<End>);
 
+#[derive(Debug)]
 struct End {
     from: ConnectionId,
     id: u64,

@@ -24,6 +24,7 @@ const MAX_WAITING_BYTES: usize = 32 << 20;
 const MAX_WAITING_BYTES_EACH: usize = 4 << 20;
 
 /// An append, and where it came from.
+#[derive(Debug)]
 pub(crate) struct Submission {
     pub from: ConnectionId,
     pub principal: Principal,
@@ -32,7 +33,7 @@ pub(crate) struct Submission {
 }
 
 /// Where an append's receipt goes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Caller {
     connection: ConnectionId,
     lane: Lane,
@@ -78,7 +79,7 @@ impl Submission {
 }
 
 /// The appends that cannot be written yet.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(super) struct Intake {
     waiting: VecDeque<Waiting>,
     bytes: usize,
@@ -89,6 +90,7 @@ pub(super) struct Intake {
     in_doubt: bool,
 }
 
+#[derive(Debug)]
 struct Waiting {
     submission: Submission,
     /// The lane that its `after` names has since reported a lower clock.

@@ -51,6 +51,7 @@ pub(crate) enum HeadMessage {
     Copied(Origin, Box<Links>),
 }
 
+#[derive(Debug)]
 pub(crate) struct Head {
     lane: Lane,
     pen: Pen,

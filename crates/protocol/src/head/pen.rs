@@ -22,6 +22,7 @@ const FULL_DRAFT_BYTES: usize = 512 << 10;
 const BOOKKEEPING_BYTES: usize = 64;
 
 /// Something to do once the record that it waits with is committed.
+#[derive(Debug)]
 pub(crate) enum Reply {
     Client(ConnectionId, Response),
     Step(sennit_wire::Lane, Step),
@@ -29,6 +30,7 @@ pub(crate) enum Reply {
     Announce(Attempt),
 }
 
+#[derive(Debug)]
 pub(crate) struct Pen {
     pub stream: Stream,
     pub generation: Generation,

@@ -28,6 +28,7 @@ const FULL_DISK_ROUND: Duration = Duration::from_millis(100);
 /// is at stake.
 const COPY_PATIENCE: u32 = 10;
 
+#[derive(Debug)]
 pub(super) struct Pipeline {
     lane: Lane,
     generation: Generation,
@@ -43,6 +44,7 @@ pub(super) struct Pipeline {
     own_copies: Links,
 }
 
+#[derive(Debug)]
 struct InFlight {
     index: Index,
     mark: Mark,
@@ -51,6 +53,7 @@ struct InFlight {
     replies: Vec<Reply>,
 }
 
+#[derive(Debug)]
 struct Peer {
     node: NodeId,
     synced: Synced,

@@ -10,6 +10,7 @@ use crate::Topology;
 use crate::control::Placement;
 use crate::host::Host;
 
+#[derive(Debug)]
 pub(super) struct Follower {
     generation: Generation,
     head: NodeId,

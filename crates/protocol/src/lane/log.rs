@@ -7,6 +7,7 @@ use sennit_wire::{Generation, Index, Lane, NodeId, Position, Record, RunId, Summ
 use super::{Kind, Lineage, ReplicaMessage, State};
 use crate::host::Host;
 
+#[derive(Debug)]
 pub(crate) struct Log {
     pub lane: Lane,
     /// As of the committed tip.

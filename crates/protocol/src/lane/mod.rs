@@ -63,6 +63,7 @@ pub(crate) struct Synced {
     pub disk_full: bool,
 }
 
+#[derive(Debug)]
 enum Role {
     Idle,
     Follower(Follower),
@@ -70,6 +71,7 @@ enum Role {
     Head(Box<Head>),
 }
 
+#[derive(Debug)]
 pub(crate) struct Replica {
     log: Log,
     /// The newest generation heard of. It need not be on disk, because a restarted process is a

@@ -23,6 +23,7 @@ const ANSWER_LASTS: Duration = Duration::from_secs(1);
 /// How long an overruled lane listens before it takes the best that it has heard of.
 const OVERRULE_AFTER: Duration = Duration::from_secs(1);
 
+#[derive(Debug)]
 pub(super) struct Recovery {
     placement: Placement,
     answers: BTreeMap<NodeId, (Sealed, Time)>,
