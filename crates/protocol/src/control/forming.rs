@@ -4,19 +4,31 @@
 //! It takes a promise from *every* node. Any one of them might be the last to remember a generation
 //! that committed something, or be the last member of the old controller. So nothing that the old
 //! controller decided and anyone acted on is forgotten, and nothing more that it decides is followed.
+//!
+//! A promise is not on disk, so a node that restarts may follow the old controller again. Promises
+//! are therefore gathered until two rounds in a row are answered by the same runs. Between those
+//! rounds there was a moment when all had promised, and the later round tells all that came before.
 
 use std::collections::BTreeSet;
 
 use sennit_wire::NodeId;
 
 use super::consensus::Consensus;
-use super::map::{Incarnation, Map, Service, Version};
+use super::map::{Incarnation, Map, Member, Service, Version};
 use super::{Control, ControlMessage, send};
 use crate::host::Host;
 
 pub(super) struct Forming {
-    promised_by: BTreeSet<NodeId>,
+    promised_by: BTreeSet<Member>,
+    /// Those who promised in the round before.
+    promised_before: BTreeSet<Member>,
     newest: Map,
+}
+
+impl Forming {
+    fn nodes(&self) -> BTreeSet<NodeId> {
+        self.promised_by.iter().map(|member| member.node).collect()
+    }
 }
 
 impl Control {
@@ -36,28 +48,33 @@ impl Control {
             return;
         }
         if self.forming.is_none() {
-            self.promise(self.promised.next(host.random.u16(..)));
-            self.forming = Some(Forming { promised_by: BTreeSet::new(), newest: Map::clone(&host.map) });
+            self.begin_round(host, BTreeSet::new(), Map::clone(&host.map));
         }
         // This node is asked each time, so that an answer comes even if the rest were forgotten.
-        let promised_by =
-            self.forming.as_ref().map(|forming| forming.promised_by.clone()).unwrap_or_default();
+        let promised_by = self.forming.as_ref().map(Forming::nodes).unwrap_or_default();
         let me = host.me.node;
         for node in everyone.into_iter().filter(|node| !promised_by.contains(node) || *node == me) {
             send(host, node, ControlMessage::Form(self.promised));
         }
     }
 
-    pub(super) fn hear_promise(&mut self, host: &mut Host, from: NodeId, incarnation: Incarnation, map: Map) {
+    fn begin_round(&mut self, host: &mut Host, promised_before: BTreeSet<Member>, newest: Map) {
+        self.promise(self.promised.next(host.random.u16(..)));
+        self.forming = Some(Forming { promised_by: BTreeSet::new(), promised_before, newest });
+    }
+
+    pub(super) fn hear_promise(&mut self, host: &mut Host, from: Member, incarnation: Incarnation, map: Map) {
         let Some(mut forming) = self.forming.take_if(|_| incarnation == self.promised) else { return };
         forming.promised_by.insert(from);
         if map.version > forming.newest.version {
             forming.newest = map;
         }
-        if self.everyone(host, &forming.newest).is_subset(&forming.promised_by) {
+        if !self.everyone(host, &forming.newest).is_subset(&forming.nodes()) {
+            self.forming = Some(forming);
+        } else if forming.promised_by.is_subset(&forming.promised_before) {
             self.found(host, forming.newest);
         } else {
-            self.forming = Some(forming);
+            self.begin_round(host, forming.promised_by, forming.newest);
         }
     }
 

@@ -41,7 +41,7 @@ pub(crate) enum ControlMessage {
     Raft(Incarnation, Box<RaftMessage>),
     /// Asks for a promise to have done with all earlier incarnations.
     Form(Incarnation),
-    Promise(Incarnation, Box<Map>),
+    Promise(Incarnation, sennit_wire::RunId, Box<Map>),
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -171,9 +171,12 @@ impl Control {
             }
             ControlMessage::Form(incarnation) if incarnation >= self.promised => {
                 self.promise(incarnation);
-                send(host, from, ControlMessage::Promise(incarnation, Box::new(Map::clone(&host.map))));
+                let map = Box::new(Map::clone(&host.map));
+                send(host, from, ControlMessage::Promise(incarnation, host.me.run, map));
             }
-            ControlMessage::Promise(incarnation, map) => self.hear_promise(host, from, incarnation, *map),
+            ControlMessage::Promise(incarnation, run, map) => {
+                self.hear_promise(host, Member { node: from, run }, incarnation, *map)
+            }
             ControlMessage::Leading(_) | ControlMessage::Raft(..) | ControlMessage::Form(_) => {}
         }
     }
