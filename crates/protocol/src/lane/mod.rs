@@ -195,8 +195,14 @@ impl Replica {
 
     /// What the controller should know. `whole` says that no history is missing.
     pub fn news(&self, host: &Host, whole: bool) -> LaneNews {
-        let laggards = if let Role::Head(head) = &self.role { head.laggards(host) } else { Vec::new() };
         let lane = self.log.lane;
+        let is_named_head = host.map.placement(lane).is_some_and(|placement| placement.head() == host.me);
+        let laggards = match &self.role {
+            Role::Head(head) => head.laggards(host),
+            // If the map of the generation that sealed it was lost, nothing else would move the lane on.
+            Role::Idle if is_named_head => vec![host.me.node],
+            _ => Vec::new(),
+        };
         let entries =
             host.cluster.origins().map(|origin| host.store.tip(sennit_wire::Stream { lane, origin }).entries);
         LaneNews { lane, tip: host.tip(lane).position, entries: entries.sum(), whole, laggards }
