@@ -7,11 +7,12 @@ use sennit_wire::{Epoch, Stamp, Stream, Time};
 
 const TICK_NANOSECONDS: u64 = 64;
 
-/// How far ahead of its own time a head will go on a client's word: about a second. The lead does
-/// not add up, and ends with the epoch.
+/// How far ahead of its own time a head will go on a client's word: about a second. The lead ends
+/// with the epoch.
 const TRUSTED_LEAD_TICKS: u64 = 1 << 24;
 
-/// Time alone takes the clock no further than this, so that an epoch can last for ever.
+/// Time takes the clock no further than this, and a client's word only a little, so that an epoch can
+/// last for ever.
 const LAST_TIMED_TICK: u64 = Stamp::MAX_TICK / 2;
 
 #[derive(Debug)]
@@ -20,11 +21,13 @@ pub(crate) struct Clock {
     newest: Stamp,
     /// A tick of the present epoch, and when it was.
     anchor: (u64, Time),
+    /// The highest clock that another lane has reported in the present epoch.
+    heard: Stamp,
 }
 
 impl Clock {
     pub fn new(stream: Stream, newest: Stamp, now: Time) -> Self {
-        Self { stream, newest, anchor: (newest.tick(), now) }
+        Self { stream, newest, anchor: (newest.tick(), now), heard: Stamp::ZERO }
     }
 
     pub fn newest(&self) -> Stamp {
@@ -37,18 +40,22 @@ impl Clock {
 
     fn timed_tick(&self, now: Time) -> u64 {
         let (tick, then) = self.anchor;
-        (tick + now.0.saturating_sub(then.0) / TICK_NANOSECONDS).min(LAST_TIMED_TICK.max(tick))
+        (tick + now.0.saturating_sub(then.0) / TICK_NANOSECONDS).min(LAST_TIMED_TICK)
     }
 
     /// Whether the clock may be raised above a stamp that only a client vouches for.
     pub fn can_follow(&self, now: Time, stamp: Stamp) -> bool {
-        stamp <= self.newest
+        stamp <= self.newest.max(self.heard)
             || (stamp.epoch() == self.epoch() && stamp.tick() <= self.timed_tick(now) + TRUSTED_LEAD_TICKS)
     }
 
     /// Notes another lane's committed clock, so that stamps up to it can be followed.
     pub fn hear(&mut self, now: Time, clock: Stamp) {
-        if clock.epoch() == self.epoch() && clock.tick() > self.timed_tick(now) + TRUSTED_LEAD_TICKS / 2 {
+        if clock.epoch() != self.epoch() {
+            return;
+        }
+        self.heard = self.heard.max(clock);
+        if clock.tick() > self.timed_tick(now) + TRUSTED_LEAD_TICKS / 2 {
             self.anchor = (clock.tick(), now);
         }
     }
