@@ -42,6 +42,9 @@ impl Replay {
         if !is_serving || host.cluster.region(stream.origin).is_none() {
             return answer(host, from, read.id, ReadAnswer::Elsewhere);
         }
+        if !read.selection.fits(host.layout) {
+            return answer(host, from, read.id, ReadAnswer::Forbidden);
+        }
         let reads = &mut self.0.entry(stream).or_default().reads;
         if reads.get(&key).is_some_and(|newer| newer.read.id.serial > read.id.serial) {
             return;

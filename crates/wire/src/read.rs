@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Hold, Index, Links, Shard, Stamp, Stream, Summary, Wire};
+use crate::{Hold, Index, Layout, Links, Shard, Stamp, Stream, Summary, Wire};
 
 /// Where in a stream to begin: at the first record that meets all three conditions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
@@ -36,6 +36,13 @@ pub enum Selection {
 }
 
 impl Selection {
+    /// Whether it is ascending, and no longer than a lane's shards and its admissions.
+    pub fn fits(&self, layout: Layout) -> bool {
+        let Self::Only(shards) = self else { return true };
+        shards.len() <= layout.shards.div_ceil(layout.lanes.into()) as usize + 1
+            && shards.is_sorted_by(|a, b| a < b)
+    }
+
     pub fn contains(&self, shard: Shard) -> bool {
         match self {
             Self::All => shard != Shard::ADMISSIONS,
@@ -88,6 +95,6 @@ pub enum ReadAnswer {
     Trimmed(Box<Summary>),
     /// This node does not have those records, or not yet. Ask another replica.
     Elsewhere,
-    /// The token does not grant these shards.
+    /// The token does not grant these shards, or the selection does not [fit](Selection::fits).
     Forbidden,
 }

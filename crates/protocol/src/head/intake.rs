@@ -56,8 +56,11 @@ impl Submission {
     }
 
     fn weight(&self) -> usize {
-        let (Body::Batch(data) | Body::Atomic { data, .. }) = &self.append.body;
-        data.len() + size_of::<Self>()
+        let body_bytes = match &self.append.body {
+            Body::Batch(batch) => batch.len(),
+            Body::Atomic { shards, data, .. } => size_of_val(&shards[..]) + data.len(),
+        };
+        body_bytes + size_of::<Self>()
     }
 
     /// Writes down the append's fate, and returns its receipt.

@@ -104,6 +104,9 @@ impl Head {
             }
             Request::Fence { id, writer, .. } => self.fence(host, from, principal, id, writer),
             Request::Floor { stamp, .. } => self.raise_floor(host, stamp),
+            Request::End { id, selection, .. } if !selection.fits(host.layout) => {
+                host.respond(from, Response::Refused { id, refusal: Refusal::Malformed })
+            }
             Request::End { id, selection, .. } => {
                 self.ends.add(host, from, id, selection, self.pipeline.next_barrier())
             }

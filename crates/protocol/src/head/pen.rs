@@ -30,6 +30,17 @@ pub(crate) enum Reply {
     Announce(Attempt),
 }
 
+impl Reply {
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Client(_, Response::Fenced { standing, .. }) => {
+                BOOKKEEPING_BYTES + size_of_val(&standing.atomics[..])
+            }
+            _ => BOOKKEEPING_BYTES,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Pen {
     pub stream: Stream,
@@ -105,7 +116,7 @@ impl Pen {
 
     /// Even with nothing else to write, this makes a record: its commit proves that the head leads.
     pub fn reply(&mut self, reply: Reply) {
-        self.bookkeeping_bytes += BOOKKEEPING_BYTES;
+        self.bookkeeping_bytes += reply.weight();
         self.replies.push(reply);
     }
 

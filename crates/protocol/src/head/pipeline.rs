@@ -119,7 +119,8 @@ impl Pipeline {
     /// Stages the pen's sealed records, and sends them on.
     pub fn send(&mut self, host: &mut Host, pen: &mut Pen) {
         while let Some((record, replies)) = pen.take_sealed() {
-            let (index, bytes) = (record.index(), record.bytes().len());
+            let index = record.index();
+            let bytes = record.bytes().len() + replies.iter().map(Reply::weight).sum::<usize>();
             assert!(host.store.stage(record.clone()), "a head's record follows its own log");
             self.in_flight.push_back(InFlight {
                 index,
