@@ -13,6 +13,9 @@ use sennit_wire::{
 /// Names hold fences, so they are never forgotten.
 const MAX_NAMES: usize = 1 << 16;
 
+/// About how many receipts a lane keeps for all writers together, if they never settle them.
+const MAX_RECEIPTS: usize = 1 << 20;
+
 /// How many of a named writer's atomic appends it can ask about when it opens again.
 const LISTED_ATOMICS: usize = WRITER_WINDOW as usize;
 
@@ -67,6 +70,8 @@ pub(crate) struct Writers {
     keys: BTreeMap<(Principal, KeyHash), Stamp>,
     keys_forgotten: Stamp,
     names: BTreeMap<Name, Named>,
+    /// How many appends the lane has settled.
+    settlements: u64,
 }
 
 #[derive(Clone, Debug, Default, Wire)]
@@ -173,6 +178,10 @@ impl Writers {
         };
         receipts.keep(id.serial, id.serial - settlement.lead, settlement.receipt());
         forget_oldest(&mut self.writers, |writer| writer.newest, remembered, &mut self.writers_forgotten);
+        self.settlements = self.settlements.wrapping_add(1);
+        if self.settlements.is_multiple_of(MAX_RECEIPTS as u64 / 4) {
+            self.shed_receipts();
+        }
 
         if let (Some(key), None) = (settlement.key, settlement.refusal) {
             self.keys.insert((principal, key), stamp);
@@ -183,6 +192,20 @@ impl Writers {
             && named.incarnation == id.writer.incarnation
         {
             named.note(settlement);
+        }
+    }
+
+    /// The writers that have been quiet for longest lose theirs, and their retries become too old.
+    fn shed_receipts(&mut self) {
+        let mut writers: Vec<_> = self.writers.values_mut().collect();
+        writers.sort_by_key(|writer| std::cmp::Reverse(writer.newest));
+        let mut count = 0;
+        for receipts in writers.into_iter().flat_map(|writer| [&mut writer.batches, &mut writer.atomics]) {
+            count += receipts.kept.len();
+            if count > MAX_RECEIPTS {
+                *receipts = Receipts { settled: receipts.next(), kept: VecDeque::new() };
+            }
+            receipts.kept.shrink_to(2 * receipts.kept.len());
         }
     }
 }
@@ -238,3 +261,6 @@ impl Named {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

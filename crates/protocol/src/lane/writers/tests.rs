@@ -1,0 +1,128 @@
+use bytes::Bytes;
+use sennit_wire::{Epoch, Key, Lane, Origin, Shards};
+
+use super::*;
+
+const ME: Principal = Principal(1);
+const TOO_OLD: Known = Known::Settled(Receipt::TooOld);
+
+fn stamp(tick: u64) -> Stamp {
+    Stamp::new(Epoch(1), tick, Lane(0), Origin(0))
+}
+
+fn stamped(tick: u64) -> Known {
+    Known::Settled(Receipt::Stamped(stamp(tick)))
+}
+
+fn batch(key: u64, serial: u64) -> Append {
+    let id = AppendId { writer: WriterId { key, incarnation: 0 }, sequence: Sequence::Batches, serial };
+    Append { lane: Lane(0), id, settled: 0, after: Stamp::ZERO, number: 0, body: Body::Batch(Bytes::new()) }
+}
+
+fn atomic(writer: u64, serial: u64, key: Option<Key>) -> Append {
+    let id = AppendId { sequence: Sequence::Atomics, ..batch(writer, serial).id };
+    Append { id, body: Body::Atomic { shards: Shards::new(), key, data: Bytes::new() }, ..batch(0, 0) }
+}
+
+fn named(incarnation: u64, number: u64, mut append: Append) -> Append {
+    (append.id.writer.incarnation, append.number) = (incarnation, number);
+    append
+}
+
+fn settle(writers: &mut Writers, append: &Append, tick: u64, remembered: usize) {
+    writers.settle(&Settlement::new(ME, append, stamp(tick), None), remembered);
+}
+
+#[test]
+fn batches_wait_for_a_gap_and_atomic_appends_do_not() {
+    let mut writers = Writers::default();
+    settle(&mut writers, &batch(1, 0), 10, 9);
+    settle(&mut writers, &atomic(1, 6, None), 11, 9);
+    let batches = [0, 1, 2].map(|serial| writers.recall(ME, &batch(1, serial)));
+    assert_eq!(batches, [stamped(10), Known::New, Known::Early]);
+    let atomics = [5, 6, 8].map(|serial| writers.recall(ME, &atomic(1, serial, None)));
+    assert_eq!(atomics, [Known::New, stamped(11), Known::New]);
+    assert_eq!(writers.recall(Principal(2), &batch(1, 0)), Known::New);
+}
+
+#[test]
+fn a_serial_that_its_client_gave_up_is_barred() {
+    let mut writers = Writers::default();
+    let leap = Append { settled: 3, ..batch(1, 3) };
+    assert_eq!(writers.recall(ME, &leap), Known::New);
+    settle(&mut writers, &leap, 10, 9);
+    assert_eq!(writers.recall(ME, &batch(1, 2)), TOO_OLD);
+}
+
+#[test]
+fn a_forgotten_writer_s_retry_is_too_old_even_after_the_writer_returns() {
+    let mut writers = Writers::default();
+    settle(&mut writers, &atomic(1, 0, None), 10, 1);
+    settle(&mut writers, &batch(2, 0), 11, 1);
+    assert_eq!(writers.recall(ME, &atomic(1, 0, None)), TOO_OLD);
+    let fresh = Append { after: stamp(10), ..atomic(1, 1, None) };
+    assert_eq!(writers.recall(ME, &fresh), Known::New);
+    settle(&mut writers, &fresh, 12, 1);
+    assert_eq!(writers.recall(ME, &atomic(1, 0, None)), TOO_OLD);
+}
+
+#[test]
+fn a_key_is_recognised_from_any_writer_until_it_is_too_old() {
+    let (mut writers, key) = (Writers::default(), |hash| Some(Key { hash: (hash, 0), since: stamp(5) }));
+    let repeat = Append { after: stamp(99), ..atomic(2, 0, key(7)) };
+    writers.settle(&Settlement::new(ME, &atomic(1, 0, key(7)), stamp(9), Some(Refusal::DiskFull)), 1);
+    assert_eq!(writers.recall(ME, &repeat), Known::New);
+    settle(&mut writers, &atomic(1, 1, key(7)), 10, 1);
+    assert_eq!(writers.recall(ME, &repeat), stamped(10));
+    settle(&mut writers, &atomic(1, 2, key(8)), 11, 1);
+    assert_eq!(writers.recall(ME, &repeat), TOO_OLD);
+}
+
+#[test]
+fn a_named_writer_stops_at_a_refused_batch_and_learns_where_when_it_opens_again() {
+    let (mut writers, writer) = (Writers::default(), |incarnation| (ME, WriterId { key: 1, incarnation }));
+    writers.fence((ME, 1), 1);
+    settle(&mut writers, &named(1, 40, batch(1, 0)), 10, 9);
+    settle(&mut writers, &named(1, 41, atomic(1, 0, None)), 11, 9);
+    writers.settle(&Settlement::new(ME, &named(1, 42, batch(1, 1)), stamp(12), Some(Refusal::DiskFull)), 9);
+    writers.fence((ME, 1), 1);
+    assert_eq!(writers.check_fence(writer(1)), Err(Refusal::Interrupted));
+    writers.fence((ME, 1), 2);
+    writers.fence((ME, 1), 1);
+    let verdicts = [1, 2, 3].map(|incarnation| writers.check_fence(writer(incarnation)));
+    assert_eq!(verdicts, [Err(Refusal::Fenced), Ok(()), Err(Refusal::Malformed)]);
+    let standing = writers.standing((ME, 1), Stamp::ZERO);
+    assert_eq!((standing.batched_through, standing.atomics), (40, vec![41]));
+}
+
+#[test]
+fn writers_that_never_settle_cannot_fill_the_lane_s_memory() {
+    let (mut writers, count) = (Writers::default(), 2 * MAX_RECEIPTS as u64);
+    let append = |number| batch(number / WRITER_WINDOW, number % WRITER_WINDOW);
+    (0..count).for_each(|number| settle(&mut writers, &append(number), number + 1, 1 << 16));
+    assert!(writers.writers.values().map(|writer| writer.batches.kept.len()).sum::<usize>() <= MAX_RECEIPTS);
+    assert_eq!([0, count - 1].map(|number| writers.recall(ME, &append(number))), [TOO_OLD, stamped(count)]);
+}
+
+#[test]
+fn however_little_is_remembered_no_retry_looks_new() {
+    for seed in 0..200 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let (mut writers, mut serials, mut done) = (Writers::default(), [0; 6], Vec::new());
+        for tick in 1..60 {
+            let writer = random.usize(..6);
+            serials[writer] += 1;
+            let (settled, after) = (random.u64(..=serials[writer]), stamp(random.u64(..tick)));
+            let append = Append { settled, after, ..atomic(writer as u64, serials[writer], None) };
+            if writers.recall(ME, &append) == Known::New {
+                settle(&mut writers, &append, tick, 1 + seed as usize % 4);
+                done.push((append, tick));
+            }
+            writers = Writers::from_bytes(writers.to_bytes()).unwrap();
+            assert!(
+                done.iter()
+                    .all(|(append, tick)| [stamped(*tick), TOO_OLD].contains(&writers.recall(ME, append)))
+            );
+        }
+    }
+}
