@@ -31,6 +31,8 @@ mod message;
 mod replay;
 mod server;
 mod shipping;
+#[cfg(test)]
+mod tests;
 
 pub use config::{Config, Topology, Tuning};
 pub use message::{Channel, ConnectionId, Input, Now, Output, PeerMessage};

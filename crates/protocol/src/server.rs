@@ -376,6 +376,11 @@ impl Server {
         self.tick_at.min(round).min(epoch).min(self.control.heartbeat_at())
     }
 
+    #[cfg(test)]
+    pub(crate) fn parts(&mut self) -> (&mut Host, &[Replica]) {
+        (&mut self.host, &self.replicas)
+    }
+
     fn disk_busy_ms(&self) -> u64 {
         self.writing_since.map_or(0, |since| (self.host.now - since).as_millis() as u64)
     }

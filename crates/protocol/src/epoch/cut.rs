@@ -114,3 +114,77 @@ pub(super) fn widest(remotes: &[Remote], local: Origin, admitted: &Links, copied
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HERE: Origin = Origin(0);
+
+    fn links(epochs: [u64; 4]) -> Links {
+        let mut links = Links::default();
+        (0..).zip(epochs).for_each(|(origin, epoch)| links[Origin(origin)] = Epoch(epoch));
+        links
+    }
+
+    fn remote(origin: u8, known_through: u64, admissions: &[(u64, [u64; 4])]) -> Remote {
+        let admission = |&(epoch, linked): &(u64, _)| Admission { epoch: Epoch(epoch), links: links(linked) };
+        let admissions = admissions.iter().map(admission).collect();
+        Remote { admissions, known_through: Epoch(known_through), ..Remote::new(Origin(origin)) }
+    }
+
+    #[test]
+    fn an_epoch_is_admitted_only_if_copied_and_its_links_are_known_and_never_taken_back() {
+        let remotes = [remote(1, 5, &[]), remote(2, 9, &[(3, [99, 0, 0, 0])]), remote(3, 9, &[])];
+        assert_eq!(widest(&remotes, HERE, &links([0, 0, 0, 4]), &links([0, 8, 7, 2])), links([0, 5, 7, 4]));
+    }
+
+    #[test]
+    fn cutting_one_region_back_cuts_back_those_that_link_to_it() {
+        let remotes =
+            [remote(1, 20, &[(12, [0, 0, 10, 0])]), remote(2, 20, &[(9, [0, 0, 0, 8])]), remote(3, 20, &[])];
+        let cut = |copied| widest(&remotes, HERE, &Links::default(), &links([0, 20, 20, copied]));
+        assert_eq!([cut(7), cut(8)], [links([0, 11, 8, 7]), links([0, 20, 20, 8])]);
+    }
+
+    #[test]
+    fn the_cut_is_closed_and_holds_every_other_closed_cut() {
+        for seed in 0..300 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let mut remotes = [1, 2, 3].map(|origin| remote(origin, 5, &[]));
+            for (remote, epoch) in (0..3).flat_map(|remote| (1..=5).map(move |epoch| (remote, epoch))) {
+                let mut linked = links([0; 4].map(|_| random.u64(..epoch) * random.u64(..2)));
+                linked[remotes[remote].origin] = Epoch(0);
+                remotes[remote].admissions.push_back(Admission { epoch: Epoch(epoch), links: linked });
+            }
+            let is_closed = |cut: &Links| {
+                remotes.iter().all(|remote| {
+                    let mut inside = remote.admissions.iter().filter(|it| it.epoch <= cut[remote.origin]);
+                    inside.all(|it| {
+                        it.links.iter().all(|(origin, epoch)| origin == HERE || epoch <= cut[origin])
+                    })
+                })
+            };
+            let copied = links([0, random.u64(..6), random.u64(..6), random.u64(..6)]);
+            let cut = widest(&remotes, HERE, &Links::default(), &copied);
+            assert!(is_closed(&cut) && copied.covers(&cut));
+            let others = (0..216).map(|number| links([0, number / 36, number / 6 % 6, number % 6]));
+            assert!(
+                others
+                    .filter(|other| is_closed(other) && copied.covers(other))
+                    .all(|other| cut.covers(&other))
+            );
+        }
+    }
+
+    #[test]
+    fn admissions_that_were_trimmed_away_still_hold_an_epoch_back() {
+        let (mut first, mut page) =
+            (remote(1, 3, &[]), Page { trimmed_links: links([0, 0, 6, 0]), ..Page::default() });
+        page.through.clock = Stamp::start_of(Epoch(10));
+        first.take(Answer::Page(Box::new(page)));
+        let remotes = [first, remote(2, 10, &[])];
+        let cut = |copied| widest(&remotes, HERE, &links([0, 3, 0, 0]), &links([0, 9, copied, 0]));
+        assert_eq!([cut(5), cut(6)], [links([0, 3, 5, 0]), links([0, 9, 6, 0])]);
+    }
+}

@@ -1,0 +1,150 @@
+//! Requests that no honest client would send, straight into a server.
+
+use std::time::Duration;
+
+use sennit_wire::{
+    Append, AppendId, Body, Epoch, Key, Lane, Origin, ReadAnswer, Receipt, Refusal, Request, Response,
+    Selection, Sequence, Shard, Stamp, WRITER_WINDOW, WriterId, put_batch_entry,
+};
+
+use super::process::Event;
+use super::region::Region;
+use super::requests::{WRITER, atomic, batch, read};
+use crate::head::HeadMessage;
+use crate::message::Message;
+
+fn region() -> Region {
+    Region::new(&[&[0, 1], &[2, 3]])
+}
+
+fn stamp(epoch: u64, tick: u64, lane: u16) -> Stamp {
+    Stamp::new(Epoch(epoch), tick, Lane(lane), Origin(0))
+}
+
+fn batch_of(entries: &[(u32, &[u8])]) -> Append {
+    let mut bytes = Vec::new();
+    entries.iter().for_each(|(shard, data)| put_batch_entry(&mut bytes, Shard(*shard), data));
+    Append { body: Body::Batch(bytes.into()), ..batch(0, 0) }
+}
+
+#[test]
+fn a_bad_append_is_refused_whole_on_every_retry_and_the_lane_goes_on() {
+    let too_large = Refusal::TooLarge { limit_bytes: 100 };
+    let spread = |shards: &[u32], key, length| {
+        let body = Body::Atomic {
+            shards: shards.iter().map(Shard::from).collect(),
+            key,
+            data: vec![0; length].into(),
+        };
+        Append { body, ..atomic(WRITER, 0, &[0]) }
+    };
+    let named = AppendId { writer: WriterId { key: 0, incarnation: 7 }, ..batch(0, 0).id };
+    let cases = [
+        (batch_of(&[(0, b"fine"), (4, b"lost")]), Refusal::UnknownShard(Shard(4))),
+        (batch_of(&[(u32::MAX, b"an admission")]), Refusal::UnknownShard(Shard::ADMISSIONS)),
+        (batch_of(&[(0, &[0; 101])]), too_large),
+        (batch_of(&[(1, b"another lane's")]), Refusal::Malformed),
+        (batch_of(&[]), Refusal::Malformed),
+        (batch_of(&vec![(0, &[][..]); 65_537]), Refusal::Malformed),
+        (Append { body: Body::Batch(vec![0, 9, 1].into()), ..batch(0, 0) }, Refusal::Malformed),
+        (Append { settled: 1, ..batch(0, 0) }, Refusal::Malformed),
+        (Append { id: named, ..batch(0, 0) }, Refusal::Malformed),
+        (batch(0, WRITER_WINDOW + 1), Refusal::Malformed),
+        (Append { id: AppendId { sequence: Sequence::Atomics, ..named }, ..batch(0, 0) }, Refusal::Malformed),
+        (spread(&[], None, 1), Refusal::BadShardList),
+        (spread(&[0, 0], None, 1), Refusal::BadShardList),
+        (spread(&[1, 0], None, 1), Refusal::BadShardList),
+        (spread(&(0..17).collect::<Vec<_>>(), None, 1), Refusal::BadShardList),
+        (spread(&[0, 4], None, 1), Refusal::UnknownShard(Shard(4))),
+        (spread(&[0, 1], None, 101), too_large),
+        (spread(&[1, 3], None, 1), Refusal::Malformed),
+        (spread(&[0, 1], Some(Key { hash: (0, 0), since: Stamp::MAX }), 1), Refusal::Malformed),
+    ];
+    for (append, refusal) in cases {
+        let mut region = region();
+        assert_eq!([region.append(&append), region.append(&append)], [Receipt::Refused(refusal); 2]);
+        assert_eq!(region.truth.log(Lane(0)).last().unwrap().summary().entries, 0);
+        region.stamp(&atomic(WRITER, 9, &[0, 1]));
+    }
+}
+
+#[test]
+fn a_lane_that_does_not_exist_is_answered_without_harm() {
+    let (mut region, lane) = (region(), Lane(u16::MAX));
+    assert_eq!(region.ask(0, Request::Append(batch(lane.0, 0))), Some(Response::Retry { lane }));
+    let answer = region.ask(0, read(lane.0, Selection::All));
+    assert!(matches!(answer, Some(Response::Read { answer: ReadAnswer::Elsewhere, .. })));
+}
+
+#[test]
+fn a_forged_stamp_is_refused_and_moves_no_clock() {
+    for forged in
+        [Stamp::MAX, stamp(2, 1, 0), stamp(1 << 40, 1, 1), stamp(1, 1 << 40, 1), stamp(1, 1 << 40, 900)]
+    {
+        let mut region = region();
+        region.send(0, Request::Floor { lane: Lane(0), stamp: forged });
+        assert_eq!(
+            region.append(&Append { after: forged, ..batch(0, 0) }),
+            Receipt::Refused(Refusal::UnknownContext)
+        );
+        region.wait(Duration::from_millis(100));
+        assert!(region.clock(0).max(region.clock(1)) < stamp(1, 1 << 26, 0));
+    }
+}
+
+#[test]
+fn a_retry_below_what_its_client_has_settled_is_too_old() {
+    let mut region = region();
+    region.stamp(&batch(0, 0));
+    region.stamp(&Append { settled: 1, ..batch(0, 1) });
+    assert_eq!(region.append(&batch(0, 0)), Receipt::TooOld);
+    region.stamp(&Append { settled: 5, ..atomic(WRITER, 5, &[0, 1]) });
+    assert_eq!(region.append(&atomic(WRITER, 4, &[0, 1])), Receipt::TooOld);
+    assert_eq!(region.truth.log(Lane(0)).last().unwrap().summary().entries, 3);
+}
+
+/// A client can push one lane a second ahead, have the other hear of it, and push that one further.
+#[test]
+fn a_clock_that_hears_of_a_very_late_tick_lends_no_further_lead() {
+    let (mut region, late) = (region(), stamp(1, Stamp::MAX_TICK / 4 * 3, 1));
+    let (host, replicas) = region.nodes[2].server.parts();
+    let mut news = crate::epoch::News::since(host, replicas[1].log(), 0);
+    news.clock = late;
+    let message = Message::Head(Lane(0), HeadMessage::News { from: Lane(1), news, steps: Vec::new() });
+    region.happen(0, Event::Peer(sennit_wire::NodeId(2), message));
+    region.ask(0, Request::Floor { lane: Lane(0), stamp: late.plus(1 << 20) });
+    assert!(region.clock(0) < late);
+    assert!(region.stamp(&Append { after: late, ..batch(0, 0) }) > late);
+}
+
+#[test]
+fn a_selection_that_the_lane_could_not_have_is_refused_instead_of_kept() {
+    for shards in [(0..1000).collect(), vec![2, 0], vec![0, 0]] {
+        let (mut region, selection) = (region(), Selection::Only(shards.iter().map(Shard::from).collect()));
+        let answer = region.ask(0, read(0, selection.clone()));
+        assert!(matches!(answer, Some(Response::Read { answer: ReadAnswer::Forbidden, .. })));
+        let answer = region.ask(0, Request::End { id: 0, lane: Lane(0), selection });
+        assert_eq!(answer, Some(Response::Refused { id: 0, refusal: Refusal::Malformed }));
+    }
+}
+
+#[test]
+fn a_long_shard_list_counts_against_the_room_for_waiting_appends() {
+    let mut region = region();
+    let append = Append { after: Stamp::MAX, ..atomic(WRITER, 0, &vec![0; 1 << 20]) };
+    assert_eq!(region.ask(0, Request::Append(append.clone())), None);
+    assert_eq!(region.ask(0, Request::Append(append)), Some(Response::Retry { lane: Lane(0) }));
+}
+
+#[test]
+fn the_answers_to_fences_count_against_a_stalled_lane_s_room() {
+    let (mut region, writer) = (Region::new(&[&[0, 1]]), WriterId { incarnation: 1, ..WRITER });
+    let fence = Request::Fence { id: 1, lane: Lane(0), writer };
+    region.ask(0, fence.clone());
+    for serial in 0..1000 {
+        region.send(0, Request::Append(Append { number: serial, ..atomic(writer, serial, &[0]) }));
+    }
+    region.run();
+    region.paused.insert(1);
+    assert!((0..1100).any(|_| region.ask(0, fence.clone()) == Some(Response::Retry { lane: Lane(0) })));
+}

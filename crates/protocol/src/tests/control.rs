@@ -1,0 +1,58 @@
+//! The corners where the controller's forgetting could hurt a lane.
+
+use std::collections::VecDeque;
+
+use sennit_wire::{Lane, NodeId};
+
+use super::process::{Effect, Event, Process, announcement, cluster, member, place};
+use super::region::Region;
+use crate::control::{ControlMessage, Map};
+use crate::lane::{Kind, ReplicaMessage};
+use crate::message::Message;
+use crate::server::TICK;
+
+/// A map that no disk had yet can be lost with the controller, after its head has sealed the old one.
+#[test]
+fn a_head_that_was_sealed_by_a_generation_which_no_map_names_asks_to_be_replaced() {
+    let mut region = Region::new(&[&[0, 1]]);
+    let generation = sennit_wire::Generation(region.map.lanes[0].generation().0 + 1);
+    region.happen(
+        0,
+        Event::Peer(NodeId(2), Message::Replica(Lane(0), ReplicaMessage { generation, kind: Kind::Seal })),
+    );
+    let (host, replicas) = region.nodes[0].server.parts();
+    assert_eq!(replicas[0].news(host, true).laggards, [NodeId(0)]);
+}
+
+/// A promise is not on disk. So a node that restarts may act on the old controller's word again,
+/// and be the only one to remember it.
+#[test]
+fn a_new_controller_hears_again_from_a_node_that_restarted_after_its_promise() {
+    let cluster = cluster(3, 1);
+    let start = |node, restarts| Process::start(&cluster, member(node, restarts), Default::default()).0;
+    let mut nodes: Vec<_> = (0..3).map(|node| start(node, 0)).collect();
+    let (mut queue, mut promises, mut late) = (VecDeque::new(), 0, Map::default());
+    place(&mut late, Lane(0), vec![member(1, 1)]);
+    for _ in 0..50 {
+        queue.extend((0..3).map(|node| (node, Event::Wait(TICK))));
+        while let Some((node, event)) = queue.pop_front() {
+            for effect in nodes[usize::from(node)].step(event) {
+                let Effect::Send(to, message) = effect else { continue };
+                promises += usize::from(
+                    node == 1 && matches!(message, Message::Control(ControlMessage::Promise(..))),
+                );
+                if node == 1 && promises == 1 {
+                    (nodes[1], promises) = (start(1, 1), 2);
+                    nodes[1].step(announcement(&late));
+                }
+                queue.push_back((to.0, Event::Peer(NodeId(node), message)));
+            }
+            let map = &nodes[0].server.parts().0.map;
+            if !map.controllers.is_empty() {
+                let mut rosters = map.lanes.iter().flat_map(|lane| lane.earlier.iter().chain([&lane.roster]));
+                return assert!(rosters.any(|roster| *roster == late.lanes[0].roster));
+            }
+        }
+    }
+    panic!("no controller was formed");
+}

@@ -1,0 +1,10 @@
+//! Tests that drive real servers one event at a time. The test plays the controller, the network,
+//! the disks and the clients.
+
+mod atomic;
+mod bad_input;
+mod control;
+mod process;
+mod region;
+mod requests;
+mod truth;

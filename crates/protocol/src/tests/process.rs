@@ -1,0 +1,161 @@
+//! One real server on a disk in memory. Nothing happens to it, not even time, but by an [`Event`].
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use sennit_storage::{
+    Answer, Found, Identity, Job, MemoryDisk, Options, Query, Recovered, Scratch, Store, Want,
+};
+use sennit_wire::{
+    Cluster, ClusterId, Index, Lane, NodeId, NodeInfo, Origin, Position, Principal, Record, Region, Request,
+    Response, RunId, Seek, Time, Wire,
+};
+
+use crate::control::{ControlMessage, Map, Member, Placement};
+use crate::message::Message;
+use crate::{Config, ConnectionId, Input, Now, Output, PeerMessage, Server, Tuning};
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    Peer(NodeId, Message),
+    Request(Request),
+    /// Everything written so far reaches the disk.
+    Sync,
+    Wait(Duration),
+}
+
+#[derive(Clone, Debug)]
+pub enum Effect {
+    Commit(Commit),
+    Send(NodeId, Message),
+    Respond(Response),
+}
+
+/// A replica's belief that its lane is committed up to `tip`.
+#[derive(Clone, Debug, Wire)]
+pub struct Commit {
+    pub lane: Lane,
+    pub tip: Position,
+    /// The records since its last, unless it leapt or restarted.
+    pub records: Vec<Record>,
+    pub state: Bytes,
+}
+
+/// One region, with two shards to a lane.
+pub fn cluster(nodes: u16, lanes: u16) -> Cluster {
+    let node = |id| NodeInfo { id: NodeId(id), ..NodeInfo::default() };
+    let regions = vec![Region { name: "east".into(), nodes: (0..nodes).map(node).collect() }];
+    Cluster {
+        id: ClusterId(1),
+        shards: 2 * u32::from(lanes),
+        lanes,
+        max_entry_bytes: 100,
+        authority: None,
+        regions,
+    }
+}
+
+/// The node as it is after so many restarts.
+pub fn member(node: u16, restarts: u8) -> Member {
+    Member { node: NodeId(node), run: RunId(100 * u64::from(node) + u64::from(restarts) + 1) }
+}
+
+/// Gives the lane its next generation, or its first, as a controller would.
+pub fn place(map: &mut Map, lane: Lane, members: Vec<Member>) {
+    let incarnation = map.version.incarnation;
+    map.version.number += 1;
+    map.births.0[Origin(0)] = 1;
+    match map.lanes.get_mut(usize::from(lane.0)) {
+        Some(placement) => placement.reform(incarnation, members),
+        None => {
+            let nodes: Vec<_> = members.iter().map(|member| member.node).collect();
+            map.lanes.push(Placement::first(incarnation, members, nodes.into_iter()));
+        }
+    }
+}
+
+pub fn announcement(map: &Map) -> Event {
+    Event::Peer(NodeId(0), Message::Control(ControlMessage::Map(Box::new(map.clone()))))
+}
+
+pub fn open(cluster: &Cluster, node: NodeId, disk: &MemoryDisk) -> (Store, Recovered) {
+    let identity = Identity { cluster: cluster.id, node, origin: Origin(0), layout: cluster.layout() };
+    Store::open(disk, identity, Options::default(), 0, 0).unwrap()
+}
+
+pub struct Process {
+    pub server: Server,
+    /// Only what is synced, so a crash loses all the rest.
+    pub disk: MemoryDisk,
+    now: Now,
+    jobs: Vec<Job>,
+    tips: Vec<Index>,
+}
+
+impl Process {
+    pub fn start(cluster: &Cluster, me: Member, disk: MemoryDisk) -> (Self, Vec<Effect>) {
+        let (store, recovered) = open(cluster, me.node, &disk);
+        let tuning = Tuning { round: Duration::ZERO, ..Tuning::default() };
+        let (config, now) =
+            (Config { cluster: cluster.clone(), node: me.node, tuning }, Now { time: Time(0), wall_ms: 0 });
+        let server = Server::new(config, me.run, store, recovered, now);
+        let mut process = Self { server, disk, now, jobs: Vec::new(), tips: vec![0; cluster.lanes.into()] };
+        let effects = process.step(Event::Sync);
+        (process, effects)
+    }
+
+    pub fn step(&mut self, event: Event) -> Vec<Effect> {
+        match event {
+            Event::Peer(from, message) => {
+                self.server.handle(self.now, Input::Peer { from, message: PeerMessage(message) })
+            }
+            Event::Request(request) => self
+                .server
+                .handle(self.now, Input::Request { from: ConnectionId(1), principal: Principal(0), request }),
+            Event::Sync => {
+                while let Some(job) = self.jobs.pop().or_else(|| self.server.parts().0.store.poll_job()) {
+                    self.server.handle(self.now, Input::Disk(job.run(&self.disk, &mut Scratch::default())));
+                }
+            }
+            Event::Wait(duration) => self.now.time = self.now.time + duration,
+        }
+        self.server.advance(self.now);
+        let mut effects: Vec<_> =
+            (0..self.tips.len() as u16).filter_map(|lane| self.new_commit(Lane(lane))).collect();
+        while let Some(output) = self.server.poll_output() {
+            match output {
+                Output::Peer { to, message } => effects.push(Effect::Send(to, message.0)),
+                Output::Response { response, .. } => effects.push(Effect::Respond(response)),
+                Output::Disk(job) => self.jobs.push(job),
+                Output::Halt(failure) => panic!("{failure}"),
+                Output::Meet(..) | Output::Left => {}
+            }
+        }
+        effects
+    }
+
+    pub fn has_jobs(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+
+    fn new_commit(&mut self, lane: Lane) -> Option<Effect> {
+        let (host, replicas) = self.server.parts();
+        let tip = host.tip(lane).position;
+        let before = std::mem::replace(&mut self.tips[usize::from(lane.0)], tip.index);
+        if before == tip.index {
+            return None;
+        }
+        let (seek, want) = (Seek { from: before + 1, ..Seek::default() }, Want::Records { until: tip.index });
+        let records =
+            match host.store.find(Query { stream: host.local(lane), seek, want, max_bytes: u32::MAX }) {
+                Found::Now(Answer::Records(records)) => records,
+                _ => Vec::new(),
+            };
+        Some(Effect::Commit(Commit {
+            lane,
+            tip,
+            records,
+            state: replicas[usize::from(lane.0)].log().state.to_bytes(),
+        }))
+    }
+}

@@ -1,0 +1,58 @@
+//! What clients send. An append's payload is its name, so that its entries can be recognised.
+
+use bytes::Bytes;
+use sennit_wire::{
+    Append, AppendId, Body, Lane, Read, ReadId, Request, Seek, Selection, Sequence, Shard, Stamp, Stream,
+    WriterId, put_batch_entry,
+};
+
+pub const WRITER: WriterId = WriterId { key: 0, incarnation: 0 };
+
+pub fn payload(AppendId { writer, sequence, serial }: AppendId) -> Bytes {
+    format!("{}.{} {sequence:?} {serial}", writer.key, writer.incarnation).into()
+}
+
+/// One entry for the lane's first shard. Each lane has a writer of its own.
+pub fn batch(lane: u16, serial: u64) -> Append {
+    let id =
+        AppendId { writer: WriterId { key: lane.into(), ..WRITER }, sequence: Sequence::Batches, serial };
+    let mut batch = Vec::new();
+    put_batch_entry(&mut batch, Shard(lane.into()), &payload(id));
+    Append {
+        lane: Lane(lane),
+        id,
+        settled: 0,
+        after: Stamp::ZERO,
+        number: 0,
+        body: Body::Batch(batch.into()),
+    }
+}
+
+/// An entry for `shards`. The writer's key is the place among them of the one whose lane decides.
+pub fn atomic(writer: WriterId, serial: u64, shards: &[u32]) -> Append {
+    let id = AppendId { writer, sequence: Sequence::Atomics, serial };
+    let lane = Lane(shards.get(writer.key as usize).map_or(0, |shard| *shard as u16));
+    let body =
+        Body::Atomic { shards: shards.iter().map(Shard::from).collect(), key: None, data: payload(id) };
+    Append { lane, id, settled: 0, after: Stamp::ZERO, number: 0, body }
+}
+
+pub fn shards_of(append: &Append) -> Vec<Shard> {
+    match &append.body {
+        Body::Batch(_) => vec![Shard(append.lane.0.into())],
+        Body::Atomic { shards, .. } => shards.to_vec(),
+    }
+}
+
+/// Asks for the lane's whole history at once.
+pub fn read(lane: u16, selection: Selection) -> Request {
+    let (id, stream) = (ReadId { cursor: 1, serial: 1 }, Stream { lane: Lane(lane), ..Stream::default() });
+    Request::Read(Box::new(Read {
+        id,
+        stream,
+        selection,
+        seek: Seek::default(),
+        need: Stamp::ZERO,
+        max_bytes: 1 << 20,
+    }))
+}

@@ -1,0 +1,182 @@
+//! All that any replica has committed and any client has been told, and the promises about it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use sennit_wire::{
+    Append, AppendId, Generation, Hold, Lane, Receipt, Record, Request, Response, Selection, Shard, Stamp,
+    Wire, watermark,
+};
+
+use super::process::{Commit, Effect};
+use super::requests::{payload, shards_of};
+use crate::Tuning;
+use crate::lane::State;
+
+/// An error says which promise was broken.
+pub type Verdict = Result<(), String>;
+
+macro_rules! require {
+    ($holds:expr, $($complaint:tt)*) => {
+        if !$holds {
+            return Err(format!($($complaint)*));
+        }
+    };
+}
+
+#[derive(Clone, Debug, Default, Wire)]
+pub struct Truth {
+    /// Each lane's one log.
+    logs: BTreeMap<Lane, Vec<Record>>,
+    /// Each payload's stamp, and the shards that have it so far.
+    entries: BTreeMap<Bytes, (Stamp, Vec<Shard>)>,
+    /// The shards that each append is meant for.
+    meant: BTreeMap<AppendId, Vec<Shard>>,
+    receipts: BTreeMap<AppendId, Receipt>,
+}
+
+impl Truth {
+    pub fn expect(&mut self, append: &Append) {
+        self.meant.insert(append.id, shards_of(append));
+    }
+
+    pub fn receipt(&self, id: AppendId) -> Option<Receipt> {
+        self.receipts.get(&id).copied()
+    }
+
+    pub fn log(&self, lane: Lane) -> &[Record] {
+        self.logs.get(&lane).map_or(&[], Vec::as_slice)
+    }
+
+    /// The newest generation to have committed a record.
+    pub fn active(&self, lane: Lane) -> Generation {
+        self.log(lane).last().map_or(Generation(0), |record| record.position().generation)
+    }
+
+    /// A request for the lane's end. Its id is the newest tick that the answer must cover: that of
+    /// any entry for the lane which a reader could have been given, on whatever shard.
+    pub fn ask_end(&self, lane: Lane) -> Request {
+        let meant_here = self.meant.iter().filter(|(_, shards)| shards.contains(&Shard(lane.0.into())));
+        let ticks =
+            meant_here.filter_map(|(id, _)| self.entries.get(&payload(*id))).map(|(stamp, _)| stamp.tick());
+        Request::End { id: ticks.max().unwrap_or(0), lane, selection: Selection::All }
+    }
+
+    pub fn observe(&mut self, effect: &Effect) -> Verdict {
+        match effect {
+            Effect::Commit(commit) => return self.commit(commit),
+            Effect::Respond(Response::Receipt { id, receipt, .. }) => return self.answer(*id, *receipt),
+            Effect::Respond(Response::End { id, summary }) => {
+                require!(
+                    summary.clock.tick() >= *id,
+                    "the end {} is stale: tick {id} was readable",
+                    summary.clock
+                )
+            }
+            Effect::Respond(_) | Effect::Send(..) => {}
+        }
+        Ok(())
+    }
+
+    fn commit(&mut self, Commit { lane, tip, records, state }: &Commit) -> Verdict {
+        for record in records {
+            match self.log(*lane).get(record.index() as usize - 1) {
+                Some(first) => {
+                    require!(first == record, "lane {lane} committed {first:?}, and then {record:?}")
+                }
+                None => self.extend(*lane, record)?,
+            }
+        }
+        let known = self.log(*lane).get(tip.index as usize - 1).map(Record::position);
+        require!(known == Some(*tip), "a replica of lane {lane} is at {tip:?}, but the log has {known:?}");
+        require!(
+            self.state(*lane, tip.index as usize).to_bytes() == state,
+            "lane {lane}'s state has drifted"
+        );
+        Ok(())
+    }
+
+    fn state(&self, lane: Lane, records: usize) -> State {
+        let mut state = State::default();
+        self.log(lane).iter().take(records).for_each(|record| state.apply_record(record, &Tuning::default()));
+        state
+    }
+
+    fn extend(&mut self, lane: Lane, record: &Record) -> Verdict {
+        let before = self.log(lane).last().map(|last| last.header().clone()).unwrap_or_default();
+        require!(
+            record.header().previous == before.summary.position.generation,
+            "{record:?} follows another log"
+        );
+        for run in record.runs() {
+            let holds = before.holds.iter().copied().filter(|hold: &Hold| hold.shard == run.shard);
+            let passed = watermark(before.summary.clock, holds);
+            for entry in run.entries().flatten() {
+                let name = Bytes::copy_from_slice(entry.data);
+                require!(entry.stamp > passed, "{name:?} was put behind a reader of shard {}", run.shard);
+                let (stamp, shards) = self.entries.entry(name.clone()).or_insert((entry.stamp, Vec::new()));
+                require!(
+                    *stamp == entry.stamp && !shards.contains(&run.shard),
+                    "{name:?} was appended twice"
+                );
+                shards.push(run.shard);
+                shards.sort();
+            }
+        }
+        self.logs.entry(lane).or_default().push(record.clone());
+        self.check_receipts()
+    }
+
+    fn answer(&mut self, id: AppendId, receipt: Receipt) -> Verdict {
+        let first = *self.receipts.entry(id).or_insert(receipt);
+        require!(
+            first == receipt || receipt == Receipt::TooOld,
+            "{id:?} got {first:?}, and then {receipt:?}"
+        );
+        self.check_receipts()
+    }
+
+    fn check_receipts(&self) -> Verdict {
+        for (id, shards) in &self.meant {
+            let found = self.entries.get(&payload(*id));
+            match self.receipt(*id) {
+                Some(Receipt::Stamped(stamp)) => {
+                    require!(
+                        found == Some(&(stamp, shards.clone())),
+                        "{id:?} got {stamp}, but is at {found:?}"
+                    )
+                }
+                Some(Receipt::Refused(_)) => {
+                    require!(found.is_none(), "{id:?} was refused, but is at {found:?}")
+                }
+                Some(Receipt::TooOld) | None => {}
+            }
+            if let (Some((stamp, _)), sennit_wire::Sequence::Batches, 1..) = (found, id.sequence, id.serial) {
+                let earlier = AppendId { serial: id.serial - 1, ..*id };
+                let is_in_order =
+                    self.entries.get(&payload(earlier)).is_some_and(|(earlier, _)| earlier < stamp);
+                require!(
+                    is_in_order || !self.meant.contains_key(&earlier),
+                    "{id:?} overtook the batch before"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// What must come to hold once faults stop, whether or not any client is left.
+    pub fn check_settled(&self) -> Verdict {
+        for lane in self.logs.keys() {
+            let State { slots, decisions, .. } = self.state(*lane, usize::MAX);
+            require!(
+                slots.is_empty() && decisions.is_empty(),
+                "lane {lane} still has {slots:?} and {decisions:?}"
+            );
+        }
+        for (id, meant) in &self.meant {
+            let found = self.entries.get(&payload(*id)).map(|(_, shards)| shards);
+            require!(found.is_none_or(|shards| shards == meant), "{id:?} is only in {found:?}");
+        }
+        Ok(())
+    }
+}
