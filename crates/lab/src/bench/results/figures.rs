@@ -203,6 +203,6 @@ mod tests {
         let figures = Results { traces: vec![trace], incidents: vec![split], ..Results::default() }.figures();
         assert!((0.5..0.51).contains(&figures.remote_flow_s.unwrap()));
         assert!((0.86..0.88).contains(&figures.catch_up_s.unwrap()));
-        assert!((3_850..=4_000).contains(&figures.backlog_entries.unwrap()));
+        assert!((3_999..=4_001).contains(&figures.backlog_entries.unwrap()));
     }
 }

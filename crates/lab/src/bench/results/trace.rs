@@ -54,8 +54,13 @@ impl Trace {
     pub fn catch_up(&self, heal_ms: u32) -> Option<(u32, u64)> {
         let (older, newer) =
             self.samples.split_at(self.samples.partition_point(|at| at.reached_ms < heal_ms));
-        let at_heal = self.before(heal_ms).unwrap_or_default().count;
-        let backlog = older.last().map_or(0, |last| last.count.saturating_sub(at_heal));
+        let last = older.last().copied().unwrap_or_default();
+        // The entries between two samples are taken to have fallen due evenly.
+        let between = newer.first().map_or(0, |next| {
+            let (before_heal_ms, all_ms) = (heal_ms - last.reached_ms, next.reached_ms - last.reached_ms);
+            (next.count - last.count) * u64::from(before_heal_ms) / u64::from(all_ms.max(1))
+        });
+        let backlog = (last.count + between).saturating_sub(self.before(heal_ms).unwrap_or_default().count);
         Some((newer.first().or(older.last())?.at_ms, backlog))
     }
 }

@@ -150,6 +150,12 @@ mod tests {
     }
 
     #[test]
+    fn the_guides_example_is_sound() {
+        let guide = include_str!("../../../../../docs/BENCHMARKS.md");
+        Workload::parse(guide.split("```").find_map(|block| block.strip_prefix("toml")).unwrap()).unwrap();
+    }
+
+    #[test]
     fn a_mistake_is_named() {
         for (text, complaint) in [
             ("[load]\nrates = 1", "unknown field `rates`"),
