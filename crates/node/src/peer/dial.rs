@@ -38,8 +38,9 @@ const MAX_ATTEMPTS: usize = 48;
 /// A node that answers and says no is asked again only this often.
 const REJECTED_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A connection that brings no pulse, or delivers nothing, for this long is dropped.
-const SILENCE: Duration = Duration::from_millis(1500);
+/// A connection that brings no pulse, or delivers nothing, for this long is dropped. A cut that
+/// is any shorter leaves TCP's backoff under a second.
+const SILENCE: Duration = Duration::from_secs(1);
 
 struct Dialler {
     link: Rc<Link>,
@@ -179,7 +180,7 @@ impl Dialler {
     }
 
     async fn heed_pulses(&self, carrier: &Carrier, connection: &Connection) -> Result<Infallible, Broken> {
-        let patience = SILENCE.max(3 * self.setup.get());
+        let patience = SILENCE.max(2 * self.setup.get());
         let mut receiver = Receiver::new(MAX_HELLO_BYTES);
         let mut stalled_since = None;
         loop {
@@ -195,9 +196,7 @@ impl Dialler {
             // Pulses can still come through a link that is cut only in the other direction.
             if carrier.received_bytes.get() > before || carrier.backlog_bytes() == 0 {
                 stalled_since = None;
-            } else if stalled_since.get_or_insert_with(Instant::now).elapsed()
-                > patience - PULSE_INTERVAL * 3 / 2
-            {
+            } else if stalled_since.get_or_insert_with(Instant::now).elapsed() > patience - PULSE_INTERVAL {
                 return Err(Broken::Silent);
             }
             if self.link.can_spare(carrier) {

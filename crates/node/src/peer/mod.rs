@@ -19,7 +19,7 @@ use sennit_protocol::Channel;
 use sennit_wire::{Decoder, Encoder, Malformed, RunId, Wire};
 
 /// The callee sends a pulse at least this often.
-const PULSE_INTERVAL: Duration = Duration::from_millis(500);
+const PULSE_INTERVAL: Duration = Duration::from_millis(300);
 
 /// On the bulk channel it also sends one for every so many bytes.
 const PULSE_BYTES: u64 = 256 << 10;
