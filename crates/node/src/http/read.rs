@@ -118,15 +118,20 @@ impl Reading {
     }
 
     async fn next_event(&mut self) -> Result<Option<Event>, Problem> {
-        while self.caller.gateway.host.tokens.honours(&self.caller.pass.fingerprint) {
-            let Ok(next) = timeout(RELOAD_INTERVAL, self.reader.next()).await else { continue };
-            return Ok(next.transpose()?.map(|entry| {
-                let mut described = self.describe(&entry);
-                described["context"] = self.session.context().to_string().into();
-                Event::default().id(self.reader.bookmark().to_string()).data(described.to_string())
-            }));
-        }
-        Err(Problem::unauthenticated())
+        let next = loop {
+            let next = timeout(RELOAD_INTERVAL, self.reader.next()).await;
+            if !self.caller.gateway.host.tokens.honours(&self.caller.pass.fingerprint) {
+                return Err(Problem::unauthenticated());
+            }
+            if let Ok(next) = next {
+                break next.transpose()?;
+            }
+        };
+        Ok(next.map(|entry| {
+            let mut described = self.describe(&entry);
+            described["context"] = self.session.context().to_string().into();
+            Event::default().id(self.reader.bookmark().to_string()).data(described.to_string())
+        }))
     }
 
     fn describe(&self, entry: &Entry) -> Value {
