@@ -285,6 +285,28 @@ fn trimming_ahead_of_a_reader_is_an_error_and_never_a_skip() {
 }
 
 #[test]
+fn a_remote_entry_whose_admission_was_trimmed_is_an_error() {
+    let mut errors = 0;
+    for_each_seed(2..=3, |mut trial| {
+        trial.world.settle();
+        let mut bookmark = trial.open(Start::End, Until::Forever).bookmark();
+        (bookmark.began[Origin(1)], trial.busy_steps) = (Stamp::ZERO, 0);
+        trial.world.settle();
+        (0..8).for_each(|_| trial.world.trim(Origin(0)));
+        trial.world.sites[0].trimmed.retain(|stream, _| stream.origin == Origin(0));
+        let mut expected = trial.order();
+        expected.retain(|stamp| *stamp > bookmark.began[stamp.origin()]);
+        let mut reader = trial.open(Start::Bookmark(bookmark), Until::End);
+        match trial.read(&mut reader, |_| false) {
+            Ok(()) => assert_eq!(trial.delivered, expected),
+            Err(ReadError::Trimmed { region }) => errors += usize::from(region == "r1"),
+            Err(other) => panic!("{other}"),
+        }
+    });
+    assert!(errors > 0);
+}
+
+#[test]
 fn an_idle_follower_only_renews_its_reads() {
     for_each_seed(1..=3, |mut trial| {
         trial.region.loss = 0;
