@@ -10,7 +10,7 @@ use std::task::Poll;
 
 use sennit::machine::{Errand, FindLinks, Follow, OpenReader, Reader, Session};
 use sennit::{ContextError, ReadError, Start, Until};
-use sennit_wire::{Context, Epoch, Lane, Origin, Shard, Stamp, Time};
+use sennit_wire::{Context, Epoch, Lane, Origin, Record, Shard, Stamp, Time};
 
 use crate::region::Region;
 use crate::world::{World, data_of};
@@ -136,6 +136,21 @@ fn a_follower_gets_the_regions_order_through_holds_and_tiny_buffers() {
         rewinds += trial.region.rewinds;
     });
     assert!(rewinds > 0, "no cursor ever looked ahead");
+}
+
+#[test]
+fn holds_that_are_all_slow_do_not_make_a_reader_fetch_its_stream_over_and_over() {
+    let mut world = World::with_slow_holds();
+    let mut region = Region::with_page_bytes(&mut world, Origin(0), 1000);
+    region.loss = 0;
+    let (session, shards) = (region.client.session(), vec![Shard(1)]);
+    let mut trial = Trial { session, world, region, shards, busy_steps: 0, delivered: Vec::new() };
+    let mut reader = trial.open(Start::Oldest, Until::End);
+    trial.read(&mut reader, |_| false).unwrap();
+    assert_eq!(trial.delivered, trial.order());
+    let records = trial.world.sites[0].lanes[1].records.iter();
+    let stream_bytes: usize = records.flat_map(Record::runs).map(|run| run.bytes.len()).sum();
+    assert!(trial.region.served_bytes < 3 * stream_bytes, "{} of {stream_bytes}", trial.region.served_bytes);
 }
 
 #[test]

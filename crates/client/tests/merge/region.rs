@@ -25,6 +25,7 @@ pub struct Region {
     /// In percent.
     pub loss: u8,
     pub requests: usize,
+    pub served_bytes: usize,
     /// How often a cursor has gone back after looking ahead.
     pub rewinds: usize,
     furthest: BTreeMap<u64, Index>,
@@ -36,6 +37,11 @@ pub struct Region {
 
 impl Region {
     pub fn new(world: &mut World, origin: Origin) -> Self {
+        let page_bytes = [1, 100, 1000, 1 << 20][world.random.usize(..4)];
+        Self::with_page_bytes(world, origin, page_bytes)
+    }
+
+    pub fn with_page_bytes(world: &mut World, origin: Origin, page_bytes: usize) -> Self {
         let nodes: Vec<_> = NODES.iter().map(|id| NodeInfo { id: *id, ..NodeInfo::default() }).collect();
         let regions = world
             .origins()
@@ -49,7 +55,6 @@ impl Region {
             authority: None,
             regions: regions.collect(),
         };
-        let page_bytes = [1, 100, 1000, 1 << 20][world.random.usize(..4)];
         let tuning = Tuning { page_bytes, resend_after: Duration::from_millis(20), ..Tuning::default() };
         let (mut client, now) =
             (Client::new(Arc::new(cluster), origin, tuning, world.random.u64(..)), Time(0));
@@ -65,6 +70,7 @@ impl Region {
             now,
             loss,
             requests: 0,
+            served_bytes: 0,
             rewinds: 0,
             furthest,
             in_flight: Vec::new(),
@@ -144,6 +150,9 @@ impl Region {
                 true => Some(ReadAnswer::Elsewhere),
                 false => self.find(world, node, &read, self.now >= deadline),
             };
+            if let Some(ReadAnswer::Page(page)) = &answer {
+                self.served_bytes += page.chunks.iter().map(Bytes::len).sum::<usize>();
+            }
             match answer.map(|answer| Response::Read { id: read.id, answer }) {
                 Some(response) => self.post(world, || Message::Response(node, response.clone())),
                 None => drop(self.reads.insert((node, cursor), (read, deadline))),

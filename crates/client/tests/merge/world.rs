@@ -61,6 +61,22 @@ impl World {
         world
     }
 
+    /// An overloaded region: on lane 1, every hold stays open for a thousand records.
+    pub fn with_slow_holds() -> Self {
+        let mut world =
+            Self { layout: Layout { shards: 2, lanes: 2, max_entry_bytes: 1000 }, ..Self::new(0, 0) };
+        world.add_region();
+        for _ in 0..500 {
+            (0..20).for_each(|_| world.append(Stream { lane: Lane(1), origin: Origin(0) }));
+            world.propose(Origin(0), [Shard(0), Shard(1)][..].into());
+            while world.agreements.len() > 50 {
+                world.agree(0);
+            }
+        }
+        world.settle();
+        world
+    }
+
     pub fn add_region(&mut self) {
         let origin = Origin(self.sites.len() as u8);
         let (epochs, lanes) =
@@ -142,10 +158,14 @@ impl World {
         self.commit(stream, stamp, runs);
     }
 
-    fn propose(&mut self, origin: Origin) {
+    fn any_shards(&mut self) -> Shards {
         let mut shards: Shards = (0..3).map(|_| Shard(self.random.u32(..self.layout.shards))).collect();
         shards.sort();
         shards.dedup();
+        shards
+    }
+
+    fn propose(&mut self, origin: Origin, shards: Shards) {
         let (layout, mut slots) = (self.layout, Vec::new());
         for stream in self.streams(origin).filter(|stream| stream.lane != layout.lane_of(shards[0])) {
             let slot = self.next_stamp(stream, Stamp::ZERO);
@@ -172,7 +192,7 @@ impl World {
 
     /// Decides an agreement, or gives its outcome to one more lane.
     fn agree(&mut self, place: usize) {
-        let mut agreement = self.agreements.swap_remove(place);
+        let mut agreement = self.agreements.remove(place);
         let Agreement { origin, shards, slots, outcome } = &mut agreement;
         if let Some(stamp) = *outcome {
             let (lane, slot) = slots.pop().unwrap();
@@ -188,7 +208,7 @@ impl World {
             self.entries.insert(*stamp, (shards.clone(), slots.is_empty()));
         }
         if !slots.is_empty() {
-            self.agreements.push(agreement);
+            self.agreements.insert(place, agreement);
         }
     }
 
@@ -233,7 +253,10 @@ impl World {
         let (stream, region) = (self.any_stream(), self.any_stream().origin);
         match self.random.u8(..20) {
             0..4 if with_appends => self.append(stream),
-            4 if with_appends && self.agreements.len() < 4 => self.propose(region),
+            4 if with_appends && self.agreements.len() < 4 => {
+                let shards = self.any_shards();
+                self.propose(region, shards);
+            }
             5..8 if !self.agreements.is_empty()
                 && (!with_appends || self.random.usize(..self.sloth) == 0) =>
             {

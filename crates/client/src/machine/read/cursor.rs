@@ -1,14 +1,17 @@
 //! A cursor: a reader's place in one stream, and the one read that it has outstanding.
 //!
 //! A hold keeps the watermark back while entries pile up behind it. If the buffer fills, the cursor
-//! looks ahead for just the entries that end the holds in its way, and then goes back:
+//! looks ahead for just the entries that end holds, and then goes back:
 //!
 //! ```text
 //!  buffered ──────────▶│ index, clock
-//!                      │ ··· keep only what ends a hold ≤ clock ···▶ no such hold is left
-//!                      │◀───────────────────────────────────────────┘
-//!                      │ read on, leaving those entries out ──▶
+//!                      │ ··· keep only what ends a hold ···▶│ no hold ≤ clock is left
+//!                      │◀───────────────────────────────────┘
+//!                      │ read on ──▶ full again             │ ··· the next search starts here ···▶
 //! ```
+//!
+//! So however slow the holds, a stream is fetched about twice, unless what ends them overflows the
+//! buffer too. An entry that both passes keep is dropped by the merge, like any repeated stamp.
 
 use sennit_wire::{Epoch, Index, Page, Read, Seek, Selection, Stamp, Stream, Time, watermark};
 
@@ -16,6 +19,18 @@ use super::buffer::{Buffer, Sieve};
 use crate::machine::Desk;
 use crate::machine::calls::CallId;
 use crate::machine::view::FLOOR_EVERY;
+
+/// A search may fill the buffer to this many times its limit before it narrows.
+const SEARCH_ROOM: usize = 4;
+
+/// A look ahead that is under way.
+#[derive(Clone, Copy)]
+struct Search {
+    /// The last record that was searched.
+    index: Index,
+    /// It keeps what ends the holds at or below this, which is all of them until room runs out.
+    through: Stamp,
+}
 
 /// A read that has not been answered.
 struct Asking {
@@ -37,8 +52,9 @@ pub struct Cursor {
     /// The last record that was taken whole, and its clock.
     index: Index,
     clock: Stamp,
-    /// While looking ahead, the last record that was searched.
-    searched: Option<Index>,
+    search: Option<Search>,
+    /// The last record, and its clock, through which searches have kept all that ends a hold.
+    gleaned: (Index, Stamp),
     /// Holds at or below this have been ended by looking ahead.
     found_through: Stamp,
     limit_bytes: usize,
@@ -65,7 +81,8 @@ impl Cursor {
             start,
             index: 0,
             clock: Stamp::ZERO,
-            searched: None,
+            search: None,
+            gleaned: (0, Stamp::ZERO),
             found_through: Stamp::ZERO,
             limit_bytes,
             asking: None,
@@ -84,27 +101,46 @@ impl Cursor {
         self.need > self.watermark
     }
 
+    fn last_index(&self) -> Index {
+        self.search.map_or(self.index, |search| search.index)
+    }
+
     pub fn accept(&mut self, page: Page) {
         (self.asking, self.has_answered) = (None, true);
-        let index = page.through.position.index;
-        if index < self.searched.unwrap_or(self.index) {
+        let (index, clock) = (page.through.position.index, page.through.clock);
+        if index < self.last_index() {
             return;
         }
         let Self { start, found_through, watermark: before, .. } = *self;
-        let finding_through = self.searched.map(|_| self.clock);
+        let holds = page.holds.iter().copied().filter(|hold| hold.slot > found_through);
+        let held_at = watermark(Stamp::MAX, holds);
+        let finding_through = match self.search {
+            Some(search) => Some(self.search_on(search, &page, held_at)),
+            None => {
+                (self.index, self.clock) = (index, clock);
+                None
+            }
+        };
         self.buffer.add(page.chunks, Sieve { start, watermark: before, found_through, finding_through });
-        let holds = page.holds.into_iter().filter(|hold| hold.slot > found_through);
-        if self.searched.is_none() {
-            (self.index, self.clock) = (index, page.through.clock);
-        } else if holds.clone().any(|hold| hold.slot <= self.clock) {
-            self.searched = Some(index);
-        } else {
-            (self.searched, self.found_through) = (None, self.clock);
-        }
-        self.watermark = before.max(watermark(self.clock, holds));
+        self.watermark = before.max(self.clock.min(held_at));
         if self.watermark > before {
             self.in_the_way_since = None;
         }
+    }
+
+    /// Moves the search past `page`, and returns the newest hold whose ending is to be kept from it.
+    fn search_on(&mut self, Search { mut through, .. }: Search, page: &Page, held_at: Stamp) -> Stamp {
+        let (index, clock) = (page.through.position.index, page.through.clock);
+        if through == Stamp::MAX && self.buffer.bytes() >= SEARCH_ROOM * self.limit_bytes {
+            through = self.gleaned.1.max(self.clock);
+        } else if through == Stamp::MAX {
+            self.gleaned = (index, clock);
+        }
+        self.found_through = self.found_through.max(through.min(clock).min(held_at.just_before()));
+        // A narrowed search must be repeated, so it gets all that it can out of this pass.
+        let goal = if through == Stamp::MAX || page.at_end { self.clock } else { through };
+        self.search = (self.found_through < goal).then_some(Search { index, through });
+        through
     }
 
     /// Asks for the next page if there is room for it, or presses for the one already asked for.
@@ -121,19 +157,22 @@ impl Cursor {
     }
 
     fn fetch(&mut self, desk: &mut Desk) {
-        if self.buffer.bytes() >= self.limit_bytes && self.searched.is_none() {
+        if self.buffer.bytes() >= self.limit_bytes && self.search.is_none() {
             if !self.buffer.is_decoded() || self.buffer.front().is_some_and(|front| front <= self.watermark) {
                 return;
             }
             // The buffer is full and none of it can leave.
-            self.searched = (self.watermark < self.clock).then_some(self.index);
+            let search = Search { index: self.index.max(self.gleaned.0), through: Stamp::MAX };
+            self.search = (self.watermark < self.clock).then_some(search);
         }
         let need = match self.has_answered {
             false => Stamp::ZERO,
+            // The merge wants nothing, but only because the search keeps the next entries from it.
+            true if self.search.is_some() && self.watermark == self.clock => self.clock.plus(1),
             true if self.is_in_the_way() => self.need,
             true => Stamp::MAX,
         };
-        let from = self.searched.unwrap_or(self.index) + 1;
+        let from = self.last_index() + 1;
         let seek = Seek { from, after: self.watermark, ..Seek::default() };
         let max_bytes = (self.limit_bytes / 2).clamp(1, u32::MAX as usize) as u32;
         let (stream, selection) = (self.stream, self.selection.clone());
