@@ -5,7 +5,7 @@ A reader of 400 shards in three regions draws on 48 streams, on every node of it
 | Where | What it costs |
 |---|---|
 | On a server | Every byte crosses the network twice, the server decodes every entry, and it holds buffers for each slow reader. A failover must rebuild the merge. |
-| In the client | A reader is about 1,000 lines, which other languages must bind to or reach through HTTP. |
+| In the client | A reader is about 1,300 lines, which other languages must bind to or reach through HTTP. |
 
 The figure that matters most is appends per server core, so the client merges, and we did not build the other side. A
 server finds runs and hands over their bytes unread.
@@ -28,13 +28,14 @@ The second is what is built. The third saved no CPU, and was taken out.
 
 **Looking ahead was quadratic.** When a hold blocks a full buffer, the cursor searches ahead for the entry that ends
 it. The first version kept only the entries that it needed just then. That is fine for one slow hold, but in an
-overloaded region *all* holds are slow, and each search crossed seconds of log to gain one buffer: at a million appends
-a second on a starved machine, a tailing reader got 57,000. Now a search keeps everything that ends a hold, and the next
-starts where it stopped. In the test written for this, a reader fetched its stream 20.7 times over before, and 2.0 after.
+overloaded region *all* holds are slow, and each search crossed seconds of log to gain one buffer. Now a search keeps
+everything that ends a hold, and the next starts where it stopped. In the test written for this, a reader fetched its
+stream 20.7 times over before, and 2.0 after. Offered a million appends a second on a starved machine, a tailing reader
+finished 14 s after the last acknowledgement before, and 1 s after (one run each).
 
 **A start is not an entry.** Used abroad, a bookmark waits until the region has admitted what it names. But a reader
 that starts at the end begins at a *clock*, perhaps in an empty epoch that nobody will ever close or admit. Rounding it
-down to the newest epoch with an entry does not help when that is the present one and its entries are on other shards.
+down to the newest epoch with an entry would still make it wait, through a split, for entries that it never delivered.
 So a bookmark keeps the two apart: `delivered` names entries and is waited for; `began` holds bounds, which only filter.
 
 **The highest clock is not yet a start.** A quiet lane that is behind it could stamp a later append below it, and a

@@ -23,3 +23,5 @@ What was wrong, how it was found, and how it was fixed.
   reads and ends kept selections of any length. A fence's answer of up to 32 KiB was weighed as 64 bytes. Writers that
   never settled kept 4,096 receipts each, without a total. Found by review, and each has a test. All are now weighed,
   refused or shed.
+- **A reader fell ever further behind an overloaded region.** Each look ahead crossed every slow hold again. Found by
+  profiling `sennit bench`. [The search now resumes where it stopped](05-the-client-merges.md).
