@@ -110,8 +110,10 @@ pub enum ReadError {
     Trimmed { region: String },
     #[error("this region has no entry stamped {0}")]
     UnknownStamp(Stamp),
-    #[error("the token is revoked, or does not grant reading these shards")]
+    #[error("the token does not grant reading these shards")]
     Forbidden,
+    #[error("the nodes no longer accept the token; get a new one")]
+    ShutOut,
     #[error("lane {0} did not answer in time; see `sennit status`")]
     Unavailable(Lane),
     #[error("a node sent a page that cannot be right: {0}")]

@@ -89,7 +89,7 @@ async fn a_revoked_token_fails_everything_and_leaves_what_was_sent_unknown() {
     let _peer = Peer::accept(&listener, Greeting::Rejected(Rejection::Unauthenticated)).await;
     assert_eq!(sent.await, Err(sennit::AppendError::Unknown(sennit::Unknown::ShutOut)));
     assert_eq!(session.append(0, "unsent").await, Err(Refusal::Forbidden.into()));
-    assert_eq!(reader.next().await, Some(Err(ReadError::Forbidden)));
+    assert_eq!(reader.next().await, Some(Err(ReadError::ShutOut)));
 }
 
 #[tokio::test]

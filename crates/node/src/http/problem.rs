@@ -125,6 +125,7 @@ impl From<ReadError> for Problem {
     fn from(error: ReadError) -> Self {
         let (status, code) = match &error {
             ReadError::Refused(refusal) => return (*refusal).into(),
+            ReadError::ShutOut => return Self::unauthenticated(),
             ReadError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             ReadError::UnknownShard(_) => (StatusCode::BAD_REQUEST, "unknown_shard"),
             ReadError::NoShards | ReadError::UnknownStamp(_) => (StatusCode::BAD_REQUEST, "bad_request"),

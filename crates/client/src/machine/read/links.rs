@@ -2,7 +2,7 @@
 
 use sennit_wire::{Links, Read, ReadAnswer, Seek, Selection, Stamp, Stream};
 
-use super::trimmed;
+use super::{forbidden, trimmed};
 use crate::ReadError;
 use crate::machine::calls::CallId;
 use crate::machine::{Desk, Errand};
@@ -52,7 +52,7 @@ impl Errand for FindLinks {
                 return None;
             }
             ReadAnswer::Trimmed(_) => Err(trimmed(desk, stamp.origin())),
-            ReadAnswer::Forbidden | ReadAnswer::Elsewhere => Err(ReadError::Forbidden),
+            ReadAnswer::Forbidden | ReadAnswer::Elsewhere => Err(forbidden(desk)),
         })
     }
 

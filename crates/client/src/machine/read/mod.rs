@@ -181,7 +181,7 @@ impl Reader {
                     }
                 }
                 ReadAnswer::Trimmed(_) => return Err(trimmed(desk, origin)),
-                ReadAnswer::Forbidden | ReadAnswer::Elsewhere => return Err(ReadError::Forbidden),
+                ReadAnswer::Forbidden | ReadAnswer::Elsewhere => return Err(forbidden(desk)),
             }
         }
         match desk.take_read(admissions.call) {
@@ -194,7 +194,7 @@ impl Reader {
                 admissions.accept(*page);
             }
             Some(ReadAnswer::Trimmed(_)) => return Err(trimmed(desk, here)),
-            Some(ReadAnswer::Forbidden | ReadAnswer::Elsewhere) => return Err(ReadError::Forbidden),
+            Some(ReadAnswer::Forbidden | ReadAnswer::Elsewhere) => return Err(forbidden(desk)),
         }
         Ok(true)
     }
@@ -223,6 +223,10 @@ impl Reader {
 
 fn trimmed(desk: &Desk, origin: Origin) -> ReadError {
     ReadError::Trimmed { region: desk.view.region_name(origin) }
+}
+
+fn forbidden(desk: &Desk) -> ReadError {
+    if desk.view.is_shut_out() { ReadError::ShutOut } else { ReadError::Forbidden }
 }
 
 fn keep_newer(newest: &mut Summary, other: &Summary) {
