@@ -1,0 +1,38 @@
+"""The client of Sennit, a causal shared log that spans regions.
+
+Begin with `sennit.connect`, or with `sennit.aio.connect` under asyncio.
+"""
+
+from ._native import Entry, Stamp
+from .blocking import Client, Pending, Reader, Session, Writer, connect
+from .errors import (
+    ConnectError,
+    ContextError,
+    Fenced,
+    OutcomeUnknown,
+    ReadError,
+    Refused,
+    SennitError,
+    Trimmed,
+    WriterError,
+)
+
+__all__ = [
+    "Client",
+    "ConnectError",
+    "ContextError",
+    "Entry",
+    "Fenced",
+    "OutcomeUnknown",
+    "Pending",
+    "ReadError",
+    "Reader",
+    "Refused",
+    "SennitError",
+    "Session",
+    "Stamp",
+    "Trimmed",
+    "Writer",
+    "WriterError",
+    "connect",
+]

@@ -1,0 +1,108 @@
+"""All that never waits, and so is the same with and without asyncio."""
+
+import os
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import TypeAlias, TypeVar
+
+from . import _native
+
+Shards: TypeAlias = int | Iterable[int]
+Data: TypeAlias = bytes | bytearray | memoryview | str
+Path: TypeAlias = str | os.PathLike[str]
+
+_Reader = TypeVar("_Reader", bound="Reader")
+
+
+def connect(
+    cluster: Path | None, region: str | None, token: str | None, timeout: float, connect_timeout: float
+) -> _native.Task[_native.Client]:
+    if cluster is None:
+        cluster = os.environ.get("SENNIT_CLUSTER") or ".sennit/cluster.toml"
+    if token is None:
+        token = os.environ.get("SENNIT_TOKEN") or None
+    return _native.connect(cluster, region, token, timeout, connect_timeout)
+
+
+@dataclass(eq=False, repr=False)
+class Client:
+    _native: _native.Client
+
+    @property
+    def region(self) -> str:
+        """The region that this client appends and reads in."""
+        return self._native.region()
+
+    @property
+    def shards(self) -> range:
+        """Every shard of the cluster."""
+        return range(self._native.shards())
+
+    def new_key(self) -> str:
+        """A key for one append. Store it before appending, and a restarted program can safely try again.
+
+        A lane remembers only its newest keys. A repeat that comes too late raises OutcomeUnknown if its
+        key was made here, whereas one whose key is any other string is appended again.
+        """
+        return self._native.new_key()
+
+
+@dataclass(eq=False, repr=False)
+class Session:
+    _native: _native.Session
+
+    @property
+    def context(self) -> str:
+        """All that the session has read or had acknowledged, for any other session to `follow`."""
+        return self._native.context()
+
+
+@dataclass(eq=False, repr=False)
+class Writer:
+    _native: _native.Writer
+
+    @property
+    def next_number(self) -> int:
+        """One more than the highest number committed before this opening. There may be holes below it."""
+        return self._native.next_number()
+
+    def was_committed(self, number: int, shards: Shards) -> bool | None:
+        """Whether the append with this number and these shards was committed before this opening.
+
+        None for an atomic append too old to be remembered. Ask about a hole before appending past it.
+        """
+        return self._native.was_committed(number, shards)
+
+    @property
+    def context(self) -> str:
+        """What this opening has had acknowledged."""
+        return self._native.context()
+
+
+@dataclass(eq=False, repr=False)
+class Pending:
+    _native: _native.Pending
+
+    def done(self) -> bool:
+        """Whether the append has its outcome."""
+        return self._native.done()
+
+
+@dataclass(eq=False, repr=False)
+class Reader:
+    _native: _native.Reader
+
+    @property
+    def bookmark(self) -> str:
+        """The place just after the last entry that was returned. It resumes in any region."""
+        return self._native.bookmark()
+
+    def close(self) -> None:
+        """Ends the reader, even for another thread or task that is waiting on it."""
+        self._native.close()
+
+    def __enter__(self: _Reader) -> _Reader:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()

@@ -1,0 +1,133 @@
+"""The asyncio client: the calls of `sennit.blocking`, awaited.
+
+Cancelling a read loses no entry, and cancelling `submit` submits nothing. Cancelling `append` leaves its
+outcome unknown, whereas a `Pending` can be awaited again.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Generator
+from typing import Any, TypeVar
+from weakref import WeakKeyDictionary
+
+from . import _base
+from ._base import Data, Path, Shards
+from ._native import Bell, Entry, Stamp, Task
+
+__all__ = ["Client", "Pending", "Reader", "Session", "Writer", "connect"]
+
+_T = TypeVar("_T")
+
+
+async def connect(
+    cluster: Path | None = None,
+    *,
+    region: str | None = None,
+    token: str | None = None,
+    timeout: float = 30,
+    connect_timeout: float = 5,
+) -> Client:
+    """Connects to one region, as `sennit.connect` does."""
+    return Client(await _finish(_base.connect(cluster, region, token, timeout, connect_timeout)))
+
+
+class Client(_base.Client):
+    """Connections to one region. They close once it, and all that was made from it, are gone."""
+
+    def session(self) -> Session:
+        """A session that has seen nothing yet. It is cheap: make one for each user or request."""
+        return Session(self._native.session())
+
+    async def writer(self, name: str) -> Writer:
+        """Opens a named writer, and fences all who opened that name in this region before."""
+        return Writer(await _finish(self._native.writer(name)))
+
+
+class Session(_base.Session):
+    """What it appends comes, in every region, after all that it has read or had acknowledged."""
+
+    async def append(self, shards: Shards, data: Data, *, key: str | None = None) -> Stamp:
+        """Appends to one shard, or atomically to up to 16. Raises Refused or OutcomeUnknown."""
+        if key is None:
+            return await (await self.submit(shards, data))
+        return await _finish(self._native.append_keyed(shards, data, key))
+
+    async def submit(self, shards: Shards, data: Data) -> Pending:
+        """Begins an append, waiting only for room. Single-shard entries keep their order on a shard."""
+        return Pending(await _finish(self._native.submit(shards, data)))
+
+    async def read(self, shards: Shards, *, start: str = "oldest", follow: bool = False) -> Reader:
+        """Replays shards from "oldest", "end" or a bookmark, to their end or with `follow` for ever."""
+        return Reader(await _finish(self._native.read(shards, start, follow)))
+
+    async def follow(self, context: str) -> None:
+        """Takes on a context from any session in any region, waiting until this region has all of it."""
+        await _finish(self._native.follow(context))
+
+
+class Writer(_base.Writer):
+    """The one live holder of a name. See `sennit.Writer`."""
+
+    async def append(self, number: int, shards: Shards, data: Data) -> Stamp:
+        """Appends to one shard, or atomically to several. Raises Fenced, Refused or OutcomeUnknown."""
+        return await (await self.submit(number, shards, data))
+
+    async def submit(self, number: int, shards: Shards, data: Data) -> Pending:
+        """Begins an append, waiting only for room."""
+        return Pending(await _finish(self._native.submit(number, shards, data)))
+
+
+class Pending(_base.Pending):
+    """An append under way. Awaiting it gives the stamp, or raises Refused or OutcomeUnknown."""
+
+    def __await__(self) -> Generator[Any, None, Stamp]:
+        return _finish(self._native.outcome()).__await__()
+
+
+class Reader(_base.Reader):
+    """An asynchronous iterator of entries. It ends after its first error."""
+
+    def __aiter__(self) -> Reader:
+        return self
+
+    async def __anext__(self) -> Entry:
+        for entry in await _finish(self._native.take(False)):
+            return entry
+        raise StopAsyncIteration
+
+    async def batch(self) -> list[Entry]:
+        """Waits for an entry, and returns all that are ready: none at the end."""
+        return await _finish(self._native.take(True))
+
+
+class _Waiters:
+    """The coroutines of one event loop that wait on native tasks, and the bell that wakes them."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.bell = Bell()
+        self.futures: dict[int, asyncio.Future[None]] = {}
+        loop.add_reader(self.bell.fileno(), self.wake)
+
+    def wake(self) -> None:
+        for number in self.bell.take_rung():
+            future = self.futures.pop(number, None)
+            if future is not None and not future.done():
+                future.set_result(None)
+
+
+_waiters: WeakKeyDictionary[asyncio.AbstractEventLoop, _Waiters] = WeakKeyDictionary()
+
+
+async def _finish(task: Task[_T]) -> _T:
+    loop, number = asyncio.get_running_loop(), id(task)
+    waiters = _waiters.get(loop) or _waiters.setdefault(loop, _Waiters(loop))
+    while (output := task.poll(waiters.bell, number)) is None:
+        future = waiters.futures[number] = loop.create_future()
+        try:
+            await future
+        except BaseException:
+            waiters.futures.pop(number, None)
+            task.cancel()
+            raise
+    return output[0]

@@ -1,0 +1,104 @@
+"""The blocking client. Threads may share a client or a session, and Ctrl-C interrupts any wait."""
+
+from __future__ import annotations
+
+from . import _base
+from ._base import Data, Path, Shards
+from ._native import Entry, Stamp
+
+
+def connect(
+    cluster: Path | None = None,
+    *,
+    region: str | None = None,
+    token: str | None = None,
+    timeout: float = 30,
+    connect_timeout: float = 5,
+) -> Client:
+    """Connects to one region, by default the first.
+
+    `cluster` is the cluster file: by default $SENNIT_CLUSTER, else .sennit/cluster.toml. `token` is by
+    default $SENNIT_TOKEN. `timeout` is how many seconds an append, or any other request, may take.
+    """
+    return Client(_base.connect(cluster, region, token, timeout, connect_timeout).wait())
+
+
+class Client(_base.Client):
+    """Connections to one region. They close once it, and all that was made from it, are gone."""
+
+    def session(self) -> Session:
+        """A session that has seen nothing yet. It is cheap: make one for each user or request."""
+        return Session(self._native.session())
+
+    def writer(self, name: str) -> Writer:
+        """Opens a named writer, and fences all who opened that name in this region before."""
+        return Writer(self._native.writer(name).wait())
+
+
+class Session(_base.Session):
+    """What it appends comes, in every region, after all that it has read or had acknowledged."""
+
+    def append(self, shards: Shards, data: Data, *, key: str | None = None) -> Stamp:
+        """Appends to one shard, or atomically to up to 16, and returns once that is durable.
+
+        Raises Refused or OutcomeUnknown. Appends with the same key and shards happen once in a region,
+        and a refusal then speaks only for this attempt. After Ctrl-C the outcome is unknown.
+        """
+        if key is None:
+            return self.submit(shards, data).result()
+        return self._native.append_keyed(shards, data, key).wait()
+
+    def submit(self, shards: Shards, data: Data) -> Pending:
+        """Begins an append, waiting only for room. Single-shard entries keep their order on a shard."""
+        return Pending(self._native.submit(shards, data).wait())
+
+    def read(self, shards: Shards, *, start: str = "oldest", follow: bool = False) -> Reader:
+        """Replays shards, merged in the region's order, to their present end or with `follow` for ever.
+
+        `start` is "oldest", "end", or the bookmark of an earlier reader of the same shards.
+        """
+        return Reader(self._native.read(shards, start, follow).wait())
+
+    def follow(self, context: str) -> None:
+        """Takes on a context from any session in any region, waiting until this region has all of it."""
+        self._native.follow(context).wait()
+
+
+class Writer(_base.Writer):
+    """The one live holder of a name. The application numbers its appends, rising from 1.
+
+    After one append fails, all later ones do. Open the name again, and repeat in order, under the same
+    numbers and shards, those that `was_committed` denies.
+    """
+
+    def append(self, number: int, shards: Shards, data: Data) -> Stamp:
+        """Appends to one shard, or atomically to several. Raises Fenced, Refused or OutcomeUnknown."""
+        return self.submit(number, shards, data).result()
+
+    def submit(self, number: int, shards: Shards, data: Data) -> Pending:
+        """Begins an append, waiting only for room."""
+        return Pending(self._native.submit(number, shards, data).wait())
+
+
+class Pending(_base.Pending):
+    """An append under way. It goes ahead whether or not this is kept, for as long as the process lives."""
+
+    def result(self, timeout: float | None = None) -> Stamp:
+        """Waits for the stamp, or raises Refused or OutcomeUnknown. After TimeoutError, ask again."""
+        return self._native.outcome().wait(timeout)
+
+
+class Reader(_base.Reader):
+    """An iterator of entries. It fetches only a bounded way ahead, and ends after its first error."""
+
+    def __iter__(self) -> Reader:
+        return self
+
+    def __next__(self) -> Entry:
+        for entry in self._native.take(False).wait():
+            return entry
+        raise StopIteration
+
+    def batch(self, timeout: float | None = None) -> list[Entry]:
+        """Waits for an entry, and returns all that are ready: none at the end. TimeoutError loses nothing."""
+        return self._native.take(True).wait(timeout)

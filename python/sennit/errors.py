@@ -1,0 +1,37 @@
+"""What can go wrong. An argument of the wrong type or form raises TypeError or ValueError instead."""
+
+
+class SennitError(Exception):
+    """The base of all of these. Catching it around an append loses the difference that matters."""
+
+
+class Refused(SennitError):
+    """The append is not in the log, and never will be."""
+
+
+class Fenced(Refused):
+    """The writer's name has been opened again elsewhere, so this writer may no longer append."""
+
+
+class OutcomeUnknown(SennitError):
+    """The append may be in the log, now or later. Repeat it only under its key or its writer's number."""
+
+
+class ConnectError(SennitError):
+    """The cluster file is missing or mistaken, or no node of the region accepted the client."""
+
+
+class ContextError(SennitError):
+    """The context is another cluster's, is forged, or has not reached this region in time."""
+
+
+class ReadError(SennitError):
+    """The read cannot begin or go on. What it gave before is good, and so is its bookmark."""
+
+
+class Trimmed(ReadError):
+    """Retention has dropped entries that the reader had yet to get."""
+
+
+class WriterError(SennitError):
+    """The named writer could not be opened."""

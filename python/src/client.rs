@@ -1,0 +1,162 @@
+//! Connecting, and the ways to append.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use futures::future::{FutureExt, Shared};
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use sennit::{AppendKey, ClientOptions, Start, Until};
+
+use crate::error::{self, ConnectError, ContextError, WriterError};
+use crate::reader::Reader;
+use crate::task::{Task, Threads};
+use crate::value::{Data, Number, Seconds, Shards, Stamp, parse};
+
+#[pyfunction]
+pub fn connect(
+    cluster: PathBuf,
+    region: Option<String>,
+    token: Option<String>,
+    timeout: Seconds,
+    connect_timeout: Seconds,
+) -> PyResult<Task> {
+    let failed = |error: sennit::ConnectError| ConnectError::new_err(error.to_string());
+    let mut options = ClientOptions::from_file(cluster).map_err(failed)?;
+    options = options.timeout(timeout.0).connect_timeout(connect_timeout.0);
+    if let Some(region) = region {
+        options = options.region(region);
+    }
+    if let Some(token) = token {
+        options = options.token(token);
+    }
+    let threads = Threads::of_this_process()?;
+    threads.task(async move { Ok(Client(sennit::Client::connect(options).await.map_err(failed)?, threads)) })
+}
+
+#[pyclass(frozen, module = "sennit._native")]
+pub struct Client(sennit::Client, Threads);
+
+#[pymethods]
+impl Client {
+    fn region(&self) -> String {
+        self.0.region_name(self.0.origin())
+    }
+
+    fn shards(&self) -> u32 {
+        self.0.cluster().shards
+    }
+
+    fn new_key(&self) -> PyResult<String> {
+        self.1.check().map(|()| self.0.new_key().to_string())
+    }
+
+    fn session(&self) -> Session {
+        Session(self.0.session(), self.1)
+    }
+
+    fn writer(&self, name: String) -> PyResult<Task> {
+        let (client, threads) = (self.0.clone(), self.1);
+        threads.task(async move {
+            let writer =
+                client.writer(&name).await.map_err(|error| WriterError::new_err(error.to_string()))?;
+            Ok(Writer(Arc::new(writer), threads))
+        })
+    }
+}
+
+#[pyclass(frozen, module = "sennit._native")]
+pub struct Session(sennit::Session, Threads);
+
+#[pymethods]
+impl Session {
+    fn submit(&self, shards: Shards, data: Data) -> PyResult<Task> {
+        let (session, threads) = (self.0.clone(), self.1);
+        threads.task(async move {
+            let pending = match shards.0[..] {
+                [shard] => session.submit(shard, data.0).await,
+                _ => session.submit_atomic(shards.0, data.0).await,
+            };
+            Ok(Pending(pending.shared(), threads))
+        })
+    }
+
+    fn append_keyed(&self, shards: Shards, data: Data, key: &str) -> PyResult<Task> {
+        let key = match key {
+            "" => return Err(PyValueError::new_err("a key cannot be empty")),
+            // A damaged key of ours is an error, since as a name it would append a second time.
+            minted if minted.starts_with("k1-") => parse(minted)?,
+            name => AppendKey::from_name(name),
+        };
+        let session = self.0.clone();
+        self.1.task(async move {
+            session.append_keyed(&key, shards.0, data.0).await.map(Stamp).map_err(error::from_append)
+        })
+    }
+
+    fn read(&self, shards: Shards, start: &str, follow: bool) -> PyResult<Task> {
+        let start = match start {
+            "oldest" => Start::Oldest,
+            "end" => Start::End,
+            _ => Start::Bookmark(start.parse().map_err(|_| {
+                PyValueError::new_err("start must be 'oldest', 'end' or an undamaged bookmark")
+            })?),
+        };
+        let (session, threads, until) =
+            (self.0.clone(), self.1, if follow { Until::Forever } else { Until::End });
+        threads.task(async move {
+            let reader = session.read(shards.0, start, until).await.map_err(error::from_read)?;
+            Ok(Reader::new(reader, session.client().clone(), threads))
+        })
+    }
+
+    fn context(&self) -> String {
+        self.0.context().to_string()
+    }
+
+    fn follow(&self, context: &str) -> PyResult<Task> {
+        let (session, context) = (self.0.clone(), parse(context)?);
+        let failed = |error| ContextError::new_err(format!("the context cannot be followed: {error}"));
+        self.1.task(async move { session.follow(&context).await.map_err(failed) })
+    }
+}
+
+#[pyclass(frozen, module = "sennit._native")]
+pub struct Writer(Arc<sennit::Writer>, Threads);
+
+#[pymethods]
+impl Writer {
+    fn submit(&self, number: Number, shards: Shards, data: Data) -> PyResult<Task> {
+        let (writer, threads) = (self.0.clone(), self.1);
+        threads.task(
+            async move { Ok(Pending(writer.submit(number.0, shards.0, data.0).await.shared(), threads)) },
+        )
+    }
+
+    fn next_number(&self) -> u64 {
+        self.0.next_number()
+    }
+
+    fn was_committed(&self, number: Number, shards: Shards) -> Option<bool> {
+        self.0.was_committed(number.0, shards.0)
+    }
+
+    fn context(&self) -> String {
+        self.0.context().to_string()
+    }
+}
+
+/// Shared, since any number of threads and coroutines may wait for one outcome.
+#[pyclass(frozen, module = "sennit._native")]
+pub struct Pending(Shared<sennit::Pending>, Threads);
+
+#[pymethods]
+impl Pending {
+    fn done(&self) -> PyResult<bool> {
+        self.1.check().map(|()| self.0.clone().now_or_never().is_some())
+    }
+
+    fn outcome(&self) -> PyResult<Task> {
+        self.1.task(self.0.clone().map(|outcome| outcome.map(Stamp).map_err(error::from_append)))
+    }
+}

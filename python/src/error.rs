@@ -1,0 +1,30 @@
+//! The SDK's errors as the exceptions of `sennit/errors.py`.
+
+use pyo3::{PyErr, import_exception};
+use sennit::{AppendError, Refusal};
+
+import_exception!(sennit.errors, ConnectError);
+import_exception!(sennit.errors, ContextError);
+import_exception!(sennit.errors, Fenced);
+import_exception!(sennit.errors, OutcomeUnknown);
+import_exception!(sennit.errors, ReadError);
+import_exception!(sennit.errors, Refused);
+import_exception!(sennit.errors, Trimmed);
+import_exception!(sennit.errors, WriterError);
+
+pub fn from_append(error: AppendError) -> PyErr {
+    match error {
+        AppendError::Unknown(_) => OutcomeUnknown::new_err(error.to_string()),
+        AppendError::Refused(_) if error.refusal() == Some(Refusal::Fenced) => {
+            Fenced::new_err(error.to_string())
+        }
+        AppendError::Refused(_) => Refused::new_err(error.to_string()),
+    }
+}
+
+pub fn from_read(error: sennit::ReadError) -> PyErr {
+    match error {
+        sennit::ReadError::Trimmed { .. } => Trimmed::new_err(error.to_string()),
+        _ => ReadError::new_err(error.to_string()),
+    }
+}

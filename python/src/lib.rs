@@ -1,0 +1,22 @@
+//! The native half of the Python package: the Rust SDK, with every wait turned into a [`Task`].
+//!
+//! `sennit/blocking.py` waits for tasks and `sennit/aio.py` awaits them, so one binding serves both.
+
+mod client;
+mod error;
+mod reader;
+mod task;
+mod value;
+
+use pyo3::prelude::*;
+
+#[pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        client::{Client, Pending, Session, Writer, connect},
+        reader::Reader,
+        task::{Bell, Task},
+        value::{Entry, Stamp},
+    };
+}

@@ -1,0 +1,170 @@
+//! Futures that Python drives itself.
+//!
+//! A task is polled only by the thread that asked for it. So one that is interrupted or cancelled
+//! does nothing more, and the threads that carry the connections never need the interpreter.
+
+use std::io::{Read, Write};
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+use std::{mem, process};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use pyo3::IntoPyObjectExt;
+use pyo3::exceptions::{PyRuntimeError, PyTimeoutError};
+use pyo3::prelude::*;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::value::Seconds;
+
+/// How often a blocked thread looks for Ctrl-C.
+const SIGNAL_CHECK: Duration = Duration::from_millis(50);
+
+/// The threads that carry one process's connections. They do not survive a fork.
+#[derive(Clone, Copy)]
+pub struct Threads {
+    runtime: &'static Runtime,
+    pid: u32,
+}
+
+impl Threads {
+    pub fn of_this_process() -> PyResult<Self> {
+        static LATEST: Mutex<Option<Threads>> = Mutex::new(None);
+        let (mut latest, pid) = (LATEST.lock(), process::id());
+        if let Some(threads) = latest.filter(|threads| threads.pid == pid) {
+            return Ok(threads);
+        }
+        let runtime =
+            Builder::new_multi_thread().worker_threads(2).thread_name("sennit").enable_all().build()?;
+        Ok(*latest.insert(Self { runtime: Box::leak(Box::new(runtime)), pid }))
+    }
+
+    pub fn check(self) -> PyResult<()> {
+        match self.pid == process::id() {
+            true => Ok(()),
+            false => {
+                Err(PyRuntimeError::new_err("a client does not survive a fork; connect again in the child"))
+            }
+        }
+    }
+
+    pub fn task<T>(self, future: impl Future<Output = PyResult<T>> + Send + 'static) -> PyResult<Task>
+    where
+        T: for<'py> IntoPyObject<'py>,
+    {
+        self.check()?;
+        let mut future = future.map(|output| Python::attach(|py| output?.into_py_any(py))).boxed();
+        let entered = std::future::poll_fn(move |context| {
+            let _entered = self.runtime.enter();
+            future.poll_unpin(context)
+        });
+        Ok(Task(Mutex::new(Some(entered.boxed()))))
+    }
+}
+
+type Work = BoxFuture<'static, PyResult<Py<PyAny>>>;
+
+/// Work that has not begun until it is waited for or polled.
+#[pyclass(frozen, generic, module = "sennit._native")]
+pub struct Task(Mutex<Option<Work>>);
+
+impl Task {
+    fn take(&self) -> PyResult<Work> {
+        self.0.lock().take().ok_or_else(|| PyRuntimeError::new_err("the task is over"))
+    }
+}
+
+#[pymethods]
+impl Task {
+    /// Blocks, letting other threads run. A timeout or a signal's exception drops the work.
+    #[pyo3(signature = (timeout=None))]
+    fn wait(&self, py: Python<'_>, timeout: Option<Seconds>) -> PyResult<Py<PyAny>> {
+        thread_local!(static WAKER: Waker = Arc::new(Unpark(thread::current())).into());
+        let (mut work, deadline) = (self.take()?, timeout.map(|Seconds(timeout)| Instant::now() + timeout));
+        loop {
+            if let Poll::Ready(output) = WAKER.with(|waker| work.poll_unpin(&mut Context::from_waker(waker)))
+            {
+                return output;
+            }
+            let left =
+                deadline.map_or(SIGNAL_CHECK, |deadline| deadline.saturating_duration_since(Instant::now()));
+            if left.is_zero() {
+                return Err(PyTimeoutError::new_err("the timeout passed; it is safe to wait again"));
+            }
+            py.detach(|| thread::park_timeout(left.min(SIGNAL_CHECK)));
+            py.check_signals()?;
+        }
+    }
+
+    /// The output in a tuple, or else None, and `bell` will ring `number` when it is worth polling again.
+    fn poll(&self, bell: &Bell, number: u64) -> PyResult<Option<(Py<PyAny>,)>> {
+        let (mut work, waker) = (self.take()?, Arc::new(Ring(bell.0.clone(), number)).into());
+        match work.poll_unpin(&mut Context::from_waker(&waker)) {
+            Poll::Ready(output) => Ok(Some((output?,))),
+            Poll::Pending => {
+                *self.0.lock() = Some(work);
+                Ok(None)
+            }
+        }
+    }
+
+    fn cancel(&self) {
+        drop(self.take());
+    }
+}
+
+struct Unpark(Thread);
+
+impl Wake for Unpark {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+/// Wakes an event loop: its file is readable while any number has been rung and not yet taken.
+#[pyclass(frozen, module = "sennit._native")]
+pub struct Bell(Arc<Wiring>);
+
+struct Wiring {
+    rung: Mutex<Vec<u64>>,
+    button: UnixStream,
+    chime: UnixStream,
+}
+
+#[pymethods]
+impl Bell {
+    #[new]
+    fn new() -> PyResult<Self> {
+        let (button, chime) = UnixStream::pair()?;
+        chime.set_nonblocking(true)?;
+        Ok(Self(Arc::new(Wiring { rung: Mutex::default(), button, chime })))
+    }
+
+    fn fileno(&self) -> RawFd {
+        self.0.chime.as_raw_fd()
+    }
+
+    fn take_rung(&self) -> Vec<u64> {
+        let mut rung = self.0.rung.lock();
+        let _ = (&self.0.chime).read(&mut [0]);
+        mem::take(&mut rung)
+    }
+}
+
+struct Ring(Arc<Wiring>, u64);
+
+impl Wake for Ring {
+    fn wake(self: Arc<Self>) {
+        let mut rung = self.0.rung.lock();
+        if rung.is_empty() {
+            // At most this one byte is ever unread, so the write cannot block.
+            let _ = (&self.0.button).write_all(&[0]);
+        }
+        rung.push(self.1);
+    }
+}

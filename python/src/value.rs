@@ -1,0 +1,171 @@
+//! Values on their way in from Python, checked, and on their way out.
+
+use std::fmt::Display;
+use std::str::FromStr;
+use std::time::Duration;
+
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::{PyByteArray, PyBytes, PyMemoryView, PyString, PyTuple};
+
+/// No cluster has more shards, so an endless iterator is cut short here.
+const MAX_SHARDS: usize = 1 << 20;
+
+/// Longer than any wait, and short enough to add to any clock.
+const MAX_SECONDS: f64 = 1e9;
+
+pub fn parse<T: FromStr<Err: Display>>(text: &str) -> PyResult<T> {
+    text.parse().map_err(|error: T::Err| PyValueError::new_err(error.to_string()))
+}
+
+fn mistyped(value: &Bound<'_, PyAny>, rule: &str) -> PyErr {
+    value
+        .get_type()
+        .name()
+        .map_or_else(|error| error, |name| PyTypeError::new_err(format!("{rule}, not {name}")))
+}
+
+/// One shard's number, or any iterable of them.
+pub struct Shards(pub Vec<u32>);
+
+impl FromPyObject<'_, '_> for Shards {
+    type Error = PyErr;
+
+    fn extract(value: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
+        const RULE: &str = "shards must be an int or an iterable of ints";
+        let shard = |value: &Bound<'_, PyAny>| match value.extract() {
+            Ok(shard) => Ok(shard),
+            Err(_) if value.hasattr("__index__")? => {
+                Err(PyValueError::new_err(format!("there is no shard {value}")))
+            }
+            Err(_) => Err(mistyped(value, RULE)),
+        };
+        if let Ok(shard) = value.extract() {
+            return Ok(Self(vec![shard]));
+        }
+        // Bytes are an iterable of ints, but here they are surely data in the wrong place.
+        if value.is_instance_of::<PyBytes>() || value.is_instance_of::<PyByteArray>() {
+            return Err(mistyped(&value, RULE));
+        }
+        match value.try_iter() {
+            Ok(items) => {
+                items.take(MAX_SHARDS + 1).map(|item| shard(&item?)).collect::<PyResult<_>>().map(Self)
+            }
+            Err(_) => Ok(Self(vec![shard(&value)?])),
+        }
+    }
+}
+
+/// An entry's contents: bytes, or text as UTF-8.
+pub struct Data(pub Vec<u8>);
+
+impl FromPyObject<'_, '_> for Data {
+    type Error = PyErr;
+
+    fn extract(value: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
+        if let Ok(bytes) = value.cast::<PyBytes>() {
+            Ok(Self(bytes.as_bytes().into()))
+        } else if let Ok(text) = value.cast::<PyString>() {
+            Ok(Self(text.to_str()?.into()))
+        } else if value.is_instance_of::<PyByteArray>() || value.is_instance_of::<PyMemoryView>() {
+            value.py().get_type::<PyBytes>().call1((value,))?.extract()
+        } else {
+            Err(mistyped(&value, "data must be bytes or str"))
+        }
+    }
+}
+
+/// The number of a named writer's append.
+pub struct Number(pub u64);
+
+impl FromPyObject<'_, '_> for Number {
+    type Error = PyErr;
+
+    fn extract(value: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
+        let number = value.extract::<i128>()?.try_into();
+        number
+            .map(Self)
+            .map_err(|_| PyValueError::new_err("a writer's numbers rise from 1, and fit in 64 bits"))
+    }
+}
+
+pub struct Seconds(pub Duration);
+
+impl FromPyObject<'_, '_> for Seconds {
+    type Error = PyErr;
+
+    fn extract(value: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
+        match value.extract::<f64>()? {
+            seconds @ 0.0.. => Ok(Self(Duration::from_secs_f64(seconds.min(MAX_SECONDS)))),
+            seconds => Err(PyValueError::new_err(format!("a timeout cannot be {seconds} seconds"))),
+        }
+    }
+}
+
+/// An entry's identity, the same in every region. One region's entries replay in stamp order.
+#[pyclass(frozen, eq, ord, hash, module = "sennit")]
+#[derive(PartialEq, Eq, PartialOrd, Hash)]
+pub struct Stamp(pub sennit::Stamp);
+
+#[pymethods]
+impl Stamp {
+    #[new]
+    fn new(text: &str) -> PyResult<Self> {
+        parse(text).map(Self)
+    }
+
+    fn __getnewargs__(&self) -> (String,) {
+        (self.__str__(),)
+    }
+
+    fn __str__(&self) -> String {
+        self.0.to_string()
+    }
+
+    fn __repr__(&self) -> String {
+        format!("Stamp('{}')", self.0)
+    }
+}
+
+/// One entry, as a reader gives it.
+#[pyclass(frozen, module = "sennit")]
+pub struct Entry {
+    stamp: sennit::Stamp,
+    /// The name of the region that it was appended in.
+    #[pyo3(get)]
+    origin: String,
+    shards: Vec<u32>,
+    #[pyo3(get)]
+    data: Py<PyBytes>,
+}
+
+impl Entry {
+    /// The data is copied, so that an entry that is kept does not keep its whole page.
+    pub fn new(py: Python<'_>, entry: &sennit::Entry, client: &sennit::Client) -> Self {
+        Self {
+            stamp: entry.stamp,
+            origin: client.region_name(entry.origin()),
+            shards: entry.shards().iter().map(|shard| shard.0).collect(),
+            data: PyBytes::new(py, &entry.data).unbind(),
+        }
+    }
+}
+
+#[pymethods]
+impl Entry {
+    #[getter]
+    fn stamp(&self) -> Stamp {
+        Stamp(self.stamp)
+    }
+
+    /// All the shards that it was appended to, ascending, whether or not they are being read.
+    #[getter]
+    fn shards<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        PyTuple::new(py, &self.shards)
+    }
+
+    fn __repr__(&self, py: Python<'_>) -> PyResult<String> {
+        let Self { stamp, origin, data, .. } = self;
+        Ok(format!("Entry(stamp={stamp}, origin='{origin}', shards={}, data={data})", self.shards(py)?))
+    }
+}

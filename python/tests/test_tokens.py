@@ -1,0 +1,32 @@
+"""A real node with TLS and tokens."""
+
+import socket
+import subprocess
+
+import pytest
+from conftest import BINARY, Cluster, running
+
+import sennit
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+def test_a_token_allows_what_it_grants_and_no_more(tmp_path, monkeypatch):
+    subprocess.run([BINARY, "init", "--dir", tmp_path, "--lanes", "2", f"east=127.0.0.1:{free_port()}"], check=True)
+    cluster, config = Cluster(tmp_path), tmp_path / "east-1/node.toml"
+    token = cluster.run("token", "add", "billing", "--append", "0-9", "--read", "3")
+    config.write_text(f'http_listen = "127.0.0.1:0"\n{config.read_text()}\n[tuning]\nreplicas = 1\nmin_replicas = 1\n')
+    with running("node", "--config", config):
+        session = cluster.connect(token=token, connect_timeout=60).session()
+        session.append(3, "granted")
+        with pytest.raises(sennit.Refused, match="token"):
+            session.append([3, 10], "half granted")
+        with pytest.raises(sennit.ReadError, match="token"):
+            list(session.read(4))
+        with pytest.raises(sennit.ConnectError, match="token"):
+            cluster.connect(token="made up")
+        monkeypatch.setenv("SENNIT_TOKEN", token)
+        assert [entry.data for entry in cluster.connect().session().read(3)] == [b"granted"]
