@@ -1,0 +1,153 @@
+//! Data folders that the real binary wrote, opened by a real cluster.
+//!
+//! Each region has one node, and the regions cannot reach each other when the folders are opened.
+//! So nothing that has become unreadable can be quietly repaired from a peer.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use sennit::{AppendKey, Bookmark, Client, ClientOptions, Cluster, Context, Start, Until};
+use sennit_lab::cluster::{CLUSTER_FILE, LocalCluster, Plan};
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+
+use crate::{ADVICE, is_recording, recorded};
+
+const SHARDS: u32 = 4;
+const REGIONS: [&str; 2] = ["east", "far"];
+
+/// What the clients were told when the folders were written.
+#[derive(Serialize, Deserialize)]
+struct Told {
+    cluster: String,
+    keyed_stamp: String,
+    context: String,
+    /// Taken after east's first entry.
+    bookmark: String,
+    /// For each region, every entry in its order.
+    replays: [Vec<String>; 2],
+}
+
+#[tokio::test]
+async fn folders_of_version_1_are_read_back_and_written_to() {
+    let folders = recorded("disk-v1");
+    if is_recording() {
+        record(&folders).await;
+    }
+    let told: Told = serde_json::from_slice(&fs::read(folders.join("told.json")).unwrap()).unwrap();
+    let scratch = TempDir::new().unwrap();
+    let cluster = restore(&folders, &told, scratch.path());
+    let [east, far] = connect(&cluster).await;
+
+    for (client, expected) in [&east, &far].into_iter().zip(&told.replays) {
+        client.session().follow(&told.context.parse::<Context>().unwrap()).await.expect(ADVICE);
+        assert_eq!(&replay(client, Start::Oldest).await, expected, "{ADVICE}");
+    }
+    let bookmark: Bookmark = told.bookmark.parse().expect(ADVICE);
+    assert_eq!(replay(&east, Start::Bookmark(bookmark)).await, told.replays[0][1..]);
+
+    assert_eq!(append_keyed(&east).await, told.keyed_stamp, "a key was forgotten");
+    let writer = east.writer("billing").await.unwrap();
+    assert_eq!((writer.next_number(), writer.was_committed(2, [0, 1])), (3, Some(true)));
+    let stamp = writer.append(3, [2, 3], "new").await.unwrap();
+    let mut expected = told.replays[0].clone();
+    expected.push(format!("{stamp} [2, 3] new"));
+    assert_eq!(replay(&east, Start::Oldest).await, expected);
+    for client in [east, far] {
+        assert_eq!(client.reports().await[0].1.as_ref().unwrap().disk.damage_found, 0, "{ADVICE}");
+    }
+}
+
+async fn record(folders: &Path) {
+    let scratch = TempDir::new().unwrap();
+    let plan = plan(scratch.path(), Duration::from_millis(10));
+    let first_run = LocalCluster::start(plan.clone()).unwrap();
+    let [east, far] = connect(&first_run).await;
+    let (here, there) = (east.session(), far.session());
+    here.append(0, "plain").await.unwrap();
+    here.append_atomic([0, 1, 3], "atomic across lanes").await.unwrap();
+    let keyed_stamp = append_keyed(&east).await;
+    let writer = east.writer("billing").await.unwrap();
+    writer.append(1, [1], "numbered").await.unwrap();
+    there.follow(&here.context()).await.unwrap();
+    there.append_atomic([1, 2], "a reply from far").await.unwrap();
+    drop(first_run);
+
+    // The restart puts the state so far in a checkpoint, and what follows is found only in records.
+    let cluster = LocalCluster::start(plan).unwrap();
+    here.follow(&there.context()).await.unwrap();
+    writer.append(2, [0, 1], "numbered and atomic").await.unwrap();
+    let (first, second) = (here.submit(2, "").await, here.submit(2, "batched").await);
+    tokio::try_join!(first, second).unwrap();
+    let mut reader = here.read(0..SHARDS, Start::Oldest, Until::End).await.unwrap();
+    reader.next().await.unwrap().unwrap();
+    there.follow(&writer.context()).await.unwrap();
+    there.follow(&here.context()).await.unwrap();
+    let told = Told {
+        cluster: cluster.cluster().id.to_string(),
+        keyed_stamp,
+        context: there.context().to_string(),
+        bookmark: reader.bookmark().to_string(),
+        replays: [replay(&east, Start::Oldest).await, replay(&far, Start::Oldest).await],
+    };
+    assert!(told.replays.iter().all(|replay| replay.len() == 8));
+    drop(cluster);
+
+    fs::remove_dir_all(folders).ok();
+    for node in REGIONS.map(|region| format!("{region}-1")) {
+        copy_data(&scratch.path().join(&node).join("data"), &folders.join(node));
+    }
+    fs::write(folders.join("told.json"), serde_json::to_string_pretty(&told).unwrap() + "\n").unwrap();
+}
+
+/// Makes a cluster on ports that are free today, and swaps in the recorded identity and disks.
+fn restore(folders: &Path, told: &Told, scratch: &Path) -> LocalCluster {
+    let plan = plan(scratch, Duration::from_secs(3600));
+    let fresh = LocalCluster::start(plan.clone()).unwrap().cluster();
+    let cluster = Cluster { id: told.cluster.clone().try_into().unwrap(), ..fresh };
+    fs::write(scratch.join(CLUSTER_FILE), cluster.to_toml()).unwrap();
+    for (_, node) in cluster.nodes() {
+        let data = scratch.join(&node.name).join("data");
+        fs::remove_dir_all(&data).unwrap();
+        copy_data(&folders.join(&node.name), &data);
+    }
+    LocalCluster::start(plan).unwrap_or_else(|error| panic!("{ADVICE}: {error}"))
+}
+
+fn plan(folder: &Path, rtt: Duration) -> Plan {
+    let mut plan = Plan::new(env!("CARGO_BIN_EXE_sennit"), folder);
+    (plan.regions, plan.nodes) = (REGIONS.map(String::from).into(), 1);
+    (plan.shards, plan.lanes, plan.rtt) = (SHARDS, Some(2), rtt);
+    plan.set("storage", "segment_bytes", "64KiB");
+    plan.set("storage", "reserve_bytes", "16KiB");
+    plan
+}
+
+fn copy_data(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
+
+async fn connect(cluster: &LocalCluster) -> [Client; 2] {
+    let options = ClientOptions::from_file(cluster.cluster_file()).unwrap();
+    let [east, far] = REGIONS.map(|region| Client::connect(options.clone().region(region)));
+    tokio::try_join!(east, far).expect(ADVICE).into()
+}
+
+async fn append_keyed(client: &Client) -> String {
+    let key = AppendKey::from_name("order 17");
+    client.session().append_keyed(&key, [2, 3], "keyed").await.expect(ADVICE).to_string()
+}
+
+async fn replay(client: &Client, start: Start) -> Vec<String> {
+    let mut reader = client.session().read(0..SHARDS, start, Until::End).await.expect(ADVICE);
+    let mut lines = Vec::new();
+    while let Some(entry) = reader.next().await.transpose().expect(ADVICE) {
+        let shards: Vec<_> = entry.shards().iter().map(|shard| shard.0).collect();
+        lines.push(format!("{} {shards:?} {}", entry.stamp, String::from_utf8_lossy(&entry.data)));
+    }
+    lines
+}

@@ -1,0 +1,217 @@
+//! The bytes of every message between a client and a node, of a record, and of the strings that
+//! applications keep. Within a sample the numbers differ, so that swapping two fields shows.
+
+use std::collections::BTreeMap;
+use std::fmt::{Debug, Display};
+use std::fs;
+use std::str::FromStr;
+
+use bytes::{Bytes, BytesMut};
+use sennit::AppendKey;
+use sennit_wire::frame::{self, Framer, Front};
+use sennit_wire::*;
+
+use crate::{ADVICE, is_recording, recorded};
+
+const CLUSTER: ClusterId = ClusterId(0x0123_4567_89ab_cdef);
+const LANE: Lane = Lane(3);
+const WRITER: WriterId = WriterId { key: 4, incarnation: 5 };
+const APPEND: AppendId = AppendId { writer: WRITER, sequence: Sequence::Atomics, serial: 6 };
+const READ: ReadId = ReadId { cursor: 7, serial: 8 };
+const STREAM: Stream = Stream { lane: LANE, origin: Origin(1) };
+
+#[test]
+fn every_message_has_the_bytes_that_were_recorded() {
+    let mut samples = Samples::default();
+    greetings(&mut samples);
+    requests(&mut samples);
+    responses(&mut samples);
+    keepsakes(&mut samples);
+    samples.frames("record", [record()]);
+
+    let file = recorded(&format!("wire-v{PROTOCOL_VERSION}.txt"));
+    if is_recording() {
+        let lines: String = samples.0.iter().map(|(name, text)| format!("{name} {text}\n")).collect();
+        fs::write(&file, lines).unwrap();
+    }
+    let lines = fs::read_to_string(file).expect(ADVICE);
+    let golden: BTreeMap<_, _> = lines.lines().filter_map(|line| line.split_once(' ')).collect();
+    for (name, text) in &samples.0 {
+        assert_eq!(Some(&text.as_str()), golden.get(name.as_str()), "{name}: {ADVICE}");
+    }
+    assert_eq!(samples.0.len(), golden.len(), "{ADVICE}");
+}
+
+/// Each sample's name and spelling. Adding one checks that it reads back.
+#[derive(Default)]
+struct Samples(Vec<(String, String)>);
+
+impl Samples {
+    fn frames<T: Wire + PartialEq + Debug>(&mut self, name: &str, messages: impl IntoIterator<Item = T>) {
+        for (number, message) in messages.into_iter().enumerate() {
+            let mut framer = Framer::default();
+            framer.push(&message);
+            let mut bytes: BytesMut = framer.drain().flatten().collect();
+            self.0
+                .push((format!("{name}-{number}"), bytes.iter().map(|byte| format!("{byte:02x}")).collect()));
+            let Ok(Front::Message(body)) = frame::take(&mut bytes, usize::MAX) else { panic!("{name}") };
+            assert_eq!(T::from_bytes(body), Ok(message));
+        }
+    }
+
+    fn text<T: Display + FromStr<Err: Debug>>(&mut self, name: &str, value: T) {
+        assert_eq!(value.to_string().parse::<T>().unwrap().to_string(), value.to_string());
+        self.0.push((name.into(), value.to_string()));
+    }
+}
+
+fn greetings(samples: &mut Samples) {
+    let layout = Layout { shards: 400, lanes: 16, max_entry_bytes: 1 << 20 };
+    let hello = |caller| Hello { version: 1, cluster: CLUSTER, layout, callee: NodeId(2), caller };
+    samples.frames(
+        "hello",
+        [Caller::Client { token: Some("token".into()) }, Caller::Node(NodeId(9))].map(hello),
+    );
+    use Rejection::*;
+    let rejections =
+        [Version(2), OtherCluster, OtherLayout, OtherNode(NodeId(9)), Unauthenticated, Crowded, Malformed];
+    samples.frames("greeting", [Greeting::Welcome].into_iter().chain(rejections.map(Greeting::Rejected)));
+}
+
+fn requests(samples: &mut Samples) {
+    let key = Some(Key { hash: (10, u64::MAX), since: stamp(11) });
+    let atomic = Body::Atomic { shards: [Shard(3), Shard(300)][..].into(), key, data: "atomic".into() };
+    let append = |body| Append { lane: LANE, id: APPEND, settled: 2, after: stamp(12), number: 13, body };
+    samples.frames("append", [Body::Batch(batch()), atomic].map(append).map(Request::Append));
+
+    let seek = Seek { from: 14, after: stamp(15), linking: links(16) };
+    let selection = Selection::Only(vec![Shard(3), Shard::ADMISSIONS]);
+    let read = Read { id: READ, stream: STREAM, selection, seek, need: Stamp::MAX, max_bytes: 1 << 19 };
+    let others = [
+        Request::Ping,
+        Request::Fence { id: 1, lane: LANE, writer: WRITER },
+        Request::Read(read.into()),
+        Request::Cancel { cursor: 1, lane: LANE },
+        Request::Floor { lane: LANE, stamp: stamp(1) },
+        Request::End { id: 1, lane: LANE, selection: Selection::All },
+        Request::Report { id: 1 },
+    ];
+    samples.frames("request", others);
+
+    use Order::*;
+    let orders = [Drain(NodeId(9)), Enlist(NodeId(9)), Forget(NodeId(9)), Overrule(LANE), Retire(Origin(2))];
+    samples.frames("order", orders.map(|order| Request::Order { id: 1, order }));
+}
+
+fn responses(samples: &mut Samples) {
+    let receipt = |receipt| Response::Receipt { lane: LANE, id: APPEND, receipt };
+    samples.frames("receipt", [Receipt::Stamped(stamp(1)), Receipt::TooOld].map(receipt));
+    use Refusal::*;
+    let for_the_entry = [UnknownShard(Shard(400)), TooLarge { limit_bytes: 9 }, BadShardList, Malformed];
+    let for_the_sender = [UnknownContext, DiskFull, Fenced, Interrupted, TooManyWriters, Forbidden];
+    samples.frames(
+        "refusal",
+        for_the_entry.into_iter().chain(for_the_sender).map(Receipt::Refused).map(receipt),
+    );
+
+    let chunks = vec![record().bytes().slice(record().runs_at()..)];
+    let page = Page { through: summary(), holds: holds(), chunks, trimmed_links: links(1), at_end: true };
+    let trimmed = ReadAnswer::Trimmed(summary().into());
+    let answers = [ReadAnswer::Page(page.into()), trimmed, ReadAnswer::Elsewhere, ReadAnswer::Forbidden];
+    samples.frames("read", answers.map(|answer| Response::Read { id: READ, answer }));
+
+    let (name, address, zone) = ("east-1".into(), "host:7400".into(), "rack".into());
+    let node = NodeInfo { id: NodeId(9), name, address, http: Some("host:8400".into()), zone };
+    let route = Route { generation: Generation(4), replicas: vec![NodeId(9), NodeId(10)] };
+    let routes = Routes { version: (1, 2), nodes: vec![node], lanes: vec![route], origins: 3 };
+    let standing = Standing {
+        incarnation: 2,
+        batched_through: 3,
+        atomics: vec![5, 6],
+        forgotten_through: 4,
+        fence: stamp(7),
+    };
+    // A report has too many fields to number, so only its shape is held.
+    let replica = ReplicaReport {
+        slots: vec![SlotReport::default()],
+        copies: vec![CopyReport::default()],
+        ..ReplicaReport::default()
+    };
+    let report =
+        Report { replicas: vec![replica], regions: vec![RegionReport::default()], ..Report::default() };
+    let others = [
+        Response::Routes(routes.into()),
+        Response::Pong { clock: stamp(1) },
+        Response::Retry { lane: LANE },
+        Response::Fenced { id: 1, standing: standing.into() },
+        Response::End { id: 1, summary: summary().into() },
+        Response::Report { id: 1, report: report.into() },
+        Response::Heard { id: 1 },
+        Response::Refused { id: 1, refusal: Forbidden },
+    ];
+    samples.frames("response", others);
+}
+
+fn keepsakes(samples: &mut Samples) {
+    let stamps = |tick| {
+        let mut stamps = PerOrigin::default();
+        stamps[STREAM.origin] = stamp(tick);
+        stamps
+    };
+    let shards = vec![(Shard(3), Shard(7))];
+    let grants = Grants { append: ShardRanges(shards.clone()), read: ShardRanges::all(), admin: true };
+    samples.text("stamp", stamp(1));
+    samples.text("context", Context { cluster: CLUSTER, seen: stamps(1) });
+    samples.text("bookmark", Bookmark { cluster: CLUSTER, shards, delivered: stamps(1), began: stamps(2) });
+    samples.text("token", Token { grants, secret: "not a secret".into() });
+    samples.text("key", AppendKey::from_name("order 17"));
+}
+
+fn record() -> Record {
+    let mut runs = RunsBuilder::default();
+    runs.add_batch(stamp(30), &batch());
+    let spread = Spread { shards: [Shard(3), Shard(300)][..].into(), slot: stamp(28) };
+    runs.add(Shard(3), stamp(29), Some(spread), "atomic".into());
+    let header = Header {
+        stream: STREAM,
+        summary: summary(),
+        previous: Generation(19),
+        committed: 18,
+        holds: holds(),
+    };
+    Record::build(header, b"changes", &mut runs)
+}
+
+fn batch() -> Bytes {
+    let mut batch = Vec::new();
+    for (shard, data) in [(3, "one"), (259, ""), (3, "three")] {
+        put_batch_entry(&mut batch, Shard(shard), data.as_bytes());
+    }
+    batch.into()
+}
+
+fn summary() -> Summary {
+    Summary {
+        position: Position { generation: Generation(20), index: 21 },
+        clock: stamp(32),
+        closed: Epoch(22),
+        links: links(23),
+        entries: 24,
+        newest_entry: Epoch(25),
+        wall_ms: 1_800_000_000_000,
+    }
+}
+
+fn holds() -> Vec<Hold> {
+    vec![Hold { slot: stamp(26), shard: Shard(19) }]
+}
+
+fn links(epoch: u64) -> Links {
+    let mut links = Links::default();
+    links[Origin(2)] = Epoch(epoch);
+    links
+}
+
+fn stamp(tick: u64) -> Stamp {
+    Stamp::new(Epoch(1000), tick, LANE, STREAM.origin)
+}
