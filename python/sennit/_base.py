@@ -79,7 +79,7 @@ class Writer:
         return self._native.context()
 
 
-@dataclass(eq=False, repr=False)
+@dataclass(eq=False, repr=False, slots=True)
 class Pending:
     _native: _native.Pending
 

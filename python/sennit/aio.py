@@ -55,7 +55,9 @@ class Session(_base.Session):
 
     async def submit(self, shards: Shards, data: Data) -> Pending:
         """Begins an append, waiting only for room. Single-shard entries keep their order on a shard."""
-        return Pending(await _finish(self._native.submit(shards, data)))
+        task = self._native.submit(shards, data)
+        # Most submits, and most outcomes in a pipeline, need no wait. Skipping `_finish` saves much of their cost.
+        return Pending(ready[0] if (ready := task.peek()) else await _finish(task))
 
     async def read(self, shards: Shards, *, start: str = "oldest", follow: bool = False) -> Reader:
         """Replays shards from "oldest", "end" or a bookmark, to their end or with `follow` for ever."""
@@ -81,8 +83,11 @@ class Writer(_base.Writer):
 class Pending(_base.Pending):
     """An append under way. Awaiting it gives the stamp, or raises Refused or OutcomeUnknown."""
 
+    __slots__ = ()
+
     def __await__(self) -> Generator[Any, None, Stamp]:
-        return _finish(self._native.outcome()).__await__()
+        task = self._native.outcome()
+        return ready[0] if (ready := task.peek()) else (yield from _finish(task).__await__())
 
 
 class Reader(_base.Reader):

@@ -83,6 +83,8 @@ class Writer(_base.Writer):
 class Pending(_base.Pending):
     """An append under way. It goes ahead whether or not this is kept, for as long as the process lives."""
 
+    __slots__ = ()
+
     def result(self, timeout: float | None = None) -> Stamp:
         """Waits for the stamp, or raises Refused or OutcomeUnknown. After TimeoutError, ask again."""
         return self._native.outcome().wait(timeout)

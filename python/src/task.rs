@@ -77,6 +77,17 @@ impl Task {
     fn take(&self) -> PyResult<Work> {
         self.0.lock().take().ok_or_else(|| PyRuntimeError::new_err("the task is over"))
     }
+
+    fn poll_with(&self, waker: &Waker) -> PyResult<Option<(Py<PyAny>,)>> {
+        let mut work = self.take()?;
+        match work.poll_unpin(&mut Context::from_waker(waker)) {
+            Poll::Ready(output) => Ok(Some((output?,))),
+            Poll::Pending => {
+                *self.0.lock() = Some(work);
+                Ok(None)
+            }
+        }
+    }
 }
 
 #[pymethods]
@@ -103,14 +114,12 @@ impl Task {
 
     /// The output in a tuple, or else None, and `bell` will ring `number` when it is worth polling again.
     fn poll(&self, bell: &Bell, number: u64) -> PyResult<Option<(Py<PyAny>,)>> {
-        let (mut work, waker) = (self.take()?, Arc::new(Ring(bell.0.clone(), number)).into());
-        match work.poll_unpin(&mut Context::from_waker(&waker)) {
-            Poll::Ready(output) => Ok(Some((output?,))),
-            Poll::Pending => {
-                *self.0.lock() = Some(work);
-                Ok(None)
-            }
-        }
+        self.poll_with(&Arc::new(Ring(bell.0.clone(), number)).into())
+    }
+
+    /// Like `poll`, but cheaper, and nothing will ring.
+    fn peek(&self) -> PyResult<Option<(Py<PyAny>,)>> {
+        self.poll_with(Waker::noop())
     }
 
     fn cancel(&self) {
