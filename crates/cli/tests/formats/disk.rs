@@ -134,7 +134,8 @@ fn copy_data(from: &Path, to: &Path) {
 async fn connect(cluster: &LocalCluster) -> [Client; 2] {
     let options = ClientOptions::from_file(cluster.cluster_file()).unwrap();
     let [east, far] = REGIONS.map(|region| Client::connect(options.clone().region(region)));
-    tokio::try_join!(east, far).expect(ADVICE).into()
+    let logs = || cluster.nodes().iter().flat_map(|node| fs::read_to_string(&node.log)).collect::<String>();
+    tokio::try_join!(east, far).unwrap_or_else(|error| panic!("{ADVICE}: {error}\n{}", logs())).into()
 }
 
 async fn append_keyed(client: &Client) -> String {
