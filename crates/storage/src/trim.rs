@@ -15,7 +15,8 @@ pub struct Trim {
     newest: BTreeMap<Shard, Stamp>,
     /// Records went unexamined, so any shard may have lost entries up to here.
     blanket: Stamp,
-    /// The holds of `through`, if it was the tip. An idle stream has no other copy of them.
+    /// The holds of `through`, unless it could not be read. A stream that ends there, here or on a
+    /// peer that adopts the trim, has no other copy of them.
     pub(crate) holds: Option<Vec<Hold>>,
 }
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use sennit_wire::{Encoder, Index, Origin, Stream, Wire};
+use sennit_wire::{Encoder, Hold, Index, Origin, Stream, Wire};
 
 use crate::catalog::Segment;
 use crate::disk::is_full;
@@ -115,7 +115,16 @@ impl Survey {
                 self.trim.assume_the_worst();
             }
         }
+        if self.trim.holds.is_none() {
+            self.trim.holds = self.last_holds(disk);
+        }
         (self.stream, self.trim)
+    }
+
+    fn last_holds(&self, disk: &dyn Disk) -> Option<Vec<Hold>> {
+        let span = self.spans.last().filter(|span| span.last == self.trim.index())?;
+        let spot = span.spots(disk).ok()?[span.row(span.last)];
+        Some(span.header(disk, span.last, spot).ok()?.holds)
     }
 }
 
