@@ -11,6 +11,7 @@ use sennit_wire::{CopyReport, Epoch, Index, Lane, Links, NodeId, Origin, Record,
 
 use super::backfill::{Backfill, gaps};
 use super::puller::{Fault, Puller, Source};
+use super::scout::{self, Scout};
 use super::{Status, Subject};
 use crate::control::{Births, Placement};
 use crate::host::Host;
@@ -19,6 +20,8 @@ use crate::lane::{Log, Replica};
 /// How long to stay with a second-best source that has nothing new.
 const STALE_AFTER: Duration = Duration::from_secs(1);
 
+/// Other sources are scouted once the best is this silent, or a second-best this unfruitful.
+const DOUBT_AFTER: Duration = Duration::from_millis(350);
 /// How long to stay with a second-best source before looking for a better.
 const RECONSIDER_AFTER: Duration = Duration::from_secs(10);
 
@@ -45,6 +48,7 @@ struct Copy {
     chosen: (Option<Source>, Time),
     /// Chooses the source. It rises with each failure.
     turn: usize,
+    scout: Scout,
     unsynced: VecDeque<(Mark, Epoch)>,
 }
 
@@ -102,7 +106,11 @@ impl Copies {
     }
 
     pub fn hear_status(&mut self, host: &Host, from: NodeId, subject: Subject, token: u64, status: Status) {
-        if let Some(puller) = self.puller(from, subject) {
+        let stream = subject.stream;
+        if token == scout::TOKEN {
+            let copy = self.lanes.get_mut(&stream.lane).and_then(|lane| lane.copies.get_mut(&stream.origin));
+            copy.into_iter().for_each(|copy| copy.scout.hear(host, stream, from, &status));
+        } else if let Some(puller) = self.puller(from, subject) {
             puller.hear_status(host, token, status);
         }
     }
@@ -245,6 +253,16 @@ impl Copy {
             let is_settled =
                 Some(puller.source) == best && puller.source.0 == usual_region(host, stream, placement);
             let is_stale = !is_settled && host.now - puller.advanced >= STALE_AFTER;
+            let in_doubt =
+                DOUBT_AFTER <= if is_settled { puller.silence(host.now) } else { host.now - puller.advanced };
+            let lead = self.scout.take_lead(host, stream).filter(|_| in_doubt);
+            if in_doubt {
+                self.scout.ask(
+                    host,
+                    stream,
+                    sources.iter().copied().filter(|source| *source != puller.source),
+                );
+            }
             if puller.is_ready() {
                 return;
             } else if best != self.chosen.0 || (!is_settled && host.now - self.chosen.1 >= RECONSIDER_AFTER) {
@@ -253,6 +271,9 @@ impl Copy {
                 reached!("a copy began after its source's trim");
                 host.store.adopt_trim(stream, trim);
                 self.note_stored(host, stream);
+            } else if let Some(turn) = sources.iter().position(|(_, node)| Some(*node) == lead) {
+                reached!("a scout found a source with more");
+                self.turn = turn;
             } else if puller.fault.is_some() || is_stale || is_behind(host, stream, puller) {
                 self.turn += 1;
             } else {

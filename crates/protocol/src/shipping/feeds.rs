@@ -61,7 +61,7 @@ impl Feeds {
         if let Some(feed) = self.0.get_mut(&key) {
             (feed.allowed, feed.heard) = (feed.allowed.max(pull.allowed), host.now);
             let tip = *host.store.tip(pull.subject.stream);
-            tell(host, key, token, Status::Feeding { next: feed.seek.from, tip });
+            tell(host, key, token, Status::Feeding { next: feed.seek.from, sent: feed.sent, tip });
         }
     }
 

@@ -15,6 +15,7 @@ mod copies;
 mod feeds;
 mod neighbours;
 mod puller;
+mod scout;
 
 use sennit_storage::Trim;
 use sennit_wire::{Index, Links, Origin, Record, Routes, Stamp, Stream, Summary, Wire};
@@ -86,9 +87,10 @@ pub(crate) struct Pull {
 
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum Status {
-    /// Everything before `next` has been sent.
+    /// Everything before `next` has been sent, and it came to so many bytes.
     Feeding {
         next: Index,
+        sent: u64,
         tip: Summary,
     },
     Missing,

@@ -13,11 +13,15 @@ use crate::lane::Lineage;
 use crate::message::Message;
 
 const BUSY_KEEP_ALIVE: Duration = Duration::from_millis(100);
-const IDLE_KEEP_ALIVE: Duration = Duration::from_millis(500);
+/// Only the answer to a pull shows that records were lost, so this is part of the time to heal.
+const IDLE_KEEP_ALIVE: Duration = Duration::from_millis(250);
 const SILENT_AFTER: Duration = Duration::from_millis(1200);
 
-/// Records that were sent this long ago, with none arriving since, are taken to be lost.
-const LOST_AFTER: Duration = Duration::from_millis(700);
+/// Records that were sent this long ago, with none arriving since, are taken to be lost. It is
+/// longer by a millisecond for each so many bytes of them, up to a limit.
+const LOST_AFTER: Duration = Duration::from_millis(60);
+const BYTES_PER_MS: u64 = 1 << 10;
+const LOST_AFTER_AT_MOST: Duration = Duration::from_millis(700);
 
 /// Credit is what was taken in the last one to two of these, within the bounds below. So it grows
 /// to fill a long link, and shrinks when the link or the disk is the limit.
@@ -52,15 +56,18 @@ pub(super) struct Puller {
     /// Messages that have arrived and not been taken, by the index that they follow on from.
     arrived: BTreeMap<Index, Vec<Record>>,
     arrived_bytes: u64,
+    /// Its first token and its newest. It takes the next each time that it starts the feed afresh.
+    first_token: u64,
     token: u64,
+    /// Bytes that are off the feed's account: taken, or found to be repeats.
     taken: u64,
     allowed: u64,
     /// Bytes taken in this period and in the one before, and when this one ends.
     recent: (u64, u64, Time),
     pulled: Time,
     heard: Option<Time>,
-    /// Since when the source has been ahead of what has arrived.
-    behind: Option<Time>,
+    /// If the source is ahead of what has arrived, when to give up on the difference.
+    lost_at: Option<Time>,
 }
 
 impl Puller {
@@ -71,6 +78,7 @@ impl Puller {
         range: (Index, Index),
         after: Stamp,
     ) -> Self {
+        let token = host.random.u64(1..u64::MAX / 2);
         Self {
             subject,
             source,
@@ -83,13 +91,14 @@ impl Puller {
             committed: None,
             arrived: BTreeMap::new(),
             arrived_bytes: 0,
-            token: host.random.u64(..),
+            first_token: token,
+            token,
             taken: 0,
             allowed: 0,
             recent: (0, 0, host.now),
             pulled: host.now,
             heard: None,
-            behind: None,
+            lost_at: None,
         }
     }
 
@@ -100,6 +109,11 @@ impl Puller {
 
     pub fn is_answered(&self) -> bool {
         self.heard.is_some()
+    }
+
+    /// How long the source has said nothing.
+    pub fn silence(&self, now: Time) -> Duration {
+        now - self.heard.unwrap_or(self.advanced)
     }
 
     fn window(&self) -> u64 {
@@ -131,12 +145,22 @@ impl Puller {
         host.send(self.source.1, Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
     }
 
+    /// Records that were given up for lost are as good as any, so a wrong guess costs only a repeat.
     pub fn hear_records(&mut self, host: &Host, token: u64, from: Index, records: Vec<Record>) {
-        if token == self.token && from >= self.next && self.arrived_bytes < 2 * MAX_WINDOW_BYTES {
-            self.heard = Some(host.now);
-            self.arrived_bytes += weight(&records);
-            self.arrived_bytes -= self.arrived.insert(from, records).map_or(0, |repeat| weight(&repeat));
+        if !(self.first_token..=self.token).contains(&token) || self.arrived_bytes >= 2 * MAX_WINDOW_BYTES {
+            return;
         }
+        self.heard = Some(host.now);
+        let end = |records: &[Record]| records.last().map_or(0, Record::index);
+        let known = self.arrived.get(&from).map_or(0, |known| end(known)).max(self.next - 1);
+        if end(&records) <= known {
+            self.taken += weight(&records);
+            return;
+        }
+        self.arrived_bytes += weight(&records);
+        let repeated = self.arrived.insert(from, records).map_or(0, |repeat| weight(&repeat));
+        self.arrived_bytes -= repeated;
+        self.taken += repeated;
     }
 
     pub fn hear_status(&mut self, host: &Host, token: u64, status: Status) {
@@ -145,9 +169,11 @@ impl Puller {
         }
         self.heard = Some(host.now);
         match status {
-            Status::Feeding { next, tip } => {
+            Status::Feeding { next, sent, tip } => {
                 self.offered = tip;
-                self.behind = (next > self.next).then(|| self.behind.unwrap_or(host.now));
+                let allowance = Duration::from_millis(sent.saturating_sub(self.taken) / BYTES_PER_MS);
+                let lost_at = host.now + LOST_AFTER_AT_MOST.min(LOST_AFTER + allowance);
+                self.lost_at = (next > self.next).then(|| self.lost_at.unwrap_or(lost_at));
             }
             Status::Missing => self.fault = Some(Fault::Missing),
             Status::Trimmed(trim) => self.fault = Some(Fault::Trimmed(Box::new(trim))),
@@ -166,7 +192,7 @@ impl Puller {
         self.taken += bytes;
         self.recent.0 += bytes;
         self.next = records.last().map_or(self.next, |last| self.next.max(last.index().saturating_add(1)));
-        (self.advanced, self.behind) = (host.now, None);
+        (self.advanced, self.lost_at) = (host.now, None);
         Some(records)
     }
 
@@ -174,13 +200,13 @@ impl Puller {
         if host.now >= self.recent.2 {
             self.recent = (0, self.recent.0, host.now + RATE_PERIOD);
         }
-        if host.now - self.heard.unwrap_or(self.advanced) >= SILENT_AFTER {
+        if self.silence(host.now) >= SILENT_AFTER {
             self.fault.get_or_insert(Fault::Silent);
         }
-        if self.behind.is_some_and(|since| host.now - since >= LOST_AFTER) && !self.is_ready() {
+        if self.lost_at.is_some_and(|lost_at| host.now >= lost_at) && !self.is_ready() {
             reached!("shipped records were lost and pulled again");
             self.arrived.clear();
-            (self.token, self.behind) = (host.random.u64(..), None);
+            (self.token, self.lost_at) = (self.token + 1, None);
             (self.arrived_bytes, self.taken, self.allowed) = (0, 0, 0);
             self.pull(host);
         }

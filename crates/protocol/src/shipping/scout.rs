@@ -1,0 +1,63 @@
+//! Finding a way round a cut. A head whose source has nothing for it asks all the others at once
+//! what they have, because trying them in turn would cost a timeout for each.
+
+use std::time::Duration;
+
+use sennit_wire::{NodeId, Stamp, Stream, Time};
+
+use super::puller::Source;
+use super::{Pull, ShippingMessage, Status, Subject};
+use crate::host::Host;
+use crate::message::Message;
+
+/// No puller has this token.
+pub(super) const TOKEN: u64 = 0;
+const ASK_EVERY: Duration = Duration::from_millis(150);
+
+#[derive(Default)]
+pub(super) struct Scout {
+    ask_at: Time,
+    /// The first node to answer with more than is here, and its newest index.
+    lead: Option<(NodeId, u64)>,
+}
+
+impl Scout {
+    /// A pull without credit is answered with a status and no records.
+    pub fn ask(&mut self, host: &mut Host, stream: Stream, sources: impl Iterator<Item = Source>) {
+        if host.now < self.ask_at {
+            return;
+        }
+        self.ask_at = host.now + ASK_EVERY;
+        for (_, node) in sources {
+            let pull = Pull {
+                subject: Subject { stream, history: false },
+                token: TOKEN,
+                from: host.store.tip(stream).position.index + 1,
+                after: Stamp::ZERO,
+                until: 0,
+                received: 0,
+                allowed: 0,
+                region: host.origin,
+                births: host.map.births,
+                committed: None,
+            };
+            host.send(node, Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
+        }
+    }
+
+    pub fn hear(&mut self, host: &Host, stream: Stream, from: NodeId, status: &Status) {
+        if let Status::Feeding { tip, .. } = status
+            && self.lead.is_none_or(|(_, newest)| newest <= host.store.tip(stream).position.index)
+        {
+            self.lead = Some((from, tip.position.index));
+        }
+    }
+
+    /// A node that has records which are not here.
+    pub fn take_lead(&mut self, host: &Host, stream: Stream) -> Option<NodeId> {
+        self.lead
+            .take()
+            .filter(|(_, newest)| *newest > host.store.tip(stream).position.index)
+            .map(|(node, _)| node)
+    }
+}
