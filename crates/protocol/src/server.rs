@@ -10,7 +10,7 @@ use sennit_wire::{
     Totals, Wire,
 };
 
-use crate::control::{Control, Health, Map, Member};
+use crate::control::{Control, Health, Map, Member, Note};
 use crate::host::{Asker, Host};
 use crate::lane::Replica;
 use crate::message::Message;
@@ -62,7 +62,8 @@ impl Server {
         let (origin, info) =
             cluster.nodes().find(|(_, info)| info.id == node).expect("the node is in the cluster");
         let info = info.clone();
-        let map = recovered.note.and_then(|note| Map::from_bytes(note).ok()).unwrap_or_default();
+        let Note { promised, map } =
+            recovered.note.and_then(|note| Note::from_bytes(note).ok()).unwrap_or_default();
         let host = Host {
             now: now.time,
             wall_ms: now.wall_ms,
@@ -82,7 +83,7 @@ impl Server {
         };
         let replica = |lane| Replica::new(lane, recovered.lanes.remove(&lane), &host);
         let mut server = Self {
-            control: Control::new(&host, info),
+            control: Control::new(&host, info, promised),
             replicas: host.layout.all_lanes().map(replica).collect(),
             host,
             copies: Copies::default(),

@@ -5,9 +5,12 @@
 //! that committed something, or be the last member of the old controller. So nothing that the old
 //! controller decided and anyone acted on is forgotten, and nothing more that it decides is followed.
 //!
-//! A promise is not on disk, so a node that restarts may follow the old controller again. Promises
-//! are therefore gathered until two rounds in a row are answered by the same runs. Between those
-//! rounds there was a moment when all had promised, and the later round tells all that came before.
+//! A promise is on disk before it is given. So whichever one disk survives, the next incarnation is
+//! higher than any that a client, another region or an old copy of a disk has heard of.
+//!
+//! A node that loses its disk may still follow the old controller again. Promises are therefore
+//! gathered until two rounds in a row are answered by the same runs. Between those rounds there was
+//! a moment when all had promised, and the later round tells all that came before.
 
 use std::collections::BTreeSet;
 
@@ -59,7 +62,8 @@ impl Control {
     }
 
     fn begin_round(&mut self, host: &mut Host, promised_before: BTreeSet<Member>, newest: Map) {
-        self.promise(self.promised.next(host.random.u16(..)));
+        let incarnation = self.promised.next(host.random.u16(..));
+        self.promise(host, incarnation);
         self.forming = Some(Forming { promised_by: BTreeSet::new(), promised_before, newest });
     }
 

@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use sennit_storage::Mark;
 use sennit_wire::{ControllerReport, Lane, NodeId, NodeInfo, Order, Position, Time, Wire};
 
 use self::consensus::{Consensus, RaftMessage};
@@ -79,10 +80,19 @@ pub(crate) struct LaneNews {
     pub laggards: Vec<NodeId>,
 }
 
+/// What a node keeps on its disk for the controller.
+#[derive(Default, Wire)]
+pub(crate) struct Note {
+    pub promised: Incarnation,
+    pub map: Map,
+}
+
 pub(crate) struct Control {
     info: NodeInfo,
     /// Maps of earlier incarnations are no longer followed.
     promised: Incarnation,
+    /// When that will be on disk.
+    promise_mark: Mark,
     leader: Option<(NodeId, Time)>,
     heartbeat_at: Time,
     roll: Roll,
@@ -94,11 +104,12 @@ pub(crate) struct Control {
 }
 
 impl Control {
-    pub fn new(host: &Host, info: NodeInfo) -> Self {
+    pub fn new(host: &Host, info: NodeInfo, promised: Incarnation) -> Self {
         let logged = host.layout.all_lanes().map(|lane| Incarnation::of(host.store.last(lane).generation));
         Self {
             info,
-            promised: logged.fold(host.map.version.incarnation, Incarnation::max),
+            promised: logged.fold(promised, Incarnation::max),
+            promise_mark: Mark::default(),
             leader: None,
             heartbeat_at: host.now,
             roll: Roll::new(host.now),
@@ -165,14 +176,17 @@ impl Control {
             ControlMessage::Raft(incarnation, message)
                 if incarnation >= self.promised && message.is_for(host.me.run) =>
             {
-                self.promise(incarnation);
+                self.promise(host, incarnation);
                 let join = || Consensus::join(host.me.run, host.tuning.failure_timeout);
                 self.consensus.get_or_insert_with(join).handle(from, *message);
             }
             ControlMessage::Form(incarnation) if incarnation >= self.promised => {
-                self.promise(incarnation);
-                let map = Box::new(Map::clone(&host.map));
-                send(host, from, ControlMessage::Promise(incarnation, host.me.run, map));
+                self.promise(host, incarnation);
+                // Otherwise it will be asked again.
+                if host.store.durable() >= self.promise_mark {
+                    let map = Box::new(Map::clone(&host.map));
+                    send(host, from, ControlMessage::Promise(incarnation, host.me.run, map));
+                }
             }
             ControlMessage::Promise(incarnation, run, map) => {
                 self.hear_promise(host, Member { node: from, run }, incarnation, *map)
@@ -181,9 +195,10 @@ impl Control {
         }
     }
 
-    fn promise(&mut self, incarnation: Incarnation) {
+    fn promise(&mut self, host: &mut Host, incarnation: Incarnation) {
         if incarnation > self.promised {
-            self.promised = incarnation;
+            host.store.set_note(Note { promised: incarnation, map: Map::clone(&host.map) }.to_bytes());
+            (self.promised, self.promise_mark) = (incarnation, host.store.written());
             (self.consensus, self.planner, self.leader, self.forming) = (None, None, None, None);
         }
     }
@@ -198,7 +213,7 @@ impl Control {
             host.outputs.push_back(Output::Meet(host.origin, heartbeat.info.clone()));
         }
         // A node that has promised can follow no older controller, so all must move on with it.
-        self.promise(heartbeat.promised);
+        self.promise(host, heartbeat.promised);
         let leads = self.consensus.as_ref().is_some_and(Consensus::is_leader);
         if heartbeat.version < host.map.version
             && (leads || heartbeat.orphan)
@@ -215,8 +230,8 @@ impl Control {
     /// The map goes into the store first, so it is on disk before any record written on its word.
     fn adopt(&mut self, host: &mut Host, map: Map) {
         if map.version > host.map.version && map.version.incarnation >= self.promised {
-            self.promise(map.version.incarnation);
-            host.store.set_note(map.to_bytes());
+            self.promise(host, map.version.incarnation);
+            host.store.set_note(Note { promised: self.promised, map: map.clone() }.to_bytes());
             if map.controllers != host.map.controllers {
                 self.hurry(host.now);
             }

@@ -24,7 +24,7 @@ fn a_head_that_was_sealed_by_a_generation_which_no_map_names_asks_to_be_replaced
     assert_eq!(replicas[0].news(host, true).laggards, [NodeId(0)]);
 }
 
-/// A promise is not on disk. So a node that restarts may act on the old controller's word again,
+/// A node that restarts without its disk has lost its promise. So it may act on the old controller's word again,
 /// and be the only one to remember it.
 #[test]
 fn a_new_controller_hears_again_from_a_node_that_restarted_after_its_promise() {
@@ -34,7 +34,7 @@ fn a_new_controller_hears_again_from_a_node_that_restarted_after_its_promise() {
     let (mut queue, mut promises, mut late) = (VecDeque::new(), 0, Map::default());
     place(&mut late, Lane(0), vec![member(1, 1)]);
     for _ in 0..50 {
-        queue.extend((0..3).map(|node| (node, Event::Wait(TICK))));
+        queue.extend((0..3).flat_map(|node| [(node, Event::Sync), (node, Event::Wait(TICK))]));
         while let Some((node, event)) = queue.pop_front() {
             for effect in nodes[usize::from(node)].step(event) {
                 let Effect::Send(to, message) = effect else { continue };
