@@ -232,7 +232,7 @@ fn serials_stay_inside_the_window() {
 }
 
 #[test]
-fn a_key_keeps_its_date_and_raises_no_clock() {
+fn a_keyed_append_follows_its_key_and_raises_no_other() {
     let mut script = Script::new(Tuning::default());
     let made = script.client.new_key();
     assert_eq!(made.to_string().parse(), Ok(made));
@@ -241,14 +241,15 @@ fn a_key_keeps_its_date_and_raises_no_clock() {
     let mut since = |key: AppendKey| {
         script.client.submit_atomic(Time(0), &script.session, &[Shard(0)], Some(&key), b"").unwrap();
         match script.sent(0).pop()? {
-            Append { body: Body::Atomic { key, .. }, after, .. } if after == stamp(8) => Some(key?.since),
+            Append { body: Body::Atomic { key, .. }, after, .. } => Some((key?.since, after)),
             other => panic!("{other:?}"),
         }
     };
     let altered = |to| made.to_string().replace("-0-1.5.", to).parse().unwrap();
-    assert_eq!(since(made), Some(stamp(5)));
-    assert_eq!(since(AppendKey::from_name("order-17")), Some(stamp(8)));
-    assert_eq!(since(altered("-0-999.5.")), Some(stamp(8)));
+    assert_eq!(since(made), Some((stamp(5), stamp(8))));
+    let ahead = "999.5.0.0".parse().unwrap();
+    assert_eq!(since(altered("-0-999.5.")), Some((ahead, ahead)), "the lane judges whether it is forged");
+    assert_eq!(since(AppendKey::from_name("order-17")), Some((stamp(8), stamp(8))));
     assert_eq!(since(altered("-1-1.5.")), None, "it is from another region");
 }
 

@@ -6,6 +6,9 @@ use std::str::FromStr;
 use ring::digest::{SHA256, digest};
 use sennit_wire::{Key, Malformed, Origin, Stamp};
 
+/// A key made from a name takes its date from each append as it is sent.
+pub const UNDATED: Stamp = Stamp::MAX;
+
 /// Appends with the same key and shards happen once, and all get the first one's stamp.
 ///
 /// A lane remembers only its most recent keys. One from [`Client::new_key`](crate::Client::new_key)
@@ -33,10 +36,9 @@ impl AppendKey {
         Self { hash, made: Some((origin, since)) }
     }
 
-    /// None if the key was made in another region. `since` is lowered to the append's `after` when
-    /// it is sent, which errs toward "too old", and dates a key that has no date.
+    /// None if the key was made in another region.
     pub(super) fn in_region(&self, local: Origin) -> Option<Key> {
-        let (origin, since) = self.made.unwrap_or((local, Stamp::MAX));
+        let (origin, since) = self.made.unwrap_or((local, UNDATED));
         (origin == local).then_some(Key { hash: self.hash, since })
     }
 }

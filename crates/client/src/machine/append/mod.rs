@@ -11,7 +11,7 @@ mod window;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{AppendId, Lane, Receipt, Refusal, ShardRanges, Stamp, Time, WriterId};
+use sennit_wire::{AppendId, Lane, Receipt, Refusal, Sequence, ShardRanges, Stamp, Time, WriterId};
 
 pub use self::key::AppendKey;
 pub use self::named::{NamedWriter, OpenWriter};
@@ -114,10 +114,22 @@ impl Appends {
         let Some(parcel) = pipe.window(id.sequence).settle(now, id.serial, outcome.is_ok(), view) else {
             return;
         };
+        // The lane has no record of this batch, so those behind it are waiting at a gap. A named
+        // writer's never closes. Another's does once they are sent again with this one settled.
+        let mut stranded = Vec::new();
+        match (receipt, id.sequence, id.writer.incarnation) {
+            (Receipt::TooOld, Sequence::Batches, 0) => pipe.batches.resend(now),
+            (Receipt::TooOld, Sequence::Batches, _) => {
+                stranded = pipe.batches.abandon_after(now, id.serial, view)
+            }
+            _ => {}
+        }
         if receipt == Receipt::Refused(Refusal::DiskFull) {
             self.room.lane(lane).disk_full_until = now + DISK_FULL_PAUSE;
         }
-        self.finish(id.writer, lane, parcel, outcome, view);
+        for parcel in [parcel].into_iter().chain(stranded) {
+            self.finish(id.writer, lane, parcel, outcome, view);
+        }
         self.stir(id.writer, lane);
     }
 

@@ -15,6 +15,7 @@ use sennit_wire::{
     Append, AppendId, Body, Lane, NodeId, Request, Sequence, Stamp, Time, WRITER_WINDOW, WriterId,
 };
 
+use super::key::UNDATED;
 use super::pending::Ticket;
 use crate::machine::view::{SHORT_WAIT, View};
 
@@ -102,13 +103,18 @@ impl Window {
         while self.has_serial()
             && let Some(mut parcel) = self.waiting.pop_front()
         {
+            let mut after = view.after;
             if let Body::Atomic { key: Some(key), .. } = &mut parcel.body {
-                key.since = key.since.min(view.after);
+                if key.since == UNDATED {
+                    key.since = after;
+                }
+                // Every attempt is stamped above the key's date, even from a client that is behind it.
+                after = after.max(key.since);
             }
             if self.sent.is_empty() {
                 self.resend_at = now + view.backoff(view.tuning.resend_after, 0);
             }
-            self.sent.push_back(Some(Sent { parcel, after: view.after }));
+            self.sent.push_back(Some(Sent { parcel, after }));
             self.in_flight += 1;
             self.send(self.sent.len() - 1, head, view);
         }
@@ -149,6 +155,12 @@ impl Window {
             }
         }
         Some(parcel)
+    }
+
+    /// Stops sending all that comes after `serial`, and returns those parcels.
+    pub fn abandon_after(&mut self, now: Time, serial: u64, view: &mut View) -> Vec<Parcel> {
+        let later = serial + 1..self.first + self.sent.len() as u64;
+        later.filter_map(|serial| self.settle(now, serial, false, view)).collect()
     }
 
     /// The oldest parcel if its time is up, and whether it was ever sent.
