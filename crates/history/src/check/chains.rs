@@ -104,8 +104,8 @@ impl Chains {
                 return Debt { chain, next: None, beyond: begun_since(place.opened) };
             }
             let beyond = match self.links.is_slot(last) && !self.is_on_stem[last as usize] {
-                // Nothing that began after an entry was known can come before it.
-                true => begun_since(ledger.first_known(ledger.slot(last).entry)),
+                // Nothing that began after an entry had its place can come before it.
+                true => begun_since(ledger.first_placed(last)),
                 false => Beyond::Rest,
             };
             Debt { chain, next: self.links.next(last), beyond }

@@ -39,7 +39,7 @@ fn check_nothing_was_passed_over(ledger: &Ledger, chains: &Chains, chain: &Chain
         return;
     }
     let newest_of = |piece: &[u32]| piece.iter().copied().max_by_key(|slot| begun(ledger, *slot));
-    let known = |slot: &u32| ledger.first_known(ledger.slot(*slot).entry);
+    let known = |slot: &u32| ledger.first_placed(*slot);
     // For each time, the newest slot of all the pieces that had begun by then.
     let pieces = chains.pieces(chain.rest()).filter(|piece| piece.len() > 1);
     let mut spans: Vec<(Time, u32)> =

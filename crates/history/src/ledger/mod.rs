@@ -68,6 +68,8 @@ pub(crate) struct Ledger {
     first_deliveries: Vec<Time>,
     pub repeats: FxHashMap<u32, Repeats>,
     pub writers: FxHashMap<u32, Writer>,
+    /// For each slot of an atomic entry, when a reader of that very shard first got it.
+    slot_deliveries: FxHashMap<u32, Time>,
     pub shards: Numbering<u32>,
     pub reader_ids: Numbering<u64>,
     pub readers: Vec<Reader>,
@@ -90,6 +92,7 @@ impl Ledger {
             first_deliveries: Vec::new(),
             repeats: FxHashMap::default(),
             writers: FxHashMap::default(),
+            slot_deliveries: FxHashMap::default(),
             shards: Numbering::default(),
             reader_ids: Numbering::default(),
             readers: Vec::new(),
@@ -196,6 +199,19 @@ impl Ledger {
     /// When the entry was first acknowledged or delivered anywhere.
     pub fn first_known(&self, entry: u32) -> Time {
         self.first_deliveries(entry).iter().fold(self.entry(entry).acknowledged, |first, at| first.min(*at))
+    }
+
+    /// When the entry was first known to be in this slot's shard, so that all later appends follow it.
+    /// An atomic entry may be delivered on one shard while another still holds a place for it.
+    pub fn first_placed(&self, slot: u32) -> Time {
+        let number = self.slot(slot).entry;
+        let entry = self.entry(number);
+        if entry.width == 1 {
+            return self.first_known(number);
+        }
+        let deliveries = (0..=Region::MAX).zip(self.first_deliveries(number));
+        let abroad = deliveries.filter(|(region, _)| *region != entry.origin).map(|(_, at)| at);
+        abroad.chain(self.slot_deliveries.get(&slot)).fold(entry.acknowledged, |first, at| first.min(*at))
     }
 
     pub fn shard_name(&self, shard: u32) -> u32 {

@@ -97,6 +97,14 @@ impl Ledger {
         let entry = self.mention(id, content, how, report);
         self.stamp(entry, stamp, how, report);
 
+        for slot in self.slots_of(entry) {
+            if content.shards.len() > 1
+                && self.readers[number as usize].shards.contains(&self.slot(slot).shard)
+            {
+                let first = self.slot_deliveries.entry(slot).or_insert(at);
+                *first = at.min(*first);
+            }
+        }
         let row = entry as usize * self.regions();
         let reader = &mut self.readers[number as usize];
         reader.deliveries.push(entry);

@@ -19,6 +19,18 @@ fn appends_in_flight_together_are_concurrent() {
 }
 
 #[test]
+fn a_delivery_on_one_shard_does_not_place_an_atomic_entry_on_another() {
+    let mut script = Script::new();
+    script.tail(EAST, &[1]).begin(1, EAST, &[0, 1]).follow(EAST, &[0], &[1]).append(2, EAST, &[1]);
+    for id in [2, 1] {
+        script.gets(&[id]);
+        let Event::Delivered { reader, .. } = script.last() else { unreachable!() };
+        *reader = 101;
+    }
+    script.passes();
+}
+
+#[test]
 fn real_time_does_not_order_different_shards() {
     let mut script = Script::new();
     script.append(1, EAST, &[0]).append(2, EAST, &[1]).replay(EAST, &[0, 1], &[2, 1]).passes();
