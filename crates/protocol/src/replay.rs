@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
-use sennit_wire::{Index, Lane, Links, Page, Read, ReadAnswer, ReadId, Response, Stream, Time, watermark};
+use sennit_wire::{Index, Lane, Page, Read, ReadAnswer, ReadId, Response, Stream, Time, watermark};
 
 use crate::ConnectionId;
 use crate::host::{Asker, Host};
@@ -151,7 +151,7 @@ impl Waiting {
     fn is_worth_sending(&self, host: &Host, page: &Page) -> bool {
         !page.chunks.is_empty()
             || !page.at_end
-            || page.trimmed_links != Links::default()
+            || page.trimmed_links.is_some()
             || watermark(page.through.clock, page.holds.iter().copied()) >= self.read.need
             || host.now - self.arrived >= PATIENCE
     }

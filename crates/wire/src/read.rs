@@ -81,8 +81,8 @@ pub struct Page {
     pub holds: Vec<Hold>,
     /// Each chunk is some whole runs, end to end, in no promised order.
     pub chunks: Vec<Bytes>,
-    /// If the seek fell among trimmed records, the links of the last of them. Otherwise empty.
-    pub trimmed_links: Links,
+    /// If the seek fell among trimmed records, the links of the last of them.
+    pub trimmed_links: Option<Links>,
     /// Whether the replica had nothing further.
     pub at_end: bool,
 }

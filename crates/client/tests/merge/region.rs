@@ -177,7 +177,7 @@ impl Region {
             if records[first..trimmed].iter().flat_map(Record::runs).any(is_lost) {
                 return Some(ReadAnswer::Trimmed(Box::new(last)));
             }
-            page.trimmed_links = last.links;
+            page.trimmed_links = Some(last.links);
         }
         let mut bytes = 0;
         while next < records.len() && (next == first.max(trimmed) || bytes < read.max_bytes as usize) {

@@ -57,9 +57,7 @@ impl Remote {
         let Answer::Page(page) = answer else { return };
         let mut found: Vec<_> = admissions_in(&page).collect();
         // What retention took is stood in for by the last of it, which links to no less.
-        if page.trimmed_links != Links::default() {
-            found.push(Admission { epoch: Epoch(0), links: page.trimmed_links });
-        }
+        found.extend(page.trimmed_links.map(|links| Admission { epoch: Epoch(0), links }));
         found.sort_by_key(|admission| admission.epoch);
         let first_unknown = Epoch(self.known_through.0 + 1);
         self.admissions
@@ -180,7 +178,7 @@ mod tests {
     #[test]
     fn admissions_that_were_trimmed_away_still_hold_an_epoch_back() {
         let (mut first, mut page) =
-            (remote(1, 3, &[]), Page { trimmed_links: links([0, 0, 6, 0]), ..Page::default() });
+            (remote(1, 3, &[]), Page { trimmed_links: Some(links([0, 0, 6, 0])), ..Page::default() });
         page.through.clock = Stamp::start_of(Epoch(10));
         first.take(Answer::Page(Box::new(page)));
         let remotes = [first, remote(2, 10, &[])];

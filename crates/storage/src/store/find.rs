@@ -123,7 +123,7 @@ impl Store {
             let log = self.log(query.stream);
             page.at_end = page.through.position.index >= log.tip.index();
             if query.seek.is_reached_by(&log.trim.through) {
-                page.trimmed_links = log.trim.through.links;
+                page.trimmed_links = Some(log.trim.through.links);
             }
         }
         answer

@@ -29,7 +29,7 @@ fn a_bookmark_is_refused_exactly_when_its_shard_lost_a_later_entry() {
     let trim = rig.store.trim(LOCAL).through;
     let lost = trim.position.index / 10 * 10;
     assert!(is_trimmed(&mut rig, LOCAL, 2, lost - 1) && !is_trimmed(&mut rig, LOCAL, 2, lost));
-    assert_eq!(rig.page(LOCAL, from(0), only(4), 1).trimmed_links, trim.links);
+    assert_eq!(rig.page(LOCAL, from(0), only(4), 1).trimmed_links, Some(trim.links));
     assert_eq!(rig.ask(LOCAL, from(trim.position.index), Want::Records { until: 300 }, 1), Answer::Trimmed);
     assert_eq!(rig.gaps(LOCAL), []);
 }

@@ -82,7 +82,7 @@ impl Admissions {
 
     pub fn decode(&mut self) -> Result<(), Malformed> {
         let Some(page) = self.undecoded.take() else { return Ok(()) };
-        let mut found = vec![Admission { epoch: None, links: page.trimmed_links }];
+        let mut found = vec![Admission { epoch: None, links: page.trimmed_links.unwrap_or_default() }];
         for run in page.chunks.iter().flat_map(|chunk| runs(chunk)) {
             let run = run?;
             for entry in run.entries().filter(|_| run.shard == Shard::ADMISSIONS) {

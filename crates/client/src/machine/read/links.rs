@@ -42,9 +42,7 @@ impl Errand for FindLinks {
             return None;
         };
         Some(match desk.take_read(cursor)? {
-            ReadAnswer::Page(page) if page.trimmed_links != Links::default() => {
-                Err(trimmed(desk, stamp.origin()))
-            }
+            ReadAnswer::Page(page) if page.trimmed_links.is_some() => Err(trimmed(desk, stamp.origin())),
             ReadAnswer::Page(page) if page.through.clock >= stamp => Ok(page.through.links),
             ReadAnswer::Page(_) => {
                 self.was_absent = true;

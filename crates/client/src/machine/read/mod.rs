@@ -188,7 +188,7 @@ impl Reader {
             None => return Ok(has_news),
             Some(ReadAnswer::Page(page)) => {
                 if self.is_seeking {
-                    skip_admitted(start, &page.trimmed_links);
+                    skip_admitted(start, &page.trimmed_links.unwrap_or_default());
                 }
                 keep_newer(newest, &page.through);
                 admissions.accept(*page);

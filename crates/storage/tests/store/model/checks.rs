@@ -103,7 +103,7 @@ impl World {
                 assert!(query.max_bytes > 0 || through <= first.max(trimmed + 1));
                 let holds = truth.get(through).into_iter().flat_map(|record| &record.header().holds);
                 assert!(page.holds.iter().eq(holds.filter(|hold| selection.contains(hold.shard))));
-                let links = if first <= trimmed { truth.summary(trimmed).links } else { Links::default() };
+                let links = (first <= trimmed).then(|| truth.summary(trimmed).links);
                 assert_eq!(page.trimmed_links, links);
 
                 let is_selected = |run: &Run| selection.contains(run.shard);
