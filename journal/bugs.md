@@ -25,3 +25,24 @@ What was wrong, how it was found, and how it was fixed.
   refused or shed.
 - **A reader fell ever further behind an overloaded region.** Each look ahead crossed every slow hold again. Found by
   profiling `sennit bench`. [The search now resumes where it stopped](05-the-client-merges.md).
+- **A heal could take over a second.** Records lost in a cut were pulled again only after an idle keep-alive and a
+  fixed 700 ms. Found by the simulator's check of promise 9. The wait now follows how much is outstanding, and records
+  that were given up for lost are still taken, so a wrong guess costs only a repeat.
+- **A relay with nothing to give was kept for a second.** A head tried its sources one by one, a timeout each, even after
+  the heal. Found by the same check. A head in doubt now asks them all at once what they have.
+- **A trimmed copy could not be read during a split.** A trim kept its last record's holds only if that was the tip, so
+  a region that adopted it had a tip without a watermark, and sent its readers elsewhere until the link healed. Found
+  by the simulator's check of promise 8. Retention now reads those holds before it deletes them.
+- **A controller could be formed under a lower incarnation than the last.** Promises were kept only in memory. After a
+  power cut with the founder's disk lost, clients ignored the new routes for ever, and an old copy of that disk could
+  have outranked the true map. Found by the simulator's liveness phase. A promise is now on disk before it is given.
+- **A keyed append could happen twice.** A client that was behind a key's date lowered the date for its own attempt, and
+  so had it stamped below. Once the lane forgot the key, a repeat with the true date looked new. Found by the simulator's
+  check that an append is committed once. Every attempt is now stamped above the key's date.
+- **Batches behind a "too old" one waited for their timeout.** That answer is in no record, so the lane still saw a gap.
+  Found by the simulator's check of promise 8. The client now resends them at once, or fails them for a named writer.
+- **A trimmed entry could be given false links.** A page said that its seek fell among trimmed records by naming their
+  links, which says nothing if they had none. Found by the simulator, which compares links with the true log. It is now
+  an `Option`.
+- **The checker saw a cycle that was none.** It took an atomic entry delivered on one shard to precede later appends on
+  all of its shards, which is promised only once it is acknowledged. Found by the simulator. It now goes shard by shard.

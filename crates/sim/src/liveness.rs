@@ -109,13 +109,16 @@ fn read_everything(world: &mut World, faults: &Faults) {
 
 fn demand_rest(world: &mut World, faults: &Faults, rest: Duration) {
     trace!("awaiting rest");
-    let written = |world: &World| world.nodes.iter().map(|node| node.written_bytes).collect::<Vec<_>>();
+    let nodes: Vec<_> = world.regions().into_iter().flat_map(|region| world.nodes_of(region)).collect();
+    let written =
+        |world: &World| nodes.iter().map(|node| world.node(*node).written_bytes).collect::<Vec<_>>();
     let (mut before, mut since, mut writer) = (written(world), world.now(), None);
     world.outwait(|world| {
         attend(world, faults);
         let now = written(world);
         if now != before {
-            writer = now.iter().zip(&before).position(|(now, before)| now != before);
+            writer =
+                now.iter().zip(&before).position(|(now, before)| now != before).map(|place| nodes[place]);
             (before, since) = (now, world.now());
         }
         match world.now() - since < rest {

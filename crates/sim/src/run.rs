@@ -10,10 +10,15 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit_history::Promise;
 
+use crate::check::flow::Flow;
 use crate::dice::{Dice, ms};
 use crate::faults::{Fault, Faults};
 use crate::workload::Workload;
 use crate::{MARKS, Shape, Transcript, World, liveness};
+
+/// How often the flow between regions is judged, and how many times more after the last heal.
+const LOOK_EVERY: Duration = ms(20);
+const HEALING_LOOKS: u32 = 55;
 
 /// What came of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,17 +68,29 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     }
     let mut workload = Workload::new(&mut world, random.fork(), length);
     let mut faults = Faults::new(&world, random.fork(), mix, length);
-    torment(&mut world, &mut workload, &mut faults, length);
+    let mut flow = Flow::default();
+    torment(&mut world, &mut workload, &mut faults, &mut flow, length);
     faults.heal(&mut world);
+    for _ in (0..HEALING_LOOKS).take_while(|_| is_gentle) {
+        flow.judge(&world);
+        world.run_for(LOOK_EVERY);
+    }
     liveness::demand(&mut world, &faults, ms(if random.one_in(16) { 5000 } else { 600 }));
 
     (tally.simulated, tally.steps, tally.faults) =
         (Duration::from_nanos(world.now().0), world.steps, faults.counts);
     tally.evidence = world.finish().evidence.iter().map(|it| ((it.promise, it.what), it.count)).collect();
+    tally.evidence.insert((Promise::Splits, "admissions awaited during a cut"), flow.waits_judged);
 }
 
-fn torment(world: &mut World, workload: &mut Workload, faults: &mut Faults, length: Duration) {
-    let end = world.now() + length;
+fn torment(
+    world: &mut World,
+    workload: &mut Workload,
+    faults: &mut Faults,
+    flow: &mut Flow,
+    length: Duration,
+) {
+    let (end, mut look_at) = (world.now() + length, world.now());
     while world.now() < end {
         world.step(end.min(workload.next_at()).min(faults.next_at()));
         while let Some(notice) = world.take_notice() {
@@ -83,8 +100,13 @@ fn torment(world: &mut World, workload: &mut Workload, faults: &mut Faults, leng
         if world.now() >= workload.next_at() {
             workload.act(world);
         }
-        if let Some(region) = faults.act(world) {
-            workload.stir(world, region);
+        if world.now() >= faults.next_at() {
+            faults.act(world).into_iter().for_each(|region| workload.stir(world, region));
+            look_at = world.now();
+        }
+        if world.now() >= look_at {
+            flow.judge(world);
+            look_at = world.now() + LOOK_EVERY;
         }
     }
 }

@@ -10,8 +10,9 @@ use crate::dice::{Dice, ms};
 use crate::{AppendId, Keepsake, Notice, SessionId, World, WriterId};
 
 const MAX_READERS: usize = 8;
+const FLOOD_ENTRY_BYTES: usize = 1 << 20;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Work {
     Append,
     Pipeline,
@@ -25,7 +26,10 @@ enum Work {
     KeepBookmark,
     ResumeBookmark,
     PassContext,
+    FindLinks,
     Abandon,
+    /// Enough large entries to fill a head's pipeline.
+    Flood,
 }
 
 pub struct Workload {
@@ -49,10 +53,19 @@ impl Workload {
         use Work::*;
         let mut mix = vec![Append];
         let optional = [Pipeline, Atomic, Atomic, Keyed, RepeatKey, OpenWriter, WriterAppends, WriterAppends];
-        for work in
-            optional.into_iter().chain([Tail, Replay, KeepBookmark, ResumeBookmark, PassContext, Abandon])
-        {
+        for work in optional.into_iter().chain([
+            Tail,
+            Replay,
+            KeepBookmark,
+            ResumeBookmark,
+            PassContext,
+            FindLinks,
+            Abandon,
+        ]) {
             mix.extend(std::iter::repeat_n(work, random.pick(&[0, 1, 1, 3])));
+        }
+        if random.one_in(60) {
+            mix.push(Flood);
         }
         let mut workload = Self {
             mix,
@@ -103,12 +116,19 @@ impl Workload {
 
     /// Gives a fault that is about to strike the region some work to interrupt.
     pub fn stir(&mut self, world: &mut World, region: Origin) {
-        let sessions: Vec<_> =
-            self.sessions.iter().copied().filter(|session| world.home_of(*session) == region).collect();
+        let sessions = self.sessions_in(world, region);
         for _ in 0..self.random.u8(..4).min(4 * sessions.len() as u8) {
             let (work, session) = (self.random.pick(&self.mix), self.random.pick(&sessions));
             self.work(world, work, session);
         }
+    }
+
+    /// Those that are awake.
+    fn sessions_in(&self, world: &World, region: Origin) -> Vec<SessionId> {
+        let is_here = |session: &SessionId| {
+            world.home_of(*session) == region && world.is_awake(world.client_of(*session))
+        };
+        self.sessions.iter().copied().filter(is_here).collect()
     }
 
     pub fn react(&mut self, world: &mut World, notice: Notice) {
@@ -191,6 +211,21 @@ impl Workload {
                 }
             }
             Work::PassContext => world.pass_context(session, self.random.pick(&self.sessions)),
+            Work::FindLinks => {
+                let delivered = self
+                    .random
+                    .choice(readers)
+                    .and_then(|reader| self.random.choice(&world.reading(reader).delivered).copied());
+                delivered.into_iter().for_each(|append| world.find_links(session, append));
+            }
+            Work::Flood => {
+                self.mix.retain(|work| *work != Work::Flood);
+                let shards = self.shards(world, 1);
+                for _ in 0..self.random.pick(&[3, 14]) {
+                    let session = self.random.choice(self.sessions_in(world, region)).unwrap_or(session);
+                    world.append_sized(session, &shards, FLOOD_ENTRY_BYTES);
+                }
+            }
             Work::Abandon => {
                 let own = readers.into_iter().find(|reader| world.reading(*reader).session == session);
                 own.into_iter().for_each(|reader| world.abandon(reader));

@@ -31,7 +31,7 @@ impl Admissions {
         self.links_at(region, Epoch(u64::MAX))
     }
 
-    fn links_at(&self, region: Origin, epoch: Epoch) -> Links {
+    pub fn links_at(&self, region: Origin, epoch: Epoch) -> Links {
         let newest = self.links.get(&region).and_then(|links| links.range(..=epoch).next_back());
         newest.map(|(_, links)| *links).unwrap_or_default()
     }

@@ -7,6 +7,7 @@
 //! entries      an append is committed once, above the watermark, before any client hears of it
 //! admissions   an epoch is admitted only when it is copied, and what it links to is admitted
 //! retention    nothing is trimmed that some region has yet to admit
+//! flow         entries find their way round a cut, and cross soon after a heal
 //! health       what a healed cluster must come to
 //! ```
 //!
@@ -16,6 +17,7 @@ mod admissions;
 mod commits;
 mod durability;
 mod entries;
+pub mod flow;
 pub mod health;
 mod retention;
 
@@ -50,7 +52,7 @@ struct Seen {
 }
 
 impl Checks {
-    pub fn new(Shape { cluster, tuning, .. }: &Shape) -> Self {
+    pub fn new(Shape { cluster, tuning, .. }: &Shape, nodes: usize) -> Self {
         let streams = cluster.regions.len() * cluster.layout().all_lanes().count();
         Self {
             commits: Commits::default(),
@@ -60,7 +62,7 @@ impl Checks {
             layout: cluster.layout(),
             origins: cluster.regions.len() as u8,
             living: cluster.origins().collect(),
-            seen: vec![vec![Seen::default(); streams]; cluster.nodes().count()],
+            seen: vec![vec![Seen::default(); streams]; nodes],
         }
     }
 

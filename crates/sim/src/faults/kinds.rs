@@ -30,6 +30,8 @@ pub enum Fault {
     RemoteStorm,
     /// Between two nodes, one way or both.
     LinkCut,
+    /// Some of a node's connections are held up, and then deliver all that they held.
+    Stall,
     /// Between some of a region's nodes and the rest, one way or both.
     Partition,
     ClientCut,
@@ -48,9 +50,11 @@ pub enum Fault {
     ClientPaused,
 
     Drain,
+    /// Other regions and clients are not told of it.
+    NodeAdded,
     /// The operator then forgets it.
     NodeDestroyed,
-    /// The operator then retires it.
+    /// The operator then retires it, and someone may make it anew under the same name.
     RegionDestroyed,
 }
 
@@ -60,7 +64,7 @@ const STOPS: &[Fault] =
     &[Crash, SilentCrash, PowerLoss, Blackout, DeathInJob, DeathWhileStarting, Pause, Leave];
 const DISKS: &[Fault] = &[BitFlip, FailedSync, FullDisk, SlowDisk, Wipe, Rollback, Massacre];
 const LINKS: &[Fault] =
-    &[LocalStorm, RemoteStorm, LinkCut, Partition, ClientCut, ConnectionReset, Split, PartialSplit];
+    &[LocalStorm, RemoteStorm, LinkCut, Stall, Partition, ClientCut, ConnectionReset, Split, PartialSplit];
 const OTHERS: &[Fault] = &[
     WallClockJump,
     ClockLeap,
@@ -68,6 +72,7 @@ const OTHERS: &[Fault] = &[
     ClientFrozen,
     ClientPaused,
     Drain,
+    NodeAdded,
     NodeDestroyed,
     RegionDestroyed,
 ];

@@ -96,7 +96,14 @@ impl Faults {
         match self.agenda.pop_due(world.now())? {
             Deed::Draw => return Some(self.draw(world)),
             Deed::Strike(fault, node) => self.strike(world, fault, node),
-            Deed::Backup => self.back_up(world),
+            Deed::Backup => {
+                for node in world.all_nodes() {
+                    if self.random.bool() {
+                        self.back_up(world, node);
+                    }
+                }
+                self.agenda.push(world.now() + self.random.up_to(2 * self.mean_gap), Deed::Backup);
+            }
             Deed::RepeatOrders => {
                 self.repeat_orders(world);
                 self.agenda.push(world.now() + REPEAT_ORDERS_EVERY, Deed::RepeatOrders);
@@ -147,13 +154,10 @@ impl Faults {
         self.agenda.push(world.now() + duration, deed);
     }
 
-    fn back_up(&mut self, world: &World) {
-        for node in world.all_nodes().filter(|node| !world.node(*node).has_failing_sync) {
-            if self.random.bool() {
-                self.backups.entry(node).or_default().push(world.disk(node).clone());
-            }
+    fn back_up(&mut self, world: &World, node: NodeId) {
+        if !world.node(node).has_failing_sync {
+            self.backups.entry(node).or_default().push(world.disk(node).clone());
         }
-        self.agenda.push(world.now() + self.random.up_to(2 * self.mean_gap), Deed::Backup);
     }
 
     pub fn repeat_orders(&self, world: &mut World) {

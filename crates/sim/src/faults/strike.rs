@@ -1,10 +1,12 @@
 //! How each fault is done, and what is set down to undo it.
 
+use sennit_protocol::Channel;
 use sennit_wire::{NodeId, Order, Origin};
 
 use super::model::Keepers;
 use super::{Deed, Fault, Faults};
 use crate::dice::{Dice, ms};
+use crate::world::Standing;
 use crate::{Death, Party, Scope, Weather, World};
 
 const DAY_MS: i64 = 24 * 60 * 60 * 1000;
@@ -12,7 +14,7 @@ const DAY_MS: i64 = 24 * 60 * 60 * 1000;
 impl Faults {
     /// Strikes the node, or its region, or one of the region's clients.
     pub(super) fn strike(&mut self, world: &mut World, fault: Fault, node: NodeId) {
-        if world.node(node).is_destroyed {
+        if world.node(node).standing != Standing::Member {
             return;
         }
         trace!("fault: {fault:?} at n{node}");
@@ -101,6 +103,19 @@ impl Faults {
                 let links = self.links(&[Party::Node(node)], &[Party::Node(other)]);
                 self.cut(world, links, false);
             }
+            Fault::Stall => {
+                let (duration, is_inbound) = (self.duration(world), self.random.bool());
+                let channels = [Channel::Control, Channel::Data, Channel::Bulk]
+                    .map(|channel| self.random.bool().then_some(channel));
+                for other in if self.random.bool() { neighbours } else { vec![self.random.pick(&neighbours)] }
+                {
+                    let (from, to) = if is_inbound { (other, node) } else { (node, other) };
+                    channels
+                        .into_iter()
+                        .flatten()
+                        .for_each(|channel| world.stall(from, to, channel, duration));
+                }
+            }
             Fault::Partition => {
                 let (mut inside, outside): (Vec<_>, Vec<_>) =
                     neighbours.into_iter().map(Party::Node).partition(|_| self.random.one_in(4));
@@ -139,6 +154,7 @@ impl Faults {
                 self.orders.push((region, Order::Drain(node)));
                 self.later(world, Deed::Enlist(node));
             }
+            Fault::NodeAdded => drop(world.add_node(region)?),
             Fault::NodeDestroyed => {
                 let has_enough = neighbours.len() >= world.shape.tuning.min_replicas.into();
                 Keepers::find(world, region, &self.flipped).spare(node).filter(|()| has_enough)?;
@@ -147,7 +163,15 @@ impl Faults {
             }
             Fault::RegionDestroyed => {
                 abroad.filter(|_| self.random.one_in(3))?;
+                // Only those who met the old region can tell it from a new one.
+                let is_known = world
+                    .regions()
+                    .into_iter()
+                    .all(|it| it == region || world.checks.admissions.admitted_by(it)[region].0 > 0);
                 world.destroy_region(region);
+                if is_known && self.random.bool() {
+                    world.impersonate(region);
+                }
                 self.orders
                     .extend(world.regions().into_iter().map(|survivor| (survivor, Order::Retire(region))));
             }
@@ -161,6 +185,8 @@ impl Faults {
     }
 
     fn replace_disk(&mut self, world: &mut World, node: NodeId, from_backup: bool) {
+        // The disk that is taken out may be put back some day.
+        self.back_up(world, node);
         match self.backups.get(&node).and_then(|backups| self.random.choice(backups)).filter(|_| from_backup)
         {
             Some(backup) => world.restore(node, backup),
@@ -196,7 +222,9 @@ impl Faults {
         trace!("cut: {links:?}");
         links.iter().for_each(|(from, to)| world.cut(*from, *to));
         self.splits += u32::from(is_split);
-        self.later(world, Deed::Mend { links, is_split });
+        // A split must be long for the way round it to be judged.
+        let duration = if is_split && self.random.one_in(4) { ms(4500) } else { self.duration(world) };
+        self.agenda.push(world.now() + duration, Deed::Mend { links, is_split });
     }
 
     fn split(&mut self, world: &mut World, region: Origin, abroad: Origin, is_partial: bool) {

@@ -7,7 +7,7 @@ use sennit_protocol::{ConnectionId, Input};
 use sennit_storage::MemoryDisk;
 use sennit_wire::{NodeId, Order, Origin, Principal, Request, Time};
 
-use super::{Event, Party, World};
+use super::{Event, Party, Standing, World};
 
 /// The size of a disk that has not been filled.
 const ROOMY_BYTES: u64 = 1 << 40;
@@ -87,7 +87,7 @@ impl World {
     /// Takes the machine away for good.
     pub fn destroy(&mut self, node: NodeId) {
         self.kill(node, Death::PowerLoss);
-        self.node_mut(node).is_destroyed = true;
+        self.node_mut(node).standing = Standing::Destroyed;
     }
 
     /// Destroys all of a region's machines and clients.
@@ -95,7 +95,19 @@ impl World {
         self.nodes_of(region).into_iter().for_each(|node| self.destroy(node));
         self.clients_of(region).into_iter().for_each(|client| self.kill_client(client));
         self.checks.note_destroyed(region);
+        self.troubled.insert(region);
         self.record(Mark::RegionDestroyed { region: region.0 });
+    }
+
+    /// Starts a destroyed region's machines on empty disks, as an operator might by mistake.
+    pub fn impersonate(&mut self, region: Origin) {
+        for node in self.all_nodes() {
+            if self.region_of(node) == region && self.node(node).standing == Standing::Destroyed {
+                self.wipe(node);
+                self.node_mut(node).standing = Standing::Impostor;
+                self.start(node);
+            }
+        }
     }
 
     /// Clone it for a backup.
@@ -162,11 +174,13 @@ impl World {
 
     /// Holds the region to the timed promises from now on.
     pub fn declare_calm(&mut self, region: Origin) {
+        self.troubled.remove(&region);
         self.record(Mark::NodeRecovered { region: region.0, node: "any".into() });
     }
 
     /// Excuses the region from the timed promises from now on.
     pub fn declare_troubled(&mut self, region: Origin) {
+        self.troubled.insert(region);
         self.record(Mark::NodeFault { region: region.0, node: "any".into(), what: "faults".into() });
     }
 
@@ -174,6 +188,10 @@ impl World {
     /// are whole.
     pub fn declare_split(&mut self, between: Option<[Origin; 2]>) {
         self.record(between.map_or(Mark::Healed, |between| Mark::Split { between: between.map(|it| it.0) }));
+    }
+
+    pub(crate) fn is_calm(&self) -> bool {
+        self.troubled.is_empty()
     }
 
     pub(crate) fn declare_settled(&mut self) {

@@ -10,7 +10,7 @@ mod node;
 mod operations;
 mod script;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ pub use self::client::ClientId;
 pub use self::harm::Death;
 use self::network::Network;
 pub use self::network::{Envelope, Fate, Message, Party, Scope, Weather};
-pub(crate) use self::node::Node;
+pub(crate) use self::node::{Node, Standing};
 use self::operations::Book;
 pub use self::operations::{AppendId, Keepsake, ReaderId, Reading, SessionId, WriterId};
 use crate::check::Checks;
@@ -62,6 +62,7 @@ pub struct World {
     network: Network,
     clients: Vec<Client>,
     book: Book,
+    troubled: BTreeSet<Origin>,
     notices: VecDeque<Notice>,
     scratch: Scratch,
 }
@@ -98,7 +99,10 @@ impl World {
         transcript::set_time(Time(0));
         let mut random = Rng::with_seed(seed);
         let cluster = Arc::new(shape.cluster.clone());
-        let nodes: Vec<_> = cluster.nodes().map(|(origin, _)| Node::new(origin, &mut random)).collect();
+        let members = cluster.nodes().map(|(origin, _)| (origin, Standing::Member));
+        let machines = members.chain(cluster.origins().map(|origin| (origin, Standing::Spare)));
+        let nodes: Vec<_> =
+            machines.map(|(origin, standing)| Node::new(origin, standing, &mut random)).collect();
         let regions = cluster.regions.iter().map(|region| &region.name);
         let mut world = Self {
             history: Checker::new(Header {
@@ -106,7 +110,7 @@ impl World {
                 bounds: BOUNDS,
                 ..Header::new(regions)
             }),
-            checks: Checks::new(&shape),
+            checks: Checks::new(&shape, nodes.len()),
             alarms: vec![Time::NEVER; nodes.len()],
             network: Network::new(nodes.len()),
             shape,
@@ -118,6 +122,7 @@ impl World {
             agenda: Agenda::default(),
             clients: Vec::new(),
             book: Book::default(),
+            troubled: BTreeSet::new(),
             notices: VecDeque::new(),
             scratch: Scratch::default(),
         };
@@ -134,14 +139,15 @@ impl World {
         &self.shape
     }
 
+    /// Every machine, with each region's spare.
     pub fn all_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.nodes.len() as u16).map(NodeId)
     }
 
-    /// The region's nodes, less any that were destroyed.
+    /// The region's nodes, with any that were added and without any that were destroyed.
     pub fn nodes_of(&self, region: Origin) -> Vec<NodeId> {
         self.all_nodes()
-            .filter(|node| self.region_of(*node) == region && !self.node(*node).is_destroyed)
+            .filter(|node| self.region_of(*node) == region && self.node(*node).standing == Standing::Member)
             .collect()
     }
 

@@ -88,8 +88,8 @@ pub(super) struct Network {
 
 #[derive(Clone, Default)]
 struct Link {
-    /// The latest arrival on the control channel, and on the data channel.
-    arrivals: [Time; 2],
+    /// For each channel, the time before which nothing more can arrive.
+    arrivals: [Time; 3],
     refuse_at: Time,
 }
 
@@ -114,6 +114,24 @@ impl World {
         if let Some(cuts @ 2..) = self.network.cuts.remove(&(from, to)) {
             self.network.cuts.insert((from, to), cuts - 1);
         }
+    }
+
+    /// Holds up one connection for so long, as TCP does while it retransmits.
+    pub fn stall(&mut self, from: NodeId, to: NodeId, channel: Channel, duration: Duration) {
+        trace!("stall: n{from} > n{to} {channel:?} for {duration:?}");
+        let until = self.now + duration;
+        let latest = &mut self.link(from, to).arrivals[channel as usize];
+        *latest = until.max(*latest);
+    }
+
+    /// The pairs of regions with any link cut between them, the lower first.
+    pub(crate) fn cuts_between_regions(&self) -> Vec<(Origin, Origin)> {
+        let pairs = self.network.cuts.keys().map(|(from, to)| (self.place_of(*from), self.place_of(*to)));
+        let mut pairs: Vec<_> =
+            pairs.filter(|(from, to)| from != to).map(|(from, to)| (from.min(to), from.max(to))).collect();
+        pairs.sort_unstable();
+        pairs.dedup();
+        pairs
     }
 
     pub fn mend_all(&mut self) {
@@ -155,12 +173,16 @@ impl World {
         self.take_held().into_iter().for_each(|envelope| self.deliver(envelope));
     }
 
-    fn scope(&self, from: Party, to: Party) -> Scope {
-        let region = |party| match party {
+    fn place_of(&self, party: Party) -> Origin {
+        match party {
             Party::Node(node) => self.region_of(node),
             Party::Client(client) => self.clients[client.0].region,
-        };
-        if region(from) == region(to) { Scope::Inside(region(from)) } else { Scope::BetweenRegions }
+        }
+    }
+
+    fn scope(&self, from: Party, to: Party) -> Scope {
+        let region = self.place_of(from);
+        if region == self.place_of(to) { Scope::Inside(region) } else { Scope::BetweenRegions }
     }
 
     pub(super) fn hop(&mut self, from: Party, to: Party) -> Duration {
@@ -175,7 +197,10 @@ impl World {
         let mut arrival = self.now + self.hop(from, to);
         if let Some(latest) = self.latest_arrival(&envelope) {
             arrival = arrival.max(*latest);
-            *latest = arrival;
+            // Bulk messages are spread over many connections, and so overtake each other.
+            if !matches!(&envelope.message, Message::Peer(message) if message.channel() == Channel::Bulk) {
+                *latest = arrival;
+            }
         }
         match fate {
             Fate::Deliver => {}
@@ -208,11 +233,9 @@ impl World {
     /// When the last message that this one must follow will arrive.
     fn latest_arrival(&mut self, envelope: &Envelope) -> Option<&mut Time> {
         match (envelope.from, envelope.to, &envelope.message) {
-            (Party::Node(from), Party::Node(to), Message::Peer(message)) => match message.channel() {
-                Channel::Control => Some(&mut self.link(from, to).arrivals[0]),
-                Channel::Data => Some(&mut self.link(from, to).arrivals[1]),
-                Channel::Bulk => None,
-            },
+            (Party::Node(from), Party::Node(to), Message::Peer(message)) => {
+                Some(&mut self.link(from, to).arrivals[message.channel() as usize])
+            }
             (Party::Client(client), Party::Node(node), _) => Some(&mut self.line(client, node).arrivals[0]),
             (Party::Node(node), Party::Client(client), _) => Some(&mut self.line(client, node).arrivals[1]),
             _ => None,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit_protocol::{Config, ConnectionId, Input, Now, Output, Server};
 use sennit_storage::{Identity, Job, MemoryDisk, Store};
-use sennit_wire::{NodeId, Origin, RunId, Time};
+use sennit_wire::{Cluster, NodeId, NodeInfo, Origin, RunId, Time};
 
 use super::{ClientId, Death, Message, Notice, Party, World};
 use crate::dice::{Dice, ms};
@@ -21,7 +21,7 @@ pub struct Node {
     pub process: Option<Process>,
     /// Nothing answers for the machine, so no one is told that its process is gone.
     pub is_silent: bool,
-    pub is_destroyed: bool,
+    pub standing: Standing,
     /// How much longer than usual each of its disk's jobs may take.
     pub disk_delay: Duration,
     /// How it is to die when its disk's [fuse](World::light_fuse) runs out.
@@ -33,24 +33,36 @@ pub struct Node {
     pub wall_lead_ms: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    Member,
+    /// It has yet to be added to its region.
+    Spare,
+    Destroyed,
+    /// It belongs to a region that was made anew under a destroyed one's name. No check watches it.
+    Impostor,
+}
+
 pub struct Process {
     pub server: Server,
     pub inbox: Vec<Input>,
     pub jobs: Vec<(u64, Job)>,
     pub connections: BTreeMap<ConnectionId, ClientId>,
+    /// The nodes whose addresses it knows.
+    pub met: Vec<NodeId>,
     pub paused_until: Time,
     /// A bit has flipped under it, so what it is writing may be built on damage.
     pub is_undermined: bool,
 }
 
 impl Node {
-    pub fn new(region: Origin, random: &mut Rng) -> Self {
+    pub fn new(region: Origin, standing: Standing, random: &mut Rng) -> Self {
         Self {
             region,
             disk: MemoryDisk::new(),
             process: None,
-            is_silent: false,
-            is_destroyed: false,
+            is_silent: true,
+            standing,
             disk_delay: Duration::ZERO,
             fuse: None,
             has_failing_sync: false,
@@ -77,11 +89,13 @@ impl World {
 
     /// Starts the node's process, unless it is running or was destroyed.
     pub fn start(&mut self, id: NodeId) {
-        if self.server(id).is_some() || self.node(id).is_destroyed {
+        if self.server(id).is_some()
+            || matches!(self.node(id).standing, Standing::Spare | Standing::Destroyed)
+        {
             return;
         }
         trace!("n{id} starts");
-        let identity = self.identity(id);
+        let (identity, cluster) = (self.identity(id), self.cluster_file(self.region_of(id)));
         let node = &mut self.nodes[usize::from(id.0)];
         // A monotonic clock begins anywhere, and a real one begins at zero with its process.
         node.clock_lead = self.random.up_to(ms(100_000));
@@ -97,19 +111,45 @@ impl World {
             Ok(opened) if !node.disk.is_dead() => opened,
             opened => return self.fall_over(id, &opened.err()),
         };
-        let config =
-            Config { cluster: self.shape.cluster.clone(), node: id, tuning: self.shape.tuning.clone() };
+        let met = cluster.nodes().map(|(_, listed)| listed.id).collect();
+        let config = Config { cluster, node: id, tuning: self.shape.tuning.clone() };
         node.process = Some(Process {
             server: Server::new(config, RunId(self.random.u64(1..)), store, recovered, now),
             inbox: Vec::new(),
             jobs: Vec::new(),
             connections: BTreeMap::new(),
+            met,
             paused_until: self.now,
             is_undermined: false,
         });
         self.alarms[usize::from(id.0)] = self.now;
         self.all_nodes().filter(|other| *other != id).for_each(|other| self.give(other, Input::PeerUp(id)));
         self.notify(Notice::Recovering(id));
+    }
+
+    /// Starts the region's spare machine, if it still has one. Only that region's cluster file gains
+    /// it, and its running nodes do not read the file again.
+    pub fn add_node(&mut self, region: Origin) -> Option<NodeId> {
+        let spare = self.spare_of(region);
+        (self.node(spare).standing == Standing::Spare).then(|| {
+            self.node_mut(spare).standing = Standing::Member;
+            self.start(spare);
+            spare
+        })
+    }
+
+    fn spare_of(&self, region: Origin) -> NodeId {
+        NodeId(self.cluster.nodes().count() as u16 + u16::from(region.0))
+    }
+
+    fn cluster_file(&self, region: Origin) -> Cluster {
+        let (mut cluster, id) = (self.shape.cluster.clone(), self.spare_of(region));
+        if self.node(id).standing != Standing::Spare {
+            let listed = &mut cluster.regions[usize::from(region.0)];
+            let name = format!("{}-spare", listed.name);
+            listed.nodes.push(NodeInfo { id, address: format!("{name}:1"), name, ..NodeInfo::default() });
+        }
+        cluster
     }
 
     /// The process has met a disk error, which must be one that was injected.
@@ -145,7 +185,9 @@ impl World {
         server.advance(now);
         self.alarms[usize::from(id.0)] =
             self.now + (server.wake_at() - now.time).max(Duration::from_micros(1));
-        self.checks.observe(id, node.region, server);
+        if node.standing == Standing::Member {
+            self.checks.observe(id, node.region, server);
+        }
         if transcript::take_stirred() {
             self.notify(Notice::Recovering(id));
         }
@@ -157,17 +199,19 @@ impl World {
     }
 
     fn carry_out(&mut self, id: NodeId, output: Output) {
+        let process = self.node_mut(id).process.as_mut().expect("the output has an owner");
         match output {
+            Output::Peer { to, .. } if !process.met.contains(&to) => trace!("n{id} has no address for n{to}"),
             Output::Peer { to, message } => {
                 self.send(Party::Node(id), Party::Node(to), Message::Peer(message))
             }
             Output::Response { to, response } => {
-                if let Some(&client) = self.node(id).process.as_ref().and_then(|it| it.connections.get(&to)) {
+                if let Some(&client) = process.connections.get(&to) {
                     self.send(Party::Node(id), Party::Client(client), Message::Response(to, response));
                 }
             }
             Output::Disk(job) => self.begin_job(id, job),
-            Output::Meet(..) => {}
+            Output::Meet(_, node) => process.met.push(node.id),
             Output::Left => {
                 self.crash(id);
                 self.notify(Notice::Exited(id));

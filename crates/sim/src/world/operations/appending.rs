@@ -1,6 +1,6 @@
 //! Appends of every kind: plain, atomic, keyed, and from named writers.
 
-use sennit::machine::{NamedWriter, OpenWriter};
+use sennit::machine::{NamedWriter, NoRoom, OpenWriter};
 use sennit::{AppendError, AppendKey, Refused};
 use sennit_history::{Event as Mark, Outcome};
 use sennit_wire::{Origin, Refusal, Shard, Stamp, checksum};
@@ -38,6 +38,13 @@ impl World {
     /// Begins an append to one shard, or an atomic one to several.
     pub fn append(&mut self, session: SessionId, shards: &[u32]) -> AppendId {
         let id = self.draft(session, shards);
+        self.attempt(id, session, None)
+    }
+
+    /// The same, with a payload of this size, which must be at least 8.
+    pub fn append_sized(&mut self, session: SessionId, shards: &[u32], bytes: usize) -> AppendId {
+        let id = self.draft(session, shards);
+        self.book.appends[id.0 as usize].data.resize(bytes, 1);
         self.attempt(id, session, None)
     }
 
@@ -118,6 +125,14 @@ impl World {
             (None, [shard], None) => machine.submit(now, seen, *shard, data),
             (None, ..) => machine.submit_atomic(now, seen, shards, key.as_ref(), data),
         };
+        let pending = match pending {
+            Ok(pending) => pending,
+            // Nothing was submitted, so the history hears nothing.
+            Err(NoRoom(lane)) => {
+                (*writer, *result) = (None, Some(Err(AppendError::Refused(Refused::NeverSent(lane)))));
+                return id;
+            }
+        };
         let begun = Mark::AppendBegun {
             id: id.0,
             session: session.0 as u64,
@@ -129,11 +144,7 @@ impl World {
             writer: *writer,
         };
         self.record(begun);
-        self.clients[client.0].appends.push((
-            id,
-            session,
-            pending.expect("no simulated client fills its buffers"),
-        ));
+        self.clients[client.0].appends.push((id, session, pending));
         self.rouse(client);
         id
     }

@@ -1,11 +1,12 @@
 //! What clients can be asked to do. Each operation is written into the history as it goes.
 
 mod appending;
+mod links;
 mod reading;
 
-use sennit::machine::{self, Follow, Mailbox, NamedWriter, OpenReader, OpenWriter, Running};
+use sennit::machine::{self, FindLinks, Follow, Mailbox, NamedWriter, OpenReader, OpenWriter, Running};
 use sennit_history::Event as Mark;
-use sennit_wire::{Context, Origin};
+use sennit_wire::{Context, Origin, Stamp};
 
 use self::appending::Append;
 pub use self::appending::{AppendId, WriterId};
@@ -31,6 +32,7 @@ pub(super) enum Errand {
     OpenWriter(WriterId, Box<Running<OpenWriter>>),
     OpenReader(ReaderId, Box<Running<OpenReader>>),
     Read(ReaderId, Box<machine::Reader>),
+    FindLinks(Stamp, Box<Running<FindLinks>>),
 }
 
 impl Errand {
@@ -40,6 +42,7 @@ impl Errand {
             Self::OpenWriter(_, running) => running.mailbox(),
             Self::OpenReader(_, running) => running.mailbox(),
             Self::Read(_, reader) => reader.mailbox(),
+            Self::FindLinks(_, running) => running.mailbox(),
         }
     }
 }
@@ -83,6 +86,7 @@ impl World {
             let append = client.appends.first().map(|(append, ..)| format!("{append:?}"));
             let mut errands = client.errands.iter().filter_map(|(_, errand)| match errand {
                 Errand::Follow(session, ..) => Some(format!("a context for {session:?}")),
+                Errand::FindLinks(stamp, _) => Some(format!("finding the links of {stamp}")),
                 Errand::OpenWriter(writer, _) => Some(format!("opening {writer:?}")),
                 Errand::OpenReader(reader, _) => Some(format!("opening {reader:?}")),
                 Errand::Read(reader, _) => (!self.reading(*reader).follows).then(|| format!("{reader:?}")),
@@ -116,6 +120,10 @@ impl World {
                     return self.poll_errand(client, Errand::Read(*id, Box::new(reader)));
                 }
                 Some(Err(error)) => self.end_reading(*id, Err(error)),
+            },
+            Errand::FindLinks(stamp, running) => match running.poll(machine, now) {
+                None => return Some(errand),
+                Some(answer) => self.judge_links(*stamp, answer),
             },
             Errand::Read(id, reader) => return self.poll_reader(client, *id, reader).then_some(errand),
         }

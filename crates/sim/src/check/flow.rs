@@ -1,0 +1,71 @@
+//! Promises 8 and 9, with a view of every link: while any path joins two regions, entries flow
+//! along it, and soon after a heal they flow again.
+//!
+//! A history can judge this only when an entry happens to be in flight at the right moment. This
+//! judges every entry, as long as no region is in trouble.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit_wire::{Epoch, Origin, Stream, Time};
+
+use crate::World;
+use crate::dice::ms;
+
+/// How long a region may go without admitting entries that wait for it, with every link whole.
+const HEAL_WITHIN: Duration = ms(1000);
+/// The same, with some link cut. It counts from the last change to the links.
+const RELAY_WITHIN: Duration = ms(2000);
+
+#[derive(Default)]
+pub struct Flow {
+    cuts: Vec<(Origin, Origin)>,
+    /// For each region and origin, what it has admitted, and since when it has been kept waiting.
+    waits: BTreeMap<(Origin, Origin), (Epoch, Time)>,
+    pub waits_judged: u64,
+}
+
+impl Flow {
+    /// To be called often, and after each change to the links.
+    pub fn judge(&mut self, world: &World) {
+        let cuts = world.cuts_between_regions();
+        if cuts != self.cuts || !world.is_calm() {
+            self.waits.clear();
+            return self.cuts = cuts;
+        }
+        let bound = if cuts.is_empty() { HEAL_WITHIN } else { RELAY_WITHIN };
+        for region in world.cluster.origins() {
+            for origin in self.joined_to(world, region).into_iter().filter(|origin| *origin != region) {
+                let lanes = world.cluster.layout().all_lanes();
+                let newest =
+                    lanes.map(|lane| world.checks.commits.tip(Stream { lane, origin }).newest_entry).max();
+                let admitted = world.checks.admissions.admitted_by(region)[origin];
+                let (known, since) = *self.waits.entry((region, origin)).or_insert((admitted, world.now()));
+                if admitted > known || newest <= Some(admitted) {
+                    self.waits_judged += u64::from(admitted > known && !cuts.is_empty());
+                    self.waits.remove(&(region, origin));
+                    continue;
+                }
+                assert!(
+                    world.now() - since <= bound,
+                    "entries did not flow: region {region} has had epoch {admitted} of region {origin} since {since:?}, \
+                     with these links cut: {cuts:?}"
+                );
+            }
+        }
+    }
+
+    /// The regions that whole links lead to.
+    fn joined_to(&self, world: &World, region: Origin) -> Vec<Origin> {
+        let is_whole = |one: Origin, other: Origin| !self.cuts.contains(&(one.min(other), one.max(other)));
+        let mut joined = vec![region];
+        while let Some(next) = world
+            .cluster
+            .origins()
+            .find(|next| !joined.contains(next) && joined.iter().any(|it| is_whole(*it, *next)))
+        {
+            joined.push(next);
+        }
+        joined
+    }
+}
