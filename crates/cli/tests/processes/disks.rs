@@ -96,11 +96,12 @@ async fn a_torn_tail_is_filled_in_again() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_disk_that_rotted_while_its_node_was_down_is_repaired() {
-    let rig = three_nodes().await;
+    // The whole log fits in the one segment that a node reads as it starts, so all damage is found.
+    let rig = Rig::one_region(|plan| plan.nodes = 3).await.loaded().await;
     rig.kill("east-1");
     rig.apply(Fault::Corrupt { node: "east-1".into(), bytes: 20, seed: 1 });
     rig.restart("east-1");
-    rig.finish().await;
+    finish_by_relying_on(rig, "east-1").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
