@@ -304,6 +304,7 @@ impl Rig {
             file.finish().unwrap();
             panic!("{report}");
         }
+        eprintln!("{report}");
         assert_eq!(self.recorder.take_errors(), BTreeMap::new(), "clients were given errors");
         for node in self.cluster.nodes() {
             let log = std::fs::read_to_string(&node.log).unwrap();
