@@ -4,6 +4,7 @@
 mod atomic;
 mod bad_input;
 mod control;
+mod model;
 mod process;
 mod region;
 mod requests;

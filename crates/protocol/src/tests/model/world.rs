@@ -1,0 +1,360 @@
+//! One state of the whole region, and what can happen next.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use sennit_storage::MemoryDisk;
+use sennit_wire::{Generation, Lane, NodeId, Receipt, Request, RunId, Wire};
+use smallvec::SmallVec;
+
+use super::memo::{Id, Memo, Outcome, Table};
+use super::{Bounds, Faults};
+use crate::control::{Map, Member, Placement};
+use crate::tests::process::{Event, announcement, cluster, member, place};
+use crate::tests::truth::{Truth, Verdict};
+
+/// Long enough for every step to be repeated, and then for a decider to give up.
+const TIMEOUTS: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(500)];
+
+/// How many short timeouts a healed region has in which to finish.
+const HEALING_ROUNDS: usize = 30;
+
+/// An event, and the node that it is for.
+type Pending = (u16, Id);
+
+/// A change of map: the map before, a lane, its new runs, and the generation that is confirmed first.
+type Placing = (Id, u16, SmallVec<[u64; 3]>, Generation);
+
+#[derive(Clone, Default, Hash)]
+pub struct World {
+    locals: SmallVec<[Id; 4]>,
+    /// What happens next if nothing goes wrong.
+    queue: SmallVec<[Pending; 16]>,
+    /// What may happen at any moment, or never. Sorted.
+    loose: SmallVec<[Pending; 16]>,
+    paused: Option<u16>,
+    map: Id,
+    truth: Id,
+    /// A bit for each node that has ever lost its disk.
+    lost: u8,
+    left: Faults,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    Whole,
+    /// As it was before the first append.
+    Old,
+    Empty,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Action {
+    Happen(Pending),
+    /// It may happen later, or be lost.
+    Delay(Pending),
+    /// It happens, and may happen again at any later moment.
+    Repeat(Pending),
+    Pause(u16),
+    Resume,
+    Restart(u16, Disk),
+    /// With `informed`, the controller first hears which generation has committed.
+    Place {
+        lane: u16,
+        roster: usize,
+        informed: bool,
+    },
+    Retry(Pending),
+    AskEnd {
+        node: u16,
+        lane: u16,
+    },
+    Timeout(Pending),
+}
+
+pub struct Model {
+    pub memo: Memo,
+    bounds: Bounds,
+    /// Each map, its announcement, and the nodes of every roster so far as bits.
+    maps: Table<(Map, Id, Vec<u8>)>,
+    placings: FxHashMap<Placing, Id>,
+    /// Each node's old disk, and its empty one.
+    disks: Vec<[Id; 2]>,
+    appends: Vec<Id>,
+    sync: Id,
+    timeouts: [Id; 2],
+}
+
+fn bits(nodes: &[u16]) -> u8 {
+    nodes.iter().map(|node| 1 << node).sum()
+}
+
+impl Model {
+    /// The first world has every lane open, and the appends on their way.
+    pub fn new(bounds: Bounds) -> (Self, World) {
+        let mut memo = Memo::new(cluster(bounds.nodes, bounds.lanes.len() as u16));
+        let (sync, timeouts) =
+            (memo.event(Event::Sync), TIMEOUTS.map(|timeout| memo.event(Event::Wait(timeout))));
+        let appends =
+            bounds.appends.iter().map(|it| memo.event(Event::Request(Request::Append(it.clone())))).collect();
+        let (mut world, mut truth, mut maps) =
+            (World { left: bounds.faults, ..World::default() }, Truth::default(), Table::default());
+        bounds.appends.iter().for_each(|append| truth.expect(append));
+        world.truth = memo.truths.id(truth.to_bytes(), truth);
+        world.map = maps.id((), (Map::default(), sync, Vec::new()));
+        let empty: Vec<_> =
+            (0..bounds.nodes).map(|node| memo.disk(NodeId(node), &MemoryDisk::new())).collect();
+        world.locals =
+            (0..).zip(&empty).map(|(node, disk)| memo.start(member(node, 0), *disk).local).collect();
+        let (placings, disks) = Default::default();
+        let mut model = Self { memo, bounds: bounds.clone(), maps, placings, disks, appends, sync, timeouts };
+        (0..).zip(&bounds.lanes).for_each(|(lane, nodes)| model.place(&mut world, lane, nodes, false));
+        model.drain(&mut world).unwrap();
+        model.disks = world
+            .locals
+            .iter()
+            .zip(empty)
+            .map(|(local, empty)| [model.memo.locals[*local].disk, empty])
+            .collect();
+        model.submit(&mut world);
+        model.tidy(&mut world);
+        (model, world)
+    }
+
+    fn next(world: &World) -> Option<Pending> {
+        world.queue.iter().copied().find(|(node, _)| world.paused != Some(*node))
+    }
+
+    /// Also says whether the world has come to rest, so that it is time to heal it.
+    pub fn actions(&mut self, world: &World) -> (Vec<Action>, bool) {
+        let (left, next) = (world.left, Self::next(world));
+        let mut ready: Vec<_> =
+            world.loose.iter().copied().filter(|(node, _)| world.paused != Some(*node)).collect();
+        ready.dedup();
+        ready.retain(|(node, event)| !self.memo.changes_nothing(world.locals[usize::from(*node)], *event));
+        let is_at_rest = if self.bounds.any_order { ready.is_empty() } else { next.is_none() };
+        let mut actions: Vec<_> = next.iter().chain(&ready).copied().map(Action::Happen).collect();
+        actions.extend(world.paused.map(|_| Action::Resume));
+        if left.in_all == 0 {
+            return (actions, is_at_rest);
+        }
+        actions.extend(next.filter(|_| left.delays > 0).map(Action::Delay));
+        let repeatable =
+            next.iter().chain(&ready).filter(|(_, event)| left.repeats > 0 && *event != self.sync);
+        actions.extend(repeatable.copied().map(Action::Repeat));
+        for (node, local) in (0..).zip(&world.locals).filter(|(node, _)| world.paused != Some(*node)) {
+            if left.pauses > 0 && world.paused.is_none() && next.is_some_and(|(to, _)| to == node) {
+                actions.push(Action::Pause(node));
+            }
+            if left.restarts > 0 {
+                // The promise is for a generation that keeps one member's disk.
+                let may_lose =
+                    self.maps[world.map].2.iter().all(|roster| roster & !(world.lost | 1 << node) != 0);
+                let disks =
+                    if may_lose { &[Disk::Whole, Disk::Old, Disk::Empty][..] } else { &[Disk::Whole] };
+                actions.extend(disks.iter().map(|disk| Action::Restart(node, *disk)));
+            }
+            let lanes = (0..).zip(&self.memo.locals[*local].lanes);
+            for lane in lanes.filter(|(_, (_, leads))| *leads).map(|(lane, _)| lane) {
+                let appends = self.bounds.appends.iter().zip(&self.appends);
+                let retries = appends.filter(|(append, _)| left.retries > 0 && append.lane.0 == lane);
+                actions.extend(retries.map(|(_, event)| Action::Retry((node, *event))));
+                actions.extend((left.ends > 0).then_some(Action::AskEnd { node, lane }));
+            }
+            let is_a_head = |placement: &Placement| placement.head().node.0 == node;
+            let leads = self.memo.locals[*local].lanes.iter().any(|(_, leads)| *leads);
+            if left.timeouts > 0 && (leads || self.maps[world.map].0.lanes.iter().any(is_a_head)) {
+                actions.extend(self.timeouts.map(|timeout| Action::Timeout((node, timeout))));
+            }
+        }
+        for lane in (0..self.bounds.lanes.len() as u16).filter(|_| left.generations > 0) {
+            for (roster, _) in
+                self.bounds.rosters.iter().enumerate().filter(|(_, nodes)| bits(nodes) & !world.lost != 0)
+            {
+                let is_news = self.maps[world.map].0.lanes[usize::from(lane)].active
+                    < self.memo.truths[world.truth].active(Lane(lane));
+                actions.push(Action::Place { lane, roster, informed: false });
+                actions.extend(is_news.then_some(Action::Place { lane, roster, informed: true }));
+            }
+        }
+        (actions, is_at_rest)
+    }
+
+    pub fn act(&mut self, world: &mut World, action: Action) -> Verdict {
+        world.left.spend(action);
+        match action {
+            Action::Happen(pending) | Action::Delay(pending) | Action::Repeat(pending) => {
+                let list =
+                    if Self::next(world) == Some(pending) { &mut world.queue } else { &mut world.loose };
+                list.remove(list.iter().position(|it| *it == pending).unwrap());
+                if !matches!(action, Action::Happen(_)) {
+                    world.loose.push(pending);
+                }
+                if !matches!(action, Action::Delay(_)) {
+                    self.happen(world, pending)?;
+                }
+            }
+            Action::Retry(pending) | Action::Timeout(pending) => self.happen(world, pending)?,
+            Action::Pause(node) => world.paused = Some(node),
+            Action::Resume => world.paused = None,
+            Action::Restart(node, disk) => {
+                let (local, [old, empty]) =
+                    (&self.memo.locals[world.locals[usize::from(node)]], self.disks[usize::from(node)]);
+                let me = Member { run: RunId(local.me.run.0 + 1), ..local.me };
+                world.lost |= u8::from(disk != Disk::Whole) << node;
+                [&mut world.queue, &mut world.loose]
+                    .into_iter()
+                    .for_each(|list| list.retain(|it| *it != (node, self.sync)));
+                let outcome = self.memo.start(me, [local.disk, old, empty][disk as usize]);
+                self.follow(world, node, &outcome)?;
+            }
+            Action::Place { lane, roster, informed } => {
+                self.place(world, lane, &self.bounds.rosters[roster].clone(), informed)
+            }
+            Action::AskEnd { node, lane } => {
+                let request =
+                    self.memo.event(Event::Request(self.memo.truths[world.truth].ask_end(Lane(lane))));
+                self.happen(world, (node, request))?;
+            }
+        }
+        self.tidy(world);
+        Ok(())
+    }
+
+    /// Makes worlds that differ in nothing that matters look alike.
+    fn tidy(&mut self, world: &mut World) {
+        if self.bounds.any_order {
+            world.loose.append(&mut world.queue);
+        }
+        if world.left.restarts == 0 {
+            world
+                .loose
+                .retain(|(node, event)| !self.memo.is_obsolete(world.locals[usize::from(*node)], *event));
+        }
+        world.loose.sort_unstable();
+    }
+
+    fn happen(&mut self, world: &mut World, (node, event): Pending) -> Verdict {
+        let outcome = self.memo.step(world.locals[usize::from(node)], event);
+        self.follow(world, node, &outcome)
+    }
+
+    fn follow(&mut self, world: &mut World, node: u16, outcome: &Outcome) -> Verdict {
+        world.locals[usize::from(node)] = outcome.local;
+        world.queue.extend_from_slice(&outcome.sends);
+        let sync = (node, self.sync);
+        if self.memo.locals[outcome.local].has_jobs
+            && !world.queue.contains(&sync)
+            && !world.loose.contains(&sync)
+        {
+            world.queue.push(sync);
+        }
+        outcome
+            .facts
+            .iter()
+            .try_for_each(|fact| self.memo.observe(world.truth, *fact).map(|truth| world.truth = truth))
+    }
+
+    fn place(&mut self, world: &mut World, lane: u16, nodes: &[u16], informed: bool) {
+        let members = nodes.iter().map(|node| self.memo.locals[world.locals[usize::from(*node)]].me);
+        let active = if informed { self.memo.truths[world.truth].active(Lane(lane)) } else { Generation(0) };
+        let (key, members) =
+            ((world.map, lane, members.clone().map(|it| it.run.0).collect(), active), members.collect());
+        world.map = *self.placings.entry(key).or_insert_with(|| {
+            let (mut map, _, mut rosters) = self.maps[world.map].clone();
+            map.lanes.iter_mut().skip(lane.into()).take(1).for_each(|placement| placement.confirm(active));
+            place(&mut map, Lane(lane), members);
+            rosters.push(bits(nodes));
+            let event = self.memo.event(announcement(&map));
+            self.maps.id((map.to_bytes(), rosters.clone()), (map, event, rosters))
+        });
+        // With one lane, the others could take the map only as a seal, which the new head sends anyway.
+        world.queue.extend(nodes.iter().map(|node| (*node, self.maps[world.map].1)));
+        let others =
+            (0..self.bounds.nodes).filter(|node| !nodes.contains(node) && self.bounds.lanes.len() > 1);
+        world.queue.extend(others.map(|node| (node, self.maps[world.map].1)));
+    }
+
+    fn submit(&mut self, world: &mut World) {
+        for (append, event) in self.bounds.appends.iter().zip(&self.appends) {
+            world
+                .queue
+                .push((self.maps[world.map].0.lanes[usize::from(append.lane.0)].head().node.0, *event));
+        }
+    }
+
+    fn drain(&mut self, world: &mut World) -> Verdict {
+        while !world.queue.is_empty() {
+            let pending = world.queue.remove(0);
+            self.happen(world, pending)?;
+        }
+        Ok(())
+    }
+
+    /// The world with all that was on its way lost, and no more faults to come.
+    pub fn calmed(world: &World) -> World {
+        World { locals: world.locals.clone(), map: world.map, truth: world.truth, ..World::default() }
+    }
+
+    /// Replaces restarted members and lets time pass. All that was begun must end with no help from
+    /// a client, and then every retry must be acknowledged.
+    pub fn heal(&mut self, mut world: World) -> Verdict {
+        for (lane, placement) in (0..).zip(self.maps[world.map].0.lanes.clone()) {
+            let is_running = |it: &Member| self.memo.locals[world.locals[usize::from(it.node.0)]].me == *it;
+            if !placement.roster.members.iter().all(is_running) {
+                self.place(
+                    &mut world,
+                    lane,
+                    &placement.nodes().map(|node| node.0).collect::<Vec<_>>(),
+                    false,
+                );
+            }
+        }
+        world.queue.extend(
+            (0..self.bounds.nodes).flat_map(|node| [(node, self.maps[world.map].1), (node, self.sync)]),
+        );
+        self.await_that(&mut world, |model, world| {
+            let (truth, mut lanes) =
+                (&model.memo.truths[world.truth], (0..).zip(&model.maps[world.map].0.lanes));
+            let closed = lanes.find(|(lane, placement)| truth.active(Lane(*lane)) != placement.generation());
+            closed.map_or_else(|| truth.check_settled(), |(lane, _)| Err(format!("lane {lane} never opened")))
+        })?;
+        self.submit(&mut world);
+        self.await_that(&mut world, |model, world| {
+            let truth = &model.memo.truths[world.truth];
+            let unanswered = model
+                .bounds
+                .appends
+                .iter()
+                .find(|it| !matches!(truth.receipt(it.id), Some(Receipt::Stamped(_))));
+            unanswered.map_or_else(
+                || truth.check_settled(),
+                |it| Err(format!("{:?} was never acknowledged", it.id)),
+            )
+        })
+    }
+
+    fn await_that(&mut self, world: &mut World, check: impl Fn(&Self, &World) -> Verdict) -> Verdict {
+        for _ in 0..HEALING_ROUNDS {
+            self.drain(world)?;
+            if check(self, world).is_ok() {
+                break;
+            }
+            world.queue.extend((0..self.bounds.nodes).map(|node| (node, self.timeouts[0])));
+        }
+        check(self, world)
+    }
+
+    pub fn describe(&self, action: Action) -> String {
+        let event = |(node, event): Pending| {
+            format!("node {node}: {:.200}", format!("{:?}", self.memo.events[event]))
+        };
+        match action {
+            Action::Happen(pending) | Action::Retry(pending) | Action::Timeout(pending) => event(pending),
+            Action::Delay(pending) => format!("DELAY {}", event(pending)),
+            Action::Repeat(pending) => format!("REPEAT {}", event(pending)),
+            Action::Place { roster, .. } => format!("{action:?}: nodes {:?}", self.bounds.rosters[roster]),
+            _ => format!("{action:?}"),
+        }
+    }
+}
