@@ -176,7 +176,7 @@ impl Writers {
             Sequence::Batches => &mut writer.batches,
             Sequence::Atomics => &mut writer.atomics,
         };
-        receipts.keep(id.serial, id.serial - settlement.lead, settlement.receipt());
+        receipts.keep(id.serial, id.serial.saturating_sub(settlement.lead), settlement.receipt());
         forget_oldest(&mut self.writers, |writer| writer.newest, remembered, &mut self.writers_forgotten);
         self.settlements = self.settlements.wrapping_add(1);
         if self.settlements.is_multiple_of(MAX_RECEIPTS as u64 / 4) {

@@ -172,7 +172,7 @@ impl Cursor {
             true if self.is_in_the_way() => self.need,
             true => Stamp::MAX,
         };
-        let from = self.last_index() + 1;
+        let from = self.last_index().saturating_add(1);
         let seek = Seek { from, after: self.watermark, ..Seek::default() };
         let max_bytes = (self.limit_bytes / 2).clamp(1, u32::MAX as usize) as u32;
         let (stream, selection) = (self.stream, self.selection.clone());
