@@ -25,5 +25,7 @@ mod security;
 pub use config::{LogFormat, NodeConfig, StorageConfig, TlsConfig};
 pub use error::NodeError;
 pub use node::Node;
+#[doc(hidden)]
+pub use peer::{Opening, parcel::Packer, parcel::Parcel};
 pub use process::run;
 pub use security::tokens::{TokenEntry, TokensFile};

@@ -31,6 +31,8 @@ mod message;
 mod replay;
 mod server;
 mod shipping;
+#[doc(hidden)]
+pub mod stored;
 #[cfg(test)]
 mod tests;
 

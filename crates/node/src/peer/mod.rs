@@ -11,7 +11,7 @@ mod dial;
 pub mod directory;
 pub mod inbound;
 pub mod link;
-mod parcel;
+pub mod parcel;
 
 use std::time::Duration;
 

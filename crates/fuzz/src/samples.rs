@@ -1,0 +1,139 @@
+//! True bytes of every kind, taken from a running cluster.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use sennit_node::{NodeConfig, Packer};
+use sennit_protocol::PeerMessage;
+use sennit_storage::MemoryDisk;
+use sennit_wire::frame::Framer;
+use sennit_wire::{
+    Append, Body, Caller, Grants, Greeting, Hello, NodeId, Order, PROTOCOL_VERSION, Rejection, Request,
+    Response, Token, Wire,
+};
+
+use crate::cluster::{self, Rig, Tap};
+
+const HISTORY: &str = r#"{"header":{"regions":["east","far"],"bounds":{"dead_client_ms":2,"local_wait_ms":1,"relay_ms":1,"heal_ms":1}}}
+{"at":10,"event":{"writer_opened":{"region":0,"writer":{"name":1,"incarnation":1}}}}
+{"at":11,"event":{"append_begun":{"id":1,"session":1,"client":1,"region":0,"shards":[3,4],"digest":9,"writer":{"name":1,"incarnation":1}}}}
+{"at":12,"event":{"append_ended":{"id":1,"session":1,"outcome":{"acknowledged":"29"}}}}
+{"at":13,"event":{"context_exported":{"session":1,"context":1}}}
+{"at":14,"event":{"split":{"between":[0,1]}}}
+{"at":15,"event":"healed"}
+{"at":16,"event":{"context_imported":{"session":2,"context":1}}}
+{"at":17,"event":{"append_begun":{"id":2,"session":2,"client":2,"region":1,"shards":[3],"digest":8}}}
+{"at":18,"event":{"client_died":{"client":2}}}
+{"at":19,"event":"settled"}
+{"at":20,"event":{"read_begun":{"reader":1,"session":3,"client":3,"region":1,"shards":[3,4],"start":"oldest","until":"end"}}}
+{"at":21,"event":{"delivered":{"reader":1,"id":1,"digest":9,"origin":0,"shards":[3,4],"stamp":"29"}}}
+{"at":22,"event":{"read_begun":{"reader":2,"client":3,"region":0,"shards":[3,4],"start":{"bookmark":{"reader":1,"deliveries":1}},"until":"forever"}}}
+{"at":23,"event":{"delivered":{"reader":2,"id":2,"digest":8,"origin":1,"shards":[3],"stamp":"31"}}}
+{"at":24,"event":{"read_ended":{"reader":1,"ending":"reached_end"}}}
+"#;
+
+/// For each kind, a few samples of each shape, so that rare messages count as much as common ones.
+#[derive(Default)]
+pub struct Samples {
+    kinds: BTreeMap<&'static str, Vec<Bytes>>,
+    shapes: BTreeMap<(&'static str, String), usize>,
+    pub(crate) disk: MemoryDisk,
+}
+
+impl Samples {
+    pub fn gather() -> Self {
+        let mut samples = Self::default();
+        let mut rig = Rig::start(0, &mut samples);
+        for _ in 0..150 {
+            rig.round(&mut samples);
+            for reader in rig.users.iter().flat_map(|user| &user.readers) {
+                samples.value("bookmark", &reader.bookmark());
+            }
+        }
+        samples.disk = rig.nodes[0].1.clone();
+        let (_, recovered) = cluster::open(0, &samples.disk.clone()).expect("the disk is whole");
+        samples.kinds.insert("map", recovered.note.into_iter().collect());
+        for lane in recovered.lanes.values() {
+            lane.state.iter().for_each(|state| samples.add("state", state.clone()));
+            for record in &lane.records {
+                samples.add("record", record.bytes().clone());
+                samples.add("changes", record.changes());
+                samples.add("runs", record.bytes().slice(record.runs_at()..));
+            }
+        }
+        samples.add_greetings_and_texts(&mut rig);
+        samples
+    }
+
+    fn add_greetings_and_texts(&mut self, rig: &mut Rig) {
+        let (cluster, user) = (cluster::file(), &mut rig.users[0]);
+        let token = Token { grants: Grants::everything(), secret: Bytes::from_static(&[7; 16]) };
+        for caller in [Caller::Node(NodeId(1)), Caller::Client { token: Some(token.to_string()) }] {
+            let (version, layout) = (PROTOCOL_VERSION, cluster.layout());
+            self.value(
+                "greeting",
+                &Hello { version, cluster: cluster.id, layout, callee: NodeId(0), caller },
+            );
+        }
+        self.value("greeting", &Greeting::Rejected(Rejection::Version(2)));
+        self.add("greeting", vec![1, 9, 9]);
+        self.value("request", &Request::Order { id: 1, order: Order::Drain(NodeId(1)) });
+        self.value("context", &user.session.context());
+        self.value("token", &token);
+        for text in [
+            token.to_string(),
+            user.client.after().to_string(),
+            user.client.new_key().to_string(),
+            "3,7,10-19".into(),
+        ] {
+            self.add("word", text);
+        }
+        self.add("file", cluster.to_toml());
+        self.add("file", NodeConfig::new("east-1", "cluster.toml", "data").to_toml());
+        self.add("file", "name = 'a'\ncluster = 'b'\ndata = 'c'\n[storage]\nretain_age = '7d'\nretain_bytes = '100GiB'\n[tuning]\nepoch = '10ms'\n");
+        self.add("history", HISTORY);
+        let (mut framer, messages) = (Framer::default(), self.kinds["peer"].clone());
+        for message in messages.into_iter().filter_map(|bytes| PeerMessage::from_bytes(bytes).ok()) {
+            self.add("parcel", Packer::default().pack(vec![message.clone(); 20]).to_bytes());
+            (0..2).for_each(|_| _ = framer.push(&message));
+            self.add("frame", framer.drain().collect::<Vec<_>>().concat());
+        }
+    }
+
+    fn add(&mut self, kind: &'static str, bytes: impl Into<Bytes>) {
+        self.kinds.entry(kind).or_default().push(bytes.into());
+    }
+
+    /// A value's shape is the first few names in its description.
+    fn value(&mut self, kind: &'static str, value: &(impl Wire + std::fmt::Debug)) {
+        let shape = format!("{value:?}").chars().filter(char::is_ascii_uppercase).take(12).collect();
+        let count = self.shapes.entry((kind, shape)).or_default();
+        *count += 1;
+        if count.is_power_of_two() {
+            self.add(kind, value.to_bytes());
+        }
+    }
+
+    pub(crate) fn pick(&self, kind: &str, random: &mut Rng) -> &Bytes {
+        random.choice(&self.kinds[kind]).expect("there are samples of every kind")
+    }
+}
+
+impl Tap for Samples {
+    fn peer(&mut self, message: &PeerMessage) {
+        self.value("peer", message);
+    }
+
+    fn request(&mut self, _: NodeId, request: &Request) {
+        self.value("request", request);
+        if let Request::Append(Append { body: Body::Batch(batch), .. }) = request {
+            self.add("batch", batch.repeat(3));
+        }
+    }
+
+    fn response(&mut self, response: Response) -> Option<Response> {
+        self.value("response", &response);
+        Some(response)
+    }
+}

@@ -1,0 +1,29 @@
+//! A way in for the fuzzer, to the decoders of what a server keeps inside records and checkpoints.
+//! Each function decodes, uses what it got, and returns whether the bytes were well formed.
+
+use std::hint::black_box;
+
+use bytes::Bytes;
+use sennit_wire::{Cluster, Decoder, Wire};
+
+use crate::Tuning;
+use crate::control::Note;
+use crate::lane::{Change, State};
+
+pub fn state(bytes: &Bytes) -> bool {
+    State::from_bytes(bytes.clone()).map(|state| black_box((state.holds().count(), state.to_bytes()))).is_ok()
+}
+
+pub fn changes(bytes: &Bytes) -> bool {
+    let (mut state, mut input) = (State::default(), Decoder::new(bytes.clone()));
+    let tuning = Tuning { remembered: 2, ..Tuning::default() };
+    while input.remaining() > 0 {
+        let Ok(change) = Change::decode(&mut input) else { return false };
+        state.apply(change, &tuning);
+    }
+    true
+}
+
+pub fn map(bytes: &Bytes, cluster: &Cluster) -> bool {
+    Note::from_bytes(bytes.clone()).map(|note| black_box(note.map.routes(cluster))).is_ok()
+}
