@@ -46,3 +46,5 @@ What was wrong, how it was found, and how it was fixed.
   an `Option`.
 - **The checker saw a cycle that was none.** It took an atomic entry delivered on one shard to precede later appends on
   all of its shards, which is promised only once it is acknowledged. Found by the simulator. It now goes shard by shard.
+- **A region made anew did not know that the old one was retired,** so its retention would have waited for ever. Found
+  in `status` after running the recipe for a lost region. The recipe now ends by retiring the old region again.
