@@ -115,7 +115,8 @@ fn responses(samples: &mut Samples) {
     );
 
     let chunks = vec![record().bytes().slice(record().runs_at()..)];
-    let page = Page { through: summary(), holds: holds(), chunks, trimmed_links: links(1), at_end: true };
+    let page =
+        Page { through: summary(), holds: holds(), chunks, trimmed_links: Some(links(1)), at_end: true };
     let trimmed = ReadAnswer::Trimmed(summary().into());
     let answers = [ReadAnswer::Page(page.into()), trimmed, ReadAnswer::Elsewhere, ReadAnswer::Forbidden];
     samples.frames("read", answers.map(|answer| Response::Read { id: READ, answer }));
