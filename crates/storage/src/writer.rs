@@ -14,6 +14,8 @@ use crate::tail::Placed;
 /// A batch is closed at this size, so that a backlog becomes durable in steps.
 const FULL_BATCH_BYTES: u64 = 8 << 20;
 
+const SMALL_BATCH_BYTES: u64 = 12 << 10;
+
 /// A place in the order of writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Mark(u64);
@@ -34,6 +36,8 @@ pub struct Batch {
     /// How many of the bodies belong to the checkpoint.
     pub checkpoint_items: usize,
     pub mark: Mark,
+    /// How many zeros to write after its last block.
+    pub clear_bytes: u64,
 }
 
 #[derive(Debug, Default)]
@@ -47,6 +51,10 @@ pub struct Writer {
     waiting: VecDeque<Batch>,
     /// Whether the last waiting batch takes more items.
     gathering: bool,
+    /// The segment and offset that writes have reached, zeros included.
+    cleared: (u64, u64),
+    /// The size of all the items so far.
+    pub item_bytes: u64,
     pub written: Mark,
     pub durable: Mark,
     /// The segment and offset that `durable` has reached.
@@ -98,11 +106,20 @@ impl Writer {
         if !self.gathering {
             let offset = self.segment_bytes();
             let (bodies, mark) = (Vec::new(), self.written);
-            self.waiting.push_back(Batch { segment, offset, end: offset, bodies, checkpoint_items: 0, mark });
+            self.waiting.push_back(Batch {
+                segment,
+                offset,
+                end: offset,
+                bodies,
+                checkpoint_items: 0,
+                mark,
+                clear_bytes: 0,
+            });
         }
         let batch = self.waiting.back_mut().expect("a batch is being gathered");
         let spot = Spot { offset: batch.end, body_bytes: length.try_into().expect("an item is under 4 GiB") };
         self.written.0 += 1;
+        self.item_bytes += length as u64;
         self.segment_items += 1;
         self.end = spot.end();
         self.unsynced_bytes += spot.end() - spot.offset;
@@ -114,11 +131,20 @@ impl Writer {
     }
 
     /// The next batch, unless one is in flight.
-    pub fn cut(&mut self) -> Option<Batch> {
+    ///
+    /// A small batch that would grow the file clears some bytes beyond itself. The next few then
+    /// overwrite those, and their syncs take half as long.
+    pub fn cut(&mut self, clear_bytes: u64) -> Option<Batch> {
         if self.in_flight {
             return None;
         }
-        let batch = self.waiting.pop_front()?;
+        let mut batch = self.waiting.pop_front()?;
+        let is_due =
+            (batch.segment.number, batch.end) > self.cleared && batch.end - batch.offset <= SMALL_BATCH_BYTES;
+        batch.clear_bytes = if is_due { clear_bytes } else { 0 };
+        self.cleared = self
+            .cleared
+            .max((batch.segment.number, batch.end.next_multiple_of(BLOCK_BYTES) + batch.clear_bytes));
         self.gathering &= !self.waiting.is_empty();
         self.in_flight = true;
         Some(batch)

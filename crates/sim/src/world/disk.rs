@@ -86,6 +86,14 @@ impl Disk for Watched<'_> {
         self.disk.create(name)
     }
 
+    fn create_or_reuse(&self, name: &str) -> io::Result<()> {
+        self.disk.create_or_reuse(name)
+    }
+
+    fn recycle(&self, name: &str) -> io::Result<()> {
+        self.disk.recycle(name)
+    }
+
     fn allocate(&self, name: &str, length: u64) -> io::Result<()> {
         self.disk.allocate(name, length)
     }

@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use super::{Capacity, Disk};
-use crate::format::names::LOG_SUFFIX;
+use crate::format::names::{LOG_SUFFIX, SPARE};
 
 const SHRINK_STEP_BYTES: u64 = 4 << 20;
 
@@ -47,6 +47,12 @@ impl FileDisk {
         Ok(Self { path, folder, readers, log_writers, other_writers })
     }
 
+    fn close(&self, name: &str) {
+        self.readers.close(name);
+        self.log_writers.close(name);
+        self.other_writers.close(name);
+    }
+
     fn reader(&self, name: &str) -> io::Result<Arc<File>> {
         self.readers.get(name, || File::open(self.path.join(name)).inspect(platform::forbid_readahead))
     }
@@ -77,6 +83,20 @@ impl Disk for FileDisk {
     fn create(&self, name: &str) -> io::Result<()> {
         self.remove(name)?;
         File::create_new(self.path.join(name)).map(drop)
+    }
+
+    fn create_or_reuse(&self, name: &str) -> io::Result<()> {
+        fs::rename(self.path.join(SPARE), self.path.join(name)).or_else(|_| self.create(name))
+    }
+
+    fn recycle(&self, name: &str) -> io::Result<()> {
+        if self.path.join(SPARE).exists() || fs::rename(self.path.join(name), self.path.join(SPARE)).is_err()
+        {
+            return self.remove(name);
+        }
+        self.close(name);
+        // The old name must not outlive a power cut, once the file has new contents.
+        self.sync_folder()
     }
 
     fn allocate(&self, name: &str, length: u64) -> io::Result<()> {
@@ -128,9 +148,7 @@ impl Disk for FileDisk {
             opened => opened,
         };
         fs::remove_file(&path)?;
-        self.readers.close(name);
-        self.log_writers.close(name);
-        self.other_writers.close(name);
+        self.close(name);
         // Closing the file frees whatever an error leaves.
         let _ = last.and_then(|file| shrink_gently(&file));
         Ok(())

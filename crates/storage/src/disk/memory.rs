@@ -19,6 +19,8 @@ struct Image {
     files: BTreeMap<String, File>,
     /// Files removed since the folder was synced, which a power cut may bring back.
     removed: BTreeMap<String, File>,
+    /// The contents of the last file to be recycled.
+    spare: Option<Arc<Vec<u8>>>,
     capacity_bytes: Option<u64>,
     fail_next_sync: bool,
     /// How many more changes succeed before the power goes.
@@ -214,6 +216,23 @@ impl Disk for MemoryDisk {
 
     fn create(&self, name: &str) -> io::Result<()> {
         self.for_changing()?.create(name, 0)
+    }
+
+    fn create_or_reuse(&self, name: &str) -> io::Result<()> {
+        let mut image = self.for_changing()?;
+        image.create(name, 0)?;
+        if let Some(data) = image.spare.take().filter(|data| data.len() as u64 <= image.capacity().free_bytes)
+        {
+            *image.file(name)? = File { synced_length: data.len(), data, ..File::default() };
+        }
+        Ok(())
+    }
+
+    fn recycle(&self, name: &str) -> io::Result<()> {
+        let mut image = self.for_changing()?;
+        image.spare = image.files.get(name).map(|file| file.data.clone());
+        image.remove(name);
+        Ok(())
     }
 
     fn allocate(&self, name: &str, length: u64) -> io::Result<()> {

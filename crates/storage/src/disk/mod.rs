@@ -26,6 +26,13 @@ pub trait Disk: Send + Sync {
     /// Makes an empty file, in place of any that has the name.
     fn create(&self, name: &str) -> io::Result<()>;
 
+    /// Like [`Self::create`], but the file may begin with the contents of one that was recycled.
+    /// Overwriting is much cheaper than growing a file, whose length a sync must then save too.
+    fn create_or_reuse(&self, name: &str) -> io::Result<()>;
+
+    /// Like [`Self::remove`], but it may keep the blocks of one file for reuse.
+    fn recycle(&self, name: &str) -> io::Result<()>;
+
     /// Makes a file that takes up space, without writing to it.
     fn allocate(&self, name: &str, length: u64) -> io::Result<()>;
 

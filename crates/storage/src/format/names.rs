@@ -5,12 +5,14 @@
 //! NUMBER-SALT.log     a segment
 //! NUMBER-SALT.index   where a sealed segment's records and runs are; it can be rebuilt
 //! NUMBER.trims        what retention has dropped
+//! spare               a deleted segment, kept to be overwritten by the next
 //! *.ballast           space set aside for getting out of a full disk
 //! ```
 
 use super::MAX_NUMBER;
 
 pub const IDENTITY: &str = "identity";
+pub const SPARE: &str = "spare";
 pub const LOG_BALLAST: &str = "log.ballast";
 pub const TRIMS_BALLAST: &str = "trims.ballast";
 pub const LOG_SUFFIX: &str = ".log";

@@ -24,7 +24,8 @@ pub struct Scanner<'a> {
     offset: u64,
     window: Vec<u8>,
     window_at: u64,
-    /// How many stretches held something other than items and padding.
+    /// How many stretches between items held something other than padding. What follows the last
+    /// item may be a torn write, or a recycled file's old contents.
     pub damage: u64,
 }
 
@@ -53,7 +54,7 @@ impl<'a> Scanner<'a> {
             }
             damaged |= found.is_none();
         }
-        self.damage += u64::from(damaged);
+        self.damage += u64::from(damaged && found.is_some());
         Ok(found)
     }
 

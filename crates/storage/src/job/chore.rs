@@ -64,6 +64,8 @@ pub struct Survey {
 /// of space cannot stop space from being freed.
 pub struct Deletion {
     pub id: SegmentId,
+    /// Whether the next segment should have this one's blocks.
+    pub recycle: bool,
     pub trims: Vec<(Stream, Arc<Trim>)>,
     pub new_trims_file: u64,
     pub old_trims_files: Vec<u64>,
@@ -144,7 +146,12 @@ impl Deletion {
                 return Ok(Finished::Postponed);
             }
         }
-        disk.remove(&self.id.log_name())?;
+        if self.recycle {
+            disk.recycle(&self.id.log_name())?;
+        } else {
+            disk.remove(&self.id.log_name())?;
+            disk.remove(names::SPARE)?;
+        }
         disk.remove(&self.id.index_name())?;
         self.old_trims_files.iter().try_for_each(|number| disk.remove(&names::trims_name(*number)))?;
         Ok(Finished::Deleted)

@@ -19,13 +19,14 @@ pub enum Written {
 }
 
 pub fn write(batch: &mut Batch, disk: &dyn Disk, scratch: &mut Scratch) -> Result<Written, Failure> {
-    let buffer = scratch.aligned((batch.end - batch.offset).next_multiple_of(BLOCK_BYTES) as usize);
+    let length = (batch.end - batch.offset).next_multiple_of(BLOCK_BYTES) + batch.clear_bytes;
+    let buffer = scratch.aligned(length as usize);
     encode(batch, buffer);
 
     let name = batch.segment.log_name();
     let attempt = || {
         if batch.offset == 0 {
-            disk.create(&name)?;
+            disk.create_or_reuse(&name)?;
         }
         disk.write_at(&name, batch.offset, buffer)
     };

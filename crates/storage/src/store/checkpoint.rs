@@ -60,6 +60,7 @@ impl Store {
     /// Begins a new segment. `states` has each lane's state as of its tip, and may leave out only
     /// lanes whose tip is zero.
     pub fn checkpoint(&mut self, states: Vec<(Lane, Bytes)>) {
+        self.room.rolled_when_full = self.writer.segment_bytes() >= self.options.full_segment_bytes();
         self.seal();
         self.checkpoints.newest += 1;
         let id = SegmentId { number: self.checkpoints.newest, salt: self.checkpoints.salts.u64(..) };

@@ -242,6 +242,11 @@ impl Store {
         self.writer.unsynced_bytes
     }
 
+    /// The size of all that it has been given since it was opened.
+    pub fn given_bytes(&self) -> u64 {
+        self.writer.item_bytes
+    }
+
     /// Whether a write to the log is in flight.
     pub fn is_writing(&self) -> bool {
         self.writer.in_flight

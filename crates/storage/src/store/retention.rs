@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use sennit_wire::{Links, Stream, Summary};
 
-use super::Store;
+use super::{Space, Store};
 use crate::Trim;
 use crate::catalog::Segment;
 use crate::format::names::SegmentId;
@@ -55,8 +55,12 @@ impl Store {
         }
         self.retention.deleting = true;
         let trims = self.catalog.streams.iter().filter(|(_, log)| log.trim.index() > 0);
+        let id = self.retention.doomed?;
+        // A log that is rolled for its age is not busy, and should give its space back.
+        let is_busy = self.room.rolled_when_full && self.space() == Space::Plenty;
         Some(Chore::Delete(Deletion {
-            id: self.retention.doomed?,
+            id,
+            recycle: is_busy,
             trims: trims.map(|(stream, log)| (*stream, log.trim.clone())).collect(),
             new_trims_file: self.retention.next_trims_file(),
             old_trims_files: self.retention.trims_files.clone(),

@@ -30,13 +30,23 @@ pub struct Room {
     /// The log's last write found the disk full.
     pub stuck: bool,
     pub may_retry: bool,
+    /// The last segment was closed because it was full.
+    pub rolled_when_full: bool,
 }
 
 impl Room {
     pub fn new(disk: &dyn Disk, options: &Options) -> io::Result<Self> {
         let ballast = Ballast::for_segments_of(options.full_segment_bytes());
         let (ballast_is_laid, capacity) = (ballast.lay(disk)?, disk.capacity()?);
-        Ok(Self { capacity, sealed_bytes: 0, ballast, ballast_is_laid, stuck: false, may_retry: false })
+        Ok(Self {
+            capacity,
+            sealed_bytes: 0,
+            ballast,
+            ballast_is_laid,
+            stuck: false,
+            may_retry: false,
+            rolled_when_full: false,
+        })
     }
 }
 
@@ -73,7 +83,8 @@ impl Store {
         if self.room.stuck && (!self.room.may_retry || self.retention.deleting) {
             return None;
         }
-        self.writer.cut().map(Work::Write)
+        let clear_bytes = (self.options.full_segment_bytes() / 1024).next_multiple_of(BLOCK_BYTES);
+        self.writer.cut(if self.space() == Space::Plenty { clear_bytes } else { 0 }).map(Work::Write)
     }
 
     pub(super) fn handle_written(&mut self, batch: Batch, written: Written) {
@@ -92,7 +103,7 @@ impl Store {
         }
         let bytes = (batch.end - batch.offset).next_multiple_of(BLOCK_BYTES);
         self.room.capacity.free_bytes = self.room.capacity.free_bytes.saturating_sub(bytes);
-        self.totals.written_bytes += bytes;
+        self.totals.written_bytes += bytes + batch.clear_bytes;
         self.totals.syncs += 1;
         self.evict();
     }

@@ -240,6 +240,14 @@ impl Disk for MeteredDisk {
         self.0.create(name)
     }
 
+    fn create_or_reuse(&self, name: &str) -> std::io::Result<()> {
+        self.0.create_or_reuse(name)
+    }
+
+    fn recycle(&self, name: &str) -> std::io::Result<()> {
+        self.0.recycle(name)
+    }
+
     fn allocate(&self, name: &str, length: u64) -> std::io::Result<()> {
         self.0.allocate(name, length)
     }
