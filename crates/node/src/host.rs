@@ -8,6 +8,7 @@ use tokio::sync::watch;
 use crate::engine::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::net::switchboard::Switchboard;
+use crate::pace::Pace;
 use crate::peer::directory::Directory;
 use crate::security::tls::Tls;
 use crate::security::tokens::Tokens;
@@ -19,6 +20,7 @@ pub struct Host {
     pub run: RunId,
     /// The way to the engine.
     pub inbox: Inbox,
+    pub pace: Pace,
     /// The way to the network threads.
     pub switchboard: Switchboard,
     pub directory: Directory,

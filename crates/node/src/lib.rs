@@ -17,6 +17,7 @@ mod http;
 mod metrics;
 mod net;
 mod node;
+mod pace;
 mod peer;
 mod process;
 pub mod provision;

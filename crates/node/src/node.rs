@@ -20,6 +20,7 @@ use crate::engine::{self, Engine, disks::Disks};
 use crate::host::Host;
 use crate::net::switchboard::Switchboard;
 use crate::net::{door, worker};
+use crate::pace::Pace;
 use crate::peer::directory::Directory;
 use crate::security::{random, tls::Tls, tokens::Tokens};
 use crate::{NodeError, http, process};
@@ -65,8 +66,7 @@ impl Node {
                 .map_err(|cause| NodeError::Data { path, cause: Box::new(cause) })?;
         let (listener, http_listener) = (listen(address)?, http_address.map(listen).transpose()?);
 
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let (switchboard, workers) = Switchboard::new(config.threads.unwrap_or((cores / 2).clamp(1, 3)));
+        let (switchboard, workers) = Switchboard::new(config.threads.unwrap_or(1));
         let protocol = Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning };
         let host = Arc::new(Host {
             directory: Directory::new(&cluster, config.dial),
@@ -75,6 +75,7 @@ impl Node {
             me: info,
             run: RunId(u64::from_le_bytes(random())),
             inbox: Default::default(),
+            pace: Pace::default(),
             switchboard,
             tls,
             tokens,
@@ -91,11 +92,15 @@ impl Node {
             let disk = disk.clone();
             node.spawn(name, move |host| jobs.run(&*disk, &host.inbox))?;
         }
-        node.spawn("engine", move |host| {
-            end.send(Engine::new(host, protocol, store, recovered, disks).run()).ok();
-        })?;
+        let mut engine = Some(move |host| async move {
+            end.send(Engine::new(host, protocol, store, recovered, disks).run().await).ok();
+        });
         for (name, errands) in workers {
-            node.spawn_async(name, |host| worker::serve(host, errands))?;
+            let engine = engine.take();
+            node.spawn_async(name, |host| async move {
+                engine.map(|engine| tokio::task::spawn_local(engine(host.clone())));
+                worker::serve(host, errands).await;
+            })?;
         }
         let max_clients = config.max_clients.unwrap_or_else(process::room_for_clients);
         node.spawn_async("door", move |host| door::serve(host, listener, max_clients))?;
@@ -146,7 +151,8 @@ impl Node {
         serve: impl FnOnce(Arc<Host>) -> F + Send + 'static,
     ) -> Result<(), NodeError> {
         self.spawn(name, move |host| {
-            let mut builder = Builder::new_current_thread();
+            let (mut builder, paced) = (Builder::new_current_thread(), host.clone());
+            builder.on_thread_unpark(Pace::begin_round).on_thread_park(move || paced.pace.finish_round());
             let runtime = builder.enable_all().max_blocking_threads(4).build_local(LocalOptions::default());
             let runtime = runtime.expect("a starting node has files to spare for a runtime");
             runtime.spawn_local(serve(host.clone()));
@@ -158,7 +164,6 @@ impl Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.host.stopping.send_replace(true);
-        self.host.inbox.close();
         for thread in self.threads.drain(..) {
             thread.join().ok();
         }

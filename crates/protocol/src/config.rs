@@ -35,7 +35,7 @@ pub struct Tuning {
     /// The least time between epochs.
     #[serde(with = "humantime_serde")]
     pub epoch: Duration,
-    /// The least time between a node's rounds of records. Longer is cheaper, and slower.
+    /// How long a busy node lets inputs gather before it acts. Longer is cheaper, and slower.
     #[serde(with = "humantime_serde")]
     pub round: Duration,
     /// How long a node may be silent, or hold up a record, before it is replaced.
@@ -53,9 +53,9 @@ impl Default for Tuning {
         Self {
             replicas: 3,
             min_replicas: 2,
-            topology: Topology::Chain,
+            topology: Topology::FanOut,
             epoch: Duration::from_millis(10),
-            round: Duration::from_micros(300),
+            round: Duration::from_micros(500),
             failure_timeout: Duration::from_millis(400),
             remembered: 1 << 16,
             unsynced_copy_bytes: 2 << 20,

@@ -28,6 +28,7 @@ mod head;
 mod host;
 mod lane;
 mod message;
+mod pace;
 mod replay;
 mod server;
 mod shipping;

@@ -14,6 +14,7 @@ use crate::control::{Control, Health, Map, Member, Note};
 use crate::host::{Asker, Host};
 use crate::lane::Replica;
 use crate::message::Message;
+use crate::pace::Pace;
 use crate::replay::Replay;
 use crate::shipping::{Copies, Feeds, Neighbours, ShippingMessage};
 use crate::{Config, ConnectionId, Input, Now, Output};
@@ -41,8 +42,7 @@ pub struct Server {
     followed: Arc<Map>,
     tick_at: Time,
     maintain_at: Time,
-    /// No round of records begins before this.
-    round_at: Time,
+    pace: Pace,
     writing_since: Option<Time>,
     life: Life,
 }
@@ -93,7 +93,7 @@ impl Server {
             followed: Arc::default(),
             tick_at: now.time,
             maintain_at: now.time,
-            round_at: now.time,
+            pace: Pace::new(now.time),
             writing_since: None,
             life: Life::Serving,
         };
@@ -283,7 +283,11 @@ impl Server {
                 self.hear(self.host.me.node, message);
             }
         }
-        self.end_round();
+        // All heads seal together, so that one write and one message to each peer carry them all.
+        self.replicas
+            .iter_mut()
+            .filter_map(Replica::head)
+            .for_each(|(head, _)| head.end_round(&mut self.host));
         self.feeds.advance(&mut self.host);
         self.replay.advance(&mut self.host);
         self.write();
@@ -304,21 +308,6 @@ impl Server {
                 self.control.hurry(self.host.now + Duration::from_millis(2));
             }
         }
-    }
-
-    /// All heads seal together, so that one write and one message to each peer carry them all.
-    fn end_round(&mut self) {
-        if self.host.now >= self.round_at && self.wants_round() {
-            self.round_at = self.host.now + self.host.tuning.round;
-            self.replicas
-                .iter_mut()
-                .filter_map(Replica::head)
-                .for_each(|(head, _)| head.end_round(&mut self.host));
-        }
-    }
-
-    fn wants_round(&self) -> bool {
-        self.replicas.iter().filter_map(Replica::as_head).any(|head| head.wants_round(&self.host))
     }
 
     fn write(&mut self) {
@@ -343,6 +332,7 @@ impl Server {
     fn tick(&mut self) {
         let host = &mut self.host;
         self.tick_at = host.now + TICK;
+        self.pace.tick(host.now, host.store.given_bytes());
         self.control.tick(host);
         Neighbours::tick(host);
         self.replicas.iter_mut().for_each(|replica| replica.tick(host));
@@ -367,14 +357,18 @@ impl Server {
         self.host.outputs.pop_front()
     }
 
+    /// How long the driver should let inputs gather between one burst and the next.
+    pub fn pace(&self) -> Duration {
+        self.pace.share_of(self.host.tuning.round)
+    }
+
     pub fn wake_at(&self) -> Time {
         if self.life == Life::Halted {
             return Time::NEVER;
         }
-        let round = if self.wants_round() { self.round_at } else { Time::NEVER };
         let epoch =
             self.replicas.last().and_then(Replica::as_head).map_or(Time::NEVER, |head| head.wake_at());
-        self.tick_at.min(round).min(epoch).min(self.control.heartbeat_at())
+        self.tick_at.min(epoch).min(self.control.heartbeat_at())
     }
 
     #[cfg(test)]

@@ -5,13 +5,12 @@
 //! engine that falls behind stops the reading, and TCP tells the senders.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
-use std::thread::{self, Thread};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sennit_protocol::Input;
 use sennit_wire::Report;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 
 /// The most that all clients together may have waiting.
 const CLIENT_BYTES: u32 = 16 << 20;
@@ -45,19 +44,18 @@ impl Allowance {
 pub struct Inbox {
     queues: Mutex<Queues>,
     clients: Allowance,
-    engine: OnceLock<Thread>,
+    engine: Notify,
 }
 
 #[derive(Default)]
 struct Queues {
     urgent: Vec<Delivery>,
     clients: VecDeque<(Delivery, OwnedSemaphorePermit)>,
-    closed: bool,
 }
 
 impl Default for Inbox {
     fn default() -> Self {
-        Self { queues: Mutex::default(), clients: Allowance::new(CLIENT_BYTES), engine: OnceLock::new() }
+        Self { queues: Mutex::default(), clients: Allowance::new(CLIENT_BYTES), engine: Notify::new() }
     }
 }
 
@@ -94,24 +92,22 @@ impl Inbox {
         self.clients.free.available_permits() < CLIENT_BYTES as usize / 4
     }
 
-    /// Costs a system call only if the engine is asleep.
+    /// Costs a system call only if the engine's thread is waiting for its sockets.
     pub fn wake_engine(&self) {
-        if let Some(engine) = self.engine.get() {
-            engine.unpark();
+        self.engine.notify_one();
+    }
+
+    /// Waits for work. If some is left over, the sockets still get their turn first.
+    pub(super) async fn ready(&self) {
+        if self.queues.lock().clients.is_empty() {
+            self.engine.notified().await
+        } else {
+            tokio::task::yield_now().await
         }
     }
 
-    pub fn close(&self) {
-        self.queues.lock().closed = true;
-        self.wake_engine();
-    }
-
-    pub(super) fn read_on_this_thread(&self) {
-        self.engine.get_or_init(thread::current);
-    }
-
-    /// Fills an empty `burst` with the next round's work. Returns false if the inbox is closed.
-    pub(super) fn take(&self, burst: &mut Vec<Delivery>) -> bool {
+    /// Fills an empty `burst` with the next round's work.
+    pub(super) fn take(&self, burst: &mut Vec<Delivery>) {
         let mut queues = self.queues.lock();
         std::mem::swap(burst, &mut queues.urgent);
         // The permits go back together, and outside the lock, since that may wake other threads.
@@ -125,9 +121,7 @@ impl Inbox {
                 None => taken = Some(permit),
             }
         }
-        let open = !queues.closed;
         drop(queues);
-        open
     }
 
     fn push(&self, delivery: Delivery) {
@@ -154,7 +148,7 @@ mod tests {
         inbox.tell(Input::Leave);
 
         let mut burst = Vec::new();
-        assert!(inbox.take(&mut burst));
+        inbox.take(&mut burst);
         assert!(matches!(&burst[0], Delivery::Inputs { inputs, .. } if matches!(inputs[..], [Input::Leave])));
         assert_eq!(burst.len(), 1 + 2);
         assert_eq!(std::iter::from_fn(push).count(), 2);

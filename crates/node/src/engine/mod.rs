@@ -1,11 +1,13 @@
-//! The one thread that decides. Each round it takes a burst of inputs, advances the server once,
-//! and hands every other thread all of its share of the outputs at once.
+//! The one task that decides. Each round it takes a burst of inputs, advances the server once, and
+//! hands every thread all of its share of the outputs at once.
+//!
+//! It lives on the first network thread, so that most messages reach it without a wake-up.
 
 pub mod disks;
 pub mod inbox;
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use sennit_protocol::{Config, Now, Output, Server};
@@ -32,36 +34,28 @@ impl Engine {
         Self { round: Round::new(&host.switchboard), host, server, disks, started }
     }
 
-    /// Runs until the server has left or halted, or the inbox is closed.
-    pub fn run(mut self) -> Result<(), Failure> {
-        sharpen_timers();
-        self.host.inbox.read_on_this_thread();
+    /// Runs until the server has left or halted.
+    pub async fn run(mut self) -> Result<(), Failure> {
         let mut burst = Vec::new();
+        let mut alarm = pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             self.server.advance(now(self.started));
-            if let Some(ending) = self.send_outputs() {
+            if let Some(ending) = self.send_outputs().await {
                 return ending;
             }
-            if !self.wait_for_work(&mut burst) {
-                return Ok(());
+            self.host.pace.set(self.server.pace());
+            let wake_at = (self.started + (self.server.wake_at() - Time::default())).into();
+            if alarm.deadline() != wake_at || alarm.is_elapsed() {
+                alarm.as_mut().reset(wake_at);
             }
+            tokio::select! {
+                biased;
+                () = self.host.inbox.ready() => {}
+                () = &mut alarm => {}
+            }
+            self.host.inbox.take(&mut burst);
             self.handle(&mut burst);
         }
-    }
-
-    /// Returns false if the inbox is closed.
-    fn wait_for_work(&self, burst: &mut Vec<Delivery>) -> bool {
-        let wake_at = self.server.wake_at();
-        while self.host.inbox.take(burst) {
-            if !burst.is_empty() {
-                return true;
-            }
-            match wake_at - (Time::default() + self.started.elapsed()) {
-                Duration::ZERO => return true,
-                left => thread::park_timeout(left),
-            }
-        }
-        false
     }
 
     fn handle(&mut self, burst: &mut Vec<Delivery>) {
@@ -76,7 +70,7 @@ impl Engine {
         }
     }
 
-    fn send_outputs(&mut self) -> Option<Result<(), Failure>> {
+    async fn send_outputs(&mut self) -> Option<Result<(), Failure>> {
         let mut ending = None;
         while let Some(output) = self.server.poll_output() {
             match output {
@@ -88,7 +82,7 @@ impl Engine {
                 Output::Halt(failure) => return Some(Err(failure)),
             }
         }
-        self.round.finish(&self.host.switchboard);
+        self.round.finish(&self.host.switchboard).await;
         ending
     }
 }
@@ -99,10 +93,4 @@ fn now(started: Instant) -> Now {
 
 pub fn wall_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
-}
-
-/// Linux otherwise lets every sleep run 50 µs over, which is longer than some of the server's waits.
-fn sharpen_timers() {
-    #[cfg(target_os = "linux")]
-    rustix::thread::set_current_timer_slack(std::num::NonZeroU64::new(1000)).ok();
 }

@@ -5,7 +5,6 @@
 
 use sennit_protocol::{Channel, ConnectionId, PeerMessage};
 use sennit_wire::{NodeId, Response};
-use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::socket::Socket;
@@ -114,13 +113,10 @@ impl Round {
         self.errands[switchboard.thread_for_peer(to, message.channel())].push(Errand::Send(to, message));
     }
 
-    pub fn finish(&mut self, switchboard: &Switchboard) {
+    pub async fn finish(&mut self, switchboard: &Switchboard) {
         for (errands, thread) in self.errands.iter_mut().zip(&switchboard.threads) {
             if !errands.is_empty() {
-                let round = std::mem::replace(errands, Vec::with_capacity(errands.len()));
-                if let Err(TrySendError::Full(round)) = thread.try_send(round) {
-                    thread.blocking_send(round).ok();
-                }
+                thread.send(std::mem::replace(errands, Vec::with_capacity(errands.len()))).await.ok();
             }
         }
     }

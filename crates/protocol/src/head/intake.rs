@@ -153,7 +153,7 @@ impl Head {
 
     pub(super) fn retry_waiting(&mut self, host: &mut Host) {
         let is_overdue = |oldest: &Waiting| host.now - oldest.submission.arrived >= PATIENCE;
-        if !(self.has_room() || self.intake.waiting.front().is_some_and(is_overdue))
+        if !(self.has_room(host) || self.intake.waiting.front().is_some_and(is_overdue))
             || !std::mem::take(&mut self.intake.stirred)
         {
             return;
@@ -188,7 +188,7 @@ impl Head {
 
     /// Hands the submission back if it must wait.
     fn attempt(&mut self, host: &mut Host, submission: Submission) -> Option<Submission> {
-        if !self.has_room() {
+        if !self.has_room(host) {
             return Some(submission);
         }
         let Submission { principal, append, .. } = &submission;

@@ -38,6 +38,10 @@ const REPORT_EVERY: Duration = Duration::from_millis(500);
 /// How soon a head may ask again about a stamp that it cannot place.
 const INQUIRE_EVERY: Duration = Duration::from_millis(2);
 
+/// A head takes no appends while its disk is this far behind, so that overload queues at the clients
+/// and not in front of the records that other heads are waiting for.
+const MAX_UNSYNCED_BYTES: u64 = 12 << 20;
+
 /// From one head to another.
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum HeadMessage {
@@ -119,7 +123,7 @@ impl Head {
         if !self.pen.state.writers.has_room_for(name) {
             return host.respond(to, Response::Refused { id, refusal: Refusal::TooManyWriters });
         }
-        if !self.has_room() {
+        if !self.has_room(host) {
             return host.respond(to, Response::Retry { lane: self.lane });
         }
         let newest = self.pen.state.writers.standing(name, Stamp::ZERO).incarnation;
@@ -273,11 +277,6 @@ impl Head {
         }
     }
 
-    /// Whether [`Self::end_round`] has something to do.
-    pub fn wants_round(&self, host: &Host) -> bool {
-        self.pipeline.wants_barrier() || (!self.pen.is_blank() && self.pipeline.is_ready(host))
-    }
-
     /// Makes a record of the draft, and starts it on its way.
     pub fn end_round(&mut self, host: &mut Host) {
         if !self.pen.is_blank() && self.pipeline.is_ready(host) {
@@ -287,8 +286,8 @@ impl Head {
         self.pipeline.send_barrier(host);
     }
 
-    fn has_room(&self) -> bool {
-        self.pipeline.has_room(self.pen.unsent_bytes())
+    fn has_room(&self, host: &Host) -> bool {
+        host.store.unsynced_bytes() < MAX_UNSYNCED_BYTES && self.pipeline.has_room(self.pen.unsent_bytes())
     }
 
     pub fn wake_at(&self) -> Time {

@@ -13,9 +13,9 @@ use crate::host::Host;
 use crate::lane::{Kind, Log, ReplicaMessage, Replicate, Sealed, Synced};
 
 /// With this many records uncommitted, the draft grows instead of becoming another.
-const EAGER_RECORDS: usize = 4;
+const EAGER_RECORDS: usize = 16;
 const MAX_RECORDS: usize = 256;
-const MAX_BYTES: usize = 8 << 20;
+const MAX_BYTES: usize = 4 << 20;
 
 /// How long a follower may stand still before the head asks where its log ends.
 const NUDGE_AFTER: Duration = Duration::from_millis(60);
@@ -49,7 +49,8 @@ struct InFlight {
     index: Index,
     mark: Mark,
     bytes: usize,
-    sent: Time,
+    /// When some member was first seen to have synced it.
+    first_synced: Option<Time>,
     replies: Vec<Reply>,
 }
 
@@ -109,7 +110,7 @@ impl Pipeline {
     }
 
     pub fn is_choked(&self) -> bool {
-        self.in_flight.len() >= MAX_RECORDS || self.bytes >= 4 * MAX_BYTES
+        self.in_flight.len() >= MAX_RECORDS || self.bytes >= 8 * MAX_BYTES
     }
 
     pub fn is_disk_full(&self, host: &Host) -> bool {
@@ -126,7 +127,7 @@ impl Pipeline {
                 index,
                 mark: host.store.written(),
                 bytes,
-                sent: host.now,
+                first_synced: None,
                 replies,
             });
             self.bytes += bytes;
@@ -208,7 +209,7 @@ impl Pipeline {
     }
 
     /// One barrier is in flight at a time, and later arrivals share the next.
-    pub fn wants_barrier(&self) -> bool {
+    fn wants_barrier(&self) -> bool {
         self.barrier_wanted && self.passed_barrier() == self.barrier
     }
 
@@ -220,6 +221,11 @@ impl Pipeline {
     }
 
     pub fn tick(&mut self, host: &mut Host) {
+        for place in 0..self.in_flight.len() {
+            if self.awaited(host, &self.in_flight[place]).count() <= self.followers.len() {
+                self.in_flight[place].first_synced.get_or_insert(host.now);
+            }
+        }
         let newest = self.in_flight.back().map_or(0, |record| record.index);
         for place in 0..self.followers.len() {
             let peer = &mut self.followers[place];
@@ -247,7 +253,10 @@ impl Pipeline {
 
     pub fn laggards(&self, host: &Host) -> Vec<NodeId> {
         let timeout = host.tuning.failure_timeout;
-        if let Some(oldest) = self.in_flight.front().filter(|oldest| host.now - oldest.sent >= timeout) {
+        // A member lags only compared with another. If all are slow, none would be better replaced.
+        let is_overdue =
+            |oldest: &&InFlight| oldest.first_synced.is_some_and(|first| host.now - first >= timeout);
+        if let Some(oldest) = self.in_flight.front().filter(is_overdue) {
             return self.awaited(host, oldest).collect();
         }
         let is_lagging = |peer: &&Peer| {
