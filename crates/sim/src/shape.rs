@@ -69,7 +69,7 @@ impl Shape {
 
     /// Small limits are the likely ones, so that a short run meets them.
     pub fn random(random: &mut Rng) -> Self {
-        let regions = random.pick(&[1, 1, 1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4]);
+        let regions = random.pick(&[1, 1, 1, 1, 1, 1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4]);
         let sizes: Vec<_> = (0..regions).map(|_| random.pick(&[3, 3, 3, 3, 4, 4, 5, 6])).collect();
         let lanes = random.pick(&[1, 2, 2, 2, 3, 3, 4]);
         let mut shape = Self::of(&sizes, lanes, u32::from(lanes) + random.u32(..6));

@@ -27,7 +27,7 @@ thread_local! {
     static TRANSCRIPT: RefCell<Transcript> = RefCell::default();
     static TRACING: Cell<bool> = const { Cell::new(false) };
     static NOW: Cell<Time> = const { Cell::new(Time(0)) };
-    static STIRRED: Cell<bool> = const { Cell::new(false) };
+    static MOMENTS: Cell<u32> = const { Cell::new(0) };
 }
 
 /// All that this thread's worlds have said since [`Transcript::begin`].
@@ -76,10 +76,10 @@ pub fn write_line(words: fmt::Arguments) {
     TRANSCRIPT.with_borrow_mut(|transcript| transcript.trace.push_str(&line));
 }
 
-/// Whether anything has been said since the last call. A server speaks only when it is recovering
-/// from something, which is a good moment for another fault.
-pub fn take_stirred() -> bool {
-    STIRRED.take()
+/// A bit for each thing said since the last call, chosen by where in the code it was said. A server
+/// speaks only when it is recovering from something, which is a good moment for another fault.
+pub fn take_moments() -> u32 {
+    MOMENTS.take()
 }
 
 struct Listener;
@@ -92,7 +92,7 @@ impl Subscriber for Listener {
     fn event(&self, event: &Event) {
         let mut words = Words(String::new());
         event.record(&mut words);
-        STIRRED.set(true);
+        MOMENTS.set(MOMENTS.get() | 1 << (event.metadata().line().unwrap_or(0) % u32::BITS));
         trace!("    {}{}", event.metadata().level(), words.0);
     }
 

@@ -20,7 +20,7 @@ use sennit_wire::{NodeId, Order, Origin, Time};
 pub use self::kinds::Fault;
 use crate::dice::{Dice, ms};
 use crate::world::Agenda;
-use crate::{ClientId, Notice, Party, Scope, World};
+use crate::{ClientId, Notice, Party, Scope, Shape, World};
 
 const REPEAT_ORDERS_EVERY: Duration = ms(200);
 /// How long before a fault the workload may be stirred.
@@ -34,6 +34,10 @@ pub struct Faults {
     mean_gap: Duration,
     /// How many more faults may be aimed at a moment of recovery.
     ambushes: u32,
+    /// The kinds of moment that they wait for.
+    moments: u32,
+    /// Each fault lasts up to one of these. Where all are brief, many can follow each other.
+    lifetimes: Vec<Duration>,
     agenda: Agenda<Deed>,
     /// What the operator keeps ordering.
     orders: Vec<(Origin, Order)>,
@@ -66,10 +70,17 @@ enum Deed {
 
 impl Faults {
     pub fn new(world: &World, mut random: Rng, mix: Vec<Fault>, length: Duration) -> Self {
+        let timeout = world.shape.tuning.failure_timeout;
+        let mut lifetimes = vec![ms(20), ms(200), 2 * timeout, 4 * timeout, ms(1500), ms(5000)];
+        lifetimes.truncate(random.pick(&[2, 3, 4, 6, 6]));
+        // One region is cheap to simulate, and most of what is subtle happens inside one.
+        let zeal = if world.regions().len() == 1 { 3 } else { 1 };
         let mut faults = Self {
+            lifetimes,
+            moments: random.u32(..) & random.u32(..),
             focus: random.pick(&world.regions()),
-            mean_gap: length / random.pick(&[2, 4, 8, 16]),
-            ambushes: random.pick(&[0, 2, 6]),
+            mean_gap: length / random.pick(&[2, 4, 8, 16]) / zeal,
+            ambushes: zeal * random.pick(&[0, 3, 10]),
             agenda: Agenda::default(),
             orders: Vec::new(),
             backups: BTreeMap::new(),
@@ -130,12 +141,16 @@ impl Faults {
     pub fn react(&mut self, world: &World, notice: Notice) {
         match notice {
             Notice::Exited(node) => self.later(world, Deed::Start(node)),
-            Notice::Recovering(node) if self.ambushes > 0 && self.random.one_in(12) => {
+            Notice::Recovering { node, moments }
+                if self.ambushes > 0 && moments & self.moments != 0 && self.random.one_in(3) =>
+            {
                 self.ambushes -= 1;
                 let neighbours = world.nodes_of(world.region_of(node));
                 let victim = self.random.choice(neighbours).filter(|_| self.random.bool()).unwrap_or(node);
                 let deed = Deed::Strike(self.random.pick(&self.mix), victim);
-                self.agenda.push(world.now() + self.random.any_scale(4 * world.shape.disk_job), deed);
+                let Shape { local_hop, disk_job, .. } = world.shape;
+                let longest = self.random.pick(&[Duration::ZERO, 2 * local_hop, 4 * (local_hop + disk_job)]);
+                self.agenda.push(world.now() + self.random.up_to(longest), deed);
             }
             _ => {}
         }
@@ -143,14 +158,13 @@ impl Faults {
 
     /// Some faults are over before anyone notices, some at about the time that they do, and some
     /// outlast every timeout.
-    fn duration(&mut self, world: &World) -> Duration {
-        let longest =
-            self.random.pick(&[ms(20), ms(200), 2 * world.shape.tuning.failure_timeout, ms(1500), ms(5000)]);
+    fn duration(&mut self) -> Duration {
+        let longest = self.random.pick(&self.lifetimes);
         self.random.up_to(longest)
     }
 
     fn later(&mut self, world: &World, deed: Deed) {
-        let duration = self.duration(world);
+        let duration = self.duration();
         self.agenda.push(world.now() + duration, deed);
     }
 

@@ -50,7 +50,7 @@ impl Faults {
                     self.random.pick(&[Death::Crash, Death::PowerLoss]),
                 );
             }
-            Fault::Pause => world.pause(node, self.duration(world)),
+            Fault::Pause => world.pause(node, self.duration()),
             Fault::Leave => {
                 world.server(node)?;
                 world.leave(node);
@@ -104,7 +104,7 @@ impl Faults {
                 self.cut(world, links, false);
             }
             Fault::Stall => {
-                let (duration, is_inbound) = (self.duration(world), self.random.bool());
+                let (duration, is_inbound) = (self.duration(), self.random.bool());
                 let channels = [Channel::Control, Channel::Data, Channel::Bulk]
                     .map(|channel| self.random.bool().then_some(channel));
                 for other in if self.random.bool() { neighbours } else { vec![self.random.pick(&neighbours)] }
@@ -223,7 +223,7 @@ impl Faults {
         links.iter().for_each(|(from, to)| world.cut(*from, *to));
         self.splits += u32::from(is_split);
         // A split must be long for the way round it to be judged.
-        let duration = if is_split && self.random.one_in(4) { ms(4500) } else { self.duration(world) };
+        let duration = if is_split && self.random.one_in(4) { ms(4500) } else { self.duration() };
         self.agenda.push(world.now() + duration, Deed::Mend { links, is_split });
     }
 

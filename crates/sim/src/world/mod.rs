@@ -72,8 +72,11 @@ pub struct World {
 pub enum Notice {
     /// The process ended by itself: it had left, or its disk failed.
     Exited(NodeId),
-    /// The node has started, or has taken a rare branch.
-    Recovering(NodeId),
+    /// The node has started, or has taken a rare branch. Like moments set the same bits.
+    Recovering {
+        node: NodeId,
+        moments: u32,
+    },
     /// The session has had an entry acknowledged or delivered, or has taken on a context.
     Learned(SessionId),
     WriterOpened(WriterId),

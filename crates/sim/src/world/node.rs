@@ -124,7 +124,7 @@ impl World {
         });
         self.alarms[usize::from(id.0)] = self.now;
         self.all_nodes().filter(|other| *other != id).for_each(|other| self.give(other, Input::PeerUp(id)));
-        self.notify(Notice::Recovering(id));
+        self.notify(Notice::Recovering { node: id, moments: 1 });
     }
 
     /// Starts the region's spare machine, if it still has one. Only that region's cluster file gains
@@ -179,7 +179,7 @@ impl World {
         let node = &mut self.nodes[usize::from(id.0)];
         let now = node.clocks(self.now);
         let Process { server, inbox, .. } = node.process.as_mut().expect("only a process sets an alarm");
-        transcript::take_stirred();
+        transcript::take_moments();
         trace!("n{id} runs");
         inbox.drain(..).for_each(|input| server.handle(now, input));
         server.advance(now);
@@ -188,8 +188,8 @@ impl World {
         if node.standing == Standing::Member {
             self.checks.observe(id, node.region, server);
         }
-        if transcript::take_stirred() {
-            self.notify(Notice::Recovering(id));
+        if let moments @ 1.. = transcript::take_moments() {
+            self.notify(Notice::Recovering { node: id, moments });
         }
         while let Some(output) =
             self.node_mut(id).process.as_mut().and_then(|process| process.server.poll_output())
