@@ -42,6 +42,8 @@ pub struct Workload {
     next_at: Time,
     /// How many more appends may be made the moment that a session learns something.
     replies_left: u32,
+    /// How many more times work may be aimed at a moment of recovery.
+    stirs_left: u32,
     sessions: Vec<SessionId>,
     keyed: Vec<(Origin, AppendId)>,
     writers: Vec<WriterId>,
@@ -73,6 +75,7 @@ impl Workload {
             rest: length / random.pick(&[4, 8, 16]) / if world.regions().len() == 1 { 3 } else { 1 },
             next_at: world.now(),
             replies_left: 0,
+            stirs_left: if world.regions().len() == 1 { 40 } else { 6 },
             sessions: Vec::new(),
             keyed: Vec::new(),
             writers: Vec::new(),
@@ -143,6 +146,10 @@ impl Workload {
                     Work::Replay,
                 ]);
                 self.work(world, work, session);
+            }
+            Notice::Recovering { node, .. } if self.stirs_left > 0 && self.random.one_in(8) => {
+                self.stirs_left -= 1;
+                self.stir(world, world.region_of(node));
             }
             Notice::WriterOpened(writer) => {
                 self.writers.push(writer);

@@ -5,6 +5,7 @@
 //! commits      no two records are committed at one index, and every copy is of the one that was
 //! durability   a record is committed only once enough disks have really synced it
 //! entries      an append is committed once, above the watermark, before any client hears of it
+//! ends         the end that a head gives is the true one
 //! admissions   an epoch is admitted only when it is copied, and what it links to is admitted
 //! retention    nothing is trimmed that some region has yet to admit
 //! flow         entries find their way round a cut, and cross soon after a heal
@@ -16,6 +17,7 @@
 mod admissions;
 mod commits;
 mod durability;
+mod ends;
 mod entries;
 pub mod flow;
 pub mod health;
@@ -29,12 +31,14 @@ use sennit_wire::{Layout, NodeId, Origin, Position, Record, Stream};
 use self::admissions::Admissions;
 use self::commits::Commits;
 use self::durability::Durability;
+use self::ends::Ends;
 use self::entries::Entries;
 use crate::Shape;
 
 pub struct Checks {
     pub commits: Commits,
     pub entries: Entries,
+    pub ends: Ends,
     pub admissions: Admissions,
     durability: Durability,
     layout: Layout,
@@ -57,6 +61,7 @@ impl Checks {
         Self {
             commits: Commits::default(),
             entries: Entries::default(),
+            ends: Ends::default(),
             admissions: Admissions::new(cluster.layout(), tuning.min_replicas),
             durability: Durability::new(tuning.min_replicas),
             layout: cluster.layout(),

@@ -87,6 +87,13 @@ impl Fault {
         let mut mix: Vec<_> = Self::all().filter(|_| random.one_in(rarity)).collect();
         let family = random.pick(&[STOPS, STOPS, DISKS, LINKS]);
         mix.push(random.pick(family));
+        // Only these leave a deposed head running, or a message from the past on its way.
+        if random.bool() {
+            mix.extend([
+                random.pick(&[Partition, Stall, Pause]),
+                random.pick(&[Partition, Stall, LocalStorm]),
+            ]);
+        }
         mix
     }
 

@@ -92,6 +92,9 @@ impl Faults {
         };
         faults.agenda.push(world.now() + faults.random.up_to(faults.mean_gap), Deed::Draw);
         faults.agenda.push(world.now(), Deed::RepeatOrders);
+        if faults.mix.contains(&Fault::LocalStorm) {
+            faults.agenda.push(world.now(), Deed::Strike(Fault::LocalStorm, world.nodes_of(faults.focus)[0]));
+        }
         if faults.mix.iter().any(|fault| fault.needs_backups()) {
             faults.agenda.push(world.now(), Deed::Backup);
         }

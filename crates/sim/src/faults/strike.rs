@@ -1,7 +1,7 @@
 //! How each fault is done, and what is set down to undo it.
 
 use sennit_protocol::Channel;
-use sennit_wire::{NodeId, Order, Origin};
+use sennit_wire::{NodeId, Order, Origin, Time};
 
 use super::model::Keepers;
 use super::{Deed, Fault, Faults};
@@ -117,9 +117,17 @@ impl Faults {
                 }
             }
             Fault::Partition => {
-                let (mut inside, outside): (Vec<_>, Vec<_>) =
+                let (mut inside, mut outside): (Vec<_>, Vec<_>) =
                     neighbours.into_iter().map(Party::Node).partition(|_| self.random.one_in(4));
                 inside.push(Party::Node(node));
+                // A client that hears only one side keeps asking a head that the other has deposed.
+                for client in world.clients_of(region).into_iter().map(Party::Client) {
+                    match self.random.u8(..3) {
+                        0 => inside.push(client),
+                        1 => outside.push(client),
+                        _ => {}
+                    }
+                }
                 let links = self.links(&inside, &outside);
                 self.cut(world, links, false);
             }
@@ -206,7 +214,9 @@ impl Faults {
         if scope == Scope::BetweenRegions {
             world.regions().into_iter().for_each(|region| world.declare_troubled(region));
         }
-        self.later(world, Deed::Clear(scope));
+        // Some weather lasts until the healing.
+        let end = if self.random.one_in(3) { Time::NEVER } else { world.now() + self.duration() };
+        self.agenda.push(end, Deed::Clear(scope));
     }
 
     /// The links between two sides: those that go one way, or the other, or both.

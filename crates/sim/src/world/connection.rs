@@ -86,6 +86,7 @@ impl World {
         request: Request,
     ) {
         if self.node(node).process.as_ref().is_some_and(|process| process.connections.contains_key(&from)) {
+            self.checks.ends.note_request(&self.checks.commits, self.region_of(node), from, &request);
             self.give(node, Input::Request { from, principal: Principal::default(), request });
         } else {
             let wait = if self.node(node).is_silent { SILENCE } else { self.shape.local_hop };

@@ -207,6 +207,7 @@ impl World {
             }
             Output::Response { to, response } => {
                 if let Some(&client) = process.connections.get(&to) {
+                    self.checks.ends.judge(&self.checks.commits, to, &response);
                     self.send(Party::Node(id), Party::Client(client), Message::Response(to, response));
                 }
             }
