@@ -19,9 +19,10 @@ every region.
 Each lane logs the links as entries of a pseudo-shard, and each record's header repeats the newest. So the index
 that serves shards also serves admissions, and "which local epoch admitted this?" is a binary search over headers.
 
-A side effect: a read to the end no longer asks the epoch log anything. A remote entry is delivered on a shard only
-after that shard's lane has adopted the admitting epoch, so the lane's own clock covers it. The first design had such
-reads wait for the epoch log's failover; here they go on.
+We thought that a read to the end then had no need of the epoch log: a remote entry is delivered on a shard only after
+that shard's lane has adopted the admitting epoch. The simulator showed the hole, which is a remote *atomic* entry
+delivered on one shard and missed on another. So such a read asks the epoch lane, as the first design did. But where
+that design waited for the epoch log's failover, this one asks all the other lanes and goes on.
 
 ## What it costs
 

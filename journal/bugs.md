@@ -48,3 +48,6 @@ What was wrong, how it was found, and how it was fixed.
   all of its shards, which is promised only once it is acknowledged. Found by the simulator. It now goes shard by shard.
 - **A region made anew did not know that the old one was retired,** so its retention would have waited for ever. Found
   in `status` after running the recipe for a lost region. The recipe now ends by retiring the old region again.
+- **A read to the end could miss a remote atomic entry** that had been delivered on another of its shards, if its own
+  lane had not yet heard of the admission. Found by the simulator's check of promise 5. The read now asks the epoch lane
+  too, or every lane if that one is down.

@@ -121,12 +121,16 @@ impl Region {
                 }
             }
             Request::Cancel { cursor, .. } => drop(self.reads.remove(&(node, cursor))),
+            Request::End { id, lane, .. } if lane == world.layout.epoch_lane() => {
+                let response = Response::End { id, summary: Box::new(world.summary(local(lane))) };
+                self.post(world, || Message::Response(node, response.clone()));
+            }
             Request::End { id, lane, selection } => {
                 self.ends.push((id, local(lane), selection, world.log(local(lane)).summary.clock));
             }
             Request::Floor { lane, stamp } => {
                 assert_eq!(stamp.origin(), self.origin);
-                assert!(world.log(local(stamp.lane())).summary.clock >= stamp, "no lane vouches for {stamp}");
+                assert!(world.summary(local(stamp.lane())).clock >= stamp, "no lane vouches for {stamp}");
                 if stamp > world.log(local(lane)).summary.clock {
                     world.commit(local(lane), stamp, RunsBuilder::default());
                 }

@@ -101,6 +101,19 @@ impl World {
         &self.site(stream.origin).lanes[usize::from(stream.lane.0)]
     }
 
+    /// The epoch lane has no log here, only its newest epoch.
+    pub fn summary(&self, stream: Stream) -> Summary {
+        if stream.lane != self.layout.epoch_lane() {
+            return self.log(stream).summary;
+        }
+        let (epoch, links) = self.site(stream.origin).epochs.last_key_value().unwrap();
+        Summary {
+            clock: Stamp::new(*epoch, 0, stream.lane, stream.origin),
+            links: *links,
+            ..Summary::default()
+        }
+    }
+
     fn log_mut(&mut self, stream: Stream) -> &mut Log {
         &mut self.sites[usize::from(stream.origin.0)].lanes[usize::from(stream.lane.0)]
     }

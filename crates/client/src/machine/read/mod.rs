@@ -8,6 +8,7 @@ mod admissions;
 mod buffer;
 mod cursor;
 mod entry;
+mod frontier;
 mod links;
 mod merge;
 mod open;

@@ -6,6 +6,7 @@ use sennit_wire::{
     Bookmark, Context, Lane, Layout, PerOrigin, Selection, Shard, Stamp, Summary, Time, shard_ranges,
 };
 
+use super::frontier::Frontier;
 use super::merge::Merge;
 use super::{Reader, keep_newer, skip_admitted};
 use crate::ReadError;
@@ -52,6 +53,8 @@ pub struct OpenReader {
     unanswered: BTreeMap<Lane, Option<CallId>>,
     /// Each lane's clock, as it last answered.
     clocks: BTreeMap<Lane, Stamp>,
+    /// Present while an end is wanted and the region's newest admission is not yet known.
+    frontier: Option<Frontier>,
     end: Summary,
     /// The end is found, and it remains to bring every lane up to it.
     is_end_fixed: bool,
@@ -85,6 +88,7 @@ impl OpenReader {
             seen: PerOrigin::default(),
             unanswered: BTreeMap::new(),
             clocks: BTreeMap::new(),
+            frontier: None,
             end: Summary::default(),
             is_end_fixed: false,
             rounds: 0,
@@ -107,6 +111,7 @@ impl OpenReader {
         }
         if self.until == Until::End || matches!(self.start, Start::End) {
             self.unanswered = self.lanes.iter().map(|(lane, _)| (*lane, None)).collect();
+            self.frontier = Some(Frontier::default());
         }
         Ok(())
     }
@@ -123,7 +128,13 @@ impl OpenReader {
                 keep_newer(&mut self.end, &summary);
             }
         }
-        Ok(self.unanswered.is_empty())
+        if let Some(frontier) = &mut self.frontier {
+            // A client learns how many regions there are from the routes, and so before any lane answers.
+            if frontier.poll(desk, &mut self.end)? && self.unanswered.is_empty() {
+                self.frontier = None;
+            }
+        }
+        Ok(self.unanswered.is_empty() && self.frontier.is_none())
     }
 
     /// Returns whether the end is settled. If a round of answers will not do, it floors the lanes
@@ -214,6 +225,8 @@ impl Errand for OpenReader {
         if let Some(follow) = &mut self.follow {
             follow.give_up(desk).map_err(ReadError::Bookmark)?;
         }
-        Err(ReadError::Unavailable(self.unanswered.keys().next().copied().unwrap_or_default()))
+        Err(ReadError::Unavailable(
+            self.unanswered.keys().next().copied().unwrap_or(desk.view.layout.epoch_lane()),
+        ))
     }
 }

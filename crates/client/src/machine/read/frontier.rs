@@ -1,0 +1,47 @@
+//! Finding the newest admission that any reader in the region can have seen.
+//!
+//! A remote atomic entry may have been delivered on one of its shards while the lane of another has
+//! yet to hear of the admission. So a reader's own lanes cannot say where the end is. The epoch lane
+//! can, and if it is down then all the other lanes together can.
+
+use std::collections::BTreeMap;
+
+use sennit_wire::{Lane, Refusal, Selection, Summary, Time};
+
+use super::keep_newer;
+use crate::machine::Desk;
+use crate::machine::calls::CallId;
+
+#[derive(Default)]
+pub struct Frontier {
+    /// The call to each lane that has been asked, until it answers.
+    asked: BTreeMap<Lane, Option<CallId>>,
+    /// When to stop relying on the epoch lane.
+    widen_at: Option<Time>,
+}
+
+impl Frontier {
+    /// Raises `end`, and returns whether it now covers every admission that has been acted on.
+    pub fn poll(&mut self, desk: &mut Desk, end: &mut Summary) -> Result<bool, Refusal> {
+        let (epoch_lane, lanes) = (desk.view.layout.epoch_lane(), (0..desk.view.layout.lanes).map(Lane));
+        if desk.view.origins == 1 || self.ask(desk, epoch_lane, end)? {
+            return Ok(true);
+        }
+        let widen_at = *self.widen_at.get_or_insert(desk.now + desk.view.tuning.resend_after / 4);
+        if !desk.has_come(widen_at) {
+            return Ok(false);
+        }
+        { lanes }.try_fold(true, |all, lane| Ok(self.ask(desk, lane, end)? && all))
+    }
+
+    /// Returns whether the lane has answered.
+    fn ask(&mut self, desk: &mut Desk, lane: Lane, end: &mut Summary) -> Result<bool, Refusal> {
+        let call =
+            self.asked.entry(lane).or_insert_with(|| Some(desk.ask_end(lane, Selection::Only(Vec::new()))));
+        if let Some(summary) = call.and_then(|call| desk.take_end(call)).transpose()? {
+            keep_newer(end, &summary);
+            *call = None;
+        }
+        Ok(call.is_none())
+    }
+}
