@@ -1,0 +1,139 @@
+//! Bugs that seeds found, pinned as scripts. A seed's schedule changes with the code; these do not.
+
+use std::time::Duration;
+
+use sennit::{Start, Until};
+use sennit_protocol::Channel;
+use sennit_sim::{Death, Fate, Party, Shape, World};
+use sennit_wire::{Lane, NodeId, Origin};
+
+const EAST: Origin = Origin(0);
+const CENTRAL: Origin = Origin(1);
+
+fn healthy(shape: Shape) -> World {
+    let mut world = World::new(shape, 1);
+    world.await_health();
+    world
+}
+
+#[test]
+fn a_read_to_the_end_has_a_remote_atomic_entry_that_was_delivered_on_its_other_shard() {
+    let mut world = healthy(Shape::plain(2));
+    let (writer, reader) = (world.new_session(CENTRAL), world.new_session(EAST));
+    let tail = world.read(reader, &[0], Start::Oldest, Until::Forever);
+
+    // East's lane 1 hears of each admission late.
+    let east = world.nodes_of(EAST);
+    let (opener, head) = (world.replicas(EAST, Lane(3))[0], world.replicas(EAST, Lane(1))[0]);
+    assert_ne!(opener, head);
+    world.filter(move |envelope| {
+        let is_east = east.iter().any(|node| envelope.to == Party::Node(*node));
+        if is_east && envelope.mentions("Head(Lane(1), News") {
+            Fate::Delay(Duration::from_millis(200))
+        } else {
+            Fate::Deliver
+        }
+    });
+    let append = world.append(writer, &[0, 1]);
+    world.run_until("the delivery", |world| world.reading(tail).delivered == [append]);
+
+    assert_eq!(world.replay(EAST, &[1]), [append]);
+    world.finish();
+}
+
+#[test]
+fn a_read_to_the_end_goes_on_while_the_epoch_lane_does_not_answer() {
+    let mut world = healthy(Shape::plain(2));
+    let writer = world.new_session(CENTRAL);
+    let append = world.append(writer, &[0, 1]);
+    world.await_append(append).unwrap();
+    world.await_health();
+
+    world.filter(|envelope| {
+        if envelope.mentions("End { id") && envelope.mentions("lane: Lane(3)") {
+            Fate::Lose
+        } else {
+            Fate::Deliver
+        }
+    });
+    assert_eq!(world.replay(EAST, &[1]), [append]);
+    world.finish();
+}
+
+#[test]
+fn a_key_is_appended_once_even_by_a_client_that_is_behind_its_date() {
+    let mut shape = Shape::plain(1);
+    shape.tuning.remembered = 1;
+    let mut world = healthy(shape);
+    let (ahead, behind) = (world.new_session(EAST), world.new_session(EAST));
+    world.run_for(Duration::from_millis(100));
+
+    // Only lane 1 has the key's date, and lane 0 does not hear of its epoch, nor get the first attempt.
+    world.filter(|envelope| if envelope.mentions("Head(Lane(0)") { Fate::Lose } else { Fate::Deliver });
+    for _ in 0..2 {
+        let append = world.append(ahead, &[1]);
+        world.await_append(append).unwrap();
+        world.run_for(Duration::from_millis(20));
+    }
+    let keyed = world.append_keyed(ahead, &[0]);
+    world.pause_client(world.client_of(ahead));
+    world.repeat_keyed(behind, keyed);
+    world.run_for(Duration::from_millis(20));
+    world.clear_filter();
+    world.await_append(keyed).unwrap();
+
+    let other = world.append_keyed(behind, &[0]);
+    world.await_append(other).unwrap();
+    world.resume_client(world.client_of(ahead));
+    world.run_for(Duration::from_secs(2));
+    world.repeat_keyed(ahead, keyed);
+    world.await_append(keyed).unwrap_err();
+    assert_eq!(world.replay(EAST, &[0]), [keyed, other]);
+    world.finish();
+}
+
+#[test]
+fn a_client_follows_a_controller_that_is_formed_after_its_founder_lost_its_disk() {
+    for seed in 0..8 {
+        let mut world = World::new(Shape::plain(1), seed);
+        world.await_health();
+        let (session, founder) = (world.new_session(EAST), NodeId(0));
+        for wiped in [false, true] {
+            world.nodes_of(EAST).into_iter().for_each(|node| world.kill(node, Death::PowerLoss));
+            if wiped {
+                world.wipe(founder);
+                world.clear_filter();
+            } else {
+                // Only the founder and the client hear of the new controller.
+                world.filter(|envelope| {
+                    let tells = envelope.mentions("Control(Map") || envelope.mentions("Control(Raft");
+                    if tells { Fate::Lose } else { Fate::Deliver }
+                });
+            }
+            world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+            world.run_for(Duration::from_secs(4));
+        }
+        let head = world.replicas(EAST, Lane(0))[0];
+        world.crash(head);
+        let append = world.append(session, &[0]);
+        world.await_append(append).unwrap();
+        world.finish();
+    }
+}
+
+#[test]
+fn records_that_are_only_slow_are_taken_when_they_come() {
+    let mut world = healthy(Shape::plain(2));
+    world.filter(|envelope| match &envelope.message {
+        sennit_sim::Message::Peer(message) if message.channel() == Channel::Bulk => {
+            Fate::Delay(Duration::from_millis(900))
+        }
+        _ => Fate::Deliver,
+    });
+    let writer = world.new_session(CENTRAL);
+    let append = world.append(writer, &[0]);
+    world.await_append(append).unwrap();
+    world.await_health();
+    assert_eq!(world.replay(EAST, &[0]), [append]);
+    world.finish();
+}
