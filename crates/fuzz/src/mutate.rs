@@ -48,7 +48,7 @@ pub fn raw(bytes: &[u8], other: &[u8], random: &mut Rng) -> Vec<u8> {
 /// Mostly changes numbers and moves lines, so that the text still parses.
 pub fn text(bytes: &[u8], other: &[u8], random: &mut Rng) -> Vec<u8> {
     let digits = (0..bytes.len()).filter(|place| bytes[*place].is_ascii_digit());
-    match (random.u8(..4), random.choice(digits.collect::<Vec<_>>())) {
+    let mut text = match (random.u8(..4), random.choice(digits.collect::<Vec<_>>())) {
         (0 | 1, Some(start)) => {
             let end = start + bytes[start..].iter().take_while(|byte| byte.is_ascii_digit()).count();
             [&bytes[..start], number(random).to_string().as_bytes(), &bytes[end..]].concat()
@@ -60,7 +60,9 @@ pub fn text(bytes: &[u8], other: &[u8], random: &mut Rng) -> Vec<u8> {
             lines.concat()
         }
         _ => raw(bytes, other, random),
-    }
+    };
+    text.truncate(MAX_BYTES);
+    text
 }
 
 /// The ways in which eight bytes of checksum and length come before a body.
