@@ -20,8 +20,8 @@ pub struct Bounds {
     nodes: u16,
     /// Each lane's first members.
     lanes: Vec<Vec<u16>>,
-    /// What the controller may choose from.
-    rosters: Vec<Vec<u16>>,
+    /// For each lane, what the controller may choose from.
+    rosters: Vec<Vec<Vec<u16>>>,
     appends: Vec<Append>,
     /// Whether messages and syncs may come in any order, or never, at no cost in faults. If not,
     /// they come in the order that they were caused, but for delays and pauses.
@@ -134,24 +134,29 @@ fn check(bounds: Bounds) {
 /// One lane on two of three nodes, and an append.
 fn lane(faults: Faults) -> Bounds {
     let (lanes, appends) = (vec![vec![0, 1]], vec![batch(0, 0)]);
-    Bounds { nodes: 3, lanes, rosters: rosters(3, 2..=2), appends, any_order: false, faults }
+    Bounds { nodes: 3, lanes, rosters: vec![rosters(3, 2..=2)], appends, any_order: false, faults }
 }
 
 /// One lane on three of four nodes, and two pipelined appends.
 fn wide_lane(faults: Faults) -> Bounds {
     let (lanes, appends) = (vec![vec![0, 1, 2]], vec![batch(0, 0), batch(0, 1)]);
-    Bounds { nodes: 4, lanes, rosters: rosters(4, 2..=3), appends, any_order: false, faults }
+    Bounds { nodes: 4, lanes, rosters: vec![rosters(4, 2..=3)], appends, any_order: false, faults }
 }
 
 /// Two lanes on two of three nodes each, and an append to both.
 fn two_lanes(faults: Faults) -> Bounds {
     let (lanes, appends) = (vec![vec![0, 1], vec![2, 1]], vec![atomic(WRITER, 0, &[0, 1])]);
-    Bounds { nodes: 3, lanes, rosters: rosters(3, 2..=2), appends, any_order: false, faults }
+    Bounds { nodes: 3, lanes, rosters: vec![rosters(3, 2..=2); 2], appends, any_order: false, faults }
 }
 
 /// The same with one replica to a lane, which leaves only the agreement between lanes.
 fn two_bare_lanes(faults: Faults) -> Bounds {
-    Bounds { nodes: 2, lanes: vec![vec![0], vec![1]], rosters: rosters(2, 1..=1), ..two_lanes(faults) }
+    Bounds {
+        nodes: 2,
+        lanes: vec![vec![0], vec![1]],
+        rosters: vec![rosters(2, 1..=1); 2],
+        ..two_lanes(faults)
+    }
 }
 
 fn in_any_order(bounds: Bounds) -> Bounds {
@@ -187,7 +192,7 @@ fn a_deposed_head_gives_no_stale_end() {
 #[test]
 fn a_lane_moves_twice_among_four_nodes_around_a_pause() {
     let lane = lane(Faults { pauses: 1, generations: 2, ..Faults::NO_OTHERS });
-    check(Bounds { nodes: 4, rosters: vec![vec![1, 2], vec![0, 3]], ..lane });
+    check(Bounds { nodes: 4, rosters: vec![vec![vec![1, 2], vec![0, 3]]], ..lane });
 }
 
 #[test]
@@ -282,6 +287,10 @@ mod large {
     #[ignore = "takes minutes"]
     fn a_deposed_decider_aborts_nothing_in_any_order() {
         let lanes = two_lanes(Faults { repeats: 1, generations: 1, retries: 1, ..Faults::NO_OTHERS });
-        check(in_any_order(Bounds { lanes: vec![vec![0, 1], vec![2]], rosters: vec![vec![1]], ..lanes }));
+        check(in_any_order(Bounds {
+            lanes: vec![vec![0, 1], vec![2]],
+            rosters: vec![vec![vec![1]]],
+            ..lanes
+        }));
     }
 }

@@ -167,9 +167,8 @@ impl Model {
                 actions.extend(self.timeouts.map(|timeout| Action::Timeout((node, timeout))));
             }
         }
-        for lane in (0..self.bounds.lanes.len() as u16).filter(|_| left.generations > 0) {
-            for (roster, _) in
-                self.bounds.rosters.iter().enumerate().filter(|(_, nodes)| bits(nodes) & !world.lost != 0)
+        for (lane, rosters) in (0..).zip(&self.bounds.rosters).filter(|_| left.generations > 0) {
+            for (roster, _) in rosters.iter().enumerate().filter(|(_, nodes)| bits(nodes) & !world.lost != 0)
             {
                 let is_news = self.maps[world.map].0.lanes[usize::from(lane)].active
                     < self.memo.truths[world.truth].active(Lane(lane));
@@ -209,7 +208,7 @@ impl Model {
                 self.follow(world, node, &outcome)?;
             }
             Action::Place { lane, roster, informed } => {
-                self.place(world, lane, &self.bounds.rosters[roster].clone(), informed)
+                self.place(world, lane, &self.bounds.rosters[usize::from(lane)][roster].clone(), informed)
             }
             Action::AskEnd { node, lane } => {
                 let request =
@@ -353,7 +352,9 @@ impl Model {
             Action::Happen(pending) | Action::Retry(pending) | Action::Timeout(pending) => event(pending),
             Action::Delay(pending) => format!("DELAY {}", event(pending)),
             Action::Repeat(pending) => format!("REPEAT {}", event(pending)),
-            Action::Place { roster, .. } => format!("{action:?}: nodes {:?}", self.bounds.rosters[roster]),
+            Action::Place { lane, roster, .. } => {
+                format!("{action:?}: nodes {:?}", self.bounds.rosters[usize::from(lane)][roster])
+            }
             _ => format!("{action:?}"),
         }
     }
