@@ -51,3 +51,5 @@ What was wrong, how it was found, and how it was fixed.
 - **A read to the end could miss a remote atomic entry** that had been delivered on another of its shards, if its own
   lane had not yet heard of the admission. Found by the simulator's check of promise 5. The read now asks the epoch lane
   too, or every lane if that one is down.
+- **Two forged numbers overflowed:** a receipt's lead in a record, and a page's index in the client. Found by the fuzzer,
+  and a panic only with overflow checks on. Both now saturate.
