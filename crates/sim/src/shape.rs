@@ -70,8 +70,10 @@ impl Shape {
     /// Small limits are the likely ones, so that a short run meets them.
     pub fn random(random: &mut Rng) -> Self {
         let regions = random.pick(&[1, 1, 1, 1, 1, 1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4]);
-        let sizes: Vec<_> = (0..regions).map(|_| random.pick(&[3, 3, 3, 3, 4, 4, 5, 6])).collect();
-        let lanes = random.pick(&[1, 2, 2, 2, 3, 3, 4]);
+        let is_odd = random.one_in(10);
+let sizes: &[u16] = if is_odd { &[1, 2, 3, 5, 8] } else { &[3, 3, 3, 3, 4, 4, 5, 6] };
+let sizes: Vec<_> = (0..regions).map(|_| random.pick(sizes)).collect();
+        let lanes = random.pick(&[1, 2, 2, 2, 3, 3, if is_odd { 8 } else { 4 }]);
         let mut shape = Self::of(&sizes, lanes, u32::from(lanes) + random.u32(..6));
 
         let zones = random.pick(&[0, 0, 2, 3]);
@@ -80,8 +82,7 @@ impl Shape {
         {
             node.zone = format!("zone-{}", random.u8(..zones));
         }
-        let (replicas, min_replicas) =
-            random.pick(&[(3, 2), (3, 2), (3, 2), (3, 2), (3, 2), (3, 3), (2, 2), (4, 2)]);
+        let (replicas, min_replicas) = match is_odd { true => random.pick(&[(1, 1), (2, 1), (3, 1), (3, 2), (5, 3)]), false => random.pick(&[(3, 2), (3, 2), (3, 2), (3, 2), (3, 2), (3, 3), (2, 2), (4, 2)]), };
         shape.tuning = Tuning {
             replicas,
             min_replicas,
@@ -95,7 +96,9 @@ impl Shape {
         shape.storage.segment_bytes = random.pick(&[16 << 10, 64 << 10, 256 << 10, 1 << 20]);
         shape.storage.cache_bytes = random.pick(&[0, 4 << 10, 64 << 10, 64 << 20, 64 << 20]);
         match random.u8(..8) {
-            0 => shape.storage.retain_bytes = Some(random.pick(&[128 << 10, 512 << 10])),
+            0 => { shape.storage.retain_bytes = Some(random.pick(&[128 << 10, 512 << 10]));
+// A split fills this with entries that retention may not drop.
+shape.storage.max_bytes = random.bool().then_some(1 << 20); }
             1 => shape.storage.retain_age = Some(ms(random.pick(&[400, 2000]))),
             _ => {}
         }

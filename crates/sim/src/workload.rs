@@ -71,7 +71,7 @@ impl Workload {
         }
         let mut workload = Self {
             mix,
-            flurry: random.pick(&[2, 6, 6, 16]),
+            flurry: if random.one_in(40) { 100 } else { random.pick(&[2, 6, 6, 16]) },
             rest: length / random.pick(&[4, 8, 16]) / if world.regions().len() == 1 { 3 } else { 1 },
             next_at: world.now(),
             replies_left: 0,

@@ -68,27 +68,27 @@ fn a_key_is_appended_once_even_by_a_client_that_is_behind_its_date() {
     let (ahead, behind) = (world.new_session(EAST), world.new_session(EAST));
     world.run_for(Duration::from_millis(100));
 
-    // Only lane 1 has the key's date, and lane 0 does not hear of its epoch, nor get the first attempt.
-    world.filter(|envelope| if envelope.mentions("Head(Lane(0)") { Fate::Lose } else { Fate::Deliver });
+    // Only lane 1 has the key's date, and lane 2 does not hear of its epoch, nor get the first attempt.
+    world.filter(|envelope| if envelope.mentions("Head(Lane(2)") { Fate::Lose } else { Fate::Deliver });
     for _ in 0..2 {
         let append = world.append(ahead, &[1]);
         world.await_append(append).unwrap();
         world.run_for(Duration::from_millis(20));
     }
-    let keyed = world.append_keyed(ahead, &[0]);
+    let keyed = world.append_keyed(ahead, &[2]);
     world.pause_client(world.client_of(ahead));
     world.repeat_keyed(behind, keyed);
     world.run_for(Duration::from_millis(20));
     world.clear_filter();
     world.await_append(keyed).unwrap();
 
-    let other = world.append_keyed(behind, &[0]);
+    let other = world.append_keyed(behind, &[2]);
     world.await_append(other).unwrap();
     world.resume_client(world.client_of(ahead));
     world.run_for(Duration::from_secs(2));
     world.repeat_keyed(ahead, keyed);
     world.await_append(keyed).unwrap_err();
-    assert_eq!(world.replay(EAST, &[0]), [keyed, other]);
+    assert_eq!(world.replay(EAST, &[2]), [keyed, other]);
     world.finish();
 }
 

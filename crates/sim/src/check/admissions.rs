@@ -9,7 +9,8 @@ use super::Commits;
 
 pub struct Admissions {
     layout: Layout,
-    min_replicas: usize,
+    /// For each region.
+min_replicas: Vec<usize>,
     /// For each region and remote stream, the newest epoch that each node has ever had whole.
     copied: BTreeMap<(Origin, Stream), BTreeMap<NodeId, Epoch>>,
     /// For each region, its epochs' links.
@@ -17,8 +18,8 @@ pub struct Admissions {
 }
 
 impl Admissions {
-    pub fn new(layout: Layout, min_replicas: u8) -> Self {
-        Self { layout, min_replicas: min_replicas.into(), copied: BTreeMap::new(), links: BTreeMap::new() }
+    pub fn new(layout: Layout, min_replicas: Vec<usize>) -> Self {
+        Self { layout, min_replicas, copied: BTreeMap::new(), links: BTreeMap::new() }
     }
 
     pub fn note_copied(&mut self, node: NodeId, region: Origin, stream: Stream, closed: Epoch) {
@@ -56,7 +57,7 @@ impl Admissions {
         for lane in self.layout.all_lanes() {
             let copies = self.copied.get(&(region, Stream { lane, origin })).into_iter().flatten();
             assert!(
-                copies.filter(|(_, closed)| **closed >= admitted).count() >= self.min_replicas,
+                copies.filter(|(_, closed)| **closed >= admitted).count() >= self.min_replicas[usize::from(region.0)],
                 "an epoch was admitted before it was copied: {admitted} of region {origin}, in lane {lane} of region {region}"
             );
         }

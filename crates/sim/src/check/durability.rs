@@ -7,14 +7,15 @@ use sennit_protocol::Server;
 use sennit_wire::{Generation, NodeId, Position, Record, Stream};
 
 pub struct Durability {
-    min_replicas: usize,
+    /// For each region.
+min_replicas: Vec<usize>,
     synced_by: BTreeMap<(Stream, Position), Vec<NodeId>>,
     members: BTreeMap<(Stream, Generation), Vec<NodeId>>,
 }
 
 impl Durability {
-    pub fn new(min_replicas: u8) -> Self {
-        Self { min_replicas: min_replicas.into(), synced_by: BTreeMap::new(), members: BTreeMap::new() }
+    pub fn new(min_replicas: Vec<usize>) -> Self {
+        Self { min_replicas, synced_by: BTreeMap::new(), members: BTreeMap::new() }
     }
 
     pub fn has(&self, node: NodeId, record: &Record) -> bool {
@@ -37,7 +38,7 @@ impl Durability {
             if route.generation == generation { route.replicas } else { Vec::new() }
         });
         assert!(
-            synced_by.len() >= self.min_replicas && members.iter().all(|member| synced_by.contains(member)),
+            synced_by.len() >= self.min_replicas[usize::from(stream.origin.0)] && members.iter().all(|member| synced_by.contains(member)),
             "a record was committed before it was durable: n{head} committed {record:?} of {stream:?}, \
              which {synced_by:?} had synced, with members {members:?}"
         );

@@ -26,7 +26,7 @@ mod retention;
 use std::collections::BTreeSet;
 
 use sennit_protocol::Server;
-use sennit_wire::{Layout, NodeId, Origin, Position, Record, Stream};
+use sennit_wire::{Layout, NodeId, Origin, Position, Record, Region, Stream};
 
 use self::admissions::Admissions;
 use self::commits::Commits;
@@ -57,13 +57,16 @@ struct Seen {
 
 impl Checks {
     pub fn new(Shape { cluster, tuning, .. }: &Shape, nodes: usize) -> Self {
-        let streams = cluster.regions.len() * cluster.layout().all_lanes().count();
+        // A region with fewer nodes than `min_replicas` makes do with those that it has.
+let fewest = |region: &Region| region.nodes.len().min(tuning.min_replicas.into());
+let fewest: Vec<_> = cluster.regions.iter().map(fewest).collect();
+let streams = cluster.regions.len() * cluster.layout().all_lanes().count();
         Self {
             commits: Commits::default(),
             entries: Entries::default(),
             ends: Ends::default(),
-            admissions: Admissions::new(cluster.layout(), tuning.min_replicas),
-            durability: Durability::new(tuning.min_replicas),
+            admissions: Admissions::new(cluster.layout(), fewest.clone()),
+            durability: Durability::new(fewest),
             layout: cluster.layout(),
             origins: cluster.regions.len() as u8,
             living: cluster.origins().collect(),

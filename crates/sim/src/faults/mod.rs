@@ -172,9 +172,7 @@ impl Faults {
     }
 
     fn back_up(&mut self, world: &World, node: NodeId) {
-        if !world.node(node).has_failing_sync {
-            self.backups.entry(node).or_default().push(world.disk(node).clone());
-        }
+        self.backups.entry(node).or_default().push(world.disk(node).clone());
     }
 
     pub fn repeat_orders(&self, world: &mut World) {

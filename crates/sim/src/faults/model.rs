@@ -43,7 +43,9 @@ impl Keepers {
     pub fn may_undermine(world: &World, node: NodeId) -> bool {
         let others = world.nodes_of(world.region_of(node)).into_iter().filter(|other| *other != node);
         let undermined = others.filter(|other| is_undermined(world, *other)).count();
-        world.server(node).is_none() || undermined + 1 < world.shape.tuning.min_replicas.into()
+        let listed = world.cluster.region(world.region_of(node)).map_or(0, |region| region.nodes.len());
+let fewest = listed.min(world.shape.tuning.min_replicas.into());
+world.server(node).is_none() || undermined + 1 < fewest
     }
 }
 

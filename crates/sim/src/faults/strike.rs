@@ -99,7 +99,7 @@ impl Faults {
             Fault::LocalStorm => self.storm(world, Scope::Inside(region)),
             Fault::RemoteStorm => self.storm(world, abroad.map(|_| Scope::BetweenRegions)?),
             Fault::LinkCut => {
-                let other = self.random.pick(&neighbours);
+                let other = self.random.choice(neighbours)?;
                 let links = self.links(&[Party::Node(node)], &[Party::Node(other)]);
                 self.cut(world, links, false);
             }
@@ -107,7 +107,7 @@ impl Faults {
                 let (duration, is_inbound) = (self.duration(), self.random.bool());
                 let channels = [Channel::Control, Channel::Data, Channel::Bulk]
                     .map(|channel| self.random.bool().then_some(channel));
-                for other in if self.random.bool() { neighbours } else { vec![self.random.pick(&neighbours)] }
+                for other in if self.random.bool() { neighbours } else { vec![self.random.choice(neighbours)?] }
                 {
                     let (from, to) = if is_inbound { (other, node) } else { (node, other) };
                     channels

@@ -138,7 +138,7 @@ impl World {
 
     pub fn fail_next_sync(&mut self, node: NodeId) {
         self.disk(node).fail_next_sync();
-        self.node_mut(node).has_failing_sync = true;
+        
     }
 
     /// Leaves the disk so many free bytes, or with none given, plenty.

@@ -146,7 +146,8 @@ impl World {
         };
     }
 
-    /// Has `filter` judge every message from now on, in place of any earlier filter.
+    /// Has `filter` judge every message from now on, in place of any earlier filter. What one lane
+    /// tells another on the same node never reaches the network.
     pub fn filter(&mut self, filter: impl FnMut(&Envelope) -> Fate + 'static) {
         self.network.filter = Some(Box::new(filter));
     }

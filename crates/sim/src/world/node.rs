@@ -15,6 +15,9 @@ use crate::transcript;
 /// The wall clock as a world begins.
 const DAWN_MS: u64 = 1_800_000_000_000;
 
+/// How a [`MemoryDisk`] words the failure that it was told to have.
+const INJECTED_SYNC_FAILURE: &str = "the sync failed";
+
 pub struct Node {
     pub region: Origin,
     pub disk: MemoryDisk,
@@ -26,7 +29,7 @@ pub struct Node {
     pub disk_delay: Duration,
     /// How it is to die when its disk's [fuse](World::light_fuse) runs out.
     pub fuse: Option<Death>,
-    pub has_failing_sync: bool,
+    
     /// How many bytes its servers have written.
     pub written_bytes: u64,
     pub clock_lead: Duration,
@@ -65,7 +68,7 @@ impl Node {
             standing,
             disk_delay: Duration::ZERO,
             fuse: None,
-            has_failing_sync: false,
+            
             written_bytes: 0,
             clock_lead: Duration::ZERO,
             wall_lead_ms: DAWN_MS + random.u64(..100),
@@ -154,10 +157,9 @@ impl World {
 
     /// The process has met a disk error, which must be one that was injected.
     pub(super) fn fall_over(&mut self, id: NodeId, error: &dyn std::fmt::Debug) {
-        let node = self.node_mut(id);
-        let death = node.fuse.filter(|_| node.disk.is_dead());
+        let node = self.node(id); let death = node.fuse.filter(|_| node.disk.is_dead());
         assert!(
-            death.is_some() || std::mem::take(&mut node.has_failing_sync),
+            death.is_some() || format!("{error:?}").contains(INJECTED_SYNC_FAILURE),
             "n{id} stopped unprovoked: {error:?}"
         );
         self.kill(id, death.unwrap_or(Death::Crash));
