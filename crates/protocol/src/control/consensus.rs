@@ -182,6 +182,12 @@ impl Consensus {
             self.apply(rest.take_committed_entries());
             self.raft.advance_apply();
         }
+        // A member may win an election while its own removal is under way. `raft-rs` would let it
+        // go on leading, and drop all that it proposed.
+        if self.is_leader() && !self.raft.raft.promotable() {
+            reached!("a leader found that it had been unseated");
+            self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+        }
         if !self.is_leader() {
             self.proposed = 0;
         }
