@@ -35,7 +35,9 @@ pub(super) struct Pipeline {
     followers: Vec<Peer>,
     in_flight: VecDeque<InFlight>,
     bytes: usize,
+    /// When followers were last sent anything, and when a record.
     last_sent: Time,
+    last_record: Time,
     /// The commit index that followers were last told.
     told_committed: Index,
     barrier: u64,
@@ -83,6 +85,7 @@ impl Pipeline {
             in_flight: VecDeque::new(),
             bytes: 0,
             last_sent: host.now,
+            last_record: host.now,
             told_committed: 0,
             barrier: 0,
             barrier_sent: host.now,
@@ -102,7 +105,7 @@ impl Pipeline {
 
     pub fn is_ready(&self, host: &Host) -> bool {
         self.in_flight.len() < EAGER_RECORDS
-            && (!self.is_disk_full(host) || host.now - self.last_sent >= FULL_DISK_ROUND)
+            && (!self.is_disk_full(host) || host.now - self.last_record >= FULL_DISK_ROUND)
     }
 
     pub fn has_room(&self, unsent_bytes: usize) -> bool {
@@ -131,6 +134,7 @@ impl Pipeline {
                 replies,
             });
             self.bytes += bytes;
+            self.last_record = host.now;
             self.replicate(host, Some(record));
         }
     }
