@@ -332,5 +332,11 @@ fn sources(host: &Host, stream: Stream, placement: &Placement) -> Vec<Source> {
             sources.extend(living().filter(|origin| *origin == stream.origin).flat_map(replicas).take(1));
         }
     }
+    // If every member is new, what is admitted may be left only on a former one.
+    if lacks_admitted(host, stream) {
+        let bystanders =
+            host.map.present_nodes().filter(|node| placement.nodes().all(|member| member != *node));
+        sources.extend(bystanders.map(|node| (host.origin, node)));
+    }
     sources
 }

@@ -37,7 +37,10 @@ impl Feeds {
         if pull.births.conflicts_with(&host.map.births) || host.map.retired.contains(&pull.region) {
             return;
         }
-        if !is_member && !pull.subject.history {
+        if !is_member
+            && !pull.subject.history
+            && host.store.tip(pull.subject.stream).position.index < pull.from
+        {
             self.0.remove(&key);
             return tell(host, key, token, Status::Missing);
         }
