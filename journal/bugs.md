@@ -53,3 +53,11 @@ What was wrong, how it was found, and how it was fixed.
   too, or every lane if that one is down.
 - **Two forged numbers overflowed:** a receipt's lead in a record, and a page's index in the client. Found by the fuzzer,
   and a panic only with overflow checks on. Both now saturate.
+- **A controller could lead for ever and decide nothing.** A member won an election while its own removal was under way,
+  and `raft-rs` let it go on leading but dropped its proposals. Found by the simulator, with two nodes draining. Such a
+  leader now steps down.
+- **On a full disk, a reader could stop a lane.** Records are then spaced out, and the wait was counted from the last
+  message of any kind, so a stream of barriers put it off for ever. Found by the simulator's check of promise 8. It now
+  counts from the last record.
+- **Admitted entries could be stranded on a former member.** New members looked for remote streams only among themselves
+  and abroad. Found by the simulator, with the origin destroyed. They now ask the region's other nodes too.

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use sennit::{ReadError, Start, Until};
+use sennit_wire::Origin;
 
 use crate::check::health;
 use crate::dice::ms;
@@ -14,8 +15,13 @@ use crate::{AppendId, SessionId, World};
 const TRIES: u32 = 8;
 const RETRY_AFTER: Duration = ms(1100);
 
-/// `rest` is how long the cluster must at last go without writing.
-pub fn demand(world: &mut World, faults: &Faults, rest: Duration) {
+/// How long regions may be too full to copy each other's entries before the operator adds space.
+const FULL_FOR: Duration = ms(5000);
+
+/// `rest` is how long the cluster must at last go without writing. Returns whether it had to be
+/// given more space.
+pub fn demand(world: &mut World, faults: &Faults, rest: Duration) -> bool {
+    let quota = world.shape.storage.max_bytes;
     converge(world, faults);
     let probes = probe(world, faults);
     converge(world, faults);
@@ -23,6 +29,7 @@ pub fn demand(world: &mut World, faults: &Faults, rest: Duration) {
     world.declare_settled();
     read_everything(world, faults);
     demand_rest(world, faults, rest);
+    quota != world.shape.storage.max_bytes
 }
 
 /// An operator and a supervisor stand by: a failing sync may still be lying in wait.
@@ -31,9 +38,25 @@ fn attend(world: &mut World, faults: &Faults) {
     faults.repeat_orders(world);
 }
 
+/// Retention frees nothing that another region has yet to admit, and a region without space admits
+/// nothing. A disk that is full for any other reason must recover by itself.
+fn is_gridlocked(world: &World) -> bool {
+    let regions = world.regions();
+    let is_stuck = |region: &Origin| {
+        world.is_exhausted(*region) && health::judge_admissions(world, *region, &regions).is_err()
+    };
+    world.shape.storage.max_bytes.is_some() && regions.iter().any(is_stuck)
+}
+
 fn converge(world: &mut World, faults: &Faults) {
+    let mut free_at = world.now();
     world.outwait(|world| {
         attend(world, faults);
+        if !is_gridlocked(world) {
+            free_at = world.now();
+        } else if world.now() - free_at >= FULL_FOR {
+            world.lift_quota();
+        }
         health::obstacle(world).or_else(|| world.unfinished_operation())
     });
 }

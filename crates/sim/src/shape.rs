@@ -71,8 +71,8 @@ impl Shape {
     pub fn random(random: &mut Rng) -> Self {
         let regions = random.pick(&[1, 1, 1, 1, 1, 1, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4]);
         let is_odd = random.one_in(10);
-let sizes: &[u16] = if is_odd { &[1, 2, 3, 5, 8] } else { &[3, 3, 3, 3, 4, 4, 5, 6] };
-let sizes: Vec<_> = (0..regions).map(|_| random.pick(sizes)).collect();
+        let sizes: &[u16] = if is_odd { &[1, 2, 3, 5, 8] } else { &[3, 3, 3, 3, 4, 4, 5, 6] };
+        let sizes: Vec<_> = (0..regions).map(|_| random.pick(sizes)).collect();
         let lanes = random.pick(&[1, 2, 2, 2, 3, 3, if is_odd { 8 } else { 4 }]);
         let mut shape = Self::of(&sizes, lanes, u32::from(lanes) + random.u32(..6));
 
@@ -82,7 +82,10 @@ let sizes: Vec<_> = (0..regions).map(|_| random.pick(sizes)).collect();
         {
             node.zone = format!("zone-{}", random.u8(..zones));
         }
-        let (replicas, min_replicas) = match is_odd { true => random.pick(&[(1, 1), (2, 1), (3, 1), (3, 2), (5, 3)]), false => random.pick(&[(3, 2), (3, 2), (3, 2), (3, 2), (3, 2), (3, 3), (2, 2), (4, 2)]), };
+        let (replicas, min_replicas) = match is_odd {
+            true => random.pick(&[(1, 1), (2, 1), (3, 1), (3, 2), (5, 3)]),
+            false => random.pick(&[(3, 2), (3, 2), (3, 2), (3, 2), (3, 2), (3, 3), (2, 2), (4, 2)]),
+        };
         shape.tuning = Tuning {
             replicas,
             min_replicas,
@@ -96,9 +99,11 @@ let sizes: Vec<_> = (0..regions).map(|_| random.pick(sizes)).collect();
         shape.storage.segment_bytes = random.pick(&[16 << 10, 64 << 10, 256 << 10, 1 << 20]);
         shape.storage.cache_bytes = random.pick(&[0, 4 << 10, 64 << 10, 64 << 20, 64 << 20]);
         match random.u8(..8) {
-            0 => { shape.storage.retain_bytes = Some(random.pick(&[128 << 10, 512 << 10]));
-// A split fills this with entries that retention may not drop.
-shape.storage.max_bytes = random.bool().then_some(1 << 20); }
+            0 => {
+                shape.storage.retain_bytes = Some(random.pick(&[128 << 10, 512 << 10]));
+                // A split fills this with entries that retention may not drop.
+                shape.storage.max_bytes = random.bool().then_some(1 << 20);
+            }
             1 => shape.storage.retain_age = Some(ms(random.pick(&[400, 2000]))),
             _ => {}
         }
@@ -117,6 +122,12 @@ shape.storage.max_bytes = random.bool().then_some(1 << 20); }
         shape.reaction = Duration::from_micros(random.pick(&[20, 300, 2000]));
         shape.entry_bytes = random.pick(&[8, 64, 64, 3000]);
         shape
+    }
+
+    /// False if a node copies only one record for each sync of a slow disk, which is fewer than the
+    /// other regions can write.
+    pub fn copies_keep_up(&self) -> bool {
+        self.tuning.unsynced_copy_bytes > 1 || self.disk_job < ms(10)
     }
 
     pub fn may_trim(&self) -> bool {

@@ -44,6 +44,7 @@ pub struct Workload {
     replies_left: u32,
     /// How many more times work may be aimed at a moment of recovery.
     stirs_left: u32,
+
     sessions: Vec<SessionId>,
     keyed: Vec<(Origin, AppendId)>,
     writers: Vec<WriterId>,
@@ -74,6 +75,7 @@ impl Workload {
             flurry: if random.one_in(40) { 100 } else { random.pick(&[2, 6, 6, 16]) },
             rest: length / random.pick(&[4, 8, 16]) / if world.regions().len() == 1 { 3 } else { 1 },
             next_at: world.now(),
+
             replies_left: 0,
             stirs_left: if world.regions().len() == 1 { 40 } else { 6 },
             sessions: Vec::new(),
@@ -227,6 +229,7 @@ impl Workload {
             }
             Work::Flood => {
                 self.mix.retain(|work| *work != Work::Flood);
+
                 let shards = self.shards(world, 1);
                 for _ in 0..self.random.pick(&[3, 14]) {
                     let session = self.random.choice(self.sessions_in(world, region)).unwrap_or(session);

@@ -137,3 +137,45 @@ fn records_that_are_only_slow_are_taken_when_they_come() {
     assert_eq!(world.replay(EAST, &[0]), [append]);
     world.finish();
 }
+
+#[test]
+fn readers_asking_for_the_end_do_not_starve_a_lane_whose_disks_are_full() {
+    let mut world = healthy(Shape::plain(1));
+    let (session, reserve_bytes) = (world.new_session(EAST), world.shape().storage.reserve_bytes);
+    world.nodes_of(EAST).into_iter().for_each(|node| world.fill_disk(node, Some(reserve_bytes)));
+    world.run_for(Duration::from_secs(2));
+
+    let mut append = None;
+    for beat in 0..30 {
+        world.read(session, &[0], Start::Oldest, Until::End);
+        append = append.or_else(|| (beat == 1).then(|| world.append(session, &[0])));
+        world.run_for(Duration::from_millis(10));
+    }
+    assert!(world.result(append.unwrap()).is_some_and(|result| result.unwrap_err().is_definite()));
+    world.finish();
+}
+
+#[test]
+fn new_members_copy_admitted_entries_from_a_former_one_when_the_origin_is_gone() {
+    let mut shape = Shape::of(&[4, 3], 1, 1);
+    shape.tuning.replicas = 2;
+    let mut world = healthy(shape);
+    let writer = world.new_session(CENTRAL);
+    let append = world.append(writer, &[0]);
+    world.await_append(append).unwrap();
+    world.await_health();
+    world.destroy_region(CENTRAL);
+
+    // Both members are replaced before either newcomer has copied anything.
+    world.filter(|envelope| if envelope.mentions("Shipping") { Fate::Lose } else { Fate::Deliver });
+    let old = world.replicas(EAST, Lane(0));
+    for node in &old {
+        world.crash(*node);
+        world.run_for(Duration::from_secs(3));
+    }
+    assert!(world.replicas(EAST, Lane(0)).iter().all(|node| !old.contains(node)));
+    world.clear_filter();
+    old.into_iter().for_each(|node| world.start(node));
+    assert_eq!(world.replay(EAST, &[0]), [append]);
+    world.finish();
+}

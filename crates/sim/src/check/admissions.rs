@@ -10,7 +10,7 @@ use super::Commits;
 pub struct Admissions {
     layout: Layout,
     /// For each region.
-min_replicas: Vec<usize>,
+    min_replicas: Vec<usize>,
     /// For each region and remote stream, the newest epoch that each node has ever had whole.
     copied: BTreeMap<(Origin, Stream), BTreeMap<NodeId, Epoch>>,
     /// For each region, its epochs' links.
@@ -57,7 +57,8 @@ impl Admissions {
         for lane in self.layout.all_lanes() {
             let copies = self.copied.get(&(region, Stream { lane, origin })).into_iter().flatten();
             assert!(
-                copies.filter(|(_, closed)| **closed >= admitted).count() >= self.min_replicas[usize::from(region.0)],
+                copies.filter(|(_, closed)| **closed >= admitted).count()
+                    >= self.min_replicas[usize::from(region.0)],
                 "an epoch was admitted before it was copied: {admitted} of region {origin}, in lane {lane} of region {region}"
             );
         }

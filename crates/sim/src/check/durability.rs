@@ -8,7 +8,7 @@ use sennit_wire::{Generation, NodeId, Position, Record, Stream};
 
 pub struct Durability {
     /// For each region.
-min_replicas: Vec<usize>,
+    min_replicas: Vec<usize>,
     synced_by: BTreeMap<(Stream, Position), Vec<NodeId>>,
     members: BTreeMap<(Stream, Generation), Vec<NodeId>>,
 }
@@ -38,7 +38,8 @@ impl Durability {
             if route.generation == generation { route.replicas } else { Vec::new() }
         });
         assert!(
-            synced_by.len() >= self.min_replicas[usize::from(stream.origin.0)] && members.iter().all(|member| synced_by.contains(member)),
+            synced_by.len() >= self.min_replicas[usize::from(stream.origin.0)]
+                && members.iter().all(|member| synced_by.contains(member)),
             "a record was committed before it was durable: n{head} committed {record:?} of {stream:?}, \
              which {synced_by:?} had synced, with members {members:?}"
         );

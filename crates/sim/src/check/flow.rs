@@ -27,7 +27,13 @@ pub struct Flow {
 
 impl Flow {
     /// To be called often, and after each change to the links.
-    pub fn judge(&mut self, world: &World) {
+    pub fn judge(&mut self, world: &mut World) {
+        // Healing is promised only given the disks for it.
+        for region in world.cluster.origins() {
+            if !world.is_troubled(region) && world.is_exhausted(region) {
+                world.declare_troubled(region);
+            }
+        }
         let cuts = world.cuts_between_regions();
         if cuts != self.cuts || !world.is_calm() {
             self.waits.clear();

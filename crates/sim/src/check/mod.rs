@@ -58,9 +58,9 @@ struct Seen {
 impl Checks {
     pub fn new(Shape { cluster, tuning, .. }: &Shape, nodes: usize) -> Self {
         // A region with fewer nodes than `min_replicas` makes do with those that it has.
-let fewest = |region: &Region| region.nodes.len().min(tuning.min_replicas.into());
-let fewest: Vec<_> = cluster.regions.iter().map(fewest).collect();
-let streams = cluster.regions.len() * cluster.layout().all_lanes().count();
+        let fewest = |region: &Region| region.nodes.len().min(tuning.min_replicas.into());
+        let fewest: Vec<_> = cluster.regions.iter().map(fewest).collect();
+        let streams = cluster.regions.len() * cluster.layout().all_lanes().count();
         Self {
             commits: Commits::default(),
             entries: Entries::default(),

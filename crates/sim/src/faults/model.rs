@@ -44,8 +44,8 @@ impl Keepers {
         let others = world.nodes_of(world.region_of(node)).into_iter().filter(|other| *other != node);
         let undermined = others.filter(|other| is_undermined(world, *other)).count();
         let listed = world.cluster.region(world.region_of(node)).map_or(0, |region| region.nodes.len());
-let fewest = listed.min(world.shape.tuning.min_replicas.into());
-world.server(node).is_none() || undermined + 1 < fewest
+        let fewest = listed.min(world.shape.tuning.min_replicas.into());
+        world.server(node).is_none() || undermined + 1 < fewest
     }
 }
 

@@ -107,7 +107,8 @@ impl Faults {
                 let (duration, is_inbound) = (self.duration(), self.random.bool());
                 let channels = [Channel::Control, Channel::Data, Channel::Bulk]
                     .map(|channel| self.random.bool().then_some(channel));
-                for other in if self.random.bool() { neighbours } else { vec![self.random.choice(neighbours)?] }
+                for other in
+                    if self.random.bool() { neighbours } else { vec![self.random.choice(neighbours)?] }
                 {
                     let (from, to) = if is_inbound { (other, node) } else { (node, other) };
                     channels

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit_history::Event as Mark;
 use sennit_protocol::{ConnectionId, Input};
-use sennit_storage::MemoryDisk;
+use sennit_storage::{MemoryDisk, Space};
 use sennit_wire::{NodeId, Order, Origin, Principal, Request, Time};
 
 use super::{Event, Party, Standing, World};
@@ -138,7 +138,6 @@ impl World {
 
     pub fn fail_next_sync(&mut self, node: NodeId) {
         self.disk(node).fail_next_sync();
-        
     }
 
     /// Leaves the disk so many free bytes, or with none given, plenty.
@@ -146,6 +145,24 @@ impl World {
         trace!("n{node} has free bytes: {free_bytes:?}");
         let disk = self.disk(node);
         disk.set_capacity(free_bytes.map_or(ROOMY_BYTES, |free| disk.used_bytes() + free));
+    }
+
+    /// Restarts every node without its quota.
+    pub fn lift_quota(&mut self) {
+        self.shape.storage.max_bytes = None;
+        self.cluster.origins().for_each(|region| self.declare_troubled(region));
+        for node in self.all_nodes() {
+            self.crash(node);
+            self.start(node);
+        }
+    }
+
+    /// Whether some node of the region has too little space to copy remote entries.
+    pub fn is_exhausted(&self, region: Origin) -> bool {
+        self.nodes_of(region)
+            .into_iter()
+            .filter_map(|node| self.server(node))
+            .any(|it| it.store().space() == Space::Exhausted)
     }
 
     /// Makes each new job take up to this much longer.
@@ -188,6 +205,10 @@ impl World {
     /// are whole.
     pub fn declare_split(&mut self, between: Option<[Origin; 2]>) {
         self.record(between.map_or(Mark::Healed, |between| Mark::Split { between: between.map(|it| it.0) }));
+    }
+
+    pub(crate) fn is_troubled(&self, region: Origin) -> bool {
+        self.troubled.contains(&region)
     }
 
     pub(crate) fn is_calm(&self) -> bool {

@@ -107,12 +107,12 @@ impl World {
         let nodes: Vec<_> =
             machines.map(|(origin, standing)| Node::new(origin, standing, &mut random)).collect();
         let regions = cluster.regions.iter().map(|region| &region.name);
+        // Promise 9 is made given the disks for it. Without them an entry can be behind any backlog, and
+        // only the simulator's own check, that the backlog keeps moving, is fair.
+        let bounds =
+            if shape.copies_keep_up() { BOUNDS } else { Bounds { relay_ms: None, heal_ms: None, ..BOUNDS } };
         let mut world = Self {
-            history: Checker::new(Header {
-                may_trim: shape.may_trim(),
-                bounds: BOUNDS,
-                ..Header::new(regions)
-            }),
+            history: Checker::new(Header { may_trim: shape.may_trim(), bounds, ..Header::new(regions) }),
             checks: Checks::new(&shape, nodes.len()),
             alarms: vec![Time::NEVER; nodes.len()],
             network: Network::new(nodes.len()),

@@ -29,7 +29,7 @@ pub struct Node {
     pub disk_delay: Duration,
     /// How it is to die when its disk's [fuse](World::light_fuse) runs out.
     pub fuse: Option<Death>,
-    
+
     /// How many bytes its servers have written.
     pub written_bytes: u64,
     pub clock_lead: Duration,
@@ -68,7 +68,7 @@ impl Node {
             standing,
             disk_delay: Duration::ZERO,
             fuse: None,
-            
+
             written_bytes: 0,
             clock_lead: Duration::ZERO,
             wall_lead_ms: DAWN_MS + random.u64(..100),
@@ -157,7 +157,8 @@ impl World {
 
     /// The process has met a disk error, which must be one that was injected.
     pub(super) fn fall_over(&mut self, id: NodeId, error: &dyn std::fmt::Debug) {
-        let node = self.node(id); let death = node.fuse.filter(|_| node.disk.is_dead());
+        let node = self.node(id);
+        let death = node.fuse.filter(|_| node.disk.is_dead());
         assert!(
             death.is_some() || format!("{error:?}").contains(INJECTED_SYNC_FAILURE),
             "n{id} stopped unprovoked: {error:?}"
