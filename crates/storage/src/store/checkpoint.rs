@@ -22,7 +22,7 @@ pub struct Checkpoints {
     pub durable: u64,
     /// The one before that, which a start-up would go back to if it found damage.
     pub fallback: u64,
-    /// The size of the open segment's checkpoint.
+    /// The size of the open segment's checkpoint, less the records in it.
     bytes: u64,
     /// When the open segment was first seen to hold a committed record.
     pub occupied_ms: Option<u64>,
@@ -48,13 +48,22 @@ impl Store {
     /// so that they can expire.
     pub fn wants_checkpoint(&self) -> bool {
         let Some(open) = self.writer.open_segment() else { return true };
-        // However large the lanes' states grow, they take no more than half of what is written.
-        let full_bytes = self.options.full_segment_bytes().max(2 * self.checkpoints.bytes);
+        // However large the lanes' states and tails grow, they take no more than half of what is
+        // written. It is the present tails that count: retention cannot touch the open segment, so
+        // one that began with long tails must not stay open for their sake.
+        let bytes = self.writer.segment_bytes();
+        let is_long = bytes >= self.options.full_segment_bytes()
+            && bytes >= 2 * (self.checkpoints.bytes + self.tail_bytes());
         let ages = self.options.retain_ms().zip(self.checkpoints.occupied_ms);
         let old = ages.is_some_and(|(retain_ms, since)| self.wall_ms.saturating_sub(since) >= retain_ms / 4);
-        let full =
-            self.writer.segment_bytes() >= full_bytes || self.writer.segment_items >= FULL_SEGMENT_ITEMS;
+        let full = is_long || self.writer.segment_items >= FULL_SEGMENT_ITEMS;
         open == self.checkpoints.durable && (full || old)
+    }
+
+    /// What the tails would take in a checkpoint.
+    fn tail_bytes(&self) -> u64 {
+        let tails = self.catalog.streams.values().flat_map(|log| &log.tail.0);
+        tails.map(|placed| placed.row.spot.end() - placed.row.spot.offset).sum()
     }
 
     /// Begins a new segment. `states` has each lane's state as of its tip, and may leave out only
@@ -94,6 +103,7 @@ impl Store {
             }
             log.proven = log.tip.index();
         }
+        let bytes = self.writer.segment_bytes() - self.tail_bytes();
         for record in std::mem::take(&mut self.checkpoints.strays) {
             if record.index() > self.log(record.header().stream).trim.index() {
                 self.catalog.index(self.writer.put_record(Kind::History, record));
@@ -101,7 +111,7 @@ impl Store {
         }
 
         self.writer.end_checkpoint();
-        (self.checkpoints.bytes, self.checkpoints.occupied_ms) = (self.writer.segment_bytes(), None);
+        (self.checkpoints.bytes, self.checkpoints.occupied_ms) = (bytes, None);
         self.count_sealed_bytes();
     }
 
