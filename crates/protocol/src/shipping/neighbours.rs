@@ -17,6 +17,10 @@ const HAIL_EVERY: Duration = Duration::from_millis(200);
 const TRY_ANOTHER_AFTER: Duration = Duration::from_millis(500);
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(1200);
 
+/// How long the survivors must agree on what they have of a retired region, before the rest of it is
+/// taken to be lost.
+const WRITE_OFF_AFTER: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub(crate) struct Neighbours {
     regions: BTreeMap<Origin, Neighbour>,
@@ -31,6 +35,8 @@ struct Neighbour {
     links: Links,
     heard: Option<Time>,
     impostor: bool,
+    /// If it is retired: the epoch of it that every survivor has admitted, and since when.
+    agreed: Option<(Epoch, Time)>,
     /// Chooses which of its nodes to hail.
     turn: usize,
 }
@@ -52,9 +58,12 @@ impl Neighbours {
         }
         host.neighbours.hail_at = host.now + HAIL_EVERY;
         for origin in host.remote_origins() {
-            let turn = usize::from(host.me.node.0);
+            let (turn, agreed) = (usize::from(host.me.node.0), Self::agreed_on(host, origin));
             let neighbour =
                 host.neighbours.regions.entry(origin).or_insert(Neighbour { turn, ..Neighbour::default() });
+            neighbour.agreed = agreed.map(|epoch| {
+                neighbour.agreed.filter(|(known, _)| *known == epoch).unwrap_or((epoch, host.now))
+            });
             neighbour.turn +=
                 usize::from(neighbour.heard.is_none_or(|heard| host.now - heard >= TRY_ANOTHER_AFTER));
             let listed = host.cluster.region(origin).map_or(&[][..], |region| &region.nodes);
@@ -104,13 +113,35 @@ impl Neighbours {
     pub fn shipped(host: &Host) -> Links {
         let mut shipped = Links::default();
         host.cluster.origins().for_each(|origin| shipped[origin] = Epoch(u64::MAX));
-        for region in host.cluster.origins().filter(|region| !host.map.retired.contains(region)) {
-            let mut admitted = admitted_by(host, region);
-            host.neighbours.regions.get(&region).inspect(|neighbour| admitted.merge(&neighbour.links));
+        for (region, mut admitted) in Self::survivors(host) {
             admitted[region] = Epoch(u64::MAX);
             shipped = shipped.lowest(&admitted);
         }
+        // A destroyed region's last epochs may be copied only in part. No one will ever admit those.
+        for (origin, neighbour) in &host.neighbours.regions {
+            if neighbour.agreed.is_some_and(|(_, since)| host.now - since >= WRITE_OFF_AFTER) {
+                shipped[*origin] = Epoch(u64::MAX);
+            }
+        }
         shipped
+    }
+
+    /// Each living region, and what it is known to have admitted.
+    fn survivors(host: &Host) -> impl Iterator<Item = (Origin, Links)> {
+        host.cluster.origins().filter(|region| !host.map.retired.contains(region)).map(|region| {
+            let mut admitted = admitted_by(host, region);
+            host.neighbours.regions.get(&region).inspect(|neighbour| admitted.merge(&neighbour.links));
+            (region, admitted)
+        })
+    }
+
+    /// The newest admitted epoch of a retired origin, if every survivor answers and has the same.
+    fn agreed_on(host: &Host, origin: Origin) -> Option<Epoch> {
+        let own = host.map.retired.contains(&origin).then(|| admitted_by(host, host.origin)[origin])?;
+        let answers = |region| region == host.origin || host.neighbours.is_reachable(host.now, region);
+        Self::survivors(host)
+            .all(|(region, admitted)| answers(region) && admitted[origin] == own)
+            .then_some(own)
     }
 
     pub fn reports(host: &Host) -> Vec<RegionReport> {
