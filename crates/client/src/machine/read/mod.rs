@@ -170,8 +170,10 @@ impl Reader {
                         keep_newer(newest, &page.through);
                     }
                     let (before, was_in_the_way) = (cursor.watermark, cursor.is_in_the_way());
+                    // The way to the end of a hold can be long, and is not the lane's silence.
+                    let has_more = !page.at_end;
                     cursor.accept(*page);
-                    if was_in_the_way && cursor.watermark > before {
+                    if was_in_the_way && (cursor.watermark > before || has_more) {
                         self.stalled_since = None;
                     }
                 }
