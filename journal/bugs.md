@@ -61,3 +61,10 @@ What was wrong, how it was found, and how it was fixed.
   counts from the last record.
 - **Admitted entries could be stranded on a former member.** New members looked for remote streams only among themselves
   and abroad. Found by the simulator, with the origin destroyed. They now ask the region's other nodes too.
+- **Retention could stop for ever after a region was retired.** Its last epochs were copied only in part, so no one could
+  admit them, and the oldest segment waited for that. Found by the simulator's liveness phase, with a quota. They are now
+  written off once the survivors have agreed for three seconds on what they have.
+- **A full disk could stay full.** A segment that began with long tails stayed open until it was twice their size, which
+  with appends refused it never became. Found the same way. Only the present tails count now.
+- **A reader gave up on a lane that was answering,** if it had far to go to the end of a hold. Found by the simulator's
+  last read, with a tiny buffer. A page with more behind it now counts as progress.

@@ -124,10 +124,11 @@ impl Shape {
         shape
     }
 
-    /// False if a node copies only one record for each sync of a slow disk, which is fewer than the
-    /// other regions can write.
-    pub fn copies_keep_up(&self) -> bool {
-        self.tuning.unsynced_copy_bytes > 1 || self.disk_job < ms(10)
+    /// False if a node copies only one record for each sync of a slow disk, or a reader fetches only a
+    /// few for each round trip. That is fewer than can be written.
+    pub fn keeps_up(&self) -> bool {
+        let copies = self.tuning.unsynced_copy_bytes > 1 || self.disk_job < ms(10);
+        copies && self.client.reader_bytes.min(self.client.page_bytes) >= 64 << 10
     }
 
     pub fn may_trim(&self) -> bool {

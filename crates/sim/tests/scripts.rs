@@ -5,7 +5,7 @@ use std::time::Duration;
 use sennit::{Start, Until};
 use sennit_protocol::Channel;
 use sennit_sim::{Death, Fate, Party, Shape, World};
-use sennit_wire::{Lane, NodeId, Origin};
+use sennit_wire::{Lane, NodeId, Order, Origin};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -177,5 +177,35 @@ fn new_members_copy_admitted_entries_from_a_former_one_when_the_origin_is_gone()
     world.clear_filter();
     old.into_iter().for_each(|node| world.start(node));
     assert_eq!(world.replay(EAST, &[0]), [append]);
+    world.finish();
+}
+
+#[test]
+fn retention_goes_on_past_what_a_retired_region_shipped_only_in_part() {
+    let mut shape = Shape::plain(2);
+    shape.storage.retain_bytes = Some(128 << 10);
+    let mut world = healthy(shape);
+    let (local, remote) = (world.new_session(EAST), world.new_session(CENTRAL));
+    world.run_for(Duration::from_secs(1));
+    world.filter(|envelope| {
+        if envelope.mentions("Records") && envelope.mentions("lane: Lane(1)") {
+            Fate::Lose
+        } else {
+            Fate::Deliver
+        }
+    });
+    world.append(remote, &[0]);
+    world.run_for(Duration::from_millis(300));
+    world.destroy_region(CENTRAL);
+    world.clear_filter();
+    world.order(EAST, Order::Retire(CENTRAL));
+
+    for _ in 0..20 {
+        let append = world.append_sized(local, &[0], 50_000);
+        world.await_append(append).unwrap();
+    }
+    world.outwait(|world| {
+        (world.disk(NodeId(0)).used_bytes() > 400_000).then(|| "the disk is as full".into())
+    });
     world.finish();
 }

@@ -98,7 +98,7 @@ impl Checks {
             }
             let trim = &store.trim(stream).through;
             if has_moved(&mut seen.trimmed, trim.position) {
-                retention::judge(node, stream, trim, &self.living, &self.admissions);
+                retention::judge(node, region, stream, trim, &self.living, &self.admissions);
             }
         }
     }

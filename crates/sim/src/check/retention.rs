@@ -2,19 +2,27 @@
 
 use std::collections::BTreeSet;
 
-use sennit_wire::{NodeId, Origin, Stream, Summary};
+use sennit_wire::{Epoch, NodeId, Origin, Stream, Summary};
 
 use super::Admissions;
 
 pub fn judge(
     node: NodeId,
+    home: Origin,
     stream: Stream,
     trimmed: &Summary,
     living: &BTreeSet<Origin>,
     admissions: &Admissions,
 ) {
+    // Of a destroyed region, the others are owed only what this node's region has admitted.
+    let owed = if living.contains(&stream.origin) {
+        Epoch(u64::MAX)
+    } else {
+        admissions.admitted_by(home)[stream.origin]
+    };
     for &region in living.iter().filter(|region| **region != stream.origin) {
-        let (dropped, admitted) = (trimmed.newest_entry, admissions.admitted_by(region)[stream.origin]);
+        let (dropped, admitted) =
+            (trimmed.newest_entry.min(owed), admissions.admitted_by(region)[stream.origin]);
         assert!(
             dropped <= admitted,
             "entries were trimmed before they were shipped: n{node} dropped epoch {dropped} of {stream:?}, \

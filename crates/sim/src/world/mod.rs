@@ -107,10 +107,10 @@ impl World {
         let nodes: Vec<_> =
             machines.map(|(origin, standing)| Node::new(origin, standing, &mut random)).collect();
         let regions = cluster.regions.iter().map(|region| &region.name);
-        // Promise 9 is made given the disks for it. Without them an entry can be behind any backlog, and
-        // only the simulator's own check, that the backlog keeps moving, is fair.
+        // A history cannot tell a slow disk or reader from a slow heal. The simulator's own check can,
+        // and holds every shape to the same bounds.
         let bounds =
-            if shape.copies_keep_up() { BOUNDS } else { Bounds { relay_ms: None, heal_ms: None, ..BOUNDS } };
+            if shape.keeps_up() { BOUNDS } else { Bounds { relay_ms: None, heal_ms: None, ..BOUNDS } };
         let mut world = Self {
             history: Checker::new(Header { may_trim: shape.may_trim(), bounds, ..Header::new(regions) }),
             checks: Checks::new(&shape, nodes.len()),
