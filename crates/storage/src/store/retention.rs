@@ -18,8 +18,8 @@ use crate::job::chore::{Chore, Deletion, Survey};
 pub struct Retention {
     /// For each origin, the newest epoch that no other region still needs from here.
     pub shipped: Links,
-    /// A segment that is out of the catalog, and still on disk.
-    doomed: Option<SegmentId>,
+    /// A segment that is out of the catalog, and still on disk, with its size.
+    doomed: Option<(SegmentId, u64)>,
     pub deleting: bool,
     trims_files: Vec<u64>,
 }
@@ -55,12 +55,14 @@ impl Store {
         }
         self.retention.deleting = true;
         let trims = self.catalog.streams.iter().filter(|(_, log)| log.trim.index() > 0);
-        let id = self.retention.doomed?;
+        let (id, log_bytes) = self.retention.doomed?;
         // A log that is rolled for its age is not busy, and should give its space back.
         let is_busy = self.room.rolled_when_full && self.space() == Space::Plenty;
+        // A file never shrinks, so one that a burst has stretched would stay large for ever.
+        let is_stretched = log_bytes > self.options.full_segment_bytes() / 4 * 5;
         Some(Chore::Delete(Deletion {
             id,
-            recycle: is_busy,
+            recycle: is_busy && !is_stretched,
             trims: trims.map(|(stream, log)| (*stream, log.trim.clone())).collect(),
             new_trims_file: self.retention.next_trims_file(),
             old_trims_files: self.retention.trims_files.clone(),
@@ -106,7 +108,8 @@ impl Store {
         for (stream, trim) in trims {
             self.catalog.stream(stream).raise_trim(trim);
         }
-        self.retention.doomed = Some(self.catalog.remove(number).id);
+        let segment = self.catalog.remove(number);
+        self.retention.doomed = Some((segment.id, segment.log_bytes));
     }
 
     pub(super) fn handle_deleted(&mut self) {

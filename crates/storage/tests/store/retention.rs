@@ -35,6 +35,17 @@ fn a_bookmark_is_refused_exactly_when_its_shard_lost_a_later_entry() {
 }
 
 #[test]
+fn a_segment_that_a_burst_stretched_gives_its_space_back() {
+    let mut rig = Rig::new(by_size());
+    rig.store.add(build(header(REMOTE, 1), &[0], 200 << 10));
+    rig.settle();
+    for index in 2..=600 {
+        rig.fill(REMOTE, index..=index);
+        assert!(index < 300 || rig.disk.used_bytes() < 320 << 10);
+    }
+}
+
+#[test]
 fn nothing_is_dropped_until_it_has_been_shipped() {
     let mut rig = Rig::new(by_size());
     rig.shipped[Origin(0)] = Epoch(50);
