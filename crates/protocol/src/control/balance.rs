@@ -20,6 +20,7 @@ const IDLE_LOAD: f64 = 2000.0;
 const HEAD_SHARE: f64 = 2.0;
 
 /// A move must lower the busier node's load by this much of the mean, or it is not worth a pause.
+/// Where lanes are many, none weighs so much, and half of an average lane is enough.
 const WORTHWHILE: f64 = 0.06;
 const OVERLOADED: f64 = 1.12;
 
@@ -252,7 +253,8 @@ impl Balance {
         let burdens = self.burdens(map);
         let mean =
             scene.fit.iter().map(|node| burdens.of(*node)).sum::<f64>() / scene.fit.len().max(1) as f64;
-        let mut best = (WORTHWHILE * mean, None);
+        let mean_weight = lanes(map).map(|(lane, _)| self.weight(lane)).sum::<f64>() / map.lanes.len() as f64;
+        let mut best = ((WORTHWHILE * mean).min(mean_weight / 2.0), None);
         let mut consider = |from: NodeId, to: NodeId, shifted: f64, preference: f64, candidate: Move| {
             let (high, low) = (burdens.of(from), burdens.of(to));
             let gain = preference * (high - (high - shifted).max(low + shifted));
