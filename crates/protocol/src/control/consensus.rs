@@ -349,3 +349,34 @@ impl RaftMessage {
         Some(message)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run(group: &mut [Consensus; 2]) {
+        for turn in 0..200 {
+            let from = turn % 2;
+            group[from].tick();
+            for (to, message) in group[from].advance() {
+                group[usize::from(to.0)].handle(NodeId(from as u16), message);
+            }
+        }
+    }
+
+    #[test]
+    fn a_leader_that_commits_its_own_removal_makes_way() {
+        let [first, second] =
+            [0, 1].map(|node| Member { node: NodeId(node), run: RunId(u64::from(node) + 1) });
+        let seating = |members: &[Member]| Map { controllers: members.to_vec(), ..Map::default() };
+        let timeout = Duration::from_millis(400);
+        let mut group =
+            [Consensus::found(first.run, timeout, seating(&[first])), Consensus::join(second.run, timeout)];
+        for members in [&[first, second][..], &[second]] {
+            run(&mut group);
+            group[0].propose(&seating(members));
+        }
+        run(&mut group);
+        assert!(!group[0].is_leader() && group[1].can_propose());
+    }
+}
