@@ -102,7 +102,7 @@ impl Dev {
     /// Announces the cluster once it is healthy, and then any node that fails by itself.
     async fn attend(&self, cluster: &LocalCluster, started: Instant) -> anyhow::Result<()> {
         let target = Target { cluster: Some(cluster.cluster_file()), ..Target::default() };
-        let status = status::wait_for_health(&target, READY_TIMEOUT).await?;
+        let status = status::wait_for_health(&target, READY_TIMEOUT, false).await?;
         let headline = match status.healthy {
             true => format!("Ready in {:.1} s.", started.elapsed().as_secs_f64()),
             false => format!("{status}\nRunning, but not healthy yet."),

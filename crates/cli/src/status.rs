@@ -18,6 +18,9 @@ pub struct Status {
     /// Wait up to this long for the cluster to be healthy
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     wait: Option<Duration>,
+    /// Call the cluster healthy even if full disks make it refuse appends
+    #[arg(long)]
+    excuse_full_disks: bool,
     /// Print it all as one JSON object
     #[arg(long)]
     json: bool,
@@ -25,7 +28,7 @@ pub struct Status {
 
 impl Status {
     pub async fn run(self, target: &Target) -> anyhow::Result<()> {
-        let status = wait_for_health(target, self.wait.unwrap_or_default()).await?;
+        let status = wait_for_health(target, self.wait.unwrap_or_default(), self.excuse_full_disks).await?;
         let text = if self.json { serde_json::to_string(&status)? } else { status.to_string() };
         // The exit status is an answer too, even for a reader that has stopped listening.
         let _ = writeln!(io::stdout(), "{text}");
@@ -38,7 +41,11 @@ impl Status {
 }
 
 /// Returns the first healthy status, or else the last one.
-pub async fn wait_for_health(target: &Target, wait: Duration) -> anyhow::Result<sennit::Status> {
+pub async fn wait_for_health(
+    target: &Target,
+    wait: Duration,
+    excuse_full_disks: bool,
+) -> anyhow::Result<sennit::Status> {
     let start = Instant::now();
     // A `dev` that was started a moment ago may not have written the file yet.
     while !target.file().exists() && start.elapsed() < wait {
@@ -47,7 +54,10 @@ pub async fn wait_for_health(target: &Target, wait: Duration) -> anyhow::Result<
     target.origin(&target.cluster()?)?;
     let clients = target.start_all()?;
     loop {
-        let status = sennit::Status::gather(&clients).await;
+        let mut status = sennit::Status::gather(&clients).await;
+        if excuse_full_disks {
+            status.excuse_full_disks();
+        }
         if status.healthy || start.elapsed() >= wait {
             return Ok(status);
         }

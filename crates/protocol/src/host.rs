@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use sennit_storage::{Answer, Found, Query, Store, Ticket};
 use sennit_wire::{Cluster, Lane, Layout, NodeId, Origin, Response, Stream, Summary, Time, Totals};
@@ -17,6 +18,8 @@ use crate::{ConnectionId, Output, PeerMessage, Tuning};
 pub(crate) struct Host {
     pub now: Time,
     pub wall_ms: u64,
+    /// The tick before this one, and this one, by a steady clock that began with the wall clock.
+    pub ticked_ms: (u64, u64),
     pub me: Member,
     pub origin: Origin,
     pub cluster: Cluster,
@@ -43,6 +46,13 @@ pub(crate) enum Asker {
 }
 
 impl Host {
+    /// Whether this tick is the first of a period. Keep-alives wait for that, so that those of all
+    /// lanes share one write, and those of nodes whose clocks agree share one wake-up.
+    pub fn is_beat(&self, period: Duration) -> bool {
+        let (period_ms, (before, now)) = (period.as_millis() as u64, self.ticked_ms);
+        before / period_ms != now / period_ms
+    }
+
     pub fn send(&mut self, to: NodeId, message: Message) {
         if to == self.me.node {
             self.loopback.push_back(message);

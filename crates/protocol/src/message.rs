@@ -1,7 +1,7 @@
 //! All that goes into a server and comes out of it.
 
 use sennit_storage::{Done, Failure, Job};
-use sennit_wire::{Lane, NodeId, NodeInfo, Origin, Principal, Request, Response, Time, Wire};
+use sennit_wire::{Generation, Lane, NodeId, NodeInfo, Origin, Principal, Request, Response, Time, Wire};
 
 use crate::control::ControlMessage;
 use crate::head::HeadMessage;
@@ -11,7 +11,7 @@ use crate::shipping::ShippingMessage;
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
     pub time: Time,
-    /// Used only for retention by age and for reporting lag. It may jump.
+    /// Used only for retention by age, for reporting lag, and at the start to phase the ticks. It may jump.
     pub wall_ms: u64,
 }
 
@@ -83,6 +83,20 @@ pub enum Channel {
 }
 
 impl PeerMessage {
+    /// For a simulator's checks: the generation that a replica says this in.
+    #[doc(hidden)]
+    pub fn generation(&self) -> Option<(Lane, Generation)> {
+        let Message::Replica(lane, message) = &self.0 else { return None };
+        Some((*lane, message.generation))
+    }
+
+    /// For a simulator's checks: the deciding lane and generation of each attempt that this aborts.
+    #[doc(hidden)]
+    pub fn aborted_attempts(&self) -> Vec<(Lane, Generation)> {
+        let Message::Head(_, HeadMessage::News { from, steps, .. }) = &self.0 else { return Vec::new() };
+        steps.iter().filter_map(|step| Some((*from, step.aborted_generation()?))).collect()
+    }
+
     pub fn channel(&self) -> Channel {
         match &self.0 {
             Message::Replica(..) | Message::Head(..) => Channel::Data,

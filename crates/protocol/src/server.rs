@@ -40,6 +40,7 @@ pub struct Server {
     clients: BTreeSet<ConnectionId>,
     /// The map that the parts above have been told of.
     followed: Arc<Map>,
+    began: Now,
     tick_at: Time,
     maintain_at: Time,
     pace: Pace,
@@ -67,6 +68,7 @@ impl Server {
         let host = Host {
             now: now.time,
             wall_ms: now.wall_ms,
+            ticked_ms: (0, 0),
             me: Member { node, run },
             origin,
             layout: cluster.layout(),
@@ -91,6 +93,7 @@ impl Server {
             replay: Replay::default(),
             clients: BTreeSet::new(),
             followed: Arc::default(),
+            began: now,
             tick_at: now.time,
             maintain_at: now.time,
             pace: Pace::new(now.time),
@@ -331,7 +334,9 @@ impl Server {
 
     fn tick(&mut self) {
         let host = &mut self.host;
-        self.tick_at = host.now + TICK;
+        let steady = Duration::from_millis(self.began.wall_ms) + (host.now - self.began.time);
+        self.tick_at = host.now + (TICK - Duration::from_nanos((steady.as_nanos() % TICK.as_nanos()) as u64));
+        host.ticked_ms = (host.ticked_ms.1, steady.as_millis() as u64);
         self.pace.tick(host.now, host.store.given_bytes());
         self.control.tick(host);
         Neighbours::tick(host);

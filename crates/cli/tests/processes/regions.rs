@@ -174,6 +174,8 @@ async fn the_survivors_of_a_retired_region_converge_and_a_new_region_takes_its_p
     rig.join(reborn).await;
     rig.load(reborn, all_shards(), rig.options(reborn)).await;
     everything_flows(&rig, &[EAST, CENTRAL, reborn]).await;
+    let has_retired = |view: &View| view.reports().flat_map(|report| &report.regions).any(|it| it.retired);
+    rig.until(reborn, "the new region to learn of the retirement", has_retired).await;
     rig.finish().await;
 }
 

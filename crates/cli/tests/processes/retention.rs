@@ -83,7 +83,10 @@ async fn a_full_disk_refuses_appends_and_loses_nothing() {
     .await;
     assert!(refusal.is_some_and(|error| error.is_definite() && error.to_string().contains("disk is full")));
     rig.shell.run("append --shard 1 more").await.fails(1, "disk is full");
-    assert!(rig.shell.run("status").await.stdout.contains("full"));
+    let status = rig.shell.run("status").await;
+    status.fails(1, "not healthy");
+    assert!(status.stdout.contains("disk is full, so appends to its lanes are refused"));
+    rig.shell.run("status --excuse-full-disks --wait 60").await.succeeds();
     rig.finish().await;
 }
 

@@ -12,11 +12,14 @@ pub use self::lag::Lag;
 use self::region::Region;
 use crate::Client;
 
+/// Follows a node's name, among the problems.
+const REFUSING: &str = "'s disk is full, so appends to its lanes are refused";
+
 /// What `sennit status` prints. Regions and nodes go by their names.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
-    /// Every node is up, a controller leads, every lane is whole and serving, and regions can reach
-    /// each other. Retired regions and forgotten nodes do not count.
+    /// Every node is up, a controller leads, every lane is whole, serving and has room, and regions
+    /// can reach each other. Retired regions and forgotten nodes do not count.
     pub healthy: bool,
     /// Why it is not healthy.
     pub problems: Vec<String>,
@@ -114,10 +117,24 @@ impl Status {
                     let cause = lag.cause.as_deref().unwrap_or_default();
                     status.problems.push(format!("{} cannot reach {}: {cause}", lag.to, lag.from));
                 }
+                if is_retired(from) && !to.has_retired(from) && to.reports().next().is_some() {
+                    let Lag { from, to, .. } = &lag;
+                    status.problems.push(format!("{to} has not retired {from}, so its retention waits"));
+                }
                 status.lag.push(lag);
             }
         }
-        status.healthy = !regions.is_empty() && status.problems.is_empty();
+        status.judge();
         status
+    }
+
+    /// Counts full disks only as warnings, for a rolling restart that is meant to make room.
+    pub fn excuse_full_disks(&mut self) {
+        self.warnings.extend(self.problems.extract_if(.., |problem| problem.ends_with(REFUSING)));
+        self.judge();
+    }
+
+    fn judge(&mut self) {
+        self.healthy = !self.regions.is_empty() && self.problems.is_empty();
     }
 }

@@ -4,7 +4,7 @@ use sennit_wire::{
     Cluster, ControllerReport, Lane, NodeId, NodeInfo, Origin, RegionReport, ReplicaReport, Report, Route,
 };
 
-use super::{HeldShard, LaneStatus, NodeStatus, RegionStatus, Reports, Status};
+use super::{HeldShard, LaneStatus, NodeStatus, REFUSING, RegionStatus, Reports, Status};
 use crate::machine::region_name;
 
 /// A slot younger than this is just an atomic append under way.
@@ -101,8 +101,10 @@ impl<'a> Region<'a> {
             if !node.up && !node.forgotten {
                 problems.push(format!("{} is down", node.name));
             }
-            if node.disk_full {
-                status.warnings.push(format!("{}'s disk is full, so its lanes refuse appends", node.name));
+            if node.disk_full && node.replicas > 0 {
+                problems.push(format!("{}{REFUSING}", node.name));
+            } else if node.disk_full {
+                status.warnings.push(format!("{}'s disk is full, so it is given no lanes", node.name));
             }
             status.nodes.push(node);
         }

@@ -2,19 +2,22 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use sennit_protocol::{Channel, Input};
 use sennit_wire::NodeId;
 use sennit_wire::frame::MAX_FRAME_BYTES;
 use tokio::task::{AbortHandle, spawn_local, yield_now};
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use super::parcel::Parcel;
 use super::{Opening, PULSE_BYTES, PULSE_INTERVAL, Probe, Pulse};
 use crate::engine::inbox::Allowance;
+use crate::engine::wall_ms;
 use crate::net::connection::{Broken, Connection};
 use crate::net::receiver::Receiver;
 use crate::net::switchboard::Arrival;
@@ -66,6 +69,11 @@ impl Inbound {
     }
 }
 
+/// All connections pulse together, on one of the server's beats, so that they share a wake-up.
+fn until_next_pulse() -> Duration {
+    PULSE_INTERVAL - Duration::from_millis(wall_ms() % PULSE_INTERVAL.as_millis() as u64)
+}
+
 async fn listen(
     worker: &Worker,
     from: NodeId,
@@ -74,8 +82,7 @@ async fn listen(
 ) -> Result<Infallible, Broken> {
     let (mut receiver, allowance) = (Receiver::new(MAX_FRAME_BYTES), Allowance::new(WAITING_BYTES));
     let (mut received_bytes, mut reported_bytes) = (0, 0);
-    let mut pulses = interval(PULSE_INTERVAL);
-    pulses.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut pulse = pin!(sleep(Duration::ZERO));
     loop {
         let (mut inputs, mut held_bytes) = (Vec::new(), 0);
         let read = poll_fn(|cx| {
@@ -90,10 +97,12 @@ async fn listen(
             })
         });
         let (read_bytes, pulse_is_due) = tokio::select! {
-            biased;
-            _ = pulses.tick() => (0, true),
-            read_bytes = read => (read_bytes?, false),
-        };
+                   biased;
+                   () = &mut pulse => {
+        pulse.set(sleep(until_next_pulse()));
+        (0, true) }
+                   read_bytes = read => (read_bytes?, false),
+               };
         if !inputs.is_empty() {
             worker.host.inbox.push_from_peer(inputs, allowance.take(held_bytes).await);
             worker.ring();

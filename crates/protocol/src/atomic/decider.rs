@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{Body, Lane, Receipt, Shard, Shards, Stamp, Time};
+use sennit_wire::{Body, Lane, Receipt, Refusal, Shard, Shards, Stamp, Time};
 use smallvec::SmallVec;
 
 use super::{Attempt, Decision, Entry, Post, Repeat, Step, ToDecider, ToParticipant};
@@ -127,6 +127,20 @@ impl Decider {
             },
             ToDecider::Finished { attempt } => self.hear_finished(host, pen, from, attempt),
             ToDecider::Alive => {}
+            ToDecider::DiskFull { attempt } => self.refuse_for_space(host, pen, post, attempt),
+        }
+    }
+
+    /// Ends the attempt, unless it is already decided.
+    pub fn refuse_for_space(&mut self, host: &mut Host, pen: &mut Pen, post: &mut Post, attempt: Attempt) {
+        let Some(undecided) = self.undecided.remove(&attempt) else { return };
+        reached!("an attempt met a full disk");
+        undecided.abort(post, attempt);
+        let submission = &undecided.submission;
+        self.undecided_bytes -= parts(submission).1.len();
+        match pen.state.writers.recall(submission.principal, &submission.append) {
+            Known::Settled(receipt) => self.repeat(pen, submission.caller(), receipt),
+            _ => submission.refuse(host, pen, Refusal::DiskFull),
         }
     }
 

@@ -64,6 +64,15 @@ pub(crate) enum Step {
     ToDecider(ToDecider),
 }
 
+impl Step {
+    pub fn aborted_generation(&self) -> Option<Generation> {
+        match self {
+            Self::ToParticipant(ToParticipant::Abort { attempt, .. }) => Some(attempt.generation),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum ToParticipant {
     Propose {
@@ -94,6 +103,10 @@ pub(crate) enum ToDecider {
         attempt: Attempt,
     },
     Alive,
+    /// In place of a slot, from a lane that has no room for the entry.
+    DiskFull {
+        attempt: Attempt,
+    },
 }
 
 /// Gathers a burst's steps into one message for each lane.

@@ -26,6 +26,7 @@ use self::roll::Roll;
 use crate::Output;
 use crate::host::Host;
 use crate::message::Message;
+use crate::server::TICK;
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(100);
 
@@ -149,7 +150,10 @@ impl Control {
 
     /// Heartbeats go to every member, so that a new leader already knows who is alive.
     pub fn send_heartbeat(&mut self, host: &mut Host, health: Health) {
-        self.heartbeat_at = host.now + HEARTBEAT_EVERY.min(host.tuning.failure_timeout / 4);
+        // The beat usually comes first.
+        let quarter = host.tuning.failure_timeout / 4;
+        self.heartbeat_at =
+            host.now + if quarter < HEARTBEAT_EVERY { quarter } else { HEARTBEAT_EVERY + TICK };
         let leader = self.leader(host);
         let heartbeat = Heartbeat {
             run: host.me.run,
@@ -257,6 +261,9 @@ impl Control {
     }
 
     pub fn tick(&mut self, host: &mut Host) {
+        if host.is_beat(HEARTBEAT_EVERY) {
+            self.hurry(host.now);
+        }
         self.roll.tick(host.now);
         if let Some(consensus) = &mut self.consensus {
             consensus.tick();

@@ -13,6 +13,7 @@ use super::map::{Map, Member, Placement, Roster, Service};
 use super::roll::Roll;
 use super::{Heartbeat, LaneNews};
 use crate::host::Host;
+use crate::shipping::Neighbours;
 
 const MAX_CONTROLLERS: usize = 5;
 
@@ -111,6 +112,7 @@ impl Planner {
                 .clone_from(&heartbeat.info);
             map.births.fill_from(&heartbeat.births);
         }
+        map.retired.extend(Neighbours::retired_elsewhere(host));
         let overruled = self.obey(host, &mut map);
         let scene = self.scene(host, roll, &map);
         self.balance.weigh(&scene, &map);

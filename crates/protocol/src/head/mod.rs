@@ -26,7 +26,7 @@ pub(crate) use self::intake::{Caller, Submission};
 pub(crate) use self::pen::{Pen, Reply};
 use self::pipeline::Pipeline;
 use crate::ConnectionId;
-use crate::atomic::{Decider, Participant, Post, Step};
+use crate::atomic::{Decider, Participant, Post, Step, ToDecider, ToParticipant};
 use crate::control::Placement;
 use crate::epoch::{News, Opener, Progress};
 use crate::host::Host;
@@ -70,7 +70,8 @@ pub(crate) struct Head {
     /// A stamp that a reader needs the clock to pass, but that the head cannot yet place.
     floor: Option<(Stamp, Time)>,
     inquire_again: Time,
-    reported: Option<(Progress, Time)>,
+    /// What the epoch lane was last told. It is forgotten now and then, in case that was lost.
+    reported: Option<Progress>,
     /// Every lane's generation, to notice when one has a new head.
     generations: Vec<Generation>,
 }
@@ -189,13 +190,28 @@ impl Head {
             self.inquire(host, from);
         }
         self.intake.hear_clock(from, news.clock);
-        let Self { pen, post, decider, participant, .. } = self;
-        for step in steps {
-            match step {
-                Step::ToParticipant(step) => participant.handle(host, pen, from, step),
-                Step::ToDecider(step) => decider.handle(host, pen, post, log, from, step),
+        steps.into_iter().for_each(|step| self.take_step(host, log, from, step));
+    }
+
+    /// A full disk stops an atomic append for as long as it can be stopped: until it is decided.
+    fn take_step(&mut self, host: &mut Host, log: &Log, from: Lane, step: Step) {
+        let Self { pen, post, decider, participant, pipeline, .. } = self;
+        match step {
+            Step::ToParticipant(ToParticipant::Propose { attempt, .. }) if pipeline.is_disk_full(host) => {
+                post.add(from, Step::ToDecider(ToDecider::DiskFull { attempt }))
+            }
+            Step::ToParticipant(step) => participant.handle(host, pen, from, step),
+            Step::ToDecider(step) => {
+                if let ToDecider::Proposed { attempt, .. } = step
+                    && pipeline.is_disk_full(host)
+                {
+                    decider.refuse_for_space(host, pen, post, attempt);
+                }
+                decider.handle(host, pen, post, log, from, step)
             }
         }
+        // The store counts only the records that it has been given.
+        pipeline.send(host, pen);
     }
 
     pub fn catch_up(&mut self, host: &mut Host, log: &Log, node: NodeId, theirs: &Sealed) {
@@ -258,10 +274,8 @@ impl Head {
 
     fn report_progress(&mut self, host: &mut Host, log: &Log, copied: &Links) {
         let progress = Progress::of(host, log, self.pipeline.copied_by_all(copied));
-        if self.reported.as_ref().is_none_or(|(told, at)| *told != progress || host.now - *at >= REPORT_EVERY)
-        {
+        if self.reported.replace(progress) != Some(progress) {
             host.tell_head(host.layout.epoch_lane(), HeadMessage::Progress(self.lane, Box::new(progress)));
-            self.reported = Some((progress, host.now));
         }
     }
 
@@ -297,6 +311,7 @@ impl Head {
     pub fn tick(&mut self, host: &mut Host, log: &Log) {
         self.pipeline.tick(host);
         self.ends.tick(host);
+        self.reported.take_if(|_| host.is_beat(REPORT_EVERY));
         self.intake.stir();
         self.floor.take_if(|(_, asked)| host.now - *asked >= intake::PATIENCE);
         if self.pipeline.is_active(host) {

@@ -250,7 +250,7 @@ impl Pipeline {
         let untold = self.is_empty() && self.told_committed < host.tip(self.lane).position.index;
         let unanswered = self.passed_barrier() < self.barrier && host.now - self.barrier_sent >= NUDGE_AFTER;
         let uncopied = self.followers.iter().any(|peer| host.now - peer.copied_at >= KEEP_ALIVE);
-        if (untold && !quiet.is_zero()) || unanswered || uncopied || quiet >= KEEP_ALIVE {
+        if (untold && !quiet.is_zero()) || unanswered || uncopied || host.is_beat(KEEP_ALIVE) {
             self.replicate(host, None);
         }
     }

@@ -17,6 +17,8 @@ mod neighbours;
 mod puller;
 mod scout;
 
+use std::collections::BTreeSet;
+
 use sennit_storage::Trim;
 use sennit_wire::{Index, Links, Origin, Record, Routes, Stamp, Stream, Summary, Wire};
 
@@ -56,6 +58,7 @@ pub(crate) struct HailAnswer {
     /// What that region has admitted.
     links: Links,
     routes: Option<Routes>,
+    retired: BTreeSet<Origin>,
 }
 
 /// What a puller is after. A replica has at most one puller for each.

@@ -1,6 +1,6 @@
 //! What a node knows of the other regions: whether they answer, who they are, where their lanes are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sennit_wire::{Epoch, Lane, Links, NodeId, Origin, RegionReport, Routes, Stream, Time};
@@ -21,10 +21,12 @@ const UNREACHABLE_AFTER: Duration = Duration::from_millis(1200);
 /// taken to be lost.
 const WRITE_OFF_AFTER: Duration = Duration::from_secs(3);
 
+/// How many hails in a row a region must miss before another is believed that it is retired.
+const MISSED_IF_RETIRED: u32 = 25;
+
 #[derive(Default)]
 pub(crate) struct Neighbours {
     regions: BTreeMap<Origin, Neighbour>,
-    hail_at: Time,
     /// Births that were heard of, for the controller to pin.
     pub births: Births,
 }
@@ -34,9 +36,12 @@ struct Neighbour {
     routes: Routes,
     links: Links,
     heard: Option<Time>,
+    missed_hails: u32,
     impostor: bool,
     /// If it is retired: the epoch of it that every survivor has admitted, and since when.
     agreed: Option<(Epoch, Time)>,
+    /// The regions that it has retired.
+    retired: BTreeSet<Origin>,
     /// Chooses which of its nodes to hail.
     turn: usize,
 }
@@ -53,10 +58,9 @@ impl Neighbours {
     }
 
     pub fn tick(host: &mut Host) {
-        if host.now < host.neighbours.hail_at {
+        if !host.is_beat(HAIL_EVERY) {
             return;
         }
-        host.neighbours.hail_at = host.now + HAIL_EVERY;
         for origin in host.remote_origins() {
             let (turn, agreed) = (usize::from(host.me.node.0), Self::agreed_on(host, origin));
             let neighbour =
@@ -66,6 +70,7 @@ impl Neighbours {
             });
             neighbour.turn +=
                 usize::from(neighbour.heard.is_none_or(|heard| host.now - heard >= TRY_ANOTHER_AFTER));
+            neighbour.missed_hails = neighbour.missed_hails.saturating_add(1);
             let listed = host.cluster.region(origin).map_or(&[][..], |region| &region.nodes);
             let nodes = if neighbour.routes.nodes.is_empty() { listed } else { &neighbour.routes.nodes };
             if !nodes.is_empty() && !host.map.retired.contains(&origin) {
@@ -84,6 +89,7 @@ impl Neighbours {
                 births: host.map.births,
                 links: admitted_by(host, host.origin),
                 routes,
+                retired: host.map.retired.clone(),
             };
             host.send(from, Message::Shipping(ShippingMessage::Answer(Box::new(answer))));
         }
@@ -96,7 +102,8 @@ impl Neighbours {
             reached!("a re-created region was refused");
             return;
         }
-        neighbour.heard = Some(host.now);
+        (neighbour.heard, neighbour.missed_hails) = (Some(host.now), 0);
+        neighbour.retired.extend(answer.retired);
         neighbour.links.merge(&answer.links);
         if let Some(routes) = answer.routes.filter(|routes| routes.version > neighbour.routes.version) {
             let listed = |node| host.cluster.nodes().any(|(_, listed)| listed == node);
@@ -106,6 +113,19 @@ impl Neighbours {
             neighbour.routes = routes;
         }
         host.neighbours.births.fill_from(&answer.births);
+    }
+
+    /// The regions that an operator has retired elsewhere. Retiring cannot be undone, so a region
+    /// is not believed if anyone has retired it in turn, nor about one that still answers.
+    pub fn retired_elsewhere(host: &Host) -> impl Iterator<Item = Origin> {
+        let regions = &host.neighbours.regions;
+        let is_trusted = move |origin: &Origin| {
+            !host.map.retired.contains(origin) && regions.values().all(|it| !it.retired.contains(origin))
+        };
+        let said =
+            regions.iter().filter(move |(origin, _)| is_trusted(origin)).flat_map(|(_, it)| &it.retired);
+        said.copied()
+            .filter(|origin| regions.get(origin).is_some_and(|it| it.missed_hails >= MISSED_IF_RETIRED))
     }
 
     /// For each origin, the newest epoch that every living region has admitted. Retention goes no

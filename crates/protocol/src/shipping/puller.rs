@@ -211,7 +211,9 @@ impl Puller {
             self.pull(host);
         }
         let is_idle = self.is_answered() && host.now - self.advanced >= SILENT_AFTER;
-        if host.now - self.pulled >= if is_idle { IDLE_KEEP_ALIVE } else { BUSY_KEEP_ALIVE } {
+        let is_due =
+            if is_idle { host.is_beat(IDLE_KEEP_ALIVE) } else { host.now - self.pulled >= BUSY_KEEP_ALIVE };
+        if is_due {
             self.pull(host);
         }
     }

@@ -1,0 +1,118 @@
+//! What an operator relies on: full disks refuse plainly, lanes spread out, and orders are not lost.
+
+use std::time::Duration;
+
+use sennit::AppendError;
+use sennit_sim::{Party, Shape, World};
+use sennit_wire::{Lane, NodeId, Order, Origin, Refusal, Report};
+
+const EAST: Origin = Origin(0);
+const CENTRAL: Origin = Origin(1);
+const FAR: Origin = Origin(2);
+
+fn healthy(shape: Shape) -> World {
+    let mut world = World::new(shape, 1);
+    world.await_health();
+    world
+}
+
+fn report(world: &World, node: NodeId) -> Report {
+    world.server(node).unwrap().report()
+}
+
+fn fill(world: &mut World, node: NodeId) {
+    world.fill_disk(node, Some(world.shape().storage.reserve_bytes / 3));
+    world.run_for(Duration::from_millis(1500));
+    assert!(report(world, node).disk.full);
+}
+
+#[test]
+fn an_atomic_append_is_refused_if_any_of_its_lanes_has_a_full_disk() {
+    let mut world = healthy(Shape::of(&[6], 2, 2));
+    let others = world.replicas(EAST, Lane(0));
+    let full = world.replicas(EAST, Lane(1)).into_iter().find(|node| !others.contains(node)).unwrap();
+    fill(&mut world, full);
+    // Some clients have lane 0 decide, and some lane 1.
+    for _ in 0..8 {
+        let session = world.new_session(EAST);
+        let append = world.append(session, &[0, 1]);
+        assert_eq!(world.await_append(append), Err(AppendError::from(Refusal::DiskFull)));
+    }
+    assert_eq!(world.replay(EAST, &[0, 1]), []);
+
+    world.fill_disk(full, None);
+    world.await_health();
+    let session = world.new_session(EAST);
+    let append = world.append(session, &[0, 1]);
+    world.await_append(append).unwrap();
+    world.finish();
+}
+
+#[test]
+fn a_lane_still_answers_while_a_full_follower_copies_nothing() {
+    let mut world = healthy(Shape::plain(2));
+    let follower = world.replicas(EAST, Lane(0))[1];
+    fill(&mut world, follower);
+    let (local, remote) = (world.new_session(EAST), world.new_session(CENTRAL));
+    world.append(remote, &[0]);
+    world.run_for(Duration::from_secs(2));
+
+    let append = world.append(local, &[0]);
+    assert_eq!(world.await_append(append), Err(AppendError::from(Refusal::DiskFull)));
+    world.finish();
+}
+
+#[test]
+fn a_node_that_lost_its_lanes_gets_its_share_back() {
+    let harms: [fn(&mut World, NodeId); 3] =
+        [World::crash, World::wipe, |world, node| world.slow_disk(node, Duration::from_secs(5))];
+    for (harm, lanes) in harms.into_iter().flat_map(|harm| [4, 16, 48].map(|lanes| (harm, lanes))) {
+        let (mut world, node) = (healthy(Shape::of(&[4], lanes, lanes.into())), NodeId(2));
+        let session = world.new_session(EAST);
+        harm(&mut world, node);
+        (0..lanes.into()).for_each(|shard| _ = world.append(session, &[shard]));
+        world.run_for(Duration::from_secs(6));
+        world.slow_disk(node, Duration::ZERO);
+        world.start(node);
+        world.run_for(Duration::from_secs(30));
+
+        // A head counts twice, so an even share is one for each lane.
+        let settled = report(&world, node);
+        let share: u16 = settled.replicas.iter().map(|replica| 1 + u16::from(replica.head)).sum();
+        assert!(4 * share >= 3 * (lanes + 1), "it has a share of {share}, with {lanes} lanes");
+        world.run_for(Duration::from_secs(3));
+        assert_eq!(report(&world, node).routes, settled.routes, "lanes keep moving");
+        world.finish();
+    }
+}
+
+fn has_retired(world: &World, region: Origin, other: Origin) -> bool {
+    let views = report(world, world.nodes_of(region)[0]).regions;
+    views.iter().any(|view| view.origin == other && view.retired)
+}
+
+#[test]
+fn a_region_that_was_not_told_of_a_retirement_learns_of_it() {
+    let mut world = healthy(Shape::plain(3));
+    world.destroy_region(FAR);
+    world.order(EAST, Order::Retire(FAR));
+    world.run_until("central to learn of it", |world| has_retired(world, CENTRAL, FAR));
+    world.finish();
+}
+
+#[test]
+fn no_one_is_retired_by_hearsay_while_it_answers_nor_on_the_word_of_the_retired() {
+    let mut world = healthy(Shape::plain(3));
+    world.order(FAR, Order::Retire(EAST));
+    world.run_for(Duration::from_secs(20));
+    assert!(!has_retired(&world, CENTRAL, EAST));
+
+    world.order(CENTRAL, Order::Retire(FAR));
+    for east in world.nodes_of(EAST) {
+        for central in world.nodes_of(CENTRAL) {
+            world.cut(Party::Node(east), Party::Node(central));
+        }
+    }
+    world.run_for(Duration::from_secs(20));
+    assert!(has_retired(&world, CENTRAL, FAR) && !has_retired(&world, CENTRAL, EAST));
+}
