@@ -1,4 +1,4 @@
-//! A region admits an epoch only when each of its lanes has enough whole copies of it, and when all
+//! A region admits an epoch only when each of its lanes has enough whole copies on disk, and when all
 //! that the epoch links to is admitted too. And all of its lanes agree on each epoch's links.
 
 use std::collections::BTreeMap;

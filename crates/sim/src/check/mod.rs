@@ -5,7 +5,9 @@
 //! commits      no two records are committed at one index, and every copy is of the one that was
 //! durability   a record is committed only once enough disks have really synced it
 //! entries      an append is committed once, above the watermark, before any client hears of it
+//! fencing      a process that has been sealed or deposed keeps quiet
 //! ends         the end that a head gives is the true one
+//! copies       a copy counts only once it is on disk
 //! admissions   an epoch is admitted only when it is copied, and what it links to is admitted
 //! retention    nothing is trimmed that some region has yet to admit
 //! flow         entries find their way round a cut, and cross soon after a heal
@@ -16,9 +18,11 @@
 
 mod admissions;
 mod commits;
+mod copies;
 mod durability;
 mod ends;
 mod entries;
+mod fencing;
 pub mod flow;
 pub mod health;
 mod retention;
@@ -30,17 +34,22 @@ use sennit_wire::{Layout, NodeId, Origin, Position, Record, Region, Stream};
 
 use self::admissions::Admissions;
 use self::commits::Commits;
+use self::copies::Unsynced;
 use self::durability::Durability;
 use self::ends::Ends;
 use self::entries::Entries;
+use self::fencing::Fencing;
 use crate::Shape;
 
 pub struct Checks {
     pub commits: Commits,
     pub entries: Entries,
     pub ends: Ends,
+    pub fencing: Fencing,
     pub admissions: Admissions,
     durability: Durability,
+    /// For each node.
+    unsynced: Vec<Unsynced>,
     layout: Layout,
     origins: u8,
     living: BTreeSet<Origin>,
@@ -67,6 +76,8 @@ impl Checks {
             ends: Ends::default(),
             admissions: Admissions::new(cluster.layout(), fewest.clone()),
             durability: Durability::new(fewest),
+            fencing: Fencing::default(),
+            unsynced: vec![Unsynced::default(); nodes],
             layout: cluster.layout(),
             origins: cluster.regions.len() as u8,
             living: cluster.origins().collect(),
@@ -93,7 +104,7 @@ impl Checks {
                     self.admissions.judge(&self.commits, &record);
                 }
                 if !is_local {
-                    self.admissions.note_copied(node, region, stream, tip.closed);
+                    self.unsynced[usize::from(node.0)].note_stored(stream, tip.closed);
                 }
             }
             let trim = &store.trim(stream).through;
@@ -101,6 +112,14 @@ impl Checks {
                 retention::judge(node, region, stream, trim, &self.living, &self.admissions);
             }
         }
+        for (stream, closed) in self.unsynced[usize::from(node.0)].take_synced(store) {
+            self.admissions.note_copied(node, region, stream, closed);
+        }
+    }
+
+    pub fn note_started(&mut self, node: NodeId) {
+        self.unsynced[usize::from(node.0)].note_started();
+        self.fencing.note_started(node);
     }
 
     /// Whether it would be news that the node has synced the record.

@@ -34,6 +34,10 @@ pub enum Fault {
     Stall,
     /// Between some of a region's nodes and the rest, one way or both.
     Partition,
+    /// A head is cut off with a client, and perhaps a follower.
+    Secession,
+    /// All of a lane's members leave, and do not hear that it has moved.
+    Exodus,
     ClientCut,
     ConnectionReset,
     /// Between two regions or around one, one way or both.
@@ -63,8 +67,19 @@ use Fault::*;
 const STOPS: &[Fault] =
     &[Crash, SilentCrash, PowerLoss, Blackout, DeathInJob, DeathWhileStarting, Pause, Leave];
 const DISKS: &[Fault] = &[BitFlip, FailedSync, FullDisk, SlowDisk, Wipe, Rollback, Massacre];
-const LINKS: &[Fault] =
-    &[LocalStorm, RemoteStorm, LinkCut, Stall, Partition, ClientCut, ConnectionReset, Split, PartialSplit];
+const LINKS: &[Fault] = &[
+    LocalStorm,
+    RemoteStorm,
+    LinkCut,
+    Stall,
+    Partition,
+    Secession,
+    Exodus,
+    ClientCut,
+    ConnectionReset,
+    Split,
+    PartialSplit,
+];
 const OTHERS: &[Fault] = &[
     WallClockJump,
     ClockLeap,
@@ -90,7 +105,7 @@ impl Fault {
         // Only these leave a deposed head running, or a message from the past on its way.
         if random.bool() {
             mix.extend([
-                random.pick(&[Partition, Stall, Pause]),
+                random.pick(&[Partition, Stall, Pause, Secession, Exodus]),
                 random.pick(&[Partition, Stall, LocalStorm]),
             ]);
         }

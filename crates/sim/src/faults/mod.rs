@@ -3,19 +3,21 @@
 //! ```text
 //! kinds    what can go wrong, and which of it a seed chooses
 //! strike   how each is done
+//! usurp    those that replace a head without its knowing
 //! model    which disks may be damaged without breaking what Sennit assumes
 //! ```
 
 mod kinds;
 mod model;
 mod strike;
+mod usurp;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
 use sennit_storage::MemoryDisk;
-use sennit_wire::{NodeId, Order, Origin, Time};
+use sennit_wire::{Lane, NodeId, Order, Origin, Time};
 
 pub use self::kinds::Fault;
 use crate::dice::{Dice, ms};
@@ -52,6 +54,8 @@ pub struct Faults {
 enum Deed {
     Draw,
     Strike(Fault, NodeId),
+    /// Has the client use a lane whose head is being usurped.
+    Tempt(ClientId, Lane),
     Backup,
     RepeatOrders,
     Start(NodeId),
@@ -110,6 +114,7 @@ impl Faults {
         match self.agenda.pop_due(world.now())? {
             Deed::Draw => return Some(self.draw(world)),
             Deed::Strike(fault, node) => self.strike(world, fault, node),
+            Deed::Tempt(client, lane) => self.tempt(world, client, lane),
             Deed::Backup => {
                 for node in world.all_nodes() {
                     if self.random.bool() {
@@ -181,7 +186,7 @@ impl Faults {
 
     fn undo(&mut self, world: &mut World, deed: Deed) {
         match deed {
-            Deed::Draw | Deed::Strike(..) | Deed::Backup | Deed::RepeatOrders => {}
+            Deed::Draw | Deed::Strike(..) | Deed::Tempt(..) | Deed::Backup | Deed::RepeatOrders => {}
             Deed::Start(node) => world.start(node),
             Deed::Evict(node) => {
                 world.crash(node);

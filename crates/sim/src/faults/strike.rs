@@ -132,6 +132,8 @@ impl Faults {
                 let links = self.links(&inside, &outside);
                 self.cut(world, links, false);
             }
+            Fault::Secession => self.secede(world, region)?,
+            Fault::Exodus => self.exodus(world, region)?,
             Fault::ClientCut => {
                 let nodes = if self.random.bool() { parties(world, region) } else { vec![Party::Node(node)] };
                 let links = self.links(&[Party::Client(client?)], &nodes);

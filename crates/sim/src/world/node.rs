@@ -126,6 +126,7 @@ impl World {
             is_undermined: false,
         });
         self.alarms[usize::from(id.0)] = self.now;
+        self.checks.note_started(id);
         self.all_nodes().filter(|other| *other != id).for_each(|other| self.give(other, Input::PeerUp(id)));
         self.notify(Notice::Recovering { node: id, moments: 1 });
     }
@@ -202,10 +203,11 @@ impl World {
     }
 
     fn carry_out(&mut self, id: NodeId, output: Output) {
-        let process = self.node_mut(id).process.as_mut().expect("the output has an owner");
+        let process = self.nodes[usize::from(id.0)].process.as_mut().expect("the output has an owner");
         match output {
             Output::Peer { to, .. } if !process.met.contains(&to) => trace!("n{id} has no address for n{to}"),
             Output::Peer { to, message } => {
+                self.checks.fencing.judge(id, &process.server, &message);
                 self.send(Party::Node(id), Party::Node(to), Message::Peer(message))
             }
             Output::Response { to, response } => {
