@@ -74,8 +74,8 @@ What was wrong, how it was found, and how it was fixed.
 - **Atomic appends overshot a full disk.** A participant never looked at its own disk, nor a decider once it had begun.
   Found by running the recipes. Either now ends the attempt with a refusal. `status` called all this healthy, and no
   longer does.
-- **The last 26 atomic appends into a full region ended as unknown.** The cause is that of the reader who could stop a
-  lane, above. A follower too full to copy is prodded at every tick, so only a draft of 512 KiB, which is 26 entries of
+- **The last 26 atomic appends into a full region ended as unknown.** The likely cause is that of the reader who could
+  stop a lane, above. A follower too full to copy is prodded at every tick, so only a draft of 512 KiB, which is 26 entries of
   20 KB, still became a record. A script now has this case.
 - **A node that had lost its lanes never got them back,** whether it had been passed over, restarted or wiped. A move had
   to be worth 6% of a node's load, and with 17 even lanes on 4 nodes each is 5.9%. Found by running the recipes. Half of
@@ -83,4 +83,4 @@ What was wrong, how it was found, and how it was fixed.
 - **A segment that a burst had stretched was recycled for ever,** so a disk held twice what retention allowed. Found by a
   process test. Such a segment is now deleted.
 - **An idle node woke 437 times a second,** since every lane, pull and connection kept its own time. Keep-alives now
-  share a beat, and none is rarer. IDLE
+  share a beat, and none is rarer.
