@@ -84,3 +84,8 @@ What was wrong, how it was found, and how it was fixed.
   process test. Such a segment is now deleted.
 - **An idle node woke 437 times a second,** since every lane, pull and connection kept its own time. Keep-alives now
   share a beat, and none is rarer.
+- **On real sockets, a heal could still take over a second.** Dialling costs two round trips, which the simulator leaves
+  out. A head then waited for the answer to a hail, threw away the records on their way from its last source, and, if a
+  head had moved during the cut, waited for one more link to be dialled. Found by [the audit](../audit/README.md). A new
+  connection now counts as an answer, those records are taken, and the links are dialled during the cut. A plain heal
+  fell from about 0.8 s to 0.65 s. On a machine with twice the work that it has cores for, some still miss.

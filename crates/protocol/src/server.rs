@@ -112,7 +112,7 @@ impl Server {
         (self.host.now, self.host.wall_ms) = (now.time, now.wall_ms);
         match input {
             Input::Peer { from, message } => self.hear(from, message.0),
-            Input::PeerUp(_) => {}
+            Input::PeerUp(node) => self.host.neighbours.hear_up(self.host.now, node),
             Input::PeerDown(node) => {
                 self.control.hear_down(node);
                 self.copies.hear_down(node);
@@ -174,7 +174,7 @@ impl Server {
                 self.feeds.pull(host, from, &pull, replica.serves_reads());
             }
             ShippingMessage::Records { subject, token, from: index, births, records } => {
-                self.copies.hear_records(host, from, (subject, token, index), &births, records);
+                self.copies.hear_records(host, (subject, token, index), &births, records);
             }
             ShippingMessage::Status { subject, token, status } => {
                 self.copies.hear_status(host, from, subject, token, *status)

@@ -98,7 +98,16 @@ impl Links {
         link.or_insert_with(|| Link::start(self.worker.clone(), to, channel)).send(message);
     }
 
-    pub fn redial(&self, node: NodeId, channel: Channel) {
+    pub fn redial(&mut self, node: NodeId, channel: Channel) {
+        // Heads may move during a cut, so any node of another region may want records at the heal.
+        let host = &self.worker.host;
+        if channel == Channel::Bulk
+            && host.directory.find(node).is_some_and(|(origin, _)| origin != host.origin)
+        {
+            self.links
+                .entry((node, channel))
+                .or_insert_with(|| Link::start(self.worker.clone(), node, channel));
+        }
         if let Some(link) = self.links.get(&(node, channel)).filter(|link| !link.is_up()) {
             link.state.borrow_mut().wanted_until = Instant::now() + WANTED_FOR;
             link.stir.notify_one();

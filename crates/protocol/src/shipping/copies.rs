@@ -74,20 +74,19 @@ impl Copies {
         gaps(host, log).is_empty() && admitted.iter().all(has_admitted)
     }
 
-    fn puller(&mut self, from: NodeId, Subject { stream, history }: Subject) -> Option<&mut Puller> {
+    fn puller(&mut self, Subject { stream, history }: Subject) -> Option<&mut Puller> {
         let lane = self.lanes.get_mut(&stream.lane)?;
         let puller = if history {
             &mut lane.backfill.puller
         } else {
             &mut lane.copies.get_mut(&stream.origin)?.puller
         };
-        puller.as_mut().filter(|puller| puller.source.1 == from)
+        puller.as_mut()
     }
 
     pub fn hear_records(
         &mut self,
         host: &Host,
-        from: NodeId,
         batch: (Subject, u64, Index),
         births: &Births,
         records: Vec<Record>,
@@ -99,7 +98,7 @@ impl Copies {
         if is_pinned(subject.stream.origin)
             && origins.iter().all(|(origin, _)| is_pinned(origin))
             && records.iter().all(|record| record.header().stream == subject.stream)
-            && let Some(puller) = self.puller(from, subject)
+            && let Some(puller) = self.puller(subject)
         {
             puller.hear_records(host, token, index, records);
         }
@@ -110,7 +109,7 @@ impl Copies {
         if token == scout::TOKEN {
             let copy = self.lanes.get_mut(&stream.lane).and_then(|lane| lane.copies.get_mut(&stream.origin));
             copy.into_iter().for_each(|copy| copy.scout.hear(host, stream, from, &status));
-        } else if let Some(puller) = self.puller(from, subject) {
+        } else if let Some(puller) = self.puller(subject).filter(|puller| puller.source.1 == from) {
             puller.hear_status(host, token, status);
         }
     }
@@ -281,6 +280,7 @@ impl Copy {
             }
         }
         self.chosen = (best, host.now);
+        let earlier = self.puller.take();
         self.puller = best.filter(|_| host.map.births.is_known(stream.origin)).map(|_| {
             let source = sources[self.turn % sources.len()];
             if source.0 != stream.origin && source.0 != host.origin {
@@ -289,7 +289,8 @@ impl Copy {
             // What is admitted is safe on the other replicas, and can be filled in later.
             let after = Stamp::end_of(host.tip(stream.lane).links[stream.origin]);
             let range = (host.store.tip(stream).position.index + 1, Index::MAX);
-            let mut puller = Puller::new(host, Subject { stream, history: false }, source, range, after);
+            let mut puller = Puller::new(host, Subject { stream, history: false }, source, range, after)
+                .succeeding(earlier.as_ref());
             puller.extend_credit(host);
             puller
         });

@@ -80,6 +80,15 @@ impl Neighbours {
         }
     }
 
+    /// A new connection shows a known region to be back, a round trip before it can answer a hail.
+    pub fn hear_up(&mut self, now: Time, node: NodeId) {
+        for neighbour in self.regions.values_mut().filter(|neighbour| !neighbour.impostor) {
+            if neighbour.routes.nodes.iter().any(|listed| listed.id == node) {
+                neighbour.heard = Some(now);
+            }
+        }
+    }
+
     pub fn answer_hail(host: &mut Host, from: NodeId, known_routes: (u64, u64)) {
         // Until a lane has committed something, a power cut could make the region forget its birth.
         if host.map.has_history() {

@@ -107,6 +107,13 @@ impl Puller {
         Self { committed, ..self }
     }
 
+    /// Also takes the records that are still on their way to the puller that this one replaces.
+    /// Sources change most just after a heal, when to ask again would cost another round trip.
+    pub fn succeeding(self, earlier: Option<&Self>) -> Self {
+        let Some(earlier) = earlier else { return self };
+        Self { first_token: earlier.first_token, token: earlier.token + 1, ..self }
+    }
+
     pub fn is_answered(&self) -> bool {
         self.heard.is_some()
     }
