@@ -77,11 +77,15 @@ fn run(seed: u64) -> Vec<(String, u64)> {
     world.disk.list().unwrap()
 }
 
-/// A seek beyond the tip needs the tip's own record, for its holds.
-fn has_gap_ahead(store: &Store, query: &Query) -> bool {
-    store
-        .gaps(query.stream)
-        .any(|gap| *gap.end() >= query.seek.from.min(store.tip(query.stream).position.index))
+/// Whether a gap lies between the seek and the first record that it wants. One further on is no excuse.
+/// A seek for runs beyond the tip needs the tip's own record, for its holds.
+fn has_gap_ahead(store: &Store, truths: &[Truth], Query { stream, seek, want, .. }: &Query) -> bool {
+    let truth = truths.iter().find(|truth| truth.stream == *stream).unwrap();
+    let first = truth.records.partition_point(|record| !seek.is_reached_by(record.summary())) as u64 + 1;
+    let (first, tip) =
+        (first.max(store.trim(*stream).through.position.index + 1), store.tip(*stream).position.index);
+    (first <= tip || matches!(want, Want::Runs(_)))
+        && store.gaps(*stream).any(|gap| *gap.end() >= seek.from.min(tip) && *gap.start() <= first)
 }
 
 impl World {
@@ -234,7 +238,7 @@ impl World {
 
     fn ask(&mut self, which: usize) {
         let query = self.truths[which].invent_query(&mut self.random);
-        let had_gaps = has_gap_ahead(&self.store, &query);
+        let had_gaps = has_gap_ahead(&self.store, &self.truths, &query);
         match self.store.find(query.clone()) {
             Found::Now(answer) => self.check_answer(&query, &answer, had_gaps),
             Found::Later(ticket) => assert!(self.reads.insert(ticket, (query, had_gaps)).is_none()),
@@ -244,7 +248,7 @@ impl World {
     /// Runs one job or hands one back, in any order. Returns whether there was any.
     fn work(&mut self) -> bool {
         for (query, had_gaps) in self.reads.values_mut() {
-            *had_gaps |= has_gap_ahead(&self.store, query);
+            *had_gaps |= has_gap_ahead(&self.store, &self.truths, query);
         }
         self.jobs.extend(std::iter::from_fn(|| self.store.poll_job()));
         for queue in [Queue::Log, Queue::Background] {
