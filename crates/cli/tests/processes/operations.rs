@@ -73,6 +73,8 @@ async fn a_lane_that_cannot_be_sure_of_its_log_waits_until_it_is_overruled() {
     pair.iter().for_each(|node| rig.kill(node));
     rig.restart(&pair[0]);
     rig.shell.run("admin overrule 0").await.fails(2, "--yes");
+    // `status` names a dead member at once, so only this shows that the lane does not go on without it.
+    rig.shell.run("read --shard 0 --timeout 3s").await.fails(1, "");
     for lane in view.lanes().filter(|lane| view.replicas(*lane).iter().all(|node| pair.contains(node))) {
         until("status to say whom the lane waits for", async || {
             let status = Status::gather(std::slice::from_ref(rig.client(EAST))).await;
