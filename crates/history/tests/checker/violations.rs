@@ -344,3 +344,10 @@ fn a_faulty_recorder_is_told_apart_from_a_faulty_log() {
     script.follow(EAST, &[0], &[]).resume(EAST, &[0], 1).breaks(WellFormed);
     assert_eq!(script.report().violation_count(), 5);
 }
+
+#[test]
+fn a_cause_is_skipped_after_an_atomic_entry_that_was_delivered_and_never_acknowledged() {
+    let mut script = Script::new();
+    script.tail(EAST, &[1, 2]).begin(1, EAST, &[0, 1]).gets(&[1]);
+    script.append(2, EAST, &[1]).begin(3, EAST, &[2]).by(2).gets(&[3]).breaks(Causal);
+}
