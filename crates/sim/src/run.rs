@@ -56,8 +56,12 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
 
 fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     let mut random = Rng::with_seed(seed);
-    let shape = Shape::random(&mut random);
+    let mut shape = Shape::random(&mut random);
     let is_gentle = shape.cluster.regions.len() > 1 && random.one_in(12);
+    // Few shapes have readers that keep up, and only with those is a heal timed as far as a reader.
+    if is_gentle && random.bool() {
+        (shape.client.reader_bytes, shape.client.page_bytes) = (64 << 20, 512 << 10);
+    }
     let mix = if is_gentle { Fault::gentle_mix(&mut random) } else { Fault::random_mix(&mut random) };
     let length = ms(if is_gentle { 7000 } else { random.pick(&[500, 1500, 1500, 3000, 6000]) });
     *choices = format!("{shape}\n{length:?} of {mix:?}");
