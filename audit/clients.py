@@ -1,0 +1,209 @@
+"""The load. Each role is a thread, and each run of this file is a process of them that can be killed or frozen."""
+
+import itertools
+import json
+import os
+import signal
+import sys
+import threading
+import time
+import traceback
+from collections import deque
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+
+import sennit
+from cluster import REGIONS, Cluster
+from doors import CommandLine, Http, Luggage, Python, from_python, listed, outcome_of
+from record import Recorder
+
+# Few shards, so that clients meet. They cover every lane, and some share one.
+SHARDS = [*range(20), 35, 199, 398, 399]
+EVERY_SHARD = list(range(400))
+WRITER_WINDOW = 24
+
+
+class Role:
+    def __init__(self, folder, recorder, seed, name, region):
+        self.folder, self.recorder, self.name, self.region = folder, recorder, name, region
+        self.cluster = Cluster(folder / "cluster")
+        self.random = Random(f"{seed} {name}")
+        self.numbers = itertools.count()
+
+    def running(self, pause_s=0.0):
+        time.sleep(self.random.uniform(0, 2 * pause_s))
+        return not (self.folder / "stop").exists()
+
+    def doors(self, regions):
+        addresses = json.loads((self.folder / "http.json").read_text())
+        return [door for region in regions for door in (
+            Python(self.cluster, region), Http(addresses[region], region, self.random), CommandLine(self.cluster, region)
+        )]
+
+    def entry(self):
+        """A name, and a payload that begins with it. A few are large, and a few are not UTF-8."""
+        name = f"{self.name}.{next(self.numbers)}"
+        size = self.random.choices([0, 90, 20_000], [50, 949, 1])[0]
+        tail = b"\xff" if self.random.random() < 0.05 else b""
+        return name, f"{name} {self.random.randbytes(size).hex()}".encode() + tail
+
+    def shards(self, atomic_share):
+        width = self.random.choice([2, 2, 3, 3, 5, 16]) if self.random.random() < atomic_share else 1
+        return self.random.sample(SHARDS, width)
+
+    def pipeline(self, rate, atomic_share):
+        """Appends through one session at a steady rate, without waiting for answers."""
+        door = Python(self.cluster, self.region)
+        session, waiting, due = door.client.session(), deque(), time.monotonic()
+        print("ready", flush=True)
+        while (running := self.running(0.002)) or waiting:
+            due = max(due, time.monotonic() - 0.2)
+            while running and due < time.monotonic():
+                due += 1 / rate
+                (name, data), shards = self.entry(), self.shards(atomic_share)
+                self.recorder.send(name, self.name, door, shards, data, pipelined=len(shards) == 1)
+                waiting.append((name, session.submit(shards, data)))
+            while waiting and waiting[0][1].done():
+                name, pending = waiting.popleft()
+                self.recorder.answer(name, outcome_of(pending.result))
+
+    def pipe_lines(self):
+        door, luggage = CommandLine(self.cluster, self.region), Luggage()
+        while self.running(0.3):
+            entries, shards = [self.entry() for _ in range(30)], self.shards(0.3)
+            for name, data in entries:
+                self.recorder.send(name, self.name, door, shards, data, pipelined=len(shards) == 1)
+            for (name, _), outcome in zip(entries, door.append_lines(luggage, shards, [data for _, data in entries])):
+                self.recorder.answer(name, outcome)
+
+    def trade(self, travels):
+        """Reads A to the end, writes B, then writes A: each step by any door and, if it travels, in any region."""
+        doors, luggage = self.doors(REGIONS if travels else [self.region]), Luggage()
+        watched = sorted(self.random.sample(SHARDS, 3))
+        pick = lambda: self.random.choices(doors, [6, 3, 1] * (len(doors) // 3))[0]
+        while self.running(0.02):
+            self.recorder.read(pick(), luggage, self.name, watched, session=self.name, travels=travels)
+            for shards in self.shards(0.3), [self.random.choice(watched)]:
+                (name, data), door = self.entry(), pick()
+                self.recorder.send(name, self.name, door, shards, data, travels=travels)
+                self.recorder.answer(name, door.append(luggage, shards, data))
+
+    def reread(self):
+        """Reads to the end again and again with no context, so that only promise 5 keeps it fresh."""
+        doors, luggage = self.doors([self.region])[:2], Luggage()
+        watched = sorted(self.random.sample(SHARDS, self.random.choice([1, 2])))
+        while self.running(0.01):
+            luggage.context = None
+            self.recorder.read(self.random.choice(doors), luggage, self.name, watched)
+
+    def repeat_keys(self):
+        """Repeats each key until it is acknowledged, and again long after, with another body and a new client."""
+        doors, done = self.doors([self.region]), []
+
+        def attempt(door, name, shards, key, data, **how):
+            self.recorder.send(name, name, door, shards, data)
+            outcome = door.append(Luggage(), shards, data, key, **how)
+            self.recorder.answer(name, outcome)
+            return outcome[1]
+
+        while self.running(0.03):
+            (name, data), shards = self.entry(), self.shards(0.4)
+            key = self.random.choice([name, doors[0].client.new_key()])
+            if self.random.random() < 0.3:
+                attempt(doors[1], name, shards, key, data, hang_up=True)
+            while self.running():
+                if attempt(self.random.choice(doors), name, shards, key, data):
+                    done.append((name, shards, key))
+                    attempt(self.random.choice(doors), *self.random.choice(done), b"a-repeat's-body")
+                    break
+                time.sleep(0.05)
+        door = Python(self.cluster, self.region)
+        for keyed in self.random.sample(done, min(len(done), 100)):
+            attempt(door, *keyed, b"a-repeat's-body")
+
+    def follow(self):
+        door, luggage = Python(self.cluster, self.region), Luggage()
+        while self.running(0.01):
+            luggage.context = None
+            self.recorder.read(door, luggage, self.name, EVERY_SHARD, follow_s=3)
+
+    def roam(self):
+        """Carries a bookmark, and no context, between doors and regions."""
+        doors, luggage = self.doors(REGIONS), Luggage()
+        watched = sorted(self.random.sample(SHARDS, 4))
+        while self.running(0.05):
+            luggage.context = None
+            follow_s = self.random.choice([None, 0.5])
+            self.recorder.read(self.random.choice(doors), luggage, self.name, watched, follow_s, travels=True)
+
+    def tail(self):
+        python, _, command_line = self.doors([self.region])
+        while self.running(0.3):
+            reader, shards = f"{self.name}.{next(self.numbers)}", sorted(self.random.sample(SHARDS, 2))
+            door = self.random.choice([python, command_line])
+            self.recorder.note("read", reader=reader, door=door.name, region=self.region, shards=shards, from_end=True)
+            if door is command_line:
+                door.stream(["tail", "--shard", listed(shards)], lambda got: self.recorder.deliver(reader, got), 0.7)
+                continue
+            with suppress(sennit.ReadError, TimeoutError):
+                with door.client.session().read(shards, start="end", follow=True) as entries:
+                    self.recorder.note("opened", reader=reader)
+                    for _ in range(20):
+                        self.recorder.deliver(reader, map(from_python, entries.batch(2)))
+
+    def write_ledger(self, opening):
+        """One opening of a named writer. It fills the holes that the last one left, and ends at its first failure."""
+        ledger, door = f"ledger-{self.region}", Python(self.cluster, self.region)
+        shards_of = lambda number: Random(number).sample(SHARDS, 1 + number % 3)
+        try:
+            writer = door.client.writer(ledger)
+        except sennit.WriterError:
+            return
+        doubtful = range(max(1, writer.next_number - 4 * WRITER_WINDOW), writer.next_number + WRITER_WINDOW)
+        told = {number: writer.was_committed(number, shards_of(number)) for number in doubtful}
+        self.recorder.note("writer", ledger=ledger, opening=opening, told=list(told.items()), next=writer.next_number)
+        print("ready", flush=True)
+        holes = [number for number, committed in told.items() if committed is False]
+        waiting, failed = deque(), False
+
+        def finish_one():
+            name, pending = waiting.popleft()
+            outcome = outcome_of(pending.result)
+            self.recorder.answer(name, outcome)
+            return not outcome[1]
+
+        for number in itertools.chain(holes, itertools.count(doubtful.stop)):
+            if failed or not self.running(0.003):
+                break
+            name, data = self.entry()
+            self.recorder.send(name, self.name, door, shards_of(number), data, writer=(ledger, opening, number))
+            waiting.append((name, writer.submit(number, shards_of(number), data)))
+            while waiting and (waiting[0][1].done() or len(waiting) >= WRITER_WINDOW):
+                failed |= finish_one()
+        while waiting:
+            finish_one()
+
+
+def main(folder, seed, process, region, roles):
+    folder, parent = Path(folder), os.getppid()
+    recorder = Recorder(folder / "record", process)
+    # A shell's background job ignores Ctrl-C, and the commands that it starts must not inherit that.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+
+    def play(index, role, *arguments):
+        try:
+            getattr(Role(folder, recorder, seed, f"{process}-{role}{index}", region), role)(*arguments)
+        except Exception:
+            recorder.note("surprise", what=f"{process} {role}: {traceback.format_exc()}")
+
+    threads = [threading.Thread(target=play, args=(index, *role), daemon=True) for index, role in enumerate(roles)]
+    for thread in threads:
+        thread.start()
+    # The load never outlives the audit that started it.
+    while any(thread.is_alive() for thread in threads) and os.getppid() == parent:
+        time.sleep(0.05)
+
+
+if __name__ == "__main__":
+    main(*json.loads(sys.argv[1]))

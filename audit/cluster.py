@@ -1,0 +1,63 @@
+"""A `sennit dev` cluster, reached only through the command line."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+BINARY = os.environ.get("SENNIT_BINARY", "sennit")
+REGIONS = ["east", "central", "far"]
+
+
+class Stuck(Exception):
+    """The cluster did not do what was asked of it, so the run cannot go on."""
+
+
+class Cluster:
+    """The cluster whose files are in `folder`. Any process may use it; `with` runs it."""
+
+    def __init__(self, folder, *options):
+        self.folder = Path(folder)
+        self.file = self.folder / "cluster.toml"
+        self.options = options
+
+    def __enter__(self):
+        self.folder.mkdir(parents=True, exist_ok=True)
+        with open(self.folder / "dev.log", "a") as log:
+            command = [BINARY, "dev", "--dir", self.folder, *self.options]
+            self.dev = subprocess.Popen(command, stdout=log, stderr=log)
+        deadline = time.monotonic() + 60
+        while self.run("status").returncode != 0:
+            if time.monotonic() > deadline or self.dev.poll() is not None:
+                self.__exit__()
+                raise Stuck(f"the cluster did not start: see {self.folder}/dev.log")
+            time.sleep(0.1)
+        return self
+
+    def __exit__(self, *_):
+        self.dev.send_signal(signal.SIGINT)
+        self.dev.wait(60)
+
+    def command(self, *arguments):
+        return [BINARY, "--cluster", str(self.file), *map(str, arguments)]
+
+    def run(self, *arguments, stdin=b""):
+        return subprocess.run(self.command(*arguments), input=stdin, capture_output=True, timeout=120)
+
+    def fault(self, *arguments):
+        done = self.run("fault", *arguments)
+        if done.returncode != 0:
+            raise Stuck(f"fault {arguments}: {done.stderr.decode()}")
+
+    def status(self):
+        return json.loads(self.run("status", "--json").stdout)
+
+    def await_health(self):
+        done = self.run("status", "--wait", 60)
+        if done.returncode != 0:
+            raise Stuck(f"not healthy after 60 s:\n{done.stdout.decode()}{done.stderr.decode()}")
+
+    def disk(self, node):
+        return self.folder / node / "data"

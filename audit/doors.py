@@ -1,0 +1,214 @@
+"""The three ways in (Python, HTTP and the command line), made to look alike.
+
+`append` gives (outcome, stamp). `read` hands batches of (data, stamp, origin, shards) to `deliver`, and says whether
+it reached the end; with `follow_s` it follows for that long instead. Both keep a `Luggage` up to date.
+"""
+
+import base64
+import http.client
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import urlencode
+
+import sennit
+
+# Shorter than the longest outage, so that some appends do end as unknown.
+TIMEOUT_S = 4
+
+
+@dataclass
+class Luggage:
+    """All that a client carries from one request to the next, through any door and into any region."""
+
+    context: str | None = None
+    bookmark: str | None = None
+
+
+def listed(shards):
+    return ",".join(map(str, shards))
+
+
+def from_json(entry):
+    data = entry["data"].encode() if "data" in entry else base64.b64decode(entry["data_base64"])
+    return data, entry["stamp"], entry["origin"], entry["shards"]
+
+
+def from_python(entry):
+    return entry.data, str(entry.stamp), entry.origin, list(entry.shards)
+
+
+def outcome_of(call):
+    try:
+        return "acknowledged", str(call())
+    except sennit.Refused:
+        return "refused", None
+    except sennit.OutcomeUnknown:
+        return "unknown", None
+
+
+class Python:
+    name = "python"
+
+    def __init__(self, cluster, region):
+        self.region = region
+        self.client = sennit.connect(cluster.file, region=region, timeout=TIMEOUT_S, connect_timeout=60)
+
+    def session(self, luggage):
+        session = self.client.session()
+        if luggage.context:
+            session.follow(luggage.context)
+        return session
+
+    def append(self, luggage, shards, data, key=None):
+        try:
+            session = self.session(luggage)
+        except sennit.ContextError:
+            return "refused", None
+        outcome = outcome_of(lambda: session.append(shards, data, key=key))
+        luggage.context = session.context
+        return outcome
+
+    def read(self, luggage, shards, deliver, follow_s=None):
+        with suppress(sennit.ContextError, sennit.ReadError, TimeoutError):
+            session = self.session(luggage)
+            deadline = time.monotonic() + (follow_s or 120)
+            with session.read(shards, start=luggage.bookmark or "oldest", follow=bool(follow_s)) as reader:
+                while (left := deadline - time.monotonic()) > 0:
+                    batch = reader.batch(left)
+                    luggage.context, luggage.bookmark = session.context, reader.bookmark
+                    if not batch:
+                        return True
+                    deliver([from_python(entry) for entry in batch])
+        return False
+
+
+class Http:
+    name = "http"
+
+    def __init__(self, addresses, region, random):
+        self.addresses, self.region, self.random = addresses, region, random
+
+    @contextmanager
+    def request(self, method, path, query, body=None, headers=None, timeout=TIMEOUT_S):
+        connection = http.client.HTTPConnection(self.random.choice(self.addresses), timeout=timeout)
+        try:
+            query = urlencode({name: value for name, value in query.items() if value})
+            connection.request(method, f"{path}?{query}", body, {k: v for k, v in (headers or {}).items() if v})
+            yield connection
+        finally:
+            connection.close()
+
+    def append(self, luggage, shards, data, key=None, hang_up=False):
+        query = {"shards": listed(shards), "context": luggage.context}
+        try:
+            with self.request("POST", "/v1/append", query, data, {"Idempotency-Key": key}) as connection:
+                if hang_up:
+                    time.sleep(self.random.uniform(0, 0.003))
+                    return "unknown", None
+                response = connection.getresponse()
+                answer = json.load(response)
+        except (OSError, http.client.HTTPException):
+            return "unknown", None
+        if response.status == 200:
+            luggage.context = answer["context"]
+            return "acknowledged", answer["stamp"]
+        assert answer["outcome"] == ("unknown" if response.status in (410, 504) else "refused"), answer
+        return answer["outcome"], None
+
+    def read(self, luggage, shards, deliver, follow_s=None):
+        with suppress(OSError, http.client.HTTPException):
+            if follow_s:
+                self.follow(luggage, shards, deliver, follow_s)
+            else:
+                return self.read_pages(luggage, shards, deliver)
+        return False
+
+    def read_pages(self, luggage, shards, deliver):
+        while True:
+            query = {"shards": listed(shards), "limit": self.random.choice([20, 1000]), **vars(luggage)}
+            with self.request("GET", "/v1/read", query) as connection:
+                response = connection.getresponse()
+                page = json.load(response)
+            if response.status != 200:
+                return False
+            luggage.context, luggage.bookmark = page["context"], page["bookmark"]
+            deliver([from_json(entry) for entry in page["entries"]])
+            if page["at_end"]:
+                return True
+
+    def follow(self, luggage, shards, deliver, follow_s):
+        deadline = time.monotonic() + follow_s
+        query = {"shards": listed(shards), "context": luggage.context}
+        with self.request("GET", "/v1/follow", query, None, {"Last-Event-ID": luggage.bookmark}, follow_s) as connection:
+            event = {}
+            for line in connection.getresponse():
+                if line != b"\n":
+                    name, _, value = line.decode().rstrip("\n").partition(": ")
+                    event[name] = value
+                    continue
+                if "data" in event and "event" not in event:
+                    entry = json.loads(event["data"])
+                    luggage.context, luggage.bookmark = entry["context"], event["id"]
+                    deliver([from_json(entry)])
+                if time.monotonic() > deadline:
+                    return
+                event = {}
+
+
+class CommandLine:
+    name = "cli"
+
+    def __init__(self, cluster, region):
+        self.cluster, self.region = cluster, region
+
+    def command(self, *arguments):
+        return self.cluster.command("--region", self.region, "--timeout", f"{TIMEOUT_S}s", *arguments, "--json")
+
+    @contextmanager
+    def files(self, luggage, *names):
+        """Puts the luggage in files for the length of one command, and gives the options that name them."""
+        with tempfile.TemporaryDirectory(dir=self.cluster.folder.parent) as folder:
+            paths = {name: Path(folder, name) for name in names}
+            for name, path in paths.items():
+                if getattr(luggage, name):
+                    path.write_text(getattr(luggage, name))
+            yield [f"--{name}={path}" for name, path in paths.items()]
+            for name, path in paths.items():
+                if path.exists():
+                    setattr(luggage, name, path.read_text().strip())
+
+    def append(self, luggage, shards, data, key=None):
+        return self.append_lines(luggage, shards, [data], *(["--key", key, os.fsdecode(data)] if key else []))[0]
+
+    def append_lines(self, luggage, shards, lines, *options):
+        with self.files(luggage, "context") as files:
+            command = self.command("append", "--shard", listed(shards), *files, *options)
+            done = subprocess.run(command, input=b"\n".join(lines) + b"\n", capture_output=True)
+        stamps = {each["line"]: each["stamp"] for each in map(json.loads, done.stdout.splitlines())}
+        assert list(stamps) == sorted(stamps), f"acknowledgements are out of input order: {done}"
+        assert done.returncode in ((0,) if len(stamps) == len(lines) else (1, 3)), done
+        failure = "unknown" if done.returncode == 3 else "refused"
+        return [("acknowledged" if line in stamps else failure, stamps.get(line)) for line in range(1, len(lines) + 1)]
+
+    def read(self, luggage, shards, deliver, follow_s=None):
+        with self.files(luggage, "context", "bookmark") as files:
+            arguments = ["read", "--shard", listed(shards), *files, *(["--follow"] if follow_s else [])]
+            return self.stream(arguments, deliver, follow_s or 120) and not follow_s
+
+    def stream(self, arguments, deliver, seconds):
+        """Runs a command that prints entries, and presses Ctrl-C after `seconds`."""
+        with subprocess.Popen(self.command(*arguments), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+            interrupt = threading.Timer(seconds, process.send_signal, [signal.SIGINT])
+            interrupt.start()
+            for line in process.stdout:
+                deliver([from_json(json.loads(line))])
+            interrupt.cancel()
+        return process.returncode == 0

@@ -1,0 +1,133 @@
+"""Proof that the checks can fail: each function here spoils a true record in the way that its namesake must catch."""
+
+from math import inf
+
+
+def find(record, wanted):
+    return next(append for append in record.appends.values() if wanted(append))
+
+
+def replay(record, region):
+    return record.readers[f"last-{region}"][0].deliveries
+
+
+def move_to_the_front(record, region, name):
+    replay(record, region).sort(key=lambda got: got.name != name)
+
+
+def last_acknowledged(record, role):
+    return [each for each in record.appends.values() if role in each.session and each.acknowledged < inf][-1]
+
+
+def delay_deliveries(record, began, seconds):
+    for leg in record.legs:
+        for got in leg.deliveries:
+            got.at += seconds if got.at > began else 0
+
+
+def delay_an_answer(record, began, seconds):
+    find(record, lambda each: each.process == "east-a" and each.sent > began).attempts[0].ended += seconds
+
+
+def split(record, cuts, failing_over=False):
+    return next(each for each in record.marks["split"] if (len(each["cuts"]), each["failing_over"]) == (cuts, failing_over))
+
+
+def nothing_is_lost(record):
+    del replay(record, "far")[100]
+
+
+def nothing_is_altered(record):
+    replay(record, "east")[100].digest ^= 1
+
+
+def nothing_is_doubled(record):
+    replay(record, "east").append(replay(record, "east")[100])
+
+
+def refused_means_absent(record):
+    last_acknowledged(record, "pipeline").attempts[0].outcome = "refused"
+
+
+def readers_agree(record):
+    legs = [leg for leg in record.legs if "roam" in leg.reader and leg.deliveries]
+    del legs[2].deliveries[0]
+
+
+def regions_agree_on_each_origin(record):
+    move_to_the_front(record, "central", last_acknowledged(record, "east-a").name)
+
+
+def time_is_respected(record):
+    move_to_the_front(record, "east", last_acknowledged(record, "east-a").name)
+
+
+def pipelines_keep_order(record):
+    move_to_the_front(record, "far", [each for each in replay(record, "far") if record.appends[each.name].pipelined
+                                      and each.name.startswith("east-a")][-1].name)
+
+
+def causes_come_first(record):
+    """A trader's append moves to just before a remote entry that it had read, in the third region only."""
+    leg = next(leg for leg in record.readers["east-c-trade0"] if any(got.origin == "central" for got in leg.deliveries))
+    cause = next(got.name for got in leg.deliveries if got.origin == "central")
+    effect = find(record, lambda each: each.session == leg.session and each.sent > leg.ended and each.acknowledged < inf)
+    names = [got.name for got in replay(record, "far")]
+    replay(record, "far").insert(names.index(cause), replay(record, "far").pop(names.index(effect.name)))
+
+
+def contexts_are_honoured(record):
+    legs = (leg for leg in record.legs if leg.travels and leg.session and leg.reached_end)
+    next(leg for leg in legs if any(got.name.startswith(leg.session) for got in leg.deliveries)).deliveries.clear()
+
+
+def ends_are_fresh(record):
+    """A read that took place is said to have begun a second later."""
+    next(leg for leg in record.legs if "reread" in leg.reader and leg.reached_end and leg.deliveries).at += 1
+
+
+def tails_start_at_the_end(record):
+    next(leg for leg in record.legs if leg.from_end and leg.deliveries).at += 1
+
+
+def fences_hold(record):
+    answer = next(each for each in record.marks["writer"][-1]["told"] if each[1] is not None)
+    answer[1] = not answer[1]
+
+
+def clients_meet_no_surprise(record):
+    record.marks["surprise"].append({"what": "a panic"})
+
+
+def dead_clients_appends_finish(record):
+    delay_deliveries(record, 0, 3)
+    last_acknowledged(record, "-v").attempts[0].stamp = None
+
+
+def dead_clients_block_nobody(record):
+    delay_an_answer(record, record.marks["death"][0]["at"], 2)
+
+
+def split_regions_go_on(record):
+    delay_an_answer(record, split(record, 2)["began"], 1)
+
+
+def split_regions_fail_over(record):
+    delay_an_answer(record, split(record, 2, failing_over=True)["began"], 3)
+
+
+def appends_cross_no_link(record):
+    for append in record.appends.values():
+        append.attempts[0].ended += 0.075
+
+
+def entries_go_round_a_cut(record):
+    delay_deliveries(record, split(record, 1)["began"], 3)
+
+
+def entries_flow_after_a_heal(record):
+    delay_deliveries(record, split(record, 2)["healing"], 1)
+
+
+def backlogs_drain(record):
+    delay_deliveries(record, split(record, 2)["healing"], 5)

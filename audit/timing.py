@@ -1,0 +1,125 @@
+"""The promises with a time limit. Each check yields (seconds taken, when it began, what was waited for).
+
+Times are as a client saw them, so they include this harness's own delays.
+"""
+
+from itertools import permutations
+from math import inf
+from statistics import median
+
+# An entry acknowledged this long after a cut cannot have been on the wire before it.
+MARGIN_S = 0.05
+
+
+def limit(seconds):
+    def mark(check):
+        check.limit_s = seconds
+        return check
+    return mark
+
+
+def local_waits(record, began, ended, doors=("python", "http", "cli")):
+    """The appends and reads to the end that began between two times and owed nothing to another region."""
+    for append in record.appends.values():
+        # A writer may be fenced, a victim dies, and a key's first attempt may be abandoned on purpose.
+        if not append.travels and not append.writer and "-v" not in append.process:
+            attempt = append.attempts[-1]
+            if began < attempt.at < ended and attempt.door in doors:
+                yield (attempt.ended - attempt.at if attempt.stamp else inf), attempt.at, f"the append {append.name}"
+    for reader, legs in record.readers.items():
+        if any(leg.reached_end for leg in legs):
+            for leg in legs:
+                if began < leg.at < ended and leg.door in doors and not leg.travels:
+                    yield (leg.ended - leg.at if leg.reached_end else inf), leg.at, f"a read by {reader}"
+
+
+def acknowledged_between(record, region, began, ended):
+    return [each for each in record.appends.values() if each.region == region and began < each.acknowledged < ended]
+
+
+def cut_off(split):
+    """The (origin, region) pairs that no path joins. A link cut one way carries no connection either way."""
+    cuts = [set(cut) for cut in split["cuts"]]
+    return [pair for cut in cuts for pair in permutations(sorted(cut))] if len(cuts) > 1 else []
+
+
+@limit(2)
+def dead_clients_appends_finish(record):
+    """7: Whatever a killed or frozen client's appends become, readers have it within 2 s of its death."""
+    for death in record.marks["death"]:
+        for append in record.appends.values():
+            if append.process == death["process"] and append.acknowledged == inf:
+                known = record.known[append.region].get(append.name)
+                yield (known - death["at"] if known else 0), death["at"], f"the orphan {append.name}"
+
+
+@limit(2)
+def dead_clients_block_nobody(record):
+    """7: Meanwhile, nobody else's append or read on the same shards waits longer than that."""
+    for death in record.marks["death"][::6]:
+        yield from local_waits(record, death["at"], death["at"] + 2)
+
+
+@limit(1)
+def split_regions_go_on(record):
+    """8: During a split of three seconds or so, local appends and reads succeed without waiting for it to end."""
+    for split in record.marks["split"]:
+        if not split["failing_over"]:
+            yield from local_waits(record, split["began"], split["healing"])
+
+
+@limit(3)
+def split_regions_fail_over(record):
+    """8: A region that is cut off and loses a head goes on before the heal. HTTP is left out: it may pick that node."""
+    for split in record.marks["split"]:
+        if split["failing_over"]:
+            yield from local_waits(record, split["began"], split["healing"], ("python", "cli"))
+
+
+@limit(0.075)
+def appends_cross_no_link(record):
+    """8: The median append is quicker than one crossing of a link."""
+    for region in record.order:
+        waits = [each.acknowledged - each.sent for each in record.appends.values()
+                 if each.region == region and each.pipelined and each.acknowledged < inf]
+        yield median(waits), 0, f"the median append in {region}"
+
+
+@limit(3)
+def entries_go_round_a_cut(record):
+    """8: With one link cut, entries cross through the third region, well before the heal."""
+    for split in record.marks["split"]:
+        if not cut_off(split):
+            for origin, region in permutations(record.order, 2):
+                for append in acknowledged_between(record, origin, split["began"], split["healing"] - 3):
+                    arrived = record.known[region].get(append.name, inf)
+                    yield arrived - append.acknowledged, append.acknowledged, f"{append.name} in {region}"
+
+
+def backlogs(record):
+    """For each heal and each pair that it joined, how long after it each held-up entry was read."""
+    for split in record.marks["split"]:
+        for origin, region in cut_off(split):
+            held = acknowledged_between(record, origin, split["began"] + MARGIN_S, split["healing"])
+            delays = [record.known[region].get(append.name, inf) - split["at"] for append in held]
+            # What came before the heal went round a link that was cut only the other way.
+            if delays := [delay for delay in delays if delay > split["healing"] - split["at"]]:
+                yield delays, split["at"], f"{origin} to {region}"
+
+
+@limit(1)
+def entries_flow_after_a_heal(record):
+    """9: A reader gets the first entry that the split held up within 1 s of the heal."""
+    return ((min(delays), at, f"the first from {pair}") for delays, at, pair in backlogs(record))
+
+
+@limit(5)
+def backlogs_drain(record):
+    """9: It gets the last within 5 s. (These backlogs are thousands of entries, not 30 million.)"""
+    return ((max(delays), at, f"the last from {pair}") for delays, at, pair in backlogs(record))
+
+
+CHECKS = [
+    dead_clients_appends_finish, dead_clients_block_nobody, split_regions_go_on, split_regions_fail_over,
+    appends_cross_no_link, entries_go_round_a_cut, entries_flow_after_a_heal, backlogs_drain,
+]

@@ -1,0 +1,271 @@
+"""One run: a cluster, the load, every fault in an order and on nodes that the seed picks, and a last replay."""
+
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from contextlib import contextmanager
+from pathlib import Path
+from random import Random
+
+from clients import EVERY_SHARD
+from cluster import REGIONS, Cluster, Stuck
+from doors import TIMEOUT_S, Luggage, Python
+from record import Recorder
+
+FAULTS = [
+    "kill_a_node", "kill_the_leader", "pause_a_head", "wipe_all_but_one", "roll_back_disks", "corrupt_a_disk",
+    "kill_every_node", "isolate_a_region", "isolate_one_way", "cut_east_from_far", "cut_one_link_one_way",
+    "fail_over_alone", "kill_and_freeze_clients", "fence_writers", "everything_at_once",
+]
+
+
+class Trial:
+    def __init__(self, folder, seed, rate):
+        self.folder, self.seed, self.rate, self.random = folder, seed, rate, Random(seed)
+        (folder / "record").mkdir(parents=True)
+        self.recorder = Recorder(folder / "record", "trial")
+        self.cluster = Cluster(folder / "cluster")
+        self.processes, self.writers, self.over = [], {}, threading.Event()
+
+    def run(self, faults):
+        with self.cluster:
+            try:
+                self.start_load()
+                for node in self.nodes():
+                    self.copy_disk(node)
+                for fault in self.random.sample(faults, len(faults)):
+                    self.recorder.note("fault", what=fault)
+                    self.region = self.random.choice(REGIONS)
+                    getattr(self, fault)()
+                    self.cluster.await_health()
+                    self.reopen_writers()
+                self.stop_load()
+                self.replay_everything()
+            finally:
+                self.over.set()
+                for process in self.processes:
+                    process.kill()
+                    process.wait()
+
+    # The load.
+
+    def start(self, name, region, *roles):
+        arguments = json.dumps([str(self.folder), self.seed, name, region, roles])
+        command = [sys.executable, Path(__file__).with_name("clients.py"), arguments]
+        process = subprocess.Popen(command, stdout=subprocess.PIPE)
+        process.name = name
+        self.processes.append(process)
+        return process
+
+    def await_ready(self, processes):
+        for process in processes:
+            if not select.select([process.stdout], [], [], 60)[0] or not process.stdout.readline():
+                raise Stuck(f"{process.name} could not begin in a healthy cluster")
+
+    def start_load(self):
+        nodes = self.cluster.status()["nodes"]
+        addresses = {region: [node["http"] for node in nodes if node["region"] == region] for region in REGIONS}
+        (self.folder / "http.json").write_text(json.dumps(addresses))
+        threading.Thread(target=self.watch_the_machine, daemon=True).start()
+        for region in REGIONS:
+            self.start(f"{region}-a", region, ["pipeline", self.rate, 0.1])
+            self.start(f"{region}-b", region, ["follow"])
+            self.start(f"{region}-c", region, ["trade", False], ["trade", False], ["reread"], ["reread"])
+            self.start(f"{region}-d", region, ["trade", True], ["roam"], ["tail"], ["repeat_keys"], ["pipe_lines"])
+        self.reopen_writers()
+        time.sleep(1)
+
+    def reopen_writers(self, even_if_alive=False):
+        regions = [each for each in REGIONS if even_if_alive or each not in self.writers or self.writers[each].poll() is not None]
+        for region in regions:
+            opening = len(self.processes)
+            self.writers[region] = self.start(f"{region}-w{opening}", region, ["write_ledger", opening])
+        self.await_ready(self.writers[region] for region in regions)
+
+    def watch_the_machine(self):
+        """Notes the load and how long a bare sync takes, so that a missed time limit can be judged."""
+        with open(self.folder / "probe", "wb", buffering=0) as probe:
+            while not self.over.is_set():
+                began = time.monotonic()
+                time.sleep(0.1)
+                os.pwrite(probe.fileno(), b"x", 0)
+                os.fsync(probe.fileno())
+                self.recorder.note("machine", load=os.getloadavg()[0], stall=time.monotonic() - began - 0.1)
+
+    def stop_load(self):
+        # If the last fault was a split, its backlog should be timed by the followers.
+        time.sleep(1)
+        (self.folder / "stop").touch()
+        for process in self.processes:
+            try:
+                process.wait(60)
+            except subprocess.TimeoutExpired:
+                raise Stuck(f"{process.name} still waits, a minute after the last fault") from None
+
+    def replay_everything(self):
+        # Promise 7 gives the appends of the clients that have just gone two seconds to finish.
+        time.sleep(2)
+        self.cluster.await_health()
+        for region in REGIONS:
+            if not self.recorder.read(Python(self.cluster, region), Luggage(), f"last-{region}", EVERY_SHARD):
+                raise Stuck(f"{region} is healthy, but cannot be replayed")
+
+    # Nodes and disks. Each fault begins in a healthy cluster, and leaves every lane at least one whole disk.
+
+    def nodes(self, region=None):
+        return [f"{each}-{number}" for each in ([region] if region else REGIONS) for number in range(1, 5)]
+
+    def lane(self):
+        return self.random.choice([lane for lane in self.cluster.status()["lanes"] if lane["region"] == self.region])
+
+    def pause(self, at_least_s):
+        time.sleep(at_least_s + self.random.uniform(0, 0.5))
+
+    def each(self, fault, nodes, *options):
+        for node in nodes:
+            self.cluster.fault(fault, node, *options)
+
+    def copy_disk(self, node):
+        self.cluster.fault("pause", node)
+        shutil.copytree(self.cluster.disk(node), self.folder / "old" / node)
+        self.cluster.fault("resume", node)
+
+    def roll_back(self, node):
+        shutil.rmtree(self.cluster.disk(node))
+        shutil.copytree(self.folder / "old" / node, self.cluster.disk(node))
+
+    def kill_a_node(self):
+        node = self.random.choice(self.lane()["replicas"])
+        self.cluster.fault("kill", node)
+        self.pause(1)
+        self.cluster.fault("restart", node, *self.random.choice([[], ["--wipe"]]))
+
+    def kill_the_leader(self):
+        leader = next(region["leader"] for region in self.cluster.status()["regions"] if region["name"] == self.region)
+        self.cluster.fault("kill", leader)
+        self.pause(1.5)
+        self.cluster.fault("restart", leader)
+
+    def pause_a_head(self):
+        head = self.lane()["head"]
+        self.cluster.fault("pause", head)
+        self.pause(2.5)
+        self.cluster.fault("resume", head)
+        self.pause(0.5)
+
+    def wipe_all_but_one(self):
+        lost = self.random.sample(self.lane()["replicas"], 2)
+        self.each("kill", lost)
+        self.each("restart", lost, "--wipe")
+
+    def roll_back_disks(self):
+        lost = self.random.sample(self.lane()["replicas"], 2)
+        self.each("kill", lost)
+        for node in lost:
+            self.roll_back(node)
+        self.each("restart", lost)
+
+    def corrupt_a_disk(self):
+        node = self.random.choice(self.nodes(self.region))
+        self.cluster.fault("kill", node)
+        for path in sorted(self.cluster.disk(node).glob("*.log")):
+            data = bytearray(path.read_bytes())
+            used = len(data.rstrip(b"\0"))
+            for _ in range(20 if used else 0):
+                data[int(self.random.random() * used)] ^= 1 << self.random.randrange(8)
+            path.write_bytes(data[:max(0, used - self.random.randrange(50_000))])
+        self.cluster.fault("restart", node)
+
+    def kill_every_node(self):
+        """In each region, one disk comes back empty and another old."""
+        for node in self.cluster.status()["nodes"]:
+            os.kill(node["pid"], signal.SIGKILL)
+        self.each("kill", self.nodes())
+        wiped, old = zip(*(self.random.sample(self.nodes(region), 2) for region in REGIONS))
+        for node in old:
+            self.roll_back(node)
+        self.pause(TIMEOUT_S)
+        for node in self.random.sample(self.nodes(), 12):
+            self.cluster.fault("restart", node, *(["--wipe"] if node in wiped else []))
+
+    # Links.
+
+    @contextmanager
+    def split(self, cuts, *options, failing_over=False):
+        for a, b in cuts:
+            self.cluster.fault("split", a, b, *options)
+        began = time.monotonic()
+        yield
+        healing = time.monotonic()
+        self.cluster.fault("heal")
+        self.recorder.note("split", began=began, healing=healing, cuts=cuts, failing_over=failing_over)
+        self.pause(1)
+
+    def links_of_the_region(self):
+        return [(self.region, other) for other in REGIONS if other != self.region]
+
+    def isolate_a_region(self):
+        with self.split(self.links_of_the_region()):
+            self.pause(3)
+
+    def isolate_one_way(self):
+        direction = self.random.choice([1, -1])
+        with self.split([link[::direction] for link in self.links_of_the_region()], "--one-way"):
+            self.pause(self.random.choice([0.6, 2.5]))
+
+    def cut_east_from_far(self):
+        with self.split([("east", "far")]):
+            self.pause(4)
+
+    def cut_one_link_one_way(self):
+        with self.split([self.random.sample(REGIONS, 2)], "--one-way"):
+            self.pause(4)
+
+    def fail_over_alone(self):
+        head = self.lane()["head"]
+        with self.split(self.links_of_the_region(), failing_over=True):
+            self.cluster.fault("kill", head)
+            self.pause(4)
+        self.cluster.fault("restart", head)
+
+    def everything_at_once(self):
+        """Faults that land while the last ones are still being mended. Nothing here is timed."""
+        self.cluster.fault("split", *self.random.sample(REGIONS, 2))
+        expendable = [self.random.choice(self.nodes(region)) for region in REGIONS]
+        for _ in range(10):
+            node, frozen = self.random.sample(self.nodes(), 2)
+            self.cluster.fault("pause", frozen)
+            self.cluster.fault("restart", node, *(["--wipe"] if node in expendable else []))
+            self.pause(0.1)
+            self.cluster.fault("resume", frozen)
+        self.cluster.fault("heal")
+
+    # Clients.
+
+    def kill_and_freeze_clients(self):
+        names = ((f"{region}-v{len(self.processes)}", region) for region in REGIONS * 2)
+        victims = [self.start(name, region, ["pipeline", 1000, 0.8]) for name, region in names]
+        self.await_ready(victims)
+        self.pause(0.2)
+        for victim, blow in zip(victims, [signal.SIGKILL, signal.SIGSTOP] * 3):
+            victim.send_signal(blow)
+            self.recorder.note("death", process=victim.name)
+        self.pause(2.5)
+        for victim in victims:
+            victim.kill()
+
+    def fence_writers(self):
+        """One writer is killed, one is frozen and woken later, and one is replaced while it runs."""
+        killed, frozen, _ = (self.writers[region] for region in self.random.sample(REGIONS, 3))
+        killed.kill()
+        frozen.send_signal(signal.SIGSTOP)
+        self.reopen_writers(even_if_alive=True)
+        self.pause(0.3)
+        frozen.send_signal(signal.SIGCONT)
+        self.pause(0.3)
