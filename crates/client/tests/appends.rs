@@ -224,11 +224,16 @@ fn serials_stay_inside_the_window() {
     for _ in 0..=WRITER_WINDOW {
         script.client.submit_atomic(Time(0), &script.session, &[Shard(2), Shard(0)], None, b"").unwrap();
     }
-    let sent = script.sent(0);
-    script.answer(&sent[1], Receipt::Stamped(stamp(10)));
-    assert_eq!((sent.len() as u64, script.sent(0)), (WRITER_WINDOW, vec![]));
+    let mut sent = script.sent(0);
+    let mut answered = 1;
+    while let Some(append) = sent.get(answered).cloned() {
+        script.answer(&append, Receipt::Stamped(stamp(10)));
+        sent.extend(script.sent(0));
+        answered += 1;
+    }
+    assert_eq!(sent.len() as u64, WRITER_WINDOW);
     script.answer(&sent[0], Receipt::Stamped(stamp(11)));
-    assert_eq!(serials(&script.sent(0)), [(WRITER_WINDOW, 2)]);
+    assert_eq!(serials(&script.sent(0)), [(WRITER_WINDOW, WRITER_WINDOW)]);
 }
 
 #[test]

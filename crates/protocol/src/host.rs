@@ -29,6 +29,8 @@ pub(crate) struct Host {
     pub map: Arc<Map>,
     pub neighbours: Neighbours,
     pub store: Store,
+    /// What this node's heads had in flight at the end of the last round.
+    pub uncommitted_bytes: usize,
     pub random: fastrand::Rng,
     pub totals: Totals,
     pub outputs: VecDeque<Output>,

@@ -11,6 +11,7 @@ use sennit_wire::{
 };
 
 use crate::control::{Control, Health, Map, Member, Note};
+use crate::head::Head;
 use crate::host::{Asker, Host};
 use crate::lane::Replica;
 use crate::message::Message;
@@ -77,6 +78,7 @@ impl Server {
             map: Arc::new(map),
             neighbours: Neighbours::default(),
             store,
+            uncommitted_bytes: 0,
             random: fastrand::Rng::with_seed(run.0),
             totals: Totals::default(),
             outputs: VecDeque::new(),
@@ -291,6 +293,8 @@ impl Server {
             .iter_mut()
             .filter_map(Replica::head)
             .for_each(|(head, _)| head.end_round(&mut self.host));
+        self.host.uncommitted_bytes =
+            self.replicas.iter().filter_map(Replica::as_head).map(Head::uncommitted_bytes).sum();
         self.feeds.advance(&mut self.host);
         self.replay.advance(&mut self.host);
         self.write();

@@ -11,6 +11,9 @@ use crate::Mark;
 /// About what a parsed header and the allocations around it take.
 const OVERHEAD_BYTES: u64 = 448;
 
+const UNREAD_AFTER_MS: u64 = 5000;
+const UNREAD_BYTES: u64 = 1 << 20;
+
 /// Consecutive records that end at the tip.
 #[derive(Debug, Default)]
 pub struct Cache {
@@ -18,6 +21,8 @@ pub struct Cache {
     /// The record before the first, if it is known.
     before: Option<Summary>,
     bytes: u64,
+    /// When the stream was last asked for, by the wall clock.
+    pub read_ms: u64,
 }
 
 fn cost(record: &Record) -> u64 {
@@ -32,12 +37,20 @@ impl Cache {
     /// Adds the record that is about to replace `tip`.
     pub fn push(&mut self, tip: &Summary, record: Record, mark: Mark) {
         if record.index() != tip.position.index + 1 {
-            *self = Self::default();
+            *self = Self { read_ms: self.read_ms, ..Self::default() };
         } else if self.records.is_empty() {
             self.before = Some(*tip);
         }
         self.bytes += cost(&record);
         self.records.push_back((record, mark));
+    }
+
+    /// A follower's streams are seldom read. Letting their records go at once leaves the budget to
+    /// the others, and has their memory used again while the processor still has it cached.
+    pub fn shed_if_unread(&mut self, wall_ms: u64, durable: Mark) {
+        if wall_ms.abs_diff(self.read_ms) > UNREAD_AFTER_MS {
+            self.evict(self.bytes.saturating_sub(UNREAD_BYTES), durable);
+        }
     }
 
     pub fn can_evict(&self, durable: Mark) -> bool {

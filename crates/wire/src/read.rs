@@ -77,7 +77,7 @@ pub struct Read {
 pub struct Page {
     /// The last record that was covered or sought past. It is behind the seek if the replica is.
     pub through: Summary,
-    /// The slots on selected shards that are open after that record, oldest first.
+    /// The holds on selected shards after that record, oldest first.
     pub holds: Vec<Hold>,
     /// Each chunk is some whole runs, end to end, in no promised order.
     pub chunks: Vec<Bytes>,

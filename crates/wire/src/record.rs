@@ -36,7 +36,7 @@ pub struct Summary {
     pub wall_ms: u64,
 }
 
-/// A tentative slot as a reader sees it: `shard` may yet gain one entry, stamped above `slot`.
+/// A tentative slot as a reader sees it: `shard` may yet gain entries stamped above `slot`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
 pub struct Hold {
     pub slot: Stamp,
@@ -51,7 +51,7 @@ pub struct Header {
     pub previous: Generation,
     /// What the head knew to be committed when it wrote this.
     pub committed: Index,
-    /// Every slot that is open after this record, oldest first.
+    /// For each shard with slots open after this record, the oldest. Older come first.
     pub holds: Vec<Hold>,
 }
 

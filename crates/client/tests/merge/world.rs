@@ -143,7 +143,9 @@ impl World {
         summary.position.index += 1;
         let log = self.log_mut(stream);
         log.summary = summary;
-        let header = Header { stream, summary, holds: log.holds.clone(), ..Header::default() };
+        let mut listed = std::collections::BTreeSet::new();
+        let holds = log.holds.iter().copied().filter(|hold| listed.insert(hold.shard)).collect();
+        let header = Header { stream, summary, holds, ..Header::default() };
         log.records.push(Record::build(header, &[], &mut runs));
     }
 

@@ -11,8 +11,8 @@ use crate::head::{Caller, Pen, Reply, Submission};
 use crate::host::Host;
 use crate::lane::{Change, Known, Log};
 
-const MAX_UNFINISHED: usize = 4096;
-const MAX_UNDECIDED_BYTES: usize = 8 << 20;
+const MAX_UNDER_WAY: usize = 2048;
+const MAX_BYTES: usize = 16 << 20;
 
 /// How long an attempt may keep some lanes' readers waiting for another lane's slot.
 const PATIENCE: Duration = Duration::from_millis(400);
@@ -24,7 +24,8 @@ const MAX_CALLERS: usize = 64;
 pub(crate) struct Decider {
     next_number: u64,
     undecided: BTreeMap<Attempt, Undecided>,
-    undecided_bytes: usize,
+    /// The payloads of the undecided and the unfinished.
+    bytes: usize,
     /// One for each decision in the pen's state.
     unfinished: BTreeMap<Attempt, Unfinished>,
     /// Lanes that let an attempt time out. Nothing is proposed for them until they answer again.
@@ -69,18 +70,22 @@ impl Decider {
             .decisions
             .iter()
             .map(|(attempt, decision)| (*attempt, Unfinished::new(decision, host.now)));
-        let decider = Self { unfinished: inherited.collect(), ..Self::default() };
-        for attempt in decider.unfinished.keys() {
+        let bytes = pen.state.decisions.values().map(|decision| decision.entry.data.len()).sum();
+        let mut decider = Self { unfinished: inherited.collect(), bytes, ..Self::default() };
+        for (attempt, unfinished) in &mut decider.unfinished {
+            unfinished.repeat.hurry(host.now);
             reached!("a new head inherited a decision");
             pen.reply(Reply::Announce(*attempt));
         }
         decider
     }
 
-    pub fn can_begin(&self, host: &Host, shards: &[Shard]) -> bool {
-        self.undecided.len() + self.unfinished.len() < MAX_UNFINISHED
-            && self.undecided_bytes < MAX_UNDECIDED_BYTES
-            && !shards.iter().any(|shard| self.suspects.contains_key(&host.layout.lane_of(*shard)))
+    pub fn has_room(&self) -> bool {
+        self.undecided.len() + self.unfinished.len() < MAX_UNDER_WAY && self.bytes < MAX_BYTES
+    }
+
+    pub fn suspects_any(&self, host: &Host, shards: &[Shard]) -> bool {
+        shards.iter().any(|shard| self.suspects.contains_key(&host.layout.lane_of(*shard)))
     }
 
     pub fn begin(&mut self, host: &mut Host, pen: &mut Pen, post: &mut Post, submission: Submission) {
@@ -91,7 +96,7 @@ impl Decider {
         slots.sort_unstable();
         slots.dedup();
         self.next_number += 1;
-        self.undecided_bytes += data.len();
+        self.bytes += data.len();
         let attempt = Attempt { generation: pen.generation, number: self.next_number };
         let undecided = Undecided { submission, slots, repeat: Repeat::new(host.now) };
         if undecided.slots.is_empty() {
@@ -181,7 +186,7 @@ impl Decider {
     ) {
         let submission = &undecided.submission;
         let (shards, data) = parts(submission);
-        self.undecided_bytes -= data.len();
+        self.bytes -= data.len();
         // Another attempt or a fence may have come since this attempt began.
         if let Known::Settled(receipt) = pen.state.writers.recall(submission.principal, &submission.append) {
             reached!("an attempt lost to another of the same append");
@@ -209,6 +214,7 @@ impl Decider {
         let decision = Decision { entry: Entry { stamp, shards: shards.clone(), data: data.clone() }, slots };
         let unfinished = self.unfinished.entry(attempt).or_insert(Unfinished::new(&decision, host.now));
         unfinished.callers.push(submission.caller());
+        self.bytes += data.len();
         pen.change(host, Change::Decide(attempt, decision));
         pen.reply(Reply::Announce(attempt));
     }
@@ -247,6 +253,7 @@ impl Decider {
                 .iter()
                 .for_each(|caller| caller.respond(host, Receipt::Stamped(unfinished.stamp)));
             self.unfinished.remove(&attempt);
+            self.bytes -= pen.state.decisions[&attempt].entry.data.len();
             pen.change(host, Change::Finish(attempt));
         }
     }
@@ -256,7 +263,7 @@ impl Decider {
         let undecided = self.undecided.values_mut().filter(|it| it.silent().any(|silent| silent == lane));
         let unfinished = self.unfinished.values_mut().filter(|it| it.awaited.contains(&lane));
         let repeats = undecided.map(|it| &mut it.repeat).chain(unfinished.map(|it| &mut it.repeat));
-        repeats.for_each(|repeat| repeat.due = host.now);
+        repeats.for_each(|repeat| repeat.hurry(host.now));
     }
 
     /// Repeats unanswered steps, and returns the appends whose attempts it gave up.
@@ -271,9 +278,8 @@ impl Decider {
             } else {
                 reached!("an attempt was given up for a silent participant");
                 undecided.abort(post, attempt);
-                self.suspects
-                    .extend(undecided.silent().map(|lane| (lane, Repeat { since: host.now, due: host.now })));
-                self.undecided_bytes -= parts(&undecided.submission).1.len();
+                self.suspects.extend(undecided.silent().map(|lane| (lane, Repeat::hurried(host.now))));
+                self.bytes -= parts(&undecided.submission).1.len();
                 given_up.push(undecided.submission);
             }
         }

@@ -131,25 +131,39 @@ impl Post {
     }
 }
 
-/// When to repeat a step that has had no answer: soon at first, and then about once a second.
+/// When to repeat a step that has had no answer.
+///
+/// Steps are seldom lost but in a failover, which is announced. So the first repeat is late, or an
+/// overloaded lane would be sent everything twice.
 #[derive(Clone, Copy, Debug)]
 struct Repeat {
     since: Time,
     due: Time,
+    wait: Duration,
 }
 
 impl Repeat {
-    const SOONEST: Duration = Duration::from_millis(50);
-    const LATEST: Duration = Duration::from_secs(1);
+    const HURRIED: Duration = Duration::from_millis(15);
+    const USUAL: Duration = Duration::from_millis(200);
+    const LONGEST: Duration = Duration::from_secs(1);
 
     fn new(now: Time) -> Self {
-        Self { since: now, due: now + Self::SOONEST }
+        Self { since: now, due: now + Self::USUAL, wait: Self::USUAL }
+    }
+
+    fn hurried(now: Time) -> Self {
+        Self { since: now, due: now, wait: Self::HURRIED }
+    }
+
+    fn hurry(&mut self, now: Time) {
+        *self = Self { since: self.since, ..Self::hurried(now) };
     }
 
     fn is_due(&mut self, now: Time) -> bool {
         let due = now >= self.due;
         if due {
-            self.due = now + ((now - self.since) / 8).clamp(Self::SOONEST, Self::LATEST);
+            self.due = now + self.wait;
+            self.wait = (self.wait * 3 / 2).min(Self::LONGEST);
         }
         due
     }

@@ -20,7 +20,7 @@ impl Participant {
         if !pen.state.slots.is_empty() {
             reached!("a new head inherited slots");
         }
-        let overdue = Repeat { since: host.now, due: host.now };
+        let overdue = Repeat::hurried(host.now);
         Self { waits: pen.state.slots.keys().map(|key| (*key, overdue)).collect() }
     }
 
@@ -70,7 +70,7 @@ impl Participant {
         self.waits
             .iter_mut()
             .filter(|((decider, _), _)| *decider == lane)
-            .for_each(|(_, wait)| wait.due = host.now);
+            .for_each(|(_, wait)| wait.hurry(host.now));
     }
 
     /// Reminds deciders of the committed slots that have waited too long.

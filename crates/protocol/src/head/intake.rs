@@ -1,27 +1,16 @@
 //! Deciding what to do with an append: answer it from memory, refuse it, write it, or let it wait.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
-
 use bytes::Bytes;
 use sennit_wire::{
     Append, AppendId, Body, Lane, MAX_BATCH_ENTRIES, Principal, Receipt, Refusal, Response, Sequence, Stamp,
     Time, WRITER_WINDOW, batch_entries,
 };
 
+use super::lobby::{Need, PATIENCE, Waiting};
 use super::{Head, Pen, Reply};
 use crate::ConnectionId;
 use crate::host::Host;
 use crate::lane::{Change, Known, Settlement};
-
-/// How long an append may wait. Then it is dropped, so that a dead client's cannot appear late.
-pub(super) const PATIENCE: Duration = Duration::from_secs(1);
-
-const MAX_WAITING: usize = 1 << 14;
-const MAX_WAITING_BYTES: usize = 32 << 20;
-
-/// So that one connection cannot take the whole queue.
-const MAX_WAITING_BYTES_EACH: usize = 4 << 20;
 
 /// An append, and where it came from.
 #[derive(Debug)]
@@ -55,7 +44,7 @@ impl Submission {
         Caller { connection: self.from, lane: self.append.lane, id: self.append.id }
     }
 
-    fn weight(&self) -> usize {
+    pub(super) fn weight(&self) -> usize {
         let body_bytes = match &self.append.body {
             Body::Batch(batch) => batch.len(),
             Body::Atomic { shards, data, .. } => size_of_val(&shards[..]) + data.len(),
@@ -81,64 +70,6 @@ impl Submission {
     }
 }
 
-/// The appends that cannot be written yet.
-#[derive(Debug, Default)]
-pub(super) struct Intake {
-    waiting: VecDeque<Waiting>,
-    bytes: usize,
-    bytes_each: BTreeMap<ConnectionId, usize>,
-    /// Something has happened that may let one of them through.
-    stirred: bool,
-    /// One of them may be waiting for news of its `after`.
-    in_doubt: bool,
-}
-
-#[derive(Debug)]
-struct Waiting {
-    submission: Submission,
-    /// The lane that its `after` names has since reported a lower clock.
-    disowned: bool,
-}
-
-impl Intake {
-    pub fn stir(&mut self) {
-        self.stirred = true;
-    }
-
-    pub fn hear_clock(&mut self, lane: Lane, clock: Stamp) {
-        if !self.in_doubt {
-            return;
-        }
-        self.stir();
-        for Waiting { submission, disowned } in &mut self.waiting {
-            if submission.append.after.lane() == lane {
-                *disowned = submission.append.after > clock;
-            }
-        }
-    }
-
-    fn park(&mut self, host: &mut Host, submission: Submission) {
-        let own = self.bytes_each.get(&submission.from).copied().unwrap_or(0);
-        if self.waiting.len() >= MAX_WAITING
-            || self.bytes >= MAX_WAITING_BYTES
-            || own >= MAX_WAITING_BYTES_EACH
-        {
-            reached!("a head had no room for an append");
-            return host.respond(submission.from, Response::Retry { lane: submission.append.lane });
-        }
-        self.bytes += submission.weight();
-        self.bytes_each.insert(submission.from, own + submission.weight());
-        self.waiting.push_back(Waiting { submission, disowned: false });
-    }
-
-    fn release(&mut self, from: ConnectionId, weight: usize) {
-        self.bytes -= weight;
-        if let Some(own) = self.bytes_each.remove(&from).filter(|own| *own > weight) {
-            self.bytes_each.insert(from, own - weight);
-        }
-    }
-}
-
 impl Head {
     pub(super) fn submit(&mut self, host: &mut Host, submission: Submission) {
         let Append { id, settled, body, .. } = &submission.append;
@@ -146,29 +77,29 @@ impl Head {
         if !in_window || matches!(body, Body::Batch(_)) != (id.sequence == Sequence::Batches) {
             return submission.caller().respond(host, Receipt::Refused(Refusal::Malformed));
         }
-        if let Some(submission) = self.attempt(host, submission) {
-            self.intake.park(host, submission);
+        if self.lobby.is_anyone_waiting_for(Need::Room) {
+            self.lobby.admit(host, Need::Room, submission);
+        } else if let Err((need, submission)) = self.attempt(host, submission) {
+            self.lobby.admit(host, need, submission);
         }
     }
 
+    /// Those who wait for room are served in turn, and only while there is some, so that a long
+    /// queue costs nothing.
     pub(super) fn retry_waiting(&mut self, host: &mut Host) {
-        let is_overdue = |oldest: &Waiting| host.now - oldest.submission.arrived >= PATIENCE;
-        if !(self.has_room(host) || self.intake.waiting.front().is_some_and(is_overdue))
-            || !std::mem::take(&mut self.intake.stirred)
-        {
-            return;
+        while let Some(Waiting { submission, disowned }) = self.lobby.take_overdue(host.now) {
+            self.give_up(host, &submission, disowned);
         }
-        self.intake.in_doubt = false;
-        for _ in 0..self.intake.waiting.len() {
-            let Some(Waiting { submission, disowned }) = self.intake.waiting.pop_front() else { break };
-            let (from, weight) = (submission.from, submission.weight());
-            if host.now - submission.arrived >= PATIENCE {
-                self.give_up(host, &submission, disowned);
-            } else if let Some(submission) = self.attempt(host, submission) {
-                self.intake.waiting.push_back(Waiting { submission, disowned });
-                continue;
+        for need in [Need::News, Need::Agreement, Need::Room] {
+            for _ in 0..self.lobby.begin_turn(need) {
+                let is_open = self.has_room(host) && (need != Need::Agreement || self.decider.has_room());
+                let Some(Waiting { submission, disowned }) = self.lobby.take(need, is_open) else { break };
+                if host.now - submission.arrived >= PATIENCE {
+                    self.give_up(host, &submission, disowned);
+                } else if let Err((need, submission)) = self.attempt(host, submission) {
+                    self.lobby.put(need, Waiting { submission, disowned });
+                }
             }
-            self.intake.release(from, weight);
         }
     }
 
@@ -187,39 +118,42 @@ impl Head {
     }
 
     /// Hands the submission back if it must wait.
-    fn attempt(&mut self, host: &mut Host, submission: Submission) -> Option<Submission> {
+    #[expect(clippy::result_large_err, reason = "the submission is moved, and boxing would allocate")]
+    fn attempt(&mut self, host: &mut Host, submission: Submission) -> Result<(), (Need, Submission)> {
         if !self.has_room(host) {
-            return Some(submission);
+            return Err((Need::Room, submission));
         }
         let Submission { principal, append, .. } = &submission;
         // A duplicate is looked for before any refusal.
         match self.pen.state.writers.recall(*principal, append) {
             Known::New => {}
-            Known::Early => return Some(submission),
+            Known::Early => return Err((Need::News, submission)),
             Known::Settled(receipt) => {
                 reached!("a retry was answered from memory");
                 host.totals.duplicates += 1;
                 self.decider.repeat(&mut self.pen, submission.caller(), receipt);
-                return None;
+                return Ok(());
             }
         }
         if !self.pen.clock.can_follow(host.now, append.after) {
-            self.intake.in_doubt = true;
             self.inquire(host, append.after.lane());
-            return Some(submission);
+            return Err((Need::News, submission));
         }
         match (self.vet(host, &submission), &append.body) {
             (Err(refusal), _) => submission.refuse(host, &mut self.pen, refusal),
             (Ok(count), Body::Batch(batch)) => self.write_batch(host, &submission, count, batch),
-            (Ok(_), Body::Atomic { shards, .. }) if !self.decider.can_begin(host, shards) => {
-                return Some(submission);
+            (Ok(_), Body::Atomic { shards, .. }) if self.decider.suspects_any(host, shards) => {
+                return Err((Need::News, submission));
+            }
+            (Ok(_), Body::Atomic { .. }) if !self.decider.has_room() => {
+                return Err((Need::Agreement, submission));
             }
             (Ok(_), Body::Atomic { .. }) => {
                 self.decider.begin(host, &mut self.pen, &mut self.post, submission)
             }
         }
         self.pen.seal_if_full(host);
-        None
+        Ok(())
     }
 
     /// Returns how many entries the append has.

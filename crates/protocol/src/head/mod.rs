@@ -9,6 +9,7 @@
 mod clock;
 mod ends;
 mod intake;
+mod lobby;
 mod pen;
 mod pipeline;
 
@@ -21,8 +22,8 @@ use sennit_wire::{
 };
 
 use self::ends::Ends;
-use self::intake::Intake;
 pub(crate) use self::intake::{Caller, Submission};
+use self::lobby::Lobby;
 pub(crate) use self::pen::{Pen, Reply};
 use self::pipeline::Pipeline;
 use crate::ConnectionId;
@@ -60,7 +61,7 @@ pub(crate) struct Head {
     lane: Lane,
     pen: Pen,
     pipeline: Pipeline,
-    intake: Intake,
+    lobby: Lobby,
     ends: Ends,
     decider: Decider,
     participant: Participant,
@@ -91,7 +92,7 @@ impl Head {
             participant: Participant::inherit(host, &pen),
             pen,
             pipeline,
-            intake: Intake::default(),
+            lobby: Lobby::default(),
             ends: Ends::default(),
             post: Post::default(),
             opener: (log.lane == host.layout.epoch_lane()).then(|| Opener::new(host)),
@@ -189,7 +190,7 @@ impl Head {
             reached!("news of an epoch skipped some admissions");
             self.inquire(host, from);
         }
-        self.intake.hear_clock(from, news.clock);
+        self.lobby.hear_clock(from, news.clock);
         steps.into_iter().for_each(|step| self.take_step(host, log, from, step));
     }
 
@@ -238,7 +239,7 @@ impl Head {
             if std::mem::replace(known, placement.generation()) != placement.generation() {
                 self.decider.hear_of_new_head(host, lane);
                 self.participant.hear_of_new_head(host, lane);
-                self.intake.stir();
+                self.lobby.stir();
                 self.reported = None;
             }
         }
@@ -248,7 +249,7 @@ impl Head {
         let epoch = host.tip(self.lane).clock.epoch();
         while let Some(replies) = self.pipeline.commit_next(host, log) {
             replies.into_iter().for_each(|reply| self.reply(host, log, reply));
-            self.intake.stir();
+            self.lobby.stir();
         }
         self.retry_waiting(host);
         if let Some((stamp, _)) = self.floor.take_if(|(stamp, _)| self.pen.clock.can_follow(host.now, *stamp))
@@ -301,7 +302,12 @@ impl Head {
     }
 
     fn has_room(&self, host: &Host) -> bool {
-        host.store.unsynced_bytes() < MAX_UNSYNCED_BYTES && self.pipeline.has_room(self.pen.unsent_bytes())
+        host.store.unsynced_bytes() < MAX_UNSYNCED_BYTES
+            && self.pipeline.has_room(host, self.pen.unsent_bytes())
+    }
+
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.pipeline.bytes()
     }
 
     pub fn wake_at(&self) -> Time {
@@ -312,8 +318,8 @@ impl Head {
         self.pipeline.tick(host);
         self.ends.tick(host);
         self.reported.take_if(|_| host.is_beat(REPORT_EVERY));
-        self.intake.stir();
-        self.floor.take_if(|(_, asked)| host.now - *asked >= intake::PATIENCE);
+        self.lobby.stir();
+        self.floor.take_if(|(_, asked)| host.now - *asked >= lobby::PATIENCE);
         if self.pipeline.is_active(host) {
             self.participant.tick(host, log, &mut self.post);
             for submission in self.decider.tick(host, log, &mut self.post) {

@@ -1,10 +1,10 @@
 //! The head's pen: everything that is written goes through it, into the draft of the next record.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use sennit_wire::{
-    Encoder, Epoch, Generation, Header, Links, Position, Record, Response, RunsBuilder, Shard, Shards,
+    Encoder, Epoch, Generation, Header, Hold, Links, Position, Record, Response, RunsBuilder, Shard, Shards,
     Spread, Stamp, Stream, Summary, Wire, watermark,
 };
 
@@ -47,6 +47,8 @@ pub(crate) struct Pen {
     pub generation: Generation,
     /// The lane's state as it will be once everything written is committed.
     pub state: State,
+    /// The state's open slots again, by shard.
+    holds: BTreeSet<(Shard, Stamp)>,
     pub clock: Clock,
     /// The last record's summary, with the draft's entries and links added.
     summary: Summary,
@@ -76,6 +78,7 @@ impl Pen {
         Self {
             stream,
             generation,
+            holds: state.holds().map(|hold| (hold.shard, hold.slot)).collect(),
             state,
             clock,
             summary,
@@ -109,6 +112,16 @@ impl Pen {
     }
 
     pub fn change(&mut self, host: &Host, change: Change) {
+        match &change {
+            Change::OpenSlot { slot, .. } => {
+                self.holds.extend(slot.shards.iter().map(|shard| (*shard, slot.stamp)))
+            }
+            Change::CloseSlot { decider, attempt } => {
+                let slot = &self.state.slots[&(*decider, *attempt)];
+                slot.shards.iter().for_each(|shard| _ = self.holds.remove(&(*shard, slot.stamp)));
+            }
+            _ => {}
+        }
         change.encode(&mut self.changes);
         self.bookkeeping_bytes += BOOKKEEPING_BYTES;
         self.state.apply(change, &host.tuning);
@@ -178,8 +191,7 @@ impl Pen {
     }
 
     pub fn seal(&mut self, host: &Host) {
-        let mut holds: Vec<_> = self.state.holds().collect();
-        holds.sort_unstable();
+        let holds = self.oldest_holds();
         let Position { generation: previous, index } = self.summary.position;
         let open = watermark(self.clock.newest(), holds.first().copied()).epoch();
         self.summary = Summary {
@@ -194,6 +206,15 @@ impl Pen {
         let record = Record::build(header, &std::mem::take(&mut self.changes).into_bytes(), &mut self.runs);
         self.sealed.push_back((record, std::mem::take(&mut self.replies)));
         (self.bookkeeping_bytes, self.has_entries) = (0, false);
+    }
+
+    /// Listing every slot would make records larger the further behind the lane was.
+    fn oldest_holds(&self) -> Vec<Hold> {
+        let next = |(shard, _): &(Shard, Stamp)| self.holds.range((*shard, Stamp::MAX)..).next().copied();
+        let oldest = std::iter::successors(self.holds.first().copied(), next);
+        let mut holds: Vec<_> = oldest.map(|(shard, slot)| Hold { slot, shard }).collect();
+        holds.sort_unstable();
+        holds
     }
 
     pub fn take_sealed(&mut self) -> Option<(Record, Vec<Reply>)> {

@@ -15,7 +15,12 @@ use crate::lane::{Kind, Log, ReplicaMessage, Replicate, Sealed, Synced};
 /// With this many records uncommitted, the draft grows instead of becoming another.
 const EAGER_RECORDS: usize = 16;
 const MAX_RECORDS: usize = 256;
-const MAX_BYTES: usize = 4 << 20;
+const MAX_BYTES: usize = 6 << 20;
+
+/// Once a node's heads have this much uncommitted between them, each keeps to its assured share.
+/// More would add to every commit's wait, and nothing to the rate.
+const MAX_NODE_BYTES: usize = 6 << 20;
+const ASSURED_BYTES: usize = 512 << 10;
 
 /// How long a follower may stand still before the head asks where its log ends.
 const NUDGE_AFTER: Duration = Duration::from_millis(60);
@@ -108,12 +113,17 @@ impl Pipeline {
             && (!self.is_disk_full(host) || host.now - self.last_record >= FULL_DISK_ROUND)
     }
 
-    pub fn has_room(&self, unsent_bytes: usize) -> bool {
-        self.bytes + unsent_bytes < MAX_BYTES && !self.is_choked()
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn has_room(&self, host: &Host, unsent_bytes: usize) -> bool {
+        let limit = if host.uncommitted_bytes < MAX_NODE_BYTES { MAX_BYTES } else { ASSURED_BYTES };
+        self.bytes + unsent_bytes < limit && !self.is_choked()
     }
 
     pub fn is_choked(&self) -> bool {
-        self.in_flight.len() >= MAX_RECORDS || self.bytes >= 8 * MAX_BYTES
+        self.in_flight.len() >= MAX_RECORDS || self.bytes >= 6 * MAX_BYTES
     }
 
     pub fn is_disk_full(&self, host: &Host) -> bool {

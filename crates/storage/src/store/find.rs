@@ -39,6 +39,9 @@ enum Plan {
 impl Store {
     pub fn find(&mut self, query: Query) -> Found {
         self.reads.tickets += 1;
+        if let Some(log) = self.catalog.streams.get_mut(&query.stream) {
+            log.cache.read_ms = self.wall_ms;
+        }
         let ticket = Ticket(self.reads.tickets);
         self.begin(ticket, query).map_or(Found::Later(ticket), Found::Now)
     }

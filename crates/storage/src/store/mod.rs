@@ -168,6 +168,7 @@ impl Store {
         let log = self.catalog.stream(record.header().stream);
         let before = log.cache.bytes();
         log.cache.push(&log.tip.summary, record.clone(), mark);
+        log.cache.shed_if_unread(self.wall_ms, self.writer.durable);
         log.tip.move_to(&record);
         self.cached_bytes += log.cache.bytes().saturating_sub(before);
         self.evict();

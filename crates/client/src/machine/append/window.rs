@@ -10,6 +10,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use sennit_wire::{
     Append, AppendId, Body, Lane, NodeId, Request, Sequence, Stamp, Time, WRITER_WINDOW, WriterId,
@@ -18,6 +19,11 @@ use sennit_wire::{
 use super::key::UNDATED;
 use super::pending::Ticket;
 use crate::machine::view::{SHORT_WAIT, View};
+
+/// Enough to keep a lane busy. More would only queue at the head, which must drop what it has no
+/// room for, and under overload the repeats would crowd out the work.
+const MAX_IN_FLIGHT: usize = 1024;
+const MAX_IN_FLIGHT_BYTES: usize = 3 << 19;
 
 /// A batch or an atomic append, whole and ready to go.
 pub struct Parcel {
@@ -33,6 +39,8 @@ pub struct Parcel {
 struct Sent {
     parcel: Parcel,
     after: Stamp,
+    /// When it was sent, unless it has been sent again.
+    once_at: Option<Time>,
 }
 
 pub struct Window {
@@ -43,10 +51,13 @@ pub struct Window {
     /// The front is always unanswered.
     sent: VecDeque<Option<Sent>>,
     in_flight: usize,
+    in_flight_bytes: usize,
     pub waiting: VecDeque<Parcel>,
     /// A named writer's failed batch. Settling it would let the lane take later ones past the gap.
     stuck_at: Option<u64>,
     resend_at: Time,
+    /// How long recent answers took. Repeating sooner would only add to an overload.
+    latency: Duration,
     /// Resends since the front last moved.
     resends: u32,
     /// The head has dropped a batch, so new ones would only fall into the gap.
@@ -62,9 +73,11 @@ impl Window {
             first: 0,
             sent: VecDeque::new(),
             in_flight: 0,
+            in_flight_bytes: 0,
             waiting: VecDeque::new(),
             stuck_at: None,
             resend_at: Time::NEVER,
+            latency: Duration::ZERO,
             resends: 0,
             is_paused: false,
         }
@@ -84,7 +97,10 @@ impl Window {
     }
 
     fn has_serial(&self) -> bool {
-        !self.is_paused && (self.sent.len() as u64) < WRITER_WINDOW
+        !self.is_paused
+            && (self.sent.len() as u64) < WRITER_WINDOW
+            && self.in_flight < MAX_IN_FLIGHT
+            && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
     }
 
     /// Sends again what is due, and then sends what is waiting.
@@ -96,9 +112,11 @@ impl Window {
         };
         if now >= self.resend_at {
             (0..self.sent.len()).for_each(|place| self.send(place, head, view));
+            self.sent.iter_mut().flatten().for_each(|sent| sent.once_at = None);
             self.resends += 1;
             self.is_paused = false;
-            self.resend_at = now + view.backoff(view.tuning.resend_after, self.resends.min(3));
+            self.resend_at =
+                now + view.backoff(view.tuning.resend_after.max(3 * self.latency), self.resends.min(3));
         }
         while self.has_serial()
             && let Some(mut parcel) = self.waiting.pop_front()
@@ -112,16 +130,17 @@ impl Window {
                 after = after.max(key.since);
             }
             if self.sent.is_empty() {
-                self.resend_at = now + view.backoff(view.tuning.resend_after, 0);
+                self.resend_at = now + view.backoff(view.tuning.resend_after.max(3 * self.latency), 0);
             }
-            self.sent.push_back(Some(Sent { parcel, after }));
+            self.in_flight_bytes += parcel.bytes;
+            self.sent.push_back(Some(Sent { parcel, after, once_at: Some(now) }));
             self.in_flight += 1;
             self.send(self.sent.len() - 1, head, view);
         }
     }
 
     fn send(&self, place: usize, head: NodeId, view: &mut View) {
-        let Some(Sent { parcel, after }) = &self.sent[place] else { return };
+        let Some(Sent { parcel, after, .. }) = &self.sent[place] else { return };
         let append = Append {
             lane: self.lane,
             id: AppendId { writer: self.writer, sequence: self.sequence, serial: self.first + place as u64 },
@@ -136,8 +155,12 @@ impl Window {
     /// Stops sending `serial`, and returns its parcel unless it was settled before.
     pub fn settle(&mut self, now: Time, serial: u64, succeeded: bool, view: &mut View) -> Option<Parcel> {
         let place = usize::try_from(serial.checked_sub(self.first)?).ok()?;
-        let parcel = self.sent.get_mut(place)?.take()?.parcel;
+        let Sent { parcel, once_at, .. } = self.sent.get_mut(place)?.take()?;
+        if let Some(sent_at) = once_at.filter(|_| succeeded) {
+            self.latency = (now - sent_at).max(self.latency * 7 / 8);
+        }
         self.in_flight -= 1;
+        self.in_flight_bytes -= parcel.bytes;
         if !succeeded && self.writer.incarnation != 0 && self.sequence == Sequence::Batches {
             self.stuck_at = Some(self.stuck_at.map_or(serial, |stuck| stuck.min(serial)));
         }
@@ -151,7 +174,7 @@ impl Window {
             // Only the front counts as progress: later answers must not hide that its own was lost.
             self.resends = 0;
             if !self.is_paused && self.resend_at > now {
-                self.resend_at = now + view.backoff(view.tuning.resend_after, 0);
+                self.resend_at = now + view.backoff(view.tuning.resend_after.max(3 * self.latency), 0);
             }
         }
         Some(parcel)
@@ -182,6 +205,7 @@ impl Window {
 
     /// The head is new, or the way to it is.
     pub fn resend(&mut self, now: Time) {
+        self.latency = Duration::ZERO;
         if !self.sent.is_empty() {
             (self.resend_at, self.resends) = (now, 0);
         }
@@ -190,7 +214,8 @@ impl Window {
     /// The head has said "not now".
     pub fn back_off(&mut self, now: Time, view: &mut View) {
         if !self.sent.is_empty() {
-            self.resend_at = self.resend_at.min(now + view.backoff(SHORT_WAIT, self.resends.min(5)));
+            self.resend_at =
+                self.resend_at.min(now + view.backoff(SHORT_WAIT, self.resends.min(5)).max(self.latency));
             self.is_paused = self.sequence == Sequence::Batches;
         }
     }

@@ -112,8 +112,8 @@ impl Cursor {
             return;
         }
         let Self { start, found_through, watermark: before, .. } = *self;
-        let holds = page.holds.iter().copied().filter(|hold| hold.slot > found_through);
-        let held_at = watermark(Stamp::MAX, holds);
+        // A hold that has been looked past may hide later ones on its shard.
+        let held_at = watermark(Stamp::MAX, page.holds.iter().copied()).max(found_through);
         let finding_through = match self.search {
             Some(search) => Some(self.search_on(search, &page, held_at)),
             None => {

@@ -1,0 +1,118 @@
+//! Where appends wait until they can be written.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use sennit_wire::{Lane, Response, Stamp, Time};
+
+use super::Submission;
+use crate::ConnectionId;
+use crate::host::Host;
+
+/// How long an append may wait. Then it is dropped, so that a dead client's cannot appear late.
+pub(super) const PATIENCE: Duration = Duration::from_secs(1);
+
+const MAX_WAITING: usize = 1 << 15;
+const MAX_WAITING_BYTES: usize = 32 << 20;
+
+/// So that one connection cannot take the whole lobby.
+const MAX_WAITING_BYTES_EACH: usize = 4 << 20;
+
+/// What an append is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Need {
+    /// For records to commit.
+    Room,
+    /// For other atomic appends to finish.
+    Agreement,
+    /// For an earlier batch, for another lane's clock, or for a lane to come back. This is rare.
+    News,
+}
+
+#[derive(Debug)]
+pub(super) struct Waiting {
+    pub submission: Submission,
+    /// The lane that its `after` names has since reported a lower clock.
+    pub disowned: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Lobby {
+    /// One for each need.
+    queues: [VecDeque<Waiting>; 3],
+    bytes: usize,
+    bytes_each: BTreeMap<ConnectionId, usize>,
+    /// Something has happened that may be the news that one of them needs.
+    stirred: bool,
+}
+
+impl Lobby {
+    pub fn stir(&mut self) {
+        self.stirred = true;
+    }
+
+    pub fn hear_clock(&mut self, lane: Lane, clock: Stamp) {
+        self.stir();
+        for Waiting { submission, disowned } in &mut self.queues[Need::News as usize] {
+            if submission.append.after.lane() == lane {
+                *disowned = submission.append.after > clock;
+            }
+        }
+    }
+
+    pub fn is_anyone_waiting_for(&self, need: Need) -> bool {
+        !self.queues[need as usize].is_empty()
+    }
+
+    /// Lets a newcomer in, or tells it to try again.
+    pub fn admit(&mut self, host: &mut Host, need: Need, submission: Submission) {
+        let count: usize = self.queues.iter().map(VecDeque::len).sum();
+        let own = self.bytes_each.get(&submission.from).copied().unwrap_or(0);
+        if count >= MAX_WAITING || self.bytes >= MAX_WAITING_BYTES || own >= MAX_WAITING_BYTES_EACH {
+            reached!("a head had no room for an append");
+            return host.respond(submission.from, Response::Retry { lane: submission.append.lane });
+        }
+        self.put(need, Waiting { submission, disowned: false });
+    }
+
+    pub fn put(&mut self, need: Need, waiting: Waiting) {
+        self.bytes += waiting.submission.weight();
+        *self.bytes_each.entry(waiting.submission.from).or_default() += waiting.submission.weight();
+        // Each queue is in order of arrival, which keeps a writer's batches in order.
+        let queue = &mut self.queues[need as usize];
+        let arrived = waiting.submission.arrived;
+        if queue.back().is_none_or(|last| last.submission.arrived <= arrived) || need == Need::News {
+            queue.push_back(waiting);
+        } else {
+            queue.insert(queue.partition_point(|other| other.submission.arrived <= arrived), waiting);
+        }
+    }
+
+    /// How many are worth trying again.
+    pub fn begin_turn(&mut self, need: Need) -> usize {
+        if need == Need::News && !std::mem::take(&mut self.stirred) {
+            0
+        } else {
+            self.queues[need as usize].len()
+        }
+    }
+
+    /// The first in a queue, if the way is open. If it is not, the turn is kept for later.
+    pub fn take(&mut self, need: Need, is_open: bool) -> Option<Waiting> {
+        self.stirred |= !is_open && need == Need::News;
+        let waiting = self.queues[need as usize].pop_front_if(|_| is_open)?;
+        let (from, weight) = (waiting.submission.from, waiting.submission.weight());
+        self.bytes -= weight;
+        if let Some(own) = self.bytes_each.remove(&from).filter(|own| *own > weight) {
+            self.bytes_each.insert(from, own - weight);
+        }
+        Some(waiting)
+    }
+
+    pub fn take_overdue(&mut self, now: Time) -> Option<Waiting> {
+        let is_overdue = |first: &Waiting| now - first.submission.arrived >= PATIENCE;
+        let mut needs = [Need::Room, Need::Agreement, Need::News].into_iter();
+        let need = needs.find(|need| self.queues[*need as usize].front().is_some_and(is_overdue))?;
+        self.take(need, true)
+    }
+}
