@@ -12,6 +12,7 @@ mod exit;
 mod fault;
 mod init;
 mod kept;
+mod memory;
 mod read;
 mod shards;
 mod status;
@@ -24,9 +25,6 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::target::Target;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A shared log that every region appends to, and replays in causal order.
 #[derive(Parser)]
@@ -78,6 +76,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    memory::keep_freed_pages();
     let Arguments { command, target } = Arguments::parse();
     exit::report(match command {
         Command::Dev(dev) => block_on(dev.run()),

@@ -102,9 +102,14 @@ impl Script {
     }
 }
 
+/// The scripts keep time still, so a batch must not wait for any to pass.
+fn eager() -> Tuning {
+    Tuning { batches_in_flight: 2, linger: std::time::Duration::ZERO, ..Tuning::default() }
+}
+
 #[test]
 fn nothing_is_sent_before_the_region_has_told_its_time() {
-    let mut script = Script::unmet(Tuning::default());
+    let mut script = Script::unmet(eager());
     script.submit(0);
     assert_eq!(script.sent(100), []);
     script.hear(Response::Pong { clock: stamp(9) });
@@ -113,7 +118,7 @@ fn nothing_is_sent_before_the_region_has_told_its_time() {
 
 #[test]
 fn entries_gather_while_the_lane_is_busy_and_get_consecutive_stamps() {
-    let mut script = Script::new(Tuning::default());
+    let mut script = Script::new(eager());
     let (_, first) = script.send(0);
     script.send(0);
     let gathered = [script.submit(0), script.submit(2), script.submit(0)];
@@ -128,7 +133,7 @@ fn entries_gather_while_the_lane_is_busy_and_get_consecutive_stamps() {
 
 #[test]
 fn a_retry_is_the_same_append_and_goes_in_order() {
-    let mut script = Script::new(Tuning::default());
+    let mut script = Script::new(eager());
     let sent = [script.send(0).1, script.send(0).1];
     script.hear(Response::Pong { clock: stamp(99) });
     assert_eq!(script.sent(390), []);
@@ -148,7 +153,7 @@ fn a_retry_is_the_same_append_and_goes_in_order() {
 
 #[test]
 fn later_receipts_do_not_hide_that_an_earlier_one_was_lost() {
-    let mut script = Script::new(Tuning::default());
+    let mut script = Script::new(eager());
     script.send(0);
     for _ in 0..3 {
         let (_, later) = script.send(0);
@@ -160,7 +165,7 @@ fn later_receipts_do_not_hide_that_an_earlier_one_was_lost() {
 
 #[test]
 fn the_three_outcomes_are_never_confused() {
-    let mut script = Script::new(Tuning::default());
+    let mut script = Script::new(eager());
     let (refused, append) = script.send(0);
     script.answer(&append, Receipt::Refused(Refusal::UnknownContext));
     script.answer(&append, Receipt::Stamped(stamp(10)));
@@ -184,7 +189,7 @@ fn the_three_outcomes_are_never_confused() {
 
 #[test]
 fn mistakes_are_refused_without_asking() {
-    let mut script = Script::new(Tuning::default());
+    let mut script = Script::new(eager());
     script.client.limit_appends_to("0-2".parse().unwrap());
     assert_eq!(error(&script.submit(4)), Refusal::UnknownShard(Shard(4)).into());
     assert_eq!(error(&script.submit(3)), Refusal::Forbidden.into());
@@ -201,7 +206,7 @@ fn mistakes_are_refused_without_asking() {
 
 #[test]
 fn a_full_disk_is_left_alone_for_a_second() {
-    let mut script = Script::new(Tuning::default());
+    let mut script = Script::new(eager());
     let (_, append) = script.send(0);
     script.answer(&append, Receipt::Refused(Refusal::DiskFull));
     assert_eq!(error(&script.submit(0)), Refusal::DiskFull.into());
@@ -211,7 +216,7 @@ fn a_full_disk_is_left_alone_for_a_second() {
 
 #[test]
 fn a_dead_lane_fills_up_without_blocking_the_others() {
-    let mut script = Script::new(Tuning { client_bytes: 1000, ..Tuning::default() });
+    let mut script = Script::new(Tuning { client_bytes: 1000, ..eager() });
     let mut submit = || script.client.submit(Time(0), &script.session, Shard(0), &[0; 100]);
     assert_eq!((0..20).find_map(|_| submit().err()), Some(NoRoom(Lane(0))));
     script.submit(1);
@@ -220,7 +225,7 @@ fn a_dead_lane_fills_up_without_blocking_the_others() {
 
 #[test]
 fn serials_stay_inside_the_window() {
-    let mut script = Script::new(Tuning::default());
+    let mut script = Script::new(eager());
     for _ in 0..=WRITER_WINDOW {
         script.client.submit_atomic(Time(0), &script.session, &[Shard(2), Shard(0)], None, b"").unwrap();
     }
@@ -238,7 +243,7 @@ fn serials_stay_inside_the_window() {
 
 #[test]
 fn a_keyed_append_follows_its_key_and_raises_no_other() {
-    let mut script = Script::new(Tuning::default());
+    let mut script = Script::new(eager());
     let made = script.client.new_key();
     assert_eq!(made.to_string().parse(), Ok(made));
     assert_ne!(script.client.new_key(), made);
@@ -260,7 +265,7 @@ fn a_keyed_append_follows_its_key_and_raises_no_other() {
 
 #[test]
 fn a_named_writer_learns_what_was_committed() {
-    let mut script = Script::new(Tuning::default());
+    let mut script = Script::new(eager());
     let standing = |lane: Lane, _| Standing {
         incarnation: 3,
         batched_through: [7, 4][usize::from(lane.0)],
@@ -287,7 +292,7 @@ fn a_named_writer_learns_what_was_committed() {
 
 #[test]
 fn a_named_writer_stops_at_its_first_failure_and_never_settles_past_it() {
-    let mut script = Script::new(Tuning::default());
+    let mut script = Script::new(eager());
     let writer = script.open(|_, _| Standing { incarnation: 1, ..Standing::default() }).unwrap();
     let first = script.numbered(&writer, 1, 0);
     script.sent(15_000);

@@ -31,9 +31,9 @@ impl Default for Tuning {
         Self {
             timeout: Duration::from_secs(30),
             resend_after: Duration::from_millis(400),
-            batches_in_flight: 2,
+            batches_in_flight: 8,
             batch_bytes: 256 << 10,
-            linger: Duration::ZERO,
+            linger: Duration::from_micros(700),
             lane_bytes: 8 << 20,
             client_bytes: 32 << 20,
             reader_bytes: 64 << 20,

@@ -1,7 +1,13 @@
 //! Which network thread serves which connection, and how work reaches it.
 //!
+//! With one thread, the engine serves its own sockets and nothing on an append's path wakes another
+//! thread. A second takes over sending records, which is the dearest work and waits for no round.
+//! Any more share the clients.
+//!
 //! Heartbeats have a thread to themselves, and so does catching up, so neither a busy client nor a
 //! backlog can make a node look dead, and a backlog cannot delay an append.
+
+use std::ops::Range;
 
 use sennit_protocol::{Channel, ConnectionId, PeerMessage};
 use sennit_wire::{NodeId, Response};
@@ -36,25 +42,40 @@ pub struct Arrival<Caller> {
     pub seat: OwnedSemaphorePermit,
 }
 
-/// The general threads come first, then those for bulk, and last the one for control.
-pub struct Switchboard {
-    threads: Vec<mpsc::Sender<Vec<Errand>>>,
-    general: usize,
-    bulk: usize,
+/// A network thread, before it is started. The engine lives on the first.
+pub struct Desk {
+    pub name: String,
+    /// Whether it lets its sockets gather for a round.
+    pub is_paced: bool,
+    pub errands: Errands,
 }
 
+/// Each field but the first is a place, or some places, in `threads`.
+pub struct Switchboard {
+    threads: Vec<mpsc::Sender<Vec<Errand>>>,
+    sender: usize,
+    clients: Range<usize>,
+    bulk: usize,
+    control: usize,
+}
+
+const ENGINE: usize = 0;
+
 impl Switchboard {
-    /// Also returns the threads to start: each one's name, and its errands.
-    pub fn new(general: usize) -> (Self, Vec<(String, Errands)>) {
-        let bulk = general.div_ceil(2);
-        let numbered = |kind: &'static str, count| (0..count).map(move |number| format!("{kind}-{number}"));
-        let names = numbered("net", general).chain(numbered("bulk", bulk)).chain(["control".into()]);
-        let line = |name| {
-            let (sender, errands) = mpsc::channel(QUEUED_ROUNDS);
-            (sender, (name, errands))
+    pub fn new(count: usize) -> (Self, Vec<Desk>) {
+        let (mut threads, mut desks) = (Vec::new(), Vec::new());
+        let mut add = |name: &str, is_paced| {
+            let (line, errands) = mpsc::channel(QUEUED_ROUNDS);
+            threads.push(line);
+            desks.push(Desk { name: name.into(), is_paced, errands });
+            threads.len() - 1
         };
-        let (threads, workers) = names.map(line).unzip();
-        (Self { threads, general, bulk }, workers)
+        add("engine", true);
+        let sender = if count > 1 { add("sender", false) } else { ENGINE };
+        (2..count).for_each(|_| _ = add("clients", true));
+        let clients = if count > 2 { 2..count } else { ENGINE..ENGINE + 1 };
+        let (bulk, control) = (add("bulk", true), add("control", false));
+        (Self { threads, sender, clients, bulk, control }, desks)
     }
 
     pub async fn hand_over_client(&self, id: ConnectionId, arrival: Arrival<Pass>) {
@@ -63,34 +84,36 @@ impl Switchboard {
     }
 
     pub async fn hand_over_peer(&self, node: NodeId, arrival: Arrival<Opening>) {
-        let thread = &self.threads[self.thread_for_peer(node, arrival.caller.channel)];
+        let thread = &self.threads[self.thread_to_hear(arrival.caller.channel)];
         thread.send(vec![Errand::ServePeer(node, Box::new(arrival))]).await.ok();
     }
 
     /// A hint that may be lost, since the links would soon dial anyway.
     pub fn redial(&self, node: NodeId, channels: &[Channel]) {
         for &channel in channels {
-            self.threads[self.thread_for_peer(node, channel)]
-                .try_send(vec![Errand::Redial(node, channel)])
-                .ok();
+            self.threads[self.thread_to_send(channel)].try_send(vec![Errand::Redial(node, channel)]).ok();
         }
     }
 
     pub async fn check_passes(&self) {
-        for thread in &self.threads[..self.general] {
+        for thread in &self.threads[self.clients.clone()] {
             thread.send(vec![Errand::CheckPasses]).await.ok();
         }
     }
 
     fn thread_for_client(&self, id: ConnectionId) -> usize {
-        (id.0 % self.general as u64) as usize
+        self.clients.start + (id.0 % self.clients.len() as u64) as usize
     }
 
-    fn thread_for_peer(&self, node: NodeId, channel: Channel) -> usize {
+    fn thread_to_hear(&self, channel: Channel) -> usize {
+        if channel == Channel::Data { ENGINE } else { self.thread_to_send(channel) }
+    }
+
+    fn thread_to_send(&self, channel: Channel) -> usize {
         match channel {
-            Channel::Data => usize::from(node.0) % self.general,
-            Channel::Bulk => self.general + usize::from(node.0) % self.bulk,
-            Channel::Control => self.general + self.bulk,
+            Channel::Data => self.sender,
+            Channel::Bulk => self.bulk,
+            Channel::Control => self.control,
         }
     }
 }
@@ -110,7 +133,7 @@ impl Round {
     }
 
     pub fn send(&mut self, switchboard: &Switchboard, to: NodeId, message: PeerMessage) {
-        self.errands[switchboard.thread_for_peer(to, message.channel())].push(Errand::Send(to, message));
+        self.errands[switchboard.thread_to_send(message.channel())].push(Errand::Send(to, message));
     }
 
     pub async fn finish(&mut self, switchboard: &Switchboard) {
