@@ -142,7 +142,7 @@ impl Decider {
         reached!("an attempt met a full disk");
         undecided.abort(post, attempt);
         let submission = &undecided.submission;
-        self.undecided_bytes -= parts(submission).1.len();
+        self.bytes -= parts(submission).1.len();
         match pen.state.writers.recall(submission.principal, &submission.append) {
             Known::Settled(receipt) => self.repeat(pen, submission.caller(), receipt),
             _ => submission.refuse(host, pen, Refusal::DiskFull),
