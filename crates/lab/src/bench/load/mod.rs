@@ -91,6 +91,11 @@ fn main_rate(run: &Run, origin: Origin) -> Rate {
     let share = |origin| load.shares.get(run.name_of(origin)).copied().unwrap_or(1.0);
     let here = |region: &Option<String>| region.as_ref().is_none_or(|name| name == run.name_of(origin));
     let points = load.curve.iter().filter(|point| here(&point.region));
+    let mut curve: Vec<_> = points.map(|point| (workload.time_us(point.at), point.factor)).collect();
+    if !load.ramp_up.is_zero() {
+        let level = curve.first().map_or(1.0, |(_, factor)| *factor);
+        curve.splice(..0, [(0, 0.0), (load.ramp_up.min(workload.warm_up).as_micros() as u64, level)]);
+    }
     let pulses = workload.burst.iter().filter(|burst| here(&burst.region)).map(|burst| Pulse {
         during_us: workload.stretches_us(burst.at, Some(burst.lasts), burst.every),
         inside: burst.factor,
@@ -98,7 +103,7 @@ fn main_rate(run: &Run, origin: Origin) -> Rate {
     });
     Rate {
         base: load.rate * share(origin) / run.cluster.origins().map(share).sum::<f64>(),
-        curve: points.map(|point| (workload.time_us(point.at), point.factor)).collect(),
+        curve,
         pulses: pulses.collect(),
     }
 }

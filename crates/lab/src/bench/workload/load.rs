@@ -17,6 +17,9 @@ pub struct Load {
     pub window: usize,
     /// Each region's weight in the rate. A region that is not listed has 1.
     pub shares: BTreeMap<String, f64>,
+    /// The rate rises from nothing over this much of the warm-up.
+    #[serde(with = "humantime_serde")]
+    pub ramp_up: Duration,
     pub curve: Vec<Point>,
     /// The shard of rank `n` is picked in proportion to `n` to the power of minus this.
     pub zipf: f64,
@@ -131,6 +134,7 @@ impl Default for Load {
             flat_out: false,
             window: 200_000,
             shares: BTreeMap::new(),
+            ramp_up: Duration::ZERO,
             curve: Vec::new(),
             zipf: 0.0,
             skew_moves_every: None,
