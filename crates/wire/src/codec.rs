@@ -1,6 +1,7 @@
 //! The binary encoding: variable-length integers, and payloads that are shared instead of copied.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::hash::{BuildHasher, Hash};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
@@ -294,16 +295,24 @@ macro_rules! sequences {
 }
 sequences!([T: Wire] VecDeque<T>, [T: Wire + Ord] BTreeSet<T>, [T: Wire, const N: usize] SmallVec<[T; N]>);
 
-impl<K: Wire + Ord, V: Wire> Wire for BTreeMap<K, V> {
-    fn encode(&self, out: &mut Encoder) {
-        out.varint(self.len() as u64);
-        for (key, value) in self {
-            key.encode(out);
-            value.encode(out);
-        }
-    }
+macro_rules! maps {
+    ($([$($generics:tt)*] $map:ty),*) => {$(
+        impl<$($generics)*> Wire for $map {
+            fn encode(&self, out: &mut Encoder) {
+                out.varint(self.len() as u64);
+                for (key, value) in self {
+                    key.encode(out);
+                    value.encode(out);
+                }
+            }
 
-    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        (0..input.length()?).map(|_| Wire::decode(input)).collect()
-    }
+            fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+                (0..input.length()?).map(|_| Wire::decode(input)).collect()
+            }
+        }
+    )*};
 }
+maps!(
+    [K: Wire + Ord, V: Wire] BTreeMap<K, V>,
+    [K: Wire + Eq + Hash, V: Wire, S: BuildHasher + Default] HashMap<K, V, S>
+);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use sennit_wire::{Body, Lane, Receipt, Refusal, Shard, Shards, Stamp, Time};
 use smallvec::SmallVec;
 
@@ -23,11 +24,11 @@ const MAX_CALLERS: usize = 64;
 #[derive(Debug, Default)]
 pub(crate) struct Decider {
     next_number: u64,
-    undecided: BTreeMap<Attempt, Undecided>,
+    undecided: FxHashMap<Attempt, Undecided>,
     /// The payloads of the undecided and the unfinished.
     bytes: usize,
     /// One for each decision in the pen's state.
-    unfinished: BTreeMap<Attempt, Unfinished>,
+    unfinished: FxHashMap<Attempt, Unfinished>,
     /// Lanes that let an attempt time out. Nothing is proposed for them until they answer again.
     suspects: BTreeMap<Lane, Repeat>,
 }
@@ -269,18 +270,17 @@ impl Decider {
     /// Repeats unanswered steps, and returns the appends whose attempts it gave up.
     pub fn tick(&mut self, host: &Host, log: &Log, post: &mut Post) -> Vec<Submission> {
         let mut given_up = Vec::new();
-        for (attempt, mut undecided) in std::mem::take(&mut self.undecided) {
-            if host.now - undecided.repeat.since < PATIENCE {
-                if undecided.repeat.is_due(host.now) {
-                    undecided.propose(host, post, attempt);
-                }
-                self.undecided.insert(attempt, undecided);
-            } else {
-                reached!("an attempt was given up for a silent participant");
-                undecided.abort(post, attempt);
-                self.suspects.extend(undecided.silent().map(|lane| (lane, Repeat::hurried(host.now))));
-                self.bytes -= parts(&undecided.submission).1.len();
-                given_up.push(undecided.submission);
+        for (attempt, undecided) in self.undecided.extract_if(|_, it| host.now - it.repeat.since >= PATIENCE)
+        {
+            reached!("an attempt was given up for a silent participant");
+            undecided.abort(post, attempt);
+            self.suspects.extend(undecided.silent().map(|lane| (lane, Repeat::hurried(host.now))));
+            self.bytes -= parts(&undecided.submission).1.len();
+            given_up.push(undecided.submission);
+        }
+        for (attempt, undecided) in &mut self.undecided {
+            if undecided.repeat.is_due(host.now) {
+                undecided.propose(host, post, *attempt);
             }
         }
         let due = self

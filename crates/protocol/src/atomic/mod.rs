@@ -31,7 +31,7 @@ use crate::host::Host;
 use crate::lane::Log;
 
 /// One try at one append. Only the head of that generation can decide it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
 pub(crate) struct Attempt {
     generation: Generation,
     number: u64,

@@ -1,7 +1,6 @@
 //! A lane's part in atomic appends that another lane decides.
 
-use std::collections::BTreeMap;
-
+use rustc_hash::FxHashMap;
 use sennit_wire::{Lane, SlotReport, Stamp};
 
 use super::{Attempt, Post, Repeat, Slot, Step, ToDecider, ToParticipant};
@@ -12,7 +11,7 @@ use crate::lane::{Change, Log};
 /// The slots themselves are in the lane's state. This only knows how long each has waited.
 #[derive(Debug)]
 pub(crate) struct Participant {
-    waits: BTreeMap<(Lane, Attempt), Repeat>,
+    waits: FxHashMap<(Lane, Attempt), Repeat>,
 }
 
 impl Participant {

@@ -1,7 +1,6 @@
 //! What a lane remembers besides its entries, and the changes by which records alter it.
 
-use std::collections::BTreeMap;
-
+use rustc_hash::FxHashMap;
 use sennit_wire::{Decoder, Hold, Lane, Record, Wire};
 
 use super::writers::{Name, Writers};
@@ -16,9 +15,9 @@ pub(crate) struct State {
     pub lineage: Lineage,
     pub writers: Writers,
     /// Room left for atomic appends that other lanes are deciding.
-    pub slots: BTreeMap<(Lane, Attempt), Slot>,
+    pub slots: FxHashMap<(Lane, Attempt), Slot>,
     /// This lane's decisions that some slot has yet to hear, kept whatever the retention.
-    pub decisions: BTreeMap<Attempt, Decision>,
+    pub decisions: FxHashMap<Attempt, Decision>,
     pub admissions: Admissions,
 }
 
