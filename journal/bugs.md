@@ -89,3 +89,6 @@ What was wrong, how it was found, and how it was fixed.
   head had moved during the cut, waited for one more link to be dialled. Found by [the audit](../audit/README.md). A new
   connection now counts as an answer, those records are taken, and the links are dialled during the cut. A plain heal
   fell from about 0.8 s to 0.65 s. On a machine with twice the work that it has cores for, some still miss.
+- **A node that died in a region's first moments stopped some lanes until it returned.** A lane's first head had to hear
+  from every node. Found by a node test that failed once in 150 runs. The controller now waives that when every node's
+  heartbeat shows nothing of the lane.

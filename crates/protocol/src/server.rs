@@ -394,7 +394,7 @@ impl Server {
         let known = self
             .replicas
             .iter()
-            .filter(|it| host.tip(it.log().lane).position.index > 0 || it.as_head().is_some());
+            .filter(|it| host.store.last(it.log().lane).index > 0 || it.as_head().is_some());
         Health {
             leaving: self.life != Life::Serving,
             disk_busy_ms: self.disk_busy_ms(),

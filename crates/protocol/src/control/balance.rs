@@ -108,7 +108,12 @@ impl Balance {
                     .filter(|it| !members.contains(it));
                 members.extend(others.min_by_key(|it| zone_clashes(map, it.node, &members)));
             }
-            map.lanes.push(Placement::first(map.version.incarnation, members, map.present_nodes()));
+            let mut placement = Placement::first(map.version.incarnation, members, map.present_nodes());
+            // Every node has just said that it has nothing of the lane, so none need be asked again.
+            if nodes.iter().all(|member| scene.roll.news(member.node, lane).is_none()) {
+                placement.earlier.clear();
+            }
+            map.lanes.push(placement);
         }
     }
 
