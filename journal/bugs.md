@@ -83,7 +83,9 @@ What was wrong, how it was found, and how it was fixed.
 - **A segment that a burst had stretched was recycled for ever,** so a disk held twice what retention allowed. Found by a
   process test. Such a segment is now deleted.
 - **An idle node woke 437 times a second,** since every lane, pull and connection kept its own time. Keep-alives now
-  share a beat, and none is rarer.
+  share a beat, and none is rarer. Over 15 s of a default `sennit dev` on a busy 32-core machine, three times each, a
+  node went from 416-437 wake-ups a second and 2.8-2.9% of a core to 252-267 and 1.6-2.0%, and the link proxies from
+  10% to 3-5%.
 - **On real sockets, a heal could still take over a second.** Dialling costs two round trips, which the simulator leaves
   out. A head then waited for the answer to a hail, threw away the records on their way from its last source, and, if a
   head had moved during the cut, waited for one more link to be dialled. Found by [the audit](../audit/README.md). A new

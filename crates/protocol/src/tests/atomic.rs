@@ -123,6 +123,17 @@ fn an_end_waits_for_an_entry_that_another_shard_already_has() {
 }
 
 #[test]
+fn an_end_waits_for_a_slot_even_once_its_barrier_has_passed() {
+    let (mut region, _) = begin();
+    region.steps(2);
+    region.paused.insert(0);
+    assert!(region.ask(1, region.truth.ask_end(Lane(1))).is_none());
+    region.paused.clear();
+    region.run();
+    assert!(region.transcript().contains("the client hears the end"));
+}
+
+#[test]
 fn a_writer_that_is_fenced_in_mid_attempt_changes_nothing() {
     let mut region = Region::new(&[&[0, 1], &[2, 3]]);
     let fence = Request::Fence { id: 1, lane: Lane(0), writer: WRITER };
@@ -132,6 +143,8 @@ fn a_writer_that_is_fenced_in_mid_attempt_changes_nothing() {
     region.submit(&append);
     region.ask(0, fence);
     region.paused.clear();
+    // The attempt must end by itself, since a retry would be refused before it could be decided.
+    region.run();
     assert_eq!(region.append(&append), Receipt::Refused(Refusal::Fenced));
     region.truth.check_settled().unwrap();
 }
