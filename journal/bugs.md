@@ -94,3 +94,6 @@ What was wrong, how it was found, and how it was fixed.
 - **A node that died in a region's first moments stopped some lanes until it returned.** A lane's first head had to hear
   from every node. Found by a node test that failed once in 150 runs. The controller now waives that when every node's
   heartbeat shows nothing of the lane.
+- **A node with no lanes could stay full for ever.** A former member never learned what became of its tail, so each
+  checkpoint wrote it again, out of retention's reach. Found by the simulator's liveness phase, with a quota. It now asks
+  the head, commits what was committed, and drops the rest.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit::AppendError;
-use sennit_sim::{Party, Shape, World};
+use sennit_sim::{Fate, Party, Shape, World};
 use sennit_wire::{Lane, NodeId, Order, Origin, Refusal, Report};
 
 const EAST: Origin = Origin(0);
@@ -115,4 +115,24 @@ fn no_one_is_retired_by_hearsay_while_it_answers_nor_on_the_word_of_the_retired(
     }
     world.run_for(Duration::from_secs(20));
     assert!(has_retired(&world, CENTRAL, FAR) && !has_retired(&world, CENTRAL, EAST));
+}
+
+#[test]
+fn a_former_member_gives_up_a_tail_that_was_never_committed() {
+    let mut world = healthy(Shape::of(&[5], 1, 1));
+    let (head, session) = (world.replicas(EAST, Lane(0))[0], world.new_session(EAST));
+    let append = world.append(session, &[0]);
+    world.await_append(append).unwrap();
+    let tail = |world: &World| world.server(head).unwrap().store().tail(Lane(0)).len();
+
+    world.filter(move |it| if it.from == Party::Node(head) { Fate::Lose } else { Fate::Deliver });
+    world.append(session, &[0]);
+    world.run_for(Duration::from_secs(5));
+    assert!(tail(&world) > 0);
+    world.order(EAST, Order::Drain(head));
+    world.run_for(Duration::from_secs(1));
+    world.clear_filter();
+    world.run_until("the tail to go", |world| tail(world) == 0);
+    assert!(!world.replicas(EAST, Lane(0)).contains(&head));
+    world.finish();
 }

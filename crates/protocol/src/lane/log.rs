@@ -73,6 +73,18 @@ impl Log {
         }
     }
 
+    /// Commits what it can of the tail, and drops the rest if a later generation has passed it over.
+    pub fn end_tail(&mut self, host: &mut Host, lineage: &Lineage, tip: Position) {
+        self.settle(host, lineage, tip.index);
+        let is_replaced = |first: &Record| lineage.contradicts(first.position());
+        if host.store.last(self.lane).generation < tip.generation
+            && host.store.tail(self.lane).next().is_some_and(is_replaced)
+        {
+            reached!("a former member dropped a tail that was never committed");
+            host.store.drop_tail(self.lane);
+        }
+    }
+
     pub fn sealed(&self, host: &Host) -> Sealed {
         let committed = host.tip(self.lane).position.index;
         let commit_seen = self.commit_seen.max(committed);

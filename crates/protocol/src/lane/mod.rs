@@ -14,8 +14,10 @@ mod recovery;
 mod state;
 mod writers;
 
+use std::time::Duration;
+
 use sennit_storage::RecoveredLane;
-use sennit_wire::{Generation, Index, Lane, Links, NodeId, Record, ReplicaReport, Wire};
+use sennit_wire::{Generation, Index, Lane, Links, NodeId, Position, Record, ReplicaReport, Wire};
 
 use self::follower::Follower;
 pub(crate) use self::lineage::Lineage;
@@ -26,6 +28,9 @@ pub(crate) use self::writers::{Known, Settlement};
 use crate::control::LaneNews;
 use crate::head::Head;
 use crate::host::Host;
+
+/// How often a former member asks what became of its tail.
+const ASK_FATE_EVERY: Duration = Duration::from_millis(500);
 
 /// Between the replicas of one lane. A replica ignores generations older than its own.
 #[derive(Clone, Debug, Wire)]
@@ -46,6 +51,10 @@ pub(crate) enum Kind {
     Synced(Synced),
     /// To the head: the newest epoch of each origin that this follower has wholly on disk.
     Copied(Box<Links>),
+    /// From a former member that still has a tail: what became of it?
+    AskFate,
+    /// Who wrote the committed log, and where it ends.
+    Fate(Lineage, Position),
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -152,6 +161,11 @@ impl Replica {
             }
             (Kind::Synced(synced), Role::Head(head)) => head.hear_synced(from, synced),
             (Kind::Copied(closed), Role::Head(head)) => head.hear_copied(host, from, &closed),
+            (Kind::AskFate, _) => {
+                let fate = Kind::Fate(log.state.lineage.clone(), host.tip(log.lane).position);
+                log.tell(host, from, generation, fate)
+            }
+            (Kind::Fate(lineage, tip), Role::Idle) => log.end_tail(host, &lineage, tip),
             _ => {}
         }
     }
@@ -182,9 +196,26 @@ impl Replica {
 
     pub fn tick(&mut self, host: &mut Host) {
         match &mut self.role {
-            Role::Idle | Role::Follower(_) => {}
+            Role::Idle => self.ask_fate(host),
+            Role::Follower(_) => {}
             Role::Recovering(recovery) => recovery.tick(host, &self.log),
             Role::Head(head) => head.tick(host, &self.log),
+        }
+    }
+
+    /// Every checkpoint repeats a tail, and retention cannot touch it. Yet a former member may not
+    /// just drop its own, which may be the only copy of some committed records.
+    fn ask_fate(&self, host: &mut Host) {
+        let lane = self.log.lane;
+        if host.is_beat(ASK_FATE_EVERY)
+            && let Some(placement) = host.map.placement(lane)
+            && host
+                .store
+                .tail(lane)
+                .next_back()
+                .is_some_and(|last| last.position().generation < placement.active)
+        {
+            self.log.tell(host, placement.head().node, self.generation, Kind::AskFate);
         }
     }
 

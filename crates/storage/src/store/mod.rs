@@ -127,6 +127,12 @@ impl Store {
         Some(self.advance(placed))
     }
 
+    /// Forgets a tail that can never be committed. This writes nothing, so until the next checkpoint
+    /// a crash may bring it back.
+    pub fn drop_tail(&mut self, lane: Lane) {
+        self.catalog.stream(self.local(lane)).tail = Tail::default();
+    }
+
     /// Moves a lane's tip forward to another replica's. It drops the tail, and leaves a gap.
     pub fn install(&mut self, lane: Lane, tip: Summary, state: Bytes) {
         let stream = self.local(lane);
