@@ -97,3 +97,5 @@ What was wrong, how it was found, and how it was fixed.
 - **A node with no lanes could stay full for ever.** A former member never learned what became of its tail, so each
   checkpoint wrote it again, out of retention's reach. Found by the simulator's liveness phase, with a quota. It now asks
   the head, commits what was committed, and drops the rest.
+- **A node panicked at a lane state that passed its checksum and did not decode,** as another release's might. Found by
+  review. It now refuses to start, says why, and writes nothing to its log.

@@ -79,7 +79,8 @@ impl Rig {
                 (MemoryDisk::new(), Tuning { replicas: 2, remembered: 64, ..Tuning::default() });
             let (store, recovered) = open(node, &disk).expect("an empty disk opens");
             let config = Config { cluster: file(), node: NodeId(node), tuning };
-            rig.nodes.push((Server::new(config, RunId(u64::from(node) + 1), store, recovered, now), disk));
+            let server = Server::new(config, RunId(u64::from(node) + 1), store, recovered, now);
+            rig.nodes.push((server.expect("an empty disk has no state"), disk));
         }
         rig.replace_users(seed);
         rig.await_acknowledgements(tap);

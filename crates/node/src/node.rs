@@ -5,9 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use sennit_protocol::{Config, Input};
+use sennit_protocol::{Config, Input, Server};
 use sennit_storage::{Failure, FileDisk, Identity, Store};
 use sennit_wire::RunId;
 use socket2::{Domain, Socket, Type};
@@ -61,19 +61,22 @@ impl Node {
         let disk = FileDisk::open(&path).map_err(|cause| NodeError::Folder { path: path.clone(), cause })?;
         let identity = Identity { cluster: cluster.id, node: info.id, origin, layout: cluster.layout() };
         let seed = u64::from_le_bytes(random());
+        let unusable = |cause| NodeError::Data { path: path.clone(), cause: Box::new(cause) };
         let (store, recovered) =
             Store::open(&disk, identity, config.storage.options(), seed, engine::wall_ms())
-                .map_err(|cause| NodeError::Data { path, cause: Box::new(cause) })?;
+                .map_err(unusable)?;
+        let protocol = Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning };
+        let (run, started) = (RunId(u64::from_le_bytes(random())), Instant::now());
+        let server = Server::new(protocol, run, store, recovered, engine::now(started)).map_err(unusable)?;
         let (listener, http_listener) = (listen(address)?, http_address.map(listen).transpose()?);
 
         let (switchboard, desks) = Switchboard::new(config.threads.unwrap_or_else(usual_threads));
-        let protocol = Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning };
         let host = Arc::new(Host {
             directory: Directory::new(&cluster, config.dial),
             cluster,
             origin,
             me: info,
-            run: RunId(u64::from_le_bytes(random())),
+            run,
             inbox: Default::default(),
             pace: Pace::default(),
             switchboard,
@@ -93,7 +96,7 @@ impl Node {
             node.spawn(name, move |host| jobs.run(&*disk, &host.inbox))?;
         }
         let mut engine = Some(move |host| async move {
-            end.send(Engine::new(host, protocol, store, recovered, disks).run().await).ok();
+            end.send(Engine::new(host, server, started, disks).run().await).ok();
         });
         for Desk { name, is_paced, errands } in desks {
             let engine = engine.take();

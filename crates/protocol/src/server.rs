@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sennit_storage::{Done, Recovered, Space, Store};
+use sennit_storage::{Done, OpenError, Recovered, Space, Store};
 use sennit_wire::{
     DiskReport, Lane, Links, NodeId, Principal, ReplicaReport, Report, Request, Response, RunId, Stamp, Time,
     Totals, Wire,
@@ -59,7 +59,13 @@ enum Life {
 
 impl Server {
     /// `run` must be random and not zero.
-    pub fn new(config: Config, run: RunId, store: Store, mut recovered: Recovered, now: Now) -> Self {
+    pub fn new(
+        config: Config,
+        run: RunId,
+        store: Store,
+        mut recovered: Recovered,
+        now: Now,
+    ) -> Result<Self, OpenError> {
         let Config { cluster, node, tuning } = config;
         let (origin, info) =
             cluster.nodes().find(|(_, info)| info.id == node).expect("the node is in the cluster");
@@ -88,7 +94,7 @@ impl Server {
         let replica = |lane| Replica::new(lane, recovered.lanes.remove(&lane), &host);
         let mut server = Self {
             control: Control::new(&host, info, promised),
-            replicas: host.layout.all_lanes().map(replica).collect(),
+            replicas: host.layout.all_lanes().map(replica).collect::<Result<_, _>>()?,
             host,
             copies: Copies::default(),
             feeds: Feeds::default(),
@@ -104,7 +110,7 @@ impl Server {
         };
         server.checkpoint();
         server.follow_map();
-        server
+        Ok(server)
     }
 
     pub fn handle(&mut self, now: Now, input: Input) {

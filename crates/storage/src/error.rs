@@ -2,7 +2,7 @@
 
 use std::io;
 
-use sennit_wire::{ClusterId, NodeId, Origin};
+use sennit_wire::{ClusterId, Lane, NodeId, Origin};
 
 use crate::format::VERSION;
 
@@ -28,6 +28,12 @@ pub enum OpenError {
          run the release that wrote it"
     )]
     Version(u32),
+    /// For the store's caller to give, since only it can read a lane's state.
+    #[error(
+        "the state of lane {0} passes its checksum, but this program cannot read it; \
+         run the release that wrote it, or start with an empty folder if the other replicas are whole"
+    )]
+    State(Lane),
     #[error("the data folder cannot be read or synced: {0}; check the disk and its permissions")]
     Io(#[from] io::Error),
 }

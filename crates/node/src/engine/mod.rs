@@ -10,8 +10,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use sennit_protocol::{Config, Now, Output, Server};
-use sennit_storage::{Failure, Recovered, Store};
+use sennit_protocol::{Now, Output, Server};
+use sennit_storage::Failure;
 use sennit_wire::Time;
 
 use self::disks::Disks;
@@ -28,9 +28,7 @@ pub struct Engine {
 }
 
 impl Engine {
-    pub fn new(host: Arc<Host>, config: Config, store: Store, recovered: Recovered, disks: Disks) -> Self {
-        let started = Instant::now();
-        let server = Server::new(config, host.run, store, recovered, now(started));
+    pub fn new(host: Arc<Host>, server: Server, started: Instant, disks: Disks) -> Self {
         Self { round: Round::new(&host.switchboard), host, server, disks, started }
     }
 
@@ -87,7 +85,7 @@ impl Engine {
     }
 }
 
-fn now(started: Instant) -> Now {
+pub fn now(started: Instant) -> Now {
     Now { time: Time::default() + started.elapsed(), wall_ms: wall_ms() }
 }
 

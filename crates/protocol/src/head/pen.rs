@@ -66,7 +66,7 @@ impl Pen {
     pub fn new(host: &Host, log: &Log, generation: Generation) -> Self {
         let (mut state, mut summary) = (log.state.clone(), *host.tip(log.lane));
         for record in host.store.tail(log.lane) {
-            state.apply_record(record, &host.tuning);
+            state.apply_record(record, &host.tuning).expect("a head writes only valid changes");
             summary = *record.summary();
         }
         let stream = host.local(log.lane);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use sennit_storage::RecoveredLane;
-use sennit_wire::{Generation, Index, Lane, NodeId, Position, Record, RunId, Summary, Wire};
+use sennit_wire::{Generation, Index, Lane, Malformed, NodeId, Position, Record, RunId, Summary, Wire};
 
 use super::{Kind, Lineage, ReplicaMessage, State};
 use crate::host::Host;
@@ -37,16 +37,16 @@ pub(crate) struct Transfer {
 }
 
 impl Log {
-    pub fn recover(lane: Lane, recovered: Option<RecoveredLane>, host: &Host) -> Self {
+    pub fn recover(lane: Lane, recovered: Option<RecoveredLane>, host: &Host) -> Result<Self, Malformed> {
         let mut log = Self { lane, state: State::default(), commit_seen: 0, diverged: false };
         if let Some(RecoveredLane { state, records, commit_seen }) = recovered {
             log.commit_seen = commit_seen;
             if let Some(state) = state {
-                log.state = State::from_bytes(state).expect("a state that passed its checksum decodes");
+                log.state = State::from_bytes(state)?;
             }
-            records.iter().for_each(|record| log.state.apply_record(record, &host.tuning));
+            records.iter().try_for_each(|record| log.state.apply_record(record, &host.tuning))?;
         }
-        log
+        Ok(log)
     }
 
     pub fn has_diverged(&self) -> bool {
@@ -59,7 +59,7 @@ impl Log {
 
     pub fn commit(&mut self, host: &mut Host, through: Index) {
         while let Some(record) = host.store.commit_next(self.lane, through) {
-            self.state.apply_record(&record, &host.tuning);
+            self.state.apply_record(&record, &host.tuning).expect("a head writes only valid changes");
         }
     }
 

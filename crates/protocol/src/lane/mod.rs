@@ -16,7 +16,7 @@ mod writers;
 
 use std::time::Duration;
 
-use sennit_storage::RecoveredLane;
+use sennit_storage::{OpenError, RecoveredLane};
 use sennit_wire::{Generation, Index, Lane, Links, NodeId, Position, Record, ReplicaReport, Wire};
 
 use self::follower::Follower;
@@ -92,9 +92,9 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn new(lane: Lane, recovered: Option<RecoveredLane>, host: &Host) -> Self {
-        let log = Log::recover(lane, recovered, host);
-        Self { log, generation: Generation(0), role: Role::Idle, caught_up: false }
+    pub fn new(lane: Lane, recovered: Option<RecoveredLane>, host: &Host) -> Result<Self, OpenError> {
+        let log = Log::recover(lane, recovered, host).map_err(|_| OpenError::State(lane))?;
+        Ok(Self { log, generation: Generation(0), role: Role::Idle, caught_up: false })
     }
 
     pub fn log(&self) -> &Log {

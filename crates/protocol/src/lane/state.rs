@@ -1,7 +1,7 @@
 //! What a lane remembers besides its entries, and the changes by which records alter it.
 
 use rustc_hash::FxHashMap;
-use sennit_wire::{Decoder, Hold, Lane, Record, Wire};
+use sennit_wire::{Decoder, Hold, Lane, Malformed, Record, Wire};
 
 use super::writers::{Name, Writers};
 use super::{Lineage, Settlement};
@@ -33,12 +33,13 @@ pub(crate) enum Change {
 }
 
 impl State {
-    pub fn apply_record(&mut self, record: &Record, tuning: &Tuning) {
+    pub fn apply_record(&mut self, record: &Record, tuning: &Tuning) -> Result<(), Malformed> {
         self.lineage.extend(record.position());
         let mut changes = Decoder::new(record.changes());
         while changes.remaining() > 0 {
-            self.apply(Change::decode(&mut changes).expect("a head writes only valid changes"), tuning);
+            self.apply(Change::decode(&mut changes)?, tuning);
         }
+        Ok(())
     }
 
     pub fn apply(&mut self, change: Change, tuning: &Tuning) {

@@ -98,7 +98,7 @@ impl Process {
         let tuning = Tuning { round: Duration::ZERO, ..Tuning::default() };
         let (config, now) =
             (Config { cluster: cluster.clone(), node: me.node, tuning }, Now { time: Time(0), wall_ms: 0 });
-        let server = Server::new(config, me.run, store, recovered, now);
+        let server = Server::new(config, me.run, store, recovered, now).expect("the state decodes");
         let mut process = Self { server, disk, now, jobs: Vec::new(), tips: vec![0; cluster.lanes.into()] };
         let effects = process.step(Event::Sync);
         (process, effects)
@@ -158,4 +158,18 @@ impl Process {
             state: replicas[usize::from(lane.0)].log().state.to_bytes(),
         }))
     }
+}
+
+#[test]
+fn a_state_that_passes_its_checksum_and_does_not_decode_is_a_start_up_error() {
+    let (cluster, me, disk) = (cluster(1, 1), member(0, 0), MemoryDisk::new());
+    let (mut store, _) = open(&cluster, me.node, &disk);
+    store.checkpoint(vec![(Lane(0), Bytes::from_static(b"\xff"))]);
+    while let Some(job) = store.poll_job() {
+        store.handle_done(job.run(&disk, &mut Scratch::default())).unwrap();
+    }
+    let (store, recovered) = open(&cluster, me.node, &disk);
+    let config = Config { cluster, node: me.node, tuning: Tuning::default() };
+    let started = Server::new(config, me.run, store, recovered, Now { time: Time(0), wall_ms: 0 });
+    assert!(matches!(started, Err(sennit_storage::OpenError::State(Lane(0)))));
 }

@@ -98,7 +98,10 @@ impl Truth {
 
     fn state(&self, lane: Lane, records: usize) -> State {
         let mut state = State::default();
-        self.log(lane).iter().take(records).for_each(|record| state.apply_record(record, &Tuning::default()));
+        self.log(lane)
+            .iter()
+            .take(records)
+            .for_each(|record| state.apply_record(record, &Tuning::default()).unwrap());
         state
     }
 

@@ -117,7 +117,8 @@ impl World {
         let met = cluster.nodes().map(|(_, listed)| listed.id).collect();
         let config = Config { cluster, node: id, tuning: self.shape.tuning.clone() };
         node.process = Some(Process {
-            server: Server::new(config, RunId(self.random.u64(1..)), store, recovered, now),
+            server: Server::new(config, RunId(self.random.u64(1..)), store, recovered, now)
+                .expect("whatever passes its checksum decodes"),
             inbox: Vec::new(),
             jobs: Vec::new(),
             connections: BTreeMap::new(),
