@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sennit_storage::{Answer, Found, Query, Store, Ticket};
+use sennit_storage::{Answer, Found, Query, Space, Store, Ticket};
 use sennit_wire::{Cluster, Lane, Layout, NodeId, Origin, Response, Stream, Summary, Time, Totals};
 
 use crate::control::{Map, Member};
@@ -12,7 +12,7 @@ use crate::head::HeadMessage;
 use crate::lane::ReplicaMessage;
 use crate::message::Message;
 use crate::replay::ReadKey;
-use crate::shipping::{FeedKey, Neighbours};
+use crate::shipping::{Backlog, FeedKey, Neighbours};
 use crate::{ConnectionId, Output, PeerMessage, Tuning};
 
 pub(crate) struct Host {
@@ -31,6 +31,7 @@ pub(crate) struct Host {
     pub store: Store,
     /// What this node's heads had in flight at the end of the last round.
     pub uncommitted_bytes: usize,
+    pub backlog: Backlog,
     pub random: fastrand::Rng,
     pub totals: Totals,
     pub outputs: VecDeque<Output>,
@@ -53,6 +54,11 @@ impl Host {
     pub fn is_beat(&self, period: Duration) -> bool {
         let (period_ms, (before, now)) = (period.as_millis() as u64, self.ticked_ms);
         before / period_ms != now / period_ms
+    }
+
+    /// Whether this node's lanes must refuse appends.
+    pub fn is_disk_full(&self) -> bool {
+        self.store.space() != Space::Plenty || self.backlog.is_over_share
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {

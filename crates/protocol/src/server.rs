@@ -17,7 +17,7 @@ use crate::lane::Replica;
 use crate::message::Message;
 use crate::pace::Pace;
 use crate::replay::Replay;
-use crate::shipping::{Copies, Feeds, Neighbours, ShippingMessage};
+use crate::shipping::{Backlog, Copies, Feeds, Neighbours, ShippingMessage};
 use crate::{Config, ConnectionId, Input, Now, Output};
 
 /// Every timeout is checked this often.
@@ -85,6 +85,7 @@ impl Server {
             neighbours: Neighbours::default(),
             store,
             uncommitted_bytes: 0,
+            backlog: Backlog::default(),
             random: fastrand::Rng::with_seed(run.0),
             totals: Totals::default(),
             outputs: VecDeque::new(),
@@ -357,6 +358,8 @@ impl Server {
             self.maintain_at = host.now + MAINTAIN_EVERY;
             let shipped = Neighbours::shipped(host);
             host.store.maintain(host.wall_ms, &shipped);
+            let living = host.cluster.origins().filter(|origin| !host.map.retired.contains(origin));
+            host.backlog.weigh(&host.store, living.count());
         }
         // Until the next generation has committed, this process may be its only witness.
         let is_needed = |it: &crate::control::Placement| {
@@ -430,7 +433,11 @@ impl Server {
             node: host.me.node,
             routes: host.map.routes(&host.cluster),
             controller: self.control.report(host),
-            disk: DiskReport { busy_ms: self.disk_busy_ms(), ..host.store.report() },
+            disk: DiskReport {
+                busy_ms: self.disk_busy_ms(),
+                full: host.is_disk_full(),
+                ..host.store.report()
+            },
             replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
             regions: Neighbours::reports(host),
             totals: host.totals.clone(),

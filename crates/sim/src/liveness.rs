@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use sennit::{ReadError, Start, Until};
-use sennit_wire::Origin;
+use sennit_wire::{Origin, Stream};
 
 use crate::check::health;
 use crate::dice::ms;
@@ -39,13 +39,22 @@ fn attend(world: &mut World, faults: &Faults) {
 }
 
 /// Retention frees nothing that another region has yet to admit, and a region without space admits
-/// nothing. A disk that is full for any other reason must recover by itself.
+/// nothing. Only an entry that is as large as a whole disk excuses that: otherwise the cluster must
+/// recover by itself.
 fn is_gridlocked(world: &World) -> bool {
     let regions = world.regions();
     let is_stuck = |region: &Origin| {
         world.is_exhausted(*region) && health::judge_admissions(world, *region, &regions).is_err()
     };
-    world.shape.storage.max_bytes.is_some() && regions.iter().any(is_stuck)
+    let has_record_of = |bytes: u64| {
+        let lanes = || world.cluster.layout().all_lanes();
+        let streams =
+            world.cluster.origins().flat_map(|origin| lanes().map(move |lane| Stream { lane, origin }));
+        streams
+            .flat_map(|stream| world.checks.commits.records(stream))
+            .any(|record| record.bytes().len() as u64 >= bytes)
+    };
+    world.shape.storage.max_bytes.is_some_and(|quota| regions.iter().any(is_stuck) && has_record_of(quota))
 }
 
 fn converge(world: &mut World, faults: &Faults) {

@@ -136,3 +136,42 @@ fn a_former_member_gives_up_a_tail_that_was_never_committed() {
     assert!(!world.replicas(EAST, Lane(0)).contains(&head));
     world.finish();
 }
+
+fn with_small_disks(regions: usize) -> World {
+    let mut shape = Shape::plain(regions);
+    (shape.storage.max_bytes, shape.storage.retain_bytes) = (Some(8 << 20), Some(6 << 20));
+    healthy(shape)
+}
+
+#[test]
+fn regions_that_append_all_they_can_in_a_split_heal_without_more_space() {
+    for count in 2..=4 {
+        let mut world = with_small_disks(count);
+        let regions = world.regions();
+        let sessions: Vec<_> = regions.iter().map(|region| world.new_session(*region)).collect();
+        for (from, to) in
+            world.all_nodes().flat_map(|from| (0..3 * count as u16).map(move |to| (from, NodeId(to))))
+        {
+            if world.region_of(from) != world.region_of(to) {
+                world.cut(Party::Node(from), Party::Node(to));
+            }
+        }
+        for &session in &sessions {
+            let refusal = (0..).find_map(|number| {
+                let append = world.append_sized(session, &[number % 6], 32 << 10);
+                world.run_for(Duration::from_millis(50));
+                world.await_append(append).err().map(|error| (number, error))
+            });
+            let (taken, error) = refusal.unwrap();
+            assert_eq!(error, AppendError::from(Refusal::DiskFull));
+            assert!(taken as usize * (32 << 10) > (8 << 20) / (count + 2), "only {taken} were taken");
+        }
+        world.mend_all();
+        world.await_health();
+        for session in sessions {
+            let append = world.append(session, &[0]);
+            world.await_append(append).unwrap();
+        }
+        world.finish();
+    }
+}

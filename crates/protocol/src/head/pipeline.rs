@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use sennit_storage::{Mark, Space};
+use sennit_storage::Mark;
 use sennit_wire::{Generation, Index, Lane, Links, NodeId, Record, Time};
 
 use super::{Pen, Reply};
@@ -127,7 +127,7 @@ impl Pipeline {
     }
 
     pub fn is_disk_full(&self, host: &Host) -> bool {
-        host.store.space() != Space::Plenty || self.followers.iter().any(|peer| peer.synced.disk_full)
+        host.is_disk_full() || self.followers.iter().any(|peer| peer.synced.disk_full)
     }
 
     /// Stages the pen's sealed records, and sends them on.

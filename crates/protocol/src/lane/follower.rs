@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use sennit_storage::{Mark, Space};
+use sennit_storage::Mark;
 use sennit_wire::{Generation, Index, Links, NodeId};
 
 use super::{Kind, Log, Replicate, Synced, Transfer};
@@ -79,7 +79,7 @@ impl Follower {
             self.synced.index = index;
             self.unsynced.pop_front();
         }
-        self.synced.disk_full = host.store.space() != Space::Plenty;
+        self.synced.disk_full = host.is_disk_full();
         if self.told.replace(self.synced) != Some(self.synced) {
             log.tell(host, self.head, self.generation, Kind::Synced(self.synced));
         }

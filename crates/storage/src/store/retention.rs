@@ -35,6 +35,19 @@ impl Retention {
 }
 
 impl Store {
+    /// How much retention may not drop because some region has yet to admit it. The oldest such
+    /// segment is left out, since there is one even when all is well. Without retention, nothing.
+    pub fn held_back_bytes(&self) -> u64 {
+        let has_retention = self.options.retain_bytes.is_some() || self.options.retain_age.is_some();
+        let segments = self.catalog.segments.values().filter(|_| has_retention);
+        let held = segments.skip_while(|segment| self.retention.shipped.covers(&segment.newest_entry));
+        let bytes = |segment: &Segment| match segment.sealed {
+            Some(_) => segment.log_bytes + segment.index_bytes.unwrap_or(0),
+            None => self.writer.segment_bytes(),
+        };
+        held.skip(1).map(bytes).sum()
+    }
+
     pub(super) fn plan_retention(&mut self) -> Option<Chore> {
         if self.retention.doomed.is_none() {
             let checkpoints = &self.checkpoints;

@@ -62,6 +62,13 @@ impl Store {
         }
     }
 
+    /// How large the store could be before it was inside its reserve.
+    pub fn room_bytes(&self) -> u64 {
+        let disk_bytes = self.used_bytes().saturating_add(self.free_bytes());
+        let reserve = self.options.reserve_on(self.room.capacity.total_bytes);
+        disk_bytes.min(self.options.max_bytes.unwrap_or(u64::MAX)).saturating_sub(reserve)
+    }
+
     /// Counts what is still waiting to be written as used.
     pub(super) fn free_bytes(&self) -> u64 {
         let quota = self.options.max_bytes.map_or(u64::MAX, |max| max.saturating_sub(self.used_bytes()));
