@@ -99,3 +99,8 @@ What was wrong, how it was found, and how it was fixed.
   the head, commits what was committed, and drops the rest.
 - **A node panicked at a lane state that passed its checksum and did not decode,** as another release's might. Found by
   review. It now refuses to start, says why, and writes nothing to its log.
+- **Regions that filled their disks in a split waited for each other for ever.** Found by the simulator.
+  [Each now stops at its share](23-room-for-the-others.md).
+- **A writer could fail to open by fencing itself.** Each repeat of its first request made a newer incarnation, so with
+  answers slower than resends it began again until its timeout, writing records all the while. Found by the simulator,
+  where that filled a disk. A head now gives a repeat the same incarnation.

@@ -175,3 +175,18 @@ fn regions_that_append_all_they_can_in_a_split_heal_without_more_space() {
         world.finish();
     }
 }
+
+#[test]
+fn a_writer_opens_though_every_answer_is_slower_than_its_resends() {
+    let mut shape = Shape::plain(1);
+    shape.client.resend_after = Duration::from_millis(10);
+    let mut world = healthy(shape);
+    world.filter(|it| match it.to {
+        Party::Client(_) => Fate::Delay(Duration::from_millis(200)),
+        Party::Node(_) => Fate::Deliver,
+    });
+    let session = world.new_session(EAST);
+    let writer = world.open_writer(world.client_of(session), 1);
+    world.run_until("the writer to open", |world| world.is_open(writer));
+    world.finish();
+}

@@ -10,6 +10,7 @@ mod clock;
 mod ends;
 mod intake;
 mod lobby;
+mod openings;
 mod pen;
 mod pipeline;
 
@@ -24,6 +25,7 @@ use sennit_wire::{
 use self::ends::Ends;
 pub(crate) use self::intake::{Caller, Submission};
 use self::lobby::Lobby;
+use self::openings::Openings;
 pub(crate) use self::pen::{Pen, Reply};
 use self::pipeline::Pipeline;
 use crate::ConnectionId;
@@ -63,6 +65,7 @@ pub(crate) struct Head {
     pipeline: Pipeline,
     lobby: Lobby,
     ends: Ends,
+    openings: Openings,
     decider: Decider,
     participant: Participant,
     post: Post,
@@ -94,6 +97,7 @@ impl Head {
             pipeline,
             lobby: Lobby::default(),
             ends: Ends::default(),
+            openings: Openings::default(),
             post: Post::default(),
             opener: (log.lane == host.layout.epoch_lane()).then(|| Opener::new(host)),
             floor: None,
@@ -129,7 +133,10 @@ impl Head {
             return host.respond(to, Response::Retry { lane: self.lane });
         }
         let newest = self.pen.state.writers.standing(name, Stamp::ZERO).incarnation;
-        let incarnation = if writer.incarnation == 0 { newest.saturating_add(1) } else { writer.incarnation };
+        let incarnation = match writer.incarnation {
+            0 => self.openings.incarnation((to, id, name), newest),
+            given => given,
+        };
         self.pen.change(host, Change::Fence { name, incarnation });
         let fence = self.pen.stamp(host, Stamp::ZERO, 1);
         let standing = Box::new(self.pen.state.writers.standing(name, fence));

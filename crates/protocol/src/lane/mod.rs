@@ -24,7 +24,7 @@ pub(crate) use self::lineage::Lineage;
 pub(crate) use self::log::{Log, Sealed, Transfer};
 use self::recovery::Recovery;
 pub(crate) use self::state::{Change, State};
-pub(crate) use self::writers::{Known, Settlement};
+pub(crate) use self::writers::{Known, Name, Settlement};
 use crate::control::LaneNews;
 use crate::head::Head;
 use crate::host::Host;

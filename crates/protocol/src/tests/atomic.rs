@@ -136,12 +136,12 @@ fn an_end_waits_for_a_slot_even_once_its_barrier_has_passed() {
 #[test]
 fn a_writer_that_is_fenced_in_mid_attempt_changes_nothing() {
     let mut region = Region::new(&[&[0, 1], &[2, 3]]);
-    let fence = Request::Fence { id: 1, lane: Lane(0), writer: WRITER };
-    region.ask(0, fence.clone());
+    let fence = |id| Request::Fence { id, lane: Lane(0), writer: WRITER };
+    region.ask(0, fence(1));
     let append = atomic(WriterId { incarnation: 1, ..WRITER }, 0, &[0, 1]);
     region.paused.insert(2);
     region.submit(&append);
-    region.ask(0, fence);
+    region.ask(0, fence(2));
     region.paused.clear();
     // The attempt must end by itself, since a retry would be refused before it could be decided.
     region.run();

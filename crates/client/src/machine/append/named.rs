@@ -62,7 +62,7 @@ pub struct OpenWriter {
     id: WriterId,
     asked: BTreeMap<Lane, CallId>,
     standings: BTreeMap<Lane, Standing>,
-    /// Each repeat of the first request makes a newer incarnation, so we may be our own rival.
+    /// A repeat of the first request can make a newer incarnation, so we may be our own rival.
     asked_twice: bool,
 }
 
