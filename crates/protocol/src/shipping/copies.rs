@@ -25,6 +25,9 @@ const DOUBT_AFTER: Duration = Duration::from_millis(350);
 /// How long to stay with a second-best source before looking for a better.
 const RECONSIDER_AFTER: Duration = Duration::from_secs(10);
 
+/// Each write is padded to a whole block, so a disk that is short of space copies in bulk.
+const THRIFTY_COPY_BYTES: u64 = 64 << 10;
+
 #[derive(Default)]
 pub(crate) struct Copies {
     /// The lanes that this node is a member of.
@@ -128,7 +131,11 @@ impl Copies {
     /// region's view advances during a catch-up, and history last.
     pub fn advance(&mut self, host: &mut Host, replicas: &[Replica]) {
         self.note_synced(host);
-        let cap = if host.store.space() == Space::Exhausted { 0 } else { host.tuning.unsynced_copy_bytes };
+        let cap = match host.store.space() {
+            Space::Exhausted => 0,
+            _ if host.is_disk_full() => host.tuning.unsynced_copy_bytes.max(THRIFTY_COPY_BYTES),
+            _ => host.tuning.unsynced_copy_bytes,
+        };
         let before = self.unsynced_bytes;
         while self.unsynced_bytes < cap
             && let Some((stream, copy)) = oldest_ready(&mut self.lanes, host)
