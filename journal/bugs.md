@@ -104,3 +104,5 @@ What was wrong, how it was found, and how it was fixed.
 - **A writer could fail to open by fencing itself.** Each repeat of its first request made a newer incarnation, so with
   answers slower than resends it began again until its timeout, writing records all the while. Found by the simulator,
   where that filled a disk. A head now gives a repeat the same incarnation.
+- **Rivals for one name could fence each other until their timeouts,** if answers were slow. Each had repeated a request,
+  so took the other's incarnation for its own doing and began again. Found the same way. Each now does so only twice.

@@ -9,6 +9,9 @@ use crate::WriterError;
 use crate::machine::calls::{CallId, Target};
 use crate::machine::{Desk, Errand, Session};
 
+/// Rivals that each take the other for themselves would otherwise begin again for ever.
+const MAX_FRESH_STARTS: u32 = 2;
+
 /// A named writer that every lane has fenced in. See [`Writer`](crate::Writer).
 #[derive(Clone, Debug)]
 pub struct NamedWriter {
@@ -64,12 +67,13 @@ pub struct OpenWriter {
     standings: BTreeMap<Lane, Standing>,
     /// A repeat of the first request can make a newer incarnation, so we may be our own rival.
     asked_twice: bool,
+    fresh_starts: u32,
 }
 
 impl OpenWriter {
     pub fn new(name: &str) -> Self {
         let id = WriterId { key: key::hash(name.as_bytes()).0, incarnation: 0 };
-        Self { id, asked: BTreeMap::new(), standings: BTreeMap::new(), asked_twice: false }
+        Self { id, asked: BTreeMap::new(), standings: BTreeMap::new(), asked_twice: false, fresh_starts: 0 }
     }
 
     fn fence(&mut self, desk: &mut Desk, incarnation: u64) {
@@ -105,8 +109,8 @@ impl Errand for OpenWriter {
             } else if standing.incarnation == self.id.incarnation {
                 self.asked.remove(&lane);
                 self.standings.insert(lane, standing);
-            } else if self.asked_twice {
-                self.asked_twice = false;
+            } else if self.asked_twice && self.fresh_starts < MAX_FRESH_STARTS {
+                (self.asked_twice, self.fresh_starts) = (false, self.fresh_starts + 1);
                 self.fence(desk, 0);
                 return None;
             } else {
