@@ -54,8 +54,10 @@ impl Wake for Bell {
 
 impl World {
     pub fn new_client(&mut self, region: Origin) -> ClientId {
+        // The first cluster file, however stale, unless every node in it is gone.
+        let is_replaced = self.nodes_of(region) == [self.spare_of(region)];
         let machine = machine::Client::new(
-            self.cluster.clone(),
+            if is_replaced { Arc::new(self.cluster_file(region)) } else { self.cluster.clone() },
             region,
             self.shape.client.clone(),
             self.random.u64(..),
