@@ -168,6 +168,8 @@ fn regions_that_append_all_they_can_in_a_split_heal_without_more_space() {
         }
         world.mend_all();
         world.await_health();
+        // A client that has been told of a full disk refuses appends itself for a second.
+        world.run_for(Duration::from_secs(1));
         for session in sessions {
             let append = world.append(session, &[0]);
             world.await_append(append).unwrap();
