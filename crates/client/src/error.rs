@@ -118,6 +118,8 @@ pub enum ReadError {
     Unavailable(Lane),
     #[error("a node sent a page that cannot be right: {0}")]
     Corrupt(#[from] Malformed),
+    #[error("a node sent an entry from behind its stream's watermark; please report this: {0}")]
+    OutOfOrder(String),
     #[error(transparent)]
     Refused(Refusal),
 }

@@ -41,6 +41,7 @@ struct Call {
     /// Absent once it is answered.
     request: Option<Request>,
     answer: Option<Response>,
+    /// Once a read is answered, this is the node that answered it.
     sent_to: Option<NodeId>,
     sends: u32,
     due: Time,
@@ -177,6 +178,10 @@ impl Calls {
         Some(answer)
     }
 
+    pub fn answered_by(&self, id: CallId) -> NodeId {
+        self.calls[&id].sent_to.expect("the read was answered")
+    }
+
     pub fn was_repeated(&self, id: CallId) -> bool {
         self.calls.get(&id).is_some_and(|call| call.sends > 1)
     }
@@ -196,7 +201,7 @@ impl Calls {
         self.wake(mailbox, view);
     }
 
-    pub fn answer_read(&mut self, id: ReadId, answer: ReadAnswer, view: &mut View) {
+    pub fn answer_read(&mut self, from: NodeId, id: ReadId, answer: ReadAnswer, view: &mut View) {
         let Some(call) = self.calls.get_mut(&CallId(id.cursor)) else { return };
         let first_serial = call.first_serial;
         let Some(read) = call.read().filter(|_| id.serial >= first_serial) else { return };
@@ -210,7 +215,7 @@ impl Calls {
                 call.turn = 0;
             }
         }
-        call.first_serial = last_serial + 1;
+        (call.first_serial, call.sent_to) = (last_serial + 1, Some(from));
         (call.request, call.answer, call.due) = (None, Some(Response::Read { id, answer }), Time::NEVER);
         let mailbox = call.mailbox;
         self.wake(mailbox, view);

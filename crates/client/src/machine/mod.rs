@@ -95,7 +95,7 @@ impl Client {
             }
             Response::Retry { .. } => {}
             Response::Read { id, answer: ReadAnswer::Elsewhere } => self.calls.look_elsewhere(now, id, view),
-            Response::Read { id, answer } => self.calls.answer_read(id, answer, view),
+            Response::Read { id, answer } => self.calls.answer_read(from, id, answer, view),
             Response::Fenced { id, .. }
             | Response::End { id, .. }
             | Response::Report { id, .. }

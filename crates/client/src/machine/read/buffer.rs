@@ -5,15 +5,16 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use sennit_wire::{Malformed, RunEntry, Selection, Shard, Spread, Stamp, runs};
+use sennit_wire::{Index, NodeId, RunEntry, Selection, Shard, Spread, Stamp, Stream, runs};
 
 use super::Entry;
+use crate::ReadError;
 
 /// A chunk smaller than this is copied, so that its entries do not pin a whole receive buffer.
 const COPY_BYTES: usize = 2048;
 
 /// Which of a page's entries are wanted.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Sieve {
     /// Entries at or below this are before the reader's start.
     pub start: Stamp,
@@ -32,6 +33,30 @@ impl Sieve {
         entry.stamp > self.start
             && slot.is_none_or(|slot| slot > self.found_through)
             && self.finding_through.is_none_or(|through| slot.is_some_and(|slot| slot <= through))
+    }
+}
+
+/// Where a page came from, in case it proves to be wrong.
+pub struct Provenance {
+    pub stream: Stream,
+    pub node: NodeId,
+    pub from: Index,
+    pub through: (Index, Stamp),
+    /// The last record that the cursor has taken whole, and its clock.
+    pub taken: (Index, Stamp),
+    /// The same for the last record in which it has looked ahead.
+    pub gleaned: (Index, Stamp),
+}
+
+impl Provenance {
+    #[cold]
+    fn blame(&self, shard: Shard, entry: &RunEntry, sieve: &Sieve) -> ReadError {
+        let Self { stream: Stream { lane, origin }, node, from, through, taken, gleaned } = self;
+        let (stamp, slot) = (entry.stamp, entry.atomic.as_ref().map(|spread| spread.slot));
+        ReadError::OutOfOrder(format!(
+            "entry {stamp} on shard {shard}, slot {slot:?}; from node {node}, lane {lane}, origin {origin}, \
+             record {from} through {through:?}; taken {taken:?}, gleaned {gleaned:?}, {sieve:?}"
+        ))
     }
 }
 
@@ -56,7 +81,7 @@ struct Source {
 #[derive(Default)]
 pub struct Buffer {
     /// Pages are only queued while the client is locked, and decoded after.
-    undecoded: Vec<(Vec<Bytes>, Sieve)>,
+    undecoded: Vec<(Vec<Bytes>, Sieve, Provenance)>,
     places: VecDeque<Place>,
     sources: VecDeque<Source>,
     first_source: u32,
@@ -105,21 +130,21 @@ impl Buffer {
         }
     }
 
-    pub fn add(&mut self, chunks: Vec<Bytes>, sieve: Sieve) {
+    pub fn add(&mut self, chunks: Vec<Bytes>, sieve: Sieve, provenance: Provenance) {
         if !chunks.is_empty() {
             self.bytes += chunks.iter().map(Bytes::len).sum::<usize>();
-            self.undecoded.push((chunks, sieve));
+            self.undecoded.push((chunks, sieve, provenance));
         }
     }
 
     /// `fresh` is scratch space, and is left empty.
-    pub fn decode(&mut self, selection: &Selection, fresh: &mut Vec<Place>) -> Result<(), Malformed> {
+    pub fn decode(&mut self, selection: &Selection, fresh: &mut Vec<Place>) -> Result<(), ReadError> {
         let by_stamp = |place: &Place| place.stamp;
-        for (chunks, sieve) in std::mem::take(&mut self.undecoded) {
+        for (chunks, sieve, provenance) in std::mem::take(&mut self.undecoded) {
             for chunk in chunks {
                 // A chunk is usually one record, so this small sort leaves the large one nothing to do.
                 let before = fresh.len();
-                self.decode_chunk(chunk, selection, &sieve, fresh)?;
+                self.decode_chunk(chunk, selection, &sieve, &provenance, fresh)?;
                 fresh[before..].sort_unstable_by_key(by_stamp);
             }
         }
@@ -139,8 +164,9 @@ impl Buffer {
         chunk: Bytes,
         selection: &Selection,
         sieve: &Sieve,
+        provenance: &Provenance,
         out: &mut Vec<Place>,
-    ) -> Result<(), Malformed> {
+    ) -> Result<(), ReadError> {
         self.bytes -= chunk.len();
         let chunk = if chunk.len() < COPY_BYTES { Bytes::copy_from_slice(&chunk) } else { chunk };
         let (mut shared, mut places) = (None, 0);
@@ -155,7 +181,7 @@ impl Buffer {
                     continue;
                 }
                 if entry.stamp <= sieve.watermark {
-                    return Err(Malformed("an entry is behind its stream's watermark"));
+                    return Err(provenance.blame(run.shard, &entry, sieve));
                 }
                 let (source, start) = if entry.atomic.is_some() {
                     // It may wait long after its neighbours have gone, and must not pin them.

@@ -13,9 +13,9 @@
 //! So however slow the holds, a stream is fetched about twice, unless what ends them overflows the
 //! buffer too. An entry that both passes keep is dropped by the merge, like any repeated stamp.
 
-use sennit_wire::{Epoch, Index, Page, Read, Seek, Selection, Stamp, Stream, Time, watermark};
+use sennit_wire::{Epoch, Index, NodeId, Page, Read, Seek, Selection, Stamp, Stream, Time, watermark};
 
-use super::buffer::{Buffer, Sieve};
+use super::buffer::{Buffer, Provenance, Sieve};
 use crate::machine::Desk;
 use crate::machine::calls::CallId;
 use crate::machine::view::FLOOR_EVERY;
@@ -105,13 +105,15 @@ impl Cursor {
         self.search.map_or(self.index, |search| search.index)
     }
 
-    pub fn accept(&mut self, page: Page) {
+    pub fn accept(&mut self, node: NodeId, page: Page) {
         (self.asking, self.has_answered) = (None, true);
         let (index, clock) = (page.through.position.index, page.through.clock);
         if index < self.last_index() {
             return;
         }
-        let Self { start, found_through, watermark: before, .. } = *self;
+        let Self { stream, start, found_through, watermark: before, gleaned, .. } = *self;
+        let (from, taken) = (self.last_index().saturating_add(1), (self.index, self.clock));
+        let provenance = Provenance { stream, node, from, through: (index, clock), taken, gleaned };
         // A hold that has been looked past may hide later ones on its shard.
         let held_at = watermark(Stamp::MAX, page.holds.iter().copied()).max(found_through);
         let finding_through = match self.search {
@@ -121,7 +123,8 @@ impl Cursor {
                 None
             }
         };
-        self.buffer.add(page.chunks, Sieve { start, watermark: before, found_through, finding_through });
+        let sieve = Sieve { start, watermark: before, found_through, finding_through };
+        self.buffer.add(page.chunks, sieve, provenance);
         self.watermark = before.max(self.clock.min(held_at));
         if self.watermark > before {
             self.in_the_way_since = None;

@@ -12,12 +12,13 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BinaryHeap, VecDeque};
 
-use sennit_wire::{Epoch, Lane, Links, Malformed, Origin, PerOrigin, Selection, Stamp, Stream, Summary};
+use sennit_wire::{Epoch, Lane, Links, Origin, PerOrigin, Selection, Stamp, Stream, Summary};
 
 use super::Entry;
 use super::admissions::{Admission, Admissions, admitted};
 use super::buffer::Place;
 use super::cursor::Cursor;
+use crate::ReadError;
 use crate::machine::Desk;
 
 /// The merge pauses after this many entries, so that the next pages are asked for in good time.
@@ -28,7 +29,7 @@ pub enum Stop {
     Finished,
     /// An entry from this origin is here, but the record of its admission is gone.
     Trimmed(Origin),
-    Corrupt(Malformed),
+    Failed(ReadError),
 }
 
 pub struct Merge {
@@ -80,9 +81,9 @@ impl Merge {
     /// Moves into `out` what can be delivered, and tells the cursors what it needs to go on.
     pub fn run(&mut self, out: &mut VecDeque<Entry>) -> Result<(), Stop> {
         for cursor in self.local.iter_mut().chain(&mut self.remote) {
-            cursor.buffer.decode(&cursor.selection, &mut self.scratch).map_err(Stop::Corrupt)?;
+            cursor.buffer.decode(&cursor.selection, &mut self.scratch).map_err(Stop::Failed)?;
         }
-        self.admissions.decode().map_err(Stop::Corrupt)?;
+        self.admissions.decode().map_err(|malformed| Stop::Failed(malformed.into()))?;
         let end = self.end.unwrap_or(Stamp::MAX);
         let watermark = self.local.iter().map(|cursor| cursor.watermark).min().expect("there is a lane");
         let mut next = self.next_admission();

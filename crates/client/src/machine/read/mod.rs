@@ -125,7 +125,7 @@ impl Reader {
             None => self.trade(desk).map(Some),
             Some(Stop::Finished) => Ok(None),
             Some(Stop::Trimmed(origin)) => Err(trimmed(desk, origin)),
-            Some(Stop::Corrupt(malformed)) => Err(malformed.into()),
+            Some(Stop::Failed(error)) => Err(error),
         };
         if let Ok(Some(has_news)) = outcome {
             return has_news;
@@ -172,7 +172,7 @@ impl Reader {
                     let (before, was_in_the_way) = (cursor.watermark, cursor.is_in_the_way());
                     // The way to the end of a hold can be long, and is not the lane's silence.
                     let has_more = !page.at_end;
-                    cursor.accept(*page);
+                    cursor.accept(desk.calls.answered_by(cursor.call), *page);
                     if was_in_the_way && (cursor.watermark > before || has_more) {
                         self.stalled_since = None;
                     }
