@@ -55,7 +55,7 @@ impl Default for Tuning {
             min_replicas: 2,
             topology: Topology::FanOut,
             epoch: Duration::from_millis(10),
-            round: Duration::from_micros(500),
+            round: Duration::from_micros(400),
             failure_timeout: Duration::from_millis(400),
             remembered: 1 << 16,
             unsynced_copy_bytes: 2 << 20,

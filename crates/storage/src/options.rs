@@ -27,7 +27,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             segment_bytes: 256 << 20,
-            cache_bytes: 384 << 20,
+            cache_bytes: 256 << 20,
             reserve_bytes: DEFAULT_RESERVE_BYTES,
             max_bytes: None,
             retain_bytes: None,

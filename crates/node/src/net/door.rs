@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sennit_protocol::{Channel, ConnectionId};
+use sennit_protocol::Channel;
 use sennit_wire::{Caller, Greeting, Hello, NodeId, PROTOCOL_VERSION, Rejection, Wire, take_number};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -34,6 +34,7 @@ const WARNING_INTERVAL: Duration = Duration::from_millis(250);
 
 struct Door {
     host: Arc<Host>,
+    max_clients: usize,
     client_seats: Arc<Semaphore>,
     peer_seats: Arc<Semaphore>,
     clients_so_far: Cell<u64>,
@@ -48,6 +49,7 @@ enum Guest {
 pub async fn serve(host: Arc<Host>, listener: TcpListener, max_clients: usize) {
     let door = Rc::new(Door {
         host: host.clone(),
+        max_clients,
         client_seats: Arc::new(Semaphore::new(max_clients)),
         peer_seats: Arc::new(Semaphore::new(MAX_PEER_CONNECTIONS)),
         clients_so_far: Cell::new(0),
@@ -108,7 +110,9 @@ impl Door {
         let switchboard = &self.host.switchboard;
         match guest {
             Guest::Client(caller) => {
-                let id = ConnectionId(self.clients_so_far.replace(self.clients_so_far.get() + 1));
+                let open = self.max_clients - self.client_seats.available_permits();
+                let id = switchboard
+                    .number_client(self.clients_so_far.replace(self.clients_so_far.get() + 1), open);
                 switchboard
                     .hand_over_client(id, Arrival { socket: connection.into_socket(), caller, seat })
                     .await;

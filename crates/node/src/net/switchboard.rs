@@ -61,6 +61,10 @@ pub struct Switchboard {
 
 const ENGINE: usize = 0;
 
+/// With up to three threads, the engine serves this many clients itself, which saves each of their
+/// appends two rounds.
+const ENGINE_CLIENTS: usize = 32;
+
 impl Switchboard {
     pub fn new(count: usize) -> (Self, Vec<Desk>) {
         let (mut threads, mut desks) = (Vec::new(), Vec::new());
@@ -76,6 +80,14 @@ impl Switchboard {
         let clients = if count > 2 { 2..count } else { ENGINE..ENGINE + 1 };
         let (bulk, control) = (add("bulk", true), add("control", false));
         (Self { threads, sender, clients, bulk, control }, desks)
+    }
+
+    /// Numbers a client's connection so that the number names its thread. `open` is how many the
+    /// node has now.
+    pub fn number_client(&self, serial: u64, open: usize) -> ConnectionId {
+        let stays = open <= ENGINE_CLIENTS && self.clients.len() == 1;
+        let thread = if stays { ENGINE } else { self.clients.start + serial as usize % self.clients.len() };
+        ConnectionId(serial * self.threads.len() as u64 + thread as u64)
     }
 
     pub async fn hand_over_client(&self, id: ConnectionId, arrival: Arrival<Pass>) {
@@ -96,13 +108,13 @@ impl Switchboard {
     }
 
     pub async fn check_passes(&self) {
-        for thread in &self.threads[self.clients.clone()] {
+        for thread in &self.threads[..self.clients.end] {
             thread.send(vec![Errand::CheckPasses]).await.ok();
         }
     }
 
     fn thread_for_client(&self, id: ConnectionId) -> usize {
-        self.clients.start + (id.0 % self.clients.len() as u64) as usize
+        (id.0 % self.threads.len() as u64) as usize
     }
 
     fn thread_to_hear(&self, channel: Channel) -> usize {
