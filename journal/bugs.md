@@ -106,3 +106,5 @@ What was wrong, how it was found, and how it was fixed.
   where that filled a disk. A head now gives a repeat the same incarnation.
 - **Rivals for one name could fence each other until their timeouts,** if answers were slow. Each had repeated a request,
   so took the other's incarnation for its own doing and began again. Found the same way. Each now does so only twice.
+- **A reader with a tiny buffer took minutes over a few hundred atomic appends.** Its look ahead had room for one ending,
+  so it crossed the stream again for each hold. Found by the simulator's last reads. It now has at least 2 KiB.

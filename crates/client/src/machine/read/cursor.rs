@@ -22,6 +22,8 @@ use crate::machine::view::FLOOR_EVERY;
 
 /// A search may fill the buffer to this many times its limit before it narrows.
 const SEARCH_ROOM: usize = 4;
+/// With room for only one ending, it would cross the stream again for each hold.
+const MIN_SEARCH_BYTES: usize = 2 << 10;
 
 /// A look ahead that is under way.
 #[derive(Clone, Copy)]
@@ -134,7 +136,9 @@ impl Cursor {
     /// Moves the search past `page`, and returns the newest hold whose ending is to be kept from it.
     fn search_on(&mut self, Search { mut through, .. }: Search, page: &Page, held_at: Stamp) -> Stamp {
         let (index, clock) = (page.through.position.index, page.through.clock);
-        if through == Stamp::MAX && self.buffer.bytes() >= SEARCH_ROOM * self.limit_bytes {
+        if through == Stamp::MAX
+            && self.buffer.bytes() >= MIN_SEARCH_BYTES.max(SEARCH_ROOM * self.limit_bytes)
+        {
             through = self.gleaned.1.max(self.clock);
         } else if through == Stamp::MAX {
             self.gleaned = (index, clock);
