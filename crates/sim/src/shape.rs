@@ -124,11 +124,15 @@ impl Shape {
         shape
     }
 
-    /// False if a node copies only one record for each sync of a slow disk, or a reader fetches only a
-    /// few for each round trip. That is fewer than can be written.
+    /// False if a node copies only one record for each sync of a slow disk. That is fewer than can be
+    /// written.
+    pub fn copies_keep_up(&self) -> bool {
+        self.tuning.unsynced_copy_bytes > 1 || self.disk_job < ms(10)
+    }
+
+    /// False too if a reader fetches only a few records for each round trip.
     pub fn keeps_up(&self) -> bool {
-        let copies = self.tuning.unsynced_copy_bytes > 1 || self.disk_job < ms(10);
-        copies && self.client.reader_bytes.min(self.client.page_bytes) >= 64 << 10
+        self.copies_keep_up() && self.client.reader_bytes.min(self.client.page_bytes) >= 64 << 10
     }
 
     pub fn may_trim(&self) -> bool {

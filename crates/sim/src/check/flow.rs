@@ -22,6 +22,8 @@ pub struct Flow {
     cuts: Vec<(Origin, Origin)>,
     /// For each region and origin, what it has admitted, and since when it has been kept waiting.
     waits: BTreeMap<(Origin, Origin), (Epoch, Time)>,
+    /// For each region, how many records its nodes had copied at the last look.
+    copied: BTreeMap<Origin, u64>,
     pub waits_judged: u64,
 }
 
@@ -41,6 +43,10 @@ impl Flow {
         }
         let bound = if cuts.is_empty() { HEAL_WITHIN } else { RELAY_WITHIN };
         for region in world.cluster.origins() {
+            // Disks too slow to keep up are held to the bounds from the last record that they copied.
+            if !world.shape.copies_keep_up() && self.has_copied_more(world, region) {
+                self.waits.retain(|(waiting, _), _| *waiting != region);
+            }
             for origin in self.joined_to(world, region).into_iter().filter(|origin| *origin != region) {
                 let lanes = world.cluster.layout().all_lanes();
                 let newest =
@@ -59,6 +65,17 @@ impl Flow {
                 );
             }
         }
+    }
+
+    fn has_copied_more(&mut self, world: &World, region: Origin) -> bool {
+        let mut copied = 0;
+        for server in world.nodes_of(region).into_iter().filter_map(|node| world.server(node)) {
+            for origin in world.cluster.origins().filter(|origin| *origin != region) {
+                let streams = world.cluster.layout().all_lanes().map(|lane| Stream { lane, origin });
+                copied += streams.map(|stream| server.store().tip(stream).position.index).sum::<u64>();
+            }
+        }
+        self.copied.insert(region, copied) != Some(copied)
     }
 
     /// The regions that whole links lead to.
