@@ -147,7 +147,11 @@ impl Disk for FileDisk {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             opened => opened,
         };
-        fs::remove_file(&path)?;
+        match fs::remove_file(&path) {
+            // The log's writer has just taken the spare, which is now a segment and must not shrink.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            removed => removed?,
+        }
         self.close(name);
         // Closing the file frees whatever an error leaves.
         let _ = last.and_then(|file| shrink_gently(&file));
