@@ -150,14 +150,17 @@ fn load(
     index_bytes: Option<u64>,
 ) -> io::Result<()> {
     let (id, log_bytes) = (segment.id, segment.log_bytes);
-    if let Some(index_bytes) = index_bytes
-        && let Some(directory) = Directory::read(disk, id, index_bytes)?
-    {
-        replay.catalog.load(id, log_bytes, &directory, index_bytes);
-        return Ok(());
+    let mut sealed_ms = segment.sealed.map_or(0, |(sealed_ms, _)| sealed_ms);
+    if let Some(index_bytes) = index_bytes {
+        match Directory::read(disk, id, index_bytes)? {
+            Some(directory) if directory.is_current() => {
+                replay.catalog.load(id, log_bytes, &directory, index_bytes);
+                return Ok(());
+            }
+            Some(outdated) => sealed_ms = outdated.sealed_ms,
+            None => replay.damage += 1,
+        }
     }
-    replay.damage += u64::from(index_bytes.is_some());
-    let sealed_ms = segment.sealed.map_or(0, |(sealed_ms, _)| sealed_ms);
     let segment = rescan(disk, origin, segment)?;
     // Written at once, so that losing every index does not need memory for all of their tables.
     match Directory::write(disk, id, sealed_ms, &segment.extents)? {

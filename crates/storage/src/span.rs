@@ -4,7 +4,7 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use sennit_wire::{Header, Index, Record, Shard, Stamp, Stream, Wire, runs, take_u32};
+use sennit_wire::{Header, Index, Record, Run, Shard, Stamp, Stream, Wire, runs, take_u32};
 
 use crate::Scratch;
 use crate::disk::{Disk, read_or_zero};
@@ -117,6 +117,7 @@ impl Span {
                         row: row as u32,
                         offset,
                         length: run.length,
+                        sum: run.sum,
                     }));
                 }
             }
@@ -200,7 +201,8 @@ impl Span {
             postings.iter().map(|run| run.offset..run.offset + u64::from(run.length)).collect();
         self.read_ranges(disk, scratch, &ranges, |slot, bytes| {
             let run = runs(bytes).next().and_then(Result::ok);
-            let run = run.filter(|run| run.bytes.len() == bytes.len() && run.is_intact());
+            let run = run.filter(|run| run.bytes.len() == bytes.len() && run.sum() == postings[slot].sum);
+            let run = run.filter(Run::is_intact);
             out.extend_from_slice(run.ok_or(self.damaged(self.index(&postings[slot])))?.bytes);
             Ok(())
         })

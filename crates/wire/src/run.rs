@@ -67,8 +67,13 @@ impl<'a> Run<'a> {
         Ok(Self { shard, newest, bytes: &whole[..PREFIX_BYTES + length], entries })
     }
 
+    /// The checksum that it carries.
+    pub fn sum(&self) -> u32 {
+        u32::from_le_bytes(*self.bytes.first_chunk().expect("a run has a prefix"))
+    }
+
     pub fn is_intact(&self) -> bool {
-        self.bytes[..4] == checksum(&self.bytes[4..]).to_le_bytes()
+        self.sum() == checksum(&self.bytes[4..])
     }
 
     /// The entries in the order that they were logged, which is stamp order except for those that

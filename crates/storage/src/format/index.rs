@@ -5,8 +5,11 @@
 //! table     shards  rows  postings…              each of these is a blob
 //! shards    (shard, its newest stamp, the length of its postings)…
 //! rows      (offset, length)…                    one for each record
-//! postings  (row, offset, length)…               one for each run of one shard
+//! postings  (row, offset, length, checksum)…     one for each run of one shard
 //! ```
+//!
+//! A run's own checksum does not say where it belongs, and a recycled file is full of old runs. So a
+//! posting repeats the checksum.
 //!
 //! Until the file is written, an extent's table is a [`Draft`] in memory.
 
@@ -16,13 +19,17 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use sennit_wire::{
-    Index, Malformed, Record, Shard, Stamp, Stream, Summary, Wire, put_varint, take_number, take_varint,
+    Index, Malformed, Record, Shard, Stamp, Stream, Summary, Wire, put_varint, take_number, take_u32,
+    take_varint,
 };
 
 use super::item::HEADER_BYTES;
 use super::names::SegmentId;
-use super::{MAX_NUMBER, VERSION, blob};
+use super::{MAX_NUMBER, blob};
 use crate::disk::{Disk, is_full};
+
+/// An index can always be made again from its segment, and one of another version is.
+const VERSION: u32 = 2;
 
 /// Bounds the work that one read does on a table, and the cost of copying a draft that is in use.
 pub const MAX_EXTENT_ROWS: usize = 2048;
@@ -53,6 +60,7 @@ pub struct Outline(Arc<OnceLock<Box<[OutlinedRun]>>>);
 pub struct OutlinedRun {
     pub shard: Shard,
     pub length: u32,
+    pub sum: u32,
     pub newest: Stamp,
 }
 
@@ -62,6 +70,7 @@ impl Outline {
         let runs = runs.map(|run| OutlinedRun {
             shard: run.shard,
             length: run.bytes.len() as u32,
+            sum: run.sum(),
             newest: run.newest,
         });
         self.0.get_or_init(|| runs.collect());
@@ -129,6 +138,7 @@ pub struct Posting {
     pub row: u32,
     pub offset: u64,
     pub length: u32,
+    pub sum: u32,
 }
 
 #[derive(Debug, Wire)]
@@ -168,10 +178,14 @@ impl Directory {
         Ok(body.and_then(|body| Self::decode_in(body, file_bytes)))
     }
 
+    pub fn is_current(&self) -> bool {
+        self.version == VERSION
+    }
+
     pub fn decode_in(body: Bytes, file_bytes: u64) -> Option<Self> {
         let tables_at = (blob::PREFIX_BYTES + body.len()) as u64;
         let tables_bytes = file_bytes.checked_sub(tables_at)?;
-        let directory = Self::from_bytes(body).ok().filter(|directory| directory.version == VERSION)?;
+        let directory = Self::from_bytes(body).ok()?;
         let plausible = directory.listings.iter().all(|listing| listing.is_plausible(tables_bytes));
         plausible.then(|| directory.with_tables_at(tables_at))
     }
@@ -224,7 +238,8 @@ fn put_table(out: &mut Vec<u8>, rows: &[Row]) -> TableAt {
             put_varint(encoded, (number - previous.row).into());
             put_varint(encoded, offset - previous.offset);
             put_varint(encoded, run.length.into());
-            *previous = Posting { row: number, offset, length: run.length };
+            encoded.extend_from_slice(&run.sum.to_le_bytes());
+            *previous = Posting { row: number, offset, length: run.length, sum: run.sum };
             *newest = run.newest.max(*newest);
         }
     }
@@ -264,6 +279,7 @@ pub fn decode_postings(
         posting.row = posting.row.saturating_add(take_number(&mut input)?);
         posting.offset = posting.offset.saturating_add(take_varint(&mut input)?);
         posting.length = take_number(&mut input)?;
+        posting.sum = take_u32(&mut input)?;
         within(posting.offset.saturating_add(posting.length.into()), log_bytes)?;
         each(posting);
     }

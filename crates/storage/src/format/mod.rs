@@ -7,7 +7,7 @@ pub mod item;
 pub mod names;
 pub mod scan;
 
-/// The version of everything in a data folder.
+/// The version of everything in a data folder but the indexes.
 pub const VERSION: u32 = 1;
 
 /// Each write to the log begins a new block, so a torn write cannot harm what was synced before.

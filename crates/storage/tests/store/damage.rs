@@ -24,6 +24,25 @@ fn a_read_turns_just_the_damaged_record_into_a_gap_and_its_repair_lasts() {
 }
 
 #[test]
+fn an_old_run_that_shows_through_a_lost_write_is_not_served() {
+    // The first is in a segment with an index, and the second in the open one.
+    for index in [11, 40] {
+        let mut rig = Rig::new(small());
+        rig.fill(REMOTE, 1..=40);
+        let run_of = |index| record(REMOTE, index).runs().next().unwrap().bytes.to_vec();
+        let (old, new) = (run_of(2), run_of(index));
+        assert_eq!(old.len(), new.len());
+        for name in rig.files(".log") {
+            if let Some(offset) = rig.contents(&name).windows(new.len()).position(|bytes| bytes == new) {
+                rig.disk.write_at(&name, offset as u64, &old).unwrap();
+            }
+        }
+        assert_eq!(rig.ask(REMOTE, from(index), Want::Runs(only(0)), 1), Answer::Missing);
+        assert_eq!(rig.gaps(REMOTE), [(index, index)]);
+    }
+}
+
+#[test]
 fn the_scrubber_finds_damage_that_nobody_reads() {
     let mut rig = Rig::new(small());
     rig.fill(REMOTE, 1..=40);
