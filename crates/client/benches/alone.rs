@@ -73,7 +73,7 @@ fn find(records: &[Record], read: &Read) -> Option<Box<Page>> {
 
 fn answer(history: &History, request: Request) -> Option<Response> {
     Some(match request {
-        Request::Ping => Response::Pong { clock: Stamp::ZERO },
+        Request::Ping => Response::Pong { clock: Stamp::ZERO, birth: 1 },
         Request::Append(Append { lane, id, .. }) => {
             Response::Receipt { lane, id, receipt: Receipt::Stamped(Stamp::start_of(Epoch(1))) }
         }
@@ -93,7 +93,7 @@ async fn serve(mut socket: TcpStream, history: Arc<History>) -> std::io::Result<
         lanes: LAYOUT.all_lanes().map(route).collect(),
         ..Routes::default()
     })));
-    output.push(&Response::Pong { clock: Stamp::ZERO });
+    output.push(&Response::Pong { clock: Stamp::ZERO, birth: 1 });
     loop {
         socket.write_all(&output.drain().collect::<Vec<_>>().concat()).await?;
         input.reserve(64 << 10);

@@ -114,6 +114,11 @@ pub enum ReadError {
     Forbidden,
     #[error("the nodes no longer accept the token; get a new one")]
     ShutOut,
+    #[error(
+        "the region has lost all of its disks and begun another history under the same cluster id; \
+         connect again, and discard its bookmarks and contexts"
+    )]
+    MadeAnew,
     #[error("lane {0} did not answer in time; see `sennit status`")]
     Unavailable(Lane),
     #[error("a node sent a page that cannot be right: {0}")]

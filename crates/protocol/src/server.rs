@@ -224,7 +224,7 @@ impl Server {
     fn pong(&mut self, to: ConnectionId) {
         let host = &mut self.host;
         let clock = host.layout.all_lanes().map(|lane| host.tip(lane).clock).fold(Stamp::ZERO, Stamp::max);
-        host.respond(to, Response::Pong { clock });
+        host.respond(to, Response::Pong { clock, birth: host.map.births.0[host.origin] });
     }
 
     fn send_routes(&mut self, to: ConnectionId) {
@@ -273,6 +273,9 @@ impl Server {
         }
         self.copies.follow_map(host);
         let (old, new) = (before.routes(&host.cluster), host.map.routes(&host.cluster));
+        if before.births.0[host.origin] != host.map.births.0[host.origin] {
+            self.clients.clone().into_iter().for_each(|client| self.pong(client));
+        }
         if (old.lanes, old.nodes) != (new.lanes, new.nodes) {
             self.clients.clone().into_iter().for_each(|client| self.send_routes(client));
         }

@@ -53,6 +53,9 @@ pub enum Response {
     /// The newest committed local stamp that the node knows. Also follows the first routes.
     Pong {
         clock: Stamp,
+        /// The random number that the region drew when it was made, or zero if the node has yet to
+        /// hear it. A node says it again as soon as it changes.
+        birth: u64,
     },
     Receipt {
         lane: Lane,

@@ -142,7 +142,7 @@ fn responses(samples: &mut Samples) {
         Report { replicas: vec![replica], regions: vec![RegionReport::default()], ..Report::default() };
     let others = [
         Response::Routes(routes.into()),
-        Response::Pong { clock: stamp(1) },
+        Response::Pong { clock: stamp(1), birth: 2 },
         Response::Retry { lane: LANE },
         Response::Fenced { id: 1, standing: standing.into() },
         Response::End { id: 1, summary: summary().into() },

@@ -2,10 +2,11 @@
 //!
 //! With three nodes, each holds every lane. So a repair is proved by then wiping the other two.
 
+use sennit::{ReadError, Start, Until};
 use sennit_lab::cluster::Fault;
 use sennit_wire::Lane;
 
-use crate::rig::{Begin, EAST, Rig, all_shards, until};
+use crate::rig::{Begin, EAST, Rig, all_shards, patiently, until};
 
 async fn three_nodes() -> Rig {
     Rig::one_region(|plan| {
@@ -49,6 +50,25 @@ async fn one_disk_is_enough_even_if_its_process_died_too() {
     rig.restart("east-2");
     wipe_all_but(&rig, "east-2").await;
     rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_that_outlives_every_disk_is_told_and_gets_nothing_of_the_next_history() {
+    let mut rig = Rig::one_region(|plan| plan.nodes = 3).await;
+    rig.client(EAST).session().append(0, "old").await.unwrap();
+    let survivor = sennit::Client::connect(rig.options(EAST)).await.unwrap().session();
+    let mut reader = survivor.read([0], Start::Oldest, Until::Forever).await.unwrap();
+    reader.next().await.unwrap().unwrap();
+
+    rig.destroy(EAST);
+    rig.nodes(EAST).iter().for_each(|node| rig.restart(node));
+    rig.join(EAST).await;
+    let newcomer = rig.client(EAST).session();
+    let writing = async { while newcomer.append(0, "new").await.is_ok() {} };
+    tokio::select! {
+        () = writing => panic!("an append failed"),
+        next = patiently("the reader", reader.next()) => assert_eq!(next, Some(Err(ReadError::MadeAnew))),
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

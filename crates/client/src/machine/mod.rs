@@ -80,14 +80,9 @@ impl Client {
     pub fn handle_response(&mut self, now: Time, from: NodeId, response: Response) {
         let view = &mut self.view;
         match response {
+            Response::Pong { clock, birth } => self.handle_pong(now, from, clock, birth),
+            _ if view.reach(from) == Reach::Stranger => {}
             Response::Routes(routes) => self.handle_routes(now, *routes),
-            Response::Pong { clock } => {
-                view.see(clock);
-                if !std::mem::replace(&mut view.has_pong, true) {
-                    view.layout.all_lanes().for_each(|lane| self.appends.resend(now, lane));
-                    self.calls.wake_all(view);
-                }
-            }
             Response::Receipt { lane, id, receipt } => self.appends.settle(now, lane, id, receipt, view),
             Response::Retry { lane } if view.head(lane) == Some(from) => {
                 self.appends.back_off(now, lane, view);
@@ -101,6 +96,21 @@ impl Client {
             | Response::Report { id, .. }
             | Response::Heard { id }
             | Response::Refused { id, .. } => self.calls.answer(id, response, view),
+        }
+    }
+
+    fn handle_pong(&mut self, now: Time, from: NodeId, clock: Stamp, birth: u64) {
+        let was_stranger = self.view.reach(from) == Reach::Stranger;
+        match (was_stranger, self.view.hear_birth(birth, clock)) {
+            (true, true) => return,
+            (false, true) => return self.lose(now, from, Reach::Stranger),
+            (true, false) => self.handle_connected(now, from),
+            (false, false) => {}
+        }
+        self.view.see(clock);
+        if !std::mem::replace(&mut self.view.has_pong, true) {
+            self.view.layout.all_lanes().for_each(|lane| self.appends.resend(now, lane));
+            self.calls.wake_all(&mut self.view);
         }
     }
 

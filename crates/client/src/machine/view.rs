@@ -27,11 +27,13 @@ pub enum Reach {
     Down,
     /// It does not accept the client's token.
     Barred,
+    /// It belongs to another life of the region, whose indexes and stamps mean other entries.
+    Stranger,
 }
 
 impl Reach {
     pub fn is_lost(self) -> bool {
-        matches!(self, Self::Down | Self::Barred)
+        matches!(self, Self::Down | Self::Barred | Self::Stranger)
     }
 }
 
@@ -50,6 +52,8 @@ pub struct View {
     pub after: Stamp,
     /// Remote epochs that were admitted at or before `after`.
     pub links: Links,
+    /// The birth of the region whose history the client has seen, or zero until it has seen some.
+    birth: u64,
     pub has_pong: bool,
     pub ping_at: Time,
     pub outbox: VecDeque<(NodeId, Request)>,
@@ -73,6 +77,7 @@ impl View {
             new_nodes: VecDeque::new(),
             after: Stamp::ZERO,
             links: Links::default(),
+            birth: 0,
             has_pong: false,
             ping_at: Time::NEVER,
             outbox: VecDeque::new(),
@@ -106,14 +111,35 @@ impl View {
 
     /// Whether the token has been revoked, as far as can be told: no node that answers accepts it.
     pub fn is_shut_out(&self) -> bool {
+        self.has_lost_all(Reach::Barred)
+    }
+
+    /// Whether every node that answers has begun another history under the same cluster file.
+    pub fn is_made_anew(&self) -> bool {
+        self.has_lost_all(Reach::Stranger)
+    }
+
+    fn has_lost_all(&self, some_as: Reach) -> bool {
         let reaches = || self.nodes.values().map(|(_, reach)| *reach);
-        reaches().all(Reach::is_lost) && reaches().any(|reach| reach == Reach::Barred)
+        reaches().all(Reach::is_lost) && reaches().any(|reach| reach == some_as)
+    }
+
+    /// Takes in a pong's birth, and returns whether it is not the region's. A birth with no history
+    /// may yet be forgotten, so the one that counts is the first to come with a clock.
+    pub fn hear_birth(&mut self, birth: u64, clock: Stamp) -> bool {
+        if self.birth == 0 && clock > Stamp::ZERO {
+            self.birth = birth;
+        }
+        birth != 0 && self.birth != 0 && birth != self.birth
     }
 
     pub fn ping(&mut self, now: Time) {
         if now >= self.ping_at {
             self.ping_at = now + PING_EVERY;
-            let connected = self.nodes.iter().filter(|(_, (_, reach))| *reach == Reach::Connected);
+            let connected = self
+                .nodes
+                .iter()
+                .filter(|(_, (_, reach))| matches!(reach, Reach::Connected | Reach::Stranger));
             self.outbox.extend(connected.map(|(node, _)| (*node, Request::Ping)));
         }
     }

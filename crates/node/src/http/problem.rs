@@ -134,9 +134,9 @@ impl From<ReadError> for Problem {
             ReadError::Bookmark(ContextError::NotYetHere { .. }) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "not_yet_here")
             }
-            ReadError::Bookmark(ContextError::Unavailable) | ReadError::Unavailable(_) => {
-                (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
-            }
+            ReadError::Bookmark(ContextError::Unavailable)
+            | ReadError::Unavailable(_)
+            | ReadError::MadeAnew => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             ReadError::Bookmark(_) | ReadError::OtherShards => (StatusCode::BAD_REQUEST, "bad_bookmark"),
         };
         Self::new(status, code, error)

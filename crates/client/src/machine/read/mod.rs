@@ -136,6 +136,9 @@ impl Reader {
     }
 
     fn trade(&mut self, desk: &mut Desk) -> Result<bool, ReadError> {
+        if desk.view.is_made_anew() {
+            return Err(ReadError::MadeAnew);
+        }
         // The client sees each page's links before the reader does, so no new region is ever missed.
         let mut has_news = desk.view.origins > self.merge.origins;
         if has_news {
