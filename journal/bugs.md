@@ -108,3 +108,15 @@ What was wrong, how it was found, and how it was fixed.
   so took the other's incarnation for its own doing and began again. Found the same way. Each now does so only twice.
 - **A reader with a tiny buffer took minutes over a few hundred atomic appends.** Its look ahead had room for one ending,
   so it crossed the stream again for each hold. Found by the simulator's last reads. It now has at least 2 KiB.
+- **A reader that outlived its region spliced two histories.** On 48 machines, a tail failed once with "an entry is
+  behind its stream's watermark". The logs showed that it was a straggler: 24 s before, a script had wiped every disk
+  and started the next run under the same cluster id, and the new streams had just overtaken the old cursors. Done on
+  purpose with three nodes, that gave the same error in two runs of four, and in the others the tail went on in
+  silence. A pong now carries the region's birth, a client does not listen to a node with another, and its readers end
+  with an error that says so. Saved bookmarks and contexts carry only the cluster's id, so a new cluster still needs a
+  new one, as `sennit init` gives it.
+- **An old run in a recycled segment could pass for a new one,** if a disk lost a write and the two had the same place
+  and length. Found by review while looking for the bug above, and never seen. The index now repeats each run's
+  checksum, at four bytes a run, and older indexes are rebuilt at start-up.
+- **A node could halt for want of its spare file,** if the log's writer took it just as retention deleted it. Found by
+  the same review, and never seen.
