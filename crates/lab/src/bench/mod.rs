@@ -44,6 +44,9 @@ use crate::cluster::ClusterError;
 /// An append whose outcome is unknown has been finished or aborted within this time.
 const SETTLING_TIME: Duration = Duration::from_millis(2_500);
 
+/// The gate opens this early, so that every thread is awake before its first append is due.
+const WAKING_TIME: Duration = Duration::from_millis(20);
+
 /// Why a run could not be made. What a run finds wrong is in its [`Figures`] instead.
 #[derive(Debug, thiserror::Error)]
 pub enum BenchError {
@@ -106,10 +109,12 @@ async fn conduct(run: &Arc<Run>, site: &Site, start_at: Option<SystemTime>) -> R
     drop(gate);
     keeper.gather().await?;
 
-    // The pause lets every thread wake before its first append is due.
-    let wait = start_at.map_or(Ok(Duration::from_millis(20)), |at| at.duration_since(SystemTime::now()));
+    let wait = start_at.map_or(Ok(WAKING_TIME), |at| at.duration_since(SystemTime::now()));
     let wait = wait.map_err(|passed| BenchError::Late(passed.duration()))?;
     run.start.get_or_init(|| Instant::now() + wait);
+    // The run's clock reads zero until the start, so an append that is due at zero goes as the gate
+    // opens. Any sooner, and another part's readers might not be there yet.
+    tokio::time::sleep(wait.saturating_sub(WAKING_TIME)).await;
     keeper.open();
 
     let saboteur = Saboteur::new(run, site.local.clone(), &monitors);

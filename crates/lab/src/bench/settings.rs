@@ -78,6 +78,10 @@ impl Settings {
         let (workload, path) = (self.workload.clone(), &site.cluster_file);
         let options = ClientOptions::from_file(path).map_err(|error| BenchError::Usage(error.to_string()))?;
         let options = self.token.iter().fold(options, |options, token| options.token(token));
+        let options = options.tune(|tuning| {
+            tuning.batches_in_flight = workload.load.batches_in_flight.unwrap_or(tuning.batches_in_flight);
+            tuning.linger = workload.load.linger.unwrap_or(tuning.linger);
+        });
         let cluster = options.cluster().clone();
         workload.check_against(&cluster)?;
 

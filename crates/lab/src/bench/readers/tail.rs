@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sennit::{Entry, ReadError, Until};
-use sennit_wire::Shard;
+use sennit_wire::{Lane, Shard};
 
 use super::{excuse, open};
 use crate::bench::check::{Inspector, Role, Seen};
@@ -29,15 +29,17 @@ struct Tailer<'run> {
 pub fn start_tails(run: &Arc<Run>, gate: &Gate, causes: Option<Causes>) -> Vec<Worker> {
     let (tail, layout, parts) = (&run.workload.tail, run.cluster.layout(), usize::from(run.part.count));
     let readers = tail.readers.next_multiple_of(parts).min(layout.shards as usize);
+    let dealt = deal_lanes(run, readers);
     // A reader needs a cursor for each lane that it touches, so whole lanes are dealt out if they can be.
-    let group =
-        |shard: Shard| if readers <= layout.lanes.into() { layout.lane_of(shard).0.into() } else { shard.0 };
+    let reader_of = |shard: Shard| match readers <= layout.lanes.into() {
+        true => dealt[usize::from(layout.lane_of(shard).0)],
+        false => shard.0 as usize % readers,
+    };
     let mut workers = Vec::new();
     for &origin in &run.origins {
         for reader in (usize::from(run.part.index)..readers).step_by(parts) {
             for copy in 0..tail.copies {
-                let shards =
-                    (0..layout.shards).map(Shard).filter(|shard| group(*shard) as usize % readers == reader);
+                let shards = (0..layout.shards).map(Shard).filter(|shard| reader_of(*shard) == reader);
                 let name = format!("{}'s tail {}.{}", run.name_of(origin), reader + 1, copy + 1);
                 let seen = Seen::new(name, origin, shards.collect());
                 let sharers = run.cluster.regions.len() * readers * tail.copies;
@@ -54,6 +56,26 @@ pub fn start_tails(run: &Arc<Run>, gate: &Gate, causes: Option<Causes>) -> Vec<W
         }
     }
     workers
+}
+
+/// The reader of each lane. Lanes go in turn, the hottest first, to the least busy reader of the
+/// least busy part, so that no machine has much more to read than the others.
+fn deal_lanes(run: &Run, readers: usize) -> Vec<usize> {
+    let (layout, parts) = (run.cluster.layout(), usize::from(run.part.count));
+    let weight = |shard: Shard| (1e9 * f64::from(shard.0 + 1).powf(-run.workload.load.zipf)) as u64 + 1;
+    let (mut loads, mut dealt) = (vec![0; readers], Vec::new());
+    for lane in (0..layout.lanes).map(Lane) {
+        let part_load = |reader: usize| loads.iter().skip(reader % parts).step_by(parts).sum::<u64>();
+        // Every reader must get a lane.
+        let is_last_chance =
+            usize::from(layout.lanes - lane.0) <= loads.iter().filter(|load| **load == 0).count();
+        let rank =
+            |reader: &usize| (is_last_chance && loads[*reader] > 0, part_load(*reader), loads[*reader]);
+        let Some(reader) = (0..readers).min_by_key(rank) else { break };
+        loads[reader] += layout.shards_of(lane).map(weight).sum::<u64>();
+        dealt.push(reader);
+    }
+    dealt
 }
 
 impl<'run> Tailer<'run> {

@@ -39,6 +39,10 @@ pub struct Load {
     /// How long a generator sleeps between looks at its schedule.
     #[serde(with = "humantime_serde")]
     pub step: Duration,
+    /// These two override the SDK's defaults.
+    pub batches_in_flight: Option<usize>,
+    #[serde(with = "humantime_serde")]
+    pub linger: Option<Duration>,
 }
 
 /// The rate is multiplied by a factor that moves in a straight line from point to point.
@@ -145,6 +149,8 @@ impl Default for Load {
             connections: 1,
             clients: None,
             threads: None,
+            batches_in_flight: None,
+            linger: None,
             step: Duration::from_micros(200),
         }
     }
