@@ -37,7 +37,7 @@ impl Default for Tuning {
             lane_bytes: 8 << 20,
             client_bytes: 32 << 20,
             reader_bytes: 64 << 20,
-            page_bytes: 512 << 10,
+            page_bytes: 2 << 20,
             patience: Duration::from_millis(1),
         }
     }

@@ -181,7 +181,8 @@ impl Cursor {
         };
         let from = self.last_index().saturating_add(1);
         let seek = Seek { from, after: self.watermark, ..Seek::default() };
-        let max_bytes = (self.limit_bytes / 2).clamp(1, u32::MAX as usize) as u32;
+        let max_bytes =
+            (self.limit_bytes / 2).min(desk.view.tuning.page_bytes).clamp(1, u32::MAX as usize) as u32;
         let (stream, selection) = (self.stream, self.selection.clone());
         desk.read(self.call, |id| Read { id, stream, selection, seek, need, max_bytes });
         self.asking = Some(Asking { need, since: desk.now });

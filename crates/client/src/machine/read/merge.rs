@@ -24,6 +24,9 @@ use crate::machine::Desk;
 /// The merge pauses after this many entries, so that the next pages are asked for in good time.
 const BATCH_ENTRIES: usize = 4096;
 
+/// How many pages a cursor may hold. A hot shard fills several while one hold is open.
+const PAGES_AHEAD: usize = 8;
+
 /// Why a merge will give no more.
 pub enum Stop {
     Finished,
@@ -51,7 +54,7 @@ impl Merge {
     pub fn new(desk: &mut Desk, lanes: &[(Lane, Selection)], start: PerOrigin<Stamp>) -> Self {
         let (here, origins, tuning) = (desk.view.origin, desk.view.origins, &desk.view.tuning);
         let limit_bytes =
-            (tuning.reader_bytes / lanes.len() / usize::from(origins)).min(2 * tuning.page_bytes);
+            (tuning.reader_bytes / lanes.len() / usize::from(origins)).min(PAGES_AHEAD * tuning.page_bytes);
         let streams =
             (0..origins).map(Origin).flat_map(|origin| lanes.iter().map(move |lane| (origin, lane)));
         let cursors = streams.map(|(origin, (lane, selection))| {
