@@ -11,20 +11,22 @@ use super::planner::{Scene, fewest};
 const WEIGH_EVERY: Duration = Duration::from_secs(1);
 
 /// How much of a lane's load figure is its latest second.
-const RESPONSIVENESS: f64 = 0.3;
+const RESPONSIVENESS: f64 = 0.2;
 
 /// Entries a second below which a lane counts as idle.
 const IDLE_LOAD: f64 = 2000.0;
 
-/// A head's work, where a follower's is 1.
-const HEAD_SHARE: f64 = 2.0;
-
 /// A move must lower the busier node's load by this much of the mean, or it is not worth a pause.
 /// Where lanes are many, none weighs so much, and half of an average lane is enough.
-const WORTHWHILE: f64 = 0.06;
-const OVERLOADED: f64 = 1.12;
+const WORTHWHILE: f64 = 0.08;
+const OVERLOADED: f64 = 1.2;
 
 const MOVE_EVERY: Duration = Duration::from_millis(250);
+
+/// A move is itself a load, so none is made for an imbalance younger than this, and a lane that has
+/// been moved is then left alone for a while.
+const PATIENCE: Duration = Duration::from_secs(5);
+const LANE_REST: Duration = Duration::from_secs(10);
 
 /// How many lanes may be copying their history to a new node for the sake of balance.
 const MAX_MOVES: usize = 4;
@@ -34,6 +36,11 @@ pub(super) struct Balance {
     loads: BTreeMap<Lane, (Option<u64>, f64)>,
     weighed: Time,
     move_at: Time,
+    /// Since when some move has been worthwhile.
+    uneven_since: Option<Time>,
+    moved: BTreeMap<Lane, Time>,
+    /// A head's work beyond a follower's, which is 1. It comes from the region's own entries.
+    head_extra: f64,
 }
 
 /// How busy each node is.
@@ -51,8 +58,15 @@ enum Move {
 }
 
 impl Balance {
-    pub fn new(now: Time) -> Self {
-        Self { loads: BTreeMap::new(), weighed: now, move_at: now + 3 * WEIGH_EVERY }
+    pub fn new(now: Time, regions: usize) -> Self {
+        Self {
+            loads: BTreeMap::new(),
+            weighed: now,
+            move_at: now + 3 * WEIGH_EVERY,
+            uneven_since: None,
+            moved: BTreeMap::new(),
+            head_extra: 1.0 / regions as f64,
+        }
     }
 
     pub fn weigh(&mut self, scene: &Scene, map: &Map) {
@@ -61,13 +75,18 @@ impl Balance {
             return;
         }
         self.weighed = scene.host.now;
+        let mut rates = Vec::new();
         for (lane, placement) in lanes(map) {
             let entries =
                 scene.news(lane, placement, placement.head().node).filter(|it| it.whole).map(|it| it.entries);
-            let (before, load) = self.loads.entry(lane).or_default();
-            if let (Some(before), Some(entries)) = (std::mem::replace(before, entries), entries) {
-                *load +=
-                    RESPONSIVENESS * (entries.saturating_sub(before) as f64 / elapsed.as_secs_f64() - *load);
+            let before = std::mem::replace(&mut self.loads.entry(lane).or_default().0, entries);
+            let added = before.zip(entries).map(|(before, entries)| entries.saturating_sub(before));
+            rates.extend(added.map(|added| (lane, added as f64 / elapsed.as_secs_f64())));
+        }
+        // A lull says nothing of where the load will be, and must not undo the moves made for it.
+        if rates.iter().any(|(_, rate)| *rate >= IDLE_LOAD) {
+            for (lane, rate) in rates {
+                self.loads.entry(lane).and_modify(|(_, load)| *load += RESPONSIVENESS * (rate - *load));
             }
         }
     }
@@ -83,7 +102,7 @@ impl Balance {
                 placement.nodes().enumerate().filter(|(_, node)| placement.outgoing != Some(*node))
             {
                 *burdens.entry(node).or_default() +=
-                    self.weight(lane) * if place == 0 { HEAD_SHARE } else { 1.0 };
+                    self.weight(lane) * if place == 0 { 1.0 + self.head_extra } else { 1.0 };
             }
         }
         Burdens(burdens)
@@ -181,13 +200,14 @@ impl Balance {
         if let Some((lane, members)) = finished {
             return map.lanes[usize::from(lane.0)].reform(incarnation, members);
         }
-        let Some(chosen) = self.needed_move(scene, map).or_else(|| self.best_move(scene, map)) else {
+        let Some(chosen) = self.needed_move(scene, map).or_else(|| self.overdue_move(scene, map)) else {
             self.move_at = scene.host.now + MOVE_EVERY;
             return;
         };
         reached!("a lane was moved for balance");
         self.move_at = scene.host.now + MOVE_EVERY;
         let (Move::Head(lane, _) | Move::Replica { lane, .. }) = chosen;
+        self.moved.insert(lane, scene.host.now);
         let placement = &mut map.lanes[usize::from(lane.0)];
         let mut members = placement.roster.members.clone();
         match chosen {
@@ -253,6 +273,12 @@ impl Balance {
         })
     }
 
+    fn overdue_move(&mut self, scene: &Scene, map: &Map) -> Option<Move> {
+        let (best, now) = (self.best_move(scene, map), scene.host.now);
+        self.uneven_since = best.as_ref().map(|_| self.uneven_since.unwrap_or(now));
+        best.filter(|_| self.uneven_since.is_some_and(|since| now - since >= PATIENCE))
+    }
+
     /// The move that does most for an overloaded node, or for an underused one.
     fn best_move(&self, scene: &Scene, map: &Map) -> Option<Move> {
         let burdens = self.burdens(map);
@@ -263,16 +289,17 @@ impl Balance {
         let mut consider = |from: NodeId, to: NodeId, shifted: f64, preference: f64, candidate: Move| {
             let (high, low) = (burdens.of(from), burdens.of(to));
             let gain = preference * (high - (high - shifted).max(low + shifted));
-            if (high > OVERLOADED * mean || low * OVERLOADED * OVERLOADED < mean) && gain > best.0 {
+            if (high > OVERLOADED * mean || low * OVERLOADED < mean) && gain > best.0 {
                 best = (gain, Some(candidate));
             }
         };
-        for (lane, placement) in self.movable(scene, map) {
+        let is_rested = |lane| self.moved.get(&lane).is_none_or(|at| scene.host.now - *at >= LANE_REST);
+        for (lane, placement) in self.movable(scene, map).filter(|(lane, _)| is_rested(*lane)) {
             let (head, weight) = (placement.head().node, self.weight(lane));
             for from in placement.nodes().skip(1) {
                 // Moving a head copies nothing, so it is preferred.
                 if scene.fit.contains(&from) {
-                    consider(head, from, (HEAD_SHARE - 1.0) * weight, 1.5, Move::Head(lane, from));
+                    consider(head, from, self.head_extra * weight, 1.5, Move::Head(lane, from));
                 }
                 let others: Vec<_> =
                     placement.roster.members.iter().copied().filter(|it| it.node != from).collect();

@@ -279,7 +279,7 @@ impl Control {
         };
         let planner = self.planner.get_or_insert_with(|| {
             tracing::info!("leading the controller");
-            Planner::new(host.now)
+            Planner::new(host)
         });
         if consensus.can_propose()
             && self.roll.take_stirred()

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sennit_wire::{Generation, Lane, NodeId, Order, Time};
+use sennit_wire::{Generation, Lane, NodeId, Order, Position, Time};
 
 use super::balance::Balance;
 use super::map::{Map, Member, Placement, Roster, Service};
@@ -31,6 +31,10 @@ const MAX_STRIKES: u32 = 6;
 /// A head that complains twice within this time is itself the likelier fault.
 const SECOND_COMPLAINT: Duration = Duration::from_secs(6);
 
+/// While one node is passed over, a second that lags is more likely a sign of overload, which
+/// replacing it would make worse. It is replaced only if its lane commits nothing for this long.
+const STANDSTILL: Duration = Duration::from_secs(2);
+
 /// How long a silent member keeps its seat in the controller.
 const UNSEAT_AFTER: Duration = Duration::from_secs(2);
 
@@ -41,6 +45,8 @@ pub(super) struct Planner {
     changed: BTreeMap<Lane, Time>,
     /// Each lane's last complaint: by whom, and when.
     complaints: BTreeMap<Lane, (NodeId, Time)>,
+    /// The record at which each lane that is complained of was last seen, and since when.
+    standstills: BTreeMap<Lane, (Position, Time)>,
     /// Until when each node is passed over, and how many times it has been.
     benched: BTreeMap<NodeId, (Time, u32)>,
     balance: Balance,
@@ -91,9 +97,10 @@ impl Scene<'_> {
 }
 
 impl Planner {
-    pub fn new(now: Time) -> Self {
-        let (changed, complaints, benched) = Default::default();
-        Self { began: now, orders: Vec::new(), changed, complaints, benched, balance: Balance::new(now) }
+    pub fn new(host: &Host) -> Self {
+        let (changed, complaints, standstills, benched) = Default::default();
+        let balance = Balance::new(host.now, host.cluster.regions.len());
+        Self { began: host.now, orders: Vec::new(), changed, complaints, standstills, benched, balance }
     }
 
     pub fn order(&mut self, order: Order) {
@@ -260,6 +267,18 @@ impl Planner {
             || blamed.len() == placement.roster.members.len()
             || is_stalled_everywhere
             || placement.nodes().any(has_silent)
+        {
+            return Vec::new();
+        }
+        let tip = news.map(|news| news.tip).unwrap_or_default();
+        let standstill = self.standstills.entry(lane).or_insert((tip, now));
+        if standstill.0 != tip {
+            *standstill = (tip, now);
+        }
+        let is_benched = |node: &NodeId| self.benched.get(node).is_some_and(|(until, _)| now < *until);
+        if now - standstill.1 < STANDSTILL
+            && self.benched.keys().any(is_benched)
+            && !blamed.iter().any(|node| is_benched(node) || scene.is_disk_slow(*node))
         {
             return Vec::new();
         }
