@@ -51,6 +51,13 @@ impl Layout {
         self.lane_of(ascending[(choice % ascending.len() as u64) as usize])
     }
 
+    /// Which of a lane's replicas, counted from the head, is the *gateway* for an origin: the one
+    /// that gets its records first and hands them on. Each origin has its own, to share the sending.
+    pub fn gateway(here: Origin, origin: Origin, replicas: usize) -> usize {
+        let rank = if origin == here { 0 } else { origin.0 + u8::from(origin < here) };
+        usize::from(rank) % replicas.max(1)
+    }
+
     /// The lane that hands out a named writer's incarnations.
     pub fn home(&self, writer_key: u64) -> Lane {
         Lane((writer_key % u64::from(self.lanes)) as u16)

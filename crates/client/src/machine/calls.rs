@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
 use std::time::Duration;
 
-use sennit_wire::{Lane, NodeId, Read, ReadAnswer, ReadId, Refusal, Request, Response, Stamp, Time};
+use sennit_wire::{Lane, Layout, NodeId, Read, ReadAnswer, ReadId, Refusal, Request, Response, Stamp, Time};
 
 use super::view::{Reach, SHORT_WAIT, View};
 
@@ -45,7 +45,7 @@ struct Call {
     sent_to: Option<NodeId>,
     sends: u32,
     due: Time,
-    /// For a read: which replica to try, counted from the head.
+    /// For a read: which replica to try, counted from the gateway.
     turn: usize,
     /// For a read: every serial from this one on has the same seek, so any of their pages will do.
     first_serial: u64,
@@ -69,7 +69,9 @@ impl Call {
             Target::Node(node) => Some(node).filter(connected),
             Target::Replica(lane) => {
                 let replicas = view.replicas(lane);
-                (0..replicas.len()).map(|step| replicas[(self.turn + step) % replicas.len()]).find(connected)
+                let origin = if let Request::Read(read) = request { read.stream.origin } else { view.origin };
+                let first = Layout::gateway(view.origin, origin, replicas.len()) + self.turn;
+                (0..replicas.len()).map(|step| replicas[(first + step) % replicas.len()]).find(connected)
             }
         };
         let Some(node) = self.sent_to else {
@@ -210,7 +212,7 @@ impl Calls {
             if origin == view.origin {
                 view.see_summary(&page.through);
             }
-            // A follower is good for history, but the head is the first to know what is committed.
+            // Any replica is good for history, but the gateway is the first to have what is new.
             if page.at_end {
                 call.turn = 0;
             }

@@ -50,7 +50,7 @@ impl LaneLag {
             lag_ms: if has_dates { written.wall_ms.saturating_sub(copied.wall_ms) } else { 0 },
             entries,
             newest_entry: written.newest_entry,
-            source: copies().next().and_then(|copy| copy.source),
+            source: copies().filter_map(|copy| copy.source).find(|source| *source != to.origin),
         }
     }
 }

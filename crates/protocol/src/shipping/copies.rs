@@ -1,15 +1,17 @@
 //! Keeping a node's copies of remote streams up to date, from whichever source will serve.
 //!
-//! A follower pulls from its head, so each byte crosses to a region once. A head pulls from the
-//! origin, or else from any region that answers.
+//! One replica of a lane, the stream's gateway, pulls from the origin or else from any region that
+//! answers. The others pull from it, so each byte crosses to a region once.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use sennit_storage::{Mark, Space};
-use sennit_wire::{CopyReport, Epoch, Index, Lane, Links, NodeId, Origin, Record, Stamp, Stream, Time};
+use sennit_wire::{
+    CopyReport, Epoch, Index, Lane, Layout, Links, NodeId, Origin, Record, Stamp, Stream, Time,
+};
 
-use super::backfill::{Backfill, gaps};
+use super::backfill::{Backfill, Ration, gaps};
 use super::puller::{Fault, Puller, Source};
 use super::scout::{self, Scout};
 use super::{Status, Subject};
@@ -35,6 +37,7 @@ pub(crate) struct Copies {
     /// What has been stored and is not yet on disk. Local appends queue behind it, so it is capped.
     unsynced: VecDeque<(Mark, u64)>,
     unsynced_bytes: u64,
+    ration: Ration,
 }
 
 struct LaneCopies {
@@ -145,9 +148,12 @@ impl Copies {
         for (lane, LaneCopies { backfill, .. }) in &mut self.lanes {
             if self.unsynced_bytes <= cap / 4
                 && cap > 0
+                && self.ration.has_some()
                 && backfill.puller.as_ref().is_some_and(Puller::is_ready)
             {
-                self.unsynced_bytes += backfill.store_next(host, replicas[usize::from(lane.0)].log());
+                let bytes = backfill.store_next(host, replicas[usize::from(lane.0)].log());
+                self.ration.spend(bytes);
+                self.unsynced_bytes += bytes;
             }
         }
         if self.unsynced_bytes > before {
@@ -171,6 +177,7 @@ impl Copies {
 
     pub fn tick(&mut self, host: &mut Host, replicas: &[Replica]) {
         let map = host.map.clone();
+        self.ration.tick(host.store.given_bytes());
         for (&lane, LaneCopies { copies, backfill, .. }) in &mut self.lanes {
             let replica = &replicas[usize::from(lane.0)];
             // Before it has caught up, a replica does not know what its region has admitted.
@@ -313,19 +320,29 @@ fn is_behind(host: &Host, stream: Stream, puller: &Puller) -> bool {
     lacks_admitted(host, stream) && host.now - puller.advanced >= STALE_AFTER / 4
 }
 
+/// A member that is only there for a move is passed over, so that the move changes no gateway twice.
+fn gateway(host: &Host, stream: Stream, placement: &Placement) -> NodeId {
+    let members = &placement.roster.members;
+    members[Layout::gateway(host.origin, stream.origin, members.len().min(host.tuning.replicas.into()))].node
+}
+
 /// Where a replica pulls from when all is well.
 fn usual_region(host: &Host, stream: Stream, placement: &Placement) -> Origin {
-    if placement.head() == host.me { stream.origin } else { host.origin }
+    if gateway(host, stream, placement) == host.me.node { stream.origin } else { host.origin }
 }
 
 /// Where the stream might be had, the best first.
 fn sources(host: &Host, stream: Stream, placement: &Placement) -> Vec<Source> {
-    let peers = placement.nodes().filter(|node| *node != host.me.node).map(|node| (host.origin, node));
-    let is_head = placement.head() == host.me;
-    // No local read may wait on a remote link, so what is admitted is fetched from local peers.
+    let gateway = gateway(host, stream, placement);
+    let is_gateway = gateway == host.me.node;
     let mut sources: Vec<_> =
-        peers.take(if lacks_admitted(host, stream) { usize::MAX } else { usize::from(!is_head) }).collect();
-    if is_head {
+        placement.nodes().filter(|node| *node != host.me.node).map(|node| (host.origin, node)).collect();
+    sources.sort_by_key(|(_, node)| *node != gateway);
+    // No local read may wait on a remote link, so what is admitted is fetched from local peers.
+    if is_gateway && !lacks_admitted(host, stream) {
+        sources.clear();
+    }
+    if is_gateway {
         let living = || host.remote_origins().filter(|origin| !host.map.retired.contains(origin));
         let mut regions: Vec<_> =
             living().filter(|origin| host.neighbours.is_reachable(host.now, *origin)).collect();

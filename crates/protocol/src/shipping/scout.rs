@@ -1,4 +1,4 @@
-//! Finding a way round a cut. A head whose source has nothing for it asks all the others at once
+//! Finding a way round a cut. A replica whose source has nothing for it asks all the others at once
 //! what they have, because trying them in turn would cost a timeout for each.
 
 use std::time::Duration;
