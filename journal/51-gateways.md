@@ -20,7 +20,7 @@ has a follower as its gateway, chosen by position, and readers ask that follower
 The last row is more even, but a follower learns of a commit only with the next record, which would add up to 20 ms
 to every remote delivery on a quiet lane.
 
-At 3 million a second, the busiest machine now sends 230 MB/s, and the median one 160.
+At 3 million a second, the busiest machine now sends 230 MB/s, and the median one about 160.
 
 **A wrong guess.** We first blamed TCP, since the machines used BBR. Cubic was no better: append p50 was 24.8 ms
 against 24.3.

@@ -120,3 +120,7 @@ What was wrong, how it was found, and how it was fixed.
   checksum, at four bytes a run, and older indexes are rebuilt at start-up.
 - **A node could halt for want of its spare file,** if the log's writer took it just as retention deleted it. Found by
   the same review, and never seen.
+- **Overload fed itself in six ways, and a planned move stalled appends for a second.** Found on 48 machines:
+  see [its own entry](52-overload-must-not-feed-itself.md).
+- **The benchmark reported a lost entry that was not lost.** With `--start-at`, a part sent the append that was due at
+  zero as soon as it was ready, before another machine's tail had opened. The trace showed it delivered before the start.

@@ -319,6 +319,10 @@ impl Server {
         self.follow_map();
         self.copies.advance(&mut self.host, &self.replicas);
         for (lane, replica) in (0..).map(Lane).zip(&mut self.replicas) {
+            // A client that heard of the new generation elsewhere has already sent again, to no avail.
+            if replica.take_deposed() {
+                self.clients.iter().for_each(|client| self.host.respond(*client, Response::Retry { lane }));
+            }
             let was_active = replica.is_active(&self.host);
             replica.advance(&mut self.host, self.copies.closed(lane).unwrap_or(&Links::default()));
             if !was_active && replica.is_active(&self.host) {

@@ -68,6 +68,11 @@ struct Peer {
     /// What it had synced at the last tick, and how long it may stay there before a nudge.
     stood_at: Index,
     nudge_at: Time,
+    /// Where its log was last known to end, and how many nudges have gone unanswered since.
+    ended_at: Index,
+    nudges: u32,
+    /// Until then, its last transfer may still be on its way.
+    transfer_at: Time,
     copied: Links,
     /// When its copies last advanced, or were last level with the head's.
     copied_at: Time,
@@ -80,6 +85,9 @@ impl Pipeline {
             synced: Synced::default(),
             stood_at: 0,
             nudge_at: host.now + NUDGE_AFTER,
+            ended_at: Index::MAX,
+            nudges: 0,
+            transfer_at: host.now,
             copied: Links::default(),
             copied_at: host.now,
         };
@@ -169,8 +177,17 @@ impl Pipeline {
 
     /// Sends a follower whatever it lacks, whether it has just joined or has lost a message.
     pub fn catch_up(&mut self, host: &mut Host, log: &Log, node: NodeId, theirs: &Sealed) {
-        if self.peer(node).is_some() {
-            log.send_transfer(host, node, self.generation, theirs);
+        let generation = self.generation;
+        let Some(peer) = self.peer(node) else { return };
+        peer.nudges = peer.nudges.saturating_sub(1);
+        if theirs.last.generation == generation && theirs.last.index > peer.ended_at {
+            // It has got further, so it was only slow. This has it repeat what it has synced.
+            peer.ended_at = theirs.last.index;
+            let replicate = Replicate { record: None, committed: 0, barrier: 0 };
+            self.tell(host, node, Kind::Replicate(replicate));
+        } else if host.now >= peer.transfer_at {
+            peer.transfer_at = host.now + log.send_transfer(host, node, generation, theirs);
+            (peer.ended_at, peer.nudges) = (Index::MAX, 0);
         }
     }
 
@@ -250,8 +267,12 @@ impl Pipeline {
                 || peer.stood_at >= newest
             {
                 peer.nudge_at = host.now + NUDGE_AFTER;
-            } else if host.now >= peer.nudge_at {
+            } else if host.now >= peer.nudge_at.max(peer.transfer_at) {
                 reached!("a head nudged a follower that stood still");
+                if peer.nudges == 0 {
+                    peer.ended_at = peer.synced.index;
+                }
+                peer.nudges += 1;
                 peer.nudge_at = host.now + 3 * NUDGE_AFTER;
                 self.tell(host, self.followers[place].node, Kind::Seal);
             }

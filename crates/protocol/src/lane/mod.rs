@@ -89,12 +89,14 @@ pub(crate) struct Replica {
     role: Role,
     /// It has seen its generation commit, and has been a member ever since.
     caught_up: bool,
+    /// It has stopped being the head, and has dropped requests that clients are waiting on.
+    deposed: bool,
 }
 
 impl Replica {
     pub fn new(lane: Lane, recovered: Option<RecoveredLane>, host: &Host) -> Result<Self, OpenError> {
         let log = Log::recover(lane, recovered, host).map_err(|_| OpenError::State(lane))?;
-        Ok(Self { log, generation: Generation(0), role: Role::Idle, caught_up: false })
+        Ok(Self { log, generation: Generation(0), role: Role::Idle, caught_up: false, deposed: false })
     }
 
     pub fn log(&self) -> &Log {
@@ -103,6 +105,10 @@ impl Replica {
 
     pub fn serves_reads(&self) -> bool {
         self.caught_up
+    }
+
+    pub fn take_deposed(&mut self) -> bool {
+        std::mem::take(&mut self.deposed)
     }
 
     pub fn as_head(&self) -> Option<&Head> {
@@ -136,6 +142,7 @@ impl Replica {
         if generation > self.generation {
             if matches!(self.role, Role::Head(_)) {
                 reached!("a head was deposed");
+                self.deposed = true;
             }
             (self.generation, self.role) = (generation, Role::Idle);
         }
@@ -151,7 +158,7 @@ impl Replica {
         let log = &mut self.log;
         match (kind, &mut self.role) {
             (Kind::Seal, _) => log.tell(host, from, generation, Kind::Sealed(log.sealed(host))),
-            (Kind::Fetch(theirs), _) => log.send_transfer(host, from, generation, &theirs),
+            (Kind::Fetch(theirs), _) => _ = log.send_transfer(host, from, generation, &theirs),
             (Kind::Sealed(theirs), Role::Recovering(recovery)) => recovery.hear(host, from, theirs),
             (Kind::Sealed(theirs), Role::Head(head)) => head.catch_up(host, log, from, &theirs),
             (Kind::Transfer(transfer), Role::Recovering(_)) => log.accept(host, *transfer),

@@ -1,0 +1,85 @@
+//! What keeps a busy region from making more work for itself.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use sennit_sim::{Fate, Party, Shape, World};
+use sennit_wire::{Lane, Order, Origin};
+
+const EAST: Origin = Origin(0);
+
+fn healthy(shape: Shape) -> World {
+    let mut world = World::new(shape, 1);
+    world.await_health();
+    world
+}
+
+#[test]
+fn each_other_region_enters_a_lane_by_a_follower_of_its_own() {
+    let mut world = healthy(Shape::of(&[3, 3, 3], 1, 1));
+    let (local, replicas) = (world.nodes_of(EAST), world.replicas(EAST, Lane(0)));
+    let entrances = Rc::new(RefCell::new(Vec::new()));
+    let noted = entrances.clone();
+    world.filter(move |envelope| {
+        if let (Party::Node(from), Party::Node(to)) = (envelope.from, envelope.to)
+            && !local.contains(&from)
+            && local.contains(&to)
+            && envelope.mentions("Records { subject: Subject { stream: Stream { lane: Lane(0)")
+        {
+            noted.borrow_mut().push(to);
+        }
+        Fate::Deliver
+    });
+    for origin in [1, 2].map(Origin) {
+        let session = world.new_session(origin);
+        world.append(session, &[0]);
+    }
+    world.run_for(Duration::from_secs(1));
+
+    let mut entrances = entrances.take();
+    entrances.sort_by_key(|node| replicas.iter().position(|replica| replica == node));
+    entrances.dedup();
+    assert_eq!(entrances, replicas[1..]);
+    world.finish();
+}
+
+#[test]
+fn a_busy_follower_that_is_only_slow_is_sent_nothing_twice() {
+    let mut world = healthy(Shape::of(&[3], 1, 1));
+    let (session, follower) = (world.new_session(EAST), world.replicas(EAST, Lane(0))[1]);
+    world.filter(move |envelope| {
+        assert!(!envelope.mentions("Transfer") || envelope.mentions("tail: []"));
+        let is_slowed = envelope.to == Party::Node(follower) && envelope.mentions("Replica(");
+        if is_slowed { Fate::Delay(Duration::from_millis(250)) } else { Fate::Deliver }
+    });
+    for _ in 0..100 {
+        world.append(session, &[0]);
+        world.run_for(Duration::from_millis(20));
+    }
+    world.run_for(Duration::from_secs(1));
+    world.finish();
+}
+
+#[test]
+fn a_client_that_hears_of_a_move_before_the_head_does_waits_for_no_timeout() {
+    let mut world = healthy(Shape::of(&[4], 4, 4));
+    let leader = world.leader(EAST).unwrap();
+    let mut lanes = (0..4).map(|lane| (lane, world.replicas(EAST, Lane(lane))));
+    let (lane, replicas) =
+        lanes.find(|(_, replicas)| replicas[0] != leader && replicas[1] != leader).unwrap();
+    let (session, head) = (world.new_session(EAST), replicas[0]);
+    world.filter(move |envelope| {
+        let is_late = envelope.to == Party::Node(head) && envelope.mentions("Control(");
+        if is_late { Fate::Delay(Duration::from_millis(20)) } else { Fate::Deliver }
+    });
+    let began = world.now();
+    while world.replicas(EAST, Lane(lane)).contains(&replicas[1]) {
+        world.order(EAST, Order::Drain(replicas[1]));
+        let (append, sent) = (world.append(session, &[lane.into()]), world.now());
+        world.await_append(append).unwrap();
+        assert!(world.now() - sent < Duration::from_millis(100), "it waited {:?}", world.now() - sent);
+        assert!(world.now() - began < Duration::from_secs(30), "the lane was never moved");
+    }
+    world.finish();
+}
