@@ -5,9 +5,11 @@
 //!    ├───────────── Propose ────────────────────▶ commits a slot
 //!    ◀───────────── Proposed(slot) ───────────────┤
 //!  commits the entry, above every slot
-//!    ├───────────── Commit(slot, entry) ────────▶ commits the entry, closes the slot
+//!    ├───────────── Commit(slot, entry) ────────▶ lifts its clock
+//!    ◀───────────── Lifted ───────────────────────┤
+//!  answers the client                           commits the entry, closes the slot
 //!    ◀───────────── Finished ─────────────────────┤
-//!  answers the client
+//!  forgets the decision
 //! ```
 //!
 //! The decider's log alone says what happened. Any step may be lost or repeated, and one that names
@@ -105,6 +107,10 @@ pub(crate) enum ToDecider {
     Alive,
     /// In place of a slot, from a lane that has no room for the entry.
     DiskFull {
+        attempt: Attempt,
+    },
+    /// Whatever the lane stamps on the slot's shards from now on comes after the entry.
+    Lifted {
         attempt: Attempt,
     },
 }
