@@ -44,26 +44,15 @@ struct Undecided {
 #[derive(Debug)]
 struct Unfinished {
     stamp: Stamp,
-    /// The lanes that have yet to commit the entry, which keep the decision alive.
     awaited: SmallVec<[Lane; 2]>,
-    /// The lanes that have yet to lift their clocks, which keep the callers waiting.
-    unlifted: SmallVec<[Lane; 2]>,
     callers: SmallVec<[Caller; 1]>,
     repeat: Repeat,
 }
 
 impl Unfinished {
     fn new(decision: &Decision, now: Time) -> Self {
-        let awaited: SmallVec<_> = decision.slots.iter().map(|(lane, _)| *lane).collect();
-        let (unlifted, callers) = (awaited.clone(), SmallVec::new());
-        Self { stamp: decision.entry.stamp, awaited, unlifted, callers, repeat: Repeat::new(now) }
-    }
-
-    fn hear_lifted(&mut self, host: &mut Host, from: Lane) {
-        self.unlifted.retain(|lane| *lane != from);
-        if self.unlifted.is_empty() {
-            self.callers.drain(..).for_each(|caller| caller.respond(host, Receipt::Stamped(self.stamp)));
-        }
+        let awaited = decision.slots.iter().map(|(lane, _)| *lane).collect();
+        Self { stamp: decision.entry.stamp, awaited, callers: SmallVec::new(), repeat: Repeat::new(now) }
     }
 }
 
@@ -143,11 +132,6 @@ impl Decider {
                 }
             },
             ToDecider::Finished { attempt } => self.hear_finished(host, pen, from, attempt),
-            ToDecider::Lifted { attempt } => {
-                if let Some(unfinished) = self.unfinished.get_mut(&attempt) {
-                    unfinished.hear_lifted(host, from);
-                }
-            }
             ToDecider::Alive => {}
             ToDecider::DiskFull { attempt } => self.refuse_for_space(host, pen, post, attempt),
         }
@@ -236,14 +220,14 @@ impl Decider {
         pen.reply(Reply::Announce(attempt));
     }
 
-    /// Answers a retry, though not before every participant has lifted its clock.
+    /// Answers a retry, though not before the entry is in all of its shards.
     pub fn repeat(&mut self, pen: &mut Pen, caller: Caller, receipt: Receipt) {
         match self.unfinished.values_mut().find(|unfinished| receipt == Receipt::Stamped(unfinished.stamp)) {
-            Some(Unfinished { callers, unlifted, .. }) if !unlifted.is_empty() => {
+            Some(Unfinished { callers, .. }) => {
                 callers.truncate(MAX_CALLERS - 1);
                 callers.insert(0, caller);
             }
-            _ => pen.reply(caller.reply(receipt)),
+            None => pen.reply(caller.reply(receipt)),
         }
     }
 
@@ -264,8 +248,11 @@ impl Decider {
     fn hear_finished(&mut self, host: &mut Host, pen: &mut Pen, from: Lane, attempt: Attempt) {
         let Some(unfinished) = self.unfinished.get_mut(&attempt) else { return };
         unfinished.awaited.retain(|lane| *lane != from);
-        unfinished.hear_lifted(host, from);
         if unfinished.awaited.is_empty() {
+            unfinished
+                .callers
+                .iter()
+                .for_each(|caller| caller.respond(host, Receipt::Stamped(unfinished.stamp)));
             self.unfinished.remove(&attempt);
             self.bytes -= pen.state.decisions[&attempt].entry.data.len();
             pen.change(host, Change::Finish(attempt));

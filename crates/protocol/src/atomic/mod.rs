@@ -5,11 +5,9 @@
 //!    ├───────────── Propose ────────────────────▶ commits a slot
 //!    ◀───────────── Proposed(slot) ───────────────┤
 //!  commits the entry, above every slot
-//!    ├───────────── Commit(slot, entry) ────────▶ lifts its clock
-//!    ◀───────────── Lifted ───────────────────────┤
-//!  answers the client                           commits the entry, closes the slot
+//!    ├───────────── Commit(slot, entry) ────────▶ commits the entry, closes the slot
 //!    ◀───────────── Finished ─────────────────────┤
-//!  forgets the decision
+//!  answers the client
 //! ```
 //!
 //! The decider's log alone says what happened. Any step may be lost or repeated, and one that names
@@ -107,10 +105,6 @@ pub(crate) enum ToDecider {
     Alive,
     /// In place of a slot, from a lane that has no room for the entry.
     DiskFull {
-        attempt: Attempt,
-    },
-    /// Whatever the lane stamps on the slot's shards from now on comes after the entry.
-    Lifted {
         attempt: Attempt,
     },
 }

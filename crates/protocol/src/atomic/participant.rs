@@ -1,7 +1,7 @@
 //! A lane's part in atomic appends that another lane decides.
 
 use rustc_hash::FxHashMap;
-use sennit_wire::{Lane, Shard, SlotReport, Stamp};
+use sennit_wire::{Lane, SlotReport, Stamp};
 
 use super::{Attempt, Post, Repeat, Slot, Step, ToDecider, ToParticipant};
 use crate::head::{Pen, Reply};
@@ -12,9 +12,6 @@ use crate::lane::{Change, Log};
 #[derive(Debug)]
 pub(crate) struct Participant {
     waits: FxHashMap<(Lane, Attempt), Repeat>,
-    /// The open slots that earlier heads made. Their entries may have been acknowledged, at stamps
-    /// that this head has yet to hear.
-    inherited: FxHashMap<(Lane, Attempt), Slot>,
 }
 
 impl Participant {
@@ -23,27 +20,11 @@ impl Participant {
             reached!("a new head inherited slots");
         }
         let overdue = Repeat::hurried(host.now);
-        let waits = pen.state.slots.keys().map(|key| (*key, overdue)).collect();
-        Self { waits, inherited: pen.state.slots.iter().map(|(key, slot)| (*key, slot.clone())).collect() }
+        Self { waits: pen.state.slots.keys().map(|key| (*key, overdue)).collect() }
     }
 
-    /// Whether nothing may be stamped on one of these shards until an inherited slot is resolved.
-    pub fn bars(&self, mut shards: impl Iterator<Item = Shard>) -> bool {
-        !self.inherited.is_empty()
-            && shards.any(|shard| self.inherited.values().any(|slot| slot.shards.contains(&shard)))
-    }
-
-    pub fn handle(
-        &mut self,
-        host: &Host,
-        pen: &mut Pen,
-        post: &mut Post,
-        decider: Lane,
-        step: ToParticipant,
-    ) {
+    pub fn handle(&mut self, host: &Host, pen: &mut Pen, decider: Lane, step: ToParticipant) {
         let answer = match step {
-            // The decider will repeat it.
-            ToParticipant::Propose { shards, .. } if self.bars(shards.iter().copied()) => return,
             ToParticipant::Propose { attempt, shards } => {
                 let slot =
                     pen.state.slots.get(&(decider, attempt)).map(|slot| slot.stamp).unwrap_or_else(|| {
@@ -59,9 +40,6 @@ impl Participant {
             ToParticipant::Commit { attempt, slot, entry } => {
                 if self.close(host, pen, decider, attempt, slot) {
                     pen.write_atomic(host, entry.stamp, &entry.shards, slot, &entry.data);
-                    // This needs no record, and is true even of a deposed head: every head after one
-                    // that had the slot inherits either the slot or the entry.
-                    post.add(decider, Step::ToDecider(ToDecider::Lifted { attempt }));
                 }
                 ToDecider::Finished { attempt }
             }
@@ -83,7 +61,6 @@ impl Participant {
         if open {
             pen.change(host, Change::CloseSlot { decider, attempt });
             self.waits.remove(&(decider, attempt));
-            self.inherited.remove(&(decider, attempt));
         }
         open
     }

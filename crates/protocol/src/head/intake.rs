@@ -141,7 +141,6 @@ impl Head {
         }
         match (self.vet(host, &submission), &append.body) {
             (Err(refusal), _) => submission.refuse(host, &mut self.pen, refusal),
-            (Ok(_), body) if self.is_barred(body) => return Err((Need::News, submission)),
             (Ok(count), Body::Batch(batch)) => self.write_batch(host, &submission, count, batch),
             (Ok(_), Body::Atomic { shards, .. }) if self.decider.suspects_any(host, shards) => {
                 return Err((Need::News, submission));
@@ -155,15 +154,6 @@ impl Head {
         }
         self.pen.seal_if_full(host);
         Ok(())
-    }
-
-    fn is_barred(&self, body: &Body) -> bool {
-        match body {
-            Body::Batch(batch) => {
-                self.participant.bars(batch_entries(batch).flatten().map(|(shard, _)| shard))
-            }
-            Body::Atomic { shards, .. } => self.participant.bars(shards.iter().copied()),
-        }
     }
 
     /// Returns how many entries the append has.

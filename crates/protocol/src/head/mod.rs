@@ -201,7 +201,7 @@ impl Head {
             Step::ToParticipant(ToParticipant::Propose { attempt, .. }) if pipeline.is_disk_full(host) => {
                 post.add(from, Step::ToDecider(ToDecider::DiskFull { attempt }))
             }
-            Step::ToParticipant(step) => participant.handle(host, pen, post, from, step),
+            Step::ToParticipant(step) => participant.handle(host, pen, from, step),
             Step::ToDecider(step) => {
                 if let ToDecider::Proposed { attempt, .. } = step
                     && pipeline.is_disk_full(host)
