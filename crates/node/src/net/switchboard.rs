@@ -1,11 +1,7 @@
-//! Which network thread serves which connection, and how work reaches it.
+//! Which desk serves which connection, and how work reaches it.
 //!
-//! With one thread, the engine serves its own sockets and nothing on an append's path wakes another
-//! thread. A second takes over sending records, which is the dearest work and waits for no round.
-//! Any more share the clients.
-//!
-//! Heartbeats have a thread to themselves, and so does catching up, so neither a busy client nor a
-//! backlog can make a node look dead, and a backlog cannot delay an append.
+//! A desk is a task that frames messages and hands them to its connections' tasks. All of these, and
+//! the engine, share one work-stealing runtime.
 
 use std::ops::Range;
 
@@ -42,14 +38,6 @@ pub struct Arrival<Caller> {
     pub seat: OwnedSemaphorePermit,
 }
 
-/// A network thread, before it is started. The engine lives on the first.
-pub struct Desk {
-    pub name: String,
-    /// Whether it lets its sockets gather for a round.
-    pub is_paced: bool,
-    pub errands: Errands,
-}
-
 /// Each field but the first is a place, or some places, in `threads`.
 pub struct Switchboard {
     threads: Vec<mpsc::Sender<Vec<Errand>>>,
@@ -62,19 +50,19 @@ pub struct Switchboard {
 const ENGINE: usize = 0;
 
 impl Switchboard {
-    pub fn new(count: usize) -> (Self, Vec<Desk>) {
+    pub fn new(count: usize) -> (Self, Vec<Errands>) {
         let (mut threads, mut desks) = (Vec::new(), Vec::new());
-        let mut add = |name: &str, is_paced| {
+        let mut add = || {
             let (line, errands) = mpsc::channel(QUEUED_ROUNDS);
             threads.push(line);
-            desks.push(Desk { name: name.into(), is_paced, errands });
+            desks.push(errands);
             threads.len() - 1
         };
-        add("engine", true);
-        let sender = if count > 1 { add("sender", false) } else { ENGINE };
-        (2..count).for_each(|_| _ = add("clients", true));
+        add();
+        let sender = if count > 1 { add() } else { ENGINE };
+        (2..count).for_each(|_| _ = add());
         let clients = if count > 2 { 2..count } else { ENGINE..ENGINE + 1 };
-        let (bulk, control) = (add("bulk", true), add("control", false));
+        let (bulk, control) = (add(), add());
         (Self { threads, sender, clients, bulk, control }, desks)
     }
 
