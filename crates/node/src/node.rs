@@ -18,7 +18,7 @@ use tracing::{info, warn};
 use crate::config::Settings;
 use crate::engine::{self, Engine, disks::Disks};
 use crate::host::Host;
-use crate::net::switchboard::Switchboard;
+use crate::net::switchboard::{Desk, Switchboard};
 use crate::net::{door, worker};
 use crate::pace::Pace;
 use crate::peer::directory::Directory;
@@ -66,8 +66,7 @@ impl Node {
                 .map_err(|cause| NodeError::Data { path, cause: Box::new(cause) })?;
         let (listener, http_listener) = (listen(address)?, http_address.map(listen).transpose()?);
 
-        let threads = config.threads.unwrap_or_else(usual_threads);
-        let (switchboard, desks) = Switchboard::new(threads);
+        let (switchboard, desks) = Switchboard::new(config.threads.unwrap_or_else(usual_threads));
         let protocol = Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning };
         let host = Arc::new(Host {
             directory: Directory::new(&cluster, config.dial),
@@ -93,27 +92,20 @@ impl Node {
             let disk = disk.clone();
             node.spawn(name, move |host| jobs.run(&*disk, &host.inbox))?;
         }
-        node.spawn("runtime", move |host| {
-            let (mut builder, paced) = (Builder::new_multi_thread(), host.clone());
-            builder.on_thread_unpark(Pace::begin_round).on_thread_park(move || paced.pace.finish_round());
-            let runtime = builder
-                .worker_threads(threads)
-                .thread_name("worker")
-                .max_blocking_threads(4)
-                .enable_all()
-                .build();
-            let runtime = runtime.expect("a starting node has files to spare for a runtime");
-            let engine = Engine::new(host.clone(), protocol, store, recovered, disks);
-            runtime.spawn(async move { end.send(engine.run().await).ok() });
-            for errands in desks {
-                runtime.spawn(worker::serve(host.clone(), errands));
-            }
-            runtime.block_on(host.stopped());
-        })?;
+        let mut engine = Some(move |host| async move {
+            end.send(Engine::new(host, protocol, store, recovered, disks).run().await).ok();
+        });
+        for Desk { name, is_paced, errands } in desks {
+            let engine = engine.take();
+            node.spawn_async(name, is_paced, |host| async move {
+                engine.map(|engine| tokio::task::spawn_local(engine(host.clone())));
+                worker::serve(host, errands).await;
+            })?;
+        }
         let max_clients = config.max_clients.unwrap_or_else(process::room_for_clients);
-        node.spawn_async("door", move |host| door::serve(host, listener, max_clients))?;
+        node.spawn_async("door", false, move |host| door::serve(host, listener, max_clients))?;
         if let Some(listener) = http_listener {
-            node.spawn_async("http", move |host| http::serve(host, listener))?;
+            node.spawn_async("http", false, move |host| http::serve(host, listener))?;
         }
         Ok(node)
     }
@@ -152,14 +144,18 @@ impl Node {
         Ok(())
     }
 
-    /// Gives work that is on no append's path a thread and a runtime of its own.
+    /// Each thread has a runtime of its own, since workers that steal spend their time waking one another.
     fn spawn_async<F: Future<Output = ()> + 'static>(
         &mut self,
         name: impl Into<String>,
+        is_paced: bool,
         serve: impl FnOnce(Arc<Host>) -> F + Send + 'static,
     ) -> Result<(), NodeError> {
         self.spawn(name, move |host| {
-            let mut builder = Builder::new_current_thread();
+            let (mut builder, paced) = (Builder::new_current_thread(), host.clone());
+            if is_paced {
+                builder.on_thread_unpark(Pace::begin_round).on_thread_park(move || paced.pace.finish_round());
+            }
             let runtime = builder.enable_all().max_blocking_threads(4).build_local(LocalOptions::default());
             let runtime = runtime.expect("a starting node has files to spare for a runtime");
             runtime.spawn_local(serve(host.clone()));

@@ -1,5 +1,7 @@
 //! The one task that decides. Each round it takes a burst of inputs, advances the server once, and
 //! hands every thread all of its share of the outputs at once.
+//!
+//! It lives on the first network thread, so that most messages reach it without a wake-up.
 
 pub mod disks;
 pub mod inbox;
@@ -41,8 +43,6 @@ impl Engine {
             if let Some(ending) = self.send_outputs().await {
                 return ending;
             }
-            // The task that was woken last waits for this very thread, and must not wait for more rounds.
-            tokio::task::yield_now().await;
             self.host.pace.set(self.server.pace());
             let wake_at = (self.started + (self.server.wake_at() - Time::default())).into();
             if alarm.deadline() != wake_at || alarm.is_elapsed() {

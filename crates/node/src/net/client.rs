@@ -1,19 +1,17 @@
 //! Clients' connections: requests in, responses out, and a bound on each.
 
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use sennit_protocol::{ConnectionId, Input};
 use sennit_wire::{MAX_BATCH_BYTES, Malformed, Request, Response, Wire};
-use tokio::task::yield_now;
+use tokio::task::{spawn_local, yield_now};
 use tokio::time::timeout;
 use tracing::{debug, warn};
 
@@ -51,10 +49,10 @@ const STUCK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The clients of one network thread.
 pub struct Clients {
-    worker: Arc<Worker>,
-    open: Mutex<FxHashMap<ConnectionId, Arc<Client>>>,
+    worker: Rc<Worker>,
+    open: RefCell<FxHashMap<ConnectionId, Rc<Client>>>,
     /// What may yet be queued before the unsent bytes must be added up again.
-    headroom_bytes: AtomicUsize,
+    headroom_bytes: Cell<usize>,
 }
 
 struct Client {
@@ -62,45 +60,42 @@ struct Client {
     pass: Pass,
     outbox: Outbox,
     allowance: Allowance,
-    stopwatches: Mutex<Stopwatches>,
+    stopwatches: RefCell<Stopwatches>,
 }
 
 impl Clients {
-    pub fn new(worker: Arc<Worker>) -> Arc<Self> {
-        Arc::new(Self {
-            worker,
-            open: Mutex::default(),
-            headroom_bytes: AtomicUsize::new(THREAD_UNSENT_BYTES),
-        })
+    pub fn new(worker: Rc<Worker>) -> Rc<Self> {
+        Rc::new(Self { worker, open: RefCell::default(), headroom_bytes: Cell::new(THREAD_UNSENT_BYTES) })
     }
 
-    pub fn serve(self: &Arc<Self>, id: ConnectionId, arrival: Arrival<Pass>) {
+    pub fn serve(self: &Rc<Self>, id: ConnectionId, arrival: Arrival<Pass>) {
         let Arrival { mut socket, caller: pass, seat } = arrival;
         // The token may have been revoked since the door saw it.
         if !self.worker.host.tokens.honours(&pass.fingerprint) || socket.move_here().is_err() {
             return;
         }
-        let (allowance, stopwatches) = (Allowance::new(WAITING_BYTES), Mutex::default());
-        let client = Arc::new(Client { id, pass, outbox: Outbox::default(), allowance, stopwatches });
-        self.open.lock().insert(id, client.clone());
+        let (allowance, stopwatches) = (Allowance::new(WAITING_BYTES), RefCell::default());
+        let client = Rc::new(Client { id, pass, outbox: Outbox::default(), allowance, stopwatches });
+        self.open.borrow_mut().insert(id, client.clone());
         let clients = self.clone();
-        tokio::spawn(async move {
+        spawn_local(async move {
             clients.converse(&client, Connection::new(socket)).await;
             drop(seat);
         });
     }
 
     pub fn respond(&self, to: ConnectionId, mut response: Response) {
-        let Some(client) = self.open.lock().get(&to).cloned() else { return };
+        let open = self.open.borrow();
+        let Some(client) = open.get(&to) else { return };
         if let Response::Report { report, .. } = &mut response {
             process::describe(report);
         }
-        client.stopwatches.lock().stop(&response, &self.worker.host.metrics);
-        self.queue(&client, &response);
+        client.stopwatches.borrow_mut().stop(&response, &self.worker.host.metrics);
+        self.queue(client, &response);
     }
 
     pub fn check_passes(&self) {
-        for client in self.open.lock().values() {
+        for client in self.open.borrow().values() {
             if !self.worker.host.tokens.honours(&client.pass.fingerprint) {
                 client.outbox.close("its token was revoked");
             }
@@ -108,24 +103,22 @@ impl Clients {
     }
 
     fn queue(&self, client: &Client, response: &Response) {
-        let frame = self.worker.frame(response);
-        let bytes = frame.iter().map(Bytes::len).sum();
-        client.outbox.push(frame);
-        if self.headroom_bytes.fetch_update(Relaxed, Relaxed, |room| room.checked_sub(bytes)).is_err() {
-            self.headroom_bytes.store(self.shed_slowest(), Relaxed);
-        }
+        let before = client.outbox.bytes();
+        client.outbox.push(self.worker.frame(response));
+        let headroom = self.headroom_bytes.get().checked_sub(client.outbox.bytes() - before);
+        self.headroom_bytes.set(headroom.unwrap_or_else(|| self.shed_slowest()));
     }
 
     /// Closes clients until the thread is well within its bound, and returns the room that is left.
     fn shed_slowest(&self) -> usize {
-        let open = self.open.lock();
+        let open = self.open.borrow();
         let outboxes = || open.values().map(|client| &client.outbox);
         let mut unsent: usize = outboxes().map(Outbox::bytes).sum();
         while unsent > THREAD_UNSENT_BYTES / 8 * 7
             && let Some(slowest) = outboxes().max_by_key(|outbox| outbox.bytes())
         {
+            unsent -= slowest.bytes();
             slowest.close("it is too far behind in taking its responses");
-            unsent = outboxes().map(Outbox::bytes).sum();
         }
         THREAD_UNSENT_BYTES - unsent
     }
@@ -146,7 +139,7 @@ impl Clients {
         }
         drop(connection);
         metrics.clients.dec();
-        self.open.lock().remove(&client.id);
+        self.open.borrow_mut().remove(&client.id);
         self.deliver(client, vec![Input::Disconnected(client.id)], 0).await;
     }
 
@@ -184,7 +177,7 @@ impl Clients {
             self.queue(client, &refusal);
             return Ok(None);
         }
-        client.stopwatches.lock().start(&request);
+        client.stopwatches.borrow_mut().start(&request);
         Ok(Some(Input::Request { from: client.id, principal: client.pass.principal(), request }))
     }
 

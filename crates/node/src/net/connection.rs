@@ -1,12 +1,12 @@
 //! A socket that one task reads and writes at the same time, and the ways in which that can end.
 
+use std::cell::{RefCell, RefMut};
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use parking_lot::{Mutex, MutexGuard};
 use sennit_wire::frame::{Framer, PREFIX_BYTES, Prefix};
 use sennit_wire::{MAX_HELLO_BYTES, Malformed, Rejection, Wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
@@ -47,15 +47,15 @@ impl From<Elapsed> for Broken {
     }
 }
 
-pub struct Connection(Mutex<Socket>);
+pub struct Connection(RefCell<Socket>);
 
 impl Connection {
     pub fn new(socket: Socket) -> Self {
-        Self(Mutex::new(socket))
+        Self(RefCell::new(socket))
     }
 
-    pub fn socket(&self) -> MutexGuard<'_, Socket> {
-        self.0.lock()
+    pub fn socket(&self) -> RefMut<'_, Socket> {
+        self.0.borrow_mut()
     }
 
     pub fn into_socket(self) -> Socket {

@@ -1,18 +1,13 @@
 //! The frames that wait for one connection. All that has gathered goes in one vectored write.
-//!
-//! The writer takes the frames over before it writes, so no one who pushes waits for a system call.
 
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io::IoSlice;
 use std::pin::Pin;
-use std::sync::OnceLock;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, Bytes};
-use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::io::AsyncWrite;
 
@@ -27,47 +22,33 @@ const IDLE_CHUNKS: usize = 64;
 
 #[derive(Default)]
 pub struct Outbox {
-    pushed: Mutex<Pushed>,
-    /// Only the connection's task locks this.
-    taken: Mutex<Taken>,
-    bytes: AtomicUsize,
-    closed: OnceLock<&'static str>,
-}
-
-#[derive(Default)]
-struct Pushed {
-    chunks: VecDeque<Bytes>,
-    writer: Option<Waker>,
-}
-
-#[derive(Default)]
-struct Taken {
-    chunks: VecDeque<Bytes>,
+    chunks: RefCell<VecDeque<Bytes>>,
+    bytes: Cell<usize>,
     /// What TLS has taken but may still hold. It counts as waiting until it has been flushed.
-    unflushed_bytes: usize,
+    unflushed_bytes: Cell<usize>,
+    writer: Cell<Option<Waker>>,
+    closed: Cell<Option<&'static str>>,
 }
 
 impl Outbox {
     pub fn bytes(&self) -> usize {
-        if self.is_open() { self.bytes.load(Relaxed) } else { 0 }
+        self.bytes.get()
     }
 
     pub fn push(&self, chunks: impl IntoIterator<Item = Bytes>) {
         if self.is_open() {
-            let (mut pushed, mut bytes) = (self.pushed.lock(), 0);
-            pushed.chunks.extend(chunks.into_iter().inspect(|chunk| bytes += chunk.len()));
-            self.bytes.fetch_add(bytes, Relaxed);
-            let writer = pushed.writer.take();
-            drop(pushed);
-            writer.into_iter().for_each(Waker::wake);
+            let count = |chunk: &Bytes| self.bytes.set(self.bytes() + chunk.len());
+            self.chunks.borrow_mut().extend(chunks.into_iter().inspect(count));
+            self.wake_writer();
         }
     }
 
     /// Drops what is waiting, and makes the connection's task end for this reason.
     pub fn close(&self, reason: &'static str) {
-        self.closed.get_or_init(|| reason);
-        let pushed = std::mem::take(&mut *self.pushed.lock());
-        pushed.writer.into_iter().for_each(Waker::wake);
+        self.closed.set(Some(reason));
+        self.chunks.take();
+        self.bytes.set(0);
+        self.wake_writer();
     }
 
     pub fn is_open(&self) -> bool {
@@ -77,11 +58,10 @@ impl Outbox {
     /// Waits until there is something to write, or the outbox is closed.
     pub async fn filled(&self) {
         poll_fn(|cx| {
-            let mut pushed = self.pushed.lock();
             if self.bytes() > 0 || !self.is_open() {
                 return Poll::Ready(());
             }
-            pushed.writer = Some(cx.waker().clone());
+            self.writer.set(Some(cx.waker().clone()));
             Poll::Pending
         })
         .await
@@ -92,10 +72,7 @@ impl Outbox {
         poll_fn(|cx| {
             let polled = self.poll_write(cx, &mut connection.socket());
             if polled.is_pending() {
-                self.pushed.lock().writer = Some(cx.waker().clone());
-                if let Some(reason) = self.closed.get() {
-                    return Poll::Ready(Err(Broken::Dropped(reason)));
-                }
+                self.writer.set(Some(cx.waker().clone()));
             }
             polled
         })
@@ -103,34 +80,36 @@ impl Outbox {
     }
 
     fn poll_write(&self, cx: &mut Context, socket: &mut Socket) -> Poll<Result<(), Broken>> {
-        let Taken { chunks, unflushed_bytes } = &mut *self.taken.lock();
-        {
-            let mut pushed = self.pushed.lock();
-            chunks.append(&mut pushed.chunks);
-            pushed.chunks.shrink_to(IDLE_CHUNKS);
-        }
         if let Some(reason) = self.closed.get() {
             return Poll::Ready(Err(Broken::Dropped(reason)));
         }
-        if *unflushed_bytes == 0 {
+        if self.unflushed_bytes.get() == 0 {
+            let chunks = self.chunks.borrow();
             let slices: SmallVec<[_; 16]> =
                 chunks.iter().take(MAX_SLICES).map(|chunk| IoSlice::new(chunk)).collect();
-            *unflushed_bytes = ready!(Pin::new(&mut *socket).poll_write_vectored(cx, &slices))?;
+            self.unflushed_bytes.set(ready!(Pin::new(&mut *socket).poll_write_vectored(cx, &slices))?);
         }
         ready!(Pin::new(socket).poll_flush(cx))?;
-        self.bytes.fetch_sub(*unflushed_bytes, Relaxed);
-        advance(chunks, std::mem::take(unflushed_bytes));
+        self.advance(self.unflushed_bytes.take());
         Poll::Ready(Ok(()))
     }
-}
 
-fn advance(chunks: &mut VecDeque<Bytes>, mut written: usize) {
-    while let Some(chunk) = chunks.front_mut() {
-        if chunk.len() > written {
-            return chunk.advance(written);
+    fn advance(&self, mut written: usize) {
+        self.bytes.set(self.bytes() - written);
+        let mut chunks = self.chunks.borrow_mut();
+        while let Some(chunk) = chunks.front_mut() {
+            if chunk.len() > written {
+                return chunk.advance(written);
+            }
+            written -= chunk.len();
+            chunks.pop_front();
         }
-        written -= chunk.len();
-        chunks.pop_front();
+        chunks.shrink_to(IDLE_CHUNKS);
     }
-    chunks.shrink_to(IDLE_CHUNKS);
+
+    fn wake_writer(&self) {
+        if let Some(writer) = self.writer.take() {
+            writer.wake();
+        }
+    }
 }

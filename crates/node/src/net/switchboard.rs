@@ -1,7 +1,11 @@
-//! Which desk serves which connection, and how work reaches it.
+//! Which network thread serves which connection, and how work reaches it.
 //!
-//! A desk is a task that frames messages and hands them to its connections' tasks. All of these, and
-//! the engine, share one work-stealing runtime.
+//! With one thread, the engine serves its own sockets and nothing on an append's path wakes another
+//! thread. A second takes over sending records, which is the dearest work and waits for no round.
+//! Any more share the clients.
+//!
+//! Heartbeats have a thread to themselves, and so does catching up, so neither a busy client nor a
+//! backlog can make a node look dead, and a backlog cannot delay an append.
 
 use std::ops::Range;
 
@@ -38,6 +42,14 @@ pub struct Arrival<Caller> {
     pub seat: OwnedSemaphorePermit,
 }
 
+/// A network thread, before it is started. The engine lives on the first.
+pub struct Desk {
+    pub name: String,
+    /// Whether it lets its sockets gather for a round.
+    pub is_paced: bool,
+    pub errands: Errands,
+}
+
 /// Each field but the first is a place, or some places, in `threads`.
 pub struct Switchboard {
     threads: Vec<mpsc::Sender<Vec<Errand>>>,
@@ -50,19 +62,19 @@ pub struct Switchboard {
 const ENGINE: usize = 0;
 
 impl Switchboard {
-    pub fn new(count: usize) -> (Self, Vec<Errands>) {
+    pub fn new(count: usize) -> (Self, Vec<Desk>) {
         let (mut threads, mut desks) = (Vec::new(), Vec::new());
-        let mut add = || {
+        let mut add = |name: &str, is_paced| {
             let (line, errands) = mpsc::channel(QUEUED_ROUNDS);
             threads.push(line);
-            desks.push(errands);
+            desks.push(Desk { name: name.into(), is_paced, errands });
             threads.len() - 1
         };
-        add();
-        let sender = if count > 1 { add() } else { ENGINE };
-        (2..count).for_each(|_| _ = add());
+        add("engine", true);
+        let sender = if count > 1 { add("sender", false) } else { ENGINE };
+        (2..count).for_each(|_| _ = add("clients", true));
         let clients = if count > 2 { 2..count } else { ENGINE..ENGINE + 1 };
-        let (bulk, control) = (add(), add());
+        let (bulk, control) = (add("bulk", true), add("control", false));
         (Self { threads, sender, clients, bulk, control }, desks)
     }
 

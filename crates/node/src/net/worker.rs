@@ -1,13 +1,16 @@
-//! A desk's task. It takes errands from the engine and the door, and starts a task for each of its
-//! connections. Any of the runtime's threads may run any of them.
+//! A network thread. It takes errands from the engine and the door, and has a task for each of
+//! its connections. Nothing on it is shared with another thread, so nothing on it is locked.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use sennit_wire::Wire;
 use sennit_wire::frame::Framer;
 use smallvec::SmallVec;
+use tokio::sync::Notify;
+use tokio::task::spawn_local;
 
 use super::client::Clients;
 use super::switchboard::{Errand, Errands};
@@ -18,30 +21,36 @@ use crate::peer::link::Links;
 /// One encoded message, whose larger payloads are still shared with their owners.
 pub type Frame = SmallVec<[Bytes; 3]>;
 
-thread_local! {
- static FRAMER: RefCell<Framer> = RefCell::default();
-}
-
-/// What the tasks of one desk share.
+/// What the tasks of one network thread share.
 pub struct Worker {
     pub host: Arc<Host>,
+    framer: RefCell<Framer>,
+    bell: Notify,
 }
 
 impl Worker {
     pub fn frame(&self, message: &impl Wire) -> Frame {
-        FRAMER.with_borrow_mut(|framer| {
-            framer.push(message);
-            framer.drain().collect()
-        })
+        let mut framer = self.framer.borrow_mut();
+        framer.push(message);
+        framer.drain().collect()
     }
 
+    /// Wakes the engine once the other connections that are ready have had their turn.
     pub fn ring(&self) {
-        self.host.inbox.wake_engine();
+        self.bell.notify_one();
+    }
+
+    async fn answer_bell(self: Rc<Self>) {
+        loop {
+            self.bell.notified().await;
+            self.host.inbox.wake_engine();
+        }
     }
 }
 
 pub async fn serve(host: Arc<Host>, mut errands: Errands) {
-    let worker = Arc::new(Worker { host });
+    let worker = Rc::new(Worker { host, framer: RefCell::default(), bell: Notify::new() });
+    spawn_local(worker.clone().answer_bell());
     let clients = Clients::new(worker.clone());
     let mut links = Links::new(worker.clone());
     let mut inbound = Inbound::new(worker);

@@ -3,18 +3,17 @@
 //! While a link is down, attempts overlap: a new one starts before the last has failed. Whichever
 //! starts first after a heal gets through, so no one waits out TCP's backoff.
 
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::io::ErrorKind;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::rc::Rc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use sennit_protocol::{Channel, Input};
 use sennit_wire::{Caller, Greeting, Hello, MAX_HELLO_BYTES, PROTOCOL_VERSION, Wire};
 use tokio::net::TcpStream;
+use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
@@ -44,31 +43,28 @@ const REJECTED_INTERVAL: Duration = Duration::from_secs(1);
 const SILENCE: Duration = Duration::from_secs(1);
 
 struct Dialler {
-    link: Arc<Link>,
-    attempts: AtomicUsize,
+    link: Rc<Link>,
+    attempts: Cell<usize>,
     /// Whether to send without waiting for the greeting. Not after a connection was accepted and
     /// then ignored, by a proxy or a paused process: messages are safer in the queue.
-    hopeful: AtomicBool,
-    rejected: AtomicBool,
-    was_cut: AtomicBool,
+    hopeful: Cell<bool>,
+    rejected: Cell<bool>,
+    was_cut: Cell<bool>,
     /// How long the last connection took to be greeted.
-    setup: Mutex<Duration>,
+    setup: Cell<Duration>,
     /// What was last logged, so that it is not logged at every attempt.
-    complaint: Mutex<String>,
-    /// Held while a connection joins or leaves the link, so that the server hears of that in order.
-    changing: Mutex<()>,
+    complaint: RefCell<String>,
 }
 
-pub async fn keep_up(link: Arc<Link>) {
-    let dialler = Arc::new(Dialler {
+pub async fn keep_up(link: Rc<Link>) {
+    let dialler = Rc::new(Dialler {
         link: link.clone(),
-        attempts: AtomicUsize::new(0),
-        hopeful: AtomicBool::new(true),
-        rejected: AtomicBool::new(false),
-        was_cut: AtomicBool::new(false),
-        setup: Mutex::default(),
-        complaint: Mutex::default(),
-        changing: Mutex::default(),
+        attempts: Cell::new(0),
+        hopeful: Cell::new(true),
+        rejected: Cell::new(false),
+        was_cut: Cell::new(false),
+        setup: Cell::default(),
+        complaint: RefCell::default(),
     });
     let mut roused = Instant::now();
     loop {
@@ -78,17 +74,17 @@ pub async fn keep_up(link: Arc<Link>) {
                 link.stir.notified().await;
                 continue;
             }
-            _ if dialler.rejected.load(Relaxed) => (1, REJECTED_INTERVAL),
+            _ if dialler.rejected.get() => (1, REJECTED_INTERVAL),
             _ if !link.is_up() => (1, ATTEMPT_INTERVAL),
-            shortfall => (shortfall, ATTEMPT_INTERVAL + 2 * *dialler.setup.lock()),
+            shortfall => (shortfall, ATTEMPT_INTERVAL + 2 * dialler.setup.get()),
         };
         if roused.elapsed() > SILENCE {
             roused = Instant::now();
             dialler.rouse_other_channels();
         }
-        for _ in 0..attempts.min(MAX_ATTEMPTS - dialler.attempts.load(Relaxed)) {
-            dialler.attempts.fetch_add(1, Relaxed);
-            tokio::spawn(dialler.clone().run_connection());
+        for _ in 0..attempts.min(MAX_ATTEMPTS - dialler.attempts.get()) {
+            dialler.attempts.set(dialler.attempts.get() + 1);
+            spawn_local(dialler.clone().run_connection());
         }
         sleep(REST).await;
         timeout(pause - REST, link.stir.notified()).await.ok();
@@ -96,49 +92,35 @@ pub async fn keep_up(link: Arc<Link>) {
 }
 
 impl Dialler {
-    async fn run_connection(self: Arc<Self>) {
+    async fn run_connection(self: Rc<Self>) {
         let began = Instant::now();
         let attempt = self.attempt().await;
-        self.attempts.fetch_sub(1, Relaxed);
+        self.attempts.set(self.attempts.get() - 1);
         let (connection, early) = match attempt {
             Ok(greeted) => greeted,
             Err(broken) => return self.handle_failure(&broken),
         };
-        if let Some(carrier) = self.join(began, early) {
+        let was_up = self.link.is_up();
+        if let Some(carrier) = self.link.carry(early) {
+            self.setup.set(began.elapsed());
+            if !was_up {
+                self.handle_up();
+            }
             let Err(broken) = tokio::select! {
                 biased;
                 ended = self.send(&carrier, &connection) => ended,
                 ended = self.heed_pulses(&carrier, &connection) => ended,
             };
-            let _changing = self.changing.lock();
             self.link.lose(&carrier);
             self.handle_loss(&broken);
         }
         connection.into_socket().reset();
     }
 
-    fn join(&self, began: Instant, early: Option<Arc<Carrier>>) -> Option<Arc<Carrier>> {
-        let _changing = self.changing.lock();
-        let was_up = self.link.is_up();
-        let carrier = self.link.carry(early)?;
-        *self.setup.lock() = began.elapsed();
-        if !was_up {
-            self.handle_up();
-        }
-        Some(carrier)
-    }
-
     /// Returns a greeted connection, and its carrier if it is already carrying messages.
-    async fn attempt(&self) -> Result<(Connection, Option<Arc<Carrier>>), Broken> {
+    async fn attempt(&self) -> Result<(Connection, Option<Rc<Carrier>>), Broken> {
         let connection = self.call().await?;
-        let early = self
-            .hopeful
-            .swap(false, Relaxed)
-            .then(|| {
-                let _changing = self.changing.lock();
-                self.link.carry_early()
-            })
-            .flatten();
+        let early = self.hopeful.replace(false).then(|| self.link.carry_early()).flatten();
         let send_early = async {
             match &early {
                 Some(carrier) => self.send(carrier, &connection).await,
@@ -198,14 +180,13 @@ impl Dialler {
     }
 
     async fn heed_pulses(&self, carrier: &Carrier, connection: &Connection) -> Result<Infallible, Broken> {
-        let patience = SILENCE.max(2 * *self.setup.lock());
+        let patience = SILENCE.max(2 * self.setup.get());
         let mut receiver = Receiver::new(MAX_HELLO_BYTES);
         let mut stalled_since = None;
         loop {
-            let before = carrier.received_bytes.load(Relaxed);
+            let before = carrier.received_bytes.get();
             let heed = |pulse| {
-                Pulse::from_bytes(pulse)
-                    .map(|pulse| carrier.received_bytes.store(pulse.received_bytes, Relaxed))
+                Pulse::from_bytes(pulse).map(|pulse| carrier.received_bytes.set(pulse.received_bytes))
             };
             timeout(
                 patience,
@@ -213,7 +194,7 @@ impl Dialler {
             )
             .await??;
             // Pulses can still come through a link that is cut only in the other direction.
-            if carrier.received_bytes.load(Relaxed) > before || carrier.backlog_bytes() == 0 {
+            if carrier.received_bytes.get() > before || carrier.backlog_bytes() == 0 {
                 stalled_since = None;
             } else if stalled_since.get_or_insert_with(Instant::now).elapsed() > patience - PULSE_INTERVAL {
                 return Err(Broken::Silent);
@@ -229,14 +210,14 @@ impl Dialler {
 
     fn handle_up(&self) {
         let Link { worker, to, channel, stir, .. } = &*self.link;
-        self.hopeful.store(true, Relaxed);
-        self.rejected.store(false, Relaxed);
+        self.hopeful.set(true);
+        self.rejected.set(false);
         stir.notify_one();
         // After a cut there will be a backlog.
-        if self.was_cut.swap(false, Relaxed) {
+        if self.was_cut.take() {
             self.link.widen();
         }
-        if !std::mem::take(&mut *self.complaint.lock()).is_empty() {
+        if !self.complaint.take().is_empty() {
             info!(peer = self.peer_name(), ?channel, "a link is up");
         }
         if *channel == Channel::Control {
@@ -256,19 +237,18 @@ impl Dialler {
         self.link.stir.notify_one();
         match broken {
             Broken::Closed => self.report_down(),
-            Broken::Silent => self.was_cut.store(true, Relaxed),
+            Broken::Silent => self.was_cut.set(true),
             _ => {}
         }
         self.complain(broken);
     }
 
     fn handle_failure(&self, broken: &Broken) {
-        let _changing = self.changing.lock();
         match broken {
             Broken::Io(error) if error.kind() == ErrorKind::ConnectionRefused => self.report_down(),
             // TLS reports a certificate that either side will not accept as invalid data.
-            Broken::Io(error) if error.kind() == ErrorKind::InvalidData => self.rejected.store(true, Relaxed),
-            Broken::Rejected(_) | Broken::Malformed(_) => self.rejected.store(true, Relaxed),
+            Broken::Io(error) if error.kind() == ErrorKind::InvalidData => self.rejected.set(true),
+            Broken::Rejected(_) | Broken::Malformed(_) => self.rejected.set(true),
             _ => {}
         }
         self.complain(broken);
@@ -276,14 +256,14 @@ impl Dialler {
 
     fn report_down(&self) {
         if self.link.channel == Channel::Control && !self.link.is_up() {
-            self.hopeful.store(true, Relaxed);
+            self.hopeful.set(true);
             self.link.worker.host.inbox.tell(Input::PeerDown(self.link.to));
         }
     }
 
     fn complain(&self, broken: &Broken) {
         let reason = broken.to_string();
-        if !self.link.is_up() && std::mem::replace(&mut *self.complaint.lock(), reason.clone()) != reason {
+        if !self.link.is_up() && self.complaint.replace(reason.clone()) != reason {
             warn!(peer = self.peer_name(), channel = ?self.link.channel, reason, "a link is down");
         }
     }

@@ -3,15 +3,14 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::Arc;
+use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use sennit_protocol::{Channel, Input};
 use sennit_wire::NodeId;
 use sennit_wire::frame::MAX_FRAME_BYTES;
-use tokio::sync::Mutex;
-use tokio::task::{AbortHandle, yield_now};
+use tokio::task::{AbortHandle, spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
@@ -32,16 +31,14 @@ const TURN_BYTES: usize = 512 << 10;
 
 /// The links that end on one network thread.
 pub struct Inbound {
-    worker: Arc<Worker>,
+    worker: Rc<Worker>,
     /// For each channel that keeps order, the one connection that may deliver.
     newest: FxHashMap<(NodeId, Channel), (Opening, AbortHandle)>,
-    /// An aborted task may still be running on another thread, so its successor waits for this.
-    turns: FxHashMap<(NodeId, Channel), Arc<Mutex<()>>>,
 }
 
 impl Inbound {
-    pub fn new(worker: Arc<Worker>) -> Self {
-        Self { worker, newest: FxHashMap::default(), turns: FxHashMap::default() }
+    pub fn new(worker: Rc<Worker>) -> Self {
+        Self { worker, newest: FxHashMap::default() }
     }
 
     pub fn serve(&mut self, from: NodeId, arrival: Arrival<Opening>) {
@@ -58,12 +55,7 @@ impl Inbound {
         if socket.move_here().is_err() {
             return;
         }
-        let turn = match channel {
-            Channel::Bulk => Arc::default(),
-            _ => self.turns.entry((from, channel)).or_default().clone(),
-        };
-        let task = tokio::spawn(async move {
-            let _turn = turn.lock().await;
+        let task = spawn_local(async move {
             let Err(broken) = listen(&worker, from, channel, &Connection::new(socket)).await;
             match broken {
                 Broken::Malformed(_) => warn!(peer = from.0, reason = %broken, "closed a peer's connection"),

@@ -4,18 +4,17 @@
 //! about 16 MB/s by its window, so a busy link widens. A message is given to a connection only when
 //! that is ready to write it, so a backlog spreads over connections that open after it was queued.
 
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use sennit_protocol::{Channel, PeerMessage};
 use sennit_wire::NodeId;
 use tokio::sync::Notify;
+use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 use super::parcel::{Packer, Parcel};
@@ -43,23 +42,23 @@ const LIGHT_BYTES: u64 = 2 * PULSE_BYTES;
 
 /// The links that start on one network thread. Each is made when it is first used.
 pub struct Links {
-    worker: Arc<Worker>,
-    links: FxHashMap<(NodeId, Channel), Arc<Link>>,
+    worker: Rc<Worker>,
+    links: FxHashMap<(NodeId, Channel), Rc<Link>>,
 }
 
 pub struct Link {
-    pub worker: Arc<Worker>,
+    pub worker: Rc<Worker>,
     pub to: NodeId,
     pub channel: Channel,
     /// Tells the dialler to look again.
     pub stir: Notify,
-    state: Mutex<State>,
+    state: RefCell<State>,
 }
 
 struct State {
     queue: VecDeque<(Instant, Frame)>,
     queued_bytes: usize,
-    carriers: Vec<Arc<Carrier>>,
+    carriers: Vec<Rc<Carrier>>,
     openings: u64,
     wanted_until: Instant,
     wide_until: Instant,
@@ -72,24 +71,24 @@ struct State {
 pub struct Carrier {
     pub outbox: Outbox,
     /// What the callee's last pulse said.
-    pub received_bytes: AtomicU64,
-    given_bytes: AtomicU64,
-    greeted: AtomicBool,
+    pub received_bytes: Cell<u64>,
+    given_bytes: Cell<u64>,
+    greeted: Cell<bool>,
 }
 
 impl Carrier {
     fn give(&self, frame: Frame) {
-        self.given_bytes.fetch_add(size(&frame) as u64, Relaxed);
+        self.given_bytes.set(self.given_bytes.get() + size(&frame) as u64);
         self.outbox.push(frame);
     }
 
     pub fn backlog_bytes(&self) -> u64 {
-        self.given_bytes.load(Relaxed).saturating_sub(self.received_bytes.load(Relaxed))
+        self.given_bytes.get().saturating_sub(self.received_bytes.get())
     }
 }
 
 impl Links {
-    pub fn new(worker: Arc<Worker>) -> Self {
+    pub fn new(worker: Rc<Worker>) -> Self {
         Self { worker, links: FxHashMap::default() }
     }
 
@@ -110,16 +109,16 @@ impl Links {
                 .or_insert_with(|| Link::start(self.worker.clone(), node, channel));
         }
         if let Some(link) = self.links.get(&(node, channel)).filter(|link| !link.is_up()) {
-            link.state.lock().wanted_until = Instant::now() + WANTED_FOR;
+            link.state.borrow_mut().wanted_until = Instant::now() + WANTED_FOR;
             link.stir.notify_one();
         }
     }
 }
 
 impl Link {
-    fn start(worker: Arc<Worker>, to: NodeId, channel: Channel) -> Arc<Self> {
+    fn start(worker: Rc<Worker>, to: NodeId, channel: Channel) -> Rc<Self> {
         let now = Instant::now();
-        let state = Mutex::new(State {
+        let state = RefCell::new(State {
             queue: VecDeque::new(),
             queued_bytes: 0,
             carriers: Vec::new(),
@@ -128,13 +127,13 @@ impl Link {
             wide_until: now,
             packer: None,
         });
-        let link = Arc::new(Self { worker, to, channel, stir: Notify::new(), state });
-        tokio::spawn(dial::keep_up(link.clone()));
+        let link = Rc::new(Self { worker, to, channel, stir: Notify::new(), state });
+        spawn_local(dial::keep_up(link.clone()));
         link
     }
 
     fn send(&self, message: PeerMessage) {
-        let (mut state, now) = (self.state.lock(), Instant::now());
+        let (mut state, now) = (self.state.borrow_mut(), Instant::now());
         if std::mem::replace(&mut state.wanted_until, now + WANTED_FOR) <= now {
             self.stir.notify_one();
         }
@@ -155,7 +154,7 @@ impl Link {
     /// Gives queued messages to the connections with the least on their way. While the first has
     /// little, it gets them all, and they stay in order.
     pub fn deal(&self) {
-        let mut state = self.state.lock();
+        let mut state = self.state.borrow_mut();
         while !state.queue.is_empty() {
             let ready = state.carriers.iter().filter(|carrier| carrier.outbox.bytes() < HANDFUL_BYTES);
             let Some(carrier) = ready.min_by_key(|carrier| carrier.backlog_bytes().max(LIGHT_BYTES)).cloned()
@@ -174,7 +173,7 @@ impl Link {
 
     /// Has no effect unless this is bulk to another region.
     pub fn widen(&self) {
-        let (mut state, now) = (self.state.lock(), Instant::now());
+        let (mut state, now) = (self.state.borrow_mut(), Instant::now());
         if state.packer.is_some() && std::mem::replace(&mut state.wide_until, now + WANTED_FOR) <= now {
             self.stir.notify_one();
         }
@@ -182,28 +181,28 @@ impl Link {
 
     pub fn note_other_region(&self) {
         if self.channel == Channel::Bulk {
-            self.state.lock().packer.get_or_insert_default();
+            self.state.borrow_mut().packer.get_or_insert_default();
         }
     }
 
     pub fn is_up(&self) -> bool {
-        self.state.lock().greeted() > 0
+        self.state.borrow().greeted() > 0
     }
 
     /// How many more connections the link should have.
     pub fn shortfall(&self) -> usize {
-        let state = self.state.lock();
+        let state = self.state.borrow();
         if state.wanted_until > Instant::now() { state.width().saturating_sub(state.greeted()) } else { 0 }
     }
 
     /// Whether the link has narrowed, and can close this connection with nothing lost.
     pub fn can_spare(&self, carrier: &Carrier) -> bool {
-        let state = self.state.lock();
+        let state = self.state.borrow();
         state.greeted() > state.width() && carrier.backlog_bytes() == 0
     }
 
     pub fn drop_stale_messages(&self) {
-        let mut state = self.state.lock();
+        let mut state = self.state.borrow_mut();
         while state.carriers.is_empty() && state.queue.front().is_some_and(|(at, _)| at.elapsed() > KEEP_FOR)
         {
             state.pop();
@@ -212,28 +211,28 @@ impl Link {
     }
 
     /// Chooses a connection before its greeting has come, if the link has no other.
-    pub fn carry_early(&self) -> Option<Arc<Carrier>> {
-        let has_none = self.state.lock().carriers.is_empty();
+    pub fn carry_early(&self) -> Option<Rc<Carrier>> {
+        let has_none = self.state.borrow().carriers.is_empty();
         has_none.then(|| self.add_carrier())
     }
 
     /// Chooses a connection whose greeting has come, unless the link has enough.
-    pub fn carry(&self, early: Option<Arc<Carrier>>) -> Option<Arc<Carrier>> {
+    pub fn carry(&self, early: Option<Rc<Carrier>>) -> Option<Rc<Carrier>> {
         let carrier = match early {
             Some(carrier) => carrier.outbox.is_open().then_some(carrier)?,
             None => {
-                let mut state = self.state.lock();
+                let mut state = self.state.borrow_mut();
                 if state.greeted() >= state.width() {
                     return None;
                 }
-                for overtaken in state.carriers.extract_if(.., |carrier| !carrier.greeted.load(Relaxed)) {
+                for overtaken in state.carriers.extract_if(.., |carrier| !carrier.greeted.get()) {
                     overtaken.outbox.close("a later connection was quicker");
                 }
                 drop(state);
                 self.add_carrier()
             }
         };
-        carrier.greeted.store(true, Relaxed);
+        carrier.greeted.set(true);
         Some(carrier)
     }
 
@@ -243,13 +242,13 @@ impl Link {
         carrier.give(self.worker.frame(&Probe));
     }
 
-    pub fn lose(&self, lost: &Arc<Carrier>) {
-        self.state.lock().carriers.retain(|carrier| !Arc::ptr_eq(carrier, lost));
+    pub fn lose(&self, lost: &Rc<Carrier>) {
+        self.state.borrow_mut().carriers.retain(|carrier| !Rc::ptr_eq(carrier, lost));
     }
 
-    fn add_carrier(&self) -> Arc<Carrier> {
+    fn add_carrier(&self) -> Rc<Carrier> {
         self.drop_stale_messages();
-        let (carrier, mut state) = (Arc::new(Carrier::default()), self.state.lock());
+        let (carrier, mut state) = (Rc::new(Carrier::default()), self.state.borrow_mut());
         state.openings += 1;
         let opening = Opening { channel: self.channel, run: self.worker.host.run, serial: state.openings };
         carrier.outbox.push(self.worker.frame(&opening));
@@ -266,7 +265,7 @@ impl State {
     }
 
     fn greeted(&self) -> usize {
-        self.carriers.iter().filter(|carrier| carrier.greeted.load(Relaxed)).count()
+        self.carriers.iter().filter(|carrier| carrier.greeted.get()).count()
     }
 
     fn pop(&mut self) -> Frame {
