@@ -8,10 +8,10 @@ use sennit_wire::{Header, Index, Record, Shard, Stamp, Stream, Wire, runs, take_
 
 use crate::Scratch;
 use crate::disk::{Disk, read_or_zero};
+use crate::format::blob;
 use crate::format::index::{Extent, Posting, ShardEntry, Spot, Table, TableAt, decode_postings, decode_rows};
 use crate::format::item::{HEADER_BYTES, Item, ItemHeader};
 use crate::format::names::SegmentId;
-use crate::format::{MAX_NUMBER, blob};
 use crate::history::ExtentId;
 
 /// Ranges this close are read as one, since the disk reads whole blocks anyway.
@@ -117,34 +117,26 @@ impl Span {
                         row: row as u32,
                         offset,
                         length: run.length,
-                        copy_at: 0,
                     }));
                 }
             }
             Table::Filed(table) => {
-                let (mut blobs, mut end, mut region_at) = (Vec::new(), 0, table.regions_at());
+                let (mut blobs, mut end) = (Vec::new(), 0);
                 for entry in self.shards(disk, table)? {
                     let start = end;
                     end += entry.postings_bytes as usize;
-                    blobs.extend(wanted(entry.shard).then_some((start..end, region_at)));
-                    region_at = region_at.saturating_add(entry.region_bytes).min(MAX_NUMBER);
+                    blobs.extend(wanted(entry.shard).then_some(start..end));
                 }
                 if end != table.postings_bytes as usize {
                     return Err(Fault::Table(self.id));
                 }
-                let Some(((first, _), (last, _))) = blobs.first().zip(blobs.last()) else {
-                    return Ok(postings);
-                };
+                let Some((first, last)) = blobs.first().zip(blobs.last()) else { return Ok(postings) };
                 let offset = u64::from(table.shards_bytes) + u64::from(table.rows_bytes) + first.start as u64;
                 let bytes = self.read_table(disk, table, offset, (last.end - first.start) as u64)?;
-                for (range, region_at) in &blobs {
-                    let mut copy_at = *region_at;
+                for range in &blobs {
                     let body = blob::body(&bytes[range.start - first.start..range.end - first.start]);
                     let keep = |posting: Posting| {
-                        postings.extend(
-                            rows.contains(&(posting.row as usize)).then_some(Posting { copy_at, ..posting }),
-                        );
-                        copy_at += u64::from(posting.length);
+                        postings.extend(rows.contains(&(posting.row as usize)).then_some(posting))
                     };
                     body.and_then(|body| decode_postings(body, self.log_bytes, keep).ok())
                         .ok_or(Fault::Table(self.id))?;
@@ -183,7 +175,7 @@ impl Span {
         mut each: impl FnMut(Record),
     ) -> Result<(), Fault> {
         let ranges: Vec<_> = spots.iter().map(|spot| spot.offset..spot.end()).collect();
-        self.read_ranges(disk, scratch, &self.segment.log_name(), &ranges, |slot, bytes| {
+        self.read_ranges(disk, scratch, &ranges, |slot, bytes| {
             let index = first + slot as u64;
             let header = ItemHeader::decode(bytes, self.segment.salt, spots[slot].offset);
             match header.and_then(|header| header.item(&bytes[HEADER_BYTES..])) {
@@ -196,8 +188,7 @@ impl Span {
         })
     }
 
-    /// Reads and verifies runs, and appends them to `out`. Once the segment is filed they come from the
-    /// shards' regions.
+    /// Reads and verifies runs, and appends them to `out`.
     pub fn read_runs(
         &self,
         disk: &dyn Disk,
@@ -205,34 +196,22 @@ impl Span {
         postings: &[Posting],
         out: &mut Vec<u8>,
     ) -> Result<(), Fault> {
-        let filed = matches!(self.extent.table, Table::Filed(_));
-        let name = if filed { self.segment.index_name() } else { self.segment.log_name() };
-        // They are read in the file's order, and each is put at its place in the records' order.
-        let (mut places, mut end) = (Vec::with_capacity(postings.len()), out.len());
-        for run in postings {
-            places.push((if filed { run.copy_at } else { run.offset }, end, run));
-            end += run.length as usize;
-        }
-        out.resize(end, 0);
-        places.sort_unstable();
-        let ranges: Vec<_> = places.iter().map(|(at, _, run)| *at..at + u64::from(run.length)).collect();
-        self.read_ranges(disk, scratch, &name, &ranges, |slot, bytes| {
-            let (_, place, posting) = places[slot];
-            let fault = if filed { Fault::Table(self.id) } else { self.damaged(self.index(posting)) };
+        let ranges: Vec<_> =
+            postings.iter().map(|run| run.offset..run.offset + u64::from(run.length)).collect();
+        self.read_ranges(disk, scratch, &ranges, |slot, bytes| {
             let run = runs(bytes).next().and_then(Result::ok);
             let run = run.filter(|run| run.bytes.len() == bytes.len() && run.is_intact());
-            out[place..][..bytes.len()].copy_from_slice(run.ok_or(fault)?.bytes);
+            out.extend_from_slice(run.ok_or(self.damaged(self.index(&postings[slot])))?.bytes);
             Ok(())
         })
     }
 
-    /// Reads ranges of a file, joining those that are close, and asking for all at once so that
+    /// Reads ranges of the segment, joining those that are close, and asking for all at once so that
     /// the disk can work on them in parallel.
     fn read_ranges(
         &self,
         disk: &dyn Disk,
         scratch: &mut Scratch,
-        name: &str,
         ranges: &[Range<u64>],
         mut each: impl FnMut(usize, &[u8]) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
@@ -248,10 +227,11 @@ impl Span {
                 _ => reads.push((range.clone(), slot..slot + 1)),
             }
         }
-        reads.iter().skip(1).for_each(|(read, _)| disk.prefetch(name, read.start, read.end - read.start));
+        let name = self.segment.log_name();
+        reads.iter().skip(1).for_each(|(read, _)| disk.prefetch(&name, read.start, read.end - read.start));
         for (read, slots) in reads {
             let buffer = scratch.aligned((read.end - read.start) as usize);
-            read_or_zero(disk, name, read.start, buffer)?;
+            read_or_zero(disk, &name, read.start, buffer)?;
             for slot in slots {
                 let Range { start, end } = ranges[slot];
                 each(slot, &buffer[(start - read.start) as usize..(end - read.start) as usize])?;

@@ -2,18 +2,16 @@
 //!
 //! ```text
 //! file      directory  table…                    one table for each extent
-//! table     shards  rows  postings…  region…     each but a region is a blob
-//! shards    (shard, its newest stamp, the length of its postings, and of its region)…
+//! table     shards  rows  postings…              each of these is a blob
+//! shards    (shard, its newest stamp, the length of its postings)…
 //! rows      (offset, length)…                    one for each record
 //! postings  (row, offset, length)…               one for each run of one shard
-//! region    run…                                 a second copy of one shard's runs, side by side
 //! ```
 //!
 //! Until the file is written, an extent's table is a [`Draft`] in memory.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -24,13 +22,10 @@ use sennit_wire::{
 use super::item::HEADER_BYTES;
 use super::names::SegmentId;
 use super::{MAX_NUMBER, VERSION, blob};
-use crate::disk::{Disk, is_full, read_or_zero};
+use crate::disk::{Disk, is_full};
 
 /// Bounds the work that one read does on a table, and the cost of copying a draft that is in use.
 pub const MAX_EXTENT_ROWS: usize = 2048;
-
-/// How much is read, or written and synced, at a time, so that the log's syncs never queue behind more.
-const STEP_BYTES: usize = 4 << 20;
 
 /// Where an item is in its segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,18 +100,6 @@ pub struct TableAt {
     pub shards_bytes: u32,
     pub rows_bytes: u32,
     pub postings_bytes: u32,
-    pub regions_bytes: u64,
-}
-
-impl TableAt {
-    pub fn regions_at(&self) -> u64 {
-        let parts = [self.shards_bytes, self.rows_bytes, self.postings_bytes];
-        parts.into_iter().map(u64::from).fold(self.offset, u64::saturating_add)
-    }
-
-    fn end(&self) -> u64 {
-        self.regions_at().saturating_add(self.regions_bytes)
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -138,7 +121,6 @@ pub struct ShardEntry {
     pub shard: Shard,
     pub newest: Stamp,
     pub postings_bytes: u32,
-    pub region_bytes: u64,
 }
 
 /// Where one run is.
@@ -147,8 +129,6 @@ pub struct Posting {
     pub row: u32,
     pub offset: u64,
     pub length: u32,
-    /// Where its copy is in the index file, once there is one.
-    pub copy_at: u64,
 }
 
 #[derive(Debug, Wire)]
@@ -173,9 +153,11 @@ impl Listing {
     }
 
     fn is_plausible(&self, tables_bytes: u64) -> bool {
+        let TableAt { offset, shards_bytes, rows_bytes, postings_bytes } = self.table;
+        let length: u64 = [shards_bytes, rows_bytes, postings_bytes].into_iter().map(u64::from).sum();
         (1..MAX_NUMBER).contains(&self.first)
             && (self.first..self.first + MAX_EXTENT_ROWS as u64).contains(&self.last.position.index)
-            && self.table.end() <= tables_bytes
+            && offset.saturating_add(length) <= tables_bytes
     }
 }
 
@@ -202,12 +184,10 @@ impl Directory {
         sealed_ms: u64,
         extents: &[Extent],
     ) -> io::Result<Option<(Self, u64)>> {
-        let (mut front, mut tables, mut tables_bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut front, mut tables) = (Vec::new(), Vec::new());
         let listings = extents.iter().map(|extent| {
             let Table::Draft(draft) = &extent.table else { unreachable!("an index is written only once") };
-            let (table, contents) = plan_table(tables_bytes, &draft.rows);
-            tables_bytes = table.end();
-            tables.push(contents);
+            let table = put_table(&mut tables, &draft.rows);
             Listing { stream: extent.stream, first: extent.first, last: draft.last, table }
         });
         let directory = Self { version: VERSION, sealed_ms, listings: listings.collect() };
@@ -215,14 +195,15 @@ impl Directory {
 
         // The directory goes last, so that a power cut cannot leave it pointing at torn tables.
         let name = id.index_name();
-        let written =
-            write_tables(disk, id, tables_at, &tables).and_then(|()| disk.write_at(&name, 0, &front));
-        match written {
-            Err(error) if is_full(&error) => return disk.remove(&name).map(|()| None),
-            written => written?,
+        for (offset, bytes) in [(tables_at, &tables), (0, &front)] {
+            let created = if offset > 0 { disk.create(&name) } else { Ok(()) };
+            match created.and_then(|()| disk.write_at(&name, offset, bytes)) {
+                Err(error) if is_full(&error) => return disk.remove(&name).map(|()| None),
+                written => written?,
+            }
+            disk.sync(&name)?;
         }
-        disk.sync(&name)?;
-        Ok(Some((directory.with_tables_at(tables_at), tables_at + tables_bytes)))
+        Ok(Some((directory.with_tables_at(tables_at), tables_at + tables.len() as u64)))
     }
 
     fn with_tables_at(mut self, offset: u64) -> Self {
@@ -231,66 +212,33 @@ impl Directory {
     }
 }
 
-/// A table's blobs, and the parts of the segment that make up its regions.
-struct Contents {
-    blobs: Vec<u8>,
-    runs: Vec<Range<usize>>,
-}
-
-/// Reads the segment back in one sweep, and writes its runs again in order of shard. A damaged run is
-/// copied as it is: the read that finds it has the segment scanned afresh.
-fn write_tables(disk: &dyn Disk, id: SegmentId, mut offset: u64, tables: &[Contents]) -> io::Result<()> {
-    let runs = tables.iter().flat_map(|table| &table.runs);
-    let mut segment = vec![0; runs.map(|run| run.end).max().unwrap_or(0)];
-    for (number, step) in segment.chunks_mut(STEP_BYTES).enumerate() {
-        read_or_zero(disk, &id.log_name(), (number * STEP_BYTES) as u64, step)?;
-    }
-    let parts = tables.iter().flat_map(|table| {
-        std::iter::once(&table.blobs[..]).chain(table.runs.iter().map(|run| &segment[run.clone()]))
-    });
-    let (name, mut parts, mut step) = (id.index_name(), parts.peekable(), Vec::new());
-    disk.create(&name)?;
-    while let Some(part) = parts.next() {
-        step.extend_from_slice(part);
-        if step.len() >= STEP_BYTES || parts.peek().is_none() {
-            disk.write_at(&name, offset, &step)?;
-            disk.sync(&name)?;
-            offset += step.len() as u64;
-            step.clear();
-        }
-    }
-    Ok(())
-}
-
-fn plan_table(offset: u64, rows: &[Row]) -> (TableAt, Contents) {
-    let mut by_shard: BTreeMap<Shard, (Stamp, Posting, Vec<u8>, Vec<_>)> = BTreeMap::new();
+fn put_table(out: &mut Vec<u8>, rows: &[Row]) -> TableAt {
+    let mut by_shard: BTreeMap<Shard, (Stamp, Posting, Vec<u8>)> = BTreeMap::new();
     let (mut spots, mut end) = (Vec::new(), 0);
     for (row, number) in rows.iter().zip(0..) {
         put_varint(&mut spots, row.spot.offset - end);
         put_varint(&mut spots, row.spot.body_bytes.into());
         end = row.spot.end();
         for (offset, run) in row.runs().expect("a segment is written before its index") {
-            let (newest, previous, encoded, region) = by_shard.entry(run.shard).or_default();
+            let (newest, previous, encoded) = by_shard.entry(run.shard).or_default();
             put_varint(encoded, (number - previous.row).into());
             put_varint(encoded, offset - previous.offset);
             put_varint(encoded, run.length.into());
-            *previous = Posting { row: number, offset, length: run.length, copy_at: 0 };
-            region.push(offset as usize..offset as usize + run.length as usize);
+            *previous = Posting { row: number, offset, length: run.length };
             *newest = run.newest.max(*newest);
         }
     }
-    let (mut blobs, mut postings, mut runs, mut regions_bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
-    let shards = by_shard.into_iter().map(|(shard, (newest, _, encoded, region))| {
-        let region_bytes = region.iter().map(|run| run.len() as u64).sum();
-        regions_bytes += region_bytes;
-        runs.extend(region);
-        ShardEntry { shard, newest, postings_bytes: blob::put(&mut postings, &encoded), region_bytes }
+    let mut postings = Vec::new();
+    let shards = by_shard.into_iter().map(|(shard, (newest, _, encoded))| ShardEntry {
+        shard,
+        newest,
+        postings_bytes: blob::put(&mut postings, &encoded),
     });
-    let shards_bytes = blob::put(&mut blobs, &shards.collect::<Vec<_>>().to_bytes());
-    let rows_bytes = blob::put(&mut blobs, &spots);
-    blobs.extend_from_slice(&postings);
-    let postings_bytes = postings.len() as u32;
-    (TableAt { offset, shards_bytes, rows_bytes, postings_bytes, regions_bytes }, Contents { blobs, runs })
+    let offset = out.len() as u64;
+    let shards_bytes = blob::put(out, &shards.collect::<Vec<_>>().to_bytes());
+    let rows_bytes = blob::put(out, &spots);
+    out.extend_from_slice(&postings);
+    TableAt { offset, shards_bytes, rows_bytes, postings_bytes: postings.len() as u32 }
 }
 
 /// Decodes the body of a rows blob, for a segment of `log_bytes`.

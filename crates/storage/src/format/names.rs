@@ -3,7 +3,7 @@
 //! ```text
 //! identity            whose folder this is
 //! NUMBER-SALT.log     a segment
-//! NUMBER-SALT.index   where a sealed segment's records are, and its runs again by shard; it can be rebuilt
+//! NUMBER-SALT.index   where a sealed segment's records and runs are; it can be rebuilt
 //! NUMBER.trims        what retention has dropped
 //! spare               a deleted segment, kept to be overwritten by the next
 //! *.ballast           space set aside for getting out of a full disk
