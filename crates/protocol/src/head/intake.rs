@@ -103,9 +103,11 @@ impl Head {
         }
     }
 
-    fn give_up(&mut self, host: &mut Host, submission: &Submission, disowned: bool) {
+    fn give_up(&mut self, host: &mut Host, submission: &Submission, disowned: Option<Time>) {
         let Submission { principal, append, .. } = submission;
-        let forged = disowned || append.after.lane() > host.layout.epoch_lane();
+        // An old denial may be from a head that had been deposed and did not yet know.
+        let forged = disowned.is_some_and(|when| host.now - when < PATIENCE / 8)
+            || append.after.lane() > host.layout.epoch_lane();
         if forged
             && !self.pen.clock.can_follow(host.now, append.after)
             && self.pen.state.writers.recall(*principal, append) == Known::New

@@ -32,8 +32,8 @@ pub(super) enum Need {
 #[derive(Debug)]
 pub(super) struct Waiting {
     pub submission: Submission,
-    /// The lane that its `after` names has since reported a lower clock.
-    pub disowned: bool,
+    /// When the lane that its `after` names last reported a clock, if that was lower.
+    pub disowned: Option<Time>,
 }
 
 #[derive(Debug, Default)]
@@ -51,11 +51,11 @@ impl Lobby {
         self.stirred = true;
     }
 
-    pub fn hear_clock(&mut self, lane: Lane, clock: Stamp) {
+    pub fn hear_clock(&mut self, now: Time, lane: Lane, clock: Stamp) {
         self.stir();
         for Waiting { submission, disowned } in &mut self.queues[Need::News as usize] {
             if submission.append.after.lane() == lane {
-                *disowned = submission.append.after > clock;
+                *disowned = (submission.append.after > clock).then_some(now);
             }
         }
     }
@@ -72,7 +72,7 @@ impl Lobby {
             reached!("a head had no room for an append");
             return host.respond(submission.from, Response::Retry { lane: submission.append.lane });
         }
-        self.put(need, Waiting { submission, disowned: false });
+        self.put(need, Waiting { submission, disowned: None });
     }
 
     pub fn put(&mut self, need: Need, waiting: Waiting) {

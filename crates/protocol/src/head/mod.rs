@@ -197,7 +197,7 @@ impl Head {
             reached!("news of an epoch skipped some admissions");
             self.inquire(host, from);
         }
-        self.lobby.hear_clock(from, news.clock);
+        self.lobby.hear_clock(host.now, from, news.clock);
         steps.into_iter().for_each(|step| self.take_step(host, log, from, step));
     }
 
