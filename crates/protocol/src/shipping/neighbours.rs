@@ -29,6 +29,8 @@ pub(crate) struct Neighbours {
     regions: BTreeMap<Origin, Neighbour>,
     /// Births that were heard of, for the controller to pin.
     pub births: Births,
+    /// What this region has admitted, as a node with no lanes hears it from one that has.
+    home_links: Links,
 }
 
 #[derive(Default)]
@@ -61,6 +63,7 @@ impl Neighbours {
         if !host.is_beat(HAIL_EVERY) {
             return;
         }
+        Self::hail_home(host);
         for origin in host.remote_origins() {
             let (turn, agreed) = (usize::from(host.me.node.0), Self::agreed_on(host, origin));
             let neighbour =
@@ -80,6 +83,17 @@ impl Neighbours {
         }
     }
 
+    /// A node with no lanes sees no admissions, and its retention would wait for them for ever.
+    fn hail_home(host: &mut Host) {
+        if host.remote_origins().next().is_some()
+            && !host.map.lanes.iter().any(|placement| placement.includes(host.me))
+            && let Some(placement) = host.map.placement(host.layout.epoch_lane())
+        {
+            let hail = ShippingMessage::Hail { known_routes: host.map.version.as_pair() };
+            host.send(placement.head().node, Message::Shipping(hail));
+        }
+    }
+
     /// A new connection shows a known region to be back, a round trip before it can answer a hail.
     pub fn hear_up(&mut self, now: Time, node: NodeId) {
         for neighbour in self.regions.values_mut().filter(|neighbour| !neighbour.impostor) {
@@ -92,7 +106,8 @@ impl Neighbours {
     pub fn answer_hail(host: &mut Host, from: NodeId, known_routes: (u64, u64)) {
         // Until a lane has committed something, a power cut could make the region forget its birth.
         if host.map.has_history() {
-            let routes = (host.map.version.as_pair() > known_routes).then(|| host.map.routes(&host.cluster));
+            let routes =
+                supersedes(host.map.version.as_pair(), known_routes).then(|| host.map.routes(&host.cluster));
             let answer = HailAnswer {
                 origin: host.origin,
                 births: host.map.births,
@@ -105,6 +120,9 @@ impl Neighbours {
     }
 
     pub fn hear_answer(host: &mut Host, answer: HailAnswer) {
+        if answer.origin == host.origin && !answer.births.conflicts_with(&host.map.births) {
+            return host.neighbours.home_links.merge(&answer.links);
+        }
         let Some(neighbour) = host.neighbours.regions.get_mut(&answer.origin) else { return };
         neighbour.impostor = answer.births.conflicts_with(&host.map.births);
         if neighbour.impostor {
@@ -114,7 +132,9 @@ impl Neighbours {
         (neighbour.heard, neighbour.missed_hails) = (Some(host.now), 0);
         neighbour.retired.extend(answer.retired);
         neighbour.links.merge(&answer.links);
-        if let Some(routes) = answer.routes.filter(|routes| routes.version > neighbour.routes.version) {
+        if let Some(routes) =
+            answer.routes.filter(|routes| supersedes(routes.version, neighbour.routes.version))
+        {
             let listed = |node| host.cluster.nodes().any(|(_, listed)| listed == node);
             let strangers =
                 routes.nodes.iter().filter(|node| !listed(*node) && !neighbour.routes.nodes.contains(node));
@@ -184,9 +204,15 @@ impl Neighbours {
     }
 }
 
-/// What the streams on this node show a region to have admitted.
+/// Another incarnation is taken even if it is lower, as it can be once every disk that knew of the
+/// last has been lost or rolled back. If it is only stale, a later hail puts that right.
+fn supersedes(offered: (u64, u64), known: (u64, u64)) -> bool {
+    offered.0 != known.0 || offered > known
+}
+
+/// What the streams on this node, or its own region's word, show a region to have admitted.
 fn admitted_by(host: &Host, origin: Origin) -> Links {
-    let mut links = Links::default();
+    let mut links = if origin == host.origin { host.neighbours.home_links } else { Links::default() };
     host.layout.all_lanes().for_each(|lane| links.merge(&host.store.tip(Stream { lane, origin }).links));
     links
 }
