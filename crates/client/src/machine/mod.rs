@@ -71,6 +71,7 @@ impl Client {
 
     fn lose(&mut self, now: Time, node: NodeId, how: Reach) {
         self.view.disconnect(node, how);
+        self.reroute(now);
         self.calls.reconsider(now, node, &mut self.view);
         if self.view.is_shut_out() {
             self.view.layout.all_lanes().for_each(|lane| self.appends.resend(now, lane));
@@ -82,7 +83,7 @@ impl Client {
         match response {
             Response::Pong { clock, birth } => self.handle_pong(now, from, clock, birth),
             _ if view.reach(from) == Reach::Stranger => {}
-            Response::Routes(routes) => self.handle_routes(now, *routes),
+            Response::Routes(routes) => self.handle_routes(now, from, *routes),
             Response::Receipt { lane, id, receipt } => self.appends.settle(now, lane, id, receipt, view),
             Response::Retry { lane } if view.head(lane) == Some(from) => {
                 self.appends.back_off(now, lane, view);
@@ -114,8 +115,13 @@ impl Client {
         }
     }
 
-    fn handle_routes(&mut self, now: Time, routes: Routes) {
-        for lane in self.view.reroute(routes) {
+    fn handle_routes(&mut self, now: Time, from: NodeId, routes: Routes) {
+        self.view.offers.insert(from, routes);
+        self.reroute(now);
+    }
+
+    fn reroute(&mut self, now: Time) {
+        for lane in self.view.reroute() {
             self.appends.resend(now, lane);
             self.calls.reroute(now, lane, &mut self.view);
         }

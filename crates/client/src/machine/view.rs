@@ -46,6 +46,8 @@ pub struct View {
     pub tuning: Tuning,
     pub random: fastrand::Rng,
     pub routes: Routes,
+    /// The latest routes from each connected node.
+    pub offers: BTreeMap<NodeId, Routes>,
     pub nodes: BTreeMap<NodeId, (NodeInfo, Reach)>,
     pub new_nodes: VecDeque<NodeInfo>,
     /// The highest committed local stamp that a node has shown us. Nothing else ever raises it.
@@ -73,6 +75,7 @@ impl View {
             tuning,
             random: fastrand::Rng::with_seed(seed),
             routes: Routes::default(),
+            offers: BTreeMap::new(),
             nodes: BTreeMap::new(),
             new_nodes: VecDeque::new(),
             after: Stamp::ZERO,
@@ -103,6 +106,7 @@ impl View {
 
     pub fn disconnect(&mut self, node: NodeId, how: Reach) {
         self.nodes.entry(node).and_modify(|(_, reach)| *reach = how);
+        self.offers.remove(&node);
     }
 
     pub fn reach(&self, node: NodeId) -> Reach {
@@ -144,10 +148,17 @@ impl View {
         }
     }
 
-    /// Takes on `routes` if they are newer, and returns the lanes that have moved.
-    pub fn reroute(&mut self, routes: Routes) -> Vec<Lane> {
+    /// Takes on the best routes on offer if they are newer, and returns the lanes that have moved.
+    ///
+    /// A controller's incarnation can fall, if every disk that knew of the last has been lost or
+    /// rolled back. So one that no connected node offers any more is given up.
+    pub fn reroute(&mut self) -> Vec<Lane> {
+        let Some(routes) = self.offers.values().max_by_key(|routes| routes.version).cloned() else {
+            return Vec::new();
+        };
+        let is_older = routes.version.0 == self.routes.version.0 && routes.version < self.routes.version;
         self.origins = self.origins.max(routes.origins.min(MAX_ORIGINS as u8));
-        if routes.version < self.routes.version || routes.lanes.len() < self.routes.lanes.len() {
+        if is_older || routes.lanes.len() < self.routes.lanes.len() {
             return Vec::new();
         }
         routes.nodes.iter().for_each(|node| self.meet(node));
