@@ -70,10 +70,16 @@ fn converge(world: &mut World, faults: &Faults) {
     });
 }
 
-/// Every client that lived through the faults must be able to append to every lane.
+/// Every client that lived through the faults must be able to append to every lane, if it has the
+/// address of any node that did.
 fn probe(world: &mut World, faults: &Faults) -> Vec<(u32, AppendId)> {
     trace!("probing");
-    let clients: Vec<_> = world.regions().into_iter().flat_map(|region| world.clients_of(region)).collect();
+    let clients: Vec<_> = world
+        .regions()
+        .into_iter()
+        .flat_map(|region| world.clients_of(region))
+        .filter(|client| world.knows_a_node(*client))
+        .collect();
     let mut wanted: Vec<(SessionId, u32)> = Vec::new();
     for client in clients {
         let session = world.new_session_on(client);

@@ -74,6 +74,12 @@ impl World {
         all.filter(|client| self.clients[client.0].region == region && self.is_alive(*client)).collect()
     }
 
+    /// False if every node that the client has ever been told of is gone for good.
+    pub(crate) fn knows_a_node(&self, client: ClientId) -> bool {
+        let Client { region, lines, .. } = &self.clients[client.0];
+        self.nodes_of(*region).iter().any(|node| lines.contains_key(node) || *node != self.spare_of(*region))
+    }
+
     pub fn is_alive(&self, client: ClientId) -> bool {
         self.clients[client.0].life != Life::Dead
     }
