@@ -124,3 +124,12 @@ What was wrong, how it was found, and how it was fixed.
   see [its own entry](52-overload-must-not-feed-itself.md).
 - **The benchmark reported a lost entry that was not lost.** With `--start-at`, a part sent the append that was due at
   zero as soon as it was ready, before another machine's tail had opened. The trace showed it delivered before the start.
+- **A sound append could be refused as forged.** A deposed head denied its context, the link then failed, and the denial
+  was still believed a second later. Found by the simulator's check that refusals are deserved. It must now be recent.
+- **A node with no lanes kept its copies for ever.** It saw no more admissions, so its retention took its own region to
+  be lagging. Found by the simulator's liveness phase, once a backlog showed as full. It now hails the epoch lane's head.
+- **A client could ignore the true routes for ever.** With every disk that knew of a controller lost or rolled back, the
+  next had a lower incarnation. Found by the simulator's liveness phase. Clients now follow the best that a connected
+  node offers, and other regions take any other incarnation.
+- **A source that could not hear its puller was kept for two seconds.** Records from beyond a hole went on arriving, and
+  each ended the doubt. Found by the simulator's check of promise 8, with a one-way cut. Those no longer count.

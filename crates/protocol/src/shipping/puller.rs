@@ -157,7 +157,10 @@ impl Puller {
         if !(self.first_token..=self.token).contains(&token) || self.arrived_bytes >= 2 * MAX_WINDOW_BYTES {
             return;
         }
-        self.heard = Some(host.now);
+        // Records beyond a hole are no sign of a useful source: it may not be hearing the pulls.
+        if from <= self.next || self.is_ready() {
+            self.heard = Some(host.now);
+        }
         let end = |records: &[Record]| records.last().map_or(0, Record::index);
         let known = self.arrived.get(&from).map_or(0, |known| end(known)).max(self.next - 1);
         if end(&records) <= known {
