@@ -7,10 +7,13 @@
 
 use std::collections::BTreeSet;
 
-use sennit_storage::{Answer, Found, MemoryDisk, Query, Scratch, Store, Want};
-use sennit_wire::{Index, Lane, NodeId, Origin, Seek, Stream};
+use sennit_storage::{Answer, Found, MemoryDisk, Options, Query, Scratch, Store, Want};
+use sennit_wire::{Index, Lane, Links, NodeId, Origin, Seek, Stream};
 
 use crate::World;
+
+/// The scrubber takes a step for each stream of each segment.
+const SCRUB_STEPS: u64 = 400;
 
 /// For each lane, its keepers.
 pub struct Keepers(Vec<Vec<NodeId>>);
@@ -22,9 +25,12 @@ impl Keepers {
         for node in world.nodes_of(region).into_iter().filter(|node| !is_undermined(world, *node)) {
             let disk = world.disk(node).clone();
             disk.power_loss(0);
-            let options = world.shape.storage.clone();
+            let options = Options { retain_bytes: None, retain_age: None, ..world.shape.storage.clone() };
             let Ok((store, _)) = Store::open(&disk, world.identity(node), options, 0, 0) else { continue };
             let mut copy = Copy { disk, store, is_suspect: flipped.contains(&node) };
+            if copy.is_suspect {
+                copy.scrub();
+            }
             for (lane, keepers) in (0..).map(Lane).zip(&mut keepers) {
                 keepers.extend(copy.keeps(world, region, lane).then_some(node));
             }
@@ -72,6 +78,19 @@ impl Copy {
                     && self.store.gaps(stream).next().is_none()
                     && (!self.is_suspect || self.can_read(stream))
             })
+    }
+
+    /// Damage to an index is found only by scrubbing. The index is then rebuilt from the log, which
+    /// loses a record that could still be read if the proof of its commit is damaged too.
+    fn scrub(&mut self) {
+        for second in 1..=SCRUB_STEPS {
+            self.store.maintain(1000 * second, &Links::default());
+            while let Some(job) = self.store.poll_job() {
+                if self.store.handle_done(job.run(&self.disk, &mut Scratch::default())).is_err() {
+                    return;
+                }
+            }
+        }
     }
 
     fn can_read(&mut self, stream: Stream) -> bool {
