@@ -9,7 +9,7 @@ use sennit_wire::{Origin, Stream};
 use crate::check::health;
 use crate::dice::ms;
 use crate::faults::Faults;
-use crate::{AppendId, SessionId, World};
+use crate::{AppendId, ReaderId, SessionId, World};
 
 /// A probe may meet the last effects of a fault, or a lane that has forgotten its writer.
 const TRIES: u32 = 8;
@@ -23,9 +23,11 @@ const FULL_FOR: Duration = ms(5000);
 pub fn demand(world: &mut World, faults: &Faults, rest: Duration) -> bool {
     let quota = world.shape.storage.max_bytes;
     converge(world, faults);
+    let mut unstarted = world.live_readers();
+    unstarted.retain(|reader| world.reading(*reader).delivered.is_empty());
     let probes = probe(world, faults);
     converge(world, faults);
-    world.outwait(|world| straggler(world, &probes));
+    world.outwait(|world| straggler(world, &probes, &unstarted));
     world.declare_settled();
     read_everything(world, faults);
     demand_rest(world, faults, rest);
@@ -110,17 +112,27 @@ fn probe(world: &mut World, faults: &Faults) -> Vec<(u32, AppendId)> {
 }
 
 /// A reader that was following through the faults, and has yet to get a probe.
-fn straggler(world: &World, probes: &[(u32, AppendId)]) -> Option<String> {
+fn straggler(world: &World, probes: &[(u32, AppendId)], unstarted: &[ReaderId]) -> Option<String> {
     world.live_readers().into_iter().find_map(|reader| {
         let reading = world.reading(reader);
         // One that starts from the oldest entry may find that retention got there first.
         let is_owed = |shard: &u32| {
             reading.shards.contains(shard) && !(world.shape.may_trim() && reading.delivered.is_empty())
         };
-        let (_, missed) =
-            probes.iter().find(|(shard, probe)| is_owed(shard) && !reading.delivered.contains(probe))?;
+        let was_too_late =
+            |probe| unstarted.contains(&reader) && is_trimmed(world, world.home_of(reading.session), probe);
+        let (_, missed) = probes.iter().find(|(shard, probe)| {
+            is_owed(shard) && !reading.delivered.contains(probe) && !was_too_late(*probe)
+        })?;
         Some(format!("a follower is stuck: {reader:?} lacks {missed:?}"))
     })
+}
+
+fn is_trimmed(world: &World, region: Origin, probe: AppendId) -> bool {
+    let Some(Ok(stamp)) = world.result(probe) else { return false };
+    let stream = Stream { lane: stamp.lane(), origin: stamp.origin() };
+    let mut servers = world.nodes_of(region).into_iter().filter_map(|node| world.server(node));
+    servers.any(|server| server.store().trim(stream).through.clock >= stamp)
 }
 
 fn read_everything(world: &mut World, faults: &Faults) {
@@ -142,6 +154,8 @@ fn read_everything(world: &mut World, faults: &Faults) {
         if sessions.is_empty() {
             break;
         }
+        // Retention may be overtaking a slow reader, and needs time to finish.
+        world.run_for(RETRY_AFTER);
     }
 }
 
