@@ -133,3 +133,6 @@ What was wrong, how it was found, and how it was fixed.
   node offers, and other regions take any other incarnation.
 - **A source that could not hear its puller was kept for two seconds.** Records from beyond a hole went on arriving, and
   each ended the doubt. Found by the simulator's check of promise 8, with a one-way cut. Those no longer count.
+- **The simulator destroyed the last good copy of a record.** It took a disk with flipped bits for whole because every
+  record could be read. The scrubber then found its index damaged, and the rebuild could not prove one commit, whose mark
+  was damaged too. Such a disk is now scrubbed before it is counted on.
