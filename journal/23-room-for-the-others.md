@@ -20,5 +20,6 @@ nothing changes, since nothing would ever be freed.
 
 **What is left.** It takes the regions to have about the same space for each lane. Restarting all of a lane's replicas
 in a split lends it another share. Refusals and fences are records, so clients that keep trying still use up to ten
-blocks a second for each lane. And an entry can be larger than the disk: the simulator's operator now steps in only for
-that, in 9 of the same 12,000 seeds. A script fills two, three and four regions in a split, and heals them unaided.
+blocks a second for each lane, which fills the simulator's disks of 256 blocks in about one seed in 13,000. And an entry
+can be larger than the disk, as in 9 of the 12,000 seeds above. The simulator's operator now steps in only for those two.
+A script fills two, three and four regions in a split, and heals them unaided.

@@ -18,6 +18,9 @@ const RETRY_AFTER: Duration = ms(1100);
 /// How long regions may be too full to copy each other's entries before the operator adds space.
 const FULL_FOR: Duration = ms(5000);
 
+/// Each write is padded to this.
+const BLOCK_BYTES: u64 = 4096;
+
 /// `rest` is how long the cluster must at last go without writing. Returns whether it had to be
 /// given more space.
 pub fn demand(world: &mut World, faults: &Faults, rest: Duration) -> bool {
@@ -41,22 +44,36 @@ fn attend(world: &mut World, faults: &Faults) {
 }
 
 /// Retention frees nothing that another region has yet to admit, and a region without space admits
-/// nothing. Only an entry that is as large as a whole disk excuses that: otherwise the cluster must
-/// recover by itself.
+/// nothing. Only a disk that is too small excuses that: otherwise the cluster must recover by itself.
 fn is_gridlocked(world: &World) -> bool {
     let regions = world.regions();
     let is_stuck = |region: &Origin| {
         world.is_exhausted(*region) && health::judge_admissions(world, *region, &regions).is_err()
     };
-    let has_record_of = |bytes: u64| {
-        let lanes = || world.cluster.layout().all_lanes();
-        let streams =
-            world.cluster.origins().flat_map(|origin| lanes().map(move |lane| Stream { lane, origin }));
-        streams
-            .flat_map(|stream| world.checks.commits.records(stream))
-            .any(|record| record.bytes().len() as u64 >= bytes)
-    };
-    world.shape.storage.max_bytes.is_some_and(|quota| regions.iter().any(is_stuck) && has_record_of(quota))
+    world
+        .shape
+        .storage
+        .max_bytes
+        .is_some_and(|quota| regions.iter().any(is_stuck) && is_too_small(world, quota))
+}
+
+/// Whether no refusing of appends could have kept within the quota: one entry is as large, or the
+/// records without entries are, at a block each. Those are refusals, fences, floors and epochs.
+fn is_too_small(world: &World, quota: u64) -> bool {
+    let mut bare_bytes = 0;
+    for origin in world.cluster.origins() {
+        for lane in world.cluster.layout().all_lanes() {
+            let mut entries = 0;
+            for record in world.checks.commits.records(Stream { lane, origin }) {
+                if record.bytes().len() as u64 >= quota {
+                    return true;
+                }
+                let is_bare = std::mem::replace(&mut entries, record.summary().entries) == entries;
+                bare_bytes += if is_bare { BLOCK_BYTES } else { 0 };
+            }
+        }
+    }
+    bare_bytes >= quota
 }
 
 fn converge(world: &mut World, faults: &Faults) {

@@ -38,7 +38,7 @@ pub struct Outcome {
 pub struct Tally {
     pub simulated: Duration,
     pub steps: u64,
-    /// How many times an entry was larger than a whole disk, so that regions had to be given more space.
+    /// How many times disks were too small for any limit on appends, and had to be given more space.
     pub quotas_lifted: u64,
     pub marks: BTreeMap<&'static str, u64>,
     faults: BTreeMap<Fault, u64>,
@@ -171,7 +171,7 @@ impl fmt::Display for Tally {
         writeln!(f, "Rare branches reached:")?;
         self.marks.iter().try_for_each(|(mark, count)| writeln!(f, "{count:>12}  {mark}"))?;
         self.unreached().try_for_each(|mark| writeln!(f, "{:>12}  {mark}", "never"))?;
-        writeln!(f, "Quotas lifted because one entry was larger: {}", self.quotas_lifted)?;
+        writeln!(f, "Quotas lifted, being too small for any limit on appends: {}", self.quotas_lifted)?;
         let (faults, seconds) = (self.faults.values().sum::<u64>(), self.simulated.as_secs_f64());
         write!(
             f,
