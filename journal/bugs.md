@@ -136,3 +136,5 @@ What was wrong, how it was found, and how it was fixed.
 - **The simulator destroyed the last good copy of a record.** It took a disk with flipped bits for whole because every
   record could be read. The scrubber then found its index damaged, and the rebuild could not prove one commit, whose mark
   was damaged too. Such a disk is now scrubbed before it is counted on.
+- **A heal took over a second if the cut had lost megabytes.** So much was given 700 ms to arrive, which with two round
+  trips was too long. Found by the simulator's check of promise 9. It is now 400 ms.

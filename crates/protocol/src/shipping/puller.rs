@@ -21,7 +21,8 @@ const SILENT_AFTER: Duration = Duration::from_millis(1200);
 /// longer by a millisecond for each so many bytes of them, up to a limit.
 const LOST_AFTER: Duration = Duration::from_millis(60);
 const BYTES_PER_MS: u64 = 1 << 10;
-const LOST_AFTER_AT_MOST: Duration = Duration::from_millis(700);
+/// A keep-alive, two round trips and this must fit in the second that a heal may take.
+const LOST_AFTER_AT_MOST: Duration = Duration::from_millis(400);
 
 /// Credit is what was taken in the last one to two of these, within the bounds below. So it grows
 /// to fill a long link, and shrinks when the link or the disk is the limit.
