@@ -14,8 +14,8 @@ answers 300 clients could make 300 of them on the one thread that cannot be spar
 - A thread wakes the engine only after every connection that was ready has had its turn.
 - Heartbeats, catching up and handshakes each have their own threads, so none can delay another, or an append.
 
-The price is that nothing moves a busy connection off a busy thread. We chose this by argument, and have not measured
-a work-stealing runtime against it.
+The price is that nothing moves a busy connection off a busy thread. We chose this by argument, and
+[measured it later](12-four-trade-offs.md). The engine has [since moved](11-rounds.md) onto the first network thread.
 
 Each message is given an allocation of exactly its size. Slicing a large receive buffer would save a copy, but a
 record stays in the cache, and one small record would keep the whole buffer alive without the cache knowing.
