@@ -138,3 +138,6 @@ What was wrong, how it was found, and how it was fixed.
   was damaged too. Such a disk is now scrubbed before it is counted on.
 - **A heal took over a second if the cut had lost megabytes.** So much was given 700 ms to arrive, which with two round
   trips was too long. Found by the simulator's check of promise 9. It is now 400 ms.
+- **A sound context could still be refused as forged.** A cut-off head that had been deposed went on denying its
+  successor's stamps. Found by the simulator (seed 535828). A denial now waits for a committed record, like every other
+  answer.

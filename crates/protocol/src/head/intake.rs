@@ -103,11 +103,9 @@ impl Head {
         }
     }
 
-    fn give_up(&mut self, host: &mut Host, submission: &Submission, disowned: Option<Time>) {
+    fn give_up(&mut self, host: &mut Host, submission: &Submission, disowned: bool) {
         let Submission { principal, append, .. } = submission;
-        // An old denial may be from a head that had been deposed and did not yet know.
-        let forged = disowned.is_some_and(|when| host.now - when < PATIENCE / 8)
-            || append.after.lane() > host.layout.epoch_lane();
+        let forged = disowned || append.after.lane() > host.layout.epoch_lane();
         if forged
             && !self.pen.clock.can_follow(host.now, append.after)
             && self.pen.state.writers.recall(*principal, append) == Known::New
@@ -138,7 +136,7 @@ impl Head {
             }
         }
         if !self.pen.clock.can_follow(host.now, append.after) {
-            self.inquire(host, append.after.lane());
+            self.inquire(host, append.after);
             return Err((Need::News, submission));
         }
         match (self.vet(host, &submission), &append.body) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use sennit_wire::{Lane, Response, Stamp, Time};
+use sennit_wire::{Response, Stamp, Time};
 
 use super::Submission;
 use crate::ConnectionId;
@@ -32,8 +32,8 @@ pub(super) enum Need {
 #[derive(Debug)]
 pub(super) struct Waiting {
     pub submission: Submission,
-    /// When the lane that its `after` names last reported a clock, if that was lower.
-    pub disowned: Option<Time>,
+    /// The lane that its `after` names has denied that stamp.
+    pub disowned: bool,
 }
 
 #[derive(Debug, Default)]
@@ -51,12 +51,9 @@ impl Lobby {
         self.stirred = true;
     }
 
-    pub fn hear_clock(&mut self, now: Time, lane: Lane, clock: Stamp) {
-        self.stir();
+    pub fn hear_denial(&mut self, stamp: Stamp) {
         for Waiting { submission, disowned } in &mut self.queues[Need::News as usize] {
-            if submission.append.after.lane() == lane {
-                *disowned = (submission.append.after > clock).then_some(now);
-            }
+            *disowned |= submission.append.after == stamp;
         }
     }
 
@@ -72,7 +69,7 @@ impl Lobby {
             reached!("a head had no room for an append");
             return host.respond(submission.from, Response::Retry { lane: submission.append.lane });
         }
-        self.put(need, Waiting { submission, disowned: None });
+        self.put(need, Waiting { submission, disowned: false });
     }
 
     pub fn put(&mut self, need: Need, waiting: Waiting) {

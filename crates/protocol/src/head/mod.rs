@@ -18,8 +18,8 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, Ticket};
 use sennit_wire::{
-    Generation, Lane, Links, NodeId, Origin, Principal, Refusal, Request, Response, SlotReport, Stamp, Time,
-    Wire, WriterId,
+    Epoch, Generation, Lane, Links, NodeId, Origin, Principal, Refusal, Request, Response, SlotReport, Stamp,
+    Time, Wire, WriterId,
 };
 
 use self::ends::Ends;
@@ -49,7 +49,9 @@ const MAX_UNSYNCED_BYTES: u64 = 12 << 20;
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum HeadMessage {
     /// Asks for news from a lane that has `admissions` so far.
-    Inquiry { from: Lane, admissions: u64 },
+    Inquiry { from: Lane, admissions: u64, doubted: Stamp },
+    /// The lane that the stamp names never issued it.
+    Denial(Stamp),
     /// The sender's clock, and any steps of atomic agreement.
     News { from: Lane, news: News, steps: Vec<Step> },
     /// To the epoch lane.
@@ -151,24 +153,34 @@ impl Head {
             self.pen.stamp(host, stamp, 1);
         } else {
             self.floor = Some((stamp, host.now));
-            self.inquire(host, stamp.lane());
+            self.inquire(host, stamp);
         }
     }
 
-    /// Asks for the clock of a lane, and for the epoch lane's in case that one is down.
-    fn inquire(&mut self, host: &mut Host, lane: Lane) {
+    /// Asks for the clock of the lane that a stamp names, and for the epoch lane's in case that one is down.
+    fn inquire(&mut self, host: &mut Host, doubted: Stamp) {
         if host.now >= self.inquire_again {
             self.inquire_again = host.now + INQUIRE_EVERY;
-            let inquiry =
-                HeadMessage::Inquiry { from: self.lane, admissions: self.pen.state.admissions.count() };
-            host.tell_head(lane, inquiry.clone());
+            let inquiry = HeadMessage::Inquiry {
+                from: self.lane,
+                admissions: self.pen.state.admissions.count(),
+                doubted,
+            };
+            host.tell_head(doubted.lane(), inquiry.clone());
             host.tell_head(host.layout.epoch_lane(), inquiry);
         }
     }
 
     pub fn handle(&mut self, host: &mut Host, log: &Log, message: HeadMessage) {
         match message {
-            HeadMessage::Inquiry { from, admissions } => self.tell_news(host, log, from, admissions),
+            HeadMessage::Inquiry { from, admissions, doubted } => {
+                self.tell_news(host, log, from, admissions);
+                // A deposed head would deny its successor's stamps, so a denial waits for a commit.
+                if doubted.lane() == self.lane && doubted > self.pen.clock.newest() && self.has_room(host) {
+                    self.pen.reply(Reply::Deny(from, doubted));
+                }
+            }
+            HeadMessage::Denial(stamp) => self.lobby.hear_denial(stamp),
             HeadMessage::News { from, news, steps } => self.hear_news(host, log, from, &news, steps),
             HeadMessage::Progress(lane, progress) => {
                 if self.opener.as_mut().is_some_and(|opener| opener.hear(host, lane, &progress)) {
@@ -195,9 +207,9 @@ impl Head {
         }
         if !self.pen.adopt(host, news) {
             reached!("news of an epoch skipped some admissions");
-            self.inquire(host, from);
+            self.inquire(host, Stamp::new(Epoch(0), 0, from, host.origin));
         }
-        self.lobby.hear_clock(host.now, from, news.clock);
+        self.lobby.stir();
         steps.into_iter().for_each(|step| self.take_step(host, log, from, step));
     }
 
@@ -276,6 +288,7 @@ impl Head {
         match reply {
             Reply::Client(to, response) => host.respond(to, response),
             Reply::Step(lane, step) => self.post.add(lane, step),
+            Reply::Deny(lane, stamp) => host.tell_head(lane, HeadMessage::Denial(stamp)),
             Reply::Announce(attempt) => self.decider.announce(log, &mut self.post, attempt),
         }
     }

@@ -26,6 +26,8 @@ const BOOKKEEPING_BYTES: usize = 64;
 pub(crate) enum Reply {
     Client(ConnectionId, Response),
     Step(sennit_wire::Lane, Step),
+    /// Tell a lane that this one never issued the stamp.
+    Deny(sennit_wire::Lane, Stamp),
     /// Tell the participants of a decision.
     Announce(Attempt),
 }
