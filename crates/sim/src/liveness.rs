@@ -27,7 +27,8 @@ pub fn demand(world: &mut World, faults: &Faults, rest: Duration) -> bool {
     let quota = world.shape.storage.max_bytes;
     converge(world, faults);
     let mut unstarted = world.live_readers();
-    unstarted.retain(|reader| world.reading(*reader).delivered.is_empty());
+    unstarted
+        .retain(|reader| world.reading(*reader).from_oldest && world.reading(*reader).delivered.is_empty());
     let probes = probe(world, faults);
     converge(world, faults);
     world.outwait(|world| straggler(world, &probes, &unstarted));
@@ -62,6 +63,9 @@ fn is_gridlocked(world: &World) -> bool {
 fn is_too_small(world: &World, quota: u64) -> bool {
     let mut bare_bytes = 0;
     for origin in world.cluster.origins() {
+        // Retention is free to take what every other region has admitted.
+        let others = world.regions().into_iter().filter(|region| *region != origin);
+        let shipped = others.map(|region| world.checks.admissions.admitted_by(region)[origin]).min();
         for lane in world.cluster.layout().all_lanes() {
             let mut entries = 0;
             for record in world.checks.commits.records(Stream { lane, origin }) {
@@ -69,7 +73,8 @@ fn is_too_small(world: &World, quota: u64) -> bool {
                     return true;
                 }
                 let is_bare = std::mem::replace(&mut entries, record.summary().entries) == entries;
-                bare_bytes += if is_bare { BLOCK_BYTES } else { 0 };
+                let is_held = Some(record.summary().clock.epoch()) > shipped;
+                bare_bytes += if is_bare && is_held { BLOCK_BYTES } else { 0 };
             }
         }
     }
@@ -136,13 +141,21 @@ fn straggler(world: &World, probes: &[(u32, AppendId)], unstarted: &[ReaderId]) 
         let is_owed = |shard: &u32| {
             reading.shards.contains(shard) && !(world.shape.may_trim() && reading.delivered.is_empty())
         };
-        let was_too_late =
-            |probe| unstarted.contains(&reader) && is_trimmed(world, world.home_of(reading.session), probe);
+        let was_too_late = |probe| {
+            unstarted.contains(&reader)
+                && !reading.delivered.iter().any(|earlier| precedes(world, *earlier, probe))
+                && is_trimmed(world, world.home_of(reading.session), probe)
+        };
         let (_, missed) = probes.iter().find(|(shard, probe)| {
             is_owed(shard) && !reading.delivered.contains(probe) && !was_too_late(*probe)
         })?;
         Some(format!("a follower is stuck: {reader:?} lacks {missed:?}"))
     })
+}
+
+fn precedes(world: &World, one: AppendId, other: AppendId) -> bool {
+    let stamp = |append| world.result(append).and_then(|result| result.as_ref().ok().copied());
+    stamp(one).zip(stamp(other)).is_some_and(|(one, other)| one.origin() == other.origin() && one < other)
 }
 
 fn is_trimmed(world: &World, region: Origin, probe: AppendId) -> bool {

@@ -22,8 +22,8 @@ pub struct Flow {
     cuts: Vec<(Origin, Origin)>,
     /// For each region and origin, what it has admitted, and since when it has been kept waiting.
     waits: BTreeMap<(Origin, Origin), (Epoch, Time)>,
-    /// For each region, how many records its nodes had copied at the last look.
-    copied: BTreeMap<Origin, u64>,
+    /// For each region and origin, how many records its nodes had copied at the last look.
+    copied: BTreeMap<(Origin, Origin), u64>,
     pub waits_judged: u64,
 }
 
@@ -43,9 +43,8 @@ impl Flow {
         }
         let bound = if cuts.is_empty() { HEAL_WITHIN } else { RELAY_WITHIN };
         for region in world.cluster.origins() {
-            // Disks too slow to keep up are held to the bounds from the last record that they copied.
-            if !world.shape.copies_keep_up() && self.has_copied_more(world, region) {
-                self.waits.retain(|(waiting, _), _| *waiting != region);
+            if !world.shape.copies_keep_up() {
+                self.excuse_slow_disks(world, region);
             }
             for origin in self.joined_to(world, region).into_iter().filter(|origin| *origin != region) {
                 let lanes = world.cluster.layout().all_lanes();
@@ -67,15 +66,25 @@ impl Flow {
         }
     }
 
-    fn has_copied_more(&mut self, world: &World, region: Origin) -> bool {
-        let mut copied = 0;
-        for server in world.nodes_of(region).into_iter().filter_map(|node| world.server(node)) {
-            for origin in world.cluster.origins().filter(|origin| *origin != region) {
-                let streams = world.cluster.layout().all_lanes().map(|lane| Stream { lane, origin });
-                copied += streams.map(|stream| server.store().tip(stream).position.index).sum::<u64>();
+    /// Disks too slow to keep up are held to the bounds from the last record that they copied. One
+    /// origin's records excuse another's wait only if that one has something ready to admit.
+    fn excuse_slow_disks(&mut self, world: &World, region: Origin) {
+        let servers: Vec<_> =
+            world.nodes_of(region).into_iter().filter_map(|node| world.server(node)).collect();
+        let lanes = || world.cluster.layout().all_lanes();
+        let tips =
+            |lane, origin| servers.iter().map(move |server| server.store().tip(Stream { lane, origin }));
+        let mut copying = Vec::new();
+        for origin in world.cluster.origins().filter(|origin| *origin != region) {
+            let copied = lanes().flat_map(|lane| tips(lane, origin)).map(|tip| tip.position.index).sum();
+            if self.copied.insert((region, origin), copied) != Some(copied) {
+                copying.push(origin);
             }
         }
-        self.copied.insert(region, copied) != Some(copied)
+        self.waits.retain(|&(waiting, origin), (admitted, _)| {
+            let is_ready = || lanes().all(|lane| tips(lane, origin).any(|tip| tip.closed > *admitted));
+            waiting != region || !(copying.contains(&origin) || (!copying.is_empty() && is_ready()))
+        });
     }
 
     /// The regions that whole links lead to.

@@ -18,6 +18,7 @@ pub struct Reading {
     pub session: SessionId,
     pub shards: Vec<u32>,
     pub follows: bool,
+    pub from_oldest: bool,
     pub delivered: Vec<AppendId>,
     /// How it ended. One that was abandoned ended well.
     pub ending: Option<Result<(), ReadError>>,
@@ -98,6 +99,7 @@ impl World {
             start: told,
             until: if follows { history::Until::Forever } else { history::Until::End },
         });
+        let from_oldest = matches!(start, Start::Oldest);
         let open = OpenReader::new(
             &self.book.sessions[session.0].1,
             shards.iter().map(Shard::from).collect(),
@@ -110,6 +112,7 @@ impl World {
             session,
             shards,
             follows,
+            from_oldest,
             delivered: Vec::new(),
             ending: None,
             bookmark: None,
