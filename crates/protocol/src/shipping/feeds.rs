@@ -10,7 +10,10 @@ use super::{Pull, ShippingMessage, Status, Subject};
 use crate::host::{Asker, Host};
 use crate::message::Message;
 
-const MESSAGE_BYTES: u32 = 512 << 10;
+const MESSAGE_BYTES: u64 = 512 << 10;
+
+/// A feed has one read under way, so its size sets the speed of a catch-up from a busy node.
+const READ_BYTES: u64 = 4 << 20;
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 
 pub(crate) type FeedKey = (NodeId, Subject);
@@ -96,7 +99,7 @@ impl Feed {
                 stream,
                 seek: self.seek,
                 want: Want::Records { until: self.until },
-                max_bytes: MESSAGE_BYTES,
+                max_bytes: (self.allowed - self.sent).clamp(MESSAGE_BYTES, READ_BYTES) as u32,
             };
             match host.find(query, Asker::Feed(key)) {
                 Ok(Answer::Records(records)) if records.is_empty() && !key.1.history => {
@@ -118,16 +121,19 @@ impl Feed {
 
     /// Returns whether the feed can go on.
     fn send(&mut self, host: &mut Host, key: FeedKey, answer: Answer) -> bool {
-        let (node, subject) = key;
+        let (_, subject) = key;
         let status = match answer {
             Answer::Records(records) if !records.is_empty() => {
-                let next = records.last().map_or(0, Record::index) + 1;
-                let (from, bytes) = (std::mem::replace(&mut self.seek.from, next), weight(&records));
-                self.sent += bytes;
-                host.totals.shipped_bytes += bytes;
-                let births = Box::new(host.map.births);
-                let message = ShippingMessage::Records { subject, token: self.token, from, births, records };
-                host.send(node, Message::Shipping(message));
+                let (mut rest, mut bytes) = (records.into_iter().peekable(), 0);
+                let mut records = Vec::new();
+                while let Some(record) = rest.next() {
+                    bytes += record.bytes().len() as u64;
+                    records.push(record);
+                    if bytes >= MESSAGE_BYTES || rest.peek().is_none() {
+                        self.send_message(host, key, std::mem::take(&mut records));
+                        bytes = 0;
+                    }
+                }
                 return true;
             }
             Answer::Trimmed => Status::Trimmed(host.store.trim(subject.stream).clone()),
@@ -135,6 +141,16 @@ impl Feed {
         };
         tell(host, key, self.token, status);
         false
+    }
+
+    fn send_message(&mut self, host: &mut Host, (node, subject): FeedKey, records: Vec<Record>) {
+        let next = records.last().map_or(0, Record::index) + 1;
+        let (from, bytes) = (std::mem::replace(&mut self.seek.from, next), weight(&records));
+        self.sent += bytes;
+        host.totals.shipped_bytes += bytes;
+        let births = Box::new(host.map.births);
+        let message = ShippingMessage::Records { subject, token: self.token, from, births, records };
+        host.send(node, Message::Shipping(message));
     }
 }
 
