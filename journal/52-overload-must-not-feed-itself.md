@@ -22,5 +22,9 @@ a new generation from whichever node has it first, and resends at once, to a hea
 drops everything, and its own announcement is no news to the client, which waits out its timeout. A deposed head now
 tells every client to try again.
 
+**A catch-up that never ended.** After a split of 8 s at 2 million a second, lag stayed at 11 to 16 s. We blamed the
+links, which had room. A feed has one read under way, and 512 KiB a time from a busy node was no more than the hottest lane
+wrote. With 4 MiB, lag was back to 0.5 s within 16 s.
+
 **What it costs.** A rebuild under load is slower, and two nodes that are both slow but not stopped are put up with.
 The balancer still counts entries, and does not know that one machine is slower than another.
