@@ -141,3 +141,6 @@ What was wrong, how it was found, and how it was fixed.
 - **A sound context could still be refused as forged.** A cut-off head that had been deposed went on denying its
   successor's stamps. Found by the simulator (seed 535828). A denial now waits for a committed record, like every other
   answer.
+- **The simulator destroyed a lane's last good copy.** It judged a damaged disk as it would be after a power cut, which
+  brought back a deleted segment. Sennit rightly waited for an operator (seed 43766). A damaged disk now counts only if
+  it would serve with a cut and without one.

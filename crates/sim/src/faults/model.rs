@@ -23,16 +23,14 @@ impl Keepers {
     pub fn find(world: &World, region: Origin, flipped: &BTreeSet<NodeId>) -> Self {
         let mut keepers: Vec<_> = world.cluster.layout().all_lanes().map(|_| Vec::new()).collect();
         for node in world.nodes_of(region).into_iter().filter(|node| !is_undermined(world, *node)) {
-            let disk = world.disk(node).clone();
-            disk.power_loss(0);
-            let options = Options { retain_bytes: None, retain_age: None, ..world.shape.storage.clone() };
-            let Ok((store, _)) = Store::open(&disk, world.identity(node), options, 0, 0) else { continue };
-            let mut copy = Copy { disk, store, is_suspect: flipped.contains(&node) };
-            if copy.is_suspect {
-                copy.scrub();
-            }
+            // A power cut can lose what was written, but also bring back a file that was deleted,
+            // and a damaged disk may have nothing else. A keeper must do with or without one.
+            let is_suspect = flipped.contains(&node);
+            let cuts = if is_suspect { &[true, false][..] } else { &[true] };
+            let copies = cuts.iter().map(|is_cut| Copy::open(world, node, *is_cut, is_suspect));
+            let Some(mut copies) = copies.collect::<Option<Vec<_>>>() else { continue };
             for (lane, keepers) in (0..).map(Lane).zip(&mut keepers) {
-                keepers.extend(copy.keeps(world, region, lane).then_some(node));
+                keepers.extend(copies.iter_mut().all(|copy| copy.keeps(world, region, lane)).then_some(node));
             }
         }
         Self(keepers)
@@ -66,6 +64,22 @@ struct Copy {
 }
 
 impl Copy {
+    fn open(world: &World, node: NodeId, is_cut: bool, is_suspect: bool) -> Option<Self> {
+        let disk = world.disk(node).clone();
+        if is_cut {
+            disk.power_loss(0);
+        } else {
+            disk.revive();
+        }
+        let options = Options { retain_bytes: None, retain_age: None, ..world.shape.storage.clone() };
+        let (store, _) = Store::open(&disk, world.identity(node), options, 0, 0).ok()?;
+        let mut copy = Self { disk, store, is_suspect };
+        if is_suspect {
+            copy.scrub();
+        }
+        Some(copy)
+    }
+
     fn keeps(&mut self, world: &World, region: Origin, lane: Lane) -> bool {
         let (commits, local) = (&world.checks.commits, Stream { lane, origin: region });
         let (last, admitted) = (self.store.last(lane), world.checks.admissions.admitted_by(region));
