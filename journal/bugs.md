@@ -144,3 +144,9 @@ What was wrong, how it was found, and how it was fixed.
 - **The simulator destroyed a lane's last good copy.** It judged a damaged disk as it would be after a power cut, which
   brought back a deleted segment. Sennit rightly waited for an operator (seed 43766). A damaged disk now counts only if
   it would serve with a cut and without one.
+- **A named writer's batch could wait for one that would never come.** The batch before it was refused, the lane then
+  forgot the writer, and the client never settles past a refusal. Found by the simulator (seed 50401). An interrupted
+  writer's batches are now refused without waiting for their turn.
+- **A heal could still take over a second if the cut had lost megabytes.** Credit shrank to its least during the wait
+  for the lost records, so fetching 7 MB took three round trips. Found by the simulator (seed 61851). A feed that starts
+  afresh now gets the credit that it had earned, once, up to 8 MiB.

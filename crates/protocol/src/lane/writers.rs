@@ -118,7 +118,14 @@ impl Writers {
             return Known::Settled(Receipt::TooOld);
         }
         match &append.body {
-            Body::Batch(_) if serial > receipts.map_or(0, Receipts::next).max(append.settled) => Known::Early,
+            // An interrupted writer's batch is refused in any order. It must not wait, because the
+            // refused one before it may have been forgotten, and will not be sent again.
+            Body::Batch(_) if serial > receipts.map_or(0, Receipts::next).max(append.settled) => {
+                match self.check_fence((principal, append.id.writer)) {
+                    Err(Refusal::Interrupted) => Known::New,
+                    _ => Known::Early,
+                }
+            }
             Body::Atomic { key: Some(key), .. } => match self.keys.get(&(principal, key.hash)) {
                 Some(stamp) => Known::Settled(Receipt::Stamped(*stamp)),
                 None if key.since < self.keys_forgotten => Known::Settled(Receipt::TooOld),

@@ -30,6 +30,8 @@ const RATE_PERIOD: Duration = Duration::from_millis(250);
 const MIN_WINDOW_BYTES: u64 = 2 << 20;
 const MAX_WINDOW_BYTES: u64 = 64 << 20;
 const HISTORY_WINDOW_BYTES: u64 = 4 << 20;
+/// The most credit that is carried over a loss. The link may have become slow, and not been cut.
+const CARRIED_WINDOW_BYTES: u64 = 8 << 20;
 
 /// A node to pull from, and its region.
 pub(super) type Source = (Origin, NodeId);
@@ -65,6 +67,9 @@ pub(super) struct Puller {
     allowed: u64,
     /// Bytes taken in this period and in the one before, and when this one ends.
     recent: (u64, u64, Time),
+    /// The window when records were last taken. A feed that starts afresh gets it once, because the
+    /// wait for lost records says nothing of the link, and to grow again costs round trips.
+    earned: u64,
     pulled: Time,
     heard: Option<Time>,
     /// If the source is ahead of what has arrived, when to give up on the difference.
@@ -97,6 +102,7 @@ impl Puller {
             taken: 0,
             allowed: 0,
             recent: (0, 0, host.now),
+            earned: 0,
             pulled: host.now,
             heard: None,
             lost_at: None,
@@ -202,6 +208,7 @@ impl Puller {
         self.arrived_bytes -= bytes;
         self.taken += bytes;
         self.recent.0 += bytes;
+        self.earned = self.window().min(CARRIED_WINDOW_BYTES);
         self.next = records.last().map_or(self.next, |last| self.next.max(last.index().saturating_add(1)));
         (self.advanced, self.lost_at) = (host.now, None);
         Some(records)
@@ -218,7 +225,7 @@ impl Puller {
             reached!("shipped records were lost and pulled again");
             self.arrived.clear();
             (self.token, self.lost_at) = (self.token + 1, None);
-            (self.arrived_bytes, self.taken, self.allowed) = (0, 0, 0);
+            (self.arrived_bytes, self.taken, self.allowed) = (0, 0, std::mem::take(&mut self.earned));
             self.pull(host);
         }
         let is_idle = self.is_answered() && host.now - self.advanced >= SILENT_AFTER;

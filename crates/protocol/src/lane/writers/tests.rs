@@ -126,3 +126,15 @@ fn however_little_is_remembered_no_retry_looks_new() {
         }
     }
 }
+
+#[test]
+fn an_interrupted_writer_s_batch_does_not_wait_for_a_forgotten_refusal() {
+    let mut writers = Writers::default();
+    let second = Append { after: stamp(10), ..named(1, 2, batch(1, 1)) };
+    writers.fence((ME, 1), 1);
+    assert_eq!(writers.recall(ME, &second), Known::Early);
+    writers.settle(&Settlement::new(ME, &named(1, 1, batch(1, 0)), stamp(10), Some(Refusal::DiskFull)), 1);
+    settle(&mut writers, &batch(2, 0), 11, 1);
+    assert_eq!(writers.recall(ME, &second), Known::New);
+    assert_eq!(writers.check_fence((ME, second.id.writer)), Err(Refusal::Interrupted));
+}
