@@ -139,7 +139,8 @@ fn straggler(world: &World, probes: &[(u32, AppendId)], unstarted: &[ReaderId]) 
         let reading = world.reading(reader);
         // One that starts from the oldest entry may find that retention got there first.
         let is_owed = |shard: &u32| {
-            reading.shards.contains(shard) && !(world.shape.may_trim() && reading.delivered.is_empty())
+            reading.shards.contains(shard)
+                && !(world.shape.may_trim() && reading.from_oldest && reading.delivered.is_empty())
         };
         let was_too_late = |probe| {
             unstarted.contains(&reader)
