@@ -150,3 +150,6 @@ What was wrong, how it was found, and how it was fixed.
 - **A heal could still take over a second if the cut had lost megabytes.** Credit shrank to its least during the wait
   for the lost records, so fetching 7 MB took three round trips. Found by the simulator (seed 61851). A feed that starts
   afresh now gets the credit that it had earned, once, up to 8 MiB.
+- **A burst overshot a region's share of the disk, and the regions then waited for each other for ever.** What retention
+  holds back was weighed every 100 ms, in which a small disk takes a whole share. Found by the simulator (seed 46278). It
+  is now also weighed as each segment begins.

@@ -61,6 +61,11 @@ impl Host {
         self.store.space() != Space::Plenty || self.backlog.is_over_share
     }
 
+    pub fn weigh_backlog(&mut self) {
+        let living = self.cluster.origins().filter(|origin| !self.map.retired.contains(origin));
+        self.backlog.weigh(&self.store, living.count());
+    }
+
     pub fn send(&mut self, to: NodeId, message: Message) {
         if to == self.me.node {
             self.loopback.push_back(message);

@@ -348,6 +348,8 @@ impl Server {
             self.replicas.iter().map(Replica::log).filter(|log| self.host.tip(log.lane).position.index > 0);
         let states = logs.map(|log| (log.lane, log.state.to_bytes())).collect();
         self.host.store.checkpoint(states);
+        // A burst can fill a whole share between two ticks, but not between two segments.
+        self.host.weigh_backlog();
     }
 
     fn tick(&mut self) {
@@ -365,8 +367,7 @@ impl Server {
             self.maintain_at = host.now + MAINTAIN_EVERY;
             let shipped = Neighbours::shipped(host);
             host.store.maintain(host.wall_ms, &shipped);
-            let living = host.cluster.origins().filter(|origin| !host.map.retired.contains(origin));
-            host.backlog.weigh(&host.store, living.count());
+            host.weigh_backlog();
         }
         // Until the next generation has committed, this process may be its only witness.
         let is_needed = |it: &crate::control::Placement| {
