@@ -82,7 +82,7 @@ pub fn init(
         shards,
         lanes,
         max_entry_bytes: Cluster::default_max_entry_bytes(),
-        authority: Some(AUTHORITY_FILE.into()),
+        authority: None,
         regions: Vec::new(),
     };
     for (region, site) in
@@ -92,30 +92,30 @@ pub fn init(
     }
     cluster.check().map_err(|mistake| NodeError::mistake(&path, mistake))?;
 
+    secure(folder, &mut cluster)?;
+    cluster.nodes().try_for_each(|(_, node)| equip(folder, cluster.id, node))?;
+    write_file(&path, &cluster.to_toml(), Secrecy::Public).map(|()| cluster)
+}
+
+/// Makes a cluster's authority and its first token in `folder`, and names the authority in `cluster`.
+pub fn secure(folder: &Path, cluster: &mut Cluster) -> Result<(), NodeError> {
     let key = KeyPair::generate()?;
+    let certificate = authority(cluster.id).self_signed(&key)?;
     write_file(&folder.join(AUTHORITY_KEY_FILE), &key.serialize_pem(), Secrecy::Secret)?;
-    write_file(
-        &folder.join(AUTHORITY_FILE),
-        &authority(cluster.id).self_signed(&key)?.pem(),
-        Secrecy::Public,
-    )?;
-    let issuer = Issuer::new(authority(cluster.id), key);
-    cluster.nodes().try_for_each(|(_, node)| equip(folder, node, &issuer))?;
+    write_file(&folder.join(AUTHORITY_FILE), &certificate.pem(), Secrecy::Public)?;
+    cluster.authority = Some(AUTHORITY_FILE.into());
     TokensFile::default().write(&folder.join(TOKENS_FILE))?;
     let token = TokensFile::add(&folder.join(TOKENS_FILE), "admin", Grants::everything())?;
-    write_file(&folder.join(ADMIN_TOKEN_FILE), &format!("{token}\n"), Secrecy::Secret)?;
-    write_file(&path, &cluster.to_toml(), Secrecy::Public).map(|()| cluster)
+    write_file(&folder.join(ADMIN_TOKEN_FILE), &format!("{token}\n"), Secrecy::Secret)
 }
 
 /// Adds a node to a region that [`init`] made, or to a new region.
 pub fn add_node(cluster_file: &Path, region: &str, site: &Site) -> Result<NodeInfo, NodeError> {
     let folder = cluster_file.parent().unwrap_or(Path::new(""));
-    let (mut cluster, key_path) = (read_cluster(cluster_file)?, folder.join(AUTHORITY_KEY_FILE));
-    let key =
-        KeyPair::from_pem(&read_text(&key_path)?).map_err(|error| NodeError::mistake(&key_path, error))?;
+    let mut cluster = read_cluster(cluster_file)?;
     let node =
         enlist(&mut cluster, region, site).map_err(|mistake| NodeError::mistake(cluster_file, mistake))?;
-    equip(folder, &node, &Issuer::new(authority(cluster.id), key))?;
+    equip(folder, cluster.id, &node)?;
     write_file(cluster_file, &cluster.to_toml(), Secrecy::Public).map(|()| node)
 }
 
@@ -146,8 +146,13 @@ fn authority(cluster: ClusterId) -> CertificateParams {
     params
 }
 
-/// Writes a node's folder. Its certificate also names its hosts, which is what curl checks.
-fn equip(folder: &Path, node: &NodeInfo, issuer: &Issuer<KeyPair>) -> Result<(), NodeError> {
+/// Writes a node's folder inside the one that [`secure`] was given.
+pub fn equip(folder: &Path, cluster: ClusterId, node: &NodeInfo) -> Result<(), NodeError> {
+    let key_path = folder.join(AUTHORITY_KEY_FILE);
+    let key = KeyPair::from_pem(&read_text(&key_path)?);
+    let issuer = Issuer::new(authority(cluster), key.map_err(|error| NodeError::mistake(&key_path, error))?);
+
+    // The certificate also names the node's hosts, which is what curl checks.
     let addresses = [&node.address].into_iter().chain(&node.http);
     let hosts =
         addresses.filter_map(|address| Some(address.rsplit_once(':')?.0.trim_matches(['[', ']']).into()));
@@ -162,15 +167,20 @@ fn equip(folder: &Path, node: &NodeInfo, issuer: &Issuer<KeyPair>) -> Result<(),
     params.use_authority_key_identifier_extension = true;
 
     let (folder, key) = (folder.join(&node.name), KeyPair::generate()?);
-    let files = TlsConfig { certificate: "node.pem".into(), key: "node.key".into() };
+    let files = tls_files();
     write_file(&folder.join(&files.key), &key.serialize_pem(), Secrecy::Secret)?;
-    write_file(&folder.join(&files.certificate), &params.signed_by(&key, issuer)?.pem(), Secrecy::Public)?;
+    write_file(&folder.join(&files.certificate), &params.signed_by(&key, &issuer)?.pem(), Secrecy::Public)?;
     let config = NodeConfig {
         tls: Some(files),
         tokens: Some(Path::new("..").join(TOKENS_FILE)),
         ..NodeConfig::new(&node.name, Path::new("..").join(CLUSTER_FILE), "data")
     };
     write_file(&folder.join("node.toml"), &config.to_toml(), Secrecy::Public)
+}
+
+/// What [`equip`] calls a node's certificate and key.
+pub fn tls_files() -> TlsConfig {
+    TlsConfig { certificate: "node.pem".into(), key: "node.key".into() }
 }
 
 #[derive(Clone, Copy)]

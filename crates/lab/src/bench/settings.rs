@@ -77,7 +77,8 @@ impl Settings {
     pub(super) fn new_run(&self, site: &Site) -> Result<Run, BenchError> {
         let (workload, path) = (self.workload.clone(), &site.cluster_file);
         let options = ClientOptions::from_file(path).map_err(|error| BenchError::Usage(error.to_string()))?;
-        let options = self.token.iter().fold(options, |options, token| options.token(token));
+        let token = site.local.as_ref().map_or_else(|| self.token.clone(), |local| local.token());
+        let options = token.into_iter().fold(options, ClientOptions::token);
         let options = options.tune(|tuning| {
             tuning.batches_in_flight = workload.load.batches_in_flight.unwrap_or(tuning.batches_in_flight);
             tuning.linger = workload.load.linger.unwrap_or(tuning.linger);

@@ -37,6 +37,8 @@ pub enum ClusterError {
     NoSpareLink(String),
     #[error("the links between regions failed: {0}")]
     Links(io::Error),
+    #[error(transparent)]
+    Provision(#[from] sennit_node::NodeError),
     #[error("{path}: {error}")]
     File { path: PathBuf, error: io::Error },
 }

@@ -34,13 +34,14 @@ pub use plan::Plan;
 pub use process::Usage;
 use process::Watchdog;
 use roster::{Roster, node_name, socket_address};
+use sennit_node::provision::{self, ADMIN_TOKEN_FILE, TOKENS_FILE};
 use sennit_wire::{Cluster, NodeInfo, Origin};
 use toml::Table;
 
+pub use sennit_node::provision::CLUSTER_FILE;
+
 pub use crate::links::Link;
 use crate::links::Network;
-
-pub const CLUSTER_FILE: &str = "cluster.toml";
 
 /// A running node cannot be told of new links, so each region has links ready for nodes yet to come.
 const SPARE_LINKS: usize = 2;
@@ -96,6 +97,11 @@ impl LocalCluster {
         self.plan.dir.join(CLUSTER_FILE)
     }
 
+    /// The token that grants everything, if the cluster asks for tokens.
+    pub fn token(&self) -> Option<String> {
+        fs::read_to_string(self.plan.dir.join(ADMIN_TOKEN_FILE)).ok().map(|token| token.trim().into())
+    }
+
     pub fn nodes(&self) -> Vec<NodeState> {
         self.all_nodes().iter().map(|node| node.state()).collect()
     }
@@ -144,9 +150,12 @@ impl LocalCluster {
     }
 
     fn enrol(&self, region: &str, nodes: &[NodeInfo]) -> Result<Vec<Arc<Node>>, ClusterError> {
-        let enrol_one = |NodeInfo { name, address, .. }: &NodeInfo| {
+        let enrol_one = |info @ NodeInfo { name, address, .. }: &NodeInfo| {
             let (address, folder) = (socket_address(address)?, self.plan.dir.join(name));
             fs::create_dir_all(&folder).at(&folder)?;
+            if self.at_start.authority.is_some() {
+                provision::equip(&self.plan.dir, self.at_start.id, info)?;
+            }
             self.network.attach(name, address);
             let (name, region) = (name.clone(), region.into());
             let node = Arc::new(Node { name, region, address, folder, process: Mutex::default() });
@@ -171,6 +180,11 @@ impl LocalCluster {
         config.insert("name".into(), node.name.as_str().into());
         config.insert("cluster".into(), format!("../{CLUSTER_FILE}").into());
         config.insert("data".into(), "data".into());
+        if self.at_start.authority.is_some() {
+            let files = Table::try_from(provision::tls_files()).expect("paths are plain data");
+            config.insert("tls".into(), files.into());
+            config.insert("tokens".into(), format!("../{TOKENS_FILE}").into());
+        }
         if self.plan.nodes < 3
             && let Some(tuning) = config.entry("tuning").or_insert(Table::new().into()).as_table_mut()
         {

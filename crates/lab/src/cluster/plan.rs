@@ -28,6 +28,8 @@ pub struct Plan {
     pub links: Vec<Link>,
     /// The nodes' ports count up from here. By default free ones are found.
     pub port: Option<u16>,
+    /// Whether a new cluster has certificates and asks for tokens, as in production.
+    pub tls: bool,
     /// Added to every node's config: `threads`, `[storage]` and `[tuning]`.
     pub node_config: toml::Table,
 }
@@ -55,6 +57,7 @@ impl Plan {
             rtt: Duration::from_millis(150),
             links: Vec::new(),
             port: None,
+            tls: false,
             node_config: toml::Table::new(),
         }
     }

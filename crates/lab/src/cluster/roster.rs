@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 
+use sennit_node::provision;
 use sennit_wire::{Cluster, ClusterId, NodeId, NodeInfo, Origin, Region};
 
 use super::error::At;
@@ -24,7 +25,7 @@ impl Roster {
     }
 
     fn create(plan: &Plan) -> Result<Self, ClusterError> {
-        let cluster = Cluster {
+        let mut cluster = Cluster {
             id: ClusterId(fastrand::u64(..)),
             shards: plan.shards,
             lanes: plan.lane_count(),
@@ -32,6 +33,9 @@ impl Roster {
             authority: None,
             regions: Vec::new(),
         };
+        if plan.tls {
+            provision::secure(&plan.dir, &mut cluster)?;
+        }
         let mut roster = Self { cluster, ports: Ports::counting_from(plan.port) };
         for region in &plan.regions {
             roster.add_region(region, plan.nodes)?;

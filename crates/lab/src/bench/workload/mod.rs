@@ -58,6 +58,8 @@ pub struct ClusterShape {
     #[serde(with = "humantime_serde")]
     pub rtt: Duration,
     pub link: Vec<Link>,
+    /// Whether the cluster uses TLS and tokens.
+    pub tls: bool,
     /// The data goes in a new folder inside this one. By default, the system's temporary folder.
     pub dir: Option<PathBuf>,
     /// Added to every node's config: `threads`, `[storage]`, `[tuning]`.
@@ -117,8 +119,8 @@ impl Workload {
 
 impl ClusterShape {
     pub(super) fn plan(&self, binary: &Path, dir: &Path) -> Plan {
-        let Self { regions, nodes, shards, lanes, rtt, link: links, node: node_config, .. } = self.clone();
-        Plan { regions, nodes, shards, lanes, rtt, links, node_config, ..Plan::new(binary, dir) }
+        let Self { regions, nodes, shards, lanes, rtt, link: links, tls, node: node_config, .. } = self.clone();
+        Plan { regions, nodes, shards, lanes, rtt, links, tls, node_config, ..Plan::new(binary, dir) }
     }
 
     /// Whether the nodes drop old entries.
@@ -153,7 +155,7 @@ impl Default for Workload {
 
 impl Default for ClusterShape {
     fn default() -> Self {
-        let Plan { nodes, shards, lanes, rtt, links: link, node_config: node, .. } = Plan::new("", "");
-        Self { regions: vec!["east".into()], nodes, shards, lanes, rtt, link, dir: None, node }
+        let Plan { nodes, shards, lanes, rtt, links: link, tls, node_config: node, .. } = Plan::new("", "");
+        Self { regions: vec!["east".into()], nodes, shards, lanes, rtt, link, tls, dir: None, node }
     }
 }
