@@ -13,7 +13,7 @@ const SENNIT: &str = env!("CARGO_BIN_EXE_sennit");
 const PLAIN: &str = r#"
 warm_up = "1s"
 duration = "3s"
-cluster = { regions = ["east", "far"], nodes = 3, shards = 12, lanes = 2, rtt = "20ms" }
+cluster = { regions = ["east", "far"], nodes = 3, shards = 12, lanes = 2, rtt = "20ms", tls = true }
 load = { rate = 1000, zipf = 0.99, atomic_share = 0.1, sessions = 20, connections = 12, step = "1ms" }
 read_then_write = { rate = 50, abroad_share = 0.5 }
 tail = { readers = 2 }

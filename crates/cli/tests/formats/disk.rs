@@ -30,14 +30,23 @@ struct Told {
 }
 
 #[tokio::test]
-async fn folders_of_version_1_are_read_back_and_written_to() {
-    let folders = recorded("disk-v1");
+async fn folders_of_the_first_release_are_read_back_and_written_to() {
+    read_back_and_write_to(&recorded("disk-0.1.0")).await;
+}
+
+#[tokio::test]
+async fn folders_of_this_release_are_read_back_and_written_to() {
+    let folders = recorded(concat!("disk-", env!("CARGO_PKG_VERSION")));
     if is_recording() {
         record(&folders).await;
     }
+    read_back_and_write_to(&folders).await;
+}
+
+async fn read_back_and_write_to(folders: &Path) {
     let told: Told = serde_json::from_slice(&fs::read(folders.join("told.json")).unwrap()).unwrap();
     let scratch = TempDir::new().unwrap();
-    let cluster = restore(&folders, &told, scratch.path());
+    let cluster = restore(folders, &told, scratch.path());
     let [east, far] = connect(&cluster).await;
 
     for (client, expected) in [&east, &far].into_iter().zip(&told.replays) {

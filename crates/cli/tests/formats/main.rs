@@ -6,6 +6,8 @@
 //! ```sh
 //! SENNIT_RECORD=1 cargo test -p sennit-cli --test formats
 //! ```
+//!
+//! That leaves the folders of earlier releases alone. `disk-0.1.0` was recorded by the tag `v0.1.0`.
 
 mod disk;
 mod wire;

@@ -119,7 +119,8 @@ impl Workload {
 
 impl ClusterShape {
     pub(super) fn plan(&self, binary: &Path, dir: &Path) -> Plan {
-        let Self { regions, nodes, shards, lanes, rtt, link: links, tls, node: node_config, .. } = self.clone();
+        let Self { regions, nodes, shards, lanes, rtt, link: links, tls, node: node_config, .. } =
+            self.clone();
         Plan { regions, nodes, shards, lanes, rtt, links, tls, node_config, ..Plan::new(binary, dir) }
     }
 
