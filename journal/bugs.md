@@ -153,8 +153,9 @@ What was wrong, how it was found, and how it was fixed.
 - **A burst overshot a region's share of the disk, and the regions then waited for each other for ever.** What retention
   holds back was weighed every 100 ms, in which a small disk takes a whole share. Found by the simulator (seed 46278). It
   is now also weighed as each segment begins.
-- **Open: a slow follower can be sent a record twice.** With sparse appends, the answer to a second nudge shows no progress
-  and is taken for a loss. It wastes bandwidth and breaks no promise. The test covers only a steady load. Nudges need
-  numbers, so that a superseded answer can be ignored.
+- **A slow follower could be sent a record twice, and a new one could wait a second for its first.** The head guessed
+  from a follower's progress whether a message was lost, and held back repeats for a time that grew with their size. So
+  a transfer that came before its follower had the new map was ignored, and not repeated for a second. Now a follower
+  asks for what it lacks, and a nudge travels behind the records that it asks about. No timer is left.
 - **Open: rebuilding a damaged index loses a readable record if its commit mark is damaged too.** The record becomes a
   gap and is fetched from a peer, so it matters only if no other copy is left. Found by the simulator.

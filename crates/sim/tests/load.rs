@@ -1,6 +1,6 @@
 //! What keeps a busy region from making more work for itself.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -45,20 +45,26 @@ fn each_other_region_enters_a_lane_by_a_follower_of_its_own() {
 }
 
 #[test]
-fn a_busy_follower_that_is_only_slow_is_sent_nothing_twice() {
-    let mut world = healthy(Shape::of(&[3], 1, 1));
-    let (session, follower) = (world.new_session(EAST), world.replicas(EAST, Lane(0))[1]);
-    world.filter(move |envelope| {
-        assert!(!envelope.mentions("Transfer") || envelope.mentions("tail: []"));
-        let is_slowed = envelope.to == Party::Node(follower) && envelope.mentions("Replica(");
-        if is_slowed { Fate::Delay(Duration::from_millis(250)) } else { Fate::Deliver }
-    });
-    for _ in 0..100 {
-        world.append(session, &[0]);
-        world.run_for(Duration::from_millis(20));
+fn a_follower_that_is_only_slow_is_sent_nothing_twice() {
+    for gap_ms in [20, 150, 600] {
+        let mut world = healthy(Shape::of(&[3], 1, 1));
+        let (session, follower) = (world.new_session(EAST), world.replicas(EAST, Lane(0))[1]);
+        let nudged = Rc::new(Cell::new(false));
+        let noted = nudged.clone();
+        world.filter(move |envelope| {
+            assert!(!envelope.mentions("Transfer"));
+            noted.set(noted.get() || envelope.mentions("Nudge"));
+            let is_slowed = envelope.to == Party::Node(follower) && envelope.mentions("Replica(");
+            if is_slowed { Fate::Delay(Duration::from_millis(250)) } else { Fate::Deliver }
+        });
+        for _ in 0..2000 / gap_ms {
+            world.append(session, &[0]);
+            world.run_for(Duration::from_millis(gap_ms));
+        }
+        world.run_for(Duration::from_secs(1));
+        assert!(nudged.get());
+        world.finish();
     }
-    world.run_for(Duration::from_secs(1));
-    world.finish();
 }
 
 #[test]

@@ -234,8 +234,8 @@ impl Head {
         pipeline.send(host, pen);
     }
 
-    pub fn catch_up(&mut self, host: &mut Host, log: &Log, node: NodeId, theirs: &Sealed) {
-        self.pipeline.catch_up(host, log, node, theirs);
+    pub fn catch_up(&mut self, host: &mut Host, log: &Log, node: NodeId, theirs: &Sealed, transfers: u32) {
+        self.pipeline.catch_up(host, log, node, theirs, transfers);
     }
 
     pub fn hear_synced(&mut self, from: NodeId, synced: Synced) {

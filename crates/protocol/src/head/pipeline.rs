@@ -10,7 +10,7 @@ use super::{Pen, Reply};
 use crate::Topology;
 use crate::control::Placement;
 use crate::host::Host;
-use crate::lane::{Kind, Log, ReplicaMessage, Replicate, Sealed, Synced};
+use crate::lane::{Kind, Log, Nudge, ReplicaMessage, Replicate, Sealed, Synced};
 
 /// With this many records uncommitted, the draft grows instead of becoming another.
 const EAGER_RECORDS: usize = 16;
@@ -22,7 +22,7 @@ const MAX_BYTES: usize = 6 << 20;
 const MAX_NODE_BYTES: usize = 6 << 20;
 const ASSURED_BYTES: usize = 512 << 10;
 
-/// How long a follower may stand still before the head asks where its log ends.
+/// How long a follower may stand still before the head asks whether it has lost something.
 const NUDGE_AFTER: Duration = Duration::from_millis(60);
 const KEEP_ALIVE: Duration = Duration::from_millis(500);
 
@@ -68,11 +68,7 @@ struct Peer {
     /// What it had synced at the last tick, and how long it may stay there before a nudge.
     stood_at: Index,
     nudge_at: Time,
-    /// Where its log was last known to end, and how many nudges have gone unanswered since.
-    ended_at: Index,
-    nudges: u32,
-    /// Until then, its last transfer may still be on its way.
-    transfer_at: Time,
+    transfers: u32,
     copied: Links,
     /// When its copies last advanced, or were last level with the head's.
     copied_at: Time,
@@ -85,9 +81,7 @@ impl Pipeline {
             synced: Synced::default(),
             stood_at: 0,
             nudge_at: host.now + NUDGE_AFTER,
-            ended_at: Index::MAX,
-            nudges: 0,
-            transfer_at: host.now,
+            transfers: 0,
             copied: Links::default(),
             copied_at: host.now,
         };
@@ -176,18 +170,10 @@ impl Pipeline {
     }
 
     /// Sends a follower whatever it lacks, whether it has just joined or has lost a message.
-    pub fn catch_up(&mut self, host: &mut Host, log: &Log, node: NodeId, theirs: &Sealed) {
-        let generation = self.generation;
-        let Some(peer) = self.peer(node) else { return };
-        peer.nudges = peer.nudges.saturating_sub(1);
-        if theirs.last.generation == generation && theirs.last.index > peer.ended_at {
-            // It has got further, so it was only slow. This has it repeat what it has synced.
-            peer.ended_at = theirs.last.index;
-            let replicate = Replicate { record: None, committed: 0, barrier: 0 };
-            self.tell(host, node, Kind::Replicate(replicate));
-        } else if host.now >= peer.transfer_at {
-            peer.transfer_at = host.now + log.send_transfer(host, node, generation, theirs);
-            (peer.ended_at, peer.nudges) = (Index::MAX, 0);
+    pub fn catch_up(&mut self, host: &mut Host, log: &Log, node: NodeId, theirs: &Sealed, transfers: u32) {
+        if let Some(peer) = self.peer(node).filter(|peer| peer.transfers == transfers) {
+            peer.transfers = transfers.wrapping_add(1);
+            log.send_transfer(host, node, self.generation, theirs);
         }
     }
 
@@ -267,14 +253,11 @@ impl Pipeline {
                 || peer.stood_at >= newest
             {
                 peer.nudge_at = host.now + NUDGE_AFTER;
-            } else if host.now >= peer.nudge_at.max(peer.transfer_at) {
+            } else if host.now >= peer.nudge_at {
                 reached!("a head nudged a follower that stood still");
-                if peer.nudges == 0 {
-                    peer.ended_at = peer.synced.index;
-                }
-                peer.nudges += 1;
                 peer.nudge_at = host.now + 3 * NUDGE_AFTER;
-                self.tell(host, self.followers[place].node, Kind::Seal);
+                let (node, nudge) = (peer.node, Nudge { newest, transfers: peer.transfers });
+                self.tell(host, node, Kind::Nudge(nudge));
             }
         }
         let quiet = host.now - self.last_sent;

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use sennit_storage::Mark;
 use sennit_wire::{Generation, Index, Links, NodeId};
 
-use super::{Kind, Log, Replicate, Synced, Transfer};
+use super::{Kind, Log, Nudge, Replicate, Synced, Transfer};
 use crate::Topology;
 use crate::control::Placement;
 use crate::host::Host;
@@ -26,8 +26,7 @@ pub(super) struct Follower {
 impl Follower {
     pub fn join(host: &mut Host, log: &Log, placement: &Placement) -> Self {
         let (generation, head) = (placement.generation(), placement.head().node);
-        // The head is about to ask.
-        log.tell(host, head, generation, Kind::Sealed(log.sealed(host)));
+        log.tell(host, head, generation, Kind::Lacking { log: log.sealed(host), transfers: 0 });
         let next = placement.nodes().skip_while(|node| *node != host.me.node).nth(1);
         Self {
             generation,
@@ -44,6 +43,13 @@ impl Follower {
         log.accept(host, transfer);
         self.told = None;
         self.note_staged(host, log);
+    }
+
+    pub fn hear_nudge(&mut self, host: &mut Host, log: &Log, Nudge { newest, transfers }: Nudge) {
+        self.told = None;
+        if !self.note_staged(host, log) || host.store.last(log.lane).index < newest {
+            log.tell(host, self.head, self.generation, Kind::Lacking { log: log.sealed(host), transfers });
+        }
     }
 
     pub fn replicate(&mut self, host: &mut Host, log: &mut Log, replicate: Replicate) {

@@ -1,15 +1,11 @@
 //! A replica's log: the records in the store, and the state that the committed ones add up to.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use sennit_storage::RecoveredLane;
 use sennit_wire::{Generation, Index, Lane, Malformed, NodeId, Position, Record, RunId, Summary, Wire};
 
 use super::{Kind, Lineage, ReplicaMessage, State};
 use crate::host::Host;
-
-const SLOW_LINK_BYTES_PER_MS: u64 = 8 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Log {
@@ -95,15 +91,7 @@ impl Log {
         Sealed { run: host.me.run, last: host.store.last(self.lane), committed, commit_seen }
     }
 
-    /// Returns how long to give it to arrive. Repeating a large one sooner would only fill a link
-    /// that is already slow.
-    pub fn send_transfer(
-        &self,
-        host: &mut Host,
-        to: NodeId,
-        generation: Generation,
-        theirs: &Sealed,
-    ) -> Duration {
+    pub fn send_transfer(&self, host: &mut Host, to: NodeId, generation: Generation, theirs: &Sealed) {
         let tip = *host.tip(self.lane);
         let tail = || host.store.tail(self.lane);
         // Logs that share a record share all before it.
@@ -117,10 +105,7 @@ impl Log {
             state: (!has_tip).then(|| self.state.to_bytes()),
             tail: tail().skip(shared.unwrap_or(0)).cloned().collect(),
         };
-        let parts = transfer.tail.iter().map(Record::bytes).chain(&transfer.state);
-        let bytes: usize = parts.map(Bytes::len).sum();
         self.tell(host, to, generation, Kind::Transfer(Box::new(transfer)));
-        Duration::from_millis(bytes as u64 / SLOW_LINK_BYTES_PER_MS)
     }
 
     /// Only records that the sender's log replaces are dropped, and those were never committed.

@@ -46,6 +46,13 @@ pub(crate) enum Kind {
     Sealed(Sealed),
     /// From a recovering head whose log is not the best: send me what I lack.
     Fetch(Sealed),
+    /// From a head to a follower that stands still: by now you should have all of this.
+    Nudge(Nudge),
+    /// From a follower that has just joined, or that was nudged and has less: send me what I lack.
+    Lacking {
+        log: Sealed,
+        transfers: u32,
+    },
     Transfer(Box<Transfer>),
     Replicate(Replicate),
     Synced(Synced),
@@ -55,6 +62,15 @@ pub(crate) enum Kind {
     AskFate,
     /// Who wrote the committed log, and where it ends.
     Fate(Lineage, Position),
+}
+
+/// It travels behind what it asks about, so a follower that is only slow lacks nothing by then.
+#[derive(Clone, Copy, Debug, Wire)]
+pub(crate) struct Nudge {
+    pub newest: Index,
+    /// How many transfers the follower has been sent, to be echoed. An answer from before the last
+    /// one is out of date.
+    pub transfers: u32,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -158,9 +174,15 @@ impl Replica {
         let log = &mut self.log;
         match (kind, &mut self.role) {
             (Kind::Seal, _) => log.tell(host, from, generation, Kind::Sealed(log.sealed(host))),
-            (Kind::Fetch(theirs), _) => _ = log.send_transfer(host, from, generation, &theirs),
+            (Kind::Fetch(theirs), _) => log.send_transfer(host, from, generation, &theirs),
             (Kind::Sealed(theirs), Role::Recovering(recovery)) => recovery.hear(host, from, theirs),
-            (Kind::Sealed(theirs), Role::Head(head)) => head.catch_up(host, log, from, &theirs),
+            (Kind::Nudge(nudge), Role::Follower(follower)) => follower.hear_nudge(host, log, nudge),
+            (Kind::Lacking { log: theirs, .. }, Role::Recovering(recovery)) => {
+                recovery.hear_joined(host, from, theirs)
+            }
+            (Kind::Lacking { log: theirs, transfers }, Role::Head(head)) => {
+                head.catch_up(host, log, from, &theirs, transfers)
+            }
             (Kind::Transfer(transfer), Role::Recovering(_)) => log.accept(host, *transfer),
             (Kind::Transfer(transfer), Role::Follower(follower)) => follower.accept(host, log, *transfer),
             (Kind::Replicate(replicate), Role::Follower(follower)) => {

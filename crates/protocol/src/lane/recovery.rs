@@ -5,7 +5,7 @@
 //! that generation commits no more. A member that has restarted proves nothing, because an old
 //! copy of a disk looks whole. Without a witness, the head must hear from every member.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sennit_wire::{NodeId, Position, Time};
@@ -27,6 +27,8 @@ const OVERRULE_AFTER: Duration = Duration::from_secs(1);
 pub(super) struct Recovery {
     placement: Placement,
     answers: BTreeMap<NodeId, (Sealed, Time)>,
+    /// The followers that have taken up their role. The others would ignore a transfer.
+    joined: BTreeSet<NodeId>,
     began: Time,
     asked: Time,
     fetch_again: Time,
@@ -35,8 +37,8 @@ pub(super) struct Recovery {
 impl Recovery {
     pub fn begin(host: &mut Host, log: &Log, placement: Placement) -> Self {
         let now = host.now;
-        let mut recovery =
-            Self { placement, answers: BTreeMap::new(), began: now, asked: now, fetch_again: now };
+        let (answers, joined) = Default::default();
+        let mut recovery = Self { placement, answers, joined, began: now, asked: now, fetch_again: now };
         recovery.ask(host, log);
         recovery
     }
@@ -57,6 +59,11 @@ impl Recovery {
         self.answers.insert(from, (sealed, host.now));
     }
 
+    pub fn hear_joined(&mut self, host: &Host, from: NodeId, sealed: Sealed) {
+        self.joined.insert(from);
+        self.hear(host, from, sealed);
+    }
+
     pub fn tick(&mut self, host: &mut Host, log: &Log) {
         self.answers.retain(|_, (_, heard)| host.now - *heard < ANSWER_LASTS);
         if host.now - self.asked >= ASK_EVERY {
@@ -72,7 +79,9 @@ impl Recovery {
         let overruled = self.placement.overruled && host.now - self.began >= OVERRULE_AFTER;
         if self.is_complete(host, mine.last) || (overruled && mine.last == best) {
             let mut head = Head::open(host, log, &self.placement);
-            self.answers.iter().for_each(|(node, (theirs, _))| head.catch_up(host, log, *node, theirs));
+            for (node, (theirs, _)) in self.answers.iter().filter(|(node, _)| self.joined.contains(node)) {
+                head.catch_up(host, log, *node, theirs, 0);
+            }
             return Some(head);
         }
         if (overruled || self.is_complete(host, best)) && host.now >= self.fetch_again {
