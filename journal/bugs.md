@@ -157,5 +157,8 @@ What was wrong, how it was found, and how it was fixed.
   from a follower's progress whether a message was lost, and held back repeats for a time that grew with their size. So
   a transfer that came before its follower had the new map was ignored, and not repeated for a second. Now a follower
   asks for what it lacks, and a nudge travels behind the records that it asks about. No timer is left.
+- **A region made anew acted on a late message from its former life.** Node ids are the same and generations begin
+  again, so a proposal from the dead region passed for a later head's. Messages about lanes now carry the region's birth.
+  Found by the simulator.
 - **Open: rebuilding a damaged index loses a readable record if its commit mark is damaged too.** The record becomes a
   gap and is fetched from a peer, so it matters only if no other copy is left. Found by the simulator.

@@ -66,11 +66,17 @@ impl Host {
         self.backlog.weigh(&self.store, living.count());
     }
 
+    /// The random number that names this life of the region, or zero before the first map.
+    pub fn birth(&self) -> u64 {
+        self.map.births.0[self.origin]
+    }
+
     pub fn send(&mut self, to: NodeId, message: Message) {
         if to == self.me.node {
             self.loopback.push_back(message);
         } else {
-            self.outputs.push_back(Output::Peer { to, message: PeerMessage(message) });
+            self.outputs
+                .push_back(Output::Peer { to, message: PeerMessage { birth: self.birth(), message } });
         }
     }
 

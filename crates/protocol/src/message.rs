@@ -59,7 +59,11 @@ pub enum Output {
 
 /// A message between servers. It may be lost, repeated or delayed.
 #[derive(Clone, Debug, Wire)]
-pub struct PeerMessage(pub(crate) Message);
+pub struct PeerMessage {
+    /// Of the sender's region. One that is made anew has the same node ids, and counts generations afresh.
+    pub(crate) birth: u64,
+    pub(crate) message: Message,
+}
 
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum Message {
@@ -83,22 +87,34 @@ pub enum Channel {
 }
 
 impl PeerMessage {
+    /// The message, unless it is about the lanes of another life of the receiver's region.
+    pub(crate) fn open(self, birth: u64) -> Option<Message> {
+        match self.message {
+            Message::Control(_) | Message::Shipping(_) | Message::Head(_, HeadMessage::Copied(..)) => {
+                Some(self.message)
+            }
+            Message::Replica(..) | Message::Head(..) => (self.birth == birth).then_some(self.message),
+        }
+    }
+
     /// For a simulator's checks: the generation that a replica says this in.
     #[doc(hidden)]
     pub fn generation(&self) -> Option<(Lane, Generation)> {
-        let Message::Replica(lane, message) = &self.0 else { return None };
+        let Message::Replica(lane, message) = &self.message else { return None };
         Some((*lane, message.generation))
     }
 
     /// For a simulator's checks: the deciding lane and generation of each attempt that this aborts.
     #[doc(hidden)]
     pub fn aborted_attempts(&self) -> Vec<(Lane, Generation)> {
-        let Message::Head(_, HeadMessage::News { from, steps, .. }) = &self.0 else { return Vec::new() };
+        let Message::Head(_, HeadMessage::News { from, steps, .. }) = &self.message else {
+            return Vec::new();
+        };
         steps.iter().filter_map(|step| Some((*from, step.aborted_generation()?))).collect()
     }
 
     pub fn channel(&self) -> Channel {
-        match &self.0 {
+        match &self.message {
             Message::Replica(..) | Message::Head(..) => Channel::Data,
             Message::Shipping(ShippingMessage::Records { .. }) => Channel::Bulk,
             Message::Control(_) | Message::Shipping(_) => Channel::Control,

@@ -120,7 +120,9 @@ impl Server {
         }
         (self.host.now, self.host.wall_ms) = (now.time, now.wall_ms);
         match input {
-            Input::Peer { from, message } => self.hear(from, message.0),
+            Input::Peer { from, message } => {
+                message.open(self.host.birth()).into_iter().for_each(|message| self.hear(from, message))
+            }
             Input::PeerUp(node) => self.host.neighbours.hear_up(self.host.now, node),
             Input::PeerDown(node) => {
                 self.control.hear_down(node);
@@ -224,7 +226,7 @@ impl Server {
     fn pong(&mut self, to: ConnectionId) {
         let host = &mut self.host;
         let clock = host.layout.all_lanes().map(|lane| host.tip(lane).clock).fold(Stamp::ZERO, Stamp::max);
-        host.respond(to, Response::Pong { clock, birth: host.map.births.0[host.origin] });
+        host.respond(to, Response::Pong { clock, birth: host.birth() });
     }
 
     fn send_routes(&mut self, to: ConnectionId) {
@@ -273,7 +275,7 @@ impl Server {
         }
         self.copies.follow_map(host);
         let (old, new) = (before.routes(&host.cluster), host.map.routes(&host.cluster));
-        if before.births.0[host.origin] != host.map.births.0[host.origin] {
+        if before.births.0[host.origin] != host.birth() {
             self.clients.clone().into_iter().for_each(|client| self.pong(client));
         }
         if (old.lanes, old.nodes) != (new.lanes, new.nodes) {

@@ -107,7 +107,7 @@ impl Process {
     pub fn step(&mut self, event: Event) -> Vec<Effect> {
         match event {
             Event::Peer(from, message) => {
-                self.server.handle(self.now, Input::Peer { from, message: PeerMessage(message) })
+                self.server.handle(self.now, Input::Peer { from, message: PeerMessage { birth: 1, message } })
             }
             Event::Request(request) => self
                 .server
@@ -124,7 +124,7 @@ impl Process {
             (0..self.tips.len() as u16).filter_map(|lane| self.new_commit(Lane(lane))).collect();
         while let Some(output) = self.server.poll_output() {
             match output {
-                Output::Peer { to, message } => effects.push(Effect::Send(to, message.0)),
+                Output::Peer { to, message } => effects.push(Effect::Send(to, message.message)),
                 Output::Response { response, .. } => effects.push(Effect::Respond(response)),
                 Output::Disk(job) => self.jobs.push(job),
                 Output::Halt(failure) => panic!("{failure}"),
