@@ -57,7 +57,8 @@ impl Shared {
     /// Does something to the machine, and passes on what it then has to say.
     pub fn with<T>(&self, act: impl FnOnce(&mut State, Time) -> T) -> T {
         let mut state = self.state.lock();
-        let output = act(&mut state, Time::default() + self.began.elapsed());
+        let now = Time::default() + self.began.elapsed();
+        let output = act(&mut state, now);
         let mut wakers = state.machine.take_wakers();
         while let Some((node, request)) = state.machine.poll_request() {
             let line = state.lines.entry(node).or_default();
@@ -66,8 +67,10 @@ impl Shared {
             }
             wakers.extend(line.waker.take());
         }
-        let is_early = state.machine.wake_at() < state.asleep_until
-            || state.is_closing && state.asleep_until > Time::default() && state.machine.is_settled();
+        // The driver's timer counts whole milliseconds, so it may be asleep past its time.
+        let is_early = state.asleep_until > Time::default()
+            && (state.machine.wake_at() < state.asleep_until.max(now)
+                || state.is_closing && state.machine.is_settled());
         if is_early {
             state.asleep_until = Time::default();
         }

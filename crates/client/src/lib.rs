@@ -36,7 +36,7 @@ mod writer;
 
 pub use client::Client;
 pub use error::*;
-pub use machine::{AppendKey, Entry, Pending, Start, Tuning, Until};
+pub use machine::{AppendKey, Entry, NoRoom, Pending, Start, Tuning, Until};
 pub use options::ClientOptions;
 pub use reader::Reader;
 pub use sennit_wire::{

@@ -3,7 +3,7 @@
 use sennit_wire::{Context, Shard, Shards, Stamp};
 
 use crate::machine::{self, Follow, OpenReader};
-use crate::{AppendError, AppendKey, Client, ContextError, Pending, ReadError, Reader, Start, Until};
+use crate::{AppendError, AppendKey, Client, ContextError, NoRoom, Pending, ReadError, Reader, Start, Until};
 
 /// Appends and reads. What it appends comes, in every region, after all that it has read or had
 /// acknowledged. Clones are the same session.
@@ -46,12 +46,14 @@ impl Session {
         }
     }
 
-    /// Like [`Self::submit`], but does nothing if there is no room.
+    /// Like [`Self::submit`], but does nothing if the lane has no room. A task that feeds many shards
+    /// can then set that lane's entries aside, and go on with the others.
     #[inline]
-    pub fn try_submit(&self, shard: impl Into<Shard>, data: impl AsRef<[u8]>) -> Option<Pending> {
+    pub fn try_submit(&self, shard: impl Into<Shard>, data: impl AsRef<[u8]>) -> Result<Pending, NoRoom> {
         let (shard, data, shared) = (shard.into(), data.as_ref(), self.client.shared());
         let joined = shared.state.lock().machine.join_batch(&self.seen, shard, data);
-        joined.or_else(|| shared.with(|state, now| state.machine.submit(now, &self.seen, shard, data).ok()))
+        joined
+            .map_or_else(|| shared.with(|state, now| state.machine.submit(now, &self.seen, shard, data)), Ok)
     }
 
     /// Appends one entry to up to 16 shards: to all of them or to none.
@@ -72,16 +74,16 @@ impl Session {
         self.submit_singly(&collect_shards(shards), None, data.as_ref()).await
     }
 
-    /// Like [`Self::submit_atomic`], but does nothing if there is no room.
+    /// Like [`Self::submit_atomic`], but does nothing if one of the lanes has no room.
     pub fn try_submit_atomic(
         &self,
         shards: impl IntoIterator<Item = impl Into<Shard>>,
         data: impl AsRef<[u8]>,
-    ) -> Option<Pending> {
+    ) -> Result<Pending, NoRoom> {
         let (shards, data) = (collect_shards(shards), data.as_ref());
         self.client
             .shared()
-            .with(|state, now| state.machine.submit_atomic(now, &self.seen, &shards, None, data).ok())
+            .with(|state, now| state.machine.submit_atomic(now, &self.seen, &shards, None, data))
     }
 
     /// Appends unless an append with this key and these shards has been made, by anyone in this

@@ -224,8 +224,36 @@ fn a_dead_lane_fills_up_without_blocking_the_others() {
 }
 
 #[test]
+fn atomic_appends_that_wait_for_a_dead_lane_block_only_each_other() {
+    let mut script = Script::new(Tuning { lane_bytes: 8000, ..eager() });
+    let mut atomic = |shards: [u32; 2]| {
+        script.client.submit_atomic(Time(0), &script.session, &shards.map(Shard), None, &[0; 100]).err()
+    };
+    assert_eq!((0..20).find_map(|_| atomic([1, 3])), Some(NoRoom(Lane(1))));
+    assert_eq!(
+        [atomic([0, 1]), atomic([1, 2]), atomic([0, 2])].map(|full| full.is_some()),
+        [true, true, false]
+    );
+    script.submit(0);
+    script.submit(1);
+}
+
+#[test]
+fn busy_lanes_send_on_the_same_beat_and_a_quiet_one_at_once() {
+    let mut script = Script::new(Tuning { linger: Duration::from_millis(10), ..Tuning::default() });
+    for shard in [0, 1] {
+        script.send(shard);
+        script.submit(shard);
+        assert_eq!(script.sent(4), []);
+    }
+    assert_eq!(script.sent(2).len(), 2);
+    assert_eq!(script.sent(11), []);
+    script.send(0);
+}
+
+#[test]
 fn serials_stay_inside_the_window() {
-    let mut script = Script::new(eager());
+    let mut script = Script::new(Tuning { lane_bytes: 32 << 20, ..eager() });
     for _ in 0..=WRITER_WINDOW {
         script.client.submit_atomic(Time(0), &script.session, &[Shard(2), Shard(0)], None, b"").unwrap();
     }

@@ -82,6 +82,7 @@ impl Settings {
         let options = options.tune(|tuning| {
             tuning.batches_in_flight = workload.load.batches_in_flight.unwrap_or(tuning.batches_in_flight);
             tuning.linger = workload.load.linger.unwrap_or(tuning.linger);
+            tuning.batch_bytes = workload.load.batch_bytes.unwrap_or(tuning.batch_bytes);
         });
         let cluster = options.cluster().clone();
         workload.check_against(&cluster)?;

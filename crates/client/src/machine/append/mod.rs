@@ -61,7 +61,7 @@ impl Appends {
         Self {
             own,
             writers: [(own, Writer::new(own, view.layout.lanes))].into(),
-            room: Room::new(view.layout.lanes, &view.tuning),
+            room: Room::new(view.layout, &view.tuning),
             granted: ShardRanges::all(),
             stirred: Vec::new(),
             next_due: Time::NEVER,
@@ -82,10 +82,12 @@ impl Appends {
 
     /// Does something to each pipe that has appends under way to the lane.
     fn stir_lane(&mut self, lane: Lane, mut change: impl FnMut(&mut Pipe)) {
-        for writer in self.writers.keys().copied().collect::<Vec<_>>() {
-            if let Some(pipe) = self.pipe(writer, lane).filter(|pipe| !pipe.is_empty()) {
+        for (id, writer) in &mut self.writers {
+            if let Some(pipe) = writer.pipes.get_mut(usize::from(lane.0)).filter(|pipe| !pipe.is_empty()) {
                 change(pipe);
-                self.stir(writer, lane);
+                if !std::mem::replace(&mut pipe.is_stirred, true) {
+                    self.stirred.push((*id, lane));
+                }
             }
         }
     }
@@ -145,7 +147,7 @@ impl Appends {
             Ok(first) => view.see(first.plus(u64::from(parcel.entries) - 1)),
             Err(error) => self.stop(writer, error, view),
         }
-        self.room.release(lane, parcel.bytes, &mut view.wakers);
+        self.room.release(lane, &parcel, &mut view.wakers);
         parcel.ticket.settle(outcome, &mut view.wakers);
     }
 
@@ -158,7 +160,7 @@ impl Appends {
         for (pipe, lane) in writer.pipes.iter_mut().zip((0..).map(Lane)) {
             pipe.close_batch(&view.tuning);
             for parcel in pipe.batches.waiting.drain(..).chain(pipe.atomics.waiting.drain(..)) {
-                self.room.release(lane, parcel.bytes, &mut view.wakers);
+                self.room.release(lane, &parcel, &mut view.wakers);
                 parcel.ticket.settle(Err(refusal.into()), &mut view.wakers);
             }
         }

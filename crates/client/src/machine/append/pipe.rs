@@ -1,9 +1,11 @@
 //! All that one writer has under way to one lane: the batch being filled, and its two windows.
 //!
 //! Batching is natural. An entry to a quiet lane goes at once, and while the lane is busy with
-//! earlier batches the next one grows.
+//! earlier batches the next one grows. Busy pipes all send on the same beat, so that the batches for
+//! one node share a packet.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sennit_wire::{
     Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Sequence, Shard, Time, WriterId, put_batch_entry,
@@ -41,6 +43,8 @@ pub struct Pipe {
     pub atomics: Window,
     /// The size of the last batch, which is the best guess at the next.
     last_bytes: usize,
+    /// The first beat since a batch was last cut short.
+    next_beat: Time,
     /// It is on the list for the next advance.
     pub is_stirred: bool,
 }
@@ -53,6 +57,7 @@ impl Pipe {
             batches: Window::new(writer, lane, Sequence::Batches),
             atomics: Window::new(writer, lane, Sequence::Atomics),
             last_bytes: 0,
+            next_beat: Time::default(),
             is_stirred: false,
         }
     }
@@ -66,6 +71,12 @@ impl Pipe {
 
     pub fn is_empty(&self) -> bool {
         self.open.is_none() && self.batches.is_empty() && self.atomics.is_empty()
+    }
+
+    /// How many entries the open batch has.
+    #[inline]
+    pub fn gathered(&self) -> u32 {
+        self.open.as_ref().map_or(0, |open| open.entries)
     }
 
     /// Adds an entry to the open batch, if there is one and the entry fits.
@@ -128,7 +139,7 @@ impl Pipe {
         if !has_head || !self.batches.is_clear() || in_flight >= tuning.batches_in_flight.max(1) {
             open.opened + tuning.timeout / OPEN_FRACTION
         } else if in_flight > 0 {
-            open.opened + tuning.linger
+            open.opened.max(self.next_beat)
         } else {
             open.opened
         }
@@ -142,8 +153,14 @@ impl Pipe {
         if now >= self.close_at(head.is_some(), &view.tuning) {
             self.close_batch(&view.tuning);
             self.batches.transmit(now, head, view);
+            self.next_beat = beat_after(now, view.tuning.linger);
         }
         self.atomics.transmit(now, head, view);
         self.close_at(head.is_some(), &view.tuning).min(self.batches.wake_at()).min(self.atomics.wake_at())
     }
+}
+
+fn beat_after(now: Time, every: Duration) -> Time {
+    let past_ns = ((now - Time::default()).as_nanos() as u64).checked_rem(every.as_nanos() as u64);
+    now + (every - Duration::from_nanos(past_ns.unwrap_or(0)))
 }

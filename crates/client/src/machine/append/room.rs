@@ -1,43 +1,57 @@
 //! Backpressure: how many unacknowledged bytes each lane holds, and who waits for it to hold fewer.
+//!
+//! A slow lane must hold up only the appends that touch it. An atomic append is as slow as the
+//! slowest of its lanes, so it takes room in all of them, and apart from their batches. Otherwise
+//! those that wait for a dead lane would fill the room of every lane that decides them.
 
 use std::task::Waker;
 
-use sennit_wire::{Lane, Time};
+use sennit_wire::{Body, Lane, Layout, Sequence, Shard, Time};
 
+use super::window::Parcel;
 use crate::machine::Tuning;
 
 /// With this many waiting for one lane, they are woken to weed out those that have gone away.
 const MAX_WAITING: usize = 1 << 17;
 
-/// The lane holds too much that is unacknowledged. Nothing was submitted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Atomic appends get this fraction of the room that batches do. It is small enough that those held
+/// up by one lane leave their deciders' windows open to the rest.
+const ATOMIC_FRACTION: usize = 8;
+
+/// This lane holds too much that is unacknowledged. Nothing was submitted, and other lanes may have room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("lane {0} has no room; try again when some of its appends have ended")]
 pub struct NoRoom(pub Lane);
 
 #[derive(Clone, Default)]
 pub struct LaneRoom {
-    bytes: usize,
+    /// For each sequence.
+    bytes: [usize; 2],
     waiting: Vec<Waker>,
     /// The lane has said that a disk is full, and is not troubled again before this.
     pub disk_full_until: Time,
 }
 
 pub struct Room {
+    layout: Layout,
     lanes: Vec<LaneRoom>,
     bytes: usize,
-    lane_limit: usize,
+    /// For each sequence.
+    lane_limits: [usize; 2],
     client_limit: usize,
-    /// What a lane may hold however much the others do, so that dead lanes cannot block it.
+    /// What a lane may hold in each sequence however much the others do, so that dead lanes cannot block it.
     share: usize,
 }
 
 impl Room {
-    pub fn new(lanes: u16, tuning: &Tuning) -> Self {
+    pub fn new(layout: Layout, tuning: &Tuning) -> Self {
         Self {
-            lanes: vec![LaneRoom::default(); lanes.into()],
+            layout,
+            lanes: vec![LaneRoom::default(); layout.lanes.into()],
             bytes: 0,
-            lane_limit: tuning.lane_bytes.max(1),
+            lane_limits: [tuning.lane_bytes, tuning.lane_bytes / ATOMIC_FRACTION].map(|limit| limit.max(1)),
             client_limit: tuning.client_bytes,
-            share: (tuning.client_bytes / 2 / usize::from(lanes)).max(1),
+            share: (tuning.client_bytes / 2 / usize::from(layout.lanes)).max(1),
         }
     }
 
@@ -52,23 +66,42 @@ impl Room {
 
     /// A lane with no room always holds something, so its own next receipt or deadline wakes it.
     #[inline]
-    pub fn check(&self, lane: Lane) -> Result<(), NoRoom> {
-        let held = self.lanes[usize::from(lane.0)].bytes;
-        let fits = held < self.lane_limit && (self.bytes < self.client_limit || held < self.share);
+    pub fn check(&self, lane: Lane, sequence: Sequence) -> Result<(), NoRoom> {
+        let held = self.lanes[usize::from(lane.0)].bytes[sequence as usize];
+        let fits = held < self.lane_limits[sequence as usize]
+            && (self.bytes < self.client_limit || held < self.share);
         if fits { Ok(()) } else { Err(NoRoom(lane)) }
     }
 
     #[inline]
-    pub fn take(&mut self, lane: Lane, bytes: usize) {
-        self.lane(lane).bytes += bytes;
+    pub fn take_for_entry(&mut self, lane: Lane, bytes: usize) {
+        self.lane(lane).bytes[Sequence::Batches as usize] += bytes;
         self.bytes += bytes;
     }
 
-    pub fn release(&mut self, lane: Lane, bytes: usize, wakers: &mut Vec<Waker>) {
-        self.lane(lane).bytes -= bytes;
-        self.bytes -= bytes;
-        if self.check(lane).is_ok() {
-            wakers.append(&mut self.lane(lane).waiting);
+    pub fn take_for_atomic(&mut self, shards: &[Shard], bytes: usize) -> Result<(), NoRoom> {
+        let layout = self.layout;
+        lanes_of(layout, shards).try_for_each(|lane| self.check(lane, Sequence::Atomics))?;
+        lanes_of(layout, shards).for_each(|lane| self.lane(lane).bytes[Sequence::Atomics as usize] += bytes);
+        self.bytes += bytes;
+        Ok(())
+    }
+
+    /// `lane` is the one that the parcel was for.
+    pub fn release(&mut self, lane: Lane, parcel: &Parcel, wakers: &mut Vec<Waker>) {
+        self.bytes -= parcel.bytes;
+        let layout = self.layout;
+        let mut release = |lane, sequence: Sequence| {
+            self.lane(lane).bytes[sequence as usize] -= parcel.bytes;
+            if self.check(lane, sequence).is_ok() {
+                wakers.append(&mut self.lane(lane).waiting);
+            }
+        };
+        match &parcel.body {
+            Body::Batch(_) => release(lane, Sequence::Batches),
+            Body::Atomic { shards, .. } => {
+                lanes_of(layout, shards).for_each(|lane| release(lane, Sequence::Atomics))
+            }
         }
     }
 
@@ -81,4 +114,13 @@ impl Room {
             waiting.push(waker.clone());
         }
     }
+}
+
+/// The lanes of some shards, each once.
+fn lanes_of(layout: Layout, shards: &[Shard]) -> impl Iterator<Item = Lane> {
+    let lanes = shards.iter().map(move |shard| layout.lane_of(*shard));
+    let is_new = move |(place, lane): &(usize, Lane)| {
+        shards[..*place].iter().all(|earlier| layout.lane_of(*earlier) != *lane)
+    };
+    lanes.enumerate().filter(is_new).map(|(_, lane)| lane)
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use bytes::Bytes;
-use sennit_wire::{Body, Key, Lane, Refusal, Shard, ShardRanges, Shards, Time, WriterId};
+use sennit_wire::{Body, Key, Lane, Refusal, Sequence, Shard, ShardRanges, Shards, Time, WriterId};
 
 use super::pipe::ENTRY_OVERHEAD_BYTES;
 use super::{AppendKey, NamedWriter, NoRoom, Parcel, Pending, Writer, key};
@@ -13,6 +13,10 @@ use crate::{AppendError, Refused};
 
 /// The room that an atomic append takes beyond its data.
 const ATOMIC_OVERHEAD_BYTES: usize = 256;
+
+/// One entry in this many takes the way that looks at the time. A driver's timer may count whole
+/// milliseconds, and a busy batch should not wait for it.
+const TIMED_EVERY: u32 = 8;
 
 /// Who an append is from.
 #[derive(Clone, Copy)]
@@ -29,9 +33,10 @@ impl Client {
     pub fn join_batch(&mut self, session: &Session, shard: Shard, data: &[u8]) -> Option<Pending> {
         self.check_entry(shard, data).ok()?;
         let (appends, lane) = (&mut self.appends, self.view.layout.lane_of(shard));
-        appends.room.check(lane).ok()?;
-        let pending = appends.pipe(appends.own, lane)?.join(session, 0, shard, data)?;
-        appends.room.take(lane, data.len() + ENTRY_OVERHEAD_BYTES);
+        appends.room.check(lane, Sequence::Batches).ok()?;
+        let pipe = appends.pipe(appends.own, lane).filter(|pipe| pipe.gathered() % TIMED_EVERY != 0)?;
+        let pending = pipe.join(session, 0, shard, data)?;
+        appends.room.take_for_entry(lane, data.len() + ENTRY_OVERHEAD_BYTES);
         Some(pending)
     }
 
@@ -129,8 +134,8 @@ impl Client {
         if let Err(refusal) = self.check_entry(shard, data).and_then(|()| self.check_disk(now, lane)) {
             return Ok(self.refuse(sender, refusal));
         }
-        self.appends.room.check(lane)?;
-        self.appends.room.take(lane, data.len() + ENTRY_OVERHEAD_BYTES);
+        self.appends.room.check(lane, Sequence::Batches)?;
+        self.appends.room.take_for_entry(lane, data.len() + ENTRY_OVERHEAD_BYTES);
         let pipe = self.appends.pipe(writer, lane).expect("the writer is open");
         if let Some(pending) = pipe.join(session, number, shard, data) {
             return Ok(pending);
@@ -163,17 +168,17 @@ impl Client {
         {
             return Ok(self.refuse(sender, refusal));
         }
-        self.appends.room.check(lane)?;
+        let bytes = data.len() + ATOMIC_OVERHEAD_BYTES;
+        self.appends.room.take_for_atomic(&shards, bytes)?;
         let parcel = Parcel {
             body: Body::Atomic { shards, key, data: Bytes::copy_from_slice(data) },
             number,
             entries: 1,
-            bytes: data.len() + ATOMIC_OVERHEAD_BYTES,
+            bytes,
             deadline: now + self.view.tuning.timeout,
             ticket: Arc::default(),
         };
         let pending = Pending::new(&parcel.ticket, 0, session);
-        self.appends.room.take(lane, parcel.bytes);
         self.appends.pipe(writer, lane).expect("the writer is open").atomics.waiting.push_back(parcel);
         self.appends.stir(writer, lane);
         Ok(pending)

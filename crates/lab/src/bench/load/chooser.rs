@@ -44,6 +44,21 @@ impl Weighted {
     }
 }
 
+/// What an append is to be.
+#[derive(Clone, Default)]
+pub struct Choice {
+    /// Ascending.
+    pub shards: Shards,
+    pub bytes: usize,
+}
+
+impl Choice {
+    #[inline]
+    pub fn is_atomic(&self) -> bool {
+        self.shards.len() > 1
+    }
+}
+
 /// Picks the shards and the size of each append.
 #[derive(Clone)]
 pub struct Chooser {
@@ -93,15 +108,14 @@ impl Chooser {
         }
     }
 
-    /// Fills `shards` in ascending order, and returns the payload's size.
     #[inline]
-    pub fn pick(&self, random: &mut Rng, shards: &mut Shards) -> usize {
+    pub fn pick(&self, random: &mut Rng, Choice { shards, bytes }: &mut Choice) {
         shards.clear();
         shards.push(self.pick_shard(random));
         if u64::from(random.u32(..)) < self.atomic_threshold {
             self.widen(random, shards);
         }
-        self.sizes[self.size_shares.pick(random)]
+        *bytes = self.sizes[self.size_shares.pick(random)];
     }
 
     #[inline]
@@ -135,14 +149,15 @@ mod tests {
     fn shards_follow_zipf_and_the_heat_moves() {
         let period = std::time::Duration::from_secs(1);
         let load = Load { zipf: 0.99, atomic_share: 0.02, skew_moves_every: Some(period), ..Load::default() };
-        let (mut chooser, mut random, mut shards) =
-            (Chooser::new(&load, 400), Rng::with_seed(1), Shards::new());
+        let (mut chooser, mut random, mut choice) =
+            (Chooser::new(&load, 400), Rng::with_seed(1), Choice::default());
         let total: f64 = (1..=400).map(|rank| f64::from(rank).powf(-0.99)).sum();
         for (now_us, hottest) in [(0, 0), (1_000_000, 7919 % 400)] {
             chooser.set_time(now_us);
             let (mut counts, mut atomics) = ([0.0f64; 400], 0);
             for _ in 0..1_000_000 {
-                chooser.pick(&mut random, &mut shards);
+                chooser.pick(&mut random, &mut choice);
+                let shards = &choice.shards;
                 assert!(shards.len() <= 3 && shards.is_sorted_by(|left, right| left < right));
                 if shards.len() == 1 { counts[shards[0].0 as usize] += 1.0 } else { atomics += 1 }
             }

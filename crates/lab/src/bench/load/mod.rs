@@ -1,7 +1,11 @@
 //! Everything that appends, and how a workload's load is shared out among threads.
 
+mod alarm;
 mod author;
+mod backlog;
+mod books;
 mod chooser;
+mod flow;
 mod generator;
 mod pace;
 mod reactions;
@@ -12,8 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chooser::Chooser;
+use flow::{Flow, Tempo};
 use futures::future::join_all;
-use generator::{Flow, Generator, Tempo};
+use generator::Generator;
 use pace::{Pacer, Pulse, Rate};
 pub(super) use reactions::{Causes, Prompter};
 use sennit::Client;
@@ -70,7 +75,7 @@ fn start_region(run: &Arc<Run>, gate: &Gate, origin: Origin) -> Vec<Worker> {
             } else {
                 Tempo::Paced(Pacer::new(rate.times(1.0 / threads as f64), during_us.clone(), random.f64()))
             };
-            Flow::new(chooser.clone(), tempo, Role::Ordinary)
+            Flow::new(chooser.clone(), tempo, Role::Ordinary, run.cluster.layout())
         });
         let (flows, gate) = (flows.collect(), gate.clone());
         run.spawn("generator", async move |run| {
@@ -133,7 +138,7 @@ fn start_greedy(run: &Arc<Run>, gate: &Gate) -> Option<Worker> {
             run.sleep_until(during_us.start).await;
             let chooser = Chooser::new(&run.workload.load, run.cluster.shards);
             let tempo = Tempo::FlatOut { during_us, window: usize::MAX };
-            generator.drive(vec![Flow::new(chooser, tempo, Role::Greedy)]).await;
+            generator.drive(vec![Flow::new(chooser, tempo, Role::Greedy, run.cluster.layout())]).await;
             generator.drain().await;
         }
     }))
@@ -160,7 +165,7 @@ pub(super) fn start_victim(run: &Arc<Run>, origin: Origin, harm: Harm, during_us
         let pacer = Pacer::new(rate, run.now_us()..run.now_us() + 50_000, 0.0);
         let chooser = Chooser::new(&run.workload.load, run.cluster.shards).with_atomic_share(0.5);
         let role = if harm == Harm::PauseClient { Role::Untimed } else { Role::Doomed };
-        generator.drive(vec![Flow::new(chooser, Tempo::Paced(pacer), role)]).await;
+        generator.drive(vec![Flow::new(chooser, Tempo::Paced(pacer), role, run.cluster.layout())]).await;
 
         let client = generator.client_name();
         let freeze = || std::thread::sleep(Duration::from_micros(during_us.end.saturating_sub(run.now_us())));

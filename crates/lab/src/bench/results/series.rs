@@ -18,6 +18,8 @@ pub enum Wait {
     Atomic,
     /// The same for appends to a hot spot's shards, which are left out of `Append`.
     HotAppend,
+    /// Those of `Append` whose lane has no hot spot. It is counted only if some lane has one.
+    OtherLanesAppend,
     GreedyAppend,
     /// Until an append was refused or given up.
     Failure,
@@ -54,12 +56,13 @@ pub enum Count {
 }
 
 impl Wait {
-    pub const ALL: [Wait; 10] = {
+    pub const ALL: [Wait; 11] = {
         use Wait::*;
         [
             Append,
             Atomic,
             HotAppend,
+            OtherLanesAppend,
             GreedyAppend,
             Failure,
             LocalDelivery,

@@ -56,6 +56,7 @@ impl Wait {
             Self::Append => "append",
             Self::Atomic => "atomic append",
             Self::HotAppend => "append to a hot spot",
+            Self::OtherLanesAppend => "append to other lanes",
             Self::GreedyAppend => "greedy client's append",
             Self::Failure => "failed append",
             Self::LocalDelivery => "local delivery",

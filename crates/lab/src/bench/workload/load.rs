@@ -36,10 +36,11 @@ pub struct Load {
     pub clients: Option<usize>,
     /// By default, one for every 750,000 appends a second.
     pub threads: Option<usize>,
-    /// How long a generator sleeps between looks at its schedule.
+    /// The least time between a generator's looks at its schedule.
     #[serde(with = "humantime_serde")]
     pub step: Duration,
-    /// These two override the SDK's defaults.
+    /// These three override the SDK's defaults.
+    pub batch_bytes: Option<usize>,
     pub batches_in_flight: Option<usize>,
     #[serde(with = "humantime_serde")]
     pub linger: Option<Duration>,
@@ -149,6 +150,7 @@ impl Default for Load {
             connections: 1,
             clients: None,
             threads: None,
+            batch_bytes: None,
             batches_in_flight: None,
             linger: None,
             step: Duration::from_micros(200),

@@ -1,0 +1,141 @@
+//! One stream of appends: which are due, and which wait for room.
+
+use std::ops::Range;
+
+use fastrand::Rng;
+use sennit::NoRoom;
+use sennit_wire::{Lane, Layout};
+
+use super::backlog::Backlog;
+use super::books::Books;
+use super::chooser::{Choice, Chooser};
+use super::pace::Pacer;
+use crate::bench::check::Role;
+use crate::bench::results::{Count, Wait};
+
+/// The most that a flow submits, on time and from each backlog, before the connections get a turn.
+const STEP_ENTRIES: usize = 2048;
+const STEP_OVERDUE_ENTRIES: usize = 512;
+
+pub struct Flow {
+    chooser: Chooser,
+    tempo: Tempo,
+    role: Role,
+    next: Choice,
+    /// Flat out, an append that finds no room is kept, so that a slow lane is not dodged.
+    is_next_chosen: bool,
+    /// For each lane, one of single-shard appends and one of atomic ones.
+    backlogs: Vec<[Backlog; 2]>,
+    overdue: usize,
+}
+
+pub enum Tempo {
+    Paced(Pacer),
+    FlatOut { during_us: Range<u64>, window: usize },
+}
+
+impl Flow {
+    pub fn new(chooser: Chooser, tempo: Tempo, role: Role, layout: Layout) -> Self {
+        let backlogs = (0..layout.lanes).map(|_| Default::default()).collect();
+        Self { chooser, tempo, role, next: Choice::default(), is_next_chosen: false, backlogs, overdue: 0 }
+    }
+
+    /// When it will next have something to submit, unless it is over.
+    pub fn due_us(&self, now_us: u64) -> Option<u64> {
+        match &self.tempo {
+            Tempo::Paced(_) if self.overdue > 0 => Some(now_us),
+            Tempo::Paced(pacer) => Some(pacer.due_us()).filter(|due_us| *due_us < u64::MAX),
+            Tempo::FlatOut { during_us, .. } => (now_us < during_us.end).then_some(during_us.start),
+        }
+    }
+
+    /// Returns whether more is due, and has room, than one step takes.
+    pub fn submit_due(&mut self, books: &mut Books, random: &mut Rng, now_us: u64) -> bool {
+        self.chooser.set_time(now_us);
+        let mut is_behind = self.overdue > 0 && self.submit_overdue(books, now_us);
+        for count in 1..=STEP_ENTRIES {
+            if !self.submit_next(books, random, now_us) {
+                break;
+            }
+            is_behind |= count == STEP_ENTRIES;
+        }
+        is_behind
+    }
+
+    /// Returns whether there may be another.
+    #[inline]
+    fn submit_next(&mut self, books: &mut Books, random: &mut Rng, now_us: u64) -> bool {
+        match &mut self.tempo {
+            Tempo::Paced(pacer) if pacer.due_us() <= now_us => {
+                let due_us = pacer.due_us();
+                pacer.advance();
+                self.chooser.pick(random, &mut self.next);
+                let full = self.blocked_lane(books.layout).map(NoRoom);
+                match full.map_or_else(|| books.submit(&self.next, self.role, due_us), Err) {
+                    Ok(()) if self.role == Role::Ordinary => {
+                        books.meter.record(Wait::Lateness, due_us, now_us)
+                    }
+                    Ok(()) => {}
+                    Err(NoRoom(lane)) => {
+                        let kind = usize::from(self.next.is_atomic());
+                        self.backlogs[usize::from(lane.0)][kind].push(due_us, &self.next);
+                        self.overdue += 1;
+                    }
+                }
+                true
+            }
+            Tempo::FlatOut { during_us, window }
+                if during_us.contains(&now_us) && books.unanswered() < *window =>
+            {
+                if !self.is_next_chosen {
+                    self.chooser.pick(random, &mut self.next);
+                }
+                self.is_next_chosen = books.submit(&self.next, self.role, now_us).is_err();
+                !self.is_next_chosen
+            }
+            _ => false,
+        }
+    }
+
+    /// A lane of the next append's where others of its kind are already waiting.
+    #[inline]
+    fn blocked_lane(&self, layout: Layout) -> Option<Lane> {
+        if self.overdue == 0 {
+            return None;
+        }
+        let kind = usize::from(self.next.is_atomic());
+        let mut lanes = self.next.shards.iter().map(|shard| layout.lane_of(*shard));
+        lanes.find(|lane| self.backlogs[usize::from(lane.0)][kind].len() > 0)
+    }
+
+    fn submit_overdue(&mut self, books: &mut Books, now_us: u64) -> bool {
+        let mut is_behind = false;
+        for backlog in self.backlogs.iter_mut().flatten() {
+            for count in 1..=STEP_OVERDUE_ENTRIES {
+                let Some((due_us, choice)) = backlog.front() else { break };
+                if books.submit(choice, self.role, due_us).is_err() {
+                    break;
+                }
+                backlog.pop();
+                self.overdue -= 1;
+                if self.role == Role::Ordinary {
+                    books.meter.record(Wait::Backpressure, due_us, now_us);
+                }
+                is_behind |= count == STEP_OVERDUE_ENTRIES;
+            }
+        }
+        is_behind
+    }
+
+    /// Counts the appends that fell due and were never submitted.
+    pub fn write_off(self, books: &mut Books, now_us: u64) {
+        let Tempo::Paced(pacer) = &self.tempo else { return };
+        let unsent = pacer.remaining() + self.overdue as u64;
+        if unsent > 0 {
+            let fronts = self.backlogs.iter().flatten().filter_map(Backlog::front);
+            let oldest_us = fronts.map(|(due_us, _)| due_us).fold(pacer.due_us(), u64::min);
+            books.meter.add(Count::Unsent, unsent);
+            books.meter.record(Wait::Failure, oldest_us, now_us);
+        }
+    }
+}
