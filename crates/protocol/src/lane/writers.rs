@@ -3,12 +3,16 @@
 //! It is bounded, so it forgets. What keeps that safe is that an append's entries are stamped above
 //! its `after`: if everything forgotten is older than that, no earlier attempt can be among it.
 
+mod table;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use sennit_wire::{
     Append, AppendId, Body, Principal, Receipt, Refusal, Sequence, Stamp, Standing, WRITER_WINDOW, Wire,
     WriterId,
 };
+
+use self::table::Table;
 
 /// Names hold fences, so they are never forgotten.
 const MAX_NAMES: usize = 1 << 16;
@@ -64,10 +68,10 @@ pub(crate) enum Known {
 
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct Writers {
-    writers: BTreeMap<Author, Writer>,
+    writers: Table<Author, Writer>,
     /// The newest stamp of any writer that has been forgotten.
     writers_forgotten: Stamp,
-    keys: BTreeMap<(Principal, KeyHash), Stamp>,
+    keys: Table<(Principal, KeyHash), Stamp>,
     keys_forgotten: Stamp,
     names: BTreeMap<Name, Named>,
     /// How many appends the lane has settled.
@@ -204,10 +208,11 @@ impl Writers {
 
     /// The writers that have been quiet for longest lose theirs, and their retries become too old.
     fn shed_receipts(&mut self) {
-        let mut writers: Vec<_> = self.writers.values_mut().collect();
-        writers.sort_by_key(|writer| std::cmp::Reverse(writer.newest));
+        let mut writers: Vec<_> = self.writers.iter_mut().collect();
+        writers.sort_by_key(|(author, writer)| (std::cmp::Reverse(writer.newest), **author));
         let mut count = 0;
-        for receipts in writers.into_iter().flat_map(|writer| [&mut writer.batches, &mut writer.atomics]) {
+        for receipts in writers.into_iter().flat_map(|(_, writer)| [&mut writer.batches, &mut writer.atomics])
+        {
             count += receipts.kept.len();
             if count > MAX_RECEIPTS {
                 *receipts = Receipts { settled: receipts.next(), kept: VecDeque::new() };
@@ -218,8 +223,8 @@ impl Writers {
 }
 
 /// Lets the table grow by a quarter and then cuts it back, so that the cost is spread thin.
-fn forget_oldest<K: Ord, V>(
-    table: &mut BTreeMap<K, V>,
+fn forget_oldest<K, V>(
+    table: &mut Table<K, V>,
     age: impl Fn(&V) -> Stamp,
     remembered: usize,
     forgotten: &mut Stamp,
@@ -248,7 +253,11 @@ impl Receipts {
         while self.kept.front().is_some_and(|(kept, _)| *kept < self.settled) {
             self.kept.pop_front();
         }
-        self.kept.insert(self.kept.partition_point(|(kept, _)| *kept < serial), (serial, receipt));
+        if serial >= self.next() {
+            self.kept.push_back((serial, receipt));
+        } else {
+            self.kept.insert(self.kept.partition_point(|(kept, _)| *kept < serial), (serial, receipt));
+        }
     }
 }
 
