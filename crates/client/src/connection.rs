@@ -1,13 +1,15 @@
 //! One connection to one node: dialled, greeted, watched for silence, and dialled again.
 
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Poll, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -40,6 +42,13 @@ const MIN_READ_BYTES: usize = 4 << 10;
 const MAX_READ_BYTES: usize = 64 << 10;
 
 const MAX_WRITE_CHUNKS: usize = 64;
+
+thread_local! {
+    // A thread's connections take turns with these. If each of a thousand had its own, every one
+    // would have left the processor's cache by the time that it was next needed.
+    static FRAMER: RefCell<Framer> = RefCell::default();
+    static SPARE_BUFFER: Cell<BytesMut> = Cell::default();
+}
 
 /// Why a connection ended, or could not be made.
 #[derive(Debug, thiserror::Error)]
@@ -133,14 +142,13 @@ async fn converse(
     input: impl AsyncRead + Unpin,
     output: impl AsyncWrite + Unpin,
 ) -> Result<Infallible, Failure> {
-    let mut framer = Framer::default();
-    framer.push(&Hello {
+    let hello = Hello {
         version: PROTOCOL_VERSION,
         cluster: dialer.cluster.id,
         layout: dialer.cluster.layout(),
         callee: node,
         caller: Caller::Client { token: dialer.token.clone() },
-    });
+    };
     let heard = AtomicBool::new(false);
     let watch = async {
         loop {
@@ -153,7 +161,7 @@ async fn converse(
     let input = Input { socket: input, buffer: BytesMut::new(), read_bytes: MIN_READ_BYTES, heard: &heard };
     tokio::select! {
         biased;
-        failure = send(shared, node, framer, output) => failure,
+        failure = send(shared, node, hello, output) => failure,
         failure = receive(shared, node, input) => failure,
         failure = watch => failure,
     }
@@ -162,16 +170,19 @@ async fn converse(
 async fn send(
     shared: &Shared,
     node: NodeId,
-    mut framer: Framer,
+    hello: Hello,
     mut output: impl AsyncWrite + Unpin,
 ) -> Result<Infallible, Failure> {
     let (mut requests, mut chunks) = (Vec::new(), VecDeque::<Bytes>::new());
+    frame_all([hello], &mut chunks);
     loop {
-        chunks.extend(framer.drain());
         while !chunks.is_empty() {
-            let slices: Vec<_> =
-                chunks.iter().take(MAX_WRITE_CHUNKS).map(|chunk| IoSlice::new(chunk)).collect();
-            let mut written = output.write_vectored(&slices).await?;
+            let mut written = if chunks.len() == 1 {
+                output.write(&chunks[0]).await?
+            } else {
+                let slices = chunks.iter().take(MAX_WRITE_CHUNKS).map(|chunk| IoSlice::new(chunk));
+                output.write_vectored(&slices.collect::<Vec<_>>()).await?
+            };
             if written == 0 {
                 return Err(Failure::Closed);
             }
@@ -196,10 +207,15 @@ async fn send(
             Poll::Ready(())
         })
         .await;
-        for request in requests.drain(..) {
-            framer.push(&request);
-        }
+        frame_all(requests.drain(..), &mut chunks);
     }
+}
+
+fn frame_all(messages: impl IntoIterator<Item = impl Wire>, chunks: &mut VecDeque<Bytes>) {
+    FRAMER.with_borrow_mut(|framer| {
+        messages.into_iter().for_each(|message| _ = framer.push(&message));
+        chunks.extend(framer.drain());
+    });
 }
 
 struct Input<'a, R> {
@@ -216,16 +232,28 @@ impl<R: AsyncRead + Unpin> Input<'_, R> {
                 Front::Message(message) => return Ok(message),
                 Front::Short(missing) => missing,
             };
-            if self.buffer.capacity() - self.buffer.len() < missing.max(MIN_READ_BYTES / 4) {
-                self.buffer.reserve(missing + self.read_bytes);
-            }
-            let read = self.socket.read_buf(&mut self.buffer).await?;
+            let read = poll_fn(|context| self.poll_read(context, missing)).await?;
             if read == 0 {
                 return Err(Failure::Closed);
             }
             self.read_bytes = (2 * read).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
             self.heard.store(true, Ordering::Relaxed);
         }
+    }
+
+    /// A connection keeps a buffer while it waits only if it has part of a message.
+    fn poll_read(&mut self, context: &mut Context, missing: usize) -> Poll<io::Result<usize>> {
+        if self.buffer.capacity() == 0 {
+            self.buffer = SPARE_BUFFER.take();
+        }
+        if self.buffer.capacity() - self.buffer.len() < missing.max(MIN_READ_BYTES / 4) {
+            self.buffer.reserve(missing + self.read_bytes);
+        }
+        let polled = pin!(self.socket.read_buf(&mut self.buffer)).poll(context);
+        if polled.is_pending() && self.buffer.is_empty() {
+            SPARE_BUFFER.set(std::mem::take(&mut self.buffer));
+        }
+        polled
     }
 }
 

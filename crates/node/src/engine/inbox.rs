@@ -1,7 +1,7 @@
 //! What waits for the engine.
 //!
 //! Peers and the disk have one queue and clients another, so a flood of requests cannot delay a
-//! commit. Whoever reads a socket holds a permit for each byte until the engine has seen it, so an
+//! commit. Whoever reads a socket holds permits for its bytes until the engine has seen them, so an
 //! engine that falls behind stops the reading, and TCP tells the senders.
 
 use std::collections::VecDeque;
@@ -18,9 +18,35 @@ const CLIENT_BYTES: u32 = 16 << 20;
 /// The most of that which one round takes, so that peers and the disk are heard between rounds.
 const ROUND_BYTES: usize = 2 << 20;
 
+/// A tray is small enough for a round to stop near its limit.
+const TRAY_BYTES: usize = ROUND_BYTES / 8;
+
 pub enum Delivery {
+    Clients(Tray),
     Inputs { inputs: Vec<Input>, _permit: Option<OwnedSemaphorePermit> },
     Question(oneshot::Sender<Report>),
+}
+
+/// What one thread has heard from its clients in a turn.
+#[derive(Default)]
+pub struct Tray {
+    pub inputs: Vec<Input>,
+    permits: Vec<OwnedSemaphorePermit>,
+    paid_bytes: usize,
+}
+
+/// Room in the inbox, from a connection's own allowance and from the one that all clients share.
+pub struct Payment([OwnedSemaphorePermit; 2]);
+
+impl Tray {
+    pub fn pay(&mut self, Payment(permits): Payment) {
+        self.paid_bytes += permits[0].num_permits();
+        self.permits.extend(permits);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.paid_bytes >= TRAY_BYTES
+    }
 }
 
 /// A limit on bytes waiting. Those who wait for room are served in turn.
@@ -50,7 +76,7 @@ pub struct Inbox {
 #[derive(Default)]
 struct Queues {
     urgent: Vec<Delivery>,
-    clients: VecDeque<(Delivery, OwnedSemaphorePermit)>,
+    clients: VecDeque<Tray>,
 }
 
 impl Default for Inbox {
@@ -79,12 +105,19 @@ impl Inbox {
         self.push(Delivery::Inputs { inputs, _permit: Some(permit) });
     }
 
-    /// Waits for as much of the clients' shared allowance as `permit` holds of the connection's
-    /// own. The caller must see to it that the engine is woken.
-    pub async fn push_from_client(&self, inputs: Vec<Input>, permit: OwnedSemaphorePermit) {
-        let shared = self.clients.take(permit.num_permits()).await;
-        let delivery = Delivery::Inputs { inputs, _permit: Some(permit) };
-        self.queues.lock().clients.push_back((delivery, shared));
+    /// Waits until there is room for so many bytes of the client whose allowance is `own`.
+    pub async fn charge(&self, own: &Allowance, bytes: usize) -> Payment {
+        let own = own.take(bytes).await;
+        let shared = self.clients.take(own.num_permits()).await;
+        Payment([own, shared])
+    }
+
+    /// Empties the tray. The caller must see to it that the engine is woken.
+    pub fn push_from_clients(&self, tray: &mut Tray) {
+        if !tray.inputs.is_empty() || tray.paid_bytes > 0 {
+            let next = Tray { inputs: Vec::with_capacity(tray.inputs.len()), ..Tray::default() };
+            self.queues.lock().clients.push_back(std::mem::replace(tray, next));
+        }
     }
 
     /// Whether clients are waiting for room, or soon will be.
@@ -110,18 +143,13 @@ impl Inbox {
     pub(super) fn take(&self, burst: &mut Vec<Delivery>) {
         let mut queues = self.queues.lock();
         std::mem::swap(burst, &mut queues.urgent);
-        // The permits go back together, and outside the lock, since that may wake other threads.
-        let mut taken: Option<OwnedSemaphorePermit> = None;
-        while taken.as_ref().is_none_or(|taken| taken.num_permits() < ROUND_BYTES)
-            && let Some((delivery, permit)) = queues.clients.pop_front()
+        let mut taken_bytes = 0;
+        while taken_bytes < ROUND_BYTES
+            && let Some(tray) = queues.clients.pop_front()
         {
-            burst.push(delivery);
-            match &mut taken {
-                Some(taken) => taken.merge(permit),
-                None => taken = Some(permit),
-            }
+            taken_bytes += tray.paid_bytes;
+            burst.push(Delivery::Clients(tray));
         }
-        drop(queues);
     }
 
     fn push(&self, delivery: Delivery) {
@@ -140,8 +168,10 @@ mod tests {
     fn clients_wait_for_room_and_urgent_inputs_pass_them() {
         let inbox = Inbox::default();
         let push = || {
-            let permit = Allowance::new(1 << 20).take(1 << 20).now_or_never().unwrap();
-            inbox.push_from_client(vec![Input::Connected(ConnectionId(1))], permit).now_or_never()
+            let mut tray = Tray { inputs: vec![Input::Connected(ConnectionId(1))], ..Tray::default() };
+            tray.pay(inbox.charge(&Allowance::new(1 << 20), 1 << 20).now_or_never()?);
+            inbox.push_from_clients(&mut tray);
+            Some(())
         };
         assert_eq!(std::iter::from_fn(push).count(), 16);
         assert!(inbox.is_crowded());
@@ -151,6 +181,7 @@ mod tests {
         inbox.take(&mut burst);
         assert!(matches!(&burst[0], Delivery::Inputs { inputs, .. } if matches!(inputs[..], [Input::Leave])));
         assert_eq!(burst.len(), 1 + 2);
+        burst.clear();
         assert_eq!(std::iter::from_fn(push).count(), 2);
     }
 }

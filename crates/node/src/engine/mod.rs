@@ -63,6 +63,9 @@ impl Engine {
                 Delivery::Inputs { inputs, .. } => {
                     inputs.into_iter().for_each(|input| self.server.handle(now, input));
                 }
+                Delivery::Clients(mut tray) => {
+                    tray.inputs.drain(..).for_each(|input| self.server.handle(now, input));
+                }
                 Delivery::Question(answer) => drop(answer.send(self.server.report())),
             }
         }

@@ -1,4 +1,7 @@
 //! Clients' connections: requests in, responses out, and a bound on each.
+//!
+//! With thousands of them, each brings one small request at a time. So a thread hands the engine all
+//! that it has heard in one tray, and writes a round's responses without waking their tasks.
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -19,7 +22,7 @@ use super::connection::{Broken, Connection};
 use super::outbox::Outbox;
 use super::receiver::Receiver;
 use super::switchboard::Arrival;
-use super::worker::Worker;
+use super::worker::{Frame, Worker};
 use crate::engine::inbox::Allowance;
 use crate::metrics::Stopwatches;
 use crate::process;
@@ -30,6 +33,9 @@ const FRAME_SLACK_BYTES: usize = 64 << 10;
 
 /// The most that one client may have waiting for the engine.
 const WAITING_BYTES: u32 = 1 << 20;
+
+/// A client pays for room in the inbox once it owes this much, and not for every small request.
+const CREDIT_BYTES: usize = 8 << 10;
 
 /// What a request is charged on top of its size, for the memory that it takes once decoded.
 const REQUEST_BYTES: usize = size_of::<Input>();
@@ -51,6 +57,8 @@ const STUCK_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Clients {
     worker: Rc<Worker>,
     open: RefCell<FxHashMap<ConnectionId, Rc<Client>>>,
+    /// Those whose outboxes were empty until this round.
+    answered: RefCell<Vec<Rc<Client>>>,
     /// What may yet be queued before the unsent bytes must be added up again.
     headroom_bytes: Cell<usize>,
 }
@@ -58,14 +66,21 @@ pub struct Clients {
 struct Client {
     id: ConnectionId,
     pass: Pass,
+    connection: Connection,
     outbox: Outbox,
     allowance: Allowance,
+    owed_bytes: Cell<usize>,
     stopwatches: RefCell<Stopwatches>,
 }
 
 impl Clients {
     pub fn new(worker: Rc<Worker>) -> Rc<Self> {
-        Rc::new(Self { worker, open: RefCell::default(), headroom_bytes: Cell::new(THREAD_UNSENT_BYTES) })
+        Rc::new(Self {
+            worker,
+            open: RefCell::default(),
+            answered: RefCell::default(),
+            headroom_bytes: Cell::new(THREAD_UNSENT_BYTES),
+        })
     }
 
     pub fn serve(self: &Rc<Self>, id: ConnectionId, arrival: Arrival<Pass>) {
@@ -74,12 +89,19 @@ impl Clients {
         if !self.worker.host.tokens.honours(&pass.fingerprint) || socket.move_here().is_err() {
             return;
         }
-        let (allowance, stopwatches) = (Allowance::new(WAITING_BYTES), RefCell::default());
-        let client = Rc::new(Client { id, pass, outbox: Outbox::default(), allowance, stopwatches });
+        let client = Rc::new(Client {
+            id,
+            pass,
+            connection: Connection::new(socket),
+            outbox: Outbox::default(),
+            allowance: Allowance::new(WAITING_BYTES),
+            owed_bytes: Cell::new(0),
+            stopwatches: RefCell::default(),
+        });
         self.open.borrow_mut().insert(id, client.clone());
         let clients = self.clone();
         spawn_local(async move {
-            clients.converse(&client, Connection::new(socket)).await;
+            clients.converse(client).await;
             drop(seat);
         });
     }
@@ -91,7 +113,15 @@ impl Clients {
             process::describe(report);
         }
         client.stopwatches.borrow_mut().stop(&response, &self.worker.host.metrics);
-        self.queue(client, &response);
+        if client.outbox.bytes() == 0 {
+            self.answered.borrow_mut().push(client.clone());
+        }
+        self.queue(client, &response, Outbox::push_quietly);
+    }
+
+    /// Sends a round's responses.
+    pub fn flush(&self) {
+        self.answered.borrow_mut().drain(..).for_each(|client| client.outbox.flush(&client.connection));
     }
 
     pub fn check_passes(&self) {
@@ -102,9 +132,9 @@ impl Clients {
         }
     }
 
-    fn queue(&self, client: &Client, response: &Response) {
+    fn queue(&self, client: &Client, response: &Response, push: fn(&Outbox, Frame)) {
         let before = client.outbox.bytes();
-        client.outbox.push(self.worker.frame(response));
+        push(&client.outbox, self.worker.frame(response));
         let headroom = self.headroom_bytes.get().checked_sub(client.outbox.bytes() - before);
         self.headroom_bytes.set(headroom.unwrap_or_else(|| self.shed_slowest()));
     }
@@ -123,76 +153,92 @@ impl Clients {
         THREAD_UNSENT_BYTES - unsent
     }
 
-    async fn converse(&self, client: &Client, connection: Connection) {
+    async fn converse(&self, client: Rc<Client>) {
         let metrics = &self.worker.host.metrics;
         metrics.clients.inc();
-        self.deliver(client, vec![Input::Connected(client.id)], 0).await;
+        self.announce(Input::Connected(client.id));
         // Sending comes first, since listening may be waiting for it to make room.
         let Err(broken) = tokio::select! {
             biased;
-            ended = client.send(&connection) => ended,
-            ended = self.listen(client, &connection) => ended,
+            ended = client.send() => ended,
+            ended = self.listen(&client) => ended,
         };
         match broken {
             Broken::Closed | Broken::Io(_) => debug!(client = client.id.0, %broken, "a client left"),
             _ => warn!(client = client.id.0, reason = %broken, "closed a client's connection"),
         }
-        drop(connection);
         metrics.clients.dec();
         self.open.borrow_mut().remove(&client.id);
-        self.deliver(client, vec![Input::Disconnected(client.id)], 0).await;
+        self.announce(Input::Disconnected(client.id));
+        // It keeps its seat until it has paid, so connecting afresh is no way round the bound.
+        self.collect(&client, 0).await;
     }
 
-    async fn listen(&self, client: &Client, connection: &Connection) -> Result<Infallible, Broken> {
+    fn announce(&self, input: Input) {
+        self.worker.tray.borrow_mut().inputs.push(input);
+        self.worker.ring();
+    }
+
+    async fn listen(&self, client: &Client) -> Result<Infallible, Broken> {
         let host = &self.worker.host;
         let largest = MAX_BATCH_BYTES.max(host.cluster.max_entry_bytes as usize);
         let mut receiver = Receiver::new(largest + FRAME_SLACK_BYTES);
         loop {
-            let (mut inputs, mut message_bytes, mut turn_bytes) = (Vec::new(), 0, 0);
+            let mut turn_bytes = 0;
             let read_bytes = poll_fn(|cx| {
                 if client.outbox.bytes() > UNSENT_BYTES {
                     return Poll::Pending;
                 }
                 turn_bytes = if host.inbox.is_crowded() { CROWDED_TURN_BYTES } else { TURN_BYTES };
-                receiver.poll_receive(cx, &mut *connection.socket(), turn_bytes, |message| {
-                    message_bytes += message.len();
-                    self.screen(client, message).map(|input| inputs.extend(input))
-                })
+                let socket = &mut *client.connection.socket();
+                receiver.poll_receive(cx, socket, turn_bytes, |message| self.screen(client, message))
             })
             .await?;
-            if !inputs.is_empty() {
-                self.deliver(client, inputs, message_bytes).await;
-            }
+            self.worker.ring();
+            self.collect(client, CREDIT_BYTES).await;
             if read_bytes >= turn_bytes {
                 yield_now().await;
             }
         }
     }
 
-    /// Decodes a request, and answers it here if the client's token does not grant it.
-    fn screen(&self, client: &Client, message: Bytes) -> Result<Option<Input>, Malformed> {
-        let (host, request) = (&self.worker.host, Request::from_bytes(message)?);
+    /// Puts a request on the tray, or answers it here if the client's token does not grant it.
+    fn screen(&self, client: &Client, message: Bytes) -> Result<(), Malformed> {
+        let (host, charge) = (&self.worker.host, message.len() + REQUEST_BYTES);
+        let request = Request::from_bytes(message)?;
         if let Some(refusal) = client.pass.refusal(&request, host.cluster.layout()) {
             host.metrics.forbidden.inc();
-            self.queue(client, &refusal);
-            return Ok(None);
+            self.queue(client, &refusal, Outbox::push);
+            return Ok(());
         }
         client.stopwatches.borrow_mut().start(&request);
-        Ok(Some(Input::Request { from: client.id, principal: client.pass.principal(), request }))
+        client.owed_bytes.set(client.owed_bytes.get() + charge);
+        let input = Input::Request { from: client.id, principal: client.pass.principal(), request };
+        self.worker.tray.borrow_mut().inputs.push(input);
+        Ok(())
     }
 
-    async fn deliver(&self, client: &Client, inputs: Vec<Input>, message_bytes: usize) {
-        let permit = client.allowance.take(message_bytes + inputs.len() * REQUEST_BYTES).await;
-        self.worker.host.inbox.push_from_client(inputs, permit).await;
-        self.worker.ring();
+    /// If the client owes more than `credit_bytes`, waits until the inbox has room for it all.
+    async fn collect(&self, client: &Client, credit_bytes: usize) {
+        if client.owed_bytes.get() > credit_bytes {
+            let inbox = &self.worker.host.inbox;
+            let payment = inbox.charge(&client.allowance, client.owed_bytes.get()).await;
+            client.owed_bytes.set(0);
+            let mut tray = self.worker.tray.borrow_mut();
+            tray.pay(payment);
+            if tray.is_full() {
+                inbox.push_from_clients(&mut tray);
+            }
+            self.worker.ring();
+        }
     }
 }
 
 impl Client {
-    async fn send(&self, connection: &Connection) -> Result<Infallible, Broken> {
+    async fn send(&self) -> Result<Infallible, Broken> {
         loop {
             self.outbox.filled().await;
-            timeout(STUCK_TIMEOUT, self.outbox.write_to(connection)).await??;
+            timeout(STUCK_TIMEOUT, self.outbox.write_to(&self.connection)).await??;
         }
     }
 }

@@ -36,9 +36,25 @@ impl Outbox {
     }
 
     pub fn push(&self, chunks: impl IntoIterator<Item = Bytes>) {
+        self.push_quietly(chunks);
+        self.wake_writer();
+    }
+
+    /// Leaves the connection's task asleep, so the caller must [flush](Self::flush).
+    pub fn push_quietly(&self, chunks: impl IntoIterator<Item = Bytes>) {
         if self.is_open() {
             let count = |chunk: &Bytes| self.bytes.set(self.bytes() + chunk.len());
             self.chunks.borrow_mut().extend(chunks.into_iter().inspect(count));
+        }
+    }
+
+    /// Writes what the socket will take at once. The connection's task is woken only for the rest,
+    /// or to meet the socket's error for itself.
+    pub fn flush(&self, connection: &Connection) {
+        let cx = &mut Context::from_waker(Waker::noop());
+        if self.bytes() > 0
+            && (self.poll_write(cx, &mut connection.socket()).is_pending() || self.bytes() > 0)
+        {
             self.wake_writer();
         }
     }
@@ -87,7 +103,11 @@ impl Outbox {
             let chunks = self.chunks.borrow();
             let slices: SmallVec<[_; 16]> =
                 chunks.iter().take(MAX_SLICES).map(|chunk| IoSlice::new(chunk)).collect();
-            self.unflushed_bytes.set(ready!(Pin::new(&mut *socket).poll_write_vectored(cx, &slices))?);
+            let written = match slices[..] {
+                [only] => Pin::new(&mut *socket).poll_write(cx, &only),
+                _ => Pin::new(&mut *socket).poll_write_vectored(cx, &slices),
+            };
+            self.unflushed_bytes.set(ready!(written)?);
         }
         ready!(Pin::new(socket).poll_flush(cx))?;
         self.advance(self.unflushed_bytes.take());

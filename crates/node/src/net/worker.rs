@@ -10,10 +10,12 @@ use sennit_wire::Wire;
 use sennit_wire::frame::Framer;
 use smallvec::SmallVec;
 use tokio::sync::Notify;
+use tokio::task::coop::unconstrained;
 use tokio::task::spawn_local;
 
 use super::client::Clients;
 use super::switchboard::{Errand, Errands};
+use crate::engine::inbox::Tray;
 use crate::host::Host;
 use crate::peer::inbound::Inbound;
 use crate::peer::link::Links;
@@ -24,6 +26,8 @@ pub type Frame = SmallVec<[Bytes; 3]>;
 /// What the tasks of one network thread share.
 pub struct Worker {
     pub host: Arc<Host>,
+    /// It goes to the engine when the bell is answered.
+    pub tray: RefCell<Tray>,
     framer: RefCell<Framer>,
     bell: Notify,
 }
@@ -43,13 +47,15 @@ impl Worker {
     async fn answer_bell(self: Rc<Self>) {
         loop {
             self.bell.notified().await;
+            self.host.inbox.push_from_clients(&mut self.tray.borrow_mut());
             self.host.inbox.wake_engine();
         }
     }
 }
 
 pub async fn serve(host: Arc<Host>, mut errands: Errands) {
-    let worker = Rc::new(Worker { host, framer: RefCell::default(), bell: Notify::new() });
+    let worker =
+        Rc::new(Worker { host, tray: RefCell::default(), framer: RefCell::default(), bell: Notify::new() });
     spawn_local(worker.clone().answer_bell());
     let clients = Clients::new(worker.clone());
     let mut links = Links::new(worker.clone());
@@ -65,5 +71,7 @@ pub async fn serve(host: Arc<Host>, mut errands: Errands) {
                 Errand::CheckPasses => clients.check_passes(),
             }
         }
+        // The runtime would otherwise refuse all but the first hundred or so writes.
+        unconstrained(async { clients.flush() }).await;
     }
 }
