@@ -10,7 +10,10 @@ impl Alarm {
     pub fn new() -> Self {
         use rustix::time::{TimerfdClockId, TimerfdFlags, timerfd_create};
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC).map_err(Into::into);
-        #[allow(deprecated, reason = "it is sound for a descriptor that it owns, and its successor is unsafe")]
+        #[allow(
+            deprecated,
+            reason = "it is sound for a descriptor that it owns, and its successor is unsafe"
+        )]
         let watch = |timer| tokio::io::unix::AsyncFd::with_interest(timer, tokio::io::Interest::READABLE);
         Self(timer.and_then(watch).expect("the system can make a timer"))
     }

@@ -1,5 +1,7 @@
-//! One thread's appends. Each step submits those now due, and between steps answers are written
-//! down as they come.
+//! One thread's appends. Each step submits those now due, and writes down those that have ended.
+//!
+//! A quiet generator wakes when an append is due or an answer comes. A busy one sleeps through the
+//! rest of each step. Otherwise every answer would wake it, and on loopback the server pays for that.
 
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use fastrand::Rng;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sennit::Client;
 use sennit_wire::Origin;
+use tokio::task::yield_now;
 
 use super::alarm::Alarm;
 use super::books::Books;
@@ -54,12 +57,18 @@ impl<'run> Generator<'run> {
                 is_behind |= flow.submit_due(&mut self.books, &mut self.random, now_us);
             }
             let Some(due_us) = flows.iter().filter_map(|flow| flow.due_us(now_us)).min() else { break };
-            let rest_us = due_us.max(now_us + step_us).saturating_sub(self.run.now_us());
+            let (run, step_end_us) = (self.run, now_us + step_us);
+            let until = |time_us: u64| Duration::from_micros(time_us.saturating_sub(run.now_us()));
             let rest = async {
-                if is_behind || rest_us == 0 {
-                    tokio::task::yield_now().await
+                if is_behind {
+                    yield_now().await;
+                } else if due_us > step_end_us {
+                    alarm.sleep(until(due_us)).await;
                 } else {
-                    alarm.sleep(Duration::from_micros(rest_us)).await
+                    // The connections write, then they read, and then the whole thread sleeps.
+                    yield_now().await;
+                    yield_now().await;
+                    std::thread::sleep(until(step_end_us));
                 }
             };
             tokio::select! {
