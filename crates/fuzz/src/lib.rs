@@ -9,6 +9,7 @@ mod decoders;
 mod disks;
 mod live;
 mod mutate;
+mod ports;
 mod samples;
 
 use fastrand::Rng;
@@ -32,7 +33,7 @@ pub struct Tally {
 }
 
 pub fn targets() -> impl Iterator<Item = &'static Target> {
-    decoders::TARGETS.iter().chain(disks::TARGETS).chain(live::TARGETS)
+    decoders::TARGETS.iter().chain(disks::TARGETS).chain(live::TARGETS).chain(ports::TARGETS)
 }
 
 impl Target {
