@@ -16,8 +16,7 @@ use tokio::sync::OnceCell;
 use super::Gateway;
 use super::problem::Problem;
 use crate::host::Host;
-use crate::security::pass::Pass;
-use crate::security::tokens::Fingerprint;
+use crate::security::pass::{Fingerprint, Pass};
 
 /// Shorter than the patience of most proxies, so that the caller hears our answer and not theirs.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);

@@ -14,9 +14,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::header::CONTENT_TYPE;
-use axum::http::{Request, StatusCode};
+use axum::http::header::{CONNECTION, CONTENT_TYPE};
+use axum::http::{HeaderValue, Request, StatusCode};
 use axum::routing::{get, post};
+use futures::TryFutureExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -86,7 +87,8 @@ fn routes() -> Router<Arc<Gateway>> {
         .fallback(astray(StatusCode::NOT_FOUND, "no_such_path"))
 }
 
-/// A connection stays in the lobby until one of its requests has shown a good token.
+/// A connection stays in the lobby until its request has shown a good token. Without one it gets a
+/// single answer, or it could have megabytes of them pile up in the kernel by asking and never reading.
 async fn converse(gateway: Arc<Gateway>, router: Router, tcp: TcpStream, place: Place) {
     let acceptor = gateway.host.tls.as_ref().map(|tls| &tls.http_acceptor);
     let Ok(Ok(socket)) = timeout(CALLER_TIMEOUT, Socket::accept(tcp, acceptor)).await else { return };
@@ -102,8 +104,14 @@ async fn converse(gateway: Arc<Gateway>, router: Router, tcp: TcpStream, place: 
             }
             Ok(caller)
         });
+        let is_stranger = caller.is_err();
         request.extensions_mut().insert(caller);
-        router.call(request)
+        router.call(request).map_ok(move |mut response| {
+            if is_stranger {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
     });
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(CALLER_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);

@@ -8,7 +8,8 @@ use sennit_wire::{
     batch_entries,
 };
 
-use super::tokens::Fingerprint;
+/// The SHA-256 of a token's text.
+pub type Fingerprint = [u8; 32];
 
 #[derive(Clone)]
 pub struct Pass {

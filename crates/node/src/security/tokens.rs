@@ -12,16 +12,13 @@ use sennit_wire::{Grants, Token};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
-use super::pass::Pass;
+use super::pass::{Fingerprint, Pass};
 use super::random;
 use crate::error::{NodeError, read_text};
 use crate::provision::{Secrecy, write_file};
 
 /// How often a node looks for changes to the file.
 pub const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
-
-/// The SHA-256 of a token's text.
-pub type Fingerprint = [u8; 32];
 
 /// The contents of `tokens.toml`: the tokens that are in force.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -239,6 +239,34 @@ async fn a_node_is_alive_at_once_and_ready_when_its_region_is() {
 }
 
 #[tokio::test]
+async fn a_stranger_gets_one_answer_to_a_connection() {
+    let fixture = Fixture::secure(&[("east", 1)]).started();
+    for (token, is_closed) in [("", true), ("t1.guess", true), (&fixture.admin, false)] {
+        let response = Port::of(&fixture, "east-1", token).get("/openapi.json").send().await.unwrap();
+        assert_eq!(response.headers().get("connection").is_some_and(|value| value == "close"), is_closed);
+    }
+}
+
+#[tokio::test]
+async fn tokens_that_use_the_same_key_learn_nothing_of_each_other() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let tokens = ["ours", "theirs"].map(|name| fixture.add_token(name, "all", "none"));
+    let fixture = fixture.started();
+    let admin = Port::ready(&fixture, "east-1").await;
+    let ports = tokens.map(|token| Port::of(&fixture, "east-1", &token));
+    let minted = success(ports[0].request(Method::POST, "/v1/keys")).await;
+    for key in [text(&minted["key"]), "order-17"] {
+        let stamp = async |port: &Port| {
+            success(port.append("shards=1", "paid").header("idempotency-key", key)).await["stamp"].clone()
+        };
+        let (ours, theirs) = (stamp(&ports[0]).await, stamp(&ports[1]).await);
+        assert_ne!(ours, theirs);
+        assert_eq!((stamp(&ports[0]).await, stamp(&ports[1]).await), (ours, theirs));
+    }
+    assert_eq!(success(admin.get("/v1/read?shards=1")).await["entries"].as_array().unwrap().len(), 4);
+}
+
+#[tokio::test]
 async fn every_path_that_is_described_is_served() {
     let fixture = Fixture::plain(&[("east", 1)]).started();
     let port = Port::ready(&fixture, "east-1").await;

@@ -17,6 +17,9 @@ use self::table::Table;
 /// Names hold fences, so they are never forgotten.
 const MAX_NAMES: usize = 1 << 16;
 
+/// Each principal may have this many even beyond that, so that one cannot use up the names of all.
+const OWN_NAMES: usize = 1 << 10;
+
 /// About how many receipts a lane keeps for all writers together, if they never settle them.
 const MAX_RECEIPTS: usize = 1 << 20;
 
@@ -155,7 +158,8 @@ impl Writers {
     }
 
     pub fn has_room_for(&self, name: Name) -> bool {
-        self.names.len() < MAX_NAMES || self.names.contains_key(&name)
+        let mut own = self.names.range((name.0, 0)..=(name.0, u64::MAX));
+        self.names.len() < MAX_NAMES || self.names.contains_key(&name) || own.nth(OWN_NAMES - 1).is_none()
     }
 
     pub fn standing(&self, name: Name, fence: Stamp) -> Standing {

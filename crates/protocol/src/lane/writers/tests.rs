@@ -138,3 +138,15 @@ fn an_interrupted_writer_s_batch_does_not_wait_for_a_forgotten_refusal() {
     assert_eq!(writers.recall(ME, &second), Known::New);
     assert_eq!(writers.check_fence((ME, second.id.writer)), Err(Refusal::Interrupted));
 }
+
+#[test]
+fn a_principal_that_takes_every_name_leaves_the_others_their_own() {
+    let mut writers = Writers::default();
+    for (principal, share) in [(ME, MAX_NAMES), (Principal(2), OWN_NAMES)] {
+        for key in 0..share as u64 {
+            assert!(writers.has_room_for((principal, key)));
+            writers.fence((principal, key), 1);
+        }
+        assert!(writers.has_room_for((principal, 0)) && !writers.has_room_for((principal, u64::MAX)));
+    }
+}
