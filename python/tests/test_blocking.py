@@ -17,10 +17,11 @@ def contents(entries):
     return [entry.data for entry in entries]
 
 
-def test_the_readme_runs(cluster, monkeypatch):
+@pytest.mark.parametrize(("readme", "count"), [("README.md", 6), ("../README.md", 1)])
+def test_the_readme_runs(cluster, monkeypatch, readme, count):
     monkeypatch.setenv("SENNIT_CLUSTER", str(cluster.file))
-    snippets = re.findall(r"```python\n(.*?)```", (Path(__file__).parents[1] / "README.md").read_text(), re.S)
-    assert len(snippets) == 6
+    snippets = re.findall(r"```python\n(.*?)```", (Path(__file__).parents[1] / readme).read_text(), re.S)
+    assert len(snippets) == count
     exec("\n".join(snippets), {})
 
 

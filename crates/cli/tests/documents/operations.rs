@@ -1,0 +1,98 @@
+//! Every recipe in `docs/OPERATIONS.md`, in order, on one cluster that suffers what each is for.
+//!
+//! A recipe runs as it is written, but that its addresses become loopback's and its sizes and waits are
+//! made smaller. [`ssh`](./ssh) stands in for the machines and for their systemd.
+
+use std::os::unix::fs::symlink;
+
+use crate::terminal::{Terminal, in_repository, snippets};
+
+/// An operator, who appends an entry after each recipe and reads them all back at the end.
+struct Operator {
+    terminal: Terminal,
+    network: String,
+    recipes_done: usize,
+}
+
+impl Operator {
+    fn new() -> Self {
+        let mut terminal = Terminal::new();
+        terminal.add_program("target/release/ssh", include_str!("ssh"));
+        symlink(in_repository("deploy"), terminal.folder().join("deploy")).unwrap();
+        terminal.profile = "PATH=$PWD/target/release:$PATH\n".into();
+        Self { terminal, network: format!("127.{}.", fastrand::u8(1..)), recipes_done: 0 }
+    }
+
+    #[track_caller]
+    fn follow(&mut self, recipe: &str) {
+        let scaled = [("10.0.", &*self.network), ("500GiB", "4MiB"), ("3600", "120"), ("600", "120")];
+        let recipe = scaled.iter().fold(recipe.to_owned(), |recipe, (from, to)| recipe.replace(from, to));
+        // A loop that gives up is a failure here.
+        self.terminal.run(&recipe.replace("|| break", "|| exit"));
+        self.terminal.profile.extend(recipe.split_inclusive('\n').filter(|line| line.starts_with("export ")));
+        self.recipes_done += 1;
+        self.terminal.run(&format!("sennit append --shard 1 'recipe {}' --context seen", self.recipes_done));
+    }
+
+    fn suffer(&self, mishap: &str, nodes: &str) {
+        self.terminal.run(&format!("for node in {nodes}; do ssh root@$node {mishap}; done"));
+    }
+
+    fn assert_status_says(&self, words: &str) {
+        let look = format!("(sennit status || true) | grep '{words}' && exit");
+        self.terminal
+            .run(&format!("while ((SECONDS < 60)); do {look}; sleep 0.1; done; sennit status; exit 1"));
+    }
+
+    fn assert_nothing_is_lost(&self, region: &str) {
+        let printed = self.terminal.run(&format!("sennit read --shard 1 --region {region} --context seen"));
+        let numbers = printed.lines().filter_map(|line| line.split_once("recipe ")?.1.parse::<usize>().ok());
+        assert!(numbers.eq(1..=self.recipes_done));
+    }
+}
+
+impl Drop for Operator {
+    fn drop(&mut self) {
+        self.terminal.attempt("for node in $(ls machines); do ssh root@$node crash || true; done");
+    }
+}
+
+#[test]
+#[ignore = "needs Linux, and runs up to 13 nodes for a minute"]
+fn every_recipe_works_as_it_is_written() {
+    let [deploy, add, drain, restart, replace, relocate, free, reform, overrule, retire, recreate, introduce] =
+        snippets("docs/OPERATIONS.md", "sh");
+    let mut operator = Operator::new();
+    operator
+        .terminal
+        .run("for disk in machines/central-{1..4}/disk; do install -D <(echo 48MiB) $disk; done");
+    for recipe in [deploy, add, drain, restart] {
+        operator.follow(&recipe);
+    }
+
+    operator.suffer("destroy", "east-2");
+    operator.follow(&replace);
+    operator.suffer("destroy", "east-3");
+    operator.follow(&relocate);
+
+    let fill = "printf '%030000d\n' {1..100} | sennit append --region central --shard 2 >/dev/null";
+    assert!(operator.terminal.run(&format!("while {fill}; do :; done")).contains("disk is full"));
+    operator.assert_status_says("DISK FULL");
+    operator.follow(&free);
+    operator.terminal.run("sennit append --region central --shard 2 'there is room again'");
+
+    operator.suffer("crash", "far-{1..3}");
+    operator.suffer("destroy", "far-4");
+    operator.follow(&reform);
+    operator.assert_nothing_is_lost("far");
+
+    // This lane is not waiting. `processes/operations.rs` overrules one that is.
+    operator.follow(&overrule);
+
+    operator.suffer("destroy", "far-{1..3}");
+    for recipe in [retire, recreate, introduce] {
+        operator.follow(&recipe);
+    }
+    operator.assert_nothing_is_lost("east");
+    operator.assert_nothing_is_lost("south");
+}
