@@ -82,12 +82,7 @@ impl Session {
     }
 
     fn append_keyed(&self, shards: Shards, data: Data, key: &str) -> PyResult<Task> {
-        let key = match key {
-            "" => return Err(PyValueError::new_err("a key cannot be empty")),
-            // A damaged key of ours is an error, since as a name it would append a second time.
-            minted if minted.starts_with("k1-") => parse(minted)?,
-            name => AppendKey::from_name(name),
-        };
+        let key = AppendKey::from_text(key).map_err(|error| PyValueError::new_err(error.0))?;
         let session = self.0.clone();
         self.1.task(async move {
             session.append_keyed(&key, shards.0, data.0).await.map(Stamp).map_err(error::from_append)

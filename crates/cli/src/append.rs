@@ -45,8 +45,8 @@ pub struct Append {
     #[arg(long, value_name = "NAME")]
     writer: Option<String>,
     /// Make it safe to repeat: while the lane remembers the key, a repeat gets the first stamp
-    #[arg(long, requires = "data", conflicts_with = "writer")]
-    key: Option<String>,
+    #[arg(long, requires = "data", conflicts_with = "writer", value_parser = AppendKey::from_text)]
+    key: Option<AppendKey>,
     /// Print {"line": 1, "stamp": "…"} for each acknowledgement, not just the stamp
     #[arg(long)]
     json: bool,
@@ -73,8 +73,7 @@ impl Append {
         let mut receipts = Receipts::new(seen, self.json);
         let data = self.data.map(OsString::into_vec);
         if let (Some(key), Some(data)) = (&self.key, &data) {
-            let key = key.parse().unwrap_or_else(|_| AppendKey::from_name(key));
-            receipts.note(session.append_keyed(&key, shards.iter().copied(), data).await);
+            receipts.note(session.append_keyed(key, shards.iter().copied(), data).await);
             return receipts.finish();
         }
 

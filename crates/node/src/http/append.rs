@@ -65,11 +65,9 @@ async fn read_entry(body: Body, limit_bytes: u32) -> Result<Bytes, Problem> {
     }
 }
 
-/// A damaged key of ours is an error, since as a name it would append a second time.
 fn parse_key(header: &HeaderValue) -> Result<AppendKey, Problem> {
     match header.to_str().map(|text| text.trim_matches('"')) {
-        Ok(minted) if minted.starts_with("k1-") => Ok(minted.parse()?),
-        Ok(name) if (1..=MAX_KEY_BYTES).contains(&name.len()) => Ok(AppendKey::from_name(name)),
+        Ok(text) if text.len() <= MAX_KEY_BYTES => Ok(AppendKey::from_text(text)?),
         _ => Err(Problem::bad_request("an Idempotency-Key is 1 to 1024 ASCII characters")),
     }
 }

@@ -32,6 +32,16 @@ impl AppendKey {
         Self { hash: hash(name.as_ref()), made: None }
     }
 
+    /// A key as a person or a script gives it: a printed key, or else a name. A damaged key is an error,
+    /// since as a name it would append a second time. So is an empty name, which is never meant.
+    pub fn from_text(text: &str) -> Result<Self, Malformed> {
+        match text {
+            "" => Err(Malformed("a key cannot be empty")),
+            printed if printed.trim_start().starts_with("k1-") => printed.parse(),
+            name => Ok(Self::from_name(name)),
+        }
+    }
+
     pub(super) fn new(hash: (u64, u64), origin: Origin, since: Stamp) -> Self {
         Self { hash, made: Some((origin, since)) }
     }
