@@ -3,10 +3,11 @@
 use std::fs;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use sennit_wire::{
     Append, AppendId, Body, Caller, Grants, Greeting, Lane, NodeId, Order, Origin, Read, ReadAnswer, ReadId,
     Receipt, Refusal, Rejection, Request, Response, Seek, Selection, Sequence, Shard, Stamp, Stream, Token,
-    WriterId, put_batch_entry,
+    Wire, WriterId, put_batch_entry,
 };
 
 use crate::fixture::{Fixture, eventually};
@@ -108,6 +109,26 @@ async fn the_node_refuses_what_a_token_does_not_grant() {
     assert!(is_forbidden(&mut client, &fence).await && is_forbidden(&mut client, &batch(&[0])).await);
     assert!(!is_forbidden(&mut client, &Request::Report { id: 1 }).await);
     assert!(!is_forbidden(&mut Raw::client(&fixture, Some(&fixture.admin)).await.unwrap(), &order).await);
+}
+
+#[tokio::test]
+async fn a_page_holds_nothing_of_a_shard_that_shares_its_records() {
+    for cache_bytes in [0, 1 << 20] {
+        let fixture = Fixture::secure(&[("east", 1)]);
+        fixture.configure("east-1", |config| config.storage.cache_bytes = Some(cache_bytes));
+        let token = fixture.add_token("narrow", "none", "0,4");
+        let fixture = fixture.started();
+        let session = fixture.client("east", &fixture.admin).await.session();
+        let appends = [(0, "granted"), (2, "secret"), (4, "granted")];
+        try_join_all(appends.map(|(shard, data)| session.append(shard, data))).await.unwrap();
+
+        let mut client = Raw::client(&fixture, Some(&token)).await.unwrap();
+        let Request::Read(mut request) = read(Selection::Only(vec![Shard(0), Shard(4)])) else { panic!() };
+        request.max_bytes = 1 << 20;
+        client.send(&Request::Read(request)).await;
+        let page = String::from_utf8_lossy(&client.answer().await.unwrap().to_bytes()).into_owned();
+        assert_eq!((page.matches("granted").count(), page.matches("secret").count()), (2, 0));
+    }
 }
 
 #[tokio::test]
