@@ -55,7 +55,7 @@ pub const TARGETS: &[Target] = targets! {
     "token", 40, raw, |bytes| sealed_word::<Token>("t1", bytes);
     "word", 40, text, words;
     "file", 15, text, files;
-    "history", 3, text, |bytes| HistoryReader::new(&bytes[..]).and_then(HistoryReader::check).map(|it| it.to_string()).is_ok();
+    "history", 3, text, history;
 };
 
 fn run(
@@ -121,4 +121,8 @@ fn files(bytes: &Bytes) -> bool {
     let text = String::from_utf8_lossy(bytes);
     Cluster::parse(&text).is_ok()
         || toml::from_str::<NodeConfig>(&text).is_ok_and(|config| config.tuning.check().is_ok())
+}
+
+fn history(bytes: &Bytes) -> bool {
+    HistoryReader::new(&bytes[..]).and_then(HistoryReader::check).map(|report| report.to_string()).is_ok()
 }

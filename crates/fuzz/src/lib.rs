@@ -2,7 +2,8 @@
 //!
 //! A small cluster is run to get true [`Samples`]. Each [`Target`] mutates them, repairs their
 //! checksums, and hands them to the real code. A case is one target and one seed, and always does
-//! the same. It fails if it panics, or allocates out of proportion to its input.
+//! the same, but for those on a real node's ports. It fails if it panics, or allocates out of
+//! proportion to its input.
 
 mod cluster;
 mod decoders;

@@ -15,23 +15,7 @@ use sennit_wire::{
 
 use crate::cluster::{self, Rig, Tap};
 
-const HISTORY: &str = r#"{"header":{"regions":["east","far"],"bounds":{"dead_client_ms":2,"local_wait_ms":1,"relay_ms":1,"heal_ms":1}}}
-{"at":10,"event":{"writer_opened":{"region":0,"writer":{"name":1,"incarnation":1}}}}
-{"at":11,"event":{"append_begun":{"id":1,"session":1,"client":1,"region":0,"shards":[3,4],"digest":9,"writer":{"name":1,"incarnation":1}}}}
-{"at":12,"event":{"append_ended":{"id":1,"session":1,"outcome":{"acknowledged":"29"}}}}
-{"at":13,"event":{"context_exported":{"session":1,"context":1}}}
-{"at":14,"event":{"split":{"between":[0,1]}}}
-{"at":15,"event":"healed"}
-{"at":16,"event":{"context_imported":{"session":2,"context":1}}}
-{"at":17,"event":{"append_begun":{"id":2,"session":2,"client":2,"region":1,"shards":[3],"digest":8}}}
-{"at":18,"event":{"client_died":{"client":2}}}
-{"at":19,"event":"settled"}
-{"at":20,"event":{"read_begun":{"reader":1,"session":3,"client":3,"region":1,"shards":[3,4],"start":"oldest","until":"end"}}}
-{"at":21,"event":{"delivered":{"reader":1,"id":1,"digest":9,"origin":0,"shards":[3,4],"stamp":"29"}}}
-{"at":22,"event":{"read_begun":{"reader":2,"client":3,"region":0,"shards":[3,4],"start":{"bookmark":{"reader":1,"deliveries":1}},"until":"forever"}}}
-{"at":23,"event":{"delivered":{"reader":2,"id":2,"digest":8,"origin":1,"shards":[3],"stamp":"31"}}}
-{"at":24,"event":{"read_ended":{"reader":1,"ending":"reached_end"}}}
-"#;
+const HISTORY: &str = include_str!("history.jsonl");
 
 /// For each kind, a few samples of each shape, so that rare messages count as much as common ones.
 #[derive(Default)]

@@ -48,11 +48,6 @@ impl Transcript {
     pub fn take() -> Self {
         TRANSCRIPT.take()
     }
-
-    pub fn times_reached(mark: &str) -> u64 {
-        assert!(MARKS.contains(&mark), "there is no mark called {mark:?}");
-        TRANSCRIPT.with_borrow(|transcript| transcript.marks.get(mark).copied().unwrap_or(0))
-    }
 }
 
 pub fn listen() {

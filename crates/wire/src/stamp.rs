@@ -80,8 +80,9 @@ impl Stamp {
         }
     }
 
+    /// The stamp as one number, in the same order.
     #[inline]
-    fn wide(self) -> u128 {
+    pub fn wide(self) -> u128 {
         u128::from(self.epoch) << 64 | u128::from(self.rest)
     }
 

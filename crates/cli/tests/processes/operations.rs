@@ -35,9 +35,7 @@ async fn a_rolling_restart_is_clean() {
     for node in rig.nodes(EAST) {
         rig.apply(Fault::Stop { node: node.clone() });
         assert!(rig.cluster.state_of(&node).unwrap().exit.unwrap().success());
-        let before = rig.cluster.state_of(&node).unwrap().usage;
         rig.restart(&node);
-        assert!(rig.cluster.state_of(&node).unwrap().usage.cpu >= before.cpu);
         rig.progress().await;
         rig.until_whole(EAST).await;
     }

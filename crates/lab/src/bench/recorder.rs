@@ -145,7 +145,7 @@ impl Actor {
 
     pub fn ended(&self, id: u64, result: &Result<Stamp, AppendError>) -> Event {
         let outcome = match result {
-            Ok(stamp) => Outcome::Acknowledged(pack(*stamp)),
+            Ok(stamp) => Outcome::Acknowledged(history::Stamp(stamp.wide())),
             Err(error) if error.is_definite() => Outcome::Refused,
             Err(_) => Outcome::Unknown,
         };
@@ -230,7 +230,7 @@ impl Reading<'_> {
             digest: checksum(&entry.data).into(),
             origin: entry.origin().0,
             shards: numbers(entry.shards()),
-            stamp: pack(entry.stamp),
+            stamp: history::Stamp(entry.stamp.wide()),
         }
     }
 }
@@ -247,9 +247,4 @@ pub(super) fn ending_of(error: &ReadError) -> Ending {
 
 fn numbers(shards: &[Shard]) -> history::Shards {
     shards.iter().map(|shard| shard.0).collect()
-}
-
-fn pack(stamp: Stamp) -> history::Stamp {
-    let rest = stamp.tick() << 16 | u64::from(stamp.lane().0) << 4 | u64::from(stamp.origin().0);
-    history::Stamp(u128::from(stamp.epoch().0) << 64 | u128::from(rest))
 }

@@ -31,7 +31,6 @@ pub use fault::Fault;
 use node::Node;
 pub use node::NodeState;
 pub use plan::Plan;
-pub use process::Usage;
 use process::Watchdog;
 use roster::{Roster, node_name, socket_address};
 use sennit_node::provision::{self, ADMIN_TOKEN_FILE, TOKENS_FILE};
@@ -108,14 +107,6 @@ impl LocalCluster {
 
     pub fn state_of(&self, node: &str) -> Result<NodeState, ClusterError> {
         self.node(node).map(|node| node.state())
-    }
-
-    /// The CPU time of all nodes together, and the peak memory of the largest.
-    pub fn usage(&self) -> Usage {
-        self.nodes().iter().fold(Usage::default(), |all, node| Usage {
-            cpu: all.cpu + node.usage.cpu,
-            peak_rss_bytes: all.peak_rss_bytes.max(node.usage.peak_rss_bytes),
-        })
     }
 
     /// Kills every node at one instant. A clean shutdown would have nobody to hand over to, and all

@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use super::ports::is_listening;
-use super::process::{Process, Usage};
+use super::process::Process;
 use super::{ClusterError, eventually};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -24,7 +24,6 @@ pub struct NodeState {
     pub paused: bool,
     /// How its last run ended, unless that is still going or was killed by a fault.
     pub exit: Option<ExitStatus>,
-    pub usage: Usage,
     pub config: PathBuf,
     pub data: PathBuf,
     pub log: PathBuf,
@@ -67,7 +66,6 @@ impl Node {
             pid: process.pid(),
             paused: process.paused,
             exit: process.exit,
-            usage: process.usage,
             config: self.config(),
             data: self.data(),
             log: self.log(),

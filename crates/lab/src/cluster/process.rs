@@ -1,11 +1,10 @@
-//! Node processes: starting and signalling them, counting what they use, and leaving none behind.
+//! Node processes: starting and signalling them, and leaving none behind.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -34,19 +33,10 @@ impl Drop for Watchdog {
     }
 }
 
-/// What a node has used over all of its runs. It is zero on systems without `/proc`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Usage {
-    pub cpu: Duration,
-    pub peak_rss_bytes: u64,
-}
-
 /// The successive runs of one node.
 #[derive(Default)]
 pub(super) struct Process {
     child: Option<Child>,
-    earlier_cpu: Duration,
-    pub usage: Usage,
     pub paused: bool,
     /// How the last run ended, unless it is still going or was killed by us.
     pub exit: Option<ExitStatus>,
@@ -58,7 +48,6 @@ impl Process {
         let mut command = Command::new(binary);
         command.arg("node").arg("--config").arg(config).process_group(watchdog.0.id() as i32);
         self.child = Some(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?);
-        self.earlier_cpu = self.usage.cpu;
         self.exit = None;
         Ok(())
     }
@@ -66,11 +55,6 @@ impl Process {
     /// Looks at the process afresh, and returns its id if it is still there.
     pub fn pid(&mut self) -> Option<u32> {
         let child = self.child.as_mut()?;
-        // Its figures vanish once it has been waited for.
-        if let Some(cpu) = cpu_of(child.id()) {
-            self.usage.cpu = self.earlier_cpu + cpu;
-        }
-        self.usage.peak_rss_bytes = self.usage.peak_rss_bytes.max(peak_rss_of(child.id()).unwrap_or(0));
         if let Ok(Some(exit)) = child.try_wait() {
             (self.child, self.paused, self.exit) = (None, false, Some(exit));
         }
@@ -108,18 +92,4 @@ impl Drop for Process {
     fn drop(&mut self) {
         self.kill();
     }
-}
-
-fn cpu_of(pid: u32) -> Option<Duration> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // User and system time are the twelfth and thirteenth fields after the name.
-    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    let ticks: u64 = times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<_>>()?;
-    Some(Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()))
-}
-
-fn peak_rss_of(pid: u32) -> Option<u64> {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.split_whitespace().next()?;
-    kib.parse::<u64>().ok().map(|kib| kib << 10)
 }

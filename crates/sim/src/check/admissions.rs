@@ -49,7 +49,8 @@ impl Admissions {
         let opened = commits.tip(Stream { lane: self.layout.epoch_lane(), origin: region }).clock.epoch();
         assert!(
             epoch <= opened.max(Epoch(1)) && links == self.links_at(region, epoch),
-            "a lane disagrees with the epoch lane: lane {lane} of region {region} has {links:?} at epoch {epoch}"
+            "a lane disagrees with the epoch lane: \
+             lane {lane} of region {region} has {links:?} at epoch {epoch}"
         );
     }
 
@@ -59,13 +60,15 @@ impl Admissions {
             assert!(
                 copies.filter(|(_, closed)| **closed >= admitted).count()
                     >= self.min_replicas[usize::from(region.0)],
-                "an epoch was admitted before it was copied: {admitted} of region {origin}, in lane {lane} of region {region}"
+                "an epoch was admitted before it was copied: \
+                 {admitted} of region {origin}, in lane {lane} of region {region}"
             );
         }
         let needed = self.links_at(origin, admitted);
         assert!(
             needed.iter().all(|(third, epoch)| third == region || links[third] >= epoch),
-            "an epoch was admitted before what it links to: region {region} has {links:?}, but region {origin} had {needed:?}"
+            "an epoch was admitted before what it links to: \
+             region {region} has {links:?}, but region {origin} had {needed:?}"
         );
     }
 }

@@ -38,7 +38,8 @@ impl Commits {
         if let Some(known) = position.index.checked_sub(1).map(|place| &committed[place as usize]) {
             assert!(
                 known.position() == position && (!fresh.is_empty() || known.summary() == tip),
-                "two records were committed at one index: n{node} has {position:?} of {stream:?}, against {known:?}"
+                "two records were committed at one index: \
+                 n{node} has {position:?} of {stream:?}, against {known:?}"
             );
         }
         fresh.reverse();

@@ -28,7 +28,8 @@ impl Entries {
                 let (id, shard, stamp) = (AppendId::in_payload(entry.data), run.shard, entry.stamp);
                 assert!(
                     watermark < stamp && was.closed < stamp.epoch() && stamp <= is.clock,
-                    "an entry was committed behind the watermark: {id:?} at {stamp} on shard {shard}, past {watermark}"
+                    "an entry was committed behind the watermark: \
+                     {id:?} at {stamp} on shard {shard}, past {watermark}"
                 );
                 let (first, shards) = self.0.entry(id).or_insert((stamp, Vec::new()));
                 assert!(

@@ -20,14 +20,16 @@ impl Fencing {
             let newest = self.0.insert((node, lane), generation).unwrap_or(generation);
             assert!(
                 newest <= generation,
-                "a sealed replica went on in an old generation: n{node} in {generation} of lane {lane}, after {newest}"
+                "a sealed replica went on in an old generation: \
+                 n{node} in {generation} of lane {lane}, after {newest}"
             );
         }
         for (lane, generation) in message.aborted_attempts() {
             let own = server.store().last(lane).generation;
             assert!(
                 generation <= own,
-                "a deposed head aborted a later head's attempt: n{node} leads {own} of lane {lane}, not {generation}"
+                "a deposed head aborted a later head's attempt: \
+                 n{node} leads {own} of lane {lane}, not {generation}"
             );
         }
     }

@@ -59,7 +59,8 @@ impl Flow {
                 }
                 assert!(
                     world.now() - since <= bound,
-                    "entries did not flow: region {region} has had epoch {admitted} of region {origin} since {since:?}, \
+                    "entries did not flow: \
+                     region {region} has had epoch {admitted} of region {origin} since {since:?}, \
                      with these links cut: {cuts:?}"
                 );
             }

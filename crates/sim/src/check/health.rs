@@ -78,7 +78,8 @@ pub fn judge_admissions(world: &World, region: Origin, living: &[Origin]) -> Res
         let admitted = admissions.admitted_by(region)[origin];
         require(due.unwrap_or_default() <= admitted, || {
             format!(
-                "entries are not admitted: region {region} has epoch {admitted} of region {origin}, not {due:?}"
+                "entries are not admitted: \
+                 region {region} has epoch {admitted} of region {origin}, not {due:?}"
             )
         })?;
     }

@@ -51,8 +51,6 @@ pub enum Fate {
     Lose,
     /// Keeps it for [`World::take_held`].
     Hold,
-    /// Delivers it, and keeps a copy as well.
-    Copy,
     Delay(Duration),
 }
 
@@ -170,10 +168,6 @@ impl World {
         self.schedule(Duration::ZERO, Event::Arrival(Box::new(envelope)));
     }
 
-    pub fn release_held(&mut self) {
-        self.take_held().into_iter().for_each(|envelope| self.deliver(envelope));
-    }
-
     fn place_of(&self, party: Party) -> Origin {
         match party {
             Party::Node(node) => self.region_of(node),
@@ -207,7 +201,6 @@ impl World {
             Fate::Deliver => {}
             Fate::Lose => return self.lose(&envelope),
             Fate::Hold => return self.network.held.push(*envelope),
-            Fate::Copy => self.network.held.push(Envelope::clone(&envelope)),
             Fate::Delay(delay) => arrival = arrival + delay,
         }
         if let Some(&weather) = self.network.weather.get(&self.scope(from, to)) {

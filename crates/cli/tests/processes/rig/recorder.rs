@@ -66,6 +66,5 @@ pub fn digest(payload: &[u8]) -> u64 {
 }
 
 pub fn opaque(stamp: sennit_wire::Stamp) -> sennit_history::Stamp {
-    let rest = stamp.tick() << 16 | u64::from(stamp.lane().0) << 4 | u64::from(stamp.origin().0);
-    sennit_history::Stamp(u128::from(stamp.epoch().0) << 64 | u128::from(rest))
+    sennit_history::Stamp(stamp.wide())
 }

@@ -177,6 +177,5 @@ pub(super) fn judge_context_error(error: &ContextError) {
 }
 
 pub(super) fn opaque(stamp: Stamp) -> history::Stamp {
-    let rest = stamp.tick() << 16 | u64::from(stamp.lane().0) << 4 | u64::from(stamp.origin().0);
-    history::Stamp(u128::from(stamp.epoch().0) << 64 | u128::from(rest))
+    history::Stamp(stamp.wide())
 }
