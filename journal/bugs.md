@@ -160,5 +160,7 @@ What was wrong, how it was found, and how it was fixed.
 - **A region made anew acted on a late message from its former life.** Node ids are the same and generations begin
   again, so a proposal from the dead region passed for a later head's. Messages about lanes now carry the region's birth.
   Found by the simulator.
-- **Open: rebuilding a damaged index loses a readable record if its commit mark is damaged too.** The record becomes a
-  gap and is fetched from a peer, so it matters only if no other copy is left. Found by the simulator.
+- **Rebuilding a damaged index lost a readable record if its commit mark was damaged too.** Found by the simulator. Any
+  committed record now vouches for the earlier ones of its generation, and a rebuild takes such witnesses from the rest
+  of the segment, and from memory or the next checkpoint. A record with no witness left cannot be told from one that was
+  superseded, so it is still a gap to be filled from a peer, and never a guess.

@@ -21,6 +21,7 @@ mod options;
 mod query;
 mod recovery;
 mod replay;
+mod rescan;
 mod span;
 mod store;
 mod tail;

@@ -13,7 +13,8 @@ use crate::format::item::{Fact, Item};
 use crate::format::names::{self, INDEX_SUFFIX, LOG_SUFFIX, SegmentId};
 use crate::format::scan::Scanner;
 use crate::format::{MAX_NUMBER, blob};
-use crate::replay::{Replay, rescan};
+use crate::replay::Replay;
+use crate::rescan::{rescan, witnesses_opening};
 use crate::{Disk, Identity, OpenError, Trim};
 
 /// What the protocol needs to take up where it left off.
@@ -89,9 +90,9 @@ pub fn recover(disk: &dyn Disk, identity: &Identity, wall_ms: u64) -> Result<Rec
         }
     }
     let mut replay = Replay::new(identity.origin, Catalog::default());
-    for &(id, log_bytes) in older {
+    for (&(id, log_bytes), &next) in older.iter().zip(logs.iter().skip(1)) {
         let index_bytes = files.get(&id.index_name()).copied();
-        load(disk, &mut replay, identity.origin, Segment::sealed(id, log_bytes, wall_ms), index_bytes)?;
+        load(disk, &mut replay, identity.origin, Segment::sealed(id, log_bytes, wall_ms), index_bytes, next)?;
     }
     for &(id, log_bytes) in replayed {
         // The last run may have died between a write and its sync.
@@ -148,6 +149,7 @@ fn load(
     origin: Origin,
     segment: Segment,
     index_bytes: Option<u64>,
+    (next, next_bytes): (SegmentId, u64),
 ) -> io::Result<()> {
     let (id, log_bytes) = (segment.id, segment.log_bytes);
     let mut sealed_ms = segment.sealed.map_or(0, |(sealed_ms, _)| sealed_ms);
@@ -161,7 +163,7 @@ fn load(
             None => replay.damage += 1,
         }
     }
-    let segment = rescan(disk, origin, segment)?;
+    let segment = rescan(disk, origin, segment, &witnesses_opening(disk, next, next_bytes)?)?;
     // Written at once, so that losing every index does not need memory for all of their tables.
     match Directory::write(disk, id, sealed_ms, &segment.extents)? {
         Some((directory, index_bytes)) => replay.catalog.load(id, log_bytes, &directory, index_bytes),

@@ -12,7 +12,7 @@ use sennit_wire::{Index, Lane, Origin, Position, Record, Stream};
 
 use crate::catalog::{Catalog, Segment, Tip};
 use crate::format::MAX_NUMBER;
-use crate::format::index::{Outline, Row};
+use crate::format::index::{Outline, Row, Spot};
 use crate::format::item::{Fact, Item};
 use crate::format::names::SegmentId;
 use crate::format::scan::{Scanned, Scanner};
@@ -36,14 +36,11 @@ pub struct Replay {
     pub damage: u64,
 }
 
-/// Scans one segment alone, to rebuild its index.
-pub fn rescan(disk: &dyn Disk, origin: Origin, segment: Segment) -> io::Result<Segment> {
-    let (number, mut replay) = (segment.id.number, Replay { origin, ..Replay::default() });
-    replay.scan(disk, segment)?;
-    Ok(replay.catalog.remove(number))
-}
-
 impl Replay {
+    pub fn for_index(origin: Origin) -> Self {
+        Self { origin, ..Self::default() }
+    }
+
     pub fn new(origin: Origin, catalog: Catalog) -> Self {
         Self { origin, catalog, keeps_records: true, ..Self::default() }
     }
@@ -62,12 +59,8 @@ impl Replay {
         Ok(())
     }
 
-    fn apply(&mut self, id: SegmentId, Scanned { spot, item, .. }: Scanned) {
-        let place = |record: Record| {
-            let outline = Outline::default();
-            outline.fill(&record);
-            Placed { record, segment: id.number, row: Row { spot, outline }, mark: Mark::default() }
-        };
+    pub fn apply(&mut self, id: SegmentId, Scanned { spot, item, .. }: Scanned) {
+        let place = |record| place(id, spot, record);
         match item {
             Item::Staged(record) if record.header().stream.origin == self.origin => self.stage(place(record)),
             Item::Staged(_) => {}
@@ -186,6 +179,12 @@ impl Replay {
     fn local(&self, lane: Lane) -> Stream {
         Stream { lane, origin: self.origin }
     }
+}
+
+pub fn place(id: SegmentId, spot: Spot, record: Record) -> Placed {
+    let outline = Outline::default();
+    outline.fill(&record);
+    Placed { record, segment: id.number, row: Row { spot, outline }, mark: Mark::default() }
 }
 
 fn identify(record: &Record) -> (Lane, Position) {

@@ -95,7 +95,7 @@ impl Copy {
     }
 
     /// Damage to an index is found only by scrubbing. The index is then rebuilt from the log, which
-    /// loses a record that could still be read if the proof of its commit is damaged too.
+    /// loses a record that could still be read if every witness to its commit is damaged too.
     fn scrub(&mut self) {
         for second in 1..=SCRUB_STEPS {
             self.store.maintain(1000 * second, &Links::default());

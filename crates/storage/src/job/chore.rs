@@ -10,7 +10,7 @@ use crate::disk::is_full;
 use crate::format::index::{Directory, Extent};
 use crate::format::names::{self, SegmentId};
 use crate::format::{BLOCK_BYTES, blob};
-use crate::replay::rescan;
+use crate::rescan::{Witness, rescan};
 use crate::span::{Fault, Span};
 use crate::{Disk, Failure, Scratch, Trim};
 
@@ -26,7 +26,7 @@ pub enum Chore {
         sealed_ms: u64,
         extents: Vec<Extent>,
     },
-    Rescan(Origin, Segment),
+    Rescan(Origin, Segment, Vec<Witness>),
     /// Finds out what deleting a segment would lose.
     Survey(u64, Vec<Survey>),
     Delete(Deletion),
@@ -96,8 +96,8 @@ impl Chore {
                     index_bytes,
                 })
             }
-            Self::Rescan(origin, segment) => {
-                rescan(disk, origin, segment).map_or(Finished::Postponed, Finished::Rescanned)
+            Self::Rescan(origin, segment, known) => {
+                rescan(disk, origin, segment, &known).map_or(Finished::Postponed, Finished::Rescanned)
             }
             Self::Survey(number, surveys) => {
                 Finished::Surveyed(number, surveys.into_iter().map(|survey| survey.run(disk)).collect())

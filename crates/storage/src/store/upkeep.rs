@@ -66,7 +66,14 @@ impl Store {
         self.catalog.segments.values().find_map(|segment| {
             let (id, (sealed_ms, mark)) = (segment.id, segment.sealed?);
             if segment.index_is_damaged {
-                Some(Chore::Rescan(self.identity.origin, Segment::sealed(id, segment.log_bytes, sealed_ms)))
+                let origin = self.identity.origin;
+                let local = self.catalog.pieces_in(id.number).filter(|(stream, _)| stream.origin == origin);
+                let known = local.map(|(stream, piece)| (stream.lane, piece.bound.summary().position));
+                Some(Chore::Rescan(
+                    origin,
+                    Segment::sealed(id, segment.log_bytes, sealed_ms),
+                    known.collect(),
+                ))
             } else {
                 let ready = segment.index_bytes.is_none() && mark <= self.writer.durable && has_room;
                 ready.then(|| Chore::Index { id, sealed_ms, extents: segment.extents.clone() })

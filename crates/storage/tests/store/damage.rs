@@ -80,6 +80,52 @@ fn lost_indexes_are_rebuilt() {
 }
 
 #[test]
+fn a_rebuilt_index_keeps_a_record_whose_commit_mark_is_damaged() {
+    // Damage to the directory is found at start-up, and damage to a table by the scrubber.
+    for is_in_directory in [true, false] {
+        let mut rig = Rig::new(Options { cache_bytes: 0, ..Options::default() });
+        rig.fill(LOCAL, 1..=5);
+        rig.roll();
+        rig.fill(LOCAL, 6..=7);
+        let (log, index) = (&rig.files(".log")[0], &rig.files(".index")[0]);
+        rig.flip(log, rig.contents(log).iter().rposition(|byte| *byte != 0).unwrap());
+        rig.flip(index, if is_in_directory { 10 } else { rig.contents(index).len() - 1 });
+        let mut rig = rig.restart();
+        (0..20).for_each(|_| rig.pass(100));
+        assert_eq!((rig.store.report().damage_found, rig.gaps(LOCAL)), (1, vec![]));
+        assert_eq!(rig.restart().read(LOCAL, 1)[..6], records(LOCAL, 1..=6));
+    }
+}
+
+#[test]
+fn a_rebuilt_index_keeps_the_record_before_a_damaged_one() {
+    let mut rig = Rig::new(Options::default());
+    rig.fill(LOCAL, 1..=9);
+    rig.roll();
+    rig.settle();
+    rig.spoil_entry(4);
+    rig.disk.remove(&rig.files(".index")[0]).unwrap();
+    assert_eq!(rig.restart().gaps(LOCAL), [(4, 4)]);
+}
+
+#[test]
+fn a_rebuilt_index_leaves_out_a_record_that_a_damaged_one_superseded() {
+    let mut rig = Rig::new(Options::default());
+    rig.fill(LOCAL, 1..=4);
+    rig.store.stage(record(LOCAL, 5));
+    let mut successor = header(LOCAL, 5);
+    successor.summary.position.generation = Generation(2);
+    let position = successor.summary.position;
+    rig.store.stage(build(successor, &[0], 500));
+    rig.store.commit_next(LANE, 5).unwrap();
+    rig.roll();
+    rig.settle();
+    rig.spoil(&payload(position, 0, 20));
+    rig.disk.remove(&rig.files(".index")[0]).unwrap();
+    assert_eq!(rig.restart().gaps(LOCAL), [(5, 5)]);
+}
+
+#[test]
 fn records_beyond_damage_are_not_in_the_tail_but_count_after_an_install() {
     let mut rig = Rig::new(Options::default());
     rig.fill(LOCAL, 1..=20);
