@@ -46,6 +46,8 @@ pub struct Tuning {
     /// How many bytes of copied records a node may have waiting for its disk. A local append can
     /// queue behind this much.
     pub unsynced_copy_bytes: u64,
+    /// How much longer than usual commits may take before a catch-up slows down for them.
+    pub catch_up_slowdown_percent: u16,
 }
 
 impl Default for Tuning {
@@ -59,6 +61,7 @@ impl Default for Tuning {
             failure_timeout: Duration::from_millis(400),
             remembered: 1 << 16,
             unsynced_copy_bytes: 2 << 20,
+            catch_up_slowdown_percent: 50,
         }
     }
 }

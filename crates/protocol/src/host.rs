@@ -12,7 +12,7 @@ use crate::head::HeadMessage;
 use crate::lane::ReplicaMessage;
 use crate::message::Message;
 use crate::replay::ReadKey;
-use crate::shipping::{Backlog, FeedKey, Neighbours};
+use crate::shipping::{Backlog, FeedKey, Neighbours, Strain};
 use crate::{ConnectionId, Output, PeerMessage, Tuning};
 
 pub(crate) struct Host {
@@ -32,6 +32,7 @@ pub(crate) struct Host {
     /// What this node's heads had in flight at the end of the last round.
     pub uncommitted_bytes: usize,
     pub backlog: Backlog,
+    pub strain: Strain,
     pub random: fastrand::Rng,
     pub totals: Totals,
     pub outputs: VecDeque<Output>,
@@ -45,6 +46,7 @@ pub(crate) struct Host {
 pub(crate) enum Asker {
     Reader(ReadKey),
     Feed(FeedKey),
+    Packer(Lane),
     Opener(Origin),
 }
 

@@ -17,7 +17,7 @@ use crate::lane::Replica;
 use crate::message::Message;
 use crate::pace::Pace;
 use crate::replay::Replay;
-use crate::shipping::{Backlog, Copies, Feeds, Neighbours, ShippingMessage};
+use crate::shipping::{Backlog, Copies, Feeds, Neighbours, ShippingMessage, Strain};
 use crate::{Config, ConnectionId, Input, Now, Output};
 
 /// Every timeout is checked this often.
@@ -86,6 +86,7 @@ impl Server {
             store,
             uncommitted_bytes: 0,
             backlog: Backlog::default(),
+            strain: Strain::default(),
             random: fastrand::Rng::with_seed(run.0),
             totals: Totals::default(),
             outputs: VecDeque::new(),
@@ -246,6 +247,7 @@ impl Server {
         match host.askers.remove(&ticket) {
             Some(Asker::Reader(key)) => self.replay.hear_answer(host, key, ticket, answer),
             Some(Asker::Feed(key)) => self.feeds.hear_answer(host, key, ticket, answer),
+            Some(Asker::Packer(lane)) => self.copies.hear_packed(host, lane, ticket, answer),
             Some(Asker::Opener(origin)) => {
                 if let Some((head, _)) = self.replicas.last_mut().and_then(Replica::head) {
                     head.hear_answer(origin, ticket, answer);

@@ -36,7 +36,7 @@ impl Cache {
 
     /// Adds the record that is about to replace `tip`.
     pub fn push(&mut self, tip: &Summary, record: Record, mark: Mark) {
-        if record.index() != tip.position.index + 1 {
+        if record.first_index() != tip.position.index + 1 {
             *self = Self { read_ms: self.read_ms, ..Self::default() };
         } else if self.records.is_empty() {
             self.before = Some(*tip);
@@ -75,11 +75,11 @@ impl Cache {
     /// For a seek that the tip reaches: the records from there on, or else the last index that the
     /// disk needs to be asked about.
     pub fn seek(&self, seek: &Seek) -> Result<impl Iterator<Item = &Record>, Index> {
-        let first = self.records.front().ok_or(Index::MAX)?.0.index();
+        let first = self.records.front().ok_or(Index::MAX)?.0.first_index();
         let reaches = |(record, _): &(Record, Mark)| seek.is_reached_by(record.summary());
         // A reader that keeps up names the very record that it wants.
         let mut slot = seek.from.saturating_sub(first) as usize;
-        if !self.records.get(slot).is_some_and(reaches) {
+        if !self.records.get(slot).is_some_and(|cached| cached.0.index() == seek.from && reaches(cached)) {
             slot = self.records.partition_point(|cached| !reaches(cached));
         }
         match &self.before {

@@ -56,6 +56,8 @@ pub struct StreamLog {
     pub tip: Tip,
     pub tail: Tail,
     pub cache: Cache,
+    /// The size of the records that have moved the tip since the store was opened.
+    pub grown_bytes: u64,
     /// How far the open segment proves the tail to be committed.
     pub proven: Index,
     /// The tip at the last maintenance, to tell a stream that has gone quiet.
@@ -123,13 +125,14 @@ impl Catalog {
     pub fn index(&mut self, placed: Placed) -> Record {
         let Placed { record, segment: number, row, .. } = placed;
         let (stream, index, summary) = (record.header().stream, record.index(), record.summary());
-        let history = &mut self.streams.entry(stream).or_default().history;
+        let StreamLog { history, trim, .. } = self.streams.entry(stream).or_default();
         let segment = self.segments.get_mut(&number).expect("a segment outlives its tails");
         segment.note_entries(stream, summary);
 
         let before = history.piece_at(index - 1).filter(|piece| piece.extent.segment == number);
         if let Some(extent) = before.map(|piece| &mut segment.extents[piece.extent.number])
             && extent.last == index - 1
+            && !(extent.is_bundle || record.is_bundle())
             && let Table::Draft(draft) = &mut extent.table
             && draft.rows.len() < MAX_EXTENT_ROWS
             && draft.rows.last().is_some_and(|last| last.spot.offset < row.spot.offset)
@@ -141,8 +144,10 @@ impl Catalog {
         } else {
             let extent = ExtentId { segment: number, number: segment.extents.len() };
             let table = Table::Draft(Arc::new(Draft { rows: vec![row], last: *summary }));
-            segment.extents.push(Extent { stream, first: index, last: index, table });
-            history.insert(Piece { first: index, last: index, extent, bound: Bound::new(summary) });
+            let (first, is_bundle) = (record.first_index(), record.is_bundle());
+            segment.extents.push(Extent { stream, first, last: index, is_bundle, table });
+            let first = first.max(trim.index() + 1).min(index);
+            history.insert(Piece { first, last: index, extent, bound: Bound::new(summary) });
         }
         record
     }
@@ -151,7 +156,7 @@ impl Catalog {
     pub fn load(&mut self, id: SegmentId, log_bytes: u64, directory: &Directory, index_bytes: u64) {
         let mut segment = Segment::sealed(id, log_bytes, directory.sealed_ms);
         segment.index_bytes = Some(index_bytes);
-        segment.extents = directory.listings.iter().map(|listing| listing.extent()).collect();
+        segment.extents = directory.extents();
         for (number, listing) in directory.listings.iter().enumerate() {
             let Extent { stream, first, last, .. } = segment.extents[number];
             let extent = ExtentId { segment: id.number, number };

@@ -23,13 +23,15 @@ pub enum Want {
     Records {
         until: Index,
     },
+    /// Whole records, with small ones [bundled](sennit_wire::bundle()) if there are many.
+    Bundles,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
     /// If nothing is at or past the seek yet, this is an empty page through the tip.
     Page(Box<Page>),
-    /// Consecutive, from the seek. Empty if there are none yet.
+    /// Consecutive, from the seek or the bundle that it falls in. Empty if there are none yet.
     Records(Vec<Record>),
     /// For runs, an entry on a selected real shard above the seek was dropped. For records, the
     /// seek falls among those dropped.
@@ -53,13 +55,18 @@ impl Query {
         self.max_bytes.min(MAX_ANSWER_BYTES) as usize
     }
 
+    /// The last record that is wanted.
+    pub(crate) fn until(&self) -> Index {
+        if let Want::Records { until } = self.want { until } else { Index::MAX }
+    }
+
     /// Answers from consecutive records that begin at the seek. There must be at least one.
     pub(crate) fn answer_from<'a>(&self, records: impl Iterator<Item = &'a Record>) -> Answer {
         let mut size = 0;
         match &self.want {
-            Want::Records { until } => {
+            Want::Records { .. } | Want::Bundles => {
                 let mut taken = Vec::new();
-                for record in records.take_while(|record| record.index() <= *until) {
+                for record in records.take_while(|record| record.first_index() <= self.until()) {
                     taken.push(record.clone());
                     size += record.bytes().len();
                     if size >= self.limit_bytes() {
@@ -71,9 +78,12 @@ impl Query {
             Want::Runs(selection) => {
                 let (mut chunks, mut last) = (Vec::new(), None);
                 for record in records {
-                    select(record, selection, |range| {
+                    let rest =
+                        (record.first_index() < self.seek.from).then(|| record.entries_from(self.seek.from));
+                    let wanted = rest.as_ref().unwrap_or(record);
+                    select(wanted, selection, |range| {
                         size += range.len();
-                        chunks.push(record.bytes().slice(range));
+                        chunks.push(wanted.bytes().slice(range));
                     });
                     last = Some(record.header());
                     if size >= self.limit_bytes() {

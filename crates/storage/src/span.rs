@@ -48,11 +48,16 @@ pub struct Span {
 
 impl Span {
     pub fn row(&self, index: Index) -> usize {
-        (index - self.extent.first) as usize
+        if self.extent.is_bundle { 0 } else { (index - self.extent.first) as usize }
     }
 
     pub fn index(&self, posting: &Posting) -> Index {
-        self.extent.first + u64::from(posting.row)
+        if self.extent.is_bundle { self.last } else { self.extent.first + u64::from(posting.row) }
+    }
+
+    /// Whether it is a bundle that begins before `index`.
+    pub fn straddles(&self, index: Index) -> bool {
+        self.extent.is_bundle && (self.extent.first + 1..=self.extent.last).contains(&index)
     }
 
     /// Whether the span was written before this segment and offset.
@@ -255,7 +260,8 @@ impl Span {
     }
 
     fn is_of(&self, header: &Header, index: Index) -> bool {
-        header.stream == self.extent.stream && header.summary.position.index == index
+        let Extent { stream, first, last, is_bundle, .. } = self.extent;
+        header.stream == stream && header.indexes() == if is_bundle { first..=last } else { index..=index }
     }
 
     fn damaged(&self, index: Index) -> Fault {

@@ -242,6 +242,23 @@ impl<T: Wire> Wire for Option<T> {
     }
 }
 
+/// A last field that takes no bytes when it has its default, so that what was written before it
+/// existed can still be read. The value that it ends must fill its input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Trailing<T>(pub T);
+
+impl<T: Wire + Default + PartialEq> Wire for Trailing<T> {
+    fn encode(&self, out: &mut Encoder) {
+        if self.0 != T::default() {
+            self.0.encode(out);
+        }
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        if input.remaining() == 0 { Ok(Self::default()) } else { T::decode(input).map(Self) }
+    }
+}
+
 impl<T: Wire> Wire for Box<T> {
     fn encode(&self, out: &mut Encoder) {
         T::encode(self, out);

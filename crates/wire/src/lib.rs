@@ -6,6 +6,7 @@
 extern crate self as sennit_wire;
 
 mod append;
+mod bundle;
 mod cluster;
 mod codec;
 mod context;
@@ -22,6 +23,7 @@ mod time;
 mod token;
 
 pub use append::*;
+pub use bundle::*;
 pub use cluster::*;
 pub use codec::*;
 pub use context::*;

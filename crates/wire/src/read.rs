@@ -68,7 +68,7 @@ pub struct Read {
     pub seek: Seek,
     /// Zero asks for an answer at once, and [`Stamp::MAX`] for entries only.
     pub need: Stamp,
-    /// A page ends with the record that takes it to this size. Zero asks for exactly one record.
+    /// A page ends with the record that takes it to this size. Zero asks for one record or bundle.
     pub max_bytes: u32,
 }
 

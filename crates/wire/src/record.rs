@@ -9,13 +9,14 @@
 //! can be understood without those before it.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use crate::{
-    Epoch, Generation, Index, Links, Malformed, Position, Run, RunsBuilder, Shard, Stamp, Stream, Wire,
-    checksum, runs, take_slice, take_u32,
+    Epoch, Generation, Index, Links, MAX_BUNDLED_RECORDS, Malformed, Position, Run, RunsBuilder, Shard,
+    Stamp, Stream, Trailing, Wire, checksum, runs, take_slice, take_u32,
 };
 
 /// A stream as of one of its records. Every field but the wall clock only ever rises.
@@ -53,6 +54,9 @@ pub struct Header {
     pub committed: Index,
     /// For each shard with slots open after this record, the oldest. Older come first.
     pub holds: Vec<Hold>,
+    /// In a [bundle](crate::bundle()), how many records before this one it also stands for. `previous`
+    /// is then the generation before the first of them.
+    pub absorbed: Trailing<u64>,
 }
 
 impl Header {
@@ -66,7 +70,16 @@ impl Header {
         if checksum(encoded) != sum {
             return Err(Malformed("a record's header fails its checksum"));
         }
-        Self::from_bytes(Bytes::copy_from_slice(encoded))
+        let header = Self::from_bytes(Bytes::copy_from_slice(encoded))?;
+        if header.absorbed.0 >= header.summary.position.index.clamp(1, MAX_BUNDLED_RECORDS as u64) {
+            return Err(Malformed("a bundle stands for too many records"));
+        }
+        Ok(header)
+    }
+
+    /// The records that this one stands for.
+    pub fn indexes(&self) -> RangeInclusive<Index> {
+        self.summary.position.index - self.absorbed.0..=self.summary.position.index
     }
 }
 
@@ -128,6 +141,11 @@ impl Record {
 
     pub fn index(&self) -> Index {
         self.position().index
+    }
+
+    /// The same as the index, except in a bundle.
+    pub fn first_index(&self) -> Index {
+        *self.header().indexes().start()
     }
 
     pub fn bytes(&self) -> &Bytes {

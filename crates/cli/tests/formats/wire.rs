@@ -179,6 +179,7 @@ fn record() -> Record {
         previous: Generation(19),
         committed: 18,
         holds: holds(),
+        ..Header::default()
     };
     Record::build(header, b"changes", &mut runs)
 }

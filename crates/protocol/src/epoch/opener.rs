@@ -114,8 +114,13 @@ impl Opener {
     }
 
     fn paced(&self, host: &Host, mut copied: Links) -> Links {
-        for (&(_, origin), &(theirs, rose)) in &self.neighbours {
-            if host.now - rose < NEIGHBOUR_PATIENCE {
+        let present = host.tip(host.layout.epoch_lane()).clock.epoch();
+        for (&(neighbour, origin), &(theirs, rose)) in &self.neighbours {
+            // One that is far behind this region too, as after a split, would gain nothing by the wait.
+            let is_current = |(ours, _): &(Epoch, Time)| ours.0.saturating_add(LEAD_EPOCHS) >= present.0;
+            if host.now - rose < NEIGHBOUR_PATIENCE
+                && self.neighbours.get(&(neighbour, host.origin)).is_none_or(is_current)
+            {
                 copied[origin] = copied[origin].min(Epoch(theirs.0.saturating_add(LEAD_EPOCHS)));
             }
         }

@@ -204,7 +204,14 @@ impl Pen {
             ..self.summary
         };
         let committed = host.tip(self.stream.lane).position.index;
-        let header = Header { stream: self.stream, summary: self.summary, previous, committed, holds };
+        let header = Header {
+            stream: self.stream,
+            summary: self.summary,
+            previous,
+            committed,
+            holds,
+            ..Header::default()
+        };
         let record = Record::build(header, &std::mem::take(&mut self.changes).into_bytes(), &mut self.runs);
         self.sealed.push_back((record, std::mem::take(&mut self.replies)));
         (self.bookkeeping_bytes, self.has_entries) = (0, false);

@@ -55,6 +55,7 @@ pub(super) struct Pipeline {
 struct InFlight {
     index: Index,
     mark: Mark,
+    began: Time,
     bytes: usize,
     /// When some member was first seen to have synced it.
     first_synced: Option<Time>,
@@ -141,6 +142,7 @@ impl Pipeline {
             self.in_flight.push_back(InFlight {
                 index,
                 mark: host.store.written(),
+                began: host.now,
                 bytes,
                 first_synced: None,
                 replies,
@@ -203,8 +205,9 @@ impl Pipeline {
     /// Commits the oldest record if every member has synced it, and returns what waited for that.
     pub fn commit_next(&mut self, host: &mut Host, log: &mut Log) -> Option<Vec<Reply>> {
         self.in_flight.front().filter(|oldest| self.awaited(host, oldest).next().is_none())?;
-        let InFlight { index, bytes, replies, .. } = self.in_flight.pop_front()?;
+        let InFlight { index, began, bytes, replies, .. } = self.in_flight.pop_front()?;
         self.bytes -= bytes;
+        host.strain.note_commit(host.now - began);
         log.commit(host, index);
         Some(replies)
     }

@@ -6,15 +6,16 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use sennit_storage::{Mark, Space};
+use sennit_storage::{Answer, Mark, Space, Ticket};
 use sennit_wire::{
     CopyReport, Epoch, Index, Lane, Layout, Links, NodeId, Origin, Record, Stamp, Stream, Time,
 };
 
 use super::backfill::{Backfill, Ration, gaps};
+use super::packer::Packer;
 use super::puller::{Fault, Puller, Source};
 use super::scout::{self, Scout};
-use super::{Status, Subject};
+use super::{Neighbours, Status, Subject};
 use crate::control::{Births, Placement};
 use crate::host::Host;
 use crate::lane::{Log, Replica};
@@ -43,6 +44,7 @@ pub(crate) struct Copies {
 struct LaneCopies {
     copies: BTreeMap<Origin, Copy>,
     backfill: Backfill,
+    packer: Packer,
     /// The newest epoch of each origin that is wholly on disk.
     closed: Links,
 }
@@ -59,7 +61,7 @@ struct Copy {
 }
 
 impl Copies {
-    pub fn follow_map(&mut self, host: &Host) {
+    pub fn follow_map(&mut self, host: &mut Host) {
         for lane in host.layout.all_lanes() {
             if host.map.placement(lane).is_some_and(|placement| placement.includes(host.me)) {
                 self.lanes.entry(lane).or_insert_with(|| LaneCopies::new(host, lane));
@@ -110,13 +112,26 @@ impl Copies {
         }
     }
 
-    pub fn hear_status(&mut self, host: &Host, from: NodeId, subject: Subject, token: u64, status: Status) {
+    pub fn hear_status(
+        &mut self,
+        host: &mut Host,
+        from: NodeId,
+        subject: Subject,
+        token: u64,
+        status: Status,
+    ) {
         let stream = subject.stream;
         if token == scout::TOKEN {
             let copy = self.lanes.get_mut(&stream.lane).and_then(|lane| lane.copies.get_mut(&stream.origin));
             copy.into_iter().for_each(|copy| copy.scout.hear(host, stream, from, &status));
         } else if let Some(puller) = self.puller(subject).filter(|puller| puller.source.1 == from) {
             puller.hear_status(host, token, status);
+        }
+    }
+
+    pub fn hear_packed(&mut self, host: &mut Host, lane: Lane, ticket: Ticket, answer: Answer) {
+        if let Some(lane) = self.lanes.get_mut(&lane) {
+            lane.packer.hear_answer(host, ticket, answer);
         }
     }
 
@@ -178,7 +193,10 @@ impl Copies {
     pub fn tick(&mut self, host: &mut Host, replicas: &[Replica]) {
         let map = host.map.clone();
         self.ration.tick(host.store.given_bytes());
-        for (&lane, LaneCopies { copies, backfill, .. }) in &mut self.lanes {
+        let is_split = Neighbours::is_split(host);
+        host.strain.tick(host.now, host.tuning.catch_up_slowdown_percent.into(), is_split);
+        for (&lane, LaneCopies { copies, backfill, packer, .. }) in &mut self.lanes {
+            packer.tick(host, is_split);
             let replica = &replicas[usize::from(lane.0)];
             // Before it has caught up, a replica does not know what its region has admitted.
             if let Some(placement) = map.placement(lane).filter(|_| replica.serves_reads()) {
@@ -219,7 +237,7 @@ fn oldest_ready<'a>(
 }
 
 impl LaneCopies {
-    fn new(host: &Host, lane: Lane) -> Self {
+    fn new(host: &mut Host, lane: Lane) -> Self {
         let copy = |origin| {
             let unsynced =
                 VecDeque::from([(host.store.written(), host.store.tip(Stream { lane, origin }).closed)]);
@@ -228,6 +246,7 @@ impl LaneCopies {
         Self {
             copies: host.remote_origins().map(copy).collect(),
             backfill: Backfill::default(),
+            packer: Packer::new(host, lane),
             closed: Links::default(),
         }
     }
@@ -240,7 +259,7 @@ impl Copy {
         let mut bytes = 0;
         for record in puller.take(host).unwrap_or_default() {
             let tip = host.store.tip(stream).position;
-            if record.index() == tip.index + 1 && record.header().previous != tip.generation {
+            if record.first_index() == tip.index + 1 && record.header().previous != tip.generation {
                 tracing::error!(?stream, "the origin has lost records that were copied here; retire it");
                 puller.fault = Some(Fault::Missing);
                 self.puller = None;

@@ -1,4 +1,5 @@
 //! The sending side: a feed pushes records as they commit, as far as its puller's credit allows.
+//! A backlog goes as bundles, and no faster than the feed's throttle.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,11 +7,12 @@ use std::time::Duration;
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{Index, NodeId, Record, Seek, Time};
 
+use super::throttle::Throttle;
 use super::{Pull, ShippingMessage, Status, Subject};
 use crate::host::{Asker, Host};
 use crate::message::Message;
 
-const MESSAGE_BYTES: u64 = 512 << 10;
+const MESSAGE_BYTES: u64 = 256 << 10;
 
 /// A feed has one read under way, so its size sets the speed of a catch-up from a busy node.
 const READ_BYTES: u64 = 4 << 20;
@@ -27,6 +29,9 @@ struct Feed {
     until: Index,
     sent: u64,
     allowed: u64,
+    throttle: Throttle,
+    is_puller_strained: bool,
+    has_backlog: bool,
     heard: Time,
     reading: Option<Ticket>,
     /// The stream's tip when there was last nothing to send.
@@ -58,6 +63,9 @@ impl Feeds {
                     until,
                     sent,
                     allowed: 0,
+                    throttle: Throttle::new(host.now, host.store.grown_bytes(pull.subject.stream)),
+                    is_puller_strained: false,
+                    has_backlog: false,
                     heard: host.now,
                     reading: None,
                     drained_at: None,
@@ -66,8 +74,18 @@ impl Feeds {
         }
         if let Some(feed) = self.0.get_mut(&key) {
             (feed.allowed, feed.heard) = (feed.allowed.max(pull.allowed), host.now);
-            let tip = *host.store.tip(pull.subject.stream);
-            tell(host, key, token, Status::Feeding { next: feed.seek.from, sent: feed.sent, tip });
+            feed.is_puller_strained = pull.is_strained;
+            // Records that were given up for lost have arrived after all.
+            if pull.from > feed.seek.from {
+                (feed.seek.from, feed.sent, feed.reading) = (pull.from, feed.sent.max(pull.received), None);
+            }
+            let (tip, has_backlog) = (*host.store.tip(pull.subject.stream), feed.has_backlog);
+            tell(
+                host,
+                key,
+                token,
+                Status::Feeding { next: feed.seek.from, sent: feed.sent, tip, has_backlog },
+            );
         }
     }
 
@@ -90,17 +108,21 @@ impl Feed {
     fn pump(&mut self, host: &mut Host, key: FeedKey) -> bool {
         let stream = key.1.stream;
         let tip = host.store.tip(stream).position.index;
+        let is_strained = self.is_puller_strained || host.strain.is_high;
+        self.throttle.fill(host.now, host.store.grown_bytes(stream), is_strained);
         while self.reading.is_none()
             && self.sent < self.allowed
             && self.seek.from <= self.until
             && self.drained_at != Some(tip)
         {
-            let query = Query {
-                stream,
-                seek: self.seek,
-                want: Want::Records { until: self.until },
-                max_bytes: (self.allowed - self.sent).clamp(MESSAGE_BYTES, READ_BYTES) as u32,
+            // History is rationed by its puller.
+            let (want, allowance) = match key.1.history {
+                true => (Want::Records { until: self.until }, Some(READ_BYTES)),
+                false => (Want::Bundles, self.throttle.allowance()),
             };
+            let Some(allowance) = allowance else { break };
+            let max_bytes = (self.allowed - self.sent).clamp(MESSAGE_BYTES, READ_BYTES).min(allowance) as u32;
+            let query = Query { stream, seek: self.seek, want, max_bytes };
             match host.find(query, Asker::Feed(key)) {
                 Ok(Answer::Records(records)) if records.is_empty() && !key.1.history => {
                     self.drained_at = Some(tip)
@@ -124,6 +146,7 @@ impl Feed {
         let (_, subject) = key;
         let status = match answer {
             Answer::Records(records) if !records.is_empty() => {
+                self.account_for(host, subject, &records);
                 let (mut rest, mut bytes) = (records.into_iter().peekable(), 0);
                 let mut records = Vec::new();
                 while let Some(record) = rest.next() {
@@ -141,6 +164,18 @@ impl Feed {
         };
         tell(host, key, self.token, status);
         false
+    }
+
+    fn account_for(&mut self, host: &mut Host, subject: Subject, records: &[Record]) {
+        let (first, last) = (records[0].first_index(), records[records.len() - 1].index());
+        let bytes: u64 = records.iter().map(|record| record.bytes().len() as u64).sum();
+        let unsent = host.store.tip(subject.stream).position.index.saturating_sub(last);
+        let backlog_bytes = unsent.saturating_mul(bytes / (last + 1 - first));
+        self.throttle.spend(bytes, backlog_bytes);
+        self.has_backlog = backlog_bytes > MESSAGE_BYTES;
+        if self.has_backlog {
+            host.strain.note_backlog(host.now);
+        }
     }
 
     fn send_message(&mut self, host: &mut Host, (node, subject): FeedKey, records: Vec<Record>) {

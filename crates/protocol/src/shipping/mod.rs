@@ -15,8 +15,11 @@ mod backlog;
 mod copies;
 mod feeds;
 mod neighbours;
+mod packer;
 mod puller;
 mod scout;
+mod strain;
+mod throttle;
 
 use std::collections::BTreeSet;
 
@@ -27,6 +30,7 @@ pub(crate) use self::backlog::Backlog;
 pub(crate) use self::copies::Copies;
 pub(crate) use self::feeds::{FeedKey, Feeds};
 pub(crate) use self::neighbours::Neighbours;
+pub(crate) use self::strain::Strain;
 use crate::control::Births;
 use crate::lane::Lineage;
 
@@ -83,6 +87,8 @@ pub(crate) struct Pull {
     /// Both count bytes since the token was new.
     received: u64,
     allowed: u64,
+    /// Whether it wants a backlog more slowly.
+    is_strained: bool,
     /// The puller's region, and the regions that it takes the origins to be.
     region: Origin,
     births: Births,
@@ -97,6 +103,7 @@ pub(crate) enum Status {
         next: Index,
         sent: u64,
         tip: Summary,
+        has_backlog: bool,
     },
     Missing,
     Trimmed(Trim),

@@ -53,6 +53,13 @@ impl Neighbours {
         self.regions.get(&origin).and_then(|it| it.heard).is_some_and(|heard| now - heard < UNREACHABLE_AFTER)
     }
 
+    /// Whether some living region is out of reach.
+    pub fn is_split(host: &Host) -> bool {
+        let is_missed =
+            |origin| !host.map.retired.contains(&origin) && !host.neighbours.is_reachable(host.now, origin);
+        host.remote_origins().any(is_missed)
+    }
+
     /// The lane's replicas in that region, the head first.
     pub fn replicas(&self, origin: Origin, lane: Lane) -> &[NodeId] {
         let route = self.regions.get(&origin).and_then(|it| it.routes.lanes.get(usize::from(lane.0)));

@@ -33,6 +33,9 @@ const HISTORY_WINDOW_BYTES: u64 = 4 << 20;
 /// The most credit that is carried over a loss. The link may have become slow, and not been cut.
 const CARRIED_WINDOW_BYTES: u64 = 8 << 20;
 
+/// With this much waiting for the disk, more would only fill memory.
+const CROWDED_BYTES: u64 = 4 << 20;
+
 /// A node to pull from, and its region.
 pub(super) type Source = (Origin, NodeId);
 
@@ -152,6 +155,7 @@ impl Puller {
             until: self.until,
             received: self.taken,
             allowed: self.allowed,
+            is_strained: host.strain.is_high || (self.is_ready() && self.arrived_bytes > CROWDED_BYTES),
             region: host.origin,
             births: host.map.births,
             committed: self.committed.clone(),
@@ -180,13 +184,16 @@ impl Puller {
         self.taken += repeated;
     }
 
-    pub fn hear_status(&mut self, host: &Host, token: u64, status: Status) {
+    pub fn hear_status(&mut self, host: &mut Host, token: u64, status: Status) {
         if token != self.token {
             return;
         }
         self.heard = Some(host.now);
         match status {
-            Status::Feeding { next, sent, tip } => {
+            Status::Feeding { next, sent, tip, has_backlog } => {
+                if has_backlog {
+                    host.strain.note_backlog(host.now);
+                }
                 self.offered = tip;
                 let allowance = Duration::from_millis(sent.saturating_sub(self.taken) / BYTES_PER_MS);
                 let lost_at = host.now + LOST_AFTER_AT_MOST.min(LOST_AFTER + allowance);
@@ -223,9 +230,12 @@ impl Puller {
         }
         if self.lost_at.is_some_and(|lost_at| host.now >= lost_at) && !self.is_ready() {
             reached!("shipped records were lost and pulled again");
-            self.arrived.clear();
+            // What lies beyond the hole is kept, in case that was only late.
+            if self.arrived_bytes > MAX_WINDOW_BYTES {
+                (self.arrived, self.arrived_bytes) = Default::default();
+            }
             (self.token, self.lost_at) = (self.token + 1, None);
-            (self.arrived_bytes, self.taken, self.allowed) = (0, 0, std::mem::take(&mut self.earned));
+            (self.taken, self.allowed) = (0, std::mem::take(&mut self.earned));
             self.pull(host);
         }
         let is_idle = self.is_answered() && host.now - self.advanced >= SILENT_AFTER;

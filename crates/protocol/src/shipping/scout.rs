@@ -37,6 +37,7 @@ impl Scout {
                 until: 0,
                 received: 0,
                 allowed: 0,
+                is_strained: false,
                 region: host.origin,
                 births: host.map.births,
                 committed: None,

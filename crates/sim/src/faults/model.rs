@@ -112,7 +112,9 @@ impl Copy {
         while from <= self.store.tip(stream).position.index {
             let (seek, want) = (Seek { from, ..Seek::default() }, Want::Records { until: Index::MAX });
             match self.find(Query { stream, seek, want, max_bytes: u32::MAX }) {
-                Some(Answer::Records(records)) if !records.is_empty() => from += records.len() as Index,
+                Some(Answer::Records(records)) if !records.is_empty() => {
+                    from = records[records.len() - 1].index() + 1
+                }
                 _ => return false,
             }
         }

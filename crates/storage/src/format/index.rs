@@ -11,6 +11,8 @@
 //! A run's own checksum does not say where it belongs, and a recycled file is full of old runs. So a
 //! posting repeats the checksum.
 //!
+//! A bundle is an extent by itself, with one row for all of the records that it stands for.
+//!
 //! Until the file is written, an extent's table is a [`Draft`] in memory.
 
 use std::collections::BTreeMap;
@@ -19,8 +21,8 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use sennit_wire::{
-    Index, Malformed, Record, Shard, Stamp, Stream, Summary, Wire, put_varint, take_number, take_u32,
-    take_varint,
+    Index, Malformed, Record, Shard, Stamp, Stream, Summary, Trailing, Wire, put_varint, take_number,
+    take_u32, take_varint,
 };
 
 use super::item::HEADER_BYTES;
@@ -33,6 +35,7 @@ const VERSION: u32 = 2;
 
 /// Bounds the work that one read does on a table, and the cost of copying a draft that is in use.
 pub const MAX_EXTENT_ROWS: usize = 2048;
+const _: () = assert!(sennit_wire::MAX_BUNDLED_RECORDS <= MAX_EXTENT_ROWS);
 
 /// Where an item is in its segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,6 +125,7 @@ pub struct Extent {
     pub stream: Stream,
     pub first: Index,
     pub last: Index,
+    pub is_bundle: bool,
     pub table: Table,
 }
 
@@ -146,6 +150,8 @@ pub struct Directory {
     version: u32,
     pub sealed_ms: u64,
     pub listings: Vec<Listing>,
+    /// Which of the listings are bundles, ascending.
+    bundles: Trailing<Vec<u32>>,
 }
 
 #[derive(Debug, Wire)]
@@ -157,11 +163,6 @@ pub struct Listing {
 }
 
 impl Listing {
-    pub fn extent(&self) -> Extent {
-        let Self { stream, first, last, table } = *self;
-        Extent { stream, first, last: last.position.index, table: Table::Filed(table) }
-    }
-
     fn is_plausible(&self, tables_bytes: u64) -> bool {
         let TableAt { offset, shards_bytes, rows_bytes, postings_bytes } = self.table;
         let length: u64 = [shards_bytes, rows_bytes, postings_bytes].into_iter().map(u64::from).sum();
@@ -176,6 +177,14 @@ impl Directory {
     pub fn read(disk: &dyn Disk, id: SegmentId, file_bytes: u64) -> io::Result<Option<Self>> {
         let body = blob::read_first(disk, &id.index_name(), file_bytes)?;
         Ok(body.and_then(|body| Self::decode_in(body, file_bytes)))
+    }
+
+    pub fn extents(&self) -> Vec<Extent> {
+        let extent = |(&Listing { stream, first, last, table }, number): (&Listing, u32)| {
+            let is_bundle = self.bundles.0.binary_search(&number).is_ok();
+            Extent { stream, first, last: last.position.index, is_bundle, table: Table::Filed(table) }
+        };
+        self.listings.iter().zip(0..).map(extent).collect()
     }
 
     pub fn is_current(&self) -> bool {
@@ -204,7 +213,10 @@ impl Directory {
             let table = put_table(&mut tables, &draft.rows);
             Listing { stream: extent.stream, first: extent.first, last: draft.last, table }
         });
-        let directory = Self { version: VERSION, sealed_ms, listings: listings.collect() };
+        let bundles =
+            extents.iter().zip(0..).filter_map(|(extent, number)| extent.is_bundle.then_some(number));
+        let (listings, bundles) = (listings.collect(), Trailing(bundles.collect()));
+        let directory = Self { version: VERSION, sealed_ms, listings, bundles };
         let tables_at = u64::from(blob::put(&mut front, &directory.to_bytes()));
 
         // The directory goes last, so that a power cut cannot leave it pointing at torn tables.

@@ -107,7 +107,7 @@ impl ItemHeader {
         let record =
             |body| Record::parse(body).ok().filter(|record| (1..MAX_NUMBER).contains(&record.index()));
         match self.kind {
-            Kind::Staged => record(body).map(Item::Staged),
+            Kind::Staged => record(body).filter(|record| !record.is_bundle()).map(Item::Staged),
             Kind::History => record(body).map(Item::History),
             Kind::Fact => Wire::from_bytes(body).ok().map(Item::Fact),
         }

@@ -58,6 +58,8 @@ pub struct Survey {
     pub stream: Stream,
     pub trim: Trim,
     pub spans: Vec<Span>,
+    /// The trim's last record as the doomed segment has it. Elsewhere it may be inside a bundle.
+    pub end: Span,
 }
 
 /// The trims go to a file of their own, and not to the log, so that a log which is stuck for want
@@ -92,7 +94,7 @@ impl Chore {
                 let written = written.map_err(|error| Failure::new("writing an index", &error))?;
                 written.map_or(Finished::Postponed, |(directory, index_bytes)| Finished::Indexed {
                     number: id.number,
-                    extents: directory.listings.iter().map(|listing| listing.extent()).collect(),
+                    extents: directory.extents(),
                     index_bytes,
                 })
             }
@@ -124,9 +126,11 @@ impl Survey {
     }
 
     fn last_holds(&self, disk: &dyn Disk) -> Option<Vec<Hold>> {
-        let span = self.spans.last().filter(|span| span.last == self.trim.index())?;
-        let spot = span.spots(disk).ok()?[span.row(span.last)];
-        Some(span.header(disk, span.last, spot).ok()?.holds)
+        let last = self.trim.index();
+        self.spans.last().into_iter().chain([&self.end]).filter(|span| span.last == last).find_map(|span| {
+            let header = span.header(disk, last, span.spots(disk).ok()?[span.row(last)]).ok()?;
+            (header.summary.position.index == last).then_some(header.holds)
+        })
     }
 }
 
@@ -194,13 +198,15 @@ fn scrub(span: &Span, disk: &dyn Disk, scratch: &mut Scratch) -> Finished {
             bytes += BLOCK_BYTES.max(spots[count].body_bytes.into());
             count += 1;
         }
-        through = span.first + count as u64 - 1;
+        if count < spots.len() {
+            through = span.first + count as u64 - 1;
+        }
         span.read_records(disk, scratch, span.first, &spots[..count], drop)?;
         if through == span.last { span.postings(disk, through..=through, |_| true).map(drop) } else { Ok(()) }
     };
     let fault = verify().err();
     if let Some(Fault::Record(_, index, _)) = fault {
-        through = index;
+        through = if span.extent.is_bundle { span.last } else { index };
     }
     Finished::Scrubbed { through, bytes, fault }
 }

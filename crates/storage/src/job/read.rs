@@ -1,6 +1,6 @@
 //! Answers a query from disk.
 
-use sennit_wire::{Index, Selection};
+use sennit_wire::{Index, Record, Selection, bundle};
 
 use crate::format::index::Spot;
 use crate::query::page_through;
@@ -14,8 +14,11 @@ const MAX_PARTS: usize = 8192;
 pub struct Read {
     pub ticket: Ticket,
     pub query: Query,
-    /// Consecutive, and never empty. The seek is not before the first, unless it is in a gap.
+    /// Consecutive. The seek is not before the first, unless it is in a gap. Only the first may be a
+    /// bundle that begins before its span, and only the last one that ends after it.
     pub spans: Vec<Span>,
+    /// In place of any spans: records from memory, which are too many to bundle on the protocol's thread.
+    pub cached: Vec<Record>,
     /// Whether the seek may lie in a gap that ends just before the spans.
     pub after_gap: bool,
     pub basis: Basis,
@@ -46,10 +49,15 @@ struct Reader<'a> {
 
 impl Read {
     pub fn run(&self, disk: &dyn Disk, scratch: &mut Scratch) -> Result<Answer, Fault> {
+        if self.spans.is_empty() {
+            return Ok(Answer::Records(bundle(&self.cached)));
+        }
         let mut reader = Reader { read: self, disk, spots: None };
         match (reader.seek()?, &self.query.want) {
             (Some(start), _) if self.after_gap && start.index == self.spans[0].first => Ok(Answer::Missing),
-            (Some(start), Want::Runs(selection @ Selection::Only(_))) => {
+            (Some(start), Want::Runs(selection @ Selection::Only(_)))
+                if !self.spans[start.span].straddles(self.query.seek.from) =>
+            {
                 reader.runs(start, selection, scratch)
             }
             (Some(start), _) => reader.records(start, scratch),
@@ -57,7 +65,7 @@ impl Read {
                 let span = self.spans.len() - 1;
                 reader.page(Cursor { span, index: self.spans[span].last }, selection, Vec::new())
             }
-            (None, Want::Records { .. }) => Ok(Answer::Missing),
+            (None, Want::Records { .. } | Want::Bundles) => Ok(Answer::Missing),
         }
     }
 }
@@ -102,10 +110,9 @@ impl Reader<'_> {
     /// Reads whole records.
     fn records(&mut self, start: Cursor, scratch: &mut Scratch) -> Result<Answer, Fault> {
         let (Read { query, spans, .. }, disk) = (self.read, self.disk);
-        let until = if let Want::Records { until } = query.want { until } else { Index::MAX };
         let (mut records, mut size, mut full) = (Vec::new(), 0, false);
         for (number, span) in spans.iter().enumerate().skip(start.span) {
-            let (first, last) = (span.first.max(start.index), span.last.min(until));
+            let (first, last) = (span.first.max(start.index), span.last.min(query.until()));
             if full || first > last {
                 break;
             }
@@ -118,7 +125,11 @@ impl Reader<'_> {
             }
             span.read_records(disk, scratch, first, &spots[..count], |record| records.push(record))?;
         }
-        Ok(query.answer_from(records.iter()))
+        Ok(if query.want == Want::Bundles {
+            Answer::Records(bundle(&records))
+        } else {
+            query.answer_from(records.iter())
+        })
     }
 
     /// Reads only the selected runs. An extent that has none costs one small read of its index.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use sennit_wire::{Index, Seek};
+use sennit_wire::{Index, LARGE_RECORD_BYTES, MAX_BUNDLED_RECORDS, Record, Seek};
 
 use super::Store;
 use crate::catalog::StreamLog;
@@ -15,6 +15,9 @@ const MAX_READS: usize = 1024;
 
 /// Bounds the time that one query takes from the protocol's thread.
 const MAX_CACHED_RECORDS: usize = 512;
+
+/// Bundling records from memory takes a job, which a feed that is keeping up should not wait for.
+const CACHED_RECORDS_TO_BUNDLE: usize = 48;
 
 /// How many extents one read may cover or leap over.
 const MAX_SPANS: usize = 64;
@@ -34,6 +37,7 @@ pub struct Reads {
 enum Plan {
     Answer(Answer),
     Read { spans: Vec<Span>, after_gap: bool },
+    Bundle(Vec<Record>),
 }
 
 impl Store {
@@ -47,22 +51,24 @@ impl Store {
     }
 
     fn begin(&mut self, ticket: Ticket, query: Query) -> Option<Answer> {
-        match self.plan(&query) {
-            Plan::Answer(answer) => Some(self.complete(&query, answer)),
-            Plan::Read { .. } if self.reads.count >= MAX_READS => Some(Answer::Missing),
-            Plan::Read { spans, after_gap } => {
-                let on_disk = spans.iter().all(|span| span.ends_before(self.writer.durable_place));
-                let basis = self.basis(&query);
-                let read = Read { ticket, query, spans, after_gap, basis };
-                self.reads.count += 1;
-                if on_disk {
-                    self.reads.ready.push_back(read);
-                } else {
-                    self.reads.early.push_back((self.writer.written, read));
-                }
-                None
-            }
+        let is_busy = self.reads.count >= MAX_READS;
+        let (spans, after_gap, cached) = match self.plan(&query) {
+            Plan::Answer(answer) => return Some(self.complete(&query, answer)),
+            Plan::Read { .. } if is_busy => return Some(Answer::Missing),
+            Plan::Bundle(records) if is_busy => return Some(Answer::Records(records)),
+            Plan::Read { spans, after_gap } => (spans, after_gap, Vec::new()),
+            Plan::Bundle(records) => (Vec::new(), false, records),
+        };
+        let on_disk = spans.iter().all(|span| span.ends_before(self.writer.durable_place));
+        let basis = self.basis(&query);
+        let read = Read { ticket, query, spans, cached, after_gap, basis };
+        self.reads.count += 1;
+        if on_disk {
+            self.reads.ready.push_back(read);
+        } else {
+            self.reads.early.push_back((self.writer.written, read));
         }
+        None
     }
 
     fn basis(&self, query: &Query) -> Basis {
@@ -79,7 +85,7 @@ impl Store {
         let seek = Seek { from: query.seek.from.max(log.trim.index() + 1), ..query.seek };
         let tip = log.tip.index();
         match (&query.want, seek.is_reached_by(&log.tip.summary), &log.tip.holds) {
-            (Want::Records { until }, reached, _) if !reached || *until < seek.from => {
+            (Want::Records { .. } | Want::Bundles, reached, _) if !reached || query.until() < seek.from => {
                 Plan::Answer(Answer::Records(Vec::new()))
             }
             (Want::Runs(selection), false, Some(holds)) => {
@@ -88,7 +94,7 @@ impl Store {
             // The job finds nothing that reaches the seek, and so reads the tip's header.
             (Want::Runs(_), false, None) => self.plan_read(log, tip, tip, false),
             _ => match log.cache.seek(&seek) {
-                Ok(records) => Plan::Answer(query.answer_from(records.take(MAX_CACHED_RECORDS))),
+                Ok(records) => plan_from_cache(query, records),
                 Err(uncached) => {
                     let Some(piece) = log.history.seek(&seek) else { return Plan::Answer(Answer::Missing) };
                     let after_gap =
@@ -102,7 +108,7 @@ impl Store {
     fn is_trimmed(&self, log: &StreamLog, query: &Query) -> bool {
         query.seek.is_reached_by(&log.trim.through)
             && match &query.want {
-                Want::Records { .. } => true,
+                Want::Records { .. } | Want::Bundles => true,
                 Want::Runs(_) if query.stream.lane == self.identity.layout.epoch_lane() => false,
                 Want::Runs(selection) => log.trim.dropped_above(selection, query.seek.after),
             }
@@ -112,10 +118,14 @@ impl Store {
     fn plan_read(&self, log: &StreamLog, first: Index, last: Index, after_gap: bool) -> Plan {
         let mut spans: Vec<Span> = Vec::new();
         for piece in log.history.overlapping(first..=last).take(MAX_SPANS) {
-            if spans.last().is_some_and(|span| span.last + 1 != piece.first) {
+            let next = self.catalog.span(piece, &(first..=last));
+            let adjoins = |span: &Span| {
+                span.last + 1 == next.first && !span.straddles(next.first) && !next.straddles(next.first)
+            };
+            if !spans.last().is_none_or(adjoins) {
                 break;
             }
-            spans.push(self.catalog.span(piece, &(first..=last)));
+            spans.push(next);
         }
         if spans.is_empty() { Plan::Answer(Answer::Missing) } else { Plan::Read { spans, after_gap } }
     }
@@ -167,9 +177,11 @@ impl Store {
     pub(super) fn handle_fault(&mut self, fault: Fault) {
         match fault {
             Fault::Record(stream, index, extent) => {
-                let history = &mut self.catalog.stream(stream).history;
-                if history.piece_at(index).is_some_and(|piece| piece.extent == extent) {
-                    history.carve(index..=index);
+                if let Some(piece) = self.log(stream).history.piece_at(index).filter(|it| it.extent == extent)
+                {
+                    let is_bundle = self.catalog.segments[&extent.segment].extents[extent.number].is_bundle;
+                    let lost = if is_bundle { piece.first..=piece.last } else { index..=index };
+                    self.catalog.stream(stream).history.carve(lost);
                     self.totals.damage_found += 1;
                 }
             }
@@ -182,5 +194,18 @@ impl Store {
             }
             Fault::Passing => {}
         }
+    }
+}
+
+fn plan_from_cache<'a>(query: &Query, records: impl Iterator<Item = &'a Record>) -> Plan {
+    let is_small = |record: &&Record| record.bytes().len() < LARGE_RECORD_BYTES;
+    let most = if query.want == Want::Bundles { MAX_BUNDLED_RECORDS } else { MAX_CACHED_RECORDS };
+    match (query.answer_from(records.take(most)), &query.want) {
+        (Answer::Records(records), Want::Bundles)
+            if records.iter().filter(is_small).count() >= CACHED_RECORDS_TO_BUNDLE =>
+        {
+            Plan::Bundle(records)
+        }
+        (answer, _) => Plan::Answer(answer),
     }
 }

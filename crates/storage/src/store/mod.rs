@@ -27,6 +27,7 @@ use self::upkeep::Upkeep;
 use crate::cache::Cache;
 use crate::catalog::{Catalog, StreamLog};
 use crate::format::item::{Fact, Kind};
+use crate::history::Piece;
 use crate::job::{Outcome, Work};
 use crate::recovery::{Recovery, recover};
 use crate::tail::{Fit, Placed, Tail};
@@ -97,7 +98,7 @@ impl Store {
     /// false, and does nothing, unless it is above the tip and chains to the record before it.
     pub fn stage(&mut self, record: Record) -> bool {
         let stream = record.header().stream;
-        if stream.origin != self.identity.origin {
+        if stream.origin != self.identity.origin || record.is_bundle() {
             return false;
         }
         let log = self.catalog.stream(stream);
@@ -150,9 +151,10 @@ impl Store {
         let (stream, index) = (record.header().stream, record.index());
         let log = self.catalog.stream(stream);
         let ahead = index > log.tip.index();
+        let untrimmed = record.first_index().max(log.trim.index() + 1)..=index;
         if index <= log.trim.index()
             || (ahead && stream.origin == self.identity.origin)
-            || log.history.piece_at(index).is_some()
+            || (log.history.piece_at(index).is_some() && log.history.gaps(untrimmed).next().is_none())
         {
             return;
         }
@@ -167,11 +169,24 @@ impl Store {
         }
     }
 
+    /// Writes a bundle of records that are here already, to be read in their place. It is ignored if
+    /// they are old, since a segment that nothing is read from may go before the bundle is on disk.
+    pub fn repack(&mut self, bundle: Record) {
+        let (log, open) = (self.log(bundle.header().stream), self.writer.open_segment());
+        let is_recent = |piece: &Piece| Some(piece.extent.segment + 1) >= open;
+        if (log.trim.index() + 1..=log.tip.index()).contains(&bundle.index())
+            && log.history.overlapping(bundle.header().indexes()).all(is_recent)
+        {
+            self.catalog.index(self.writer.put_record(Kind::History, bundle));
+        }
+    }
+
     /// Makes a record its stream's tip.
     fn advance(&mut self, placed: Placed) -> Record {
         let mark = placed.mark;
         let record = self.catalog.index(placed);
         let log = self.catalog.stream(record.header().stream);
+        log.grown_bytes += record.bytes().len() as u64;
         let before = log.cache.bytes();
         log.cache.push(&log.tip.summary, record.clone(), mark);
         log.cache.shed_if_unread(self.wall_ms, self.writer.durable);
@@ -199,6 +214,11 @@ impl Store {
     /// The newest committed record.
     pub fn tip(&self, stream: Stream) -> &Summary {
         &self.log(stream).tip.summary
+    }
+
+    /// How much the stream has grown since the store was opened.
+    pub fn grown_bytes(&self, stream: Stream) -> u64 {
+        self.log(stream).grown_bytes
     }
 
     /// The tip record's holds, if they are known.

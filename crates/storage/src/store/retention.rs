@@ -12,6 +12,7 @@ use super::{Space, Store};
 use crate::Trim;
 use crate::catalog::Segment;
 use crate::format::names::SegmentId;
+use crate::history::Piece;
 use crate::job::chore::{Chore, Deletion, Survey};
 
 #[derive(Debug, Default)]
@@ -91,17 +92,17 @@ impl Store {
     /// A trim has no holes, so it takes in whatever comes before the segment's records: gaps, and
     /// older records that repair has put in newer segments.
     fn plan_surveys(&self, number: u64) -> Vec<Survey> {
-        let mut ends: BTreeMap<Stream, Summary> = BTreeMap::new();
+        let mut ends: BTreeMap<Stream, (Summary, &Piece)> = BTreeMap::new();
         for (stream, piece) in self.catalog.pieces_in(number) {
             let tip = self.tip(stream);
             if piece.first <= tip.position.index {
                 let last =
                     std::cmp::min_by_key(piece.bound.summary(), *tip, |summary| summary.position.index);
-                let end = ends.entry(stream).or_default();
-                *end = std::cmp::max_by_key(*end, last, |summary| summary.position.index);
+                let end = ends.entry(stream).or_insert((last, piece));
+                *end = std::cmp::max_by_key(*end, (last, piece), |(summary, _)| summary.position.index);
             }
         }
-        let surveys = ends.into_iter().map(|(stream, through)| {
+        let surveys = ends.into_iter().map(|(stream, (through, piece))| {
             let log = self.log(stream);
             let range = log.trim.index() + 1..=through.position.index;
             let mut trim = Trim::clone(&log.trim);
@@ -111,7 +112,9 @@ impl Store {
                 trim.assume_the_worst();
             }
             let spans = log.history.overlapping(range.clone()).map(|piece| self.catalog.span(piece, &range));
-            Survey { stream, trim, spans: spans.collect() }
+            let mut end = self.catalog.span(piece, &range);
+            end.last = end.extent.last;
+            Survey { stream, trim, spans: spans.collect(), end }
         });
         surveys.collect()
     }

@@ -1,5 +1,6 @@
 //! The store's behaviour, through its public interface.
 
+mod bundles;
 mod commits;
 mod damage;
 mod folder;

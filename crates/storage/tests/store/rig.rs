@@ -37,6 +37,7 @@ pub fn header(stream: Stream, index: Index) -> Header {
         previous: Generation(u64::from(index > 1)),
         committed: index - 1,
         holds: vec![Hold { slot: clock, shard: Shard(index as u32 % 4 * 2) }],
+        ..Header::default()
     }
 }
 

@@ -1,6 +1,8 @@
-//! Finding an entry's cross-links, which are in the header of the record that stamped it.
+//! Finding an entry's cross-links, which are in the header of the record that stamped it. If that
+//! has become part of a bundle, they are in the admission before it.
 
-use sennit_wire::{Links, Read, ReadAnswer, Seek, Selection, Stamp, Stream};
+use bytes::Bytes;
+use sennit_wire::{Links, Page, Read, ReadAnswer, Seek, Selection, Shard, Stamp, Stream, Wire, runs};
 
 use super::{forbidden, trimmed};
 use crate::ReadError;
@@ -23,9 +25,18 @@ impl FindLinks {
     fn ask(&self, desk: &mut Desk, cursor: CallId) {
         let stream = Stream { lane: self.stamp.lane(), origin: self.stamp.origin() };
         let seek = Seek { after: self.stamp.just_before(), ..Seek::default() };
-        let (selection, need) = (Selection::Only(Vec::new()), self.stamp);
+        let (selection, need) = (Selection::Only(vec![Shard::ADMISSIONS]), self.stamp);
         desk.read(cursor, |id| Read { id, stream, selection, seek, need, max_bytes: 0 });
     }
+}
+
+fn links_in(page: &Page, stamp: Stamp) -> Links {
+    let admissions = page.chunks.iter().flat_map(|chunk| runs(chunk)).flatten().flat_map(|run| run.entries());
+    let latest =
+        admissions.flatten().filter(|it| it.stamp.epoch() <= stamp.epoch()).max_by_key(|it| it.stamp);
+    latest
+        .and_then(|it| Links::from_bytes(Bytes::copy_from_slice(it.data)).ok())
+        .unwrap_or(page.through.links)
 }
 
 impl Errand for FindLinks {
@@ -43,7 +54,7 @@ impl Errand for FindLinks {
         };
         Some(match desk.take_read(cursor)? {
             ReadAnswer::Page(page) if page.trimmed_links.is_some() => Err(trimmed(desk, stamp.origin())),
-            ReadAnswer::Page(page) if page.through.clock >= stamp => Ok(page.through.links),
+            ReadAnswer::Page(page) if page.through.clock >= stamp => Ok(links_in(&page, stamp)),
             ReadAnswer::Page(_) => {
                 self.was_absent = true;
                 self.ask(desk, cursor);

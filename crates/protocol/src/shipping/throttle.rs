@@ -1,0 +1,121 @@
+//! How fast a feed may send a backlog.
+//!
+//! It may always send a little more than its stream grows by, so live records never wait and every
+//! catch-up ends. On top of that comes a rate that rises while appends at both ends are well, and
+//! falls while they are not. It begins in proportion to the backlog, so that lanes advance together:
+//! an epoch can be admitted only when all of them have it.
+
+use std::time::Duration;
+
+use sennit_wire::Time;
+
+use super::strain::PERIOD;
+
+const LEAST_BYTES_PER_S: u64 = 1 << 20;
+const MOST_BYTES_PER_S: u64 = 8 << 30;
+
+/// The rate begins as if the backlog were to take this long.
+const FIRST_GUESS_S: u64 = 8;
+
+/// What may go at once, after a pause or at the start.
+const BURST_BYTES: i64 = 64 << 10;
+
+/// One read is for about this long, so that no append queues behind much more.
+const STEP: Duration = Duration::from_millis(10);
+
+pub(super) struct Throttle {
+    /// It may be overdrawn by a read.
+    left_bytes: i64,
+    /// What has been added to that in this period.
+    earned_bytes: i64,
+    bytes_per_s: u64,
+    /// The stream's size, and the time, when it was last topped up.
+    filled: (u64, Time),
+    review_at: Time,
+    was_empty: bool,
+    has_yielded: bool,
+}
+
+impl Throttle {
+    pub fn new(now: Time, grown_bytes: u64) -> Self {
+        Self {
+            left_bytes: BURST_BYTES,
+            earned_bytes: 0,
+            bytes_per_s: LEAST_BYTES_PER_S,
+            filled: (grown_bytes, now),
+            review_at: now + PERIOD,
+            was_empty: false,
+            has_yielded: false,
+        }
+    }
+
+    pub fn fill(&mut self, now: Time, grown_bytes: u64, is_strained: bool) {
+        let (before, then) = std::mem::replace(&mut self.filled, (grown_bytes, now));
+        if now >= self.review_at {
+            self.review(is_strained);
+            self.review_at = now + PERIOD;
+        }
+        let earned = ((grown_bytes - before) * 5 / 4 + self.bytes_in((now - then).min(PERIOD))) as i64;
+        self.left_bytes += earned;
+        self.earned_bytes += earned;
+    }
+
+    fn review(&mut self, is_strained: bool) {
+        let percent = match (is_strained, std::mem::take(&mut self.was_empty), self.has_yielded) {
+            (true, _, _) => 80,
+            (false, true, false) => 150,
+            (false, true, true) => 120,
+            (false, false, _) => 100,
+        };
+        self.has_yielded |= is_strained;
+        self.bytes_per_s = (self.bytes_per_s * percent / 100).clamp(LEAST_BYTES_PER_S, MOST_BYTES_PER_S);
+        self.left_bytes = self.left_bytes.min(BURST_BYTES + std::mem::take(&mut self.earned_bytes) / 2);
+    }
+
+    /// How much to read now, if anything.
+    pub fn allowance(&mut self) -> Option<u64> {
+        self.was_empty |= self.left_bytes <= 0;
+        (self.left_bytes > 0).then(|| self.bytes_in(STEP).max(self.left_bytes as u64))
+    }
+
+    /// `backlog_bytes` is about how much is left to send.
+    pub fn spend(&mut self, bytes: u64, backlog_bytes: u64) {
+        self.left_bytes -= bytes as i64;
+        if backlog_bytes == 0 {
+            (self.bytes_per_s, self.has_yielded) = (LEAST_BYTES_PER_S, false);
+            self.left_bytes = self.left_bytes.max(0);
+        } else if !self.has_yielded {
+            self.bytes_per_s = (backlog_bytes / FIRST_GUESS_S).clamp(self.bytes_per_s, MOST_BYTES_PER_S);
+        }
+    }
+
+    fn bytes_in(&self, time: Duration) -> u64 {
+        self.bytes_per_s * time.as_micros() as u64 / 1_000_000
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Seconds to drain 100 MB of a stream that grows by 20 MB a second.
+    fn seconds_to_drain(is_strained: bool) -> f64 {
+        let (mut now, mut grown, mut backlog) = (Time::default(), 0, 100_000_000u64);
+        let mut throttle = Throttle::new(now, grown);
+        while backlog > 0 {
+            (now, grown, backlog) = (now + Duration::from_millis(1), grown + 20_000, backlog + 20_000);
+            throttle.fill(now, grown, is_strained);
+            if let Some(bytes) = throttle.allowance() {
+                backlog = backlog.saturating_sub(bytes);
+                throttle.spend(bytes, backlog);
+            }
+        }
+        (now - Time::default()).as_secs_f64()
+    }
+
+    #[test]
+    fn a_backlog_drains_fast_if_appends_are_well_and_surely_if_they_are_not() {
+        assert!(seconds_to_drain(false) < 1.5);
+        assert!((10.0..20.0).contains(&seconds_to_drain(true)));
+    }
+}

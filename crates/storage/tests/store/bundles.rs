@@ -1,0 +1,102 @@
+//! A bundle stands for its records, wherever it overlaps them or other bundles.
+
+use std::ops::RangeInclusive;
+
+use sennit_storage::*;
+use sennit_wire::*;
+
+use crate::rig::*;
+
+fn bundle_of(stream: Stream, range: RangeInclusive<Index>) -> Record {
+    let [bundle] = bundle(&records(stream, range)).try_into().unwrap();
+    bundle
+}
+
+/// The indexes of the entries on shard 0, page by page.
+fn entries(
+    rig: &mut Rig,
+    stream: Stream,
+    mut next: Index,
+    selection: &Selection,
+    max_bytes: u32,
+) -> Vec<Index> {
+    let mut found = Vec::new();
+    while next <= rig.tip(stream) {
+        let page = rig.page(stream, from(next), selection.clone(), max_bytes);
+        let runs = page.chunks.iter().flat_map(|chunk| runs(chunk)).map(Result::unwrap);
+        let entries = runs.filter(|run| run.shard == Shard(0)).flat_map(|run| run.entries());
+        found.extend(entries.map(|entry| entry.unwrap().stamp.epoch().0));
+        next = page.through.position.index + 1;
+        assert_eq!((found.last(), page.holds.len() <= 1), (Some(&(next - 1)), true));
+    }
+    found
+}
+
+#[test]
+fn pages_are_exact_however_bundles_overlap() {
+    for seed in 0..60 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut rig = Rig::new(Options { cache_bytes: random.u64(..2) << 20, ..small() });
+        while rig.tip(REMOTE) < 150 {
+            let tip = rig.tip(REMOTE);
+            let first = random.u64(tip.saturating_sub(20)..=tip) + 1;
+            let bundle = bundle_of(REMOTE, first..=first + random.u64(8..30));
+            match random.u8(..4) {
+                0 => rig.fill(REMOTE, tip + 1..=tip + random.u64(1..20)),
+                1 => rig.store.repack(bundle),
+                _ => rig.store.add(bundle),
+            }
+            rig.settle();
+        }
+        for round in 0..3 {
+            for first in (1..=rig.tip(REMOTE)).step_by(7) {
+                let selection = if random.bool() { Selection::All } else { only(0) };
+                let found = entries(&mut rig, REMOTE, first, &selection, random.u32(..3) * 9000);
+                assert_eq!(found, Vec::from_iter(first..=rig.tip(REMOTE)), "seed {seed}");
+            }
+            if round == 1 {
+                rig.files(".index").iter().for_each(|name| rig.disk.remove(name).unwrap());
+            }
+            rig = rig.crash();
+        }
+    }
+}
+
+#[test]
+fn small_records_are_bundled_from_memory_and_from_disk() {
+    for options in [Options::default(), small()] {
+        let mut rig = Rig::new(options);
+        rig.fill(LOCAL, 1..=100);
+        let answer = rig.ask(LOCAL, from(3), Want::Bundles, 1 << 20);
+        assert_eq!(answer, Answer::Records(vec![bundle_of(LOCAL, 3..=100)]));
+    }
+}
+
+#[test]
+fn a_damaged_bundle_is_a_gap_that_its_records_can_fill() {
+    let mut rig = Rig::new(small());
+    rig.store.add(bundle_of(REMOTE, 1..=20));
+    rig.fill(REMOTE, 21..=22);
+    rig.spoil_entry(7);
+    assert_eq!(rig.ask(REMOTE, from(1), Want::Runs(only(0)), 1), Answer::Missing);
+    assert_eq!(rig.gaps(REMOTE), [(1, 20)]);
+    rig.fill(REMOTE, 1..=5);
+    rig.store.add(bundle_of(REMOTE, 4..=25));
+    assert_eq!(entries(&mut rig, REMOTE, 1, &only(0), 1), Vec::from_iter(1..=25));
+}
+
+#[test]
+fn a_trim_that_falls_inside_a_bundle_has_the_holds_of_its_own_last_record() {
+    let mut rig =
+        Rig::new(Options { retain_age: Some(std::time::Duration::from_secs(100)), ..Options::default() });
+    rig.fill(LOCAL, 1..=10);
+    rig.roll();
+    rig.pass(99_000);
+    rig.fill(LOCAL, 11..=21);
+    rig.store.repack(bundle_of(LOCAL, 5..=20));
+    (0..3).for_each(|_| rig.pass(1000));
+    let trim = rig.store.trim(LOCAL).clone();
+    assert_eq!(trim.through.position.index, 10);
+    rig.store.adopt_trim(REMOTE, &trim);
+    assert_eq!(rig.store.tip_holds(REMOTE), Some(&header(LOCAL, 10).holds[..]));
+}
