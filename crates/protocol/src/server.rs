@@ -185,7 +185,8 @@ impl Server {
                 }
                 self.feeds.pull(host, from, &pull, replica.serves_reads());
             }
-            ShippingMessage::Records { subject, token, from: index, births, records } => {
+            ShippingMessage::Records { subject, token, from: index, serial, births, records } => {
+                self.copies.hear_traffic(host, from, serial);
                 self.copies.hear_records(host, (subject, token, index), &births, records);
             }
             ShippingMessage::Status { subject, token, status } => {

@@ -14,7 +14,7 @@ use sennit_wire::{
 use super::backfill::{Backfill, Ration, gaps};
 use super::packer::Packer;
 use super::puller::{Fault, Puller, Source};
-use super::scout::{self, Scout};
+use super::scout::Scout;
 use super::{Neighbours, Status, Subject};
 use crate::control::{Births, Placement};
 use crate::host::Host;
@@ -121,10 +121,11 @@ impl Copies {
         status: Status,
     ) {
         let stream = subject.stream;
-        if token == scout::TOKEN {
-            let copy = self.lanes.get_mut(&stream.lane).and_then(|lane| lane.copies.get_mut(&stream.origin));
-            copy.into_iter().for_each(|copy| copy.scout.hear(host, stream, from, &status));
-        } else if let Some(puller) = self.puller(subject).filter(|puller| puller.source.1 == from) {
+        let copy = self.lanes.get_mut(&stream.lane).and_then(|lane| lane.copies.get_mut(&stream.origin));
+        if let Some(copy) = copy.filter(|_| !subject.history) {
+            copy.scout.hear(host, stream, (from, token), &status);
+        }
+        if let Some(puller) = self.puller(subject).filter(|puller| puller.source.1 == from) {
             puller.hear_status(host, token, status);
         }
     }
@@ -137,12 +138,18 @@ impl Copies {
 
     /// Stops waiting for a node whose process is known to be gone.
     pub fn hear_down(&mut self, node: NodeId) {
+        self.pullers_of(node).for_each(|puller| _ = puller.fault.get_or_insert(Fault::Missing));
+    }
+
+    pub fn hear_traffic(&mut self, host: &Host, from: NodeId, serial: u64) {
+        self.pullers_of(from).for_each(|puller| puller.loss.hear_traffic(host.now, serial));
+    }
+
+    fn pullers_of(&mut self, node: NodeId) -> impl Iterator<Item = &mut Puller> {
         let pullers = self.lanes.values_mut().flat_map(|lane| {
             lane.copies.values_mut().map(|copy| &mut copy.puller).chain([&mut lane.backfill.puller])
         });
-        for puller in pullers.flatten().filter(|puller| puller.source.1 == node) {
-            puller.fault.get_or_insert(Fault::Missing);
-        }
+        pullers.flatten().filter(move |puller| puller.source.1 == node)
     }
 
     /// Stores what has arrived as far as the disk can take it: the oldest epochs first, so that the
@@ -279,7 +286,7 @@ impl Copy {
 
     fn tick(&mut self, host: &mut Host, stream: Stream, placement: &Placement) {
         let sources = sources(host, stream, placement);
-        let best = sources.first().copied();
+        let (best, mut passed_over) = (sources.first().copied(), None);
         if let Some(puller) = &mut self.puller {
             puller.tick(host);
             let is_settled =
@@ -303,9 +310,13 @@ impl Copy {
                 reached!("a copy began after its source's trim");
                 host.store.adopt_trim(stream, trim);
                 self.note_stored(host, stream);
+            } else if self.scout.take_return() {
+                reached!("the best source answered just after a scout had passed it over");
+                self.turn = 0;
             } else if let Some(turn) = sources.iter().position(|(_, node)| Some(*node) == lead) {
                 reached!("a scout found a source with more");
                 self.turn = turn;
+                passed_over = best.filter(|best| *best == puller.source && best.0 != sources[turn].0);
             } else if puller.fault.is_some() || is_stale || is_behind(host, stream, puller) {
                 self.turn += 1;
             } else {
@@ -313,6 +324,7 @@ impl Copy {
             }
         }
         self.chosen = (best, host.now);
+        self.scout.watch(passed_over.map(|(_, node)| node));
         let earlier = self.puller.take();
         self.puller = best.filter(|_| host.map.births.is_known(stream.origin)).map(|_| {
             let source = sources[self.turn % sources.len()];

@@ -84,7 +84,13 @@ impl Feeds {
                 host,
                 key,
                 token,
-                Status::Feeding { next: feed.seek.from, sent: feed.sent, tip, has_backlog },
+                Status::Feeding {
+                    next: feed.seek.from,
+                    sent: feed.sent,
+                    serial: host.totals.shipped_bytes,
+                    tip,
+                    has_backlog,
+                },
             );
         }
     }
@@ -118,7 +124,7 @@ impl Feed {
             // History is rationed by its puller.
             let (want, allowance) = match key.1.history {
                 true => (Want::Records { until: self.until }, Some(READ_BYTES)),
-                false => (Want::Bundles, self.throttle.allowance()),
+                false => (Want::Bundles, self.throttle.allowance(host.now)),
             };
             let Some(allowance) = allowance else { break };
             let max_bytes = (self.allowed - self.sent).clamp(MESSAGE_BYTES, READ_BYTES).min(allowance) as u32;
@@ -167,11 +173,11 @@ impl Feed {
     }
 
     fn account_for(&mut self, host: &mut Host, subject: Subject, records: &[Record]) {
-        let (first, last) = (records[0].first_index(), records[records.len() - 1].index());
+        let (first, last) = (records[0].first_index(), &records[records.len() - 1]);
         let bytes: u64 = records.iter().map(|record| record.bytes().len() as u64).sum();
-        let unsent = host.store.tip(subject.stream).position.index.saturating_sub(last);
-        let backlog_bytes = unsent.saturating_mul(bytes / (last + 1 - first));
-        self.throttle.spend(bytes, backlog_bytes);
+        let unsent = host.store.tip(subject.stream).position.index.saturating_sub(last.index());
+        let backlog_bytes = unsent.saturating_mul(bytes / (last.index() + 1 - first));
+        self.throttle.spend(host.now, bytes, last.summary().closed, backlog_bytes);
         self.has_backlog = backlog_bytes > MESSAGE_BYTES;
         if self.has_backlog {
             host.strain.note_backlog(host.now);
@@ -182,9 +188,10 @@ impl Feed {
         let next = records.last().map_or(0, Record::index) + 1;
         let (from, bytes) = (std::mem::replace(&mut self.seek.from, next), weight(&records));
         self.sent += bytes;
+        let serial = host.totals.shipped_bytes;
         host.totals.shipped_bytes += bytes;
         let births = Box::new(host.map.births);
-        let message = ShippingMessage::Records { subject, token: self.token, from, births, records };
+        let message = ShippingMessage::Records { subject, token: self.token, from, serial, births, records };
         host.send(node, Message::Shipping(message));
     }
 }

@@ -14,6 +14,7 @@ mod backfill;
 mod backlog;
 mod copies;
 mod feeds;
+mod loss;
 mod neighbours;
 mod packer;
 mod puller;
@@ -47,6 +48,8 @@ pub(crate) enum ShippingMessage {
         subject: Subject,
         token: u64,
         from: Index,
+        /// How much the sender had shipped to anyone before this, which orders its messages.
+        serial: u64,
         births: Box<Births>,
         records: Vec<Record>,
     },
@@ -102,6 +105,7 @@ pub(crate) enum Status {
     Feeding {
         next: Index,
         sent: u64,
+        serial: u64,
         tip: Summary,
         has_backlog: bool,
     },

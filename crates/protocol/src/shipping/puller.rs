@@ -7,6 +7,7 @@ use sennit_storage::Trim;
 use sennit_wire::{Index, NodeId, Origin, Record, Stamp, Summary, Time};
 
 use super::feeds::weight;
+use super::loss::Loss;
 use super::{Pull, ShippingMessage, Status, Subject};
 use crate::host::Host;
 use crate::lane::Lineage;
@@ -16,13 +17,6 @@ const BUSY_KEEP_ALIVE: Duration = Duration::from_millis(100);
 /// Only the answer to a pull shows that records were lost, so this is part of the time to heal.
 const IDLE_KEEP_ALIVE: Duration = Duration::from_millis(250);
 const SILENT_AFTER: Duration = Duration::from_millis(1200);
-
-/// Records that were sent this long ago, with none arriving since, are taken to be lost. It is
-/// longer by a millisecond for each so many bytes of them, up to a limit.
-const LOST_AFTER: Duration = Duration::from_millis(60);
-const BYTES_PER_MS: u64 = 1 << 10;
-/// A keep-alive, two round trips and this must fit in the second that a heal may take.
-const LOST_AFTER_AT_MOST: Duration = Duration::from_millis(400);
 
 /// Credit is what was taken in the last one to two of these, within the bounds below. So it grows
 /// to fill a long link, and shrinks when the link or the disk is the limit.
@@ -75,8 +69,7 @@ pub(super) struct Puller {
     earned: u64,
     pulled: Time,
     heard: Option<Time>,
-    /// If the source is ahead of what has arrived, when to give up on the difference.
-    lost_at: Option<Time>,
+    pub loss: Loss,
 }
 
 impl Puller {
@@ -108,7 +101,7 @@ impl Puller {
             earned: 0,
             pulled: host.now,
             heard: None,
-            lost_at: None,
+            loss: Loss::default(),
         }
     }
 
@@ -178,6 +171,9 @@ impl Puller {
             self.taken += weight(&records);
             return;
         }
+        if from <= self.next {
+            self.loss.hear_next(token != self.token);
+        }
         self.arrived_bytes += weight(&records);
         let repeated = self.arrived.insert(from, records).map_or(0, |repeat| weight(&repeat));
         self.arrived_bytes -= repeated;
@@ -188,16 +184,16 @@ impl Puller {
         if token != self.token {
             return;
         }
+        let silence = self.silence(host.now);
         self.heard = Some(host.now);
         match status {
-            Status::Feeding { next, sent, tip, has_backlog } => {
+            Status::Feeding { next, sent, serial, tip, has_backlog } => {
                 if has_backlog {
                     host.strain.note_backlog(host.now);
                 }
                 self.offered = tip;
-                let allowance = Duration::from_millis(sent.saturating_sub(self.taken) / BYTES_PER_MS);
-                let lost_at = host.now + LOST_AFTER_AT_MOST.min(LOST_AFTER + allowance);
-                self.lost_at = (next > self.next).then(|| self.lost_at.unwrap_or(lost_at));
+                let outstanding_bytes = (next > self.next).then(|| sent.saturating_sub(self.taken));
+                self.loss.hear_status(host.now, silence, serial, outstanding_bytes);
             }
             Status::Missing => self.fault = Some(Fault::Missing),
             Status::Trimmed(trim) => self.fault = Some(Fault::Trimmed(Box::new(trim))),
@@ -217,7 +213,8 @@ impl Puller {
         self.recent.0 += bytes;
         self.earned = self.window().min(CARRIED_WINDOW_BYTES);
         self.next = records.last().map_or(self.next, |last| self.next.max(last.index().saturating_add(1)));
-        (self.advanced, self.lost_at) = (host.now, None);
+        self.advanced = host.now;
+        self.loss.hear_progress();
         Some(records)
     }
 
@@ -228,14 +225,13 @@ impl Puller {
         if self.silence(host.now) >= SILENT_AFTER {
             self.fault.get_or_insert(Fault::Silent);
         }
-        if self.lost_at.is_some_and(|lost_at| host.now >= lost_at) && !self.is_ready() {
+        if !self.is_ready() && self.loss.take_due(host.now) {
             reached!("shipped records were lost and pulled again");
             // What lies beyond the hole is kept, in case that was only late.
             if self.arrived_bytes > MAX_WINDOW_BYTES {
                 (self.arrived, self.arrived_bytes) = Default::default();
             }
-            (self.token, self.lost_at) = (self.token + 1, None);
-            (self.taken, self.allowed) = (0, std::mem::take(&mut self.earned));
+            (self.token, self.taken, self.allowed) = (self.token + 1, 0, std::mem::take(&mut self.earned));
             self.pull(host);
         }
         let is_idle = self.is_answered() && host.now - self.advanced >= SILENT_AFTER;

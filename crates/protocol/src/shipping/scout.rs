@@ -11,7 +11,7 @@ use crate::host::Host;
 use crate::message::Message;
 
 /// No puller has this token.
-pub(super) const TOKEN: u64 = 0;
+const TOKEN: u64 = 0;
 const ASK_EVERY: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
@@ -19,6 +19,9 @@ pub(super) struct Scout {
     ask_at: Time,
     /// The first node to answer with more than is here, and its newest index.
     lead: Option<(NodeId, u64)>,
+    /// The best source, if a lead to another region has just replaced it, and whether it has answered
+    /// since. At a heal a relay may answer first by chance, but only the origin has packed the backlog.
+    passed_over: Option<(NodeId, bool)>,
 }
 
 impl Scout {
@@ -46,12 +49,23 @@ impl Scout {
         }
     }
 
-    pub fn hear(&mut self, host: &Host, stream: Stream, from: NodeId, status: &Status) {
-        if let Status::Feeding { tip, .. } = status
-            && self.lead.is_none_or(|(_, newest)| newest <= host.store.tip(stream).position.index)
-        {
+    pub fn hear(&mut self, host: &Host, stream: Stream, (from, token): (NodeId, u64), status: &Status) {
+        let Status::Feeding { tip, .. } = status else { return };
+        let here = host.store.tip(stream).position.index;
+        if token == TOKEN && self.lead.is_none_or(|(_, newest)| newest <= here) {
             self.lead = Some((from, tip.position.index));
         }
+        if let Some((_, has_answered)) = self.passed_over.as_mut().filter(|(node, _)| *node == from) {
+            *has_answered |= tip.position.index > here;
+        }
+    }
+
+    pub fn watch(&mut self, passed_over: Option<NodeId>) {
+        self.passed_over = passed_over.map(|node| (node, false));
+    }
+
+    pub fn take_return(&mut self) -> bool {
+        self.passed_over.take_if(|(_, has_answered)| *has_answered).is_some()
     }
 
     /// A node that has records which are not here.

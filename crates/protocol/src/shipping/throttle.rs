@@ -3,11 +3,12 @@
 //! It may always send a little more than its stream grows by, so live records never wait and every
 //! catch-up ends. On top of that comes a rate that rises while appends at both ends are well, and
 //! falls while they are not. It begins in proportion to the backlog, so that lanes advance together:
-//! an epoch can be admitted only when all of them have it.
+//! an epoch can be admitted only when all of them have it. For the same reason, an epoch that is
+//! slow to end is sent at full speed, and so is the first.
 
 use std::time::Duration;
 
-use sennit_wire::Time;
+use sennit_wire::{Epoch, Time};
 
 use super::strain::PERIOD;
 
@@ -32,6 +33,10 @@ pub(super) struct Throttle {
     /// The stream's size, and the time, when it was last topped up.
     filled: (u64, Time),
     review_at: Time,
+    /// The newest epoch that has been sent whole, when the next is overdue, and what has gone of that.
+    closed: Option<Epoch>,
+    overdue_at: Time,
+    unclosed_bytes: u64,
     was_empty: bool,
     has_yielded: bool,
 }
@@ -44,6 +49,9 @@ impl Throttle {
             bytes_per_s: LEAST_BYTES_PER_S,
             filled: (grown_bytes, now),
             review_at: now + PERIOD,
+            closed: None,
+            overdue_at: now,
+            unclosed_bytes: 0,
             was_empty: false,
             has_yielded: false,
         }
@@ -73,14 +81,21 @@ impl Throttle {
     }
 
     /// How much to read now, if anything.
-    pub fn allowance(&mut self) -> Option<u64> {
+    pub fn allowance(&mut self, now: Time) -> Option<u64> {
+        if now >= self.overdue_at {
+            self.left_bytes = self.left_bytes.max(BURST_BYTES + self.unclosed_bytes as i64);
+        }
         self.was_empty |= self.left_bytes <= 0;
         (self.left_bytes > 0).then(|| self.bytes_in(STEP).max(self.left_bytes as u64))
     }
 
     /// `backlog_bytes` is about how much is left to send.
-    pub fn spend(&mut self, bytes: u64, backlog_bytes: u64) {
+    pub fn spend(&mut self, now: Time, bytes: u64, closed: Epoch, backlog_bytes: u64) {
         self.left_bytes -= bytes as i64;
+        self.unclosed_bytes += bytes;
+        if self.closed.replace(closed).is_some_and(|before| before < closed) {
+            (self.overdue_at, self.unclosed_bytes) = (now + 2 * PERIOD, 0);
+        }
         if backlog_bytes == 0 {
             (self.bytes_per_s, self.has_yielded) = (LEAST_BYTES_PER_S, false);
             self.left_bytes = self.left_bytes.max(0);
@@ -105,9 +120,9 @@ mod tests {
         while backlog > 0 {
             (now, grown, backlog) = (now + Duration::from_millis(1), grown + 20_000, backlog + 20_000);
             throttle.fill(now, grown, is_strained);
-            if let Some(bytes) = throttle.allowance() {
+            if let Some(bytes) = throttle.allowance(now) {
                 backlog = backlog.saturating_sub(bytes);
-                throttle.spend(bytes, backlog);
+                throttle.spend(now, bytes, Epoch(grown), backlog);
             }
         }
         (now - Time::default()).as_secs_f64()

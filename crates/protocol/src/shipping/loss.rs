@@ -1,0 +1,74 @@
+//! Telling records that were lost from those that are only queued.
+//!
+//! A status overtakes the records that it speaks of. After a cut they must be pulled again quickly.
+//! But on a full link they are merely late, and pulling them again would fill it further, for ever.
+
+use std::time::Duration;
+
+use sennit_wire::Time;
+
+/// Records that were sent this long ago, with none arriving since, are taken to be lost. It is
+/// longer by a millisecond for each so many bytes of them, up to a limit.
+const LOST_AFTER: Duration = Duration::from_millis(60);
+const BYTES_PER_MS: u64 = 1 << 10;
+/// A keep-alive, two round trips and this must fit in the second that a heal may take.
+const LOST_AFTER_AT_MOST: Duration = Duration::from_millis(400);
+
+/// Each false alarm adds this much to the wait, up to a limit.
+const CAUTION_STEP: Duration = Duration::from_millis(400);
+const MOST_CAUTION: Duration = Duration::from_secs(2);
+/// A source that was silent for this long was cut off, and not slow.
+const CUT_AFTER: Duration = Duration::from_millis(350);
+
+#[derive(Default)]
+pub(super) struct Loss {
+    awaited: Option<Awaited>,
+    caution: Duration,
+    /// Records were given up for lost, and have not arrived after all.
+    is_alleged: bool,
+}
+
+struct Awaited {
+    /// The source's serial when it first said that they were sent.
+    before_serial: u64,
+    since: Time,
+    patience: Duration,
+}
+
+impl Loss {
+    /// `outstanding_bytes` is what the source has sent and the puller has not taken, if there is any.
+    pub fn hear_status(&mut self, now: Time, silence: Duration, serial: u64, outstanding_bytes: Option<u64>) {
+        if silence >= CUT_AFTER {
+            self.caution = Duration::ZERO;
+        }
+        self.awaited = outstanding_bytes.map(|bytes| {
+            let patience = LOST_AFTER_AT_MOST.min(LOST_AFTER + Duration::from_millis(bytes / BYTES_PER_MS));
+            self.awaited.take().unwrap_or(Awaited { before_serial: serial, since: now, patience })
+        });
+    }
+
+    /// Any feed's message from the same source shows that the queue is moving, if it is as old.
+    pub fn hear_traffic(&mut self, now: Time, serial: u64) {
+        if let Some(awaited) = self.awaited.as_mut().filter(|awaited| serial < awaited.before_serial) {
+            awaited.since = now;
+        }
+    }
+
+    pub fn hear_progress(&mut self) {
+        self.awaited = None;
+    }
+
+    /// The records that come next have arrived. They are late if they had been given up for lost.
+    pub fn hear_next(&mut self, is_late: bool) {
+        if std::mem::take(&mut self.is_alleged) {
+            self.caution =
+                if is_late { MOST_CAUTION.min(self.caution + CAUTION_STEP) } else { Duration::ZERO };
+        }
+    }
+
+    pub fn take_due(&mut self, now: Time) -> bool {
+        let is_due = self.awaited.take_if(|it| now - it.since >= it.patience + self.caution).is_some();
+        self.is_alleged |= is_due;
+        is_due
+    }
+}
