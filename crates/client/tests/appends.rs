@@ -252,6 +252,24 @@ fn busy_lanes_send_on_the_same_beat_and_a_quiet_one_at_once() {
 }
 
 #[test]
+fn a_crowded_lane_is_sent_less_until_it_stops_saying_so() {
+    let mut script = Script::new(eager());
+    let mut round_trip = |is_crowded: bool| {
+        while script.client.submit(script.now, &script.session, Shard(0), &[0; 100]).is_ok() {}
+        let sent = script.sent(0);
+        for Append { lane, id, .. } in sent.iter().filter(|_| is_crowded) {
+            script.hear(Response::Crowded { lane: *lane, id: *id });
+        }
+        sent.iter().for_each(|append| script.answer(append, Receipt::Stamped(stamp(10))));
+        sent.iter().map(|append| append.to_bytes().len()).sum::<usize>()
+    };
+    let full = round_trip(true);
+    assert!((full / 2..full).contains(&round_trip(true)), "one round trip's complaints count once");
+    assert!((0..200).map(|_| round_trip(true)).min() < Some(full / 20));
+    assert!((0..200).map(|_| round_trip(false)).max() > Some(full * 3 / 4));
+}
+
+#[test]
 fn serials_stay_inside_the_window() {
     let mut script = Script::new(Tuning { lane_bytes: 32 << 20, ..eager() });
     for _ in 0..=WRITER_WINDOW {

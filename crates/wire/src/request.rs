@@ -92,6 +92,12 @@ pub enum Response {
         id: u64,
         refusal: Refusal,
     },
+    /// The append had to queue at its head, so its writer should keep less in flight there. It says
+    /// nothing about the append's fate.
+    Crowded {
+        lane: Lane,
+        id: AppendId,
+    },
 }
 
 /// An operator's instruction to a region's controller.

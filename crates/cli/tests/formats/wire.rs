@@ -149,6 +149,7 @@ fn responses(samples: &mut Samples) {
         Response::Report { id: 1, report: report.into() },
         Response::Heard { id: 1 },
         Response::Refused { id: 1, refusal: Forbidden },
+        Response::Crowded { lane: LANE, id: APPEND },
     ];
     samples.frames("response", others);
 }

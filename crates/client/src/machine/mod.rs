@@ -90,6 +90,7 @@ impl Client {
                 self.calls.back_off(now, lane, view);
             }
             Response::Retry { .. } => {}
+            Response::Crowded { lane, id } => self.appends.hear_crowded(lane, id),
             Response::Read { id, answer: ReadAnswer::Elsewhere } => self.calls.look_elsewhere(now, id, view),
             Response::Read { id, answer } => self.calls.answer_read(from, id, answer, view),
             Response::Fenced { id, .. }

@@ -31,6 +31,7 @@ pub(crate) struct Decider {
     unfinished: FxHashMap<Attempt, Unfinished>,
     /// Lanes that let an attempt time out. Nothing is proposed for them until they answer again.
     suspects: BTreeMap<Lane, Repeat>,
+    has_cleared_a_suspect: bool,
 }
 
 #[derive(Debug)]
@@ -89,6 +90,10 @@ impl Decider {
         shards.iter().any(|shard| self.suspects.contains_key(&host.layout.lane_of(*shard)))
     }
 
+    pub fn take_has_cleared_a_suspect(&mut self) -> bool {
+        std::mem::take(&mut self.has_cleared_a_suspect)
+    }
+
     pub fn begin(&mut self, host: &mut Host, pen: &mut Pen, post: &mut Post, submission: Submission) {
         let (shards, data) = parts(&submission);
         let lanes = shards.iter().map(|shard| host.layout.lane_of(*shard));
@@ -117,7 +122,7 @@ impl Decider {
         from: Lane,
         step: ToDecider,
     ) {
-        self.suspects.remove(&from);
+        self.has_cleared_a_suspect |= self.suspects.remove(&from).is_some();
         match step {
             ToDecider::Proposed { attempt, slot } if self.undecided.contains_key(&attempt) => {
                 self.hear_slot(host, pen, post, from, attempt, slot);
@@ -260,7 +265,7 @@ impl Decider {
     }
 
     pub fn hear_of_new_head(&mut self, host: &Host, lane: Lane) {
-        self.suspects.remove(&lane);
+        self.has_cleared_a_suspect |= self.suspects.remove(&lane).is_some();
         let undecided = self.undecided.values_mut().filter(|it| it.silent().any(|silent| silent == lane));
         let unfinished = self.unfinished.values_mut().filter(|it| it.awaited.contains(&lane));
         let repeats = undecided.map(|it| &mut it.repeat).chain(unfinished.map(|it| &mut it.repeat));

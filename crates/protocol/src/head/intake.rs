@@ -6,7 +6,7 @@ use sennit_wire::{
     Time, WRITER_WINDOW, batch_entries,
 };
 
-use super::lobby::{Need, PATIENCE, Waiting};
+use super::lobby::{CROWDED_WAIT, Need, PATIENCE, Waiting};
 use super::{Head, Pen, Reply};
 use crate::ConnectionId;
 use crate::host::Host;
@@ -90,13 +90,25 @@ impl Head {
         while let Some(Waiting { submission, disowned }) = self.lobby.take_overdue(host.now) {
             self.give_up(host, &submission, disowned);
         }
-        for need in [Need::News, Need::Agreement, Need::Room] {
+        if self.decider.take_has_cleared_a_suspect() {
+            self.lobby.stir(Need::Lane);
+        }
+        for need in Need::ALL {
             for _ in 0..self.lobby.begin_turn(need) {
                 let is_open = self.has_room(host) && (need != Need::Agreement || self.decider.has_room());
                 let Some(Waiting { submission, disowned }) = self.lobby.take(need, is_open) else { break };
                 if host.now - submission.arrived >= PATIENCE {
                     self.give_up(host, &submission, disowned);
-                } else if let Err((need, submission)) = self.attempt(host, submission) {
+                    continue;
+                }
+                if need.is_for_space() && host.now - submission.arrived >= CROWDED_WAIT {
+                    reached!("a head asked a client to send less");
+                    host.respond(
+                        submission.from,
+                        Response::Crowded { lane: self.lane, id: submission.append.id },
+                    );
+                }
+                if let Err((need, submission)) = self.attempt(host, submission) {
                     self.lobby.put(need, Waiting { submission, disowned });
                 }
             }
@@ -143,7 +155,7 @@ impl Head {
             (Err(refusal), _) => submission.refuse(host, &mut self.pen, refusal),
             (Ok(count), Body::Batch(batch)) => self.write_batch(host, &submission, count, batch),
             (Ok(_), Body::Atomic { shards, .. }) if self.decider.suspects_any(host, shards) => {
-                return Err((Need::News, submission));
+                return Err((Need::Lane, submission));
             }
             (Ok(_), Body::Atomic { .. }) if !self.decider.has_room() => {
                 return Err((Need::Agreement, submission));

@@ -12,6 +12,10 @@ use crate::host::Host;
 /// How long an append may wait. Then it is dropped, so that a dead client's cannot appear late.
 pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 
+/// After waiting this long for room, an append's client is asked to send less. So a queue that lasts
+/// moves to the clients that cause it, and the others pass.
+pub(super) const CROWDED_WAIT: Duration = Duration::from_millis(5);
+
 const MAX_WAITING: usize = 1 << 15;
 const MAX_WAITING_BYTES: usize = 32 << 20;
 
@@ -25,8 +29,19 @@ pub(super) enum Need {
     Room,
     /// For other atomic appends to finish.
     Agreement,
-    /// For an earlier batch, for another lane's clock, or for a lane to come back. This is rare.
+    /// For an earlier batch, or for another lane's clock. This is rare.
     News,
+    /// For a silent lane to come back. Thousands may wait for this, so they are left in peace until one does.
+    Lane,
+}
+
+impl Need {
+    pub const ALL: [Self; 4] = [Self::News, Self::Lane, Self::Agreement, Self::Room];
+
+    /// Whether those with this need are served in order, as space frees.
+    pub fn is_for_space(self) -> bool {
+        matches!(self, Self::Room | Self::Agreement)
+    }
 }
 
 #[derive(Debug)]
@@ -39,16 +54,16 @@ pub(super) struct Waiting {
 #[derive(Debug, Default)]
 pub(super) struct Lobby {
     /// One for each need.
-    queues: [VecDeque<Waiting>; 3],
+    queues: [VecDeque<Waiting>; 4],
     bytes: usize,
     bytes_each: BTreeMap<ConnectionId, usize>,
-    /// Something has happened that may be the news that one of them needs.
-    stirred: bool,
+    /// For each need, whether something has happened that may meet it.
+    stirred: [bool; 4],
 }
 
 impl Lobby {
-    pub fn stir(&mut self) {
-        self.stirred = true;
+    pub fn stir(&mut self, need: Need) {
+        self.stirred[need as usize] = true;
     }
 
     pub fn hear_denial(&mut self, stamp: Stamp) {
@@ -65,7 +80,10 @@ impl Lobby {
     pub fn admit(&mut self, host: &mut Host, need: Need, submission: Submission) {
         let count: usize = self.queues.iter().map(VecDeque::len).sum();
         let own = self.bytes_each.get(&submission.from).copied().unwrap_or(0);
-        if count >= MAX_WAITING || self.bytes >= MAX_WAITING_BYTES || own >= MAX_WAITING_BYTES_EACH {
+        // Those that wait for another lane leave half of the lobby to this one's.
+        let weight = if need == Need::Lane { 2 } else { 1 };
+        let is_full = count * weight >= MAX_WAITING || self.bytes * weight >= MAX_WAITING_BYTES;
+        if is_full || own * weight >= MAX_WAITING_BYTES_EACH {
             reached!("a head had no room for an append");
             return host.respond(submission.from, Response::Retry { lane: submission.append.lane });
         }
@@ -78,7 +96,7 @@ impl Lobby {
         // Each queue is in order of arrival, which keeps a writer's batches in order.
         let queue = &mut self.queues[need as usize];
         let arrived = waiting.submission.arrived;
-        if queue.back().is_none_or(|last| last.submission.arrived <= arrived) || need == Need::News {
+        if queue.back().is_none_or(|last| last.submission.arrived <= arrived) || !need.is_for_space() {
             queue.push_back(waiting);
         } else {
             queue.insert(queue.partition_point(|other| other.submission.arrived <= arrived), waiting);
@@ -87,7 +105,7 @@ impl Lobby {
 
     /// How many are worth trying again.
     pub fn begin_turn(&mut self, need: Need) -> usize {
-        if need == Need::News && !std::mem::take(&mut self.stirred) {
+        if !need.is_for_space() && !std::mem::take(&mut self.stirred[need as usize]) {
             0
         } else {
             self.queues[need as usize].len()
@@ -96,7 +114,7 @@ impl Lobby {
 
     /// The first in a queue, if the way is open. If it is not, the turn is kept for later.
     pub fn take(&mut self, need: Need, is_open: bool) -> Option<Waiting> {
-        self.stirred |= !is_open && need == Need::News;
+        self.stirred[need as usize] |= !is_open;
         let waiting = self.queues[need as usize].pop_front_if(|_| is_open)?;
         let (from, weight) = (waiting.submission.from, waiting.submission.weight());
         self.bytes -= weight;
@@ -108,7 +126,7 @@ impl Lobby {
 
     pub fn take_overdue(&mut self, now: Time) -> Option<Waiting> {
         let is_overdue = |first: &Waiting| now - first.submission.arrived >= PATIENCE;
-        let mut needs = [Need::Room, Need::Agreement, Need::News].into_iter();
+        let mut needs = Need::ALL.into_iter();
         let need = needs.find(|need| self.queues[*need as usize].front().is_some_and(is_overdue))?;
         self.take(need, true)
     }

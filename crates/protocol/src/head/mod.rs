@@ -24,7 +24,7 @@ use sennit_wire::{
 
 use self::ends::Ends;
 pub(crate) use self::intake::{Caller, Submission};
-use self::lobby::Lobby;
+use self::lobby::{Lobby, Need};
 use self::openings::Openings;
 pub(crate) use self::pen::{Pen, Reply};
 use self::pipeline::Pipeline;
@@ -209,7 +209,7 @@ impl Head {
             reached!("news of an epoch skipped some admissions");
             self.inquire(host, Stamp::new(Epoch(0), 0, from, host.origin));
         }
-        self.lobby.stir();
+        self.lobby.stir(Need::News);
         steps.into_iter().for_each(|step| self.take_step(host, log, from, step));
     }
 
@@ -258,7 +258,7 @@ impl Head {
             if std::mem::replace(known, placement.generation()) != placement.generation() {
                 self.decider.hear_of_new_head(host, lane);
                 self.participant.hear_of_new_head(host, lane);
-                self.lobby.stir();
+                self.lobby.stir(Need::News);
                 self.reported = None;
             }
         }
@@ -268,7 +268,7 @@ impl Head {
         let epoch = host.tip(self.lane).clock.epoch();
         while let Some(replies) = self.pipeline.commit_next(host, log) {
             replies.into_iter().for_each(|reply| self.reply(host, log, reply));
-            self.lobby.stir();
+            self.lobby.stir(Need::News);
         }
         self.retry_waiting(host);
         if let Some((stamp, _)) = self.floor.take_if(|(stamp, _)| self.pen.clock.can_follow(host.now, *stamp))
@@ -338,7 +338,7 @@ impl Head {
         self.pipeline.tick(host);
         self.ends.tick(host);
         self.reported.take_if(|_| host.is_beat(REPORT_EVERY));
-        self.lobby.stir();
+        self.lobby.stir(Need::News);
         self.floor.take_if(|(_, asked)| host.now - *asked >= lobby::PATIENCE);
         if self.pipeline.is_active(host) {
             self.participant.tick(host, log, &mut self.post);

@@ -6,6 +6,7 @@ mod pending;
 mod pipe;
 mod room;
 mod submit;
+mod throttle;
 mod window;
 
 use std::collections::BTreeMap;
@@ -104,6 +105,12 @@ impl Appends {
             pipe.batches.back_off(now, view);
             pipe.atomics.back_off(now, view);
         });
+    }
+
+    pub fn hear_crowded(&mut self, lane: Lane, id: AppendId) {
+        if let Some(pipe) = self.pipe(id.writer, lane) {
+            pipe.window(id.sequence).hear_crowded(id.serial);
+        }
     }
 
     pub fn settle(&mut self, now: Time, lane: Lane, id: AppendId, receipt: Receipt, view: &mut View) {

@@ -98,7 +98,7 @@ impl Pipe {
     /// Closes the open batch and opens another, which takes a first entry of any size.
     pub fn begin_batch(&mut self, now: Time, first_bytes: usize, tuning: &Tuning) {
         self.close_batch(tuning);
-        let limit_bytes = tuning.batch_bytes.min(MAX_BATCH_BYTES);
+        let limit_bytes = tuning.batch_bytes.min(MAX_BATCH_BYTES).min(self.batches.limit_bytes() / 2);
         let guess = (self.last_bytes + self.last_bytes / 2).min(limit_bytes);
         self.open = Some(OpenBatch {
             encoded: Vec::with_capacity(guess.max(first_bytes + ENTRY_PREFIX_BYTES)),

@@ -18,12 +18,11 @@ use sennit_wire::{
 
 use super::key::UNDATED;
 use super::pending::Ticket;
+use super::throttle::Throttle;
 use crate::machine::view::{SHORT_WAIT, View};
 
-/// Enough to keep a lane busy. More would only queue at the head, which must drop what it has no
-/// room for, and under overload the repeats would crowd out the work.
+/// The most appends in flight, however small they are.
 const MAX_IN_FLIGHT: usize = 1024;
-const MAX_IN_FLIGHT_BYTES: usize = 3 << 19;
 
 /// A batch or an atomic append, whole and ready to go.
 pub struct Parcel {
@@ -52,6 +51,7 @@ pub struct Window {
     sent: VecDeque<Option<Sent>>,
     in_flight: usize,
     in_flight_bytes: usize,
+    throttle: Throttle,
     pub waiting: VecDeque<Parcel>,
     /// A named writer's failed batch. Settling it would let the lane take later ones past the gap.
     stuck_at: Option<u64>,
@@ -74,6 +74,7 @@ impl Window {
             sent: VecDeque::new(),
             in_flight: 0,
             in_flight_bytes: 0,
+            throttle: Throttle::default(),
             waiting: VecDeque::new(),
             stuck_at: None,
             resend_at: Time::NEVER,
@@ -85,6 +86,10 @@ impl Window {
 
     pub fn in_flight(&self) -> usize {
         self.in_flight
+    }
+
+    pub fn limit_bytes(&self) -> usize {
+        self.throttle.limit_bytes()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -100,7 +105,7 @@ impl Window {
         !self.is_paused
             && (self.sent.len() as u64) < WRITER_WINDOW
             && self.in_flight < MAX_IN_FLIGHT
-            && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
+            && self.in_flight_bytes < self.limit_bytes()
     }
 
     /// Sends again what is due, and then sends what is waiting.
@@ -158,6 +163,7 @@ impl Window {
         let Sent { parcel, once_at, .. } = self.sent.get_mut(place)?.take()?;
         if let Some(sent_at) = once_at.filter(|_| succeeded) {
             self.latency = (now - sent_at).max(self.latency * 7 / 8);
+            self.throttle.hear_acknowledged(serial, parcel.bytes);
         }
         self.in_flight -= 1;
         self.in_flight_bytes -= parcel.bytes;
@@ -218,6 +224,10 @@ impl Window {
                 self.resend_at.min(now + view.backoff(SHORT_WAIT, self.resends.min(5)).max(self.latency));
             self.is_paused = self.sequence == Sequence::Batches;
         }
+    }
+
+    pub fn hear_crowded(&mut self, serial: u64) {
+        self.throttle.hear_crowded(serial, self.first + self.sent.len() as u64);
     }
 
     pub fn wake_at(&self) -> Time {
