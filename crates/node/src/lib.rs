@@ -28,5 +28,6 @@ pub use error::NodeError;
 pub use node::Node;
 #[doc(hidden)]
 pub use peer::{Opening, parcel::Packer, parcel::Parcel};
+pub use process::peak_rss_bytes;
 pub use process::run;
 pub use security::tokens::{TokenEntry, TokensFile};

@@ -84,12 +84,17 @@ pub(crate) fn room_for_clients() -> usize {
     (file_limit() / 8 * 5).min(USUAL_MAX_CLIENTS) as usize
 }
 
-/// Fills in what the protocol cannot know. Peak memory is known only on Linux.
+/// Fills in what the protocol cannot know.
 pub(crate) fn describe(report: &mut Report) {
     let cpu = clock_gettime(ClockId::ProcessCPUTime);
-    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
     report.pid = process::id();
     report.cpu_ms = cpu.tv_sec as u64 * 1000 + cpu.tv_nsec as u64 / 1_000_000;
-    report.peak_rss_bytes = peak.and_then(|kib| kib.trim().parse().ok()).unwrap_or(0) * 1024;
+    report.peak_rss_bytes = peak_rss_bytes();
+}
+
+/// The most memory that this process has held. It is known only on Linux, and is zero elsewhere.
+pub fn peak_rss_bytes() -> u64 {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    peak.and_then(|kib| kib.trim().parse().ok()).unwrap_or(0) * 1024
 }

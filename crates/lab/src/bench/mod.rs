@@ -92,6 +92,7 @@ pub async fn run(settings: Settings) -> Result<Results, BenchError> {
         }
     }
     let mut results = std::mem::take(&mut *run.results());
+    results.generator_peak_rss_bytes = sennit_node::peak_rss_bytes();
     results.series = std::mem::take(&mut run.series.lock().unwrap());
     if results.violations().count > 0 {
         site.keep(run.recorder.is_some());

@@ -1,4 +1,4 @@
-//! The figures of a run. The warm-up is in none of them, and in all of the checks.
+//! The figures of a run. The warm-up is in none of them but the peaks, and in all of the checks.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +10,9 @@ use super::{Count, Incident, Replay, Results, Second, Wait};
 /// Beyond this at p99, the generator's own lateness is a real part of the latencies.
 const TOLERABLE_LATENESS_MS: f64 = 2.0;
 
+/// A rate must last this long to count as the peak.
+const PEAK_SECONDS: usize = 3;
+
 /// What `--json` prints. `docs/BENCHMARKS.md` defines each field.
 #[derive(Clone, Debug, Serialize)]
 pub struct Figures {
@@ -18,6 +21,10 @@ pub struct Figures {
     pub duration_s: usize,
     pub offered_per_s: Option<f64>,
     pub acked_per_s: f64,
+    pub peak_acked_per_s: Option<f64>,
+    pub acked_percent_of_peak: Option<f64>,
+    pub held_back_percent: Option<f64>,
+    pub greedy_acked_per_s: Option<f64>,
     pub delivered_per_s: f64,
     pub append_p99_ms: Option<f64>,
     pub atomic_p99_ms: Option<f64>,
@@ -38,6 +45,7 @@ pub struct Figures {
     pub server_peak_rss_mib: Option<f64>,
     pub disk_bytes_per_payload_byte: Option<f64>,
     pub generator_cores: f64,
+    pub generator_peak_rss_mib: Option<f64>,
     pub generator_fell_behind: bool,
     pub refused: u64,
     pub unknown: u64,
@@ -74,6 +82,12 @@ impl Results {
         let ratio = |top: f64, bottom: f64| (top > 0.0 && bottom > 0.0).then(|| top / bottom);
         let (acked_per_s, server_cores) = (per_s(Count::Acked), per_s(Count::ServerCpuMs) / 1e3);
 
+        let stretches = seconds.windows(PEAK_SECONDS).map(|it| it.iter().map(|it| it.count(Count::Acked)));
+        let peak_acked_per_s =
+            largest(stretches.map(|acked| acked.sum::<u64>() as f64 / PEAK_SECONDS as f64));
+        let count_of = |wait| window.waits(wait).count() as f64;
+        let held_back = count_of(Wait::Backpressure);
+
         let percentiles = |wait| Some((wait, Percentiles::of(onward.waits(wait))?));
         let waits: BTreeMap<_, _> = Wait::ALL.into_iter().filter_map(percentiles).collect();
         let p99_ms = |wait| waits.get(&wait).map(|waits| waits.p99_ms);
@@ -88,6 +102,10 @@ impl Results {
             duration_s: heading.duration_s,
             offered_per_s: (!heading.flat_out).then(|| per_s(Count::Offered)),
             acked_per_s,
+            peak_acked_per_s,
+            acked_percent_of_peak: peak_acked_per_s.and_then(|peak| ratio(100.0 * acked_per_s, peak)),
+            held_back_percent: ratio(100.0 * held_back, held_back + count_of(Wait::Lateness)),
+            greedy_acked_per_s: ratio(count_of(Wait::GreedyAppend), heading.duration_s as f64),
             delivered_per_s: per_s(Count::Delivered),
             append_p99_ms: p99_ms(Wait::Append),
             atomic_p99_ms: p99_ms(Wait::Atomic),
@@ -107,6 +125,7 @@ impl Results {
             server_peak_rss_mib: ratio(self.peak_rss_bytes as f64, f64::from(1 << 20)),
             disk_bytes_per_payload_byte: ratio(per_s(Count::DiskBytes), per_s(Count::AckedBytes)),
             generator_cores: per_s(Count::GeneratorCpuMs) / 1e3,
+            generator_peak_rss_mib: ratio(self.generator_peak_rss_bytes as f64, f64::from(1 << 20)),
             generator_fell_behind: p99_ms(Wait::Lateness)
                 .is_some_and(|late_ms| late_ms > TOLERABLE_LATENESS_MS),
             refused: onward.count(Count::Refused),

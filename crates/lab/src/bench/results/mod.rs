@@ -38,6 +38,7 @@ pub struct Results {
     /// When that was so, or a replica had history to fill in.
     pub(super) rebuilding_ms: Vec<Range<u32>>,
     pub(super) peak_rss_bytes: u64,
+    pub(super) generator_peak_rss_bytes: u64,
     /// Those that the audit of `sent` and `seen` will not find again.
     pub(super) violations: Violations,
     pub(super) warnings: BTreeSet<String>,
@@ -110,6 +111,7 @@ impl Results {
         self.short_of_replicas_ms.extend(other.short_of_replicas_ms);
         self.rebuilding_ms.extend(other.rebuilding_ms);
         self.peak_rss_bytes = self.peak_rss_bytes.max(other.peak_rss_bytes);
+        self.generator_peak_rss_bytes = self.generator_peak_rss_bytes.max(other.generator_peak_rss_bytes);
         self.violations.merge(other.violations);
         self.warnings.extend(other.warnings);
         Ok(self)

@@ -8,9 +8,14 @@ impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}: {} s, seed {}\n", self.workload, self.duration_s, self.seed)?;
         let some = |count: u64| (count > 0).then_some(count as f64);
+        let is_overloaded = self.unsent > 0;
         let rows = [
             ("offered", self.offered_per_s, "a second"),
             ("acknowledged", Some(self.acked_per_s), "a second"),
+            ("", self.greedy_acked_per_s, "of them for the greedy client"),
+            ("", self.acked_percent_of_peak.filter(|_| is_overloaded), "% of the peak"),
+            ("peak", self.peak_acked_per_s.filter(|_| is_overloaded), "a second"),
+            ("held back for room", self.held_back_percent, "% of those submitted"),
             ("delivered", Some(self.delivered_per_s), "a second"),
             ("read, then written", some(self.effects), ""),
             ("refused", some(self.refused), ""),
@@ -28,6 +33,7 @@ impl fmt::Display for Figures {
             ("largest server", self.server_peak_rss_mib, "MiB"),
             ("all disks took", self.disk_bytes_per_payload_byte, "times the payload"),
             ("the benchmark used", Some(self.generator_cores), "cores"),
+            ("", self.generator_peak_rss_mib, "MiB"),
         ];
         for (name, value, unit) in rows {
             value.map_or(Ok(()), |value| writeln!(f, "{name:<24}{:>10} {unit}", brief(value)))?;
