@@ -89,3 +89,23 @@ fn a_client_that_hears_of_a_move_before_the_head_does_waits_for_no_timeout() {
     }
     world.finish();
 }
+
+#[test]
+fn a_crowded_head_asks_for_less_and_loses_nothing() {
+    let mut world = healthy(Shape::of(&[3], 2, 2));
+    let asked = Rc::new(Cell::new(false));
+    let noted = asked.clone();
+    world.filter(move |envelope| match (envelope.from, envelope.to) {
+        (Party::Node(_), Party::Node(_)) => Fate::Delay(Duration::from_millis(10)),
+        _ => {
+            noted.set(noted.get() || envelope.mentions("Crowded"));
+            Fate::Deliver
+        }
+    });
+    let sessions = [(); 5].map(|()| world.new_session(EAST));
+    world.run_for(Duration::from_millis(100));
+    let appends: Vec<_> = (0..5000).map(|turn| world.append(sessions[turn % 5], &[0, 1])).collect();
+    appends.into_iter().for_each(|append| _ = world.await_append(append).unwrap());
+    assert!(asked.get());
+    world.finish();
+}
