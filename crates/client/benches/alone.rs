@@ -51,7 +51,7 @@ fn write_stream(stream: Stream) -> Vec<Record> {
 
 fn find(records: &[Record], read: &Read) -> Option<Box<Page>> {
     let (mut page, mut bytes) = (Box::<Page>::default(), 0);
-    page.through = *records.last()?.summary();
+    (page.from, page.through) = (read.seek.from, *records.last()?.summary());
     for record in &records[records.partition_point(|record| !read.seek.is_reached_by(record.summary()))..] {
         let chunk = match read.selection {
             Selection::All => Some(record.bytes().slice(record.runs_at()..)),

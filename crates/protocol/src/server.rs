@@ -397,6 +397,9 @@ impl Server {
         if self.life == Life::Halted {
             return Time::NEVER;
         }
+        if self.replay.has_more() {
+            return self.host.now;
+        }
         let epoch =
             self.replicas.last().and_then(Replica::as_head).map_or(Time::NEVER, |head| head.wake_at());
         self.tick_at.min(epoch).min(self.control.heartbeat_at())

@@ -1,8 +1,8 @@
-//! Reading one stream, a page at a time. The client merges streams; a server only finds runs.
+//! Reading one stream in pages. The client merges streams; a server only finds runs.
 
 use bytes::Bytes;
 
-use crate::{Hold, Index, Layout, Links, Shard, Stamp, Stream, Summary, Wire};
+use crate::{Hold, Index, Layout, Links, Shard, Stamp, Stream, Summary, Wire, watermark};
 
 /// Where in a stream to begin: at the first record that meets all three conditions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
@@ -51,7 +51,7 @@ impl Selection {
     }
 }
 
-/// Identifies a read. A newer read from the same cursor replaces an older one that is waiting.
+/// Identifies a read. A newer read from the same cursor replaces an older one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
 pub struct ReadId {
     pub cursor: u64,
@@ -60,6 +60,9 @@ pub struct ReadId {
 
 /// Asks any replica for committed runs. The replica waits until it has some, or until the
 /// selection's watermark reaches `need`, or for about two seconds, and then answers.
+///
+/// With a window, further pages follow unasked for those two seconds. The same read again, with the
+/// same `id`, *renews* it: its seek confirms the pages before, and its `need` and window take over.
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Read {
     pub id: ReadId,
@@ -70,11 +73,20 @@ pub struct Read {
     pub need: Stamp,
     /// A page ends with the record that takes it to this size. Zero asks for one record or bundle.
     pub max_bytes: u32,
+    /// Pages follow while less than this is unconfirmed. Zero asks for one page.
+    pub window_bytes: u32,
+}
+
+impl Read {
+    /// No more pages than this are unconfirmed, however small they are.
+    pub const WINDOW_PAGES: usize = 32;
 }
 
 /// The selected runs of consecutive records, from the seek up to and including `through`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Page {
+    /// The seek's index for a read's first page, and after that where the page before left off.
+    pub from: Index,
     /// The last record that was covered or sought past. It is behind the seek if the replica is.
     pub through: Summary,
     /// The holds on selected shards after that record, oldest first.
@@ -85,6 +97,22 @@ pub struct Page {
     pub trimmed_links: Option<Links>,
     /// Whether the replica had nothing further.
     pub at_end: bool,
+}
+
+impl Page {
+    pub fn bytes(&self) -> usize {
+        self.chunks.iter().map(Bytes::len).sum()
+    }
+
+    /// The stamp at or below which the selection gains no entries after this page.
+    pub fn watermark(&self) -> Stamp {
+        watermark(self.through.clock, self.holds.iter().copied())
+    }
+
+    /// Where to go on, for a reader that was at `from`.
+    pub fn next_after(&self, from: Index) -> Index {
+        from.max(self.through.position.index.saturating_add(1))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]

@@ -86,7 +86,15 @@ fn requests(samples: &mut Samples) {
 
     let seek = Seek { from: 14, after: stamp(15), linking: links(16) };
     let selection = Selection::Only(vec![Shard(3), Shard::ADMISSIONS]);
-    let read = Read { id: READ, stream: STREAM, selection, seek, need: Stamp::MAX, max_bytes: 1 << 19 };
+    let read = Read {
+        id: READ,
+        stream: STREAM,
+        selection,
+        seek,
+        need: Stamp::MAX,
+        max_bytes: 1 << 19,
+        window_bytes: 1 << 22,
+    };
     let others = [
         Request::Ping,
         Request::Fence { id: 1, lane: LANE, writer: WRITER },
@@ -115,8 +123,14 @@ fn responses(samples: &mut Samples) {
     );
 
     let chunks = vec![record().bytes().slice(record().runs_at()..)];
-    let page =
-        Page { through: summary(), holds: holds(), chunks, trimmed_links: Some(links(1)), at_end: true };
+    let page = Page {
+        from: 9,
+        through: summary(),
+        holds: holds(),
+        chunks,
+        trimmed_links: Some(links(1)),
+        at_end: true,
+    };
     let trimmed = ReadAnswer::Trimmed(summary().into());
     let answers = [ReadAnswer::Page(page.into()), trimmed, ReadAnswer::Elsewhere, ReadAnswer::Forbidden];
     samples.frames("read", answers.map(|answer| Response::Read { id: READ, answer }));

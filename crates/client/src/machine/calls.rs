@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
 use std::time::Duration;
 
-use sennit_wire::{Lane, Layout, NodeId, Read, ReadAnswer, ReadId, Refusal, Request, Response, Stamp, Time};
+use sennit_wire::{Lane, Layout, NodeId, ReadAnswer, ReadId, Refusal, Request, Response, Stamp, Time};
 
+use super::flow::{Flow, Heard};
 use super::view::{Reach, SHORT_WAIT, View};
 
 /// A replica answers a waiting read within about two seconds, with nothing if need be.
@@ -41,14 +42,12 @@ struct Call {
     /// Absent once it is answered.
     request: Option<Request>,
     answer: Option<Response>,
-    /// Once a read is answered, this is the node that answered it.
     sent_to: Option<NodeId>,
     sends: u32,
     due: Time,
     /// For a read: which replica to try, counted from the gateway.
     turn: usize,
-    /// For a read: every serial from this one on has the same seek, so any of their pages will do.
-    first_serial: u64,
+    flow: Flow,
 }
 
 pub struct Calls {
@@ -62,7 +61,12 @@ pub struct Calls {
 
 impl Call {
     fn send(&mut self, now: Time, view: &mut View) {
-        let Some(request) = &mut self.request else { return };
+        self.send_renewing(now, view, None);
+    }
+
+    /// A read that goes to `holder` renews the one that is there. Otherwise it is a new one.
+    fn send_renewing(&mut self, now: Time, view: &mut View, holder: Option<NodeId>) {
+        let Some(request) = &mut self.request else { return self.flow.is_open = false };
         let connected = |node: &NodeId| view.reach(*node) == Reach::Connected;
         self.sent_to = match self.target {
             Target::Head(lane) => view.head(lane),
@@ -82,19 +86,13 @@ impl Call {
         self.due = now + view.backoff(view.tuning.resend_after, self.sends.min(3));
         self.sends += 1;
         if let Request::Read(read) = request {
-            read.id.serial += 1;
+            self.flow.serial += u64::from(holder != Some(node));
+            read.id.serial = self.flow.serial;
             if read.need == Stamp::MAX {
                 self.due = now + WAITING_READ_TIMEOUT;
             }
         }
         view.outbox.push_back((node, request.clone()));
-    }
-
-    fn read(&mut self) -> Option<&mut Read> {
-        match &mut self.request {
-            Some(Request::Read(read)) => Some(read),
-            _ => None,
-        }
     }
 }
 
@@ -130,9 +128,9 @@ impl Calls {
     pub fn cancel_all(&mut self, mailbox: Mailbox, view: &mut View) {
         let Some(owner) = self.owners.get_mut(&mailbox) else { return };
         for id in std::mem::take(&mut owner.calls) {
-            if let Some(Call {
-                target: Target::Replica(lane), request: Some(_), sent_to: Some(node), ..
-            }) = self.calls.remove(&id)
+            if let Some(call) = self.calls.remove(&id)
+                && let (Target::Replica(lane), Some(node)) = (call.target, call.sent_to)
+                && (call.request.is_some() || call.flow.is_open)
             {
                 view.outbox.push_back((node, Request::Cancel { cursor: id.0, lane }));
             }
@@ -145,43 +143,38 @@ impl Calls {
         self.owners.get_mut(&mailbox).expect("the mailbox is open").calls.insert(id);
         let (request, answer, sent_to, due) = (None, None, None, Time::NEVER);
         let call =
-            Call { mailbox, target, request, answer, sent_to, sends: 0, due, turn: 0, first_serial: 1 };
+            Call { mailbox, target, request, answer, sent_to, sends: 0, due, turn: 0, flow: Flow::default() };
         self.calls.insert(id, call);
         id
     }
 
-    /// Sends the request that `build` makes from the call's id and its last serial.
+    /// Sends the request that `build` makes from the call's id.
     pub fn ask(&mut self, now: Time, id: CallId, view: &mut View, build: impl FnOnce(ReadId) -> Request) {
         let call = self.calls.get_mut(&id).expect("the call has not been cancelled");
-        call.request = Some(build(ReadId { cursor: id.0, serial: call.first_serial - 1 }));
-        call.sends = 0;
-        call.send(now, view);
+        let request = build(ReadId { cursor: id.0, serial: 0 });
+        let renews = matches!(&request, Request::Read(read) if call.flow.ask(read, call.request.is_some()));
+        (call.request, call.sends) = (Some(request), 0);
+        call.send_renewing(now, view, call.sent_to.filter(|_| renews));
         self.next_due = self.next_due.min(call.due);
     }
 
-    /// Replaces a waiting read with one that is answered as soon as `need` is reached.
-    pub fn hurry(&mut self, now: Time, id: CallId, need: Stamp, view: &mut View) {
-        let Some(call) = self.calls.get_mut(&id) else { return };
-        let Some(read) = call.read() else { return };
-        read.need = need;
-        call.sends = 0;
-        call.send(now, view);
-        self.next_due = self.next_due.min(call.due);
-    }
-
-    /// The call's answer, if it has come. A read's call stays, for the next page.
+    /// The call's answer, if it has come. That ends the call.
     pub fn take(&mut self, id: CallId) -> Option<Response> {
         let call = self.calls.get_mut(&id)?;
         let answer = call.answer.take()?;
-        if !matches!(call.target, Target::Replica(_)) {
-            self.owners.get_mut(&call.mailbox)?.calls.remove(&id);
-            self.calls.remove(&id);
-        }
+        self.owners.get_mut(&call.mailbox)?.calls.remove(&id);
+        self.calls.remove(&id);
         Some(answer)
     }
 
-    pub fn answered_by(&self, id: CallId) -> NodeId {
-        self.calls[&id].sent_to.expect("the read was answered")
+    /// A read's next answer, and who gave it.
+    pub fn take_read(&mut self, id: CallId) -> Option<(NodeId, ReadAnswer)> {
+        self.calls.get_mut(&id)?.flow.answers.pop_front()
+    }
+
+    /// Whether more pages may come without being asked for.
+    pub fn is_flowing(&self, id: CallId) -> bool {
+        self.calls.get(&id).is_some_and(|call| call.flow.is_open)
     }
 
     pub fn was_repeated(&self, id: CallId) -> bool {
@@ -203,31 +196,38 @@ impl Calls {
         self.wake(mailbox, view);
     }
 
-    pub fn answer_read(&mut self, from: NodeId, id: ReadId, answer: ReadAnswer, view: &mut View) {
+    pub fn answer_read(&mut self, now: Time, from: NodeId, id: ReadId, answer: ReadAnswer, view: &mut View) {
         let Some(call) = self.calls.get_mut(&CallId(id.cursor)) else { return };
-        let first_serial = call.first_serial;
-        let Some(read) = call.read().filter(|_| id.serial >= first_serial) else { return };
-        let (origin, last_serial) = (read.stream.origin, read.id.serial);
-        if let ReadAnswer::Page(page) = &answer {
-            if origin == view.origin {
+        match call.flow.hear(from, id.serial, answer, call.request.is_some()) {
+            Heard::Stale => return,
+            Heard::Broken => {
+                call.send(now, view);
+                self.next_due = self.next_due.min(call.due);
+            }
+            Heard::Taken => (call.request, call.due) = (None, Time::NEVER),
+        }
+        if let Some((_, ReadAnswer::Page(page))) = call.flow.answers.back() {
+            if call.flow.origin == view.origin {
                 view.see_summary(&page.through);
             }
             // Any replica is good for history, but the gateway is the first to have what is new.
-            if page.at_end {
-                call.turn = 0;
+            if page.at_end && std::mem::take(&mut call.turn) > 0 {
+                call.flow.is_open = false;
             }
         }
-        (call.first_serial, call.sent_to) = (last_serial + 1, Some(from));
-        (call.request, call.answer, call.due) = (None, Some(Response::Read { id, answer }), Time::NEVER);
         let mailbox = call.mailbox;
         self.wake(mailbox, view);
     }
 
     pub fn look_elsewhere(&mut self, now: Time, id: ReadId, view: &mut View) {
-        let Some(call) = self.calls.get_mut(&CallId(id.cursor)) else { return };
-        let Some(lane) = call.read().filter(|read| read.id == id).map(|read| read.stream.lane) else {
-            return;
-        };
+        let call = self.calls.get_mut(&CallId(id.cursor)).filter(|call| call.flow.serial == id.serial);
+        let Some(call) = call else { return };
+        let Target::Replica(lane) = call.target else { return };
+        if call.request.is_none() {
+            call.turn += usize::from(std::mem::take(&mut call.flow.is_open));
+            let mailbox = call.mailbox;
+            return self.wake(mailbox, view);
+        }
         let rounds = call.sends / view.replicas(lane).len().max(1) as u32;
         call.due = if rounds == 0 { now } else { now + view.backoff(SHORT_WAIT, rounds.min(5)) };
         self.next_due = self.next_due.min(call.due);
@@ -282,13 +282,11 @@ impl Calls {
     fn forbid_all(&mut self, view: &mut View) {
         for (CallId(id), call) in &mut self.calls {
             call.due = Time::NEVER;
-            call.answer = match call.request.take() {
-                Some(Request::Read(read)) => {
-                    Some(Response::Read { id: read.id, answer: ReadAnswer::Forbidden })
-                }
-                Some(_) => Some(Response::Refused { id: *id, refusal: Refusal::Forbidden }),
-                None => continue,
-            };
+            match call.request.take() {
+                Some(Request::Read(_)) => call.flow.answers.push_back((NodeId(0), ReadAnswer::Forbidden)),
+                Some(_) => call.answer = Some(Response::Refused { id: *id, refusal: Refusal::Forbidden }),
+                None => {}
+            }
         }
         self.wake_all(view);
     }

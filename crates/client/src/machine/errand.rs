@@ -6,9 +6,7 @@
 use std::task::Waker;
 use std::time::Duration;
 
-use sennit_wire::{
-    Lane, Read, ReadAnswer, ReadId, Refusal, Request, Response, Selection, Stamp, Summary, Time,
-};
+use sennit_wire::{Lane, Read, ReadAnswer, ReadId, Refusal, Request, Response, Selection, Summary, Time};
 
 use super::calls::{CallId, Calls, Mailbox, Target};
 use super::{Client, view::View};
@@ -132,15 +130,8 @@ impl Desk<'_> {
         self.calls.ask(self.now, cursor, self.view, |id| Request::Read(Box::new(build(id))));
     }
 
-    pub(super) fn hurry(&mut self, cursor: CallId, need: Stamp) {
-        self.calls.hurry(self.now, cursor, need, self.view);
-    }
-
     /// Never [`ReadAnswer::Elsewhere`], which the client deals with.
     pub(super) fn take_read(&mut self, cursor: CallId) -> Option<ReadAnswer> {
-        match self.calls.take(cursor)? {
-            Response::Read { answer, .. } => Some(answer),
-            _ => unreachable!("a call takes only answers that fit it"),
-        }
+        self.calls.take_read(cursor).map(|(_, answer)| answer)
     }
 }

@@ -14,6 +14,7 @@ mod admin;
 mod append;
 mod calls;
 mod errand;
+mod flow;
 mod follow;
 mod read;
 mod session;
@@ -92,7 +93,7 @@ impl Client {
             Response::Retry { .. } => {}
             Response::Crowded { lane, id } => self.appends.hear_crowded(lane, id),
             Response::Read { id, answer: ReadAnswer::Elsewhere } => self.calls.look_elsewhere(now, id, view),
-            Response::Read { id, answer } => self.calls.answer_read(from, id, answer, view),
+            Response::Read { id, answer } => self.calls.answer_read(now, from, id, answer, view),
             Response::Fenced { id, .. }
             | Response::End { id, .. }
             | Response::Report { id, .. }

@@ -21,7 +21,7 @@ pub struct Tuning {
     pub client_bytes: usize,
     /// About how much one reader fetches ahead, over all of its cursors.
     pub reader_bytes: usize,
-    /// The most that a reader asks for at a time.
+    /// The size of a page. A replica sends several without waiting for the reader.
     pub page_bytes: usize,
     /// How long a reader lets a lane that is in its way catch up unasked, as a busy one will.
     pub patience: Duration,
@@ -38,7 +38,7 @@ impl Default for Tuning {
             lane_bytes: 8 << 20,
             client_bytes: 32 << 20,
             reader_bytes: 64 << 20,
-            page_bytes: 2 << 20,
+            page_bytes: 512 << 10,
             patience: Duration::from_millis(1),
         }
     }

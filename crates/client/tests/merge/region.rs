@@ -18,6 +18,15 @@ enum Message {
     Response(NodeId, Response),
 }
 
+/// A read at a replica. Its seek moves on with each page.
+struct Held {
+    read: Read,
+    until: Time,
+    is_answered: bool,
+    /// The index after each page that is unconfirmed, and its size.
+    sent: Vec<(Index, usize)>,
+}
+
 pub struct Region {
     pub client: Client,
     pub origin: Origin,
@@ -30,7 +39,7 @@ pub struct Region {
     pub rewinds: usize,
     furthest: BTreeMap<u64, Index>,
     in_flight: Vec<Message>,
-    reads: BTreeMap<(NodeId, u64), (Read, Time)>,
+    reads: BTreeMap<(NodeId, u64), Held>,
     /// Each with the clock that it arrived at.
     ends: Vec<(u64, Stream, Selection, Stamp)>,
 }
@@ -116,8 +125,19 @@ impl Region {
         match request {
             Request::Read(read) => {
                 let key = (node, read.id.cursor);
-                if self.reads.get(&key).is_none_or(|(old, _)| old.id.serial < read.id.serial) {
-                    self.reads.insert(key, (*read, self.now + Duration::from_secs(2)));
+                let until = self.now + Duration::from_secs(2);
+                match self.reads.get_mut(&key) {
+                    Some(held) if held.read.id.serial > read.id.serial => {}
+                    Some(held) if held.read.id == read.id && read.seek.from <= held.read.seek.from => {
+                        held.sent.retain(|(next, _)| *next > read.seek.from);
+                        held.read = Read { seek: held.read.seek, ..*read };
+                        (held.until, held.is_answered) = (until, false);
+                    }
+                    _ => {
+                        _ = self
+                            .reads
+                            .insert(key, Held { read: *read, until, is_answered: false, sent: vec![] })
+                    }
                 }
             }
             Request::Cancel { cursor, .. } => drop(self.reads.remove(&(node, cursor))),
@@ -149,17 +169,31 @@ impl Region {
                 self.post(world, || Message::Response(NODES[0], response.clone()));
             }
         }
-        for ((node, cursor), (read, deadline)) in std::mem::take(&mut self.reads) {
+        for ((node, cursor), mut held) in std::mem::take(&mut self.reads) {
+            let is_over = self.now >= held.until;
+            let has_room = held.sent.len() < Read::WINDOW_PAGES
+                && held.sent.iter().map(|(_, bytes)| bytes).sum::<usize>() < held.read.window_bytes as usize;
             let answer = match world.random.u8(..100) < self.loss {
+                _ if !held.sent.is_empty() && !has_room => None,
                 true => Some(ReadAnswer::Elsewhere),
-                false => self.find(world, node, &read, self.now >= deadline),
+                false => self.find(world, node, &held.read, is_over && !held.is_answered),
             };
+            let Read { id, seek, need, window_bytes, .. } = &mut held.read;
+            let mut goes_on = answer.is_none();
             if let Some(ReadAnswer::Page(page)) = &answer {
-                self.served_bytes += page.chunks.iter().map(Bytes::len).sum::<usize>();
+                self.served_bytes += page.bytes();
+                (seek.from, seek.after) = (page.next_after(seek.from), seek.after.max(page.watermark()));
+                *need = if page.watermark() >= *need { Stamp::MAX } else { *need };
+                held.sent.push((seek.from, page.bytes()));
+                (held.is_answered, goes_on) = (true, *window_bytes > 0);
             }
-            match answer.map(|answer| Response::Read { id: read.id, answer }) {
-                Some(response) => self.post(world, || Message::Response(node, response.clone())),
-                None => drop(self.reads.insert((node, cursor), (read, deadline))),
+            if let Some(answer) = answer {
+                self.post(world, || {
+                    Message::Response(node, Response::Read { id: *id, answer: answer.clone() })
+                });
+            }
+            if goes_on && !is_over {
+                self.reads.insert((node, cursor), held);
             }
         }
     }
@@ -170,7 +204,7 @@ impl Region {
         let trimmed = world.site(self.origin).trimmed.get(&read.stream).copied().unwrap_or_default();
         let records = &records[..records.len().saturating_sub(behind).max(trimmed)];
         let first = records.partition_point(|record| !read.seek.is_reached_by(record.summary()));
-        let (mut page, mut next) = (Page::default(), first.max(trimmed));
+        let (mut page, mut next) = (Page { from: read.seek.from, ..Page::default() }, first.max(trimmed));
         if first < trimmed {
             let is_lost = |run: Run| {
                 run.shard != Shard::ADMISSIONS
@@ -200,7 +234,7 @@ impl Region {
                 through.holds.iter().copied().filter(|hold| read.selection.contains(hold.shard)).collect();
         }
         page.at_end = next == records.len();
-        let is_enough = watermark(page.through.clock, page.holds.iter().copied()) >= read.need;
+        let is_enough = page.watermark() >= read.need;
         (bytes > 0 || is_enough || must_answer).then(|| ReadAnswer::Page(Box::new(page)))
     }
 }

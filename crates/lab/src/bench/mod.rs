@@ -31,7 +31,7 @@ use faults::Saboteur;
 use futures::future::{join, join_all, join3, try_join_all};
 use monitor::Monitor;
 use results::Count;
-pub use results::{Figures, Percentiles, Replay, Results, Wait};
+pub use results::{Figures, Percentiles, Replay, ReplayCost, Results, Wait};
 use run::{Gate, Run, Worker};
 use sennit::Client;
 use sennit_history::Event;

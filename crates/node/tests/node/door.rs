@@ -99,6 +99,7 @@ async fn a_client_that_asks_for_much_and_takes_nothing_is_closed() {
             seek: Seek::default(),
             need: Stamp::ZERO,
             max_bytes: 1 << 20,
+            window_bytes: 0,
         })));
     }
     stuck.write(&requests.drain().collect::<Vec<_>>().concat()).await;

@@ -41,6 +41,7 @@ fn read(selection: Selection) -> Request {
         seek: Seek::default(),
         need: Stamp::ZERO,
         max_bytes: 100,
+        window_bytes: 0,
     }))
 }
 

@@ -54,5 +54,6 @@ pub fn read(lane: u16, selection: Selection) -> Request {
         seek: Seek::default(),
         need: Stamp::ZERO,
         max_bytes: 1 << 20,
+        window_bytes: 0,
     }))
 }

@@ -124,7 +124,7 @@ impl Admissions {
         let fruitful = std::mem::take(&mut self.fruitful);
         let max_bytes = fruitful.saturating_add(1).saturating_mul(4 * ADMISSION_BYTES).min(MAX_PAGE_BYTES);
         let (stream, selection) = (self.stream, Selection::Only(vec![Shard::ADMISSIONS]));
-        desk.read(self.call, |id| Read { id, stream, selection, seek, need, max_bytes });
+        desk.read(self.call, |id| Read { id, stream, selection, seek, need, max_bytes, window_bytes: 0 });
         self.is_asking = true;
     }
 }

@@ -1,4 +1,4 @@
-//! A cursor: a reader's place in one stream, and the one read that it has outstanding.
+//! A cursor: a reader's place in one stream, and the read that keeps its buffer filled.
 //!
 //! A hold keeps the watermark back while entries pile up behind it. If the buffer fills, the cursor
 //! looks ahead for just the entries that end holds, and then goes back:
@@ -15,6 +15,7 @@
 
 use sennit_wire::{Epoch, Index, NodeId, Page, Read, Seek, Selection, Stamp, Stream, Time, watermark};
 
+use super::asking::Asking;
 use super::buffer::{Buffer, Provenance, Sieve};
 use crate::machine::Desk;
 use crate::machine::calls::CallId;
@@ -22,6 +23,8 @@ use crate::machine::view::FLOOR_EVERY;
 
 /// A search may fill the buffer to this many times its limit before it narrows.
 const SEARCH_ROOM: usize = 4;
+/// How many ordinary pages go into each of a search's.
+const SEARCH_PAGES: usize = 4;
 /// With room for only one ending, it would cross the stream again for each hold.
 const MIN_SEARCH_BYTES: usize = 2 << 10;
 
@@ -32,12 +35,6 @@ struct Search {
     index: Index,
     /// It keeps what ends the holds at or below this, which is all of them until room runs out.
     through: Stamp,
-}
-
-/// A read that has not been answered.
-struct Asking {
-    need: Stamp,
-    since: Time,
 }
 
 pub struct Cursor {
@@ -107,8 +104,9 @@ impl Cursor {
         self.search.map_or(self.index, |search| search.index)
     }
 
-    pub fn accept(&mut self, node: NodeId, page: Page) {
-        (self.asking, self.has_answered) = (None, true);
+    pub fn accept(&mut self, now: Time, node: NodeId, page: Page) {
+        self.has_answered = true;
+        self.asking.iter_mut().for_each(|asking| asking.hear(now, &page));
         let (index, clock) = (page.through.position.index, page.through.clock);
         if index < self.last_index() {
             return;
@@ -150,9 +148,10 @@ impl Cursor {
         through
     }
 
-    /// Asks for the next page if there is room for it, or presses for the one already asked for.
+    /// Asks for more if there is room for it, and presses for it if the merge is waiting.
     /// `newest` is the highest local clock that the reader has seen.
     pub fn ask(&mut self, desk: &mut Desk, newest: Stamp) {
+        self.asking.take_if(|asking| asking.wants_renewing(desk, self.call));
         if self.asking.is_none() {
             self.fetch(desk);
         }
@@ -179,22 +178,31 @@ impl Cursor {
             true if self.is_in_the_way() => self.need,
             true => Stamp::MAX,
         };
+        self.read(desk, need);
+    }
+
+    fn read(&mut self, desk: &mut Desk, need: Stamp) {
         let from = self.last_index().saturating_add(1);
         let seek = Seek { from, after: self.watermark, ..Seek::default() };
-        let max_bytes =
-            (self.limit_bytes / 2).min(desk.view.tuning.page_bytes).clamp(1, u32::MAX as usize) as u32;
+        let (limit_bytes, page_bytes) = (self.limit_bytes, desk.view.tuning.page_bytes);
+        let (max_bytes, window_bytes) = match self.search {
+            // A search may end with any page, so it asks for one at a time.
+            Some(_) => ((limit_bytes / 2).min(SEARCH_PAGES * page_bytes), 0),
+            None => ((limit_bytes / 4).min(page_bytes), limit_bytes.saturating_sub(self.buffer.bytes())),
+        };
+        let narrow = |bytes| u32::try_from(bytes).unwrap_or(u32::MAX);
+        let (max_bytes, window_bytes) = (narrow(max_bytes).max(1), narrow(window_bytes.min(limit_bytes / 2)));
         let (stream, selection) = (self.stream, self.selection.clone());
-        desk.read(self.call, |id| Read { id, stream, selection, seek, need, max_bytes });
-        self.asking = Some(Asking { need, since: desk.now });
+        desk.read(self.call, |id| Read { id, stream, selection, seek, need, max_bytes, window_bytes });
+        self.asking = Some(Asking::new(desk.now, need, window_bytes));
     }
 
     /// A busy stream soon answers by itself, so each step here is taken only after a pause.
     fn press(&mut self, desk: &mut Desk, newest: Stamp) {
-        let Some(asking) = &mut self.asking else { return };
+        let Some(asking) = &self.asking else { return };
         let patience = desk.view.tuning.patience;
-        if asking.need > self.need && desk.has_come(asking.since + patience) {
-            *asking = Asking { need: self.need, since: desk.now };
-            desk.hurry(self.call, self.need);
+        if asking.need > self.need && desk.has_come(asking.quiet_since + patience) {
+            self.read(desk, self.need);
         }
         let since = *self.in_the_way_since.get_or_insert(desk.now);
         if self.stream.origin == desk.view.origin && self.clock < self.need && desk.has_come(since + patience)

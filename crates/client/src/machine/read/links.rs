@@ -26,7 +26,7 @@ impl FindLinks {
         let stream = Stream { lane: self.stamp.lane(), origin: self.stamp.origin() };
         let seek = Seek { after: self.stamp.just_before(), ..Seek::default() };
         let (selection, need) = (Selection::Only(vec![Shard::ADMISSIONS]), self.stamp);
-        desk.read(cursor, |id| Read { id, stream, selection, seek, need, max_bytes: 0 });
+        desk.read(cursor, |id| Read { id, stream, selection, seek, need, max_bytes: 0, window_bytes: 0 });
     }
 }
 

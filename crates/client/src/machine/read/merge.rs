@@ -25,7 +25,7 @@ use crate::machine::Desk;
 const BATCH_ENTRIES: usize = 4096;
 
 /// How many pages a cursor may hold. A hot shard fills several while one hold is open.
-const PAGES_AHEAD: usize = 8;
+const PAGES_AHEAD: usize = 32;
 
 /// Why a merge will give no more.
 pub enum Stop {

@@ -5,6 +5,7 @@
 //! driver can do it outside the client's lock while the next pages are on their way.
 
 mod admissions;
+mod asking;
 mod buffer;
 mod cursor;
 mod entry;
@@ -164,30 +165,31 @@ impl Reader {
         let Merge { local, remote, admissions, newest, .. } = &mut self.merge;
         let (here, mut has_news) = (desk.view.origin, false);
         for cursor in local.iter_mut().chain(remote) {
-            let Some(answer) = desk.take_read(cursor.call) else { continue };
             let origin = cursor.stream.origin;
-            has_news = true;
-            match answer {
-                ReadAnswer::Page(page) => {
-                    if origin == here {
-                        keep_newer(newest, &page.through);
+            while let Some((node, answer)) = desk.calls.take_read(cursor.call) {
+                has_news = true;
+                match answer {
+                    ReadAnswer::Page(page) => {
+                        if origin == here {
+                            keep_newer(newest, &page.through);
+                        }
+                        let (before, was_in_the_way) = (cursor.watermark, cursor.is_in_the_way());
+                        // The way to the end of a hold can be long, and is not the lane's silence.
+                        let has_more = !page.at_end;
+                        cursor.accept(desk.now, node, *page);
+                        if was_in_the_way && (cursor.watermark > before || has_more) {
+                            self.stalled_since = None;
+                        }
                     }
-                    let (before, was_in_the_way) = (cursor.watermark, cursor.is_in_the_way());
-                    // The way to the end of a hold can be long, and is not the lane's silence.
-                    let has_more = !page.at_end;
-                    cursor.accept(desk.calls.answered_by(cursor.call), *page);
-                    if was_in_the_way && (cursor.watermark > before || has_more) {
-                        self.stalled_since = None;
+                    ReadAnswer::Trimmed(last) if self.is_seeking && last.clock > cursor.watermark => {
+                        start[origin] = start[origin].max(last.clock);
+                        if origin == here {
+                            skip_admitted(start, &last.links);
+                        }
                     }
+                    ReadAnswer::Trimmed(_) => return Err(trimmed(desk, origin)),
+                    ReadAnswer::Forbidden | ReadAnswer::Elsewhere => return Err(forbidden(desk)),
                 }
-                ReadAnswer::Trimmed(last) if self.is_seeking && last.clock > cursor.watermark => {
-                    start[origin] = start[origin].max(last.clock);
-                    if origin == here {
-                        skip_admitted(start, &last.links);
-                    }
-                }
-                ReadAnswer::Trimmed(_) => return Err(trimmed(desk, origin)),
-                ReadAnswer::Forbidden | ReadAnswer::Elsewhere => return Err(forbidden(desk)),
             }
         }
         match desk.take_read(admissions.call) {

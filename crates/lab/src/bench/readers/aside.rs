@@ -48,6 +48,7 @@ pub fn start_final_reads(run: &Arc<Run>, settled: bool) -> Vec<Worker> {
 /// Returns the speed of a replay that reached its end.
 async fn read_aside(run: &Run, seen: Seen, manner: Manner, rate: Option<f64>) -> Option<Replay> {
     let (reader, shards, began) = (seen.reader.clone(), seen.shards.len(), Instant::now());
+    let began_ms = run.now_ms();
     let replays = manner == Manner::Replay;
     let (from, until) =
         if replays { (Departure::OLDEST, Until::End) } else { (Departure::END, Until::Forever) };
@@ -84,7 +85,8 @@ async fn read_aside(run: &Run, seen: Seen, manner: Manner, rate: Option<f64>) ->
         reached_end = read_all => reached_end,
         () = run.sleep_until(run.workload.end_us()), if !replays => false,
     };
-    let seconds = began.elapsed().as_secs_f64();
+    let (seconds, during_ms) = (began.elapsed().as_secs_f64(), began_ms..run.now_ms());
     run.results().seen.push(inspector.finish());
-    reached_end.then(|| Replay { reader, shards, entries, seconds, entries_per_s: entries as f64 / seconds })
+    let entries_per_s = entries as f64 / seconds;
+    reached_end.then_some(Replay { reader, shards, entries, seconds, entries_per_s, during_ms })
 }

@@ -1,6 +1,7 @@
 //! The figures of a run. The warm-up is in none of them but the peaks, and in all of the checks.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::Serialize;
 
@@ -39,6 +40,7 @@ pub struct Figures {
     pub catch_up_s: Option<f64>,
     pub backlog_entries: Option<u64>,
     pub replays: Vec<Replay>,
+    pub replay_cost: BTreeMap<Wait, ReplayCost>,
     pub server_cpu_s_per_million: Option<f64>,
     pub acked_per_s_per_server_core: Option<f64>,
     pub server_cores: Option<f64>,
@@ -63,6 +65,13 @@ pub struct Percentiles {
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub max_ms: f64,
+}
+
+/// One kind of wait's p99 in the seconds that replays mostly filled, and in those that none touched.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct ReplayCost {
+    pub beside_p99_ms: f64,
+    pub alone_p99_ms: f64,
 }
 
 /// How readers recovered from one split.
@@ -119,6 +128,7 @@ impl Results {
             catch_up_s: largest(healings.iter().filter_map(|healing| healing.catch_up_s)),
             backlog_entries: healings.iter().map(|healing| healing.backlog).max(),
             replays: self.replays.clone(),
+            replay_cost: self.replay_cost(),
             server_cpu_s_per_million: ratio(server_cores, acked_per_s / 1e6),
             acked_per_s_per_server_core: ratio(acked_per_s, server_cores),
             server_cores: ratio(server_cores, 1.0),
@@ -163,6 +173,25 @@ impl Results {
                 .warnings
                 .push(format!("overload: {} appends fell due and were never sent", figures.unsent));
         }
+    }
+
+    fn replay_cost(&self) -> BTreeMap<Wait, ReplayCost> {
+        let replayed_ms = |second: u32| {
+            let spans = self.replays.iter().map(|replay| &replay.during_ms);
+            let overlap =
+                |span: &Range<u32>| span.start.max(second * 1_000)..span.end.min((second + 1) * 1_000);
+            spans.map(|span| overlap(span).len()).max().unwrap_or(0)
+        };
+        let counted = (0..).zip(&self.series.0).skip(self.heading.warm_up_s).take(self.heading.duration_s);
+        let [beside, alone] = [500..=1_000, 0..=0].map(|wanted| {
+            Second::sum(counted.clone().filter(|(at, _)| wanted.contains(&replayed_ms(*at))).map(|it| it.1))
+        });
+        let cost = |wait| {
+            let [beside_p99_ms, alone_p99_ms] =
+                [&beside, &alone].map(|sum| sum.waits(wait).quantile_ms(0.99));
+            Some((wait, ReplayCost { beside_p99_ms: beside_p99_ms?, alone_p99_ms: alone_p99_ms? }))
+        };
+        [Wait::Append, Wait::LocalDelivery, Wait::RemoteDelivery].into_iter().filter_map(cost).collect()
     }
 
     fn healing(&self, split: &Incident) -> Healing {

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 
-pub use figures::{Figures, Percentiles};
+pub use figures::{Figures, Percentiles, ReplayCost};
 use sennit_wire::Origin;
 use serde::{Deserialize, Serialize};
 pub use series::{Count, Meter, Second, Series, Wait};
@@ -73,6 +73,7 @@ pub struct Replay {
     pub entries: u64,
     pub seconds: f64,
     pub entries_per_s: f64,
+    pub during_ms: Range<u32>,
 }
 
 impl Results {

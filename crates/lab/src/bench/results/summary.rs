@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Figures, Percentiles, Wait};
+use super::{Figures, Percentiles, ReplayCost, Wait};
 
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -49,6 +49,9 @@ impl fmt::Display for Figures {
             let [entries, seconds, rate] =
                 [replay.entries as f64, replay.seconds, replay.entries_per_s].map(brief);
             writeln!(f, "{}: {entries} entries in {seconds} s, {rate} a second", replay.reader)?;
+        }
+        for (wait, ReplayCost { beside_p99_ms: beside, alone_p99_ms: alone }) in &self.replay_cost {
+            writeln!(f, "{} p99: {beside:.1} ms beside a replay, {alone:.1} ms otherwise", wait.name())?;
         }
         self.warnings.iter().try_for_each(|warning| writeln!(f, "warning: {warning}"))?;
         self.violation_examples.iter().try_for_each(|example| writeln!(f, "VIOLATION: {example}"))?;

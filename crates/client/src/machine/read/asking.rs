@@ -1,0 +1,49 @@
+//! A cursor's last read, and when to renew it.
+//!
+//! A renewal confirms pages and so makes room for more. It also restarts the wait for an answer,
+//! which is how a replica that has fallen silent is noticed.
+
+use std::time::Duration;
+
+use sennit_wire::{Page, Read, Stamp, Time};
+
+use crate::machine::Desk;
+use crate::machine::calls::CallId;
+
+/// A read that has had a page is renewed once it is this old, or once a quarter of its window is used.
+const RENEW_AFTER: Duration = Duration::from_millis(50);
+
+pub struct Asking {
+    /// The watermark for which the replica will send even an empty page.
+    pub need: Stamp,
+    /// When it was sent, or last brought entries.
+    pub quiet_since: Time,
+    sent: Time,
+    window_bytes: usize,
+    pages: usize,
+    bytes: usize,
+}
+
+impl Asking {
+    pub fn new(now: Time, need: Stamp, window_bytes: u32) -> Self {
+        Self { need, quiet_since: now, sent: now, window_bytes: window_bytes as usize, pages: 0, bytes: 0 }
+    }
+
+    pub fn hear(&mut self, now: Time, page: &Page) {
+        (self.pages, self.bytes) = (self.pages + 1, self.bytes + page.bytes());
+        if page.watermark() >= self.need {
+            self.need = Stamp::MAX;
+        }
+        if !page.chunks.is_empty() {
+            self.quiet_since = now;
+        }
+    }
+
+    pub fn wants_renewing(&self, desk: &mut Desk, call: CallId) -> bool {
+        self.pages > 0
+            && (!desk.calls.is_flowing(call)
+                || 4 * self.pages >= Read::WINDOW_PAGES
+                || 4 * self.bytes >= self.window_bytes
+                || desk.has_come(self.sent + RENEW_AFTER))
+    }
+}
