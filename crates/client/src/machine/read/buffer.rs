@@ -1,17 +1,20 @@
 //! The buffer that turns one cursor's pages into entries in stamp order.
 //!
-//! It sorts small places that point into the pages, and makes an [`Entry`] only as one leaves.
+//! It sorts small places that point into the pages, and makes an [`Entry`] only as one leaves. Atomic
+//! entries wait apart, since without them each record's entries come after all of the last one's.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use sennit_wire::{Index, NodeId, RunEntry, Selection, Shard, Spread, Stamp, Stream, runs};
+use sennit_wire::{Index, NodeId, RunEntry, Selection, Shard, Stamp, Stream, runs};
 
 use super::Entry;
 use crate::ReadError;
 
 /// A chunk smaller than this is copied, so that its entries do not pin a whole receive buffer.
 const COPY_BYTES: usize = 2048;
+
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Which of a page's entries are wanted.
 #[derive(Clone, Copy, Debug)]
@@ -62,7 +65,7 @@ impl Provenance {
 
 /// Where an entry is.
 #[derive(Clone, Copy)]
-pub struct Place {
+struct Place {
     stamp: Stamp,
     /// The number of its source. It wraps.
     source: u32,
@@ -71,11 +74,17 @@ pub struct Place {
     shard: Shard,
 }
 
-/// Bytes that places point into: a chunk of a page, or a single atomic entry.
+/// A chunk of a page, and how many places point into it.
 struct Source {
     bytes: Bytes,
-    spread: Option<Box<Spread>>,
-    places: u32,
+    places: usize,
+}
+
+/// Room to sort one chunk in, which all of a reader's buffers share.
+#[derive(Default)]
+pub struct Scratch {
+    places: Vec<Place>,
+    keys: Vec<u64>,
 }
 
 #[derive(Default)]
@@ -83,16 +92,14 @@ pub struct Buffer {
     /// Pages are only queued while the client is locked, and decoded after.
     undecoded: Vec<(Vec<Bytes>, Sieve, Provenance)>,
     places: VecDeque<Place>,
+    atomics: VecDeque<Entry>,
     sources: VecDeque<Source>,
     first_source: u32,
     bytes: usize,
 }
 
-impl Place {
-    fn weight(&self) -> usize {
-        self.length as usize + size_of::<Self>()
-    }
-}
+/// What an entry counts for, beyond its data.
+const ENTRY_BYTES: usize = size_of::<Place>();
 
 impl Buffer {
     pub fn bytes(&self) -> usize {
@@ -105,27 +112,34 @@ impl Buffer {
 
     #[inline]
     pub fn front(&self) -> Option<Stamp> {
-        self.places.front().map(|place| place.stamp)
+        let plain = self.places.front().map(|place| place.stamp);
+        match (plain, self.atomics.front()) {
+            (Some(plain), Some(atomic)) => Some(plain.min(atomic.stamp)),
+            (plain, atomic) => plain.or(atomic.map(|atomic| atomic.stamp)),
+        }
     }
 
+    /// Takes the entry whose stamp [`Self::front`] has just given.
     #[inline]
-    pub fn pop(&mut self) -> Option<Entry> {
-        let place = self.places.pop_front()?;
-        self.bytes -= place.weight();
+    pub fn pop(&mut self, front: Stamp) -> Option<Entry> {
+        let Some(place) = self.places.pop_front_if(|place| place.stamp == front) else {
+            let entry = self.atomics.pop_front()?;
+            self.bytes -= entry.data.len() + ENTRY_BYTES;
+            return Some(entry);
+        };
+        self.bytes -= place.length as usize + ENTRY_BYTES;
         let source = &mut self.sources[place.source.wrapping_sub(self.first_source) as usize];
         let data = source.bytes.slice(place.start as usize..(place.start + place.length) as usize);
-        let entry = Entry::new(place.stamp, data, place.shard, source.spread.take());
         source.places -= 1;
         if source.places == 0 {
             source.bytes = Bytes::new();
             self.drop_spent_sources();
         }
-        Some(entry)
+        Some(Entry::new(place.stamp, data, place.shard, None))
     }
 
     fn drop_spent_sources(&mut self) {
-        while self.sources.front().is_some_and(|source| source.places == 0) {
-            self.sources.pop_front();
+        while self.sources.pop_front_if(|source| source.places == 0).is_some() {
             self.first_source = self.first_source.wrapping_add(1);
         }
     }
@@ -137,25 +151,16 @@ impl Buffer {
         }
     }
 
-    /// `fresh` is scratch space, and is left empty.
-    pub fn decode(&mut self, selection: &Selection, fresh: &mut Vec<Place>) -> Result<(), ReadError> {
-        let by_stamp = |place: &Place| place.stamp;
+    pub fn decode(&mut self, selection: &Selection, scratch: &mut Scratch) -> Result<(), ReadError> {
         for (chunks, sieve, provenance) in std::mem::take(&mut self.undecoded) {
+            let (places, atomics) = (self.places.len(), self.atomics.len());
             for chunk in chunks {
-                // A chunk is usually one record, so this small sort leaves the large one nothing to do.
-                let before = fresh.len();
-                self.decode_chunk(chunk, selection, &sieve, &provenance, fresh)?;
-                fresh[before..].sort_unstable_by_key(by_stamp);
+                self.decode_chunk(chunk, selection, &sieve, &provenance, &mut scratch.places)?;
+                scratch.move_into(&mut self.places);
             }
+            settle(&mut self.places, places, |place| place.stamp);
+            settle(&mut self.atomics, atomics, |entry| entry.stamp);
         }
-        let Some(lowest) = fresh.iter().map(by_stamp).min() else { return Ok(()) };
-        self.bytes += fresh.iter().map(Place::weight).sum::<usize>();
-        // An entry that ends a hold may belong among those that came before it.
-        let settled = self.places.partition_point(|place| by_stamp(place) <= lowest);
-        fresh.extend(self.places.drain(settled..));
-        fresh.sort_by_key(by_stamp);
-        self.places.extend(fresh.iter());
-        fresh.clear();
         Ok(())
     }
 
@@ -169,7 +174,9 @@ impl Buffer {
     ) -> Result<(), ReadError> {
         self.bytes -= chunk.len();
         let chunk = if chunk.len() < COPY_BYTES { Bytes::copy_from_slice(&chunk) } else { chunk };
-        let (mut shared, mut places) = (None, 0);
+        touch(&chunk);
+        let source = self.first_source.wrapping_add(self.sources.len() as u32);
+        out.clear();
         for run in runs(&chunk) {
             let run = run?;
             if !selection.contains(run.shard) {
@@ -183,26 +190,56 @@ impl Buffer {
                 if entry.stamp <= sieve.watermark {
                     return Err(provenance.blame(run.shard, &entry, sieve));
                 }
-                let (source, start) = if entry.atomic.is_some() {
+                let RunEntry { stamp, atomic, data } = entry;
+                self.bytes += data.len() + ENTRY_BYTES;
+                if atomic.is_some() {
                     // It may wait long after its neighbours have gone, and must not pin them.
-                    (self.add_source(Bytes::copy_from_slice(entry.data), entry.atomic), 0)
+                    let entry = Entry::new(stamp, Bytes::copy_from_slice(data), run.shard, atomic);
+                    self.atomics.push_back(entry);
                 } else {
-                    places += 1;
-                    let source = *shared.get_or_insert_with(|| self.add_source(chunk.clone(), None));
-                    (source, (entry.data.as_ptr().addr() - chunk.as_ptr().addr()) as u32)
-                };
-                let length = entry.data.len() as u32;
-                out.push(Place { stamp: entry.stamp, source, start, length, shard: run.shard });
+                    let start = (data.as_ptr().addr() - chunk.as_ptr().addr()) as u32;
+                    out.push(Place { stamp, source, start, length: data.len() as u32, shard: run.shard });
+                }
             }
         }
-        if let Some(source) = shared {
-            self.sources[source.wrapping_sub(self.first_source) as usize].places = places;
+        if !out.is_empty() {
+            self.sources.push_back(Source { bytes: chunk, places: out.len() });
         }
         Ok(())
     }
+}
 
-    fn add_source(&mut self, bytes: Bytes, spread: Option<Box<Spread>>) -> u32 {
-        self.sources.push_back(Source { bytes, spread, places: 1 });
-        self.first_source.wrapping_add(self.sources.len() as u32 - 1)
+/// Puts a queue in order, of which the first `sorted` already are.
+fn settle<T>(queue: &mut VecDeque<T>, sorted: usize, stamp: impl Fn(&T) -> Stamp) {
+    if queue.range(sorted.saturating_sub(1)..).is_sorted_by_key(&stamp) {
+        return;
+    }
+    let all = queue.make_contiguous();
+    let lowest = all[sorted..].iter().map(&stamp).min().unwrap_or(Stamp::MAX);
+    let settled = all[..sorted].partition_point(|item| stamp(item) <= lowest);
+    all[settled..].sort_by_key(stamp);
+}
+
+/// Brings bytes into the processor's cache with loads that can all be under way at once. Decoding
+/// would wait for each in turn, since one entry says where the next begins.
+fn touch(bytes: &[u8]) {
+    std::hint::black_box(bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |all, byte| all ^ byte));
+}
+
+impl Scratch {
+    /// Adds the places to `out` in stamp order.
+    fn move_into(&mut self, out: &mut VecDeque<Place>) {
+        let Self { places, keys } = self;
+        let is_one_epoch = places.windows(2).all(|pair| pair[0].stamp.epoch() == pair[1].stamp.epoch());
+        if is_one_epoch && places.len() <= 1 << 16 {
+            // So it is for a single record. A tick and a number fit one word, and words sort fastest.
+            keys.clear();
+            keys.extend(places.iter().zip(0..).map(|(place, number)| place.stamp.tick() << 16 | number));
+            keys.sort_unstable();
+            out.extend(keys.iter().map(|key| places[usize::from(*key as u16)]));
+        } else {
+            places.sort_by_key(|place| place.stamp);
+            out.extend(places.iter());
+        }
     }
 }

@@ -16,7 +16,7 @@ use sennit_wire::{Epoch, Lane, Links, Origin, PerOrigin, Selection, Stamp, Strea
 
 use super::Entry;
 use super::admissions::{Admission, Admissions, admitted};
-use super::buffer::Place;
+use super::buffer::Scratch;
 use super::cursor::Cursor;
 use crate::ReadError;
 use crate::machine::Desk;
@@ -47,7 +47,7 @@ pub struct Merge {
     pub newest: Summary,
     /// The last local stamp to deliver.
     pub end: Option<Stamp>,
-    scratch: Vec<Place>,
+    scratch: Scratch,
 }
 
 impl Merge {
@@ -63,7 +63,7 @@ impl Merge {
         let (local, remote) = cursors.partition(|cursor| cursor.stream.origin == here);
         let (lane, _) = lanes[desk.view.random.usize(..lanes.len())];
         let admissions = Admissions::new(desk, Stream { lane, origin: here });
-        let (newest, scratch) = (Summary::default(), Vec::new());
+        let (newest, scratch) = (Summary::default(), Scratch::default());
         Self { local, remote, admissions, origins, position: start, newest, end: None, scratch }
     }
 
@@ -192,10 +192,10 @@ fn drain(
         let last = &mut position[cursor.stream.origin];
         // An atomic entry comes once from each of its shards. The merge never pauses among them.
         if stamp == *last {
-            cursor.buffer.pop();
+            cursor.buffer.pop(stamp);
         } else if out.len() >= BATCH_ENTRIES {
             return false;
-        } else if let Some(entry) = cursor.buffer.pop() {
+        } else if let Some(entry) = cursor.buffer.pop(stamp) {
             *last = stamp;
             out.push_back(entry);
         }
