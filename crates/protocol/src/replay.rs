@@ -17,10 +17,6 @@ const MAX_PAGE_BYTES: u32 = 4 << 20;
 const MAX_WINDOW_BYTES: u32 = 8 << 20;
 const MAX_WAITING_PER_STREAM: usize = 1 << 14;
 
-/// How many pages ahead of a reader the disk is kept, and how many more it is asked for at a time.
-const WARM_PAGES: u64 = 16;
-const WARM_STEP_PAGES: u64 = 3;
-
 pub(crate) type ReadKey = (Stream, ConnectionId, u64);
 
 #[derive(Default)]
@@ -49,8 +45,6 @@ struct Waiting {
     /// It has been sent a page since then.
     is_answered: bool,
     reading: Option<Ticket>,
-    /// The disk has been told of the records before this one.
-    warmed: Index,
 }
 
 impl Replay {
@@ -101,9 +95,7 @@ impl Replay {
         if waiting.reading.take_if(|reading| *reading == ticket).is_none() {
             return;
         }
-        let before = waiting.read.seek.from;
         if waiting.consider(host, answer) {
-            waiting.warm(host, waiting.read.seek.from - before);
             queue.tried_at = None;
         } else {
             queue.reads.remove(&(from, cursor));
@@ -145,7 +137,7 @@ impl Replay {
 impl Waiting {
     fn new(now: Time, from: ConnectionId, read: Read) -> Self {
         let (next, unconfirmed) = (read.seek.from, VecDeque::new());
-        Self { from, read, next, unconfirmed, renewed: now, is_answered: false, reading: None, warmed: 0 }
+        Self { from, read, next, unconfirmed, renewed: now, is_answered: false, reading: None }
     }
 
     fn renew(mut self, now: Time, renewal: &Read) -> Self {
@@ -221,20 +213,6 @@ impl Waiting {
         self.is_answered = true;
         host.totals.read_bytes += page.bytes() as u64;
         answer(host, self.from, *id, ReadAnswer::Page(page));
-    }
-
-    /// Keeps the disk ahead of a reader that it has just given a page of so many records.
-    fn warm(&mut self, host: &mut Host, page_records: u64) {
-        let Read { stream, selection, seek, .. } = &self.read;
-        // A first page may have leapt over any number of records.
-        if self.warmed > 0 {
-            let first = self.warmed.max(seek.from);
-            let end = (first + WARM_STEP_PAGES * page_records).min(seek.from + WARM_PAGES * page_records);
-            host.store.warm(*stream, first..end, selection);
-            self.warmed = end.max(first);
-        } else {
-            self.warmed = seek.from;
-        }
     }
 }
 

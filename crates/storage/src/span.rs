@@ -18,6 +18,11 @@ use crate::history::ExtentId;
 const NEARBY_BYTES: u64 = 4096;
 const MAX_JOINED_BYTES: u64 = 1 << 20;
 
+/// How much one job asks of the disk at a time. A deeper queue reads little faster, and the log's
+/// writes wait behind it.
+const AHEAD_READS: usize = 8;
+const AHEAD_BYTES: u64 = 512 << 10;
+
 /// Nearly every record's header is shorter than this.
 const USUAL_HEADER_BYTES: usize = 512;
 
@@ -213,7 +218,7 @@ impl Span {
         })
     }
 
-    /// Reads ranges of the segment, joining those that are close, and asking for all at once so that
+    /// Reads ranges of the segment, joining those that are close, and asking for several at once so that
     /// the disk can work on them in parallel.
     fn read_ranges(
         &self,
@@ -235,8 +240,15 @@ impl Span {
             }
         }
         let name = self.segment.log_name();
-        reads.iter().skip(1).for_each(|(read, _)| disk.prefetch(&name, read.start, read.end - read.start));
-        for (read, slots) in reads {
+        let (mut asked, mut ahead_bytes) = (0, 0);
+        for (number, (read, slots)) in reads.iter().cloned().enumerate() {
+            while let Some((ahead, _)) = reads.get(asked)
+                && (asked == number || asked < number + AHEAD_READS && ahead_bytes < AHEAD_BYTES)
+            {
+                disk.prefetch(&name, ahead.start, ahead.end - ahead.start);
+                (asked, ahead_bytes) = (asked + 1, ahead_bytes + (ahead.end - ahead.start));
+            }
+            ahead_bytes -= read.end - read.start;
             let buffer = scratch.aligned((read.end - read.start) as usize);
             read_or_zero(disk, &name, read.start, buffer)?;
             for slot in slots {

@@ -2,14 +2,12 @@
 
 pub mod chore;
 pub mod read;
-pub mod warm;
 pub mod write;
 
 use std::fmt;
 
 use self::chore::{Chore, Finished};
 use self::read::{Basis, Read};
-use self::warm::Warm;
 use self::write::Written;
 use crate::format::BLOCK_BYTES;
 use crate::format::index::Extent;
@@ -37,7 +35,6 @@ pub(crate) enum Work {
     /// With drafts that have been filed, which are too many to free on the protocol's thread.
     Chore(Chore, Vec<Extent>),
     Read(Read),
-    Warm(Warm),
 }
 
 /// What came of a job, for [`Store::handle_done`](crate::Store::handle_done).
@@ -48,7 +45,6 @@ pub(crate) enum Outcome {
     Write(Batch, Result<Written, Failure>),
     Chore(Result<Finished, Failure>, Option<Capacity>),
     Read { ticket: Ticket, query: Query, basis: Basis, result: Result<Answer, Fault> },
-    Warmed,
 }
 
 impl Job {
@@ -56,7 +52,7 @@ impl Job {
         match *self.0 {
             Work::Write(_) => Queue::Log,
             Work::Chore(..) => Queue::Background,
-            Work::Read(_) | Work::Warm(_) => Queue::Read,
+            Work::Read(_) => Queue::Read,
         }
     }
 
@@ -72,10 +68,6 @@ impl Job {
                 let result = read.run(disk, scratch);
                 Outcome::Read { ticket: read.ticket, query: read.query, basis: read.basis, result }
             }
-            Work::Warm(warm) => {
-                warm.run(disk);
-                Outcome::Warmed
-            }
         };
         if scratch.0.len() > KEPT_SCRATCH_BYTES {
             *scratch = Scratch::default();
@@ -90,7 +82,7 @@ impl Done {
         match *self.0 {
             Outcome::Write(..) => Queue::Log,
             Outcome::Chore(..) => Queue::Background,
-            Outcome::Read { .. } | Outcome::Warmed => Queue::Read,
+            Outcome::Read { .. } => Queue::Read,
         }
     }
 }

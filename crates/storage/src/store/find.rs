@@ -1,21 +1,17 @@
 //! Answers a query from the cache, or plans a read of the disk.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
-use sennit_wire::{Index, LARGE_RECORD_BYTES, MAX_BUNDLED_RECORDS, Record, Seek, Selection, Stream};
+use sennit_wire::{Index, LARGE_RECORD_BYTES, MAX_BUNDLED_RECORDS, Record, Seek};
 
 use super::Store;
 use crate::catalog::StreamLog;
-use crate::job::Work;
 use crate::job::read::{Basis, Read};
-use crate::job::warm::Warm;
 use crate::query::page_through;
 use crate::span::{Fault, Span};
 use crate::{Answer, Found, Mark, Query, Ticket, Want};
 
 const MAX_READS: usize = 1024;
-const MAX_WARMS: usize = 16;
 
 /// Bounds the time that one query takes from the protocol's thread.
 const MAX_CACHED_RECORDS: usize = 512;
@@ -34,9 +30,6 @@ pub struct Reads {
     ready: VecDeque<Read>,
     /// Reads of records that are not on disk until this mark.
     early: VecDeque<(Mark, Read)>,
-    /// These go after any reads, and are counted apart.
-    warms: VecDeque<Warm>,
-    warm_count: usize,
     /// How many indexes have been rebuilt.
     pub rebuilds: u64,
 }
@@ -55,25 +48,6 @@ impl Store {
         }
         let ticket = Ticket(self.reads.tickets);
         self.begin(ticket, query).map_or(Found::Later(ticket), Found::Now)
-    }
-
-    /// A hint that these records are about to be asked for.
-    pub fn warm(&mut self, stream: Stream, records: Range<Index>, selection: &Selection) {
-        let log = self.log(stream);
-        let Err(uncached) = log.cache.seek(&Seek { from: records.start, ..Seek::default() }) else { return };
-        let last = records.end.saturating_sub(1).min(uncached).min(log.tip.index());
-        if records.start <= last
-            && self.reads.warm_count < MAX_WARMS
-            && let Plan::Read { mut spans, .. } = self.plan_read(log, records.start, last, false)
-        {
-            spans.retain(|span| span.ends_before(self.writer.durable_place));
-            self.reads.warms.push_back(Warm { spans, selection: selection.clone() });
-            self.reads.warm_count += 1;
-        }
-    }
-
-    pub(super) fn handle_warmed(&mut self) {
-        self.reads.warm_count -= 1;
     }
 
     fn begin(&mut self, ticket: Ticket, query: Query) -> Option<Answer> {
@@ -168,11 +142,11 @@ impl Store {
         answer
     }
 
-    pub(super) fn poll_read(&mut self) -> Option<Work> {
+    pub(super) fn poll_read(&mut self) -> Option<Read> {
         if self.reads.early.front().is_some_and(|(mark, _)| *mark <= self.writer.durable) {
-            return self.reads.early.pop_front().map(|(_, read)| Work::Read(read));
+            return self.reads.early.pop_front().map(|(_, read)| read);
         }
-        self.reads.ready.pop_front().map(Work::Read).or_else(|| self.reads.warms.pop_front().map(Work::Warm))
+        self.reads.ready.pop_front()
     }
 
     pub(super) fn handle_read(

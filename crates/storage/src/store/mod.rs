@@ -281,7 +281,8 @@ impl Store {
 
     /// The next job to run. This cuts a batch of all that is waiting, if no write is in flight.
     pub fn poll_job(&mut self) -> Option<Job> {
-        let work = self.poll_write().or_else(|| self.poll_read()).or_else(|| self.poll_chore());
+        let work =
+            self.poll_write().or_else(|| self.poll_read().map(Work::Read)).or_else(|| self.poll_chore());
         work.map(|work| Job(Box::new(work)))
     }
 
@@ -293,7 +294,6 @@ impl Store {
             Outcome::Read { ticket, query, basis, result } => {
                 return Ok(self.handle_read(ticket, query, basis, result).map(|answer| (ticket, answer)));
             }
-            Outcome::Warmed => self.handle_warmed(),
         }
         Ok(None)
     }
