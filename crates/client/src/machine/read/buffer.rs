@@ -203,7 +203,9 @@ impl Buffer {
             }
         }
         if !out.is_empty() {
-            self.sources.push_back(Source { bytes: chunk, places: out.len() });
+            // It gets a reference count of its own, or threads that are handed entries would fight
+            // this one for the whole page's.
+            self.sources.push_back(Source { bytes: Bytes::from_owner(chunk), places: out.len() });
         }
         Ok(())
     }
