@@ -1,10 +1,16 @@
 //! Readers beside the tails: replays, slow readers, stuck ones, and a history's final reads.
+//!
+//! A replay is as fast as its slowest thread, and checking an entry costs about as much as reading
+//! it. So the connections, the reader and the checks each have a thread.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use sennit::Until;
+use sennit::{Entry, Until};
 use sennit_wire::{Origin, Shard};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::{excuse, open};
 use crate::bench::check::{Inspector, Seen};
@@ -12,6 +18,9 @@ use crate::bench::recorder::Departure;
 use crate::bench::results::Replay;
 use crate::bench::run::{Gate, Run, Worker};
 use crate::bench::workload::{ExtraReader, Manner};
+
+/// How many batches may wait to be checked.
+const UNCHECKED_BATCHES: usize = 4;
 
 pub fn start_extras(run: &Arc<Run>, gate: &Gate) -> Vec<Worker> {
     let start = |(number, reader): (usize, &ExtraReader)| {
@@ -52,10 +61,11 @@ async fn read_aside(run: &Run, seen: Seen, manner: Manner, rate: Option<f64>) ->
     let replays = manner == Manner::Replay;
     let (from, until) =
         if replays { (Departure::OLDEST, Until::End) } else { (Departure::END, Until::Forever) };
-    let opened = open(run, &seen, from, until).await;
+    let sockets = Sockets::start();
+    let opened = open(run, sockets.handle(), &seen, from, until).await;
     let (_, mut reading) =
         opened.map_err(|error| run.violation(format!("{reader} could not start: {error}"))).ok()?;
-    let (mut inspector, mut entries) = (Inspector::new(run.tag, seen, &[]), 0);
+    let ((unchecked, checked), mut entries) = (start_checks(Inspector::new(run.tag, seen, &[])), 0);
     let read_all = async {
         loop {
             let was_loading = run.is_loading();
@@ -69,8 +79,8 @@ async fn read_aside(run: &Run, seen: Seen, manner: Manner, rate: Option<f64>) ->
                 Err(_) if was_loading => continue,
                 Err(_) => break run.violation(format!("{reader} is stuck after {entries} entries")),
             };
-            batch.iter().for_each(|entry| _ = inspector.inspect(entry.stamp, entry.shards(), &entry.data));
             entries += batch.len() as u64;
+            unchecked.send(batch).await.expect("the checks go on until the reader stops");
             if manner == Manner::Stuck {
                 std::future::pending::<()>().await;
             }
@@ -85,8 +95,42 @@ async fn read_aside(run: &Run, seen: Seen, manner: Manner, rate: Option<f64>) ->
         reached_end = read_all => reached_end,
         () = run.sleep_until(run.workload.end_us()), if !replays => false,
     };
+    drop(unchecked);
+    let seen = checked.await.expect("the checks do not panic");
     let (seconds, during_ms) = (began.elapsed().as_secs_f64(), began_ms..run.now_ms());
-    run.results().seen.push(inspector.finish());
+    run.results().seen.push(seen);
     let entries_per_s = entries as f64 / seconds;
     reached_end.then_some(Replay { reader, shards, entries, seconds, entries_per_s, during_ms })
+}
+
+fn start_checks(mut inspector: Inspector) -> (mpsc::Sender<Vec<Entry>>, JoinHandle<Seen>) {
+    let (unchecked, mut batches) = mpsc::channel::<Vec<Entry>>(UNCHECKED_BATCHES);
+    let check = move || {
+        while let Some(batch) = batches.blocking_recv() {
+            batch.iter().for_each(|entry| _ = inspector.inspect(entry.stamp, entry.shards(), &entry.data));
+        }
+        inspector.finish()
+    };
+    (unchecked, spawn_blocking(check))
+}
+
+/// A thread for a client's connections. Unlike a bare runtime, it may be dropped inside another.
+struct Sockets(Option<Runtime>);
+
+impl Sockets {
+    fn start() -> Self {
+        let runtime =
+            Builder::new_multi_thread().worker_threads(1).thread_name("sockets").enable_all().build();
+        Self(Some(runtime.expect("the system can make a runtime")))
+    }
+
+    fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("only dropping takes it").handle()
+    }
+}
+
+impl Drop for Sockets {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }

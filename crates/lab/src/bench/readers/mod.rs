@@ -6,22 +6,27 @@ mod aside;
 mod tail;
 
 pub(super) use aside::{start_extras, start_final_reads};
-use sennit::{ReadError, Until};
+use sennit::{Client, ReadError, Until};
 use sennit_history::Ending;
 pub(super) use tail::start_tails;
+use tokio::runtime::Handle;
 
 use super::BenchError;
 use super::check::Seen;
 use super::recorder::{Actor, Departure, Reading, ending_of};
 use super::run::Run;
 
+/// The client's connections will run on `sockets`.
 async fn open<'run>(
     run: &'run Run,
+    sockets: &Handle,
     seen: &Seen,
     from: Departure,
     until: Until,
 ) -> Result<(Actor, Reading<'run>), BenchError> {
-    let actor = Actor::new(run, &run.connect(seen.region).await?);
+    let options = run.options.clone().region(run.name_of(seen.region));
+    let client = sockets.spawn(Client::connect(options)).await.expect("connecting does not panic");
+    let actor = Actor::new(run, &client.map_err(|error| run.unreachable(seen.region, error))?);
     let reading = actor.read(run, &seen.shards, from, until).await;
     Ok((actor, reading.map_err(|error| run.unreachable(seen.region, error))?))
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use sennit::{Entry, ReadError, Until};
 use sennit_wire::{Lane, Shard};
+use tokio::runtime::Handle;
 
 use super::{excuse, open};
 use crate::bench::check::{Inspector, Role, Seen};
@@ -47,7 +48,7 @@ pub fn start_tails(run: &Arc<Run>, gate: &Gate, causes: Option<Causes>) -> Vec<W
                 let prompter = causes.clone().map(|causes| Prompter::new(run, causes, sharers, random));
                 let gate = gate.clone();
                 workers.push(run.spawn("tail", async move |run| {
-                    let opened = open(run, &seen, Departure::END, Until::Forever).await;
+                    let opened = open(run, &Handle::current(), &seen, Departure::END, Until::Forever).await;
                     if let Some((actor, reading)) = gate.pass(opened).await {
                         Tailer::new(run, actor, seen, prompter, copy == 0).follow(reading).await;
                     }
