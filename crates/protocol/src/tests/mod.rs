@@ -7,5 +7,6 @@ mod control;
 mod model;
 mod process;
 mod region;
+mod replay;
 mod requests;
 mod truth;
