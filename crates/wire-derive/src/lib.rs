@@ -31,8 +31,10 @@ pub fn derive_wire(input: proc_macro::TokenStream) -> proc_macro::TokenStream {
     };
     quote! {
         impl ::sennit_wire::Wire for #name {
+            #[inline]
             fn encode(&self, out: &mut ::sennit_wire::Encoder) { #encode }
 
+            #[inline]
             fn decode(
                 input: &mut ::sennit_wire::Decoder,
             ) -> ::core::result::Result<Self, ::sennit_wire::Malformed> { #decode }

@@ -12,6 +12,8 @@ const SHARE_BYTES: usize = 2048;
 /// The most items that a decoder reserves room for on the word of a length prefix.
 const RESERVE_ITEMS: usize = 256;
 
+const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
+
 /// Bytes that are not what they claim to be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed data: {0}")]
@@ -55,6 +57,25 @@ pub fn put_varint(out: &mut impl BufMut, mut value: u64) {
 /// Takes a number written by [`put_varint`] from the front of `input`.
 #[inline]
 pub fn take_varint(input: &mut &[u8]) -> Result<u64, Malformed> {
+    match input.first_chunk().copied().map(u64::from_le_bytes) {
+        Some(word) if word & 0x80 == 0 => {
+            *input = &input[1..];
+            Ok(word & 0x7f)
+        }
+        // Stamps vary in length, so a loop over their bytes would be mispredicted.
+        Some(word) if !word & CONTINUATION_BITS != 0 => {
+            let last_bit = (!word & CONTINUATION_BITS).trailing_zeros();
+            *input = &input[last_bit as usize / 8 + 1..];
+            let word = word & u64::MAX >> (63 - last_bit);
+            let pairs = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+            let fours = pairs & 0x0000_3fff_0000_3fff | (pairs & 0x3fff_0000_3fff_0000) >> 2;
+            Ok(fours & 0x0fff_ffff | fours >> 32 << 28)
+        }
+        _ => take_varint_bytewise(input),
+    }
+}
+
+fn take_varint_bytewise(input: &mut &[u8]) -> Result<u64, Malformed> {
     let mut value = 0;
     for (place, &byte) in input.iter().enumerate().take(10) {
         value |= u64::from(byte & 0x7f) << (7 * place);
@@ -230,6 +251,7 @@ impl Wire for String {
 }
 
 impl<T: Wire> Wire for Option<T> {
+    #[inline]
     fn encode(&self, out: &mut Encoder) {
         self.is_some().encode(out);
         if let Some(value) = self {
@@ -237,6 +259,7 @@ impl<T: Wire> Wire for Option<T> {
         }
     }
 
+    #[inline]
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
         bool::decode(input)?.then(|| T::decode(input)).transpose()
     }
@@ -297,20 +320,29 @@ impl<T: Wire> Wire for Vec<T> {
 }
 
 macro_rules! sequences {
-    ($([$($generics:tt)*] $sequence:ty),*) => {$(
+    ($([$($generics:tt)*] $sequence:ty: $add:ident),*) => {$(
         impl<$($generics)*> Wire for $sequence {
             fn encode(&self, out: &mut Encoder) {
                 out.varint(self.len() as u64);
                 self.iter().for_each(|item| item.encode(out));
             }
 
+            #[inline]
             fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-                (0..input.length()?).map(|_| T::decode(input)).collect()
+                let mut items = Self::new();
+                for _ in 0..input.length()? {
+                    items.$add(T::decode(input)?);
+                }
+                Ok(items)
             }
         }
     )*};
 }
-sequences!([T: Wire] VecDeque<T>, [T: Wire + Ord] BTreeSet<T>, [T: Wire, const N: usize] SmallVec<[T; N]>);
+sequences!(
+    [T: Wire] VecDeque<T>: push_back,
+    [T: Wire + Ord] BTreeSet<T>: insert,
+    [T: Wire, const N: usize] SmallVec<[T; N]>: push
+);
 
 macro_rules! maps {
     ($([$($generics:tt)*] $map:ty),*) => {$(
@@ -333,3 +365,22 @@ maps!(
     [K: Wire + Ord, V: Wire] BTreeMap<K, V>,
     [K: Wire + Eq + Hash, V: Wire, S: BuildHasher + Default] HashMap<K, V, S>
 );
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_of_any_length_is_read_back_whatever_follows_it() {
+        let values = (0..64).flat_map(|bits| [1 << bits, (1 << bits) - 1, 0xa5c3_96f0_5a3c_690f >> bits]);
+        for value in values {
+            for rest in [&[][..], &[0; 9], &[0xff; 9]] {
+                let mut bytes = Vec::new();
+                put_varint(&mut bytes, value);
+                bytes.extend_from_slice(rest);
+                let mut input = &bytes[..];
+                assert_eq!((take_varint(&mut input), input), (Ok(value), rest));
+            }
+        }
+    }
+}
