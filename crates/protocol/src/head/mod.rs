@@ -54,6 +54,8 @@ pub(crate) enum HeadMessage {
     Denial(Stamp),
     /// The sender's clock, and any steps of atomic agreement.
     News { from: Lane, news: News, steps: Vec<Step> },
+    /// The lane has a new head, which has missed whatever was sent before it opened.
+    Opened(Lane),
     /// To the epoch lane.
     Progress(Lane, Box<Progress>),
     /// To the epoch lane, from another region's: what that region has copied.
@@ -91,6 +93,9 @@ impl Head {
         let mut pipeline = Pipeline::new(host, log.lane, placement);
         pen.seal(host);
         pipeline.send(host, &mut pen);
+        for lane in host.layout.all_lanes().filter(|lane| *lane != log.lane) {
+            host.tell_head(lane, HeadMessage::Opened(log.lane));
+        }
         Self {
             lane: log.lane,
             decider: Decider::inherit(host, &mut pen),
@@ -182,6 +187,7 @@ impl Head {
             }
             HeadMessage::Denial(stamp) => self.lobby.hear_denial(stamp),
             HeadMessage::News { from, news, steps } => self.hear_news(host, log, from, &news, steps),
+            HeadMessage::Opened(lane) => self.hear_of_new_head(host, lane),
             HeadMessage::Progress(lane, progress) => {
                 if self.opener.as_mut().is_some_and(|opener| opener.hear(host, lane, &progress)) {
                     self.tell_news(host, log, lane, progress.admissions);
@@ -254,14 +260,21 @@ impl Head {
 
     /// Stops waiting for answers from heads that have been replaced.
     pub fn follow_map(&mut self, host: &Host) {
-        for ((lane, placement), known) in (0..).map(Lane).zip(&host.map.lanes).zip(&mut self.generations) {
-            if std::mem::replace(known, placement.generation()) != placement.generation() {
-                self.decider.hear_of_new_head(host, lane);
-                self.participant.hear_of_new_head(host, lane);
-                self.lobby.stir(Need::News);
-                self.reported = None;
+        let generations = host.map.lanes.iter().map(Placement::generation).collect();
+        let before = std::mem::replace(&mut self.generations, generations);
+        for ((lane, placement), known) in (0..).map(Lane).zip(&host.map.lanes).zip(before) {
+            if known != placement.generation() {
+                self.hear_of_new_head(host, lane);
             }
         }
+    }
+
+    /// The map and the head's own word can come in either order, so both have steps sent again.
+    fn hear_of_new_head(&mut self, host: &Host, lane: Lane) {
+        self.decider.hear_of_new_head(host, lane);
+        self.participant.hear_of_new_head(host, lane);
+        self.lobby.stir(Need::News);
+        self.reported = None;
     }
 
     pub fn advance(&mut self, host: &mut Host, log: &mut Log, copied: &Links) {
