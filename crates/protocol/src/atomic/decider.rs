@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use sennit_wire::{Body, Lane, Receipt, Refusal, Shard, Shards, Stamp, Time};
 use smallvec::SmallVec;
 
@@ -25,6 +25,8 @@ const MAX_CALLERS: usize = 64;
 pub(crate) struct Decider {
     next_number: u64,
     undecided: FxHashMap<Attempt, Undecided>,
+    /// Their callers, so that one who asks again begins no second attempt.
+    callers: FxHashSet<Caller>,
     /// The payloads of the undecided and the unfinished.
     bytes: usize,
     /// One for each decision in the pen's state.
@@ -73,9 +75,8 @@ impl Decider {
             .iter()
             .map(|(attempt, decision)| (*attempt, Unfinished::new(decision, host.now)));
         let bytes = pen.state.decisions.values().map(|decision| decision.entry.data.len()).sum();
-        let mut decider = Self { unfinished: inherited.collect(), bytes, ..Self::default() };
-        for (attempt, unfinished) in &mut decider.unfinished {
-            unfinished.repeat.hurry(host.now);
+        let decider = Self { unfinished: inherited.collect(), bytes, ..Self::default() };
+        for attempt in decider.unfinished.keys() {
             reached!("a new head inherited a decision");
             pen.reply(Reply::Announce(*attempt));
         }
@@ -95,6 +96,10 @@ impl Decider {
     }
 
     pub fn begin(&mut self, host: &mut Host, pen: &mut Pen, post: &mut Post, submission: Submission) {
+        if !self.callers.insert(submission.caller()) {
+            reached!("a retry found its append under way");
+            return;
+        }
         let (shards, data) = parts(&submission);
         let lanes = shards.iter().map(|shard| host.layout.lane_of(*shard));
         let mut slots: SmallVec<_> =
@@ -148,7 +153,7 @@ impl Decider {
         reached!("an attempt met a full disk");
         undecided.abort(post, attempt);
         let submission = &undecided.submission;
-        self.bytes -= parts(submission).1.len();
+        self.release(submission);
         match pen.state.writers.recall(submission.principal, &submission.append) {
             Known::Settled(receipt) => self.repeat(pen, submission.caller(), receipt),
             _ => submission.refuse(host, pen, Refusal::DiskFull),
@@ -192,7 +197,7 @@ impl Decider {
     ) {
         let submission = &undecided.submission;
         let (shards, data) = parts(submission);
-        self.bytes -= data.len();
+        self.release(submission);
         // Another attempt or a fence may have come since this attempt began.
         if let Known::Settled(receipt) = pen.state.writers.recall(submission.principal, &submission.append) {
             reached!("an attempt lost to another of the same append");
@@ -223,6 +228,12 @@ impl Decider {
         self.bytes += data.len();
         pen.change(host, Change::Decide(attempt, decision));
         pen.reply(Reply::Announce(attempt));
+    }
+
+    /// To be called as an attempt stops being undecided.
+    fn release(&mut self, submission: &Submission) {
+        self.bytes -= parts(submission).1.len();
+        self.callers.remove(&submission.caller());
     }
 
     /// Answers a retry, though not before the entry is in all of its shards.
@@ -266,10 +277,13 @@ impl Decider {
 
     pub fn hear_of_new_head(&mut self, host: &Host, lane: Lane) {
         self.has_cleared_a_suspect |= self.suspects.remove(&lane).is_some();
-        let undecided = self.undecided.values_mut().filter(|it| it.silent().any(|silent| silent == lane));
-        let unfinished = self.unfinished.values_mut().filter(|it| it.awaited.contains(&lane));
-        let repeats = undecided.map(|it| &mut it.repeat).chain(unfinished.map(|it| &mut it.repeat));
-        repeats.for_each(|repeat| repeat.hurry(host.now));
+        // The new head is given the whole of the decider's patience.
+        for undecided in self.undecided.values_mut().filter(|it| it.silent().any(|silent| silent == lane)) {
+            undecided.repeat = Repeat::hurried(host.now);
+        }
+        for unfinished in self.unfinished.values_mut().filter(|it| it.awaited.contains(&lane)) {
+            unfinished.repeat.hurry(host.now);
+        }
     }
 
     /// Repeats unanswered steps, and returns the appends whose attempts it gave up.
@@ -280,9 +294,9 @@ impl Decider {
             reached!("an attempt was given up for a silent participant");
             undecided.abort(post, attempt);
             self.suspects.extend(undecided.silent().map(|lane| (lane, Repeat::hurried(host.now))));
-            self.bytes -= parts(&undecided.submission).1.len();
             given_up.push(undecided.submission);
         }
+        given_up.iter().for_each(|submission| self.release(submission));
         for (attempt, undecided) in &mut self.undecided {
             if undecided.repeat.is_due(host.now) {
                 undecided.propose(host, post, *attempt);

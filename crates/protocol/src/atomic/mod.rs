@@ -133,8 +133,8 @@ impl Post {
 
 /// When to repeat a step that has had no answer.
 ///
-/// Steps are seldom lost but in a failover, which is announced. So the first repeat is late, or an
-/// overloaded lane would be sent everything twice.
+/// Steps are seldom lost but in a failover, which is announced and has them repeated at once. Any
+/// other repeat is late, or a lane that was behind would be sent everything several times.
 #[derive(Clone, Copy, Debug)]
 struct Repeat {
     since: Time,
@@ -143,7 +143,6 @@ struct Repeat {
 }
 
 impl Repeat {
-    const HURRIED: Duration = Duration::from_millis(15);
     const USUAL: Duration = Duration::from_millis(200);
     const LONGEST: Duration = Duration::from_secs(1);
 
@@ -152,7 +151,7 @@ impl Repeat {
     }
 
     fn hurried(now: Time) -> Self {
-        Self { since: now, due: now, wait: Self::HURRIED }
+        Self { due: now, ..Self::new(now) }
     }
 
     fn hurry(&mut self, now: Time) {

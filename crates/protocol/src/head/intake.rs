@@ -22,7 +22,7 @@ pub(crate) struct Submission {
 }
 
 /// Where an append's receipt goes.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Caller {
     connection: ConnectionId,
     lane: Lane,
@@ -143,7 +143,10 @@ impl Head {
             Known::Settled(receipt) => {
                 reached!("a retry was answered from memory");
                 host.totals.duplicates += 1;
-                self.decider.repeat(&mut self.pen, submission.caller(), receipt);
+                match append.body {
+                    Body::Batch(_) => self.pen.reply(submission.caller().reply(receipt)),
+                    Body::Atomic { .. } => self.decider.repeat(&mut self.pen, submission.caller(), receipt),
+                }
                 return Ok(());
             }
         }
