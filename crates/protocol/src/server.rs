@@ -238,12 +238,13 @@ impl Server {
 
     fn hear_disk(&mut self, done: Done) {
         let host = &mut self.host;
+        let durable = host.store.durable();
         let answered = host.store.handle_done(done).unwrap_or_else(|failure| {
             self.life = Life::Halted;
             host.outputs.push_back(Output::Halt(failure));
             None
         });
-        self.writing_since.take_if(|_| !host.store.is_writing());
+        self.writing_since.take_if(|_| host.store.durable() > durable || !host.store.is_writing());
         let Some((ticket, answer)) = answered else { return };
         match host.askers.remove(&ticket) {
             Some(Asker::Reader(key)) => self.replay.hear_answer(host, key, ticket, answer),

@@ -1,4 +1,7 @@
 //! Gives each item its place in the log, and gathers items into batches: one write and one sync.
+//!
+//! A large batch may be written while the one before it is still being synced. To a start-up the two
+//! are like one larger write, any part of which may have been lost.
 
 use std::collections::VecDeque;
 
@@ -40,6 +43,17 @@ pub struct Batch {
     pub clear_bytes: u64,
 }
 
+/// A batch that has been cut, and is not yet durable.
+#[derive(Debug)]
+enum Flight {
+    /// It must go alone if it creates its segment, or clears the place of the next.
+    Writing { mark: Mark, is_alone: bool },
+    /// It did not fit, and is to be written at the same place later.
+    Refused(Batch),
+    /// It waits for the one before it.
+    Synced(Batch),
+}
+
 #[derive(Debug, Default)]
 pub struct Writer {
     segment: Option<SegmentId>,
@@ -60,7 +74,8 @@ pub struct Writer {
     /// The segment and offset that `durable` has reached.
     pub durable_place: (u64, u64),
     pub unsynced_bytes: u64,
-    pub in_flight: bool,
+    /// In the order of the log, and two at most.
+    flights: VecDeque<Flight>,
 }
 
 impl Writer {
@@ -130,15 +145,28 @@ impl Writer {
         (segment.number, spot)
     }
 
-    /// The next batch, unless one is in flight.
+    pub fn is_writing(&self) -> bool {
+        self.flights.iter().any(|flight| matches!(flight, Flight::Writing { .. }))
+    }
+
+    /// Whether a batch has found the disk full.
+    pub fn is_stuck(&self) -> bool {
+        self.flights.iter().any(|flight| matches!(flight, Flight::Refused(_)))
+    }
+
+    /// The next batch, unless it must wait for one in flight. It need not if it has `large_bytes`.
     ///
     /// A small batch that would grow the file clears some bytes beyond itself. The next few then
     /// overwrite those, and their syncs take half as long.
-    pub fn cut(&mut self, clear_bytes: u64) -> Option<Batch> {
-        if self.in_flight {
-            return None;
-        }
-        let mut batch = self.waiting.pop_front()?;
+    pub fn cut(&mut self, large_bytes: u64, clear_bytes: u64) -> Option<Batch> {
+        let may_overlap = |next: &Batch| next.offset > 0 && next.end - next.offset >= large_bytes;
+        let mut batch = match self.flights.make_contiguous() {
+            [] => self.waiting.pop_front()?,
+            [Flight::Writing { is_alone: false, .. }] => {
+                self.waiting.pop_front_if(|next| may_overlap(next))?
+            }
+            _ => return self.retry(),
+        };
         let is_due =
             (batch.segment.number, batch.end) > self.cleared && batch.end - batch.offset <= SMALL_BATCH_BYTES;
         batch.clear_bytes = if is_due { clear_bytes } else { 0 };
@@ -146,19 +174,37 @@ impl Writer {
             .cleared
             .max((batch.segment.number, batch.end.next_multiple_of(BLOCK_BYTES) + batch.clear_bytes));
         self.gathering &= !self.waiting.is_empty();
-        self.in_flight = true;
+        let is_alone = batch.offset == 0 || batch.clear_bytes > 0;
+        self.flights.push_back(Flight::Writing { mark: batch.mark, is_alone });
         Some(batch)
     }
 
-    pub fn handle_synced(&mut self, batch: &Batch) {
-        (self.durable, self.durable_place) = (batch.mark, (batch.segment.number, batch.end));
-        self.unsynced_bytes -= batch.end - batch.offset;
-        self.in_flight = false;
+    /// The oldest batch, if it was refused and the disk is idle.
+    fn retry(&mut self) -> Option<Batch> {
+        let is_idle = !self.is_writing();
+        let is_due = |oldest: &mut Flight| is_idle && matches!(oldest, Flight::Refused(_));
+        let Flight::Refused(batch) = self.flights.pop_front_if(is_due)? else { return None };
+        self.flights.push_front(Flight::Writing { mark: batch.mark, is_alone: true });
+        Some(Batch { clear_bytes: 0, ..batch })
     }
 
-    /// Takes back a batch that did not fit, to be written at the same place later.
+    pub fn handle_synced(&mut self, batch: Batch) {
+        self.land(batch, Flight::Synced);
+        while let Some(Flight::Synced(batch)) = self.flights.front() {
+            (self.durable, self.durable_place) = (batch.mark, (batch.segment.number, batch.end));
+            self.unsynced_bytes -= batch.end - batch.offset;
+            self.flights.pop_front();
+        }
+    }
+
     pub fn handle_refused(&mut self, batch: Batch) {
-        self.waiting.push_front(batch);
-        self.in_flight = false;
+        self.land(batch, Flight::Refused);
+    }
+
+    fn land(&mut self, batch: Batch, outcome: fn(Batch) -> Flight) {
+        let is_it =
+            |flight: &&mut Flight| matches!(flight, Flight::Writing { mark, .. } if *mark == batch.mark);
+        let flight = self.flights.iter_mut().find(is_it).expect("only a batch in flight can land");
+        *flight = outcome(batch);
     }
 }

@@ -1,6 +1,6 @@
 //! The threads that wait for the disk, so that the engine never does.
 //!
-//! The store bounds these queues: it has one log job, one background job and a limited number of
+//! The store bounds these queues: it has two log jobs, one background job and a limited number of
 //! reads out at a time.
 
 use std::collections::VecDeque;
@@ -38,7 +38,8 @@ impl Disks {
     /// The threads to start: each one's name, and the jobs that it should run.
     pub fn crew(&self) -> Vec<(String, Arc<Jobs>)> {
         let writers =
-            [("disk-log".into(), self.log.clone()), ("disk-background".into(), self.background.clone())];
+            [("disk-log-0", &self.log), ("disk-log-1", &self.log), ("disk-background", &self.background)];
+        let writers = writers.map(|(name, jobs)| (name.into(), jobs.clone()));
         let readers = (0..READ_THREADS).map(|number| (format!("disk-read-{number}"), self.reads.clone()));
         writers.into_iter().chain(readers).collect()
     }

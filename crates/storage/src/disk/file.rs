@@ -9,6 +9,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, ThreadId};
 use std::time::Instant;
 
 use super::{Capacity, Disk};
@@ -22,7 +23,7 @@ pub struct FileDisk {
     folder: File,
     // Three sets, so that the log's writer never waits while another thread opens a file.
     readers: Handles<64>,
-    log_writers: Handles<2>,
+    log_writers: Handles<4>,
     other_writers: Handles<2>,
 }
 
@@ -54,15 +55,17 @@ impl FileDisk {
     }
 
     fn reader(&self, name: &str) -> io::Result<Arc<File>> {
-        self.readers.get(name, || File::open(self.path.join(name)).inspect(platform::forbid_readahead))
+        self.readers.get(name, None, || File::open(self.path.join(name)).inspect(platform::forbid_readahead))
     }
 
     fn writer(&self, name: &str) -> io::Result<Arc<File>> {
         let open = || OpenOptions::new().write(true).open(self.path.join(name));
+        // A failed write is reported to each handle once, so a thread must not have another take its news.
+        let owner = Some(thread::current().id());
         if name.ends_with(LOG_SUFFIX) {
-            self.log_writers.get(name, || open().inspect(|file| platform::set_direct(file, true)))
+            self.log_writers.get(name, owner, || open().inspect(|file| platform::set_direct(file, true)))
         } else {
-            self.other_writers.get(name, open)
+            self.other_writers.get(name, None, open)
         }
     }
 }
@@ -179,33 +182,45 @@ fn shrink_gently(file: &File) -> io::Result<()> {
         let began = Instant::now();
         length -= SHRINK_STEP_BYTES;
         file.set_len(length)?;
-        std::thread::sleep(began.elapsed());
+        thread::sleep(began.elapsed());
     }
     Ok(())
 }
 
+#[derive(Debug)]
+struct Handle {
+    name: String,
+    owner: Option<ThreadId>,
+    file: Arc<File>,
+}
+
 /// The `LIMIT` most recently opened files.
 #[derive(Debug, Default)]
-struct Handles<const LIMIT: usize>(Mutex<VecDeque<(String, Arc<File>)>>);
+struct Handles<const LIMIT: usize>(Mutex<VecDeque<Handle>>);
 
 impl<const LIMIT: usize> Handles<LIMIT> {
-    fn lock(&self) -> MutexGuard<'_, VecDeque<(String, Arc<File>)>> {
+    fn lock(&self) -> MutexGuard<'_, VecDeque<Handle>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn get(&self, name: &str, open: impl FnOnce() -> io::Result<File>) -> io::Result<Arc<File>> {
+    fn get(
+        &self,
+        name: &str,
+        owner: Option<ThreadId>,
+        open: impl FnOnce() -> io::Result<File>,
+    ) -> io::Result<Arc<File>> {
         let mut handles = self.lock();
-        if let Some((_, file)) = handles.iter().find(|(held, _)| held == name) {
-            return Ok(file.clone());
+        if let Some(held) = handles.iter().find(|held| held.name == name && held.owner == owner) {
+            return Ok(held.file.clone());
         }
         let file = Arc::new(open()?);
-        handles.push_front((name.to_owned(), file.clone()));
+        handles.push_front(Handle { name: name.to_owned(), owner, file: file.clone() });
         handles.truncate(LIMIT);
         Ok(file)
     }
 
     fn close(&self, name: &str) {
-        self.lock().retain(|(held, _)| held != name);
+        self.lock().retain(|held| held.name != name);
     }
 }
 

@@ -18,8 +18,8 @@ use crate::{Answer, Capacity, Disk, Failure, Query, Ticket};
 /// A thread keeps no more buffer than this between jobs.
 const KEPT_SCRATCH_BYTES: usize = 24 << 20;
 
-/// At most one `Log` job and one `Background` job are out at a time. `Read` jobs may run in
-/// parallel, and finish in any order.
+/// At most two `Log` jobs and one `Background` job are out at a time. All jobs may run in parallel,
+/// and finish in any order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Queue {
     Log,

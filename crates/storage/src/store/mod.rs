@@ -276,10 +276,10 @@ impl Store {
 
     /// Whether a write to the log is in flight.
     pub fn is_writing(&self) -> bool {
-        self.writer.in_flight
+        self.writer.is_writing()
     }
 
-    /// The next job to run. This cuts a batch of all that is waiting, if no write is in flight.
+    /// The next job to run. This cuts a batch of all that is waiting, if it need not wait for a write in flight.
     pub fn poll_job(&mut self) -> Option<Job> {
         let work =
             self.poll_write().or_else(|| self.poll_read().map(Work::Read)).or_else(|| self.poll_chore());

@@ -64,7 +64,7 @@ impl Store {
             });
             self.condemn(*unused?.0, Vec::new());
         }
-        if self.room.stuck && self.writer.in_flight {
+        if self.writer.is_stuck() && self.writer.is_writing() {
             return None;
         }
         self.retention.deleting = true;

@@ -27,8 +27,6 @@ pub struct Room {
     sealed_bytes: u64,
     pub ballast: Ballast,
     pub ballast_is_laid: bool,
-    /// The log's last write found the disk full.
-    pub stuck: bool,
     pub may_retry: bool,
     /// The last segment was closed because it was full.
     pub rolled_when_full: bool,
@@ -43,7 +41,6 @@ impl Room {
             sealed_bytes: 0,
             ballast,
             ballast_is_laid,
-            stuck: false,
             may_retry: false,
             rolled_when_full: false,
         })
@@ -53,7 +50,7 @@ impl Room {
 impl Store {
     pub fn space(&self) -> Space {
         let (free, reserve) = (self.free_bytes(), self.options.reserve_on(self.room.capacity.total_bytes));
-        if self.room.stuck || free <= reserve / 2 {
+        if self.writer.is_stuck() || free <= reserve / 2 {
             Space::Exhausted
         } else if free <= reserve {
             Space::Low
@@ -87,23 +84,25 @@ impl Store {
 
     pub(super) fn poll_write(&mut self) -> Option<Work> {
         // A retry must not snatch the little space that a deletion frees for its own use.
-        if self.room.stuck && (!self.room.may_retry || self.retention.deleting) {
+        if self.writer.is_stuck() && (!self.room.may_retry || self.retention.deleting) {
             return None;
         }
-        let clear_bytes = (self.options.full_segment_bytes() / 1024).next_multiple_of(BLOCK_BYTES);
-        self.writer.cut(if self.space() == Space::Plenty { clear_bytes } else { 0 }).map(Work::Write)
+        let large_bytes = self.options.full_segment_bytes() / 512;
+        let clear_bytes = (large_bytes / 2).next_multiple_of(BLOCK_BYTES);
+        self.writer
+            .cut(large_bytes, if self.space() == Space::Plenty { clear_bytes } else { 0 })
+            .map(Work::Write)
     }
 
     pub(super) fn handle_written(&mut self, batch: Batch, written: Written) {
         if written != Written::Synced {
             (self.room.capacity.free_bytes, self.room.ballast_is_laid) = (0, false);
         }
-        self.upkeep.due |= self.room.stuck || batch.offset == 0;
-        (self.room.stuck, self.room.may_retry) = (written == Written::NoRoom, false);
-        if self.room.stuck {
+        self.upkeep.due |= self.writer.is_stuck() || batch.offset == 0;
+        self.room.may_retry = false;
+        if written == Written::NoRoom {
             return self.writer.handle_refused(batch);
         }
-        self.writer.handle_synced(&batch);
         if batch.offset == 0 {
             self.checkpoints.fallback =
                 std::mem::replace(&mut self.checkpoints.durable, batch.segment.number);
@@ -112,6 +111,7 @@ impl Store {
         self.room.capacity.free_bytes = self.room.capacity.free_bytes.saturating_sub(bytes);
         self.totals.written_bytes += bytes + batch.clear_bytes;
         self.totals.syncs += 1;
+        self.writer.handle_synced(batch);
         self.evict();
     }
 }

@@ -44,7 +44,7 @@ impl Store {
             let stream = self.local(lane);
             let log = self.catalog.stream(stream);
             let before = std::mem::replace(&mut log.tip_when_maintained, log.tip.index());
-            if before == log.tip.index() && !self.room.stuck {
+            if before == log.tip.index() && !self.writer.is_stuck() {
                 self.prove_commits(stream);
             }
         }
@@ -62,7 +62,7 @@ impl Store {
 
     fn plan_index(&self) -> Option<Chore> {
         // On a full disk the space is better left to the log.
-        let has_room = !self.room.stuck && self.room.capacity.free_bytes > 0;
+        let has_room = !self.writer.is_stuck() && self.room.capacity.free_bytes > 0;
         self.catalog.segments.values().find_map(|segment| {
             let (id, (sealed_ms, mark)) = (segment.id, segment.sealed?);
             if segment.index_is_damaged {
@@ -86,7 +86,7 @@ impl Store {
             return None;
         }
         self.upkeep.measure_in_ms = MEASURE_MS;
-        let lay = !self.room.ballast_is_laid && !self.room.stuck;
+        let lay = !self.room.ballast_is_laid && !self.writer.is_stuck();
         Some(if lay { Chore::Ballast(self.room.ballast) } else { Chore::Measure })
     }
 

@@ -81,6 +81,22 @@ fn everything_that_arrives_during_a_write_shares_the_next_sync() {
 }
 
 #[test]
+fn a_large_batch_is_written_beside_another_but_is_not_durable_before_it() {
+    let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..Options::default() });
+    let durable = rig.store.durable();
+    let mut cut = |indexes| {
+        records(REMOTE, indexes).into_iter().for_each(|record| rig.store.add(record));
+        rig.store.poll_job()
+    };
+    let (first, second) = (cut(1..=200).unwrap(), cut(201..=400).unwrap());
+    let mark = rig.store.written();
+    rig.store.handle_done(second.run(&rig.disk, &mut Scratch::default())).unwrap();
+    assert_eq!(rig.store.durable(), durable);
+    rig.store.handle_done(first.run(&rig.disk, &mut Scratch::default())).unwrap();
+    assert_eq!(rig.store.durable(), mark);
+}
+
+#[test]
 fn an_install_leaves_a_gap_that_fills_from_any_point() {
     let mut rig = Rig::new(small());
     rig.fill(LOCAL, 1..=3);

@@ -251,9 +251,9 @@ impl World {
             *had_gaps |= has_gap_ahead(&self.store, &self.truths, query);
         }
         self.jobs.extend(std::iter::from_fn(|| self.store.poll_job()));
-        for queue in [Queue::Log, Queue::Background] {
+        for (queue, most) in [(Queue::Log, 2), (Queue::Background, 1)] {
             let queues = self.jobs.iter().map(Job::queue).chain(self.dones.iter().map(Done::queue));
-            assert!(queues.filter(|other| *other == queue).count() <= 1);
+            assert!(queues.filter(|other| *other == queue).count() <= most);
         }
         let Some(choice) = self.random.choice(0..self.jobs.len() + self.dones.len()) else { return false };
         let Some(choice) = choice.checked_sub(self.jobs.len()) else {
