@@ -63,7 +63,7 @@ fn the_http_snippets_work_from_curl() {
     let _dev = Dev::start(&mut terminal);
     let [_, _, brief] = snippets("README.md", "sh");
     let printed = terminal.run(&brief.repeat(2));
-    assert_eq!(printed.matches(r#""data":"move 20 from 17 to 42""#).count(), 2, "once in each read");
+    assert_eq!(printed.matches(r#""data": "move 20 from 17 to 42""#).count(), 2, "once in each read");
 
     // The last command follows the log for ever, so it is stopped at its first event.
     let [full] = snippets("docs/HTTP.md", "sh");
