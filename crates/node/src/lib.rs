@@ -9,6 +9,7 @@
 //! Each name is a thread. Waking one costs more than anything else here, so every hand-over carries
 //! all that is ready: a whole read on the way in, and a whole round on the way out.
 
+mod clock;
 mod config;
 mod engine;
 mod error;

@@ -14,7 +14,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use sennit_wire::{AppendId, Cluster, CopyReport, Lane, Origin, Receipt, Report, Request, Response};
 
-use crate::engine::wall_ms;
+use crate::clock::wall_ms;
 
 /// A connection times an append at most this often, and times at most so many at once.
 const TIMING_INTERVAL: Duration = Duration::from_millis(10);

@@ -16,14 +16,14 @@ use tokio::sync::{oneshot, watch};
 use tracing::{info, warn};
 
 use crate::config::Settings;
-use crate::engine::{self, Engine, disks::Disks};
+use crate::engine::{Engine, disks::Disks};
 use crate::host::Host;
 use crate::net::switchboard::{Desk, Switchboard};
 use crate::net::{door, worker};
 use crate::pace::Pace;
 use crate::peer::directory::Directory;
 use crate::security::{random, tls::Tls, tokens::Tokens};
-use crate::{NodeError, http, process};
+use crate::{NodeError, clock, http, process};
 
 /// How long a node waits for its lanes to be taken over before it stops anyway.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -63,11 +63,11 @@ impl Node {
         let seed = u64::from_le_bytes(random());
         let unusable = |cause| NodeError::Data { path: path.clone(), cause: Box::new(cause) };
         let (store, recovered) =
-            Store::open(&disk, identity, config.storage.options(), seed, engine::wall_ms())
+            Store::open(&disk, identity, config.storage.options(), seed, clock::wall_ms())
                 .map_err(unusable)?;
         let protocol = Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning };
         let (run, started) = (RunId(u64::from_le_bytes(random())), Instant::now());
-        let server = Server::new(protocol, run, store, recovered, engine::now(started)).map_err(unusable)?;
+        let server = Server::new(protocol, run, store, recovered, clock::now(started)).map_err(unusable)?;
         let (listener, http_listener) = (listen(address)?, http_address.map(listen).transpose()?);
 
         let (switchboard, desks) = Switchboard::new(config.threads.unwrap_or_else(usual_threads));

@@ -9,6 +9,7 @@
 //! They all write to one [`Results`], which can be merged with those of other machines before it
 //! is audited and turned into [`Figures`]. `docs/BENCHMARKS.md` is the guide.
 
+mod actor;
 mod check;
 mod faults;
 mod load;

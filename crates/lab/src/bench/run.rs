@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use sennit::{Client, ClientOptions};
+use sennit_history::Event;
 use sennit_wire::{Cluster, Origin};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -99,6 +100,18 @@ impl Run {
         use std::hash::BuildHasher;
         let hash = rustc_hash::FxBuildHasher.hash_one((self.workload.seed, self.part.index, purpose));
         fastrand::Rng::with_seed(super::check::mix(hash))
+    }
+
+    #[inline]
+    pub fn record(&self, event: impl FnOnce() -> Event) {
+        if let Some(recorder) = &self.recorder {
+            recorder.record_at(recorder.now(), &event());
+        }
+    }
+
+    /// A number for a client, session, reader or context that nothing else in the history has.
+    pub fn new_name(&self) -> u64 {
+        self.recorder.as_ref().map_or(0, Recorder::new_name)
     }
 
     pub fn meter(&self) -> Meter {

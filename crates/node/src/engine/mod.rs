@@ -8,14 +8,15 @@ pub mod inbox;
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use sennit_protocol::{Now, Output, Server};
+use sennit_protocol::{Output, Server};
 use sennit_storage::Failure;
 use sennit_wire::Time;
 
 use self::disks::Disks;
 use self::inbox::Delivery;
+use crate::clock::now;
 use crate::host::Host;
 use crate::net::switchboard::Round;
 
@@ -86,12 +87,4 @@ impl Engine {
         self.round.finish(&self.host.switchboard).await;
         ending
     }
-}
-
-pub fn now(started: Instant) -> Now {
-    Now { time: Time::default() + started.elapsed(), wall_ms: wall_ms() }
-}
-
-pub fn wall_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }

@@ -16,8 +16,8 @@ use tracing::{debug, warn};
 
 use super::parcel::Parcel;
 use super::{Opening, PULSE_BYTES, PULSE_INTERVAL, Probe, Pulse};
+use crate::clock::wall_ms;
 use crate::engine::inbox::Allowance;
-use crate::engine::wall_ms;
 use crate::net::connection::{Broken, Connection};
 use crate::net::receiver::Receiver;
 use crate::net::switchboard::Arrival;
@@ -97,12 +97,13 @@ async fn listen(
             })
         });
         let (read_bytes, pulse_is_due) = tokio::select! {
-                   biased;
-                   () = &mut pulse => {
-        pulse.set(sleep(until_next_pulse()));
-        (0, true) }
-                   read_bytes = read => (read_bytes?, false),
-               };
+            biased;
+            () = &mut pulse => {
+                pulse.set(sleep(until_next_pulse()));
+                (0, true)
+            }
+            read_bytes = read => (read_bytes?, false),
+        };
         if !inputs.is_empty() {
             worker.host.inbox.push_from_peer(inputs, allowance.take(held_bytes).await);
             worker.ring();

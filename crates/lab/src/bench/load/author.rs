@@ -3,8 +3,8 @@
 use sennit::AppendError;
 use sennit_wire::{Origin, Shard, Stamp};
 
+use crate::bench::actor::Actor;
 use crate::bench::check::{Failure, Label, Place, Role, Sent, Source, Tag};
-use crate::bench::recorder::Actor;
 use crate::bench::results::Meter;
 use crate::bench::run::Run;
 

@@ -13,8 +13,8 @@ use sennit::{AppendError, Client, NoRoom, Pending};
 use sennit_wire::{Layout, Origin, Stamp};
 
 use super::chooser::Choice;
+use crate::bench::actor::Actor;
 use crate::bench::check::{Failure, Label, Place, Places, Role, Sent, Tag};
-use crate::bench::recorder::Actor;
 use crate::bench::results::{Meter, Wait};
 use crate::bench::run::Run;
 

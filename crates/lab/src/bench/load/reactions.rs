@@ -11,8 +11,8 @@ use sennit_wire::{Origin, Shard};
 use tokio::sync::{Mutex, mpsc};
 
 use super::author::Author;
+use crate::bench::actor::{Actor, Handover};
 use crate::bench::check::{Label, Place, Source};
-use crate::bench::recorder::{Actor, Handover};
 use crate::bench::results::Count;
 use crate::bench::run::{Gate, Run, Worker};
 

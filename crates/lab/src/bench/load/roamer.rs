@@ -13,7 +13,7 @@ use sennit_wire::Shard;
 
 use super::author::{Author, Draft};
 use crate::bench::BenchError;
-use crate::bench::recorder::{Actor, Departure};
+use crate::bench::actor::{Actor, Departure};
 use crate::bench::run::{Gate, Run, Worker};
 
 struct Roamer<'run> {

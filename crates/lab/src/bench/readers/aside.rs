@@ -13,8 +13,8 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::{excuse, open};
+use crate::bench::actor::Departure;
 use crate::bench::check::{Inspector, Seen};
-use crate::bench::recorder::Departure;
 use crate::bench::results::Replay;
 use crate::bench::run::{Gate, Run, Worker};
 use crate::bench::workload::{ExtraReader, Manner};

@@ -12,8 +12,8 @@ pub(super) use tail::start_tails;
 use tokio::runtime::Handle;
 
 use super::BenchError;
+use super::actor::{Actor, Departure, Reading, ending_of};
 use super::check::Seen;
-use super::recorder::{Actor, Departure, Reading, ending_of};
 use super::run::Run;
 
 /// The client's connections will run on `sockets`.

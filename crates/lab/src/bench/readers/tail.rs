@@ -7,9 +7,9 @@ use sennit_wire::{Lane, Shard};
 use tokio::runtime::Handle;
 
 use super::{excuse, open};
+use crate::bench::actor::{Actor, Departure, Reading};
 use crate::bench::check::{Inspector, Role, Seen};
 use crate::bench::load::{Causes, Prompter};
-use crate::bench::recorder::{Actor, Departure, Reading};
 use crate::bench::results::{Count, Meter, Sample, Trace, Wait};
 use crate::bench::run::{Gate, Run, Worker};
 
