@@ -101,6 +101,8 @@ def test_an_unanswered_append_is_unknown_and_its_key_settles_it(cluster, session
 
 
 def test_ctrl_c_and_a_timeout_interrupt_a_reader_and_lose_nothing(session, shard):
+    # A job that a shell has put in the background starts with this signal ignored.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     reader = session.read(shard, follow=True)
     with pytest.raises(KeyboardInterrupt):
         threading.Timer(0.1, os.kill, [os.getpid(), signal.SIGINT]).start()
