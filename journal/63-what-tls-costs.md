@@ -9,6 +9,7 @@ compare/brief 20 one-region:1000000 one-region:1000000:tls=true flat-out flat-ou
 
 These are alternate runs of `5909749` on a shared 32-core Xeon. They are short: 5 s after a warm-up of 4 or 5, with the
 data on tmpfs and less retained than the files say. Clients, replication and readers are all encrypted.
+The last pair flat out was being profiled.
 
 | | Plain | TLS and tokens | Between the medians |
 |---|---|---|---|
@@ -18,7 +19,7 @@ data on tmpfs and less retained than the files say. Clients, replication and rea
 | Million appends a second, flat out | 4.58, 4.26, 4.48 | 4.02, 4.18, 3.90 | -10% |
 
 So it is within the aim at these rates, and **at its edge flat out, where single pairs cost 15 to 26% more CPU**. The
-cost is for each byte, about 0.3 to 0.5 CPU-seconds a million, so it is a larger share of a server that is otherwise
+cost is for each byte, about 0.3 to 0.4 CPU-seconds a million, so it is a larger share of a server that is otherwise
 cheaper. The three plain runs at 2 M/s were still working off a backlog from their cold start, which makes entries
 cheaper and so overstates the difference. p99 varied more from run to run than between the two.
 
