@@ -5,3 +5,29 @@ chose, wrong guesses included. [bugs.md](bugs.md) lists every bug that testing f
 
 "The first design" is the one that we started from. It had been modelled and attacked on paper, but not built. Where
 Sennit differs from it, the entry says so.
+
+| | |
+|---|---|
+| 01 | [A member is a run of a process, and the controller has no disk](01-members-are-runs.md) |
+| 02 | [Epoch numbers are Lamport clocks, and stamps name their origin](02-one-order-without-lists.md) |
+| 03 | [A slot has no payload, and receipts belong to clients](03-payload-in-the-outcome.md) |
+| 04 | [One log per node](04-one-log-per-node.md) |
+| 05 | [The client merges](05-the-client-merges.md) |
+| 10 | [The baseline: v0.1.0](10-baseline.md) |
+| 11 | [Wake-ups, not work, were the cost](11-rounds.md) |
+| 12 | [Four trade-offs, each built both ways](12-four-trade-offs.md) |
+| 20 | [Checking causality without vector clocks](20-checking-causality-without-clocks.md) |
+| 21 | [The model is the server](21-checking-the-real-server.md) |
+| 22 | [Can the checks fail?](22-planted-bugs.md) |
+| 23 | [Room for the others](23-room-for-the-others.md) |
+| 24 | [The simulator asks the disks what it may break, and judges servers by what they hold](24-what-the-simulator-may-break.md) |
+| 30 | [Emulated links are TCP proxies](30-links-are-proxies.md) |
+| 31 | [Checking every delivery at full speed](31-checking-at-full-speed.md) |
+| 40 | [A runtime for each thread, and links that do not trust TCP](40-threads-and-links.md) |
+| 41 | [A token's grants are inside it](41-grants-inside-the-token.md) |
+| 42 | [Python polls its own futures](42-python-polls-its-own-futures.md) |
+| 51 | [Each origin enters a lane by its own gateway](51-gateways.md) |
+| 52 | [Overload must not feed itself](52-overload-must-not-feed-itself.md) |
+| 53 | [How long to wait for a silent node](53-how-long-to-wait.md) |
+| 62 | [The front door](62-the-front-door.md) |
+| 63 | [What TLS costs](63-what-tls-costs.md) |
