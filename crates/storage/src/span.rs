@@ -245,7 +245,9 @@ impl Span {
             while let Some((ahead, _)) = reads.get(asked)
                 && (asked == number || asked < number + AHEAD_READS && ahead_bytes < AHEAD_BYTES)
             {
-                disk.prefetch(&name, ahead.start, ahead.end - ahead.start);
+                if asked > number {
+                    disk.prefetch(&name, ahead.start, ahead.end - ahead.start);
+                }
                 (asked, ahead_bytes) = (asked + 1, ahead_bytes + (ahead.end - ahead.start));
             }
             ahead_bytes -= read.end - read.start;

@@ -14,8 +14,6 @@ use crate::ReadError;
 /// A chunk smaller than this is copied, so that its entries do not pin a whole receive buffer.
 const COPY_BYTES: usize = 2048;
 
-const CACHE_LINE_BYTES: usize = 64;
-
 /// Which of a page's entries are wanted.
 #[derive(Clone, Copy, Debug)]
 pub struct Sieve {
@@ -174,7 +172,6 @@ impl Buffer {
     ) -> Result<(), ReadError> {
         self.bytes -= chunk.len();
         let chunk = if chunk.len() < COPY_BYTES { Bytes::copy_from_slice(&chunk) } else { chunk };
-        touch(&chunk);
         let source = self.first_source.wrapping_add(self.sources.len() as u32);
         out.clear();
         for run in runs(&chunk) {
@@ -220,12 +217,6 @@ fn settle<T>(queue: &mut VecDeque<T>, sorted: usize, stamp: impl Fn(&T) -> Stamp
     let lowest = all[sorted..].iter().map(&stamp).min().unwrap_or(Stamp::MAX);
     let settled = all[..sorted].partition_point(|item| stamp(item) <= lowest);
     all[settled..].sort_by_key(stamp);
-}
-
-/// Brings bytes into the processor's cache with loads that can all be under way at once. Decoding
-/// would wait for each in turn, since one entry says where the next begins.
-fn touch(bytes: &[u8]) {
-    std::hint::black_box(bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |all, byte| all ^ byte));
 }
 
 impl Scratch {
