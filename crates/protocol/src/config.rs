@@ -61,7 +61,7 @@ impl Default for Tuning {
             failure_timeout: Duration::from_millis(400),
             remembered: 1 << 16,
             unsynced_copy_bytes: 2 << 20,
-            catch_up_slowdown_percent: 50,
+            catch_up_slowdown_percent: 75,
         }
     }
 }

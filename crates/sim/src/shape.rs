@@ -95,7 +95,7 @@ impl Shape {
             failure_timeout: ms(random.pick(&[100, 200, 400, 400])),
             remembered: random.pick(&[1, 3, 16, 1 << 16, 1 << 16]),
             unsynced_copy_bytes: random.pick(&[1, 2000, 2 << 20]),
-            catch_up_slowdown_percent: 50,
+            ..Tuning::default()
         };
         shape.storage.segment_bytes = random.pick(&[16 << 10, 64 << 10, 256 << 10, 1 << 20]);
         shape.storage.cache_bytes = random.pick(&[0, 4 << 10, 64 << 10, 64 << 20, 64 << 20]);

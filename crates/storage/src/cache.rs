@@ -49,8 +49,12 @@ impl Cache {
     /// the others, and has their memory used again while the processor still has it cached.
     pub fn shed_if_unread(&mut self, wall_ms: u64, durable: Mark) {
         if wall_ms.abs_diff(self.read_ms) > UNREAD_AFTER_MS {
-            self.evict(self.bytes.saturating_sub(UNREAD_BYTES), durable);
+            self.shed_to(UNREAD_BYTES, durable);
         }
+    }
+
+    pub fn shed_to(&mut self, bytes: u64, durable: Mark) {
+        self.evict(self.bytes.saturating_sub(bytes), durable);
     }
 
     pub fn can_evict(&self, durable: Mark) -> bool {

@@ -24,7 +24,7 @@ pub const LARGE_RECORD_BYTES: usize = 8 << 10;
 /// Fewer records than this are not worth bundling.
 pub const MIN_BUNDLED_RECORDS: usize = 8;
 
-const FULL_BUNDLE_BYTES: usize = 256 << 10;
+const FULL_BUNDLE_BYTES: usize = 60 << 10;
 
 /// The same consecutive records, with each stretch of small ones as a bundle.
 pub fn bundle(mut records: &[Record]) -> Vec<Record> {

@@ -1,21 +1,31 @@
-//! The sending side: a feed pushes records as they commit, as far as its puller's credit allows.
+//! The sending side: a feed pushes committed records, as far as its puller's credit allows.
 //! A backlog goes as bundles, and no faster than the feed's throttle.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
-use sennit_wire::{Index, NodeId, Record, Seek, Time};
+use sennit_wire::{Epoch, Index, NodeId, Record, Seek, Stream, Time};
 
 use super::throttle::Throttle;
 use super::{Pull, ShippingMessage, Status, Subject};
 use crate::host::{Asker, Host};
 use crate::message::Message;
 
-const MESSAGE_BYTES: u64 = 256 << 10;
+/// Larger ones would need sizes of memory that the node has no other use for, and fresh pages are slow.
+const MESSAGE_BYTES: u64 = 60 << 10;
 
 /// A feed has one read under way, so its size sets the speed of a catch-up from a busy node.
 const READ_BYTES: u64 = 4 << 20;
+
+/// Records are of no use to the puller until their epoch is closed, so they wait for that and share
+/// one message, one write and one sync. They wait no longer than this, and no more of them than this.
+const GATHER_FOR: Duration = Duration::from_millis(20);
+const GATHER_BYTES: u64 = 128 << 10;
+
+/// Each bundle costs its holders some memory for as long as they keep it, so only a backlog gets them.
+const BACKLOG_RECORDS: Index = 256;
+
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 
 pub(crate) type FeedKey = (NodeId, Subject);
@@ -34,8 +44,30 @@ struct Feed {
     has_backlog: bool,
     heard: Time,
     reading: Option<Ticket>,
-    /// The stream's tip when there was last nothing to send.
-    drained_at: Option<Index>,
+    drained: Option<Drained>,
+}
+
+/// The stream as it was when there was last nothing to send.
+#[derive(Clone, Copy)]
+struct Drained {
+    index: Index,
+    closed: Epoch,
+    grown_bytes: u64,
+    at: Time,
+}
+
+impl Drained {
+    fn new(host: &Host, stream: Stream) -> Self {
+        let (tip, grown_bytes) = (host.store.tip(stream), host.store.grown_bytes(stream));
+        Self { index: tip.position.index, closed: tip.closed, grown_bytes, at: host.now }
+    }
+
+    fn is_outgrown_by(&self, present: &Self) -> bool {
+        present.index != self.index
+            && (present.closed > self.closed
+                || present.at - self.at >= GATHER_FOR
+                || present.grown_bytes - self.grown_bytes >= GATHER_BYTES)
+    }
 }
 
 impl Feeds {
@@ -68,7 +100,7 @@ impl Feeds {
                     has_backlog: false,
                     heard: host.now,
                     reading: None,
-                    drained_at: None,
+                    drained: None,
                 },
             );
         }
@@ -113,25 +145,29 @@ impl Feed {
     /// Returns whether the feed can go on.
     fn pump(&mut self, host: &mut Host, key: FeedKey) -> bool {
         let stream = key.1.stream;
-        let tip = host.store.tip(stream).position.index;
+        let present = Drained::new(host, stream);
+        if self.drained.as_ref().is_some_and(|drained| !drained.is_outgrown_by(&present)) {
+            return true;
+        }
+        self.drained = None;
         let is_strained = self.is_puller_strained || host.strain.is_high;
-        self.throttle.fill(host.now, host.store.grown_bytes(stream), is_strained);
+        self.throttle.fill(host.now, present.grown_bytes, is_strained);
         while self.reading.is_none()
             && self.sent < self.allowed
             && self.seek.from <= self.until
-            && self.drained_at != Some(tip)
+            && self.drained.is_none()
         {
+            let is_far_behind =
+                !key.1.history && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
+            let want = if is_far_behind { Want::Bundles } else { Want::Records { until: self.until } };
             // History is rationed by its puller.
-            let (want, allowance) = match key.1.history {
-                true => (Want::Records { until: self.until }, Some(READ_BYTES)),
-                false => (Want::Bundles, self.throttle.allowance(host.now)),
-            };
+            let allowance = if key.1.history { Some(READ_BYTES) } else { self.throttle.allowance(host.now) };
             let Some(allowance) = allowance else { break };
             let max_bytes = (self.allowed - self.sent).clamp(MESSAGE_BYTES, READ_BYTES).min(allowance) as u32;
             let query = Query { stream, seek: self.seek, want, max_bytes };
             match host.find(query, Asker::Feed(key)) {
                 Ok(Answer::Records(records)) if records.is_empty() && !key.1.history => {
-                    self.drained_at = Some(tip)
+                    self.drained = Some(present)
                 }
                 Ok(answer) => {
                     if !self.send(host, key, answer) {
@@ -140,8 +176,8 @@ impl Feed {
                 }
                 Err(ticket) => self.reading = Some(ticket),
             }
-            if self.seek.from > tip && !key.1.history {
-                self.drained_at = Some(tip);
+            if self.seek.from > present.index && !key.1.history {
+                self.drained = Some(present);
             }
         }
         true
@@ -158,7 +194,7 @@ impl Feed {
                 while let Some(record) = rest.next() {
                     bytes += record.bytes().len() as u64;
                     records.push(record);
-                    if bytes >= MESSAGE_BYTES || rest.peek().is_none() {
+                    if rest.peek().is_none_or(|next| bytes + next.bytes().len() as u64 > MESSAGE_BYTES) {
                         self.send_message(host, key, std::mem::take(&mut records));
                         bytes = 0;
                     }
@@ -178,7 +214,7 @@ impl Feed {
         let unsent = host.store.tip(subject.stream).position.index.saturating_sub(last.index());
         let backlog_bytes = unsent.saturating_mul(bytes / (last.index() + 1 - first));
         self.throttle.spend(host.now, bytes, last.summary().closed, backlog_bytes);
-        self.has_backlog = backlog_bytes > MESSAGE_BYTES;
+        self.has_backlog = backlog_bytes > 2 * GATHER_BYTES;
         if self.has_backlog {
             host.strain.note_backlog(host.now);
         }

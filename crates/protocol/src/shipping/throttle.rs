@@ -16,7 +16,7 @@ const LEAST_BYTES_PER_S: u64 = 1 << 20;
 const MOST_BYTES_PER_S: u64 = 8 << 30;
 
 /// The rate begins as if the backlog were to take this long.
-const FIRST_GUESS_S: u64 = 8;
+const FIRST_GUESS_S: u64 = 16;
 
 /// What may go at once, after a pause or at the start.
 const BURST_BYTES: i64 = 64 << 10;
@@ -38,6 +38,7 @@ pub(super) struct Throttle {
     overdue_at: Time,
     unclosed_bytes: u64,
     was_empty: bool,
+    rises: u64,
     has_yielded: bool,
 }
 
@@ -53,6 +54,7 @@ impl Throttle {
             overdue_at: now,
             unclosed_bytes: 0,
             was_empty: false,
+            rises: 0,
             has_yielded: false,
         }
     }
@@ -69,13 +71,15 @@ impl Throttle {
     }
 
     fn review(&mut self, is_strained: bool) {
-        let percent = match (is_strained, std::mem::take(&mut self.was_empty), self.has_yielded) {
-            (true, _, _) => 80,
-            (false, true, false) => 150,
-            (false, true, true) => 120,
-            (false, false, _) => 100,
-        };
+        let was_empty = std::mem::take(&mut self.was_empty);
+        // The longer that all has been well, the larger the step.
+        self.rises = if was_empty && !is_strained { self.rises + 1 } else { 0 };
         self.has_yielded |= is_strained;
+        let percent = match self.rises {
+            0 if is_strained => 80,
+            0 => 100,
+            rises => (115 + 5 * rises).min(150),
+        };
         self.bytes_per_s = (self.bytes_per_s * percent / 100).clamp(LEAST_BYTES_PER_S, MOST_BYTES_PER_S);
         self.left_bytes = self.left_bytes.min(BURST_BYTES + std::mem::take(&mut self.earned_bytes) / 2);
     }

@@ -189,6 +189,10 @@ impl Store {
         log.grown_bytes += record.bytes().len() as u64;
         let before = log.cache.bytes();
         log.cache.push(&log.tip.summary, record.clone(), mark);
+        // A backlog passes through once, and the allocator could not reuse what it pushed out.
+        if record.is_bundle() {
+            log.cache.shed_to(self.options.cache_bytes / 64, self.writer.durable);
+        }
         log.cache.shed_if_unread(self.wall_ms, self.writer.durable);
         log.tip.move_to(&record);
         self.cached_bytes += log.cache.bytes().saturating_sub(before);
