@@ -22,7 +22,8 @@ const SILENT_AFTER: Duration = Duration::from_millis(1200);
 /// to fill a long link, and shrinks when the link or the disk is the limit.
 const RATE_PERIOD: Duration = Duration::from_millis(250);
 const MIN_WINDOW_BYTES: u64 = 2 << 20;
-const MAX_WINDOW_BYTES: u64 = 64 << 20;
+const MAX_WINDOW_BYTES: u64 = 32 << 20;
+const NEARBY_WINDOW_BYTES: u64 = 8 << 20;
 const HISTORY_WINDOW_BYTES: u64 = 4 << 20;
 /// The most credit that is carried over a loss. The link may have become slow, and not been cut.
 const CARRIED_WINDOW_BYTES: u64 = 8 << 20;
@@ -62,6 +63,7 @@ pub(super) struct Puller {
     /// Bytes that are off the feed's account: taken, or found to be repeats.
     taken: u64,
     allowed: u64,
+    widest_bytes: u64,
     /// Bytes taken in this period and in the one before, and when this one ends.
     recent: (u64, u64, Time),
     /// The window when records were last taken. A feed that starts afresh gets it once, because the
@@ -97,6 +99,11 @@ impl Puller {
             token,
             taken: 0,
             allowed: 0,
+            widest_bytes: match (subject.history, source.0 == host.origin) {
+                (true, _) => HISTORY_WINDOW_BYTES,
+                (false, true) => NEARBY_WINDOW_BYTES,
+                (false, false) => MAX_WINDOW_BYTES,
+            },
             recent: (0, 0, host.now),
             earned: 0,
             pulled: host.now,
@@ -127,8 +134,7 @@ impl Puller {
     }
 
     fn window(&self) -> u64 {
-        let most = if self.subject.history { HISTORY_WINDOW_BYTES } else { MAX_WINDOW_BYTES };
-        (2 * self.recent.0.max(self.recent.1)).clamp(MIN_WINDOW_BYTES, most)
+        (2 * self.recent.0.max(self.recent.1)).clamp(MIN_WINDOW_BYTES, self.widest_bytes)
     }
 
     /// Sends a pull if there is enough new credit to be worth a message.
