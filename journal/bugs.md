@@ -164,3 +164,6 @@ What was wrong, how it was found, and how it was fixed.
   committed record now vouches for the earlier ones of its generation, and a rebuild takes such witnesses from the rest
   of the segment, and from memory or the next checkpoint. A record with no witness left cannot be told from one that was
   superseded, so it is still a gap to be filled from a peer, and never a guess.
+- **A catch-up over a full link never ended.** Records that had queued for 400 ms were taken for lost and pulled again,
+  which lengthened the queue. Found by healing a split over 400 Mbit/s. [Older traffic from the same node now counts as
+  progress](61-catching-up.md), and each false alarm lengthens the wait.
