@@ -78,6 +78,11 @@ enum Command {
 fn main() -> ExitCode {
     memory::keep_freed_pages();
     let Arguments { command, target } = Arguments::parse();
+    match command {
+        Command::Node { .. } => memory::keep_a_warm_reserve(128 << 20),
+        Command::Bench(_) => memory::keep_a_warm_reserve(512 << 20),
+        _ => {}
+    }
     exit::report(match command {
         Command::Dev(dev) => block_on(dev.run()),
         Command::Init(init) => init.run(),

@@ -1,5 +1,10 @@
 //! The allocator.
 
+use std::time::Duration;
+use std::{hint, thread};
+
+use rustix::time::{ClockId, clock_gettime};
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -13,4 +18,32 @@ const PURGE_DELAY_MS: std::ffi::c_long = 60_000;
 pub fn keep_freed_pages() {
     // SAFETY: it only stores a number, and is called before there is a second thread.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, PURGE_DELAY_MS) }
+}
+
+const PAGE_BYTES: usize = 4096;
+const WARM_EVERY: Duration = Duration::from_millis(500);
+
+/// While the process is busy, sees to it that the allocator has this much memory free and resident.
+///
+/// On a virtual machine the first touch of a huge page can take 5 ms. Queues grow during a stall,
+/// and if that took fresh pages then one stall would cause the next.
+pub fn keep_a_warm_reserve(bytes: usize) {
+    let cpu_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    let warm = move || {
+        loop {
+            let before = cpu_time();
+            thread::sleep(WARM_EVERY);
+            if cpu_time().saturating_sub(before) > WARM_EVERY / 4 {
+                let mut reserve = Vec::<u8>::with_capacity(bytes);
+                reserve
+                    .spare_capacity_mut()
+                    .iter_mut()
+                    .step_by(PAGE_BYTES)
+                    .for_each(|byte| _ = byte.write(0));
+                hint::black_box(reserve);
+            }
+        }
+    };
+    // Without the thread the process is only slower.
+    thread::Builder::new().name("memory".into()).spawn(warm).ok();
 }
