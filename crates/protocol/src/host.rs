@@ -12,7 +12,7 @@ use crate::head::HeadMessage;
 use crate::lane::ReplicaMessage;
 use crate::message::Message;
 use crate::replay::ReadKey;
-use crate::shipping::{Backlog, FeedKey, Neighbours, Strain};
+use crate::shipping::{Backlog, FeedKey, Neighbours, Ration, Strain};
 use crate::{ConnectionId, Output, PeerMessage, Tuning};
 
 pub(crate) struct Host {
@@ -33,6 +33,7 @@ pub(crate) struct Host {
     pub uncommitted_bytes: usize,
     pub backlog: Backlog,
     pub strain: Strain,
+    pub ration: Ration,
     pub random: fastrand::Rng,
     pub totals: Totals,
     pub outputs: VecDeque<Output>,

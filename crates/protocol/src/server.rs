@@ -17,7 +17,7 @@ use crate::lane::Replica;
 use crate::message::Message;
 use crate::pace::Pace;
 use crate::replay::Replay;
-use crate::shipping::{Backlog, Copies, Feeds, Neighbours, ShippingMessage, Strain};
+use crate::shipping::{Backlog, Copies, Feeds, Neighbours, Ration, ShippingMessage, Strain};
 use crate::{Config, ConnectionId, Input, Now, Output};
 
 /// Every timeout is checked this often.
@@ -87,6 +87,7 @@ impl Server {
             uncommitted_bytes: 0,
             backlog: Backlog::default(),
             strain: Strain::default(),
+            ration: Ration::default(),
             random: fastrand::Rng::with_seed(run.0),
             totals: Totals::default(),
             outputs: VecDeque::new(),

@@ -24,43 +24,6 @@ pub(super) struct Backfill {
     tried_unshipped: bool,
 }
 
-/// How much history a node may store. An idle one takes all that it can get, and a busy one adds
-/// only a share to what it writes anyway, since the links and disks that it uses are the appends' too.
-#[derive(Default)]
-pub(super) struct Ration {
-    given_bytes: u64,
-    spent_bytes: u64,
-    /// What the node writes in a tick besides history, smoothed.
-    live_bytes: u64,
-    /// It may be overdrawn by a message.
-    left_bytes: i64,
-}
-
-impl Ration {
-    /// In a tick: 8 MB a second makes a node busy, and it then gets at least 24.
-    const BUSY_BYTES: u64 = 160_000;
-    const LEAST_BYTES: u64 = 480_000;
-
-    pub fn tick(&mut self, given_bytes: u64) {
-        let written = given_bytes - std::mem::replace(&mut self.given_bytes, given_bytes);
-        let live = written.saturating_sub(std::mem::take(&mut self.spent_bytes) / 8 * 9);
-        self.live_bytes = (31 * self.live_bytes + live) / 32;
-        self.left_bytes = match self.live_bytes {
-            ..Self::BUSY_BYTES => i64::MAX,
-            live => self.left_bytes.min(0) + (live / 3).max(Self::LEAST_BYTES) as i64,
-        };
-    }
-
-    pub fn has_some(&self) -> bool {
-        self.left_bytes > 0
-    }
-
-    pub fn spend(&mut self, bytes: u64) {
-        self.spent_bytes += bytes;
-        self.left_bytes -= bytes as i64;
-    }
-}
-
 /// Every gap in the lane, local ones first, and newer before older.
 pub(super) fn gaps(host: &Host, log: &Log) -> Vec<(Stream, (Index, Index))> {
     let mut gaps = Vec::new();

@@ -11,7 +11,7 @@ use sennit_wire::{
     CopyReport, Epoch, Index, Lane, Layout, Links, NodeId, Origin, Record, Stamp, Stream, Time,
 };
 
-use super::backfill::{Backfill, Ration, gaps};
+use super::backfill::{Backfill, gaps};
 use super::packer::Packer;
 use super::puller::{Fault, Puller, Source};
 use super::scout::Scout;
@@ -38,7 +38,6 @@ pub(crate) struct Copies {
     /// What has been stored and is not yet on disk. Local appends queue behind it, so it is capped.
     unsynced: VecDeque<(Mark, u64)>,
     unsynced_bytes: u64,
-    ration: Ration,
 }
 
 struct LaneCopies {
@@ -170,11 +169,12 @@ impl Copies {
         for (lane, LaneCopies { backfill, .. }) in &mut self.lanes {
             if self.unsynced_bytes <= cap / 4
                 && cap > 0
-                && self.ration.has_some()
+                && host.ration.may_store()
                 && backfill.puller.as_ref().is_some_and(Puller::is_ready)
             {
                 let bytes = backfill.store_next(host, replicas[usize::from(lane.0)].log());
-                self.ration.spend(bytes);
+                host.ration.note_stored(bytes);
+                host.strain.note_backlog(host.now);
                 self.unsynced_bytes += bytes;
             }
         }
@@ -199,7 +199,7 @@ impl Copies {
 
     pub fn tick(&mut self, host: &mut Host, replicas: &[Replica]) {
         let map = host.map.clone();
-        self.ration.tick(host.store.given_bytes());
+        host.ration.tick(host.store.given_bytes(), host.strain.is_high);
         let is_split = Neighbours::is_split(host);
         host.strain.tick(host.now, host.tuning.catch_up_slowdown_percent.into(), is_split);
         for (&lane, LaneCopies { copies, backfill, packer, .. }) in &mut self.lanes {

@@ -160,8 +160,8 @@ impl Feed {
             let is_far_behind =
                 !key.1.history && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
             let want = if is_far_behind { Want::Bundles } else { Want::Records { until: self.until } };
-            // History is rationed by its puller.
-            let allowance = if key.1.history { Some(READ_BYTES) } else { self.throttle.allowance(host.now) };
+            let allowance =
+                if key.1.history { host.ration.allowance() } else { self.throttle.allowance(host.now) };
             let Some(allowance) = allowance else { break };
             let max_bytes = (self.allowed - self.sent).clamp(MESSAGE_BYTES, READ_BYTES).min(allowance) as u32;
             let query = Query { stream, seek: self.seek, want, max_bytes };
@@ -211,6 +211,9 @@ impl Feed {
     fn account_for(&mut self, host: &mut Host, subject: Subject, records: &[Record]) {
         let (first, last) = (records[0].first_index(), &records[records.len() - 1]);
         let bytes: u64 = records.iter().map(|record| record.bytes().len() as u64).sum();
+        if subject.history {
+            host.ration.note_sent(bytes);
+        }
         let unsent = host.store.tip(subject.stream).position.index.saturating_sub(last.index());
         let backlog_bytes = unsent.saturating_mul(bytes / (last.index() + 1 - first));
         self.throttle.spend(host.now, bytes, last.summary().closed, backlog_bytes);
