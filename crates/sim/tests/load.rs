@@ -1,6 +1,7 @@
 //! What keeps a busy region from making more work for itself.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -107,5 +108,38 @@ fn a_crowded_head_asks_for_less_and_loses_nothing() {
     let appends: Vec<_> = (0..5000).map(|turn| world.append(sessions[turn % 5], &[0, 1])).collect();
     appends.into_iter().for_each(|append| _ = world.await_append(append).unwrap());
     assert!(asked.get());
+    world.finish();
+}
+
+#[test]
+fn a_node_shares_its_lanes_with_many_others() {
+    let world = healthy(Shape::of(&[12], 48, 48));
+    for node in world.nodes_of(EAST) {
+        let rosters = (0..48).map(|lane| world.replicas(EAST, Lane(lane)));
+        let partners: BTreeSet<_> = rosters.filter(|roster| roster.contains(&node)).flatten().collect();
+        assert!(partners.len() > 8, "{node} works with only {partners:?}");
+    }
+    world.finish();
+}
+
+#[test]
+fn a_node_that_comes_back_takes_over_from_a_stand_in_that_is_still_learning() {
+    let mut world = healthy(Shape::of(&[4], 1, 1));
+    let (session, before) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
+    for _ in 0..1500 {
+        let append = world.append(session, &[0]);
+        world.await_append(append).unwrap();
+    }
+    let stand_in = world.nodes_of(EAST).into_iter().find(|node| !before.contains(node)).unwrap();
+    world.filter(move |envelope| {
+        let is_history = envelope.to == Party::Node(stand_in) && envelope.mentions("history: true");
+        if is_history { Fate::Lose } else { Fate::Deliver }
+    });
+    world.crash(before[2]);
+    world.run_until("a stand-in", |world| world.replicas(EAST, Lane(0)).contains(&stand_in));
+    world.start(before[2]);
+    world.run_until("the stand-in to go", |world| !world.replicas(EAST, Lane(0)).contains(&stand_in));
+    assert!(world.replicas(EAST, Lane(0)).contains(&before[2]));
+    world.filter(|_| Fate::Deliver);
     world.finish();
 }

@@ -50,6 +50,10 @@ impl Burdens {
     fn of(&self, node: NodeId) -> f64 {
         self.0.get(&node).copied().unwrap_or(0.0)
     }
+
+    fn mean(&self, scene: &Scene) -> f64 {
+        scene.fit.iter().map(|node| self.of(*node)).sum::<f64>() / scene.fit.len().max(1) as f64
+    }
 }
 
 enum Move {
@@ -86,13 +90,19 @@ impl Balance {
         // A lull says nothing of where the load will be, and must not undo the moves made for it.
         if rates.iter().any(|(_, rate)| *rate >= IDLE_LOAD) {
             for (lane, rate) in rates {
-                self.loads.entry(lane).and_modify(|(_, load)| *load += RESPONSIVENESS * (rate - *load));
+                let (_, load) = self.loads.entry(lane).or_default();
+                // A new leader has no figures, and the failure that elected it leaves it lanes to place.
+                *load += if *load == 0.0 { rate } else { RESPONSIVENESS * (rate - *load) };
             }
         }
     }
 
     fn weight(&self, lane: Lane) -> f64 {
         IDLE_LOAD + self.loads.get(&lane).map_or(0.0, |(_, load)| *load)
+    }
+
+    fn is_rested(&self, scene: &Scene, lane: Lane) -> bool {
+        self.moved.get(&lane).is_none_or(|at| scene.host.now - *at >= LANE_REST)
     }
 
     fn burdens(&self, map: &Map) -> Burdens {
@@ -118,7 +128,9 @@ impl Balance {
             // Low shards tend to be the hot ones, so heads and followers are both dealt out in turn.
             let wanted = usize::from(scene.host.tuning.replicas).min(nodes.len());
             let head = usize::from(lane.0) % nodes.len();
-            let stride = (nodes.len() / wanted).max(1);
+            // The stride varies, so that a node has many partners to share its work when it fails.
+            let strides = ((nodes.len() - 1) / (wanted - 1).max(1)).max(1);
+            let stride = strides - usize::from(lane.0) / nodes.len() % strides;
             let mut members = vec![nodes[head]];
             while members.len() < wanted {
                 let from = head + members.len() * stride;
@@ -153,16 +165,14 @@ impl Balance {
         });
         let was_member =
             |node| map.placement(lane).is_some_and(|placement| placement.nodes().any(|it| it == node));
-        let newest =
-            scene.alive.keys().filter_map(|node| scene.roll.news(*node, lane)).map(|it| it.tip.index).max();
-        let has_most = |node| scene.roll.news(node, lane).is_some_and(|it| Some(2 * it.tip.index) > newest);
+        let limit = OVERLOADED * burdens.mean(scene);
         let rank = |it: &&Member| {
             let clashes = zone_clashes(map, it.node, members);
             (
                 !scene.fit.contains(&it.node),
                 !was_member(it.node),
                 clashes,
-                !has_most(it.node),
+                !(has_most(scene, lane, it.node) && burdens.of(it.node) <= limit),
                 burdens.of(it.node) as u64,
             )
         };
@@ -198,6 +208,12 @@ impl Balance {
         let finished = lanes(map)
             .find_map(|(lane, placement)| Some((lane, self.without_surplus(scene, map, lane, placement)?)));
         if let Some((lane, members)) = finished {
+            return map.lanes[usize::from(lane.0)].reform(incarnation, members);
+        }
+        if let Some((lane, members)) = self.homecoming(scene, map) {
+            reached!("a node that came back took over from its stand-in");
+            self.move_at = scene.host.now + MOVE_EVERY;
+            self.moved.insert(lane, scene.host.now);
             return map.lanes[usize::from(lane.0)].reform(incarnation, members);
         }
         let Some(chosen) = self.needed_move(scene, map).or_else(|| self.overdue_move(scene, map)) else {
@@ -241,19 +257,34 @@ impl Balance {
         })
     }
 
-    /// The lanes that are not in the middle of a move, unless too many are.
-    fn movable<'a>(&self, scene: &'a Scene, map: &'a Map) -> impl Iterator<Item = (Lane, &'a Placement)> {
-        let is_settled = |(lane, placement): &(Lane, &Placement)| {
-            placement.roster.members.len() == usize::from(scene.host.tuning.replicas)
-                && placement.nodes().all(|node| scene.is_whole(*lane, placement, node))
-        };
-        let unsettled = lanes(map).filter(|it| !is_settled(it)).count();
-        lanes(map).filter(move |it| unsettled < MAX_MOVES && is_settled(it))
+    /// Swaps a learner for a less busy node that has come back with most of the history. Otherwise a
+    /// short absence would cost two copies of the lane: one to the stand-in, and a move for balance.
+    fn homecoming(&self, scene: &Scene, map: &Map) -> Option<(Lane, Vec<Member>)> {
+        let burdens = self.burdens(map);
+        let mut calm = lanes(map).filter(|(lane, it)| it.outgoing.is_none() && self.is_rested(scene, *lane));
+        calm.find_map(|(lane, placement)| {
+            let is_learner =
+                |node: &NodeId| scene.news(lane, placement, *node).is_some_and(|news| !news.whole);
+            let learner = placement.nodes().skip(1).find(is_learner)?;
+            let mut members = placement.roster.members.clone();
+            members.retain(|it| it.node != learner);
+            let is_better = |node: &&NodeId| {
+                placement.nodes().all(|member| member != **node)
+                    && scene.roll.news(**node, lane).is_some_and(|news| news.whole)
+                    && has_most(scene, lane, **node)
+                    && burdens.of(**node) + self.weight(lane) <= OVERLOADED * burdens.of(learner)
+                    && zone_clashes(map, **node, &members) <= zone_clashes(map, learner, &members)
+            };
+            let returned = scene.alive[scene.fit.iter().find(is_better)?];
+            members.push(returned);
+            Some((lane, members))
+        })
     }
 
     /// Takes a replica off a draining node, or out of a zone that has another.
     fn needed_move(&self, scene: &Scene, map: &Map) -> Option<Move> {
-        self.movable(scene, map).find_map(|(lane, placement)| {
+        let may_copy = may_copy(scene, map);
+        settled(scene, map).filter(|_| may_copy).find_map(|(lane, placement)| {
             placement.roster.members.iter().rev().find_map(|&Member { node: from, .. }| {
                 let others: Vec<_> =
                     placement.roster.members.iter().copied().filter(|it| it.node != from).collect();
@@ -282,8 +313,7 @@ impl Balance {
     /// The move that does most for an overloaded node, or for an underused one.
     fn best_move(&self, scene: &Scene, map: &Map) -> Option<Move> {
         let burdens = self.burdens(map);
-        let mean =
-            scene.fit.iter().map(|node| burdens.of(*node)).sum::<f64>() / scene.fit.len().max(1) as f64;
+        let mean = burdens.mean(scene);
         let mean_weight = lanes(map).map(|(lane, _)| self.weight(lane)).sum::<f64>() / map.lanes.len() as f64;
         let mut best = ((WORTHWHILE * mean).min(mean_weight / 2.0), None);
         let mut consider = |from: NodeId, to: NodeId, shifted: f64, preference: f64, candidate: Move| {
@@ -293,8 +323,8 @@ impl Balance {
                 best = (gain, Some(candidate));
             }
         };
-        let is_rested = |lane| self.moved.get(&lane).is_none_or(|at| scene.host.now - *at >= LANE_REST);
-        for (lane, placement) in self.movable(scene, map).filter(|(lane, _)| is_rested(*lane)) {
+        let may_copy = may_copy(scene, map);
+        for (lane, placement) in settled(scene, map).filter(|(lane, _)| self.is_rested(scene, *lane)) {
             let (head, weight) = (placement.head().node, self.weight(lane));
             for from in placement.nodes().skip(1) {
                 // Moving a head copies nothing, so it is preferred.
@@ -304,7 +334,7 @@ impl Balance {
                 let others: Vec<_> =
                     placement.roster.members.iter().copied().filter(|it| it.node != from).collect();
                 for &to in scene.fit.iter().filter(|it| placement.nodes().all(|member| member != **it)) {
-                    if zone_clashes(map, to, &others) <= zone_clashes(map, from, &others) {
+                    if may_copy && zone_clashes(map, to, &others) <= zone_clashes(map, from, &others) {
                         consider(from, to, weight, 1.0, Move::Replica { lane, from, to });
                     }
                 }
@@ -316,6 +346,24 @@ impl Balance {
 
 fn lanes(map: &Map) -> impl Iterator<Item = (Lane, &Placement)> {
     (0..).map(Lane).zip(&map.lanes)
+}
+
+/// The lanes that are not in the middle of a move.
+fn settled<'a>(scene: &'a Scene, map: &'a Map) -> impl Iterator<Item = (Lane, &'a Placement)> {
+    lanes(map).filter(|(lane, placement)| {
+        placement.roster.members.len() == usize::from(scene.host.tuning.replicas)
+            && placement.nodes().all(|node| scene.is_whole(*lane, placement, node))
+    })
+}
+
+fn may_copy(scene: &Scene, map: &Map) -> bool {
+    map.lanes.len() - settled(scene, map).count() < MAX_MOVES
+}
+
+/// Whether the node has over half of the lane's local records.
+fn has_most(scene: &Scene, lane: Lane, node: NodeId) -> bool {
+    let tip = |node: &NodeId| scene.roll.news(*node, lane).map(|news| news.tip.index);
+    tip(&node).map(|index| 2 * index) > scene.alive.keys().filter_map(tip).max()
 }
 
 fn zone_clashes(map: &Map, node: NodeId, others: &[Member]) -> usize {
