@@ -88,7 +88,7 @@ impl Cache {
         }
         match &self.before {
             Some(before) if slot == 0 && seek.is_reached_by(before) => Err(first - 1),
-            None if slot == 0 && seek.from < first => Err(first),
+            None if slot == 0 && seek.from < first => Err(self.records[0].0.index()),
             _ => Ok(self.records.range(slot..).map(|(record, _)| record)),
         }
     }

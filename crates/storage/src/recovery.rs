@@ -174,14 +174,17 @@ fn load(
 
 /// Brings the trims and tips into agreement with what was found.
 fn settle(replay: &mut Replay, identity: &Identity) {
-    for (stream, trim) in std::mem::take(&mut replay.trims) {
+    for (stream, mut trim) in std::mem::take(&mut replay.trims) {
         let local = stream.origin == identity.origin;
         if local {
             replay.see_commit(stream.lane, trim.index());
         }
-        // A local tip cannot move without its state. The trimmed part is then a gap, which is safe.
+        // A local tip cannot move without its state, so a trim goes no further than that.
         let log = replay.catalog.stream(stream);
-        if trim.index() <= if local { log.tip.index() } else { MAX_NUMBER } {
+        if local && trim.index() > log.tip.index() {
+            (trim.through, trim.holds) = (log.tip.summary, log.tip.holds.clone());
+        }
+        if trim.index() <= MAX_NUMBER {
             log.raise_trim(trim);
         }
     }

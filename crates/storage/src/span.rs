@@ -41,7 +41,7 @@ impl From<io::Error> for Fault {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Span {
     pub segment: SegmentId,
     pub log_bytes: u64,

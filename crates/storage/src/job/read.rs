@@ -63,7 +63,12 @@ impl Read {
             (Some(start), _) => reader.records(start, scratch),
             (None, Want::Runs(selection)) => {
                 let span = self.spans.len() - 1;
-                reader.page(Cursor { span, index: self.spans[span].last }, selection, Vec::new())
+                let end = Cursor { span, index: self.spans[span].last };
+                // After a crash, a bundle can go beyond the tip. Its header must not come without its entries.
+                if self.spans[span].straddles(self.query.seek.from) {
+                    return reader.records(end, scratch);
+                }
+                reader.page(end, selection, Vec::new())
             }
             (None, Want::Records { .. } | Want::Bundles) => Ok(Answer::Missing),
         }

@@ -166,6 +166,12 @@ impl Store {
                 self.begin(ticket, query)
             }
             Ok(answer) => Some(self.complete(&query, answer)),
+            // A bundle took the records' place, and their segment went.
+            Err(Fault::Record(.., extent) | Fault::Table(extent))
+                if !self.catalog.segments.contains_key(&extent.segment) =>
+            {
+                self.begin(ticket, query)
+            }
             Err(fault) => {
                 self.handle_fault(fault);
                 Some(Answer::Missing)

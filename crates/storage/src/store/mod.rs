@@ -27,7 +27,6 @@ use self::upkeep::Upkeep;
 use crate::cache::Cache;
 use crate::catalog::{Catalog, StreamLog};
 use crate::format::item::{Fact, Kind};
-use crate::history::Piece;
 use crate::job::{Outcome, Work};
 use crate::recovery::{Recovery, recover};
 use crate::tail::{Fit, Placed, Tail};
@@ -161,7 +160,7 @@ impl Store {
         if index == log.tip.index() {
             log.tip.move_to(&record);
         }
-        let placed = self.writer.put_record(Kind::History, record);
+        let placed = self.put_history(record);
         if ahead {
             self.advance(placed);
         } else {
@@ -169,16 +168,21 @@ impl Store {
         }
     }
 
-    /// Writes a bundle of records that are here already, to be read in their place. It is ignored if
-    /// they are old, since a segment that nothing is read from may go before the bundle is on disk.
+    /// Writes a bundle of records that are here already, to be read in their place.
     pub fn repack(&mut self, bundle: Record) {
-        let (log, open) = (self.log(bundle.header().stream), self.writer.open_segment());
-        let is_recent = |piece: &Piece| Some(piece.extent.segment + 1) >= open;
-        if (log.trim.index() + 1..=log.tip.index()).contains(&bundle.index())
-            && log.history.overlapping(bundle.header().indexes()).all(is_recent)
-        {
-            self.catalog.index(self.writer.put_record(Kind::History, bundle));
+        let log = self.log(bundle.header().stream);
+        if (log.trim.index() + 1..=log.tip.index()).contains(&bundle.index()) {
+            let placed = self.put_history(bundle);
+            self.catalog.index(placed);
         }
+    }
+
+    fn put_history(&mut self, record: Record) -> Placed {
+        let placed = self.writer.put_record(Kind::History, record);
+        if placed.record.is_bundle() {
+            self.note_replaced(&placed);
+        }
+        placed
     }
 
     /// Makes a record its stream's tip.

@@ -9,11 +9,13 @@ use std::collections::BTreeMap;
 use sennit_wire::{Links, Stream, Summary};
 
 use super::{Space, Store};
-use crate::Trim;
 use crate::catalog::Segment;
 use crate::format::names::SegmentId;
 use crate::history::Piece;
 use crate::job::chore::{Chore, Deletion, Survey};
+use crate::span::Span;
+use crate::tail::Placed;
+use crate::{Mark, Trim};
 
 #[derive(Debug, Default)]
 pub struct Retention {
@@ -23,7 +25,12 @@ pub struct Retention {
     doomed: Option<(SegmentId, u64)>,
     pub deleting: bool,
     trims_files: Vec<u64>,
+    /// What bundles have replaced in sealed segments. It is the only copy until the mark is durable.
+    replaced: Vec<(Mark, Holding)>,
 }
+
+/// Some records that a segment holds, and the last of their extent.
+type Holding = (Span, Summary);
 
 impl Retention {
     pub fn new(trims_files: Vec<u64>) -> Self {
@@ -49,7 +56,28 @@ impl Store {
         held.skip(1).map(bytes).sum()
     }
 
+    /// To be called before the bundle is indexed.
+    pub(super) fn note_replaced(&mut self, bundle: &Placed) {
+        let header = bundle.record.header();
+        let history = &self.log(header.stream).history;
+        let sealed = history.overlapping(header.indexes()).filter(|it| it.extent.segment != bundle.segment);
+        let replaced: Vec<_> = sealed.map(|piece| (bundle.mark, self.holding(piece))).collect();
+        self.retention.replaced.extend(replaced);
+    }
+
+    fn holding(&self, piece: &Piece) -> Holding {
+        (self.catalog.span(piece, &(piece.first..=piece.last)), piece.bound.summary())
+    }
+
+    /// What would be lost with the segment, if the power failed too.
+    fn holdings(&self, number: u64) -> impl Iterator<Item = Holding> {
+        let replaced = self.retention.replaced.iter().map(|(_, holding)| holding);
+        let replaced = replaced.filter(move |(span, _)| span.segment.number == number).cloned();
+        self.catalog.pieces_in(number).map(|(_, piece)| self.holding(piece)).chain(replaced)
+    }
+
     pub(super) fn plan_retention(&mut self) -> Option<Chore> {
+        self.retention.replaced.retain(|(mark, _)| *mark > self.writer.durable);
         if self.retention.doomed.is_none() {
             let checkpoints = &self.checkpoints;
             let (&number, oldest) = self.catalog.segments.range(..checkpoints.durable).next()?;
@@ -59,8 +87,7 @@ impl Store {
             // A segment that nothing is read from need not wait. Each restart can leave one.
             let mut behind = self.catalog.segments.range(..checkpoints.fallback);
             let unused = behind.find(|(other, segment)| {
-                segment.extents.is_empty()
-                    || (**other == number && self.catalog.pieces_in(number).next().is_none())
+                segment.extents.is_empty() || (**other == number && self.holdings(number).next().is_none())
             });
             self.condemn(*unused?.0, Vec::new());
         }
@@ -92,17 +119,16 @@ impl Store {
     /// A trim has no holes, so it takes in whatever comes before the segment's records: gaps, and
     /// older records that repair has put in newer segments.
     fn plan_surveys(&self, number: u64) -> Vec<Survey> {
-        let mut ends: BTreeMap<Stream, (Summary, &Piece)> = BTreeMap::new();
-        for (stream, piece) in self.catalog.pieces_in(number) {
-            let tip = self.tip(stream);
-            if piece.first <= tip.position.index {
-                let last =
-                    std::cmp::min_by_key(piece.bound.summary(), *tip, |summary| summary.position.index);
-                let end = ends.entry(stream).or_insert((last, piece));
-                *end = std::cmp::max_by_key(*end, (last, piece), |(summary, _)| summary.position.index);
+        let mut ends: BTreeMap<Stream, Holding> = BTreeMap::new();
+        for (span, bound) in self.holdings(number) {
+            let (stream, tip) = (span.extent.stream, self.tip(span.extent.stream));
+            let last = std::cmp::min_by_key(bound, *tip, |summary| summary.position.index);
+            let is_further = |(_, end): &Holding| end.position.index <= last.position.index;
+            if span.first <= tip.position.index && ends.get(&stream).is_none_or(is_further) {
+                ends.insert(stream, (span, last));
             }
         }
-        let surveys = ends.into_iter().map(|(stream, (through, piece))| {
+        let surveys = ends.into_iter().map(|(stream, (mut end, through))| {
             let log = self.log(stream);
             let range = log.trim.index() + 1..=through.position.index;
             let mut trim = Trim::clone(&log.trim);
@@ -112,7 +138,6 @@ impl Store {
                 trim.assume_the_worst();
             }
             let spans = log.history.overlapping(range.clone()).map(|piece| self.catalog.span(piece, &range));
-            let mut end = self.catalog.span(piece, &range);
             end.last = end.extent.last;
             Survey { stream, trim, spans: spans.collect(), end }
         });

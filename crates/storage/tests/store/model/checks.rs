@@ -12,7 +12,7 @@ impl World {
         self.truths.iter().find(|truth| truth.stream == stream).unwrap()
     }
 
-    fn trim_index(&self, stream: Stream) -> Index {
+    pub fn trim_index(&self, stream: Stream) -> Index {
         self.store.trim(stream).through.position.index
     }
 
@@ -89,6 +89,7 @@ impl World {
         match (answer, &query.want) {
             (Answer::Missing, _) => assert!(had_gaps || self.damaged, "{query:?} found nothing"),
             (Answer::Trimmed, _) => assert!(first <= trimmed),
+            _ if self.has_bundles => self.check_bundled_answer(truth, query, answer),
             (Answer::Records(records), Want::Records { until }) => {
                 assert!(wanted.starts_with(records));
                 assert_eq!(records.is_empty(), first > tip.position.index.min(*until));

@@ -2,6 +2,7 @@
 //!
 //! `SENNIT_STORAGE_SEEDS=100000` runs more seeds.
 
+mod bundles;
 mod checks;
 mod truth;
 
@@ -40,6 +41,7 @@ struct World {
     dones: Vec<Done>,
     /// Reads in flight, and whether they have had a gap ahead of them at any time since they began.
     reads: BTreeMap<Ticket, (Query, bool)>,
+    has_bundles: bool,
     may_damage: bool,
     damaged: bool,
     scratch: Scratch,
@@ -47,6 +49,15 @@ struct World {
 
 #[test]
 fn random_operations_and_faults_never_give_a_wrong_answer_or_lose_what_was_durable() {
+    for_many_seeds(|seed| drop(run(seed)));
+}
+
+#[test]
+fn nor_do_they_among_bundles() {
+    for_many_seeds(run_with_bundles);
+}
+
+fn for_many_seeds(run: fn(u64)) {
     let seeds = std::env::var("SENNIT_STORAGE_SEEDS").map_or(1000, |text| text.parse().unwrap());
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     std::thread::scope(|scope| {
@@ -63,6 +74,7 @@ fn random_operations_and_faults_never_give_a_wrong_answer_or_lose_what_was_durab
 #[test]
 fn seeds_that_once_failed_still_pass() {
     [18415, 20136, 67635, 113626, 122016].into_iter().for_each(|seed| drop(run(seed)));
+    [2346, 4942, 9740, 22435, 22937, 140714].into_iter().for_each(run_with_bundles);
 }
 
 #[test]
@@ -75,6 +87,12 @@ fn run(seed: u64) -> Vec<(String, u64)> {
     (0..STEPS).for_each(|_| world.step());
     world.heal();
     world.disk.list().unwrap()
+}
+
+fn run_with_bundles(seed: u64) {
+    let mut world = World { has_bundles: true, ..World::new(seed) };
+    (0..STEPS).for_each(|_| world.step_with_bundles());
+    world.heal();
 }
 
 /// Whether a gap lies between the seek and the first record that it wants. One further on is no excuse.
@@ -115,6 +133,7 @@ impl World {
             jobs: Vec::new(),
             dones: Vec::new(),
             reads: BTreeMap::new(),
+            has_bundles: false,
             damaged: false,
             scratch: Scratch::default(),
         }
@@ -238,6 +257,10 @@ impl World {
 
     fn ask(&mut self, which: usize) {
         let query = self.truths[which].invent_query(&mut self.random);
+        self.put(query);
+    }
+
+    fn put(&mut self, query: Query) {
         let had_gaps = has_gap_ahead(&self.store, &self.truths, &query);
         match self.store.find(query.clone()) {
             Found::Now(answer) => self.check_answer(&query, &answer, had_gaps),
