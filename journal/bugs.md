@@ -167,3 +167,15 @@ What was wrong, how it was found, and how it was fixed.
 - **A catch-up over a full link never ended.** Records that had queued for 400 ms were taken for lost and pulled again,
   which lengthened the queue. Found by healing a split over 400 Mbit/s. [Older traffic from the same node now counts as
   progress](61-catching-up.md), and each false alarm lengthens the wait.
+- **A page could skip entries.** After a crash a packed bundle can go beyond its stream's tip. If the replica then took
+  another's state at a record inside it, a reader at the tip got the bundle's header without its entries. Found by review,
+  and shown by putting bundles in the store's model, which had none. The page now has the rest of the bundle.
+- **A segment could be deleted before the bundle that replaced its records was durable.** A power cut then left a gap
+  where there had been synced records. Found the same way. What a bundle replaces now counts as held until it is durable.
+- **A trim could go beyond a local tip, and was then ignored at start-up,** which left expired records as a gap. Found by
+  that model (seed 140714). Such a trim now stops at the tip.
+- **A replica could say that it lacked records that it had.** With a bundle first in its cache, it asked its disk only as
+  far as the bundle's first record. Found by that model.
+- **Open: a small disk, a long split, restarts and steady refusals can still leave regions waiting for each other's
+  space.** The simulator's surges met this [known limit](23-room-for-the-others.md) in seed 4701, and in 2 of about 280
+  runs on disks of 1 MiB, with packing or without. An operator must add space. Surges are now left out on such disks.

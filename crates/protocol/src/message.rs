@@ -93,7 +93,11 @@ impl PeerMessage {
             Message::Control(_) | Message::Shipping(_) | Message::Head(_, HeadMessage::Copied(..)) => {
                 Some(self.message)
             }
-            Message::Replica(..) | Message::Head(..) => (self.birth == birth).then_some(self.message),
+            Message::Replica(..) | Message::Head(..) if self.birth == birth => Some(self.message),
+            Message::Replica(..) | Message::Head(..) => {
+                reached!("a message came from another life of the region, or before the first map");
+                None
+            }
         }
     }
 

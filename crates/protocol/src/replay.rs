@@ -210,6 +210,9 @@ impl Waiting {
             *need = Stamp::MAX;
         }
         self.unconfirmed.push_back((self.next, page.bytes()));
+        if self.unconfirmed.len() == Read::WINDOW_PAGES {
+            reached!("a read had as many pages on their way as it may");
+        }
         self.is_answered = true;
         host.totals.read_bytes += page.bytes() as u64;
         answer(host, self.from, *id, ReadAnswer::Page(page));

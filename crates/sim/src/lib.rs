@@ -31,7 +31,7 @@
 //! |---|---|
 //! | `world` | Machines, network and clients, and the ways to harm them |
 //! | `check` | What must hold at every step, judged with a view of everything |
-//! | `shape`, `workload`, `faults` | What a seed chooses |
+//! | `shape`, `workload`, `surge`, `faults` | What a seed chooses |
 //! | `run`, `liveness` | One seed from start to finish |
 //! | `campaign` | Many seeds on many cores |
 
@@ -45,6 +45,7 @@ mod faults;
 mod liveness;
 mod run;
 mod shape;
+mod surge;
 mod workload;
 mod world;
 

@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sennit_history::Promise;
+use sennit_wire::Time;
 
 use crate::check::flow::Flow;
 use crate::dice::{Dice, ms};
 use crate::faults::{Fault, Faults};
+use crate::surge::{self, Surge};
 use crate::workload::Workload;
 use crate::{MARKS, Shape, Transcript, World, liveness};
 
@@ -62,9 +64,17 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     if is_gentle && random.bool() {
         (shape.client.reader_bytes, shape.client.page_bytes) = (64 << 20, 512 << 10);
     }
-    let mix = if is_gentle { Fault::gentle_mix(&mut random) } else { Fault::random_mix(&mut random) };
-    let length = ms(if is_gentle { 7000 } else { random.pick(&[500, 1500, 1500, 3000, 6000]) });
-    *choices = format!("{shape}\n{length:?} of {mix:?}");
+    let mut mix = if is_gentle { Fault::gentle_mix(&mut random) } else { Fault::random_mix(&mut random) };
+    let mut length = ms(if is_gentle { 7000 } else { random.pick(&[500, 1500, 1500, 3000, 6000]) });
+    let has_room = shape.copies_keep_up() && shape.storage.max_bytes.is_none();
+    let surge = surge::Kind::of(seed).filter(|_| has_room);
+    if let Some(surge) = surge {
+        mix.extend(surge.faults());
+        length = length.max(ms(5000));
+        // More clients than a lane remembers would rightly be told "too old" for ever.
+        shape.tuning.remembered = shape.tuning.remembered.max(64);
+    }
+    *choices = format!("{shape}\n{length:?} of {mix:?}, surge: {surge:?}");
 
     let mut world = World::new(shape, random.u64(..));
     // Some clusters meet their faults while they are still being born.
@@ -74,8 +84,9 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     }
     let mut workload = Workload::new(&mut world, random.fork(), length);
     let mut faults = Faults::new(&world, random.fork(), mix, length);
+    let surge = surge.map(|kind| Surge::new(&mut world, random.fork(), kind, length));
     let mut flow = Flow::default();
-    torment(&mut world, &mut workload, &mut faults, &mut flow, length);
+    torment(&mut world, &mut workload, surge, &mut faults, &mut flow, length);
     faults.heal(&mut world);
 
     for _ in (0..HEALING_LOOKS).take_while(|_| is_gentle) {
@@ -94,19 +105,24 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
 fn torment(
     world: &mut World,
     workload: &mut Workload,
+    mut surge: Option<Surge>,
     faults: &mut Faults,
     flow: &mut Flow,
     length: Duration,
 ) {
     let (end, mut look_at) = (world.now() + length, world.now());
     while world.now() < end {
-        world.step(end.min(workload.next_at()).min(faults.next_at()));
+        let surge_at = surge.as_ref().map_or(Time::NEVER, |surge| surge.next_at);
+        world.step(end.min(workload.next_at()).min(surge_at).min(faults.next_at()));
         while let Some(notice) = world.take_notice() {
             workload.react(world, notice);
             faults.react(world, notice);
         }
         if world.now() >= workload.next_at() {
             workload.act(world);
+        }
+        if let Some(surge) = surge.as_mut().filter(|_| world.now() >= surge_at) {
+            surge.act(world);
         }
         if world.now() >= faults.next_at() {
             faults.act(world).into_iter().for_each(|region| workload.stir(world, region));

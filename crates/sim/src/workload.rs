@@ -107,7 +107,7 @@ impl Workload {
     pub fn act(&mut self, world: &mut World) {
         self.sessions.retain(|session| world.is_alive(world.client_of(*session)));
         for region in world.regions() {
-            if world.clients_of(region).is_empty() {
+            if world.clients_of(region).is_empty() || self.sessions.is_empty() {
                 self.hire(world, region);
             }
         }

@@ -10,6 +10,13 @@
 //! Nothing on disk is ever cut or changed. What fails its checksum becomes a gap, and the protocol
 //! fills gaps from peers.
 
+/// Notes that a rare branch was taken, so that the simulator can show that it got here.
+macro_rules! reached {
+    ($mark:literal) => {
+        tracing::debug!(mark = $mark)
+    };
+}
+
 mod cache;
 mod catalog;
 mod disk;

@@ -78,8 +78,10 @@ impl Query {
             Want::Runs(selection) => {
                 let (mut chunks, mut last) = (Vec::new(), None);
                 for record in records {
-                    let rest =
-                        (record.first_index() < self.seek.from).then(|| record.entries_from(self.seek.from));
+                    let rest = (record.first_index() < self.seek.from).then(|| {
+                        reached!("a page began inside a bundle");
+                        record.entries_from(self.seek.from)
+                    });
                     let wanted = rest.as_ref().unwrap_or(record);
                     select(wanted, selection, |range| {
                         size += range.len();

@@ -182,6 +182,7 @@ fn settle(replay: &mut Replay, identity: &Identity) {
         // A local tip cannot move without its state, so a trim goes no further than that.
         let log = replay.catalog.stream(stream);
         if local && trim.index() > log.tip.index() {
+            reached!("a trim went beyond a local tip");
             (trim.through, trim.holds) = (log.tip.summary, log.tip.holds.clone());
         }
         if trim.index() <= MAX_NUMBER {

@@ -48,6 +48,7 @@ pub fn rescan(disk: &dyn Disk, origin: Origin, segment: Segment, known: &[Witnes
         let header = record.header();
         let is_proven = witnesses.vouch_for((header.stream.lane, header.summary.position));
         if is_proven {
+            reached!("a witness vouched for a record");
             let before = Position { generation: header.previous, index: record.index() - 1 };
             witnesses.add((header.stream.lane, before));
         }

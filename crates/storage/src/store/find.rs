@@ -57,7 +57,10 @@ impl Store {
             Plan::Read { .. } if is_busy => return Some(Answer::Missing),
             Plan::Bundle(records) if is_busy => return Some(Answer::Records(records)),
             Plan::Read { spans, after_gap } => (spans, after_gap, Vec::new()),
-            Plan::Bundle(records) => (Vec::new(), false, records),
+            Plan::Bundle(records) => {
+                reached!("a backlog was bundled from memory");
+                (Vec::new(), false, records)
+            }
         };
         let on_disk = spans.iter().all(|span| span.ends_before(self.writer.durable_place));
         let basis = self.basis(&query);

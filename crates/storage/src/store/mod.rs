@@ -160,6 +160,9 @@ impl Store {
         if index == log.tip.index() {
             log.tip.move_to(&record);
         }
+        if record.is_bundle() && record.first_index() <= log.tip.index() {
+            reached!("a bundle filled a gap, or began behind the tip");
+        }
         let placed = self.put_history(record);
         if ahead {
             self.advance(placed);

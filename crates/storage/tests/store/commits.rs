@@ -97,6 +97,30 @@ fn a_large_batch_is_written_beside_another_but_is_not_durable_before_it() {
 }
 
 #[test]
+fn a_batch_that_fits_is_not_durable_before_an_earlier_one_that_did_not() {
+    for is_retried in [true, false] {
+        let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..Options::default() });
+        let durable = rig.store.durable();
+        let mut cut = |indexes| {
+            records(REMOTE, indexes).into_iter().for_each(|record| rig.store.add(record));
+            rig.store.poll_job().unwrap()
+        };
+        for (job, capacity) in [(cut(1..=200), 0), (cut(201..=400), 1 << 30)] {
+            rig.disk.set_capacity(capacity);
+            rig.store.handle_done(job.run(&rig.disk, &mut Scratch::default())).unwrap();
+        }
+        assert_eq!((rig.store.durable(), rig.store.space()), (durable, Space::Exhausted));
+        if is_retried {
+            rig.pass(100);
+            assert_eq!(rig.store.durable(), rig.store.written());
+        }
+        let (mut rig, first) = (rig.crash(), if is_retried { 1 } else { 201 });
+        assert_eq!(rig.gaps(REMOTE).len(), usize::from(!is_retried));
+        assert_eq!(rig.read(REMOTE, first), records(REMOTE, first..=400));
+    }
+}
+
+#[test]
 fn an_install_leaves_a_gap_that_fills_from_any_point() {
     let mut rig = Rig::new(small());
     rig.fill(LOCAL, 1..=3);
