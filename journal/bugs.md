@@ -177,5 +177,5 @@ What was wrong, how it was found, and how it was fixed.
 - **A replica could say that it lacked records that it had.** With a bundle first in its cache, it asked its disk only as
   far as the bundle's first record. Found by that model.
 - **Open: a small disk, a long split, restarts and steady refusals can still leave regions waiting for each other's
-  space.** The simulator's surges met this [known limit](23-room-for-the-others.md) in seed 4701, and in 2 of about 280
-  runs on disks of 1 MiB, with packing or without. An operator must add space. Surges are now left out on such disks.
+  space.** The simulator's surges met this [known limit](23-room-for-the-others.md) in seed 4701, and in 2 more of a few
+  hundred given disks of 1 MiB, with packing or without. An operator must add space. Surges are now left out on such disks.
