@@ -10,6 +10,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use humantime::{format_duration, parse_duration};
 use sennit_lab::cluster::{CLUSTER_FILE, ClusterError, Link, LocalCluster, Plan};
+use sennit_node::provision::ADMIN_TOKEN_FILE;
 
 use crate::exit::{self, Exit};
 use crate::target::{DEV_CLUSTER_FILE, Target};
@@ -56,6 +57,9 @@ pub struct Dev {
     /// Give each node a disk of only this size
     #[arg(long, value_name = "SIZE")]
     max_bytes: Option<ByteSize>,
+    /// Make a new cluster with TLS and tokens, as in production
+    #[arg(long)]
+    tls: bool,
 }
 
 impl Dev {
@@ -85,6 +89,7 @@ impl Dev {
             lanes: self.lanes.or(usual.lanes),
             port: self.port.or(usual.port),
             rtt: self.rtt,
+            tls: self.tls,
             links: self.link.iter().map(|text| parse_link(text, self.rtt)).collect::<Result<_, _>>()?,
             ..usual
         };
@@ -101,7 +106,8 @@ impl Dev {
 
     /// Announces the cluster once it is healthy, and then any node that fails by itself.
     async fn attend(&self, cluster: &LocalCluster, started: Instant) -> anyhow::Result<()> {
-        let target = Target { cluster: Some(cluster.cluster_file()), ..Target::default() };
+        let target =
+            Target { cluster: Some(cluster.cluster_file()), token: cluster.token(), ..Target::default() };
         let status = status::wait_for_health(&target, READY_TIMEOUT, false).await?;
         let headline = match status.healthy {
             true => format!("Ready in {:.1} s.", started.elapsed().as_secs_f64()),
@@ -136,6 +142,10 @@ impl Dev {
         let file = self.dir.join(CLUSTER_FILE);
         if file != Path::new(DEV_CLUSTER_FILE) {
             steps.push(format!("export SENNIT_CLUSTER=\"{}\"", file.display()));
+        }
+        let token = self.dir.join(ADMIN_TOKEN_FILE);
+        if token.exists() {
+            steps.push(format!("export SENNIT_TOKEN=$(cat \"{}\")", token.display()));
         }
         steps.push(format!("sennit append --shard {shard} hello"));
         steps.push(format!("sennit read --shard {shard} --region {last}"));
