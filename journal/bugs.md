@@ -157,6 +157,9 @@ What was wrong, how it was found, and how it was fixed.
   from a follower's progress whether a message was lost, and held back repeats for a time that grew with their size. So
   a transfer that came before its follower had the new map was ignored, and not repeated for a second. Now a follower
   asks for what it lacks, and a nudge travels behind the records that it asks about. No timer is left.
+- **A region kept its history and lost its birth.** Two disks were wiped, and a flipped bit took the map from the third.
+  The region went on under a new birth, and old clients shunned it for ever. Each lane's first record now has the birth
+  too. Found by the simulator.
 - **A region made anew acted on a late message from its former life.** Node ids are the same and generations begin
   again, so a proposal from the dead region passed for a later head's. Messages about lanes now carry the region's birth.
   Found by the simulator.

@@ -111,9 +111,22 @@ impl Server {
             writing_since: None,
             life: Life::Serving,
         };
+        server.recall_birth();
         server.checkpoint();
         server.follow_map();
         Ok(server)
+    }
+
+    /// A history must keep its birth, or clients and other regions would take it for a stranger's.
+    fn recall_birth(&mut self) {
+        let host = &mut self.host;
+        let mut logged = self.replicas.iter().map(|replica| replica.log().state_after_tail(host).birth.0);
+        if host.birth() == 0
+            && let Some(birth) = logged.find(|birth| *birth != 0)
+        {
+            reached!("a birth was recalled from a log");
+            Arc::make_mut(&mut host.map).births.0[host.origin] = birth;
+        }
     }
 
     pub fn handle(&mut self, now: Now, input: Input) {

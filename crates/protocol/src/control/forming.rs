@@ -67,12 +67,19 @@ impl Control {
         self.forming = Some(Forming { promised_by: BTreeSet::new(), promised_before, newest });
     }
 
-    pub(super) fn hear_promise(&mut self, host: &mut Host, from: Member, incarnation: Incarnation, map: Map) {
+    pub(super) fn hear_promise(
+        &mut self,
+        host: &mut Host,
+        from: Member,
+        incarnation: Incarnation,
+        mut map: Map,
+    ) {
         let Some(mut forming) = self.forming.take_if(|_| incarnation == self.promised) else { return };
         forming.promised_by.insert(from);
         if map.version > forming.newest.version {
-            forming.newest = map;
+            std::mem::swap(&mut forming.newest, &mut map);
         }
+        forming.newest.births.fill_from(&map.births);
         if !self.everyone(host, &forming.newest).is_subset(&forming.nodes()) {
             self.forming = Some(forming);
         } else if forming.promised_by.is_subset(&forming.promised_before) {

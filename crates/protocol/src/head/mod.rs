@@ -91,6 +91,9 @@ impl Head {
         host.totals.generations += 1;
         let mut pen = Pen::new(host, log, placement.generation());
         let mut pipeline = Pipeline::new(host, log.lane, placement);
+        if pen.state.birth.0 == 0 {
+            pen.change(host, Change::Born(host.birth()));
+        }
         pen.seal(host);
         pipeline.send(host, &mut pen);
         for lane in host.layout.all_lanes().filter(|lane| *lane != log.lane) {

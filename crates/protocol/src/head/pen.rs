@@ -66,11 +66,8 @@ pub(crate) struct Pen {
 
 impl Pen {
     pub fn new(host: &Host, log: &Log, generation: Generation) -> Self {
-        let (mut state, mut summary) = (log.state.clone(), *host.tip(log.lane));
-        for record in host.store.tail(log.lane) {
-            state.apply_record(record, &host.tuning).expect("a head writes only valid changes");
-            summary = *record.summary();
-        }
+        let state = log.state_after_tail(host);
+        let summary = *host.store.tail(log.lane).next_back().map_or(host.tip(log.lane), Record::summary);
         let stream = host.local(log.lane);
         let mut clock = Clock::new(stream, summary.clock, host.now);
         // Epoch 0 means "none" wherever epochs are counted, so a region's history begins with 1.

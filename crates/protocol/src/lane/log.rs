@@ -49,6 +49,15 @@ impl Log {
         Ok(log)
     }
 
+    /// The state as it will be if the whole tail is committed.
+    pub fn state_after_tail(&self, host: &Host) -> State {
+        let mut state = self.state.clone();
+        for record in host.store.tail(self.lane) {
+            state.apply_record(record, &host.tuning).expect("a head writes only valid changes");
+        }
+        state
+    }
+
     pub fn has_diverged(&self) -> bool {
         self.diverged
     }

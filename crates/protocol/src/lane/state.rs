@@ -1,7 +1,7 @@
 //! What a lane remembers besides its entries, and the changes by which records alter it.
 
 use rustc_hash::FxHashMap;
-use sennit_wire::{Decoder, Hold, Lane, Malformed, Record, Wire};
+use sennit_wire::{Decoder, Hold, Lane, Malformed, Record, Trailing, Wire};
 
 use super::writers::{Name, Writers};
 use super::{Lineage, Settlement};
@@ -19,6 +19,8 @@ pub(crate) struct State {
     /// This lane's decisions that some slot has yet to hear, kept whatever the retention.
     pub decisions: FxHashMap<Attempt, Decision>,
     pub admissions: Admissions,
+    /// The region's. It is in the map too, but the last disk left may have lost that.
+    pub birth: Trailing<u64>,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -30,6 +32,7 @@ pub(crate) enum Change {
     Decide(Attempt, Decision),
     Finish(Attempt),
     Admit(Box<Admission>),
+    Born(u64),
 }
 
 impl State {
@@ -51,6 +54,7 @@ impl State {
             Change::Decide(attempt, decision) => drop(self.decisions.insert(attempt, decision)),
             Change::Finish(attempt) => drop(self.decisions.remove(&attempt)),
             Change::Admit(admission) => self.admissions.push(*admission),
+            Change::Born(birth) => self.birth = Trailing(birth),
         }
     }
 
