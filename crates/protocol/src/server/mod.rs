@@ -1,24 +1,23 @@
-//! The server: it hands each input to the part that it is for, and gives every part its turn.
+//! The server: it owns the parts, and gives each its turn.
+
+mod inputs;
+mod report;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sennit_storage::{Done, OpenError, Recovered, Space, Store};
-use sennit_wire::{
-    DiskReport, Lane, Links, NodeId, Principal, ReplicaReport, Report, Request, Response, RunId, Stamp, Time,
-    Totals, Wire,
-};
+use sennit_storage::{OpenError, Recovered, Store};
+use sennit_wire::{Lane, Links, Response, RunId, Time, Totals, Wire};
 
-use crate::control::{Control, Health, Map, Member, Note};
+use crate::control::{Control, Map, Member, Note};
 use crate::head::Head;
-use crate::host::{Asker, Host};
+use crate::host::Host;
 use crate::lane::Replica;
-use crate::message::Message;
 use crate::pace::Pace;
 use crate::replay::Replay;
-use crate::shipping::{Backlog, Copies, Feeds, Neighbours, Ration, ShippingMessage, Strain};
-use crate::{Config, ConnectionId, Input, Now, Output};
+use crate::shipping::{Backlog, Copies, Feeds, Neighbours, Ration, Strain};
+use crate::{Config, ConnectionId, Now, Output};
 
 /// Every timeout is checked this often.
 pub(crate) const TICK: Duration = Duration::from_millis(20);
@@ -126,150 +125,6 @@ impl Server {
         {
             reached!("a birth was recalled from a log");
             Arc::make_mut(&mut host.map).births.0[host.origin] = birth;
-        }
-    }
-
-    pub fn handle(&mut self, now: Now, input: Input) {
-        if self.life == Life::Halted {
-            return;
-        }
-        (self.host.now, self.host.wall_ms) = (now.time, now.wall_ms);
-        match input {
-            Input::Peer { from, message } => {
-                message.open(self.host.birth()).into_iter().for_each(|message| self.hear(from, message))
-            }
-            Input::PeerUp(node) => self.host.neighbours.hear_up(self.host.now, node),
-            Input::PeerDown(node) => {
-                self.control.hear_down(node);
-                self.copies.hear_down(node);
-            }
-            Input::Connected(client) => {
-                self.clients.insert(client);
-                self.send_routes(client);
-                self.pong(client);
-            }
-            Input::Request { from, principal, request } => self.request(from, principal, request),
-            Input::Disconnected(client) => {
-                self.clients.remove(&client);
-                self.replay.disconnect(client);
-            }
-            Input::Disk(done) => self.hear_disk(done),
-            Input::Leave if self.life == Life::Serving => {
-                self.life = Life::Leaving;
-                self.control.hurry(now.time);
-            }
-            Input::Leave => {}
-        }
-    }
-
-    fn hear(&mut self, from: NodeId, message: Message) {
-        let host = &mut self.host;
-        match message {
-            Message::Control(message) => {
-                self.control.handle(host, from, message);
-                self.follow_map();
-            }
-            Message::Replica(lane, message) => {
-                if let Some(replica) = self.replicas.get_mut(usize::from(lane.0)) {
-                    replica.handle(host, from, message);
-                }
-            }
-            Message::Head(lane, message) => {
-                if let Some((head, log)) = self.replicas.get_mut(usize::from(lane.0)).and_then(Replica::head)
-                {
-                    head.handle(host, log, message);
-                }
-            }
-            Message::Shipping(message) => self.hear_shipping(from, message),
-        }
-    }
-
-    fn hear_shipping(&mut self, from: NodeId, message: ShippingMessage) {
-        let host = &mut self.host;
-        match message {
-            ShippingMessage::Hail { known_routes } => Neighbours::answer_hail(host, from, known_routes),
-            ShippingMessage::Answer(answer) => Neighbours::hear_answer(host, *answer),
-            ShippingMessage::Pull(pull) => {
-                let stream = pull.subject.stream;
-                let Some(replica) = self.replicas.get_mut(usize::from(stream.lane.0)) else { return };
-                if let Some((lineage, committed)) =
-                    pull.committed.as_ref().filter(|_| stream.origin == host.origin)
-                {
-                    replica.settle(host, lineage, *committed);
-                }
-                self.feeds.pull(host, from, &pull, replica.serves_reads());
-            }
-            ShippingMessage::Records { subject, token, from: index, serial, births, records } => {
-                self.copies.hear_traffic(host, from, serial);
-                self.copies.hear_records(host, (subject, token, index), &births, records);
-            }
-            ShippingMessage::Status { subject, token, status } => {
-                self.copies.hear_status(host, from, subject, token, *status)
-            }
-        }
-    }
-
-    fn request(&mut self, from: ConnectionId, principal: Principal, request: Request) {
-        let host = &mut self.host;
-        match request {
-            Request::Ping => self.pong(from),
-            Request::Append(sennit_wire::Append { lane, .. })
-            | Request::Fence { lane, .. }
-            | Request::Floor { lane, .. }
-            | Request::End { lane, .. } => {
-                match self.replicas.get_mut(usize::from(lane.0)).and_then(Replica::head) {
-                    Some((head, _)) => head.request(host, from, principal, request),
-                    None => host.respond(from, Response::Retry { lane }),
-                }
-            }
-            Request::Read(read) => {
-                let is_serving =
-                    self.replicas.get(usize::from(read.stream.lane.0)).is_some_and(Replica::serves_reads);
-                self.replay.read(host, from, *read, is_serving);
-            }
-            Request::Cancel { cursor, lane } => self.replay.cancel(from, lane, cursor),
-            Request::Report { id } => {
-                let report = Box::new(self.report());
-                self.host.respond(from, Response::Report { id, report });
-            }
-            Request::Order { id, order } => {
-                self.control.order(order);
-                host.respond(from, Response::Heard { id });
-            }
-        }
-    }
-
-    fn pong(&mut self, to: ConnectionId) {
-        let host = &mut self.host;
-        let clock = host.layout.all_lanes().map(|lane| host.tip(lane).clock).fold(Stamp::ZERO, Stamp::max);
-        host.respond(to, Response::Pong { clock, birth: host.birth() });
-    }
-
-    fn send_routes(&mut self, to: ConnectionId) {
-        let routes = Box::new(self.host.map.routes(&self.host.cluster));
-        self.host.respond(to, Response::Routes(routes));
-    }
-
-    fn hear_disk(&mut self, done: Done) {
-        let host = &mut self.host;
-        let durable = host.store.durable();
-        let answered = host.store.handle_done(done).unwrap_or_else(|failure| {
-            self.life = Life::Halted;
-            host.outputs.push_back(Output::Halt(failure));
-            None
-        });
-        self.writing_since.take_if(|_| host.store.durable() > durable || !host.store.is_writing());
-        let Some((ticket, answer)) = answered else { return };
-        match host.askers.remove(&ticket) {
-            Some(Asker::Reader(key)) => self.replay.hear_answer(host, key, ticket, answer),
-            Some(Asker::Feed(key)) => self.feeds.hear_answer(host, key, ticket, answer),
-            Some(Asker::Packer(lane)) => self.copies.hear_packed(host, lane, ticket, answer),
-            Some(Asker::Opener(origin)) => {
-                if let Some((head, _)) = self.replicas.last_mut().and_then(Replica::head) {
-                    head.hear_answer(origin, ticket, answer);
-                }
-            }
-            None => {}
         }
     }
 
@@ -423,56 +278,5 @@ impl Server {
     #[cfg(test)]
     pub(crate) fn parts(&mut self) -> (&mut Host, &[Replica]) {
         (&mut self.host, &self.replicas)
-    }
-
-    fn disk_busy_ms(&self) -> u64 {
-        self.writing_since.map_or(0, |since| (self.host.now - since).as_millis() as u64)
-    }
-
-    fn health(&self) -> Health {
-        let host = &self.host;
-        let known = self
-            .replicas
-            .iter()
-            .filter(|it| host.store.last(it.log().lane).index > 0 || it.as_head().is_some());
-        Health {
-            leaving: self.life != Life::Serving,
-            disk_busy_ms: self.disk_busy_ms(),
-            disk_full: host.store.space() != Space::Plenty,
-            lanes: known.map(|replica| replica.news(host, Copies::is_whole(host, replica.log()))).collect(),
-        }
-    }
-
-    /// For a simulator's checks, which judge what a server holds and not only what it says.
-    pub fn store(&self) -> &Store {
-        &self.host.store
-    }
-
-    pub fn report(&self) -> Report {
-        let host = &self.host;
-        let is_placed = |replica: &&Replica| {
-            host.map
-                .placement(replica.log().lane)
-                .is_some_and(|placement| placement.nodes().any(|it| it == host.me.node))
-        };
-        let describe = |replica: &Replica| ReplicaReport {
-            learner: !Copies::is_whole(host, replica.log()),
-            copies: self.copies.reports(host, replica.log().lane),
-            ..replica.report(host)
-        };
-        Report {
-            node: host.me.node,
-            routes: host.map.routes(&host.cluster),
-            controller: self.control.report(host),
-            disk: DiskReport {
-                busy_ms: self.disk_busy_ms(),
-                full: host.is_disk_full(),
-                ..host.store.report()
-            },
-            replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
-            regions: Neighbours::reports(host),
-            totals: host.totals.clone(),
-            ..Report::default()
-        }
     }
 }

@@ -1,0 +1,157 @@
+//! Handing each input to the part of the server that it is for.
+
+use sennit_storage::Done;
+use sennit_wire::{NodeId, Principal, Request, Response, Stamp};
+
+use super::{Life, Server};
+use crate::host::Asker;
+use crate::lane::Replica;
+use crate::message::Message;
+use crate::shipping::{Neighbours, ShippingMessage};
+use crate::{ConnectionId, Input, Now, Output};
+
+impl Server {
+    pub fn handle(&mut self, now: Now, input: Input) {
+        if self.life == Life::Halted {
+            return;
+        }
+        (self.host.now, self.host.wall_ms) = (now.time, now.wall_ms);
+        match input {
+            Input::Peer { from, message } => {
+                message.open(self.host.birth()).into_iter().for_each(|message| self.hear(from, message))
+            }
+            Input::PeerUp(node) => self.host.neighbours.hear_up(self.host.now, node),
+            Input::PeerDown(node) => {
+                self.control.hear_down(node);
+                self.copies.hear_down(node);
+            }
+            Input::Connected(client) => {
+                self.clients.insert(client);
+                self.send_routes(client);
+                self.pong(client);
+            }
+            Input::Request { from, principal, request } => self.request(from, principal, request),
+            Input::Disconnected(client) => {
+                self.clients.remove(&client);
+                self.replay.disconnect(client);
+            }
+            Input::Disk(done) => self.hear_disk(done),
+            Input::Leave if self.life == Life::Serving => {
+                self.life = Life::Leaving;
+                self.control.hurry(now.time);
+            }
+            Input::Leave => {}
+        }
+    }
+
+    pub(super) fn hear(&mut self, from: NodeId, message: Message) {
+        let host = &mut self.host;
+        match message {
+            Message::Control(message) => {
+                self.control.handle(host, from, message);
+                self.follow_map();
+            }
+            Message::Replica(lane, message) => {
+                if let Some(replica) = self.replicas.get_mut(usize::from(lane.0)) {
+                    replica.handle(host, from, message);
+                }
+            }
+            Message::Head(lane, message) => {
+                if let Some((head, log)) = self.replicas.get_mut(usize::from(lane.0)).and_then(Replica::head)
+                {
+                    head.handle(host, log, message);
+                }
+            }
+            Message::Shipping(message) => self.hear_shipping(from, message),
+        }
+    }
+
+    fn hear_shipping(&mut self, from: NodeId, message: ShippingMessage) {
+        let host = &mut self.host;
+        match message {
+            ShippingMessage::Hail { known_routes } => Neighbours::answer_hail(host, from, known_routes),
+            ShippingMessage::Answer(answer) => Neighbours::hear_answer(host, *answer),
+            ShippingMessage::Pull(pull) => {
+                let stream = pull.subject.stream;
+                let Some(replica) = self.replicas.get_mut(usize::from(stream.lane.0)) else { return };
+                if let Some((lineage, committed)) =
+                    pull.committed.as_ref().filter(|_| stream.origin == host.origin)
+                {
+                    replica.settle(host, lineage, *committed);
+                }
+                self.feeds.pull(host, from, &pull, replica.serves_reads());
+            }
+            ShippingMessage::Records { subject, token, from: index, serial, births, records } => {
+                self.copies.hear_traffic(host, from, serial);
+                self.copies.hear_records(host, (subject, token, index), &births, records);
+            }
+            ShippingMessage::Status { subject, token, status } => {
+                self.copies.hear_status(host, from, subject, token, *status)
+            }
+        }
+    }
+
+    fn request(&mut self, from: ConnectionId, principal: Principal, request: Request) {
+        let host = &mut self.host;
+        match request {
+            Request::Ping => self.pong(from),
+            Request::Append(sennit_wire::Append { lane, .. })
+            | Request::Fence { lane, .. }
+            | Request::Floor { lane, .. }
+            | Request::End { lane, .. } => {
+                match self.replicas.get_mut(usize::from(lane.0)).and_then(Replica::head) {
+                    Some((head, _)) => head.request(host, from, principal, request),
+                    None => host.respond(from, Response::Retry { lane }),
+                }
+            }
+            Request::Read(read) => {
+                let is_serving =
+                    self.replicas.get(usize::from(read.stream.lane.0)).is_some_and(Replica::serves_reads);
+                self.replay.read(host, from, *read, is_serving);
+            }
+            Request::Cancel { cursor, lane } => self.replay.cancel(from, lane, cursor),
+            Request::Report { id } => {
+                let report = Box::new(self.report());
+                self.host.respond(from, Response::Report { id, report });
+            }
+            Request::Order { id, order } => {
+                self.control.order(order);
+                host.respond(from, Response::Heard { id });
+            }
+        }
+    }
+
+    pub(super) fn pong(&mut self, to: ConnectionId) {
+        let host = &mut self.host;
+        let clock = host.layout.all_lanes().map(|lane| host.tip(lane).clock).fold(Stamp::ZERO, Stamp::max);
+        host.respond(to, Response::Pong { clock, birth: host.birth() });
+    }
+
+    pub(super) fn send_routes(&mut self, to: ConnectionId) {
+        let routes = Box::new(self.host.map.routes(&self.host.cluster));
+        self.host.respond(to, Response::Routes(routes));
+    }
+
+    fn hear_disk(&mut self, done: Done) {
+        let host = &mut self.host;
+        let durable = host.store.durable();
+        let answered = host.store.handle_done(done).unwrap_or_else(|failure| {
+            self.life = Life::Halted;
+            host.outputs.push_back(Output::Halt(failure));
+            None
+        });
+        self.writing_since.take_if(|_| host.store.durable() > durable || !host.store.is_writing());
+        let Some((ticket, answer)) = answered else { return };
+        match host.askers.remove(&ticket) {
+            Some(Asker::Reader(key)) => self.replay.hear_answer(host, key, ticket, answer),
+            Some(Asker::Feed(key)) => self.feeds.hear_answer(host, key, ticket, answer),
+            Some(Asker::Packer(lane)) => self.copies.hear_packed(host, lane, ticket, answer),
+            Some(Asker::Opener(origin)) => {
+                if let Some((head, _)) = self.replicas.last_mut().and_then(Replica::head) {
+                    head.hear_answer(origin, ticket, answer);
+                }
+            }
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! What a server says of itself: to the controller, to an operator, and to a simulator.
+
+use sennit_storage::{Space, Store};
+use sennit_wire::{DiskReport, ReplicaReport, Report};
+
+use super::{Life, Server};
+use crate::control::Health;
+use crate::lane::Replica;
+use crate::shipping::{Copies, Neighbours};
+
+impl Server {
+    fn disk_busy_ms(&self) -> u64 {
+        self.writing_since.map_or(0, |since| (self.host.now - since).as_millis() as u64)
+    }
+
+    pub(super) fn health(&self) -> Health {
+        let host = &self.host;
+        let known = self
+            .replicas
+            .iter()
+            .filter(|it| host.store.last(it.log().lane).index > 0 || it.as_head().is_some());
+        Health {
+            leaving: self.life != Life::Serving,
+            disk_busy_ms: self.disk_busy_ms(),
+            disk_full: host.store.space() != Space::Plenty,
+            lanes: known.map(|replica| replica.news(host, Copies::is_whole(host, replica.log()))).collect(),
+        }
+    }
+
+    /// For a simulator's checks, which judge what a server holds and not only what it says.
+    pub fn store(&self) -> &Store {
+        &self.host.store
+    }
+
+    pub fn report(&self) -> Report {
+        let host = &self.host;
+        let is_placed = |replica: &&Replica| {
+            host.map
+                .placement(replica.log().lane)
+                .is_some_and(|placement| placement.nodes().any(|it| it == host.me.node))
+        };
+        let describe = |replica: &Replica| ReplicaReport {
+            learner: !Copies::is_whole(host, replica.log()),
+            copies: self.copies.reports(host, replica.log().lane),
+            ..replica.report(host)
+        };
+        Report {
+            node: host.me.node,
+            routes: host.map.routes(&host.cluster),
+            controller: self.control.report(host),
+            disk: DiskReport {
+                busy_ms: self.disk_busy_ms(),
+                full: host.is_disk_full(),
+                ..host.store.report()
+            },
+            replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
+            regions: Neighbours::reports(host),
+            totals: host.totals.clone(),
+            ..Report::default()
+        }
+    }
+}
