@@ -138,6 +138,7 @@ pub fn put_batch_entry(batch: &mut impl BufMut, shard: Shard, data: &[u8]) {
 
 /// The entries of a [`Body::Batch`]. It stops after the first error.
 pub fn batch_entries(mut batch: &[u8]) -> impl Iterator<Item = Result<(Shard, &[u8]), Malformed>> {
+    #[inline(always)]
     fn take<'a>(batch: &mut &'a [u8]) -> Result<(Shard, &'a [u8]), Malformed> {
         let (shard, length) = (Shard(take_number(batch)?), take_number(batch)?);
         Ok((shard, take_slice(batch, length)?))
