@@ -22,6 +22,7 @@ from record import Recorder
 SHARDS = [*range(20), 35, 199, 398, 399]
 EVERY_SHARD = list(range(400))
 WRITER_WINDOW = 24
+FLOOD_BYTES = 100_000
 
 
 class Role:
@@ -38,7 +39,8 @@ class Role:
     def doors(self, regions):
         addresses = json.loads((self.folder / "http.json").read_text())
         return [door for region in regions for door in (
-            Python(self.cluster, region), Http(addresses[region], region, self.random), CommandLine(self.cluster, region)
+            Python(self.cluster, region), Http(self.cluster, addresses[region], region, self.random),
+            CommandLine(self.cluster, region),
         )]
 
     def entry(self):
@@ -67,6 +69,21 @@ class Role:
             while waiting and waiting[0][1].done():
                 name, pending = waiting.popleft()
                 self.recorder.answer(name, outcome_of(pending.result))
+
+    def flood(self, shard, count):
+        """Once told to go, sends large entries to one lane as fast as they are taken."""
+        door = Python(self.cluster, self.region)
+        session, waiting = door.client.session(), []
+        print("ready", flush=True)
+        sys.stdin.readline()
+        for _ in range(count):
+            name, data = self.entry()
+            data += self.random.randbytes(FLOOD_BYTES)
+            shards = self.random.choice([[shard]] * 4 + [[shard, shard + 1]])
+            self.recorder.send(name, self.name, door, shards, data, pipelined=len(shards) == 1)
+            waiting.append((name, session.submit(shards, data)))
+        for name, pending in waiting:
+            self.recorder.answer(name, outcome_of(pending.result))
 
     def pipe_lines(self):
         door, luggage = CommandLine(self.cluster, self.region), Luggage()

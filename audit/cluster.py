@@ -40,8 +40,15 @@ class Cluster:
         self.dev.send_signal(signal.SIGINT)
         self.dev.wait(60)
 
+    @property
+    def token(self):
+        """The token that grants everything, if the cluster has TLS."""
+        path = self.folder / "admin.token"
+        return path.read_text().strip() if path.exists() else None
+
     def command(self, *arguments):
-        return [BINARY, "--cluster", str(self.file), *map(str, arguments)]
+        token = ["--token", self.token] if self.token and "--token" not in arguments else []
+        return [BINARY, "--cluster", str(self.file), *token, *map(str, arguments)]
 
     def run(self, *arguments, stdin=b""):
         return subprocess.run(self.command(*arguments), input=stdin, capture_output=True, timeout=120)

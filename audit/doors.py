@@ -9,12 +9,14 @@ import http.client
 import json
 import os
 import signal
+import ssl
 import subprocess
 import tempfile
 import threading
 import time
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlencode
 
@@ -59,7 +61,8 @@ class Python:
 
     def __init__(self, cluster, region):
         self.region = region
-        self.client = sennit.connect(cluster.file, region=region, timeout=TIMEOUT_S, connect_timeout=60)
+        self.client = sennit.connect(
+            cluster.file, region=region, token=cluster.token, timeout=TIMEOUT_S, connect_timeout=60)
 
     def session(self, luggage):
         session = self.client.session()
@@ -93,15 +96,20 @@ class Python:
 class Http:
     name = "http"
 
-    def __init__(self, addresses, region, random):
+    def __init__(self, cluster, addresses, region, random):
         self.addresses, self.region, self.random = addresses, region, random
+        self.connect, self.headers = http.client.HTTPConnection, {}
+        if cluster.token:
+            trust = ssl.create_default_context(cafile=cluster.folder / "authority.pem")
+            self.connect = partial(http.client.HTTPSConnection, context=trust)
+            self.headers = {"Authorization": f"Bearer {cluster.token}"}
 
     @contextmanager
     def request(self, method, path, query, body=None, headers=None, timeout=TIMEOUT_S):
-        connection = http.client.HTTPConnection(self.random.choice(self.addresses), timeout=timeout)
+        connection = self.connect(self.random.choice(self.addresses), timeout=timeout)
         try:
             query = urlencode({name: value for name, value in query.items() if value})
-            connection.request(method, f"{path}?{query}", body, {k: v for k, v in (headers or {}).items() if v})
+            connection.request(method, f"{path}?{query}", body, {k: v for k, v in (headers or {}).items() if v} | self.headers)
             yield connection
         finally:
             connection.close()

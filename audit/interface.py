@@ -232,10 +232,10 @@ PROBES = [
 ]
 
 
-def check(folder):
+def check(folder, probes=PROBES, options=()):
     passed = True
-    with Cluster(folder / ".sennit") as cluster:
-        for probe in PROBES:
+    with Cluster(folder / ".sennit", *options) as cluster:
+        for probe in probes:
             try:
                 probe(cluster)
                 print(f"  kept     {probe.__name__}")

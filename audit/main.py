@@ -12,12 +12,14 @@ from pathlib import Path
 import forgeries
 import interface
 import safety
+import security
 import timing
 from cluster import Stuck
 from record import Record
-from trial import FAULTS, Trial
+from trial import FAULTS, ORDEALS, Trial
 
 CHECKS = safety.CHECKS + timing.CHECKS
+ORDEAL_SEED = 4
 
 
 def circumstances(record, began, seconds):
@@ -101,17 +103,24 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="*", default=[1, 2, 3], help="one run for each")
     parser.add_argument("--rate", type=int, default=1000, help="pipelined appends a second in each region")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, metavar="FAULT", help=", ".join(FAULTS))
+    parser.add_argument("--ordeals", nargs="*", choices=ORDEALS, default=list(ORDEALS), help="further runs, with seed 4")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge the evidence that a run left")
     options = parser.parse_args()
     if options.judge:
         return report(options.judge, forge=False)
 
-    results = [in_a_folder("The interface", interface.check)]
+    results = [in_a_folder("The interface", interface.check), in_a_folder("Tokens", security.check)]
     for seed in options.seeds:
         def trial(folder):
             Trial(folder, seed, options.rate).run(options.faults)
             return report(folder, forge=seed == options.seeds[0] and options.faults == FAULTS)
         results.append(in_a_folder(f"Seed {seed}", trial))
+    for name in options.ordeals:
+        def ordeal(folder):
+            dev_options, faults = ORDEALS[name]
+            Trial(folder, ORDEAL_SEED, options.rate, dev_options).run(faults)
+            return report(folder, forge=False)
+        results.append(in_a_folder(f"The ordeal {name}", ordeal))
     print("Every check passed." if all(results) else "The audit FAILED.")
     return all(results)
 

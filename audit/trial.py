@@ -10,6 +10,7 @@ import sys
 import threading
 import time
 from contextlib import contextmanager
+from itertools import combinations
 from pathlib import Path
 from random import Random
 
@@ -24,13 +25,21 @@ FAULTS = [
     "fail_over_alone", "kill_and_freeze_clients", "fence_writers", "everything_at_once",
 ]
 
+# Further runs, each with its own options for `sennit dev`. A thin link makes a catch-up last long enough to be hit.
+THIN_LINKS = [f"--link={a},{b},mbit=30" for a, b in combinations(REGIONS, 2)]
+ORDEALS = {
+    "tls": (["--tls"], FAULTS + ["isolate_for_long", "restart_in_turn", "drain_a_node"]),
+    "catch_up": (THIN_LINKS, ["harm_the_receivers", "harm_the_senders", "split_again", "kill_all_in_a_catch_up"]),
+    "overload": ([], ["flood_and_kill", "flood_and_pause", "flood_and_kill_all"]),
+}
+
 
 class Trial:
-    def __init__(self, folder, seed, rate):
+    def __init__(self, folder, seed, rate, options=()):
         self.folder, self.seed, self.rate, self.random = folder, seed, rate, Random(seed)
         (folder / "record").mkdir(parents=True)
         self.recorder = Recorder(folder / "record", "trial")
-        self.cluster = Cluster(folder / "cluster")
+        self.cluster = Cluster(folder / "cluster", *options)
         self.processes, self.writers, self.over = [], {}, threading.Event()
 
     def run(self, faults):
@@ -58,7 +67,7 @@ class Trial:
     def start(self, name, region, *roles):
         arguments = json.dumps([str(self.folder), self.seed, name, region, roles])
         command = [sys.executable, Path(__file__).with_name("clients.py"), arguments]
-        process = subprocess.Popen(command, stdout=subprocess.PIPE)
+        process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         process.name = name
         self.processes.append(process)
         return process
@@ -194,6 +203,18 @@ class Trial:
         for node in self.random.sample(self.nodes(), 12):
             self.cluster.fault("restart", node, *(["--wipe"] if node in wiped else []))
 
+    def restart_in_turn(self):
+        for node in self.nodes(self.region):
+            self.cluster.fault("stop", node)
+            self.cluster.fault("restart", node)
+            self.cluster.await_health()
+
+    def drain_a_node(self):
+        node = self.random.choice(self.nodes(self.region))
+        for order in "drain", "enlist":
+            if (done := self.cluster.run("admin", order, node)).returncode != 0:
+                raise Stuck(f"admin {order} {node}: {done.stderr.decode()}")
+
     # Links.
 
     @contextmanager
@@ -213,6 +234,10 @@ class Trial:
     def isolate_a_region(self):
         with self.split(self.links_of_the_region()):
             self.pause(3)
+
+    def isolate_for_long(self):
+        with self.split(self.links_of_the_region()):
+            self.pause(12)
 
     def isolate_one_way(self):
         direction = self.random.choice([1, -1])
@@ -245,6 +270,88 @@ class Trial:
             self.pause(0.1)
             self.cluster.fault("resume", frozen)
         self.cluster.fault("heal")
+
+    # Catch-ups. The splits are long enough for records to be packed and bundled. Nothing here is timed.
+
+    def begin_a_catch_up(self):
+        """Followers are frozen in the split, so that they wake inside what has been packed since."""
+        followers = [process for process in self.processes if process.name.endswith("-b")]
+        for a, b in self.links_of_the_region():
+            self.cluster.fault("split", a, b)
+        self.pause(3)
+        for process in followers:
+            process.send_signal(signal.SIGSTOP)
+        self.pause(2)
+        self.cluster.fault("restart", self.random.choice(self.nodes(self.region)))
+        self.pause(2)
+        for process in followers:
+            process.send_signal(signal.SIGCONT)
+        self.pause(3)
+        self.cluster.fault("heal")
+        self.pause(0.5)
+
+    def harm_the_receivers(self):
+        self.begin_a_catch_up()
+        self.wipe_all_but_one()
+        self.pause(0.3)
+        self.cluster.fault("restart", self.random.choice(self.nodes(self.region)))
+
+    def harm_the_senders(self):
+        self.begin_a_catch_up()
+        for region in REGIONS:
+            if region != self.region:
+                wiped, killed = self.random.sample(self.nodes(region), 2)
+                self.cluster.fault("restart", wiped, "--wipe")
+                self.pause(0)
+                self.cluster.fault("restart", killed)
+
+    def split_again(self):
+        """Each cut sends the rest of the backlog another way, from a source that has bundled it differently."""
+        self.begin_a_catch_up()
+        for a, b in self.links_of_the_region() * 2:
+            self.cluster.fault("split", a, b)
+            self.pause(0.6)
+            self.cluster.fault("heal")
+
+    def kill_all_in_a_catch_up(self):
+        self.begin_a_catch_up()
+        self.kill_every_node()
+
+    # Overload: eight more clients send 160 MB to one lane at once. Nothing here is timed.
+
+    @contextmanager
+    def flood(self):
+        """Gives the lane that is flooded. It has shards of the usual load too."""
+        shard = self.random.randrange(100, 190)
+        floods = [self.start(f"{self.region}-f{len(self.processes)}", self.region, ["flood", shard, 200]) for _ in range(8)]
+        self.await_ready(floods)
+        lanes = self.cluster.status()["lanes"]
+        for process in floods:
+            process.stdin.close()
+        time.sleep(self.random.uniform(0.05, 0.15))
+        yield next(lane for lane in lanes if lane["region"] == self.region and shard in lane["shards"])
+        for process in floods:
+            try:
+                process.wait(120)
+            except subprocess.TimeoutExpired:
+                raise Stuck(f"{process.name} still waits after two minutes") from None
+
+    def flood_and_kill(self):
+        with self.flood() as lane:
+            self.cluster.fault("kill", lane["head"])
+            self.pause(0.5)
+            self.cluster.fault("restart", lane["head"], "--wipe")
+
+    def flood_and_pause(self):
+        with self.flood() as lane:
+            for node in reversed(lane["replicas"]):
+                self.cluster.fault("pause", node)
+                self.pause(0.3)
+                self.cluster.fault("resume", node)
+
+    def flood_and_kill_all(self):
+        with self.flood():
+            self.kill_every_node()
 
     # Clients.
 
