@@ -182,3 +182,7 @@ What was wrong, how it was found, and how it was fixed.
 - **Open: a small disk, a long split, restarts and steady refusals can still leave regions waiting for each other's
   space.** The simulator's surges met this [known limit](23-room-for-the-others.md) in seed 4701, and in 2 more of a few
   hundred given disks of 1 MiB, with packing or without. An operator must add space. Surges are now left out on such disks.
+- **A failover during a split had healthy nodes thrown out of their lanes.** The head had copies beyond what was admitted,
+  a new gateway could fetch those only from the origin, and after four seconds it was blamed for lagging. Lanes were left
+  with two replicas. Found by the audit, whose next fault then destroyed both disks of one. A follower is now expected to
+  have only what is admitted or what its gateway has.

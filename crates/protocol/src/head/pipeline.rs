@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use sennit_storage::Mark;
-use sennit_wire::{Generation, Index, Lane, Links, NodeId, Record, Time};
+use sennit_wire::{Generation, Index, Lane, Layout, Links, NodeId, Record, Time};
 
 use super::{Pen, Reply};
 use crate::Topology;
@@ -73,6 +73,8 @@ struct Peer {
     copied: Links,
     /// When its copies last advanced, or were last level with the head's.
     copied_at: Time,
+    /// When it last had all the copies that it could get.
+    supplied_at: Time,
 }
 
 impl Pipeline {
@@ -85,6 +87,7 @@ impl Pipeline {
             transfers: 0,
             copied: Links::default(),
             copied_at: host.now,
+            supplied_at: host.now,
         };
         Self {
             lane,
@@ -247,8 +250,12 @@ impl Pipeline {
             }
         }
         let newest = self.in_flight.back().map_or(0, |record| record.index);
+        let obtainable = self.obtainable_copies(host);
         for place in 0..self.followers.len() {
             let peer = &mut self.followers[place];
+            if peer.copied.covers(&obtainable) {
+                peer.supplied_at = host.now;
+            }
             if peer.copied.covers(&self.own_copies) {
                 peer.copied_at = host.now;
             }
@@ -272,6 +279,20 @@ impl Pipeline {
         }
     }
 
+    /// What a follower can be expected to copy. Beyond what is admitted, that comes only through the
+    /// gateway, which may be new and cut off from the origin.
+    fn obtainable_copies(&self, host: &Host) -> Links {
+        let replicas = (self.followers.len() + 1).min(host.tuning.replicas.into());
+        let (mut obtainable, admitted) = (self.own_copies, &host.tip(self.lane).links);
+        for origin in host.remote_origins() {
+            if let Some(place) = Layout::gateway(host.origin, origin, replicas).checked_sub(1) {
+                let offered = self.followers[place].copied[origin].max(admitted[origin]);
+                obtainable[origin] = obtainable[origin].min(offered);
+            }
+        }
+        obtainable
+    }
+
     pub fn laggards(&self, host: &Host) -> Vec<NodeId> {
         let timeout = host.tuning.failure_timeout;
         // A member lags only compared with another. If all are slow, none would be better replaced.
@@ -282,7 +303,8 @@ impl Pipeline {
         }
         let is_lagging = |peer: &&Peer| {
             (peer.synced.barrier < self.barrier && host.now - self.barrier_sent >= timeout)
-                || (host.now - peer.copied_at >= COPY_PATIENCE * timeout && !peer.synced.disk_full)
+                || (host.now - peer.copied_at.max(peer.supplied_at) >= COPY_PATIENCE * timeout
+                    && !peer.synced.disk_full)
         };
         self.followers.iter().filter(is_lagging).map(|peer| peer.node).collect()
     }
