@@ -117,10 +117,24 @@ class Trial:
             except subprocess.TimeoutExpired:
                 raise Stuck(f"{process.name} still waits, a minute after the last fault") from None
 
+    def await_backlogs(self):
+        """A healthy cluster may still have a backlog, and a thin link is not bound by promise 9's five seconds."""
+        began = time.monotonic()
+        for origin in REGIONS:
+            luggage = Luggage()
+            Python(self.cluster, origin).read(luggage, EVERY_SHARD, lambda entries: None)
+            for region in REGIONS:
+                while not Python(self.cluster, region).read(Luggage(luggage.context), [300], lambda entries: None):
+                    if time.monotonic() > began + 60:
+                        raise Stuck(f"{region} has not caught up with {origin} in a minute")
+        print(f"  the last backlogs were in after {time.monotonic() - began:.1f} s")
+
     def replay_everything(self):
         # Promise 7 gives the appends of the clients that have just gone two seconds to finish.
         time.sleep(2)
         self.cluster.await_health()
+        if self.cluster.options == tuple(THIN_LINKS):
+            self.await_backlogs()
         for region in REGIONS:
             if not self.recorder.read(Python(self.cluster, region), Luggage(), f"last-{region}", EVERY_SHARD):
                 raise Stuck(f"{region} is healthy, but cannot be replayed")
