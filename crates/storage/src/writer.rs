@@ -19,6 +19,9 @@ const FULL_BATCH_BYTES: u64 = 8 << 20;
 
 const SMALL_BATCH_BYTES: u64 = 12 << 10;
 
+/// This many small batches in a row show that the log is quiet.
+const QUIET_BATCHES: u64 = 16;
+
 /// A place in the order of writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Mark(u64);
@@ -67,6 +70,8 @@ pub struct Writer {
     gathering: bool,
     /// The segment and offset that writes have reached, zeros included.
     cleared: (u64, u64),
+    /// How many batches in a row have been small.
+    small_batches: u64,
     /// The size of all the items so far.
     pub item_bytes: u64,
     pub written: Mark,
@@ -156,7 +161,7 @@ impl Writer {
 
     /// The next batch, unless it must wait for one in flight. It need not if it has `large_bytes`.
     ///
-    /// A small batch that would grow the file clears some bytes beyond itself. The next few then
+    /// In a quiet log, a batch that would grow the file clears some bytes beyond itself. The next few then
     /// overwrite those, and their syncs take half as long.
     pub fn cut(&mut self, large_bytes: u64, clear_bytes: u64) -> Option<Batch> {
         let may_overlap = |next: &Batch| next.offset > 0 && next.end - next.offset >= large_bytes;
@@ -167,8 +172,9 @@ impl Writer {
             }
             _ => return self.retry(),
         };
-        let is_due =
-            (batch.segment.number, batch.end) > self.cleared && batch.end - batch.offset <= SMALL_BATCH_BYTES;
+        let is_small = batch.end - batch.offset <= SMALL_BATCH_BYTES;
+        self.small_batches = if is_small { self.small_batches + 1 } else { 0 };
+        let is_due = (batch.segment.number, batch.end) > self.cleared && self.small_batches >= QUIET_BATCHES;
         batch.clear_bytes = if is_due { clear_bytes } else { 0 };
         self.cleared = self
             .cleared
