@@ -16,6 +16,9 @@ Sennit differs from it, the entry says so.
 | 10 | [The baseline: v0.1.0](10-baseline.md) |
 | 11 | [Wake-ups, not work, were the cost](11-rounds.md) |
 | 12 | [Four trade-offs, each built both ways](12-four-trade-offs.md) |
+| 13 | [How many lanes, how long an epoch, how long to wait](13-lanes-epochs-timeouts.md) |
+| 14 | [The tail was fresh memory, and what else we tried for 3 million a second](14-the-tail-was-fresh-memory.md) |
+| 15 | [After a stall, say nothing twice](15-after-a-stall.md) |
 | 20 | [Checking causality without vector clocks](20-checking-causality-without-clocks.md) |
 | 21 | [The model is the server](21-checking-the-real-server.md) |
 | 22 | [Can the checks fail?](22-planted-bugs.md) |
@@ -29,5 +32,7 @@ Sennit differs from it, the entry says so.
 | 51 | [Each origin enters a lane by its own gateway](51-gateways.md) |
 | 52 | [Overload must not feed itself](52-overload-must-not-feed-itself.md) |
 | 53 | [How long to wait for a silent node](53-how-long-to-wait.md) |
+| 60 | [Reading fast](60-reading-fast.md) |
+| 61 | [Catching up](61-catching-up.md) |
 | 62 | [The front door](62-the-front-door.md) |
 | 63 | [What TLS costs](63-what-tls-costs.md) |
