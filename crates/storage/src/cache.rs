@@ -11,6 +11,7 @@ use crate::Mark;
 /// About what a parsed header and the allocations around it take.
 const OVERHEAD_BYTES: u64 = 448;
 
+/// A stream that no one has asked for in this long keeps only so much.
 const UNREAD_AFTER_MS: u64 = 5000;
 const UNREAD_BYTES: u64 = 1 << 20;
 

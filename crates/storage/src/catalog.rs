@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use sennit_wire::{Hold, Index, Links, Record, Stream, Summary, Wire};
+use sennit_wire::{Index, Links, Record, Stream, Summary};
 
 use crate::cache::Cache;
 use crate::format::index::{Directory, Draft, Extent, MAX_EXTENT_ROWS, Table};
@@ -13,40 +13,8 @@ use crate::format::names::SegmentId;
 use crate::history::{Bound, ExtentId, History, Piece};
 use crate::span::Span;
 use crate::tail::{Placed, Tail};
+use crate::tip::Tip;
 use crate::{Mark, Trim};
-
-/// A stream's newest committed record.
-#[derive(Clone, Debug, Wire)]
-pub struct Tip {
-    pub summary: Summary,
-    /// Unknown when the tip was reached by a jump.
-    pub holds: Option<Vec<Hold>>,
-}
-
-impl Default for Tip {
-    fn default() -> Self {
-        Self { summary: Summary::default(), holds: Some(Vec::new()) }
-    }
-}
-
-impl Tip {
-    pub fn index(&self) -> Index {
-        self.summary.position.index
-    }
-
-    pub fn move_to(&mut self, record: &Record) {
-        self.summary = *record.summary();
-        self.holds.get_or_insert_default().clone_from(&record.header().holds);
-    }
-
-    /// Keeps the holds if this is no jump at all.
-    pub fn jump_to(&mut self, summary: Summary, holds: Option<Vec<Hold>>) {
-        if holds.is_some() || summary.position != self.summary.position {
-            self.holds = holds;
-        }
-        self.summary = summary;
-    }
-}
 
 #[derive(Debug, Default)]
 pub struct StreamLog {
@@ -129,6 +97,7 @@ impl Catalog {
         let segment = self.segments.get_mut(&number).expect("a segment outlives its tails");
         segment.note_entries(stream, summary);
 
+        // It lengthens the extent before it if it can, and otherwise begins one.
         let before = history.piece_at(index - 1).filter(|piece| piece.extent.segment == number);
         if let Some(extent) = before.map(|piece| &mut segment.extents[piece.extent.number])
             && extent.last == index - 1
@@ -161,12 +130,8 @@ impl Catalog {
             let Extent { stream, first, last, .. } = segment.extents[number];
             let extent = ExtentId { segment: id.number, number };
             segment.note_entries(stream, &listing.last);
-            self.stream(stream).history.insert(Piece {
-                first,
-                last,
-                extent,
-                bound: Bound::new(&listing.last),
-            });
+            let bound = Bound::new(&listing.last);
+            self.stream(stream).history.insert(Piece { first, last, extent, bound });
         }
         self.segments.insert(id.number, segment);
     }

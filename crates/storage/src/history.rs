@@ -95,6 +95,7 @@ impl History {
     pub fn gaps(&self, range: RangeInclusive<Index>) -> impl Iterator<Item = RangeInclusive<Index>> {
         let (mut next, last) = range.into_inner();
         let front = self.pieces.front().map_or(Index::MAX, |piece| piece.first);
+        // Usually the pieces have no gap between them, and need not be walked.
         if front <= next && self.last() - front + 1 == self.held {
             next = next.max(self.last() + 1);
         }

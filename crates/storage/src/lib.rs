@@ -32,6 +32,7 @@ mod rescan;
 mod span;
 mod store;
 mod tail;
+mod tip;
 mod trim;
 mod writer;
 

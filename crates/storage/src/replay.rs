@@ -10,13 +10,14 @@ use std::io;
 use bytes::Bytes;
 use sennit_wire::{Index, Lane, Origin, Position, Record, Stream};
 
-use crate::catalog::{Catalog, Segment, Tip};
+use crate::catalog::{Catalog, Segment};
 use crate::format::MAX_NUMBER;
 use crate::format::index::{Outline, Row, Spot};
 use crate::format::item::{Fact, Item};
 use crate::format::names::SegmentId;
 use crate::format::scan::{Scanned, Scanner};
 use crate::tail::{Fit, Placed, Tail};
+use crate::tip::Tip;
 use crate::{Disk, Mark, Recovered, Trim};
 
 #[derive(Default)]

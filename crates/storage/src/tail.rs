@@ -34,11 +34,8 @@ impl Tail {
         let slot = usize::try_from(record.index().checked_sub(base.index)?.checked_sub(1)?).ok()?;
         let before = if slot == 0 { base } else { self.0.get(slot - 1)?.record.position() };
         let same = self.0.get(slot).is_some_and(|held| held.record.position() == record.position());
-        (record.header().previous == before.generation).then_some(if same {
-            Fit::Same(slot)
-        } else {
-            Fit::New(slot)
-        })
+        let is_chained = record.header().previous == before.generation;
+        is_chained.then_some(if same { Fit::Same(slot) } else { Fit::New(slot) })
     }
 
     pub fn put(&mut self, fit: Fit, placed: Placed) {

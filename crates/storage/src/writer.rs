@@ -176,9 +176,9 @@ impl Writer {
         self.small_batches = if is_small { self.small_batches + 1 } else { 0 };
         let is_due = (batch.segment.number, batch.end) > self.cleared && self.small_batches >= QUIET_BATCHES;
         batch.clear_bytes = if is_due { clear_bytes } else { 0 };
-        self.cleared = self
-            .cleared
-            .max((batch.segment.number, batch.end.next_multiple_of(BLOCK_BYTES) + batch.clear_bytes));
+        let reach = batch.end.next_multiple_of(BLOCK_BYTES) + batch.clear_bytes;
+        self.cleared = self.cleared.max((batch.segment.number, reach));
+        // If this was the batch being gathered, the next item begins another.
         self.gathering &= !self.waiting.is_empty();
         let is_alone = batch.offset == 0 || batch.clear_bytes > 0;
         self.flights.push_back(Flight::Writing { mark: batch.mark, is_alone });

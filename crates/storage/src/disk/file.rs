@@ -60,7 +60,8 @@ impl FileDisk {
 
     fn writer(&self, name: &str) -> io::Result<Arc<File>> {
         let open = || OpenOptions::new().write(true).open(self.path.join(name));
-        // A failed write is reported to each handle once, so a thread must not have another take its news.
+        // A failed write is reported to each handle once. Two threads write the log, so each needs
+        // a handle of its own, or one could take the other's news.
         let owner = Some(thread::current().id());
         if name.ends_with(LOG_SUFFIX) {
             self.log_writers.get(name, owner, || open().inspect(|file| platform::set_direct(file, true)))

@@ -12,7 +12,7 @@ use sennit_wire::{Lane, Position, Record, Stream, Summary, Wire, checksum, take_
 
 use super::MAX_NUMBER;
 use crate::Trim;
-use crate::catalog::Tip;
+use crate::tip::Tip;
 
 pub const HEADER_BYTES: usize = 16;
 
@@ -74,6 +74,7 @@ pub struct ItemHeader {
 impl ItemHeader {
     pub fn encode(&self, salt: u64, offset: u64) -> [u8; HEADER_BYTES] {
         let kind = self.kind as u32 | if self.in_checkpoint { IN_CHECKPOINT } else { 0 };
+        // The header's first three fields, then the salt and the offset, which are never written.
         let mut salted = [0; HEADER_BYTES + 12];
         salted[..4].copy_from_slice(&kind.to_le_bytes());
         salted[4..8].copy_from_slice(&self.body_bytes.to_le_bytes());

@@ -68,8 +68,8 @@ fn encode(batch: &Batch, buffer: &mut [u8]) {
             body_bytes: (end - body_at) as u32,
             body_sum: checksum(&buffer[body_at..end]),
         };
-        buffer[start..body_at]
-            .copy_from_slice(&header.encode(batch.segment.salt, batch.offset + start as u64));
+        let offset = batch.offset + start as u64;
+        buffer[start..body_at].copy_from_slice(&header.encode(batch.segment.salt, offset));
         if let Body::Record(_, record, outline) = body {
             outline.fill(record);
         }

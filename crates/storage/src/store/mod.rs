@@ -33,6 +33,10 @@ use crate::tail::{Fit, Placed, Tail};
 use crate::writer::Writer;
 use crate::{Answer, Disk, Done, Failure, Identity, Job, Mark, OpenError, Options, Recovered, Ticket, Trim};
 
+/// The fractions of the cache that one stream's backlog may take, and that one eviction frees.
+const BACKLOG_FRACTION: u64 = 64;
+const EVICTION_FRACTION: u64 = 1024;
+
 #[derive(Debug)]
 pub struct Store {
     identity: Identity,
@@ -198,7 +202,7 @@ impl Store {
         log.cache.push(&log.tip.summary, record.clone(), mark);
         // A backlog passes through once, and the allocator could not reuse what it pushed out.
         if record.is_bundle() {
-            log.cache.shed_to(self.options.cache_bytes / 64, self.writer.durable);
+            log.cache.shed_to(self.options.cache_bytes / BACKLOG_FRACTION, self.writer.durable);
         }
         log.cache.shed_if_unread(self.wall_ms, self.writer.durable);
         log.tip.move_to(&record);
@@ -217,7 +221,7 @@ impl Store {
             let Some(cache) = largest.filter(|_| self.cached_bytes > budget) else { return };
             // Several records at a time, so that the search above is rare.
             self.cached_bytes -= cache.bytes();
-            cache.evict(budget / 1024 + 1, durable);
+            cache.evict(budget / EVICTION_FRACTION + 1, durable);
             self.cached_bytes += cache.bytes();
         }
     }

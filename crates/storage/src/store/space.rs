@@ -10,6 +10,9 @@ use crate::job::write::Written;
 use crate::writer::Batch;
 use crate::{Capacity, Disk, Options};
 
+/// A batch of this share of a segment, 512 KiB by default, need not wait for the write before it.
+const LARGE_BATCHES_PER_SEGMENT: u64 = 512;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Space {
     Plenty,
@@ -27,6 +30,7 @@ pub struct Room {
     sealed_bytes: u64,
     pub ballast: Ballast,
     pub ballast_is_laid: bool,
+    /// Space may have been freed since a write last found the disk full.
     pub may_retry: bool,
     /// The last segment was closed because it was full.
     pub rolled_when_full: bool,
@@ -87,11 +91,12 @@ impl Store {
         if self.writer.is_stuck() && (!self.room.may_retry || self.retention.deleting) {
             return None;
         }
-        let large_bytes = self.options.full_segment_bytes() / 512;
-        let clear_bytes = (large_bytes / 2).next_multiple_of(BLOCK_BYTES);
-        self.writer
-            .cut(large_bytes, if self.space() == Space::Plenty { clear_bytes } else { 0 })
-            .map(Work::Write)
+        let large_bytes = self.options.full_segment_bytes() / LARGE_BATCHES_PER_SEGMENT;
+        let clear_bytes = match self.space() {
+            Space::Plenty => (large_bytes / 2).next_multiple_of(BLOCK_BYTES),
+            Space::Low | Space::Exhausted => 0,
+        };
+        self.writer.cut(large_bytes, clear_bytes).map(Work::Write)
     }
 
     pub(super) fn handle_written(&mut self, batch: Batch, written: Written) {

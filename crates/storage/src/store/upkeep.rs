@@ -11,6 +11,8 @@ use crate::job::chore::{Chore, Finished};
 
 /// How often the free space is measured while there is plenty.
 const MEASURE_MS: u64 = 1000;
+/// The usual time between two calls of [`Store::maintain`].
+const USUAL_STEP_MS: u64 = 100;
 
 #[derive(Debug, Default)]
 pub struct Upkeep {
@@ -26,7 +28,7 @@ impl Store {
     /// Call about ten times a second. Retention keeps every entry of an epoch above `shipped`.
     pub fn maintain(&mut self, wall_ms: u64, shipped: &Links) {
         // A clock that has jumped back must not stop the timers, so count that as one usual step.
-        let elapsed_ms = wall_ms.checked_sub(self.wall_ms).unwrap_or(100);
+        let elapsed_ms = wall_ms.checked_sub(self.wall_ms).unwrap_or(USUAL_STEP_MS);
         (self.wall_ms, self.retention.shipped) = (wall_ms, *shipped);
         self.scrubber.wait_ms = self.scrubber.wait_ms.saturating_sub(elapsed_ms);
         self.upkeep.measure_in_ms = match self.space() {
