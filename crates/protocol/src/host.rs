@@ -69,7 +69,7 @@ impl Host {
         self.backlog.weigh(&self.store, living.count());
     }
 
-    /// The random number that names this life of the region, or zero before the first map.
+    /// The random number that names this life of the region, or zero until a map or a log has given it.
     pub fn birth(&self) -> u64 {
         self.map.births.0[self.origin]
     }
@@ -78,8 +78,8 @@ impl Host {
         if to == self.me.node {
             self.loopback.push_back(message);
         } else {
-            self.outputs
-                .push_back(Output::Peer { to, message: PeerMessage { birth: self.birth(), message } });
+            let message = PeerMessage { birth: self.birth(), message };
+            self.outputs.push_back(Output::Peer { to, message });
         }
     }
 

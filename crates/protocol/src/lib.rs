@@ -12,6 +12,7 @@
 //! | `epoch` | When does a region admit another's entries? |
 //! | `shipping` | How do committed records reach those who lack them? |
 //! | `replay` | When is a reader answered? |
+//! | `server` | Which of these gets each input, and in what order do they take their turns? |
 
 /// Notes that a rare branch was taken, so that the simulator can show that it got here.
 macro_rules! reached {

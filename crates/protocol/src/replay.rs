@@ -163,9 +163,8 @@ impl Waiting {
         let Read { id, stream, seek, .. } = self.read;
         let (want, max_bytes) =
             (Want::Runs(self.read.selection.clone()), self.read.max_bytes.min(MAX_PAGE_BYTES));
-        match host
-            .find(Query { stream, seek, want, max_bytes }, Asker::Reader((stream, self.from, id.cursor)))
-        {
+        let asker = Asker::Reader((stream, self.from, id.cursor));
+        match host.find(Query { stream, seek, want, max_bytes }, asker) {
             Ok(answer) => self.consider(host, answer),
             Err(ticket) => {
                 self.reading = Some(ticket);

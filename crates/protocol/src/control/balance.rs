@@ -6,7 +6,7 @@ use std::time::Duration;
 use sennit_wire::{Lane, NodeId, Time};
 
 use super::map::{Map, Member, Placement, Service};
-use super::planner::{Scene, fewest};
+use super::scene::{Scene, fewest};
 
 const WEIGH_EVERY: Duration = Duration::from_secs(1);
 
@@ -19,7 +19,10 @@ const IDLE_LOAD: f64 = 2000.0;
 /// A move must lower the busier node's load by this much of the mean, or it is not worth a pause.
 /// Where lanes are many, none weighs so much, and half of an average lane is enough.
 const WORTHWHILE: f64 = 0.08;
+/// A node is overloaded above this many times the mean, and underused as far below it.
 const OVERLOADED: f64 = 1.2;
+/// Moving a head copies nothing, so its gain counts this many times over.
+const HEAD_PREFERENCE: f64 = 1.5;
 
 const MOVE_EVERY: Duration = Duration::from_millis(250);
 
@@ -327,9 +330,8 @@ impl Balance {
         for (lane, placement) in settled(scene, map).filter(|(lane, _)| self.is_rested(scene, *lane)) {
             let (head, weight) = (placement.head().node, self.weight(lane));
             for from in placement.nodes().skip(1) {
-                // Moving a head copies nothing, so it is preferred.
                 if scene.fit.contains(&from) {
-                    consider(head, from, self.head_extra * weight, 1.5, Move::Head(lane, from));
+                    consider(head, from, self.head_extra * weight, HEAD_PREFERENCE, Move::Head(lane, from));
                 }
                 let others: Vec<_> =
                     placement.roster.members.iter().copied().filter(|it| it.node != from).collect();

@@ -12,12 +12,13 @@ use raft::{GetEntriesContext, RaftState, RawNode, SnapshotStatus, StateRole, Sto
 use sennit_wire::{NodeId, RunId, Wire};
 
 use super::map::{Map, Member};
-use crate::server::TICK;
+use crate::config::TICK;
 
 const HEARTBEAT_TICKS: usize = 5;
 
 /// Members time out one after another, so that votes are not split.
 const STAGGER_TICKS: usize = 2;
+const RANKS: usize = 16;
 const KEPT_ENTRIES: u64 = 32;
 
 /// The kinds of message that may come from the network, by their place in this list.
@@ -98,7 +99,7 @@ impl Consensus {
             election_tick: election_ticks,
             heartbeat_tick: HEARTBEAT_TICKS,
             min_election_tick: election_ticks,
-            max_election_tick: election_ticks + 16 * STAGGER_TICKS,
+            max_election_tick: election_ticks + RANKS * STAGGER_TICKS,
             check_quorum: true,
             pre_vote: true,
             applied: memory.applied,
@@ -140,7 +141,7 @@ impl Consensus {
     pub fn tick(&mut self) {
         // Raft would draw this at random, which a simulation could not repeat.
         let others = self.map().controllers.iter().filter(|member| member.run.0 != self.raft.raft.leader_id);
-        let rank = others.take_while(|member| member.run.0 != self.raft.raft.id).count().min(15);
+        let rank = others.take_while(|member| member.run.0 != self.raft.raft.id).count().min(RANKS - 1);
         self.raft.raft.set_randomized_election_timeout(self.election_ticks + rank * STAGGER_TICKS);
         self.raft.tick();
     }

@@ -9,13 +9,14 @@ mod forming;
 mod map;
 mod planner;
 mod roll;
+mod scene;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_storage::Mark;
-use sennit_wire::{ControllerReport, Lane, NodeId, NodeInfo, Order, Position, Time, Wire};
+use sennit_wire::{ControllerReport, Lane, NodeId, NodeInfo, Order, Position, RunId, Time, Wire};
 
 use self::consensus::{Consensus, RaftMessage};
 use self::forming::Forming;
@@ -24,9 +25,9 @@ use self::map::{Incarnation, Service, Version};
 use self::planner::Planner;
 use self::roll::Roll;
 use crate::Output;
+use crate::config::TICK;
 use crate::host::Host;
 use crate::message::Message;
-use crate::server::TICK;
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(100);
 
@@ -43,12 +44,12 @@ pub(crate) enum ControlMessage {
     Raft(Incarnation, Box<RaftMessage>),
     /// Asks for a promise to have done with all earlier incarnations.
     Form(Incarnation),
-    Promise(Incarnation, sennit_wire::RunId, Box<Map>),
+    Promise(Incarnation, RunId, Box<Map>),
 }
 
 #[derive(Clone, Debug, Wire)]
 pub(crate) struct Heartbeat {
-    run: sennit_wire::RunId,
+    run: RunId,
     info: NodeInfo,
     version: Version,
     promised: Incarnation,

@@ -8,14 +8,18 @@ use std::time::Duration;
 
 use sennit_wire::{Generation, Lane, NodeId, Order, Position, Time};
 
+use super::Heartbeat;
 use super::balance::Balance;
-use super::map::{Map, Member, Placement, Roster, Service};
+use super::map::{Map, Member, Placement, Service};
 use super::roll::Roll;
-use super::{Heartbeat, LaneNews};
+use super::scene::{Scene, fewest};
 use crate::host::Host;
 use crate::shipping::Neighbours;
 
+/// The controller has the larger number of seats once the region has that many nodes.
+const MIN_CONTROLLERS: usize = 3;
 const MAX_CONTROLLERS: usize = 5;
+const MAX_ORDERS: usize = 1024;
 
 /// How long a lane that is a replica short waits for the node to return, which saves copying its
 /// history to another.
@@ -27,6 +31,7 @@ const OPEN_WITHIN: Duration = Duration::from_secs(2);
 /// A node that holds a lane up is passed over for this long, and for twice as long each time.
 const FIRST_BENCH: Duration = Duration::from_secs(3);
 const MAX_STRIKES: u32 = 6;
+const FORGIVE_AFTER: Duration = Duration::from_secs(60);
 
 /// A head that complains twice within this time is itself the likelier fault.
 const SECOND_COMPLAINT: Duration = Duration::from_secs(6);
@@ -52,50 +57,6 @@ pub(super) struct Planner {
     balance: Balance,
 }
 
-/// The nodes that can be given work, at one moment.
-pub(super) struct Scene<'a> {
-    pub host: &'a Host,
-    pub roll: &'a Roll,
-    /// Those that are running, and that hear the controller.
-    pub alive: BTreeMap<NodeId, Member>,
-    /// Those of them that have no mark against them.
-    pub fit: BTreeSet<NodeId>,
-}
-
-impl Scene<'_> {
-    fn heartbeat(&self, node: NodeId) -> Option<&Heartbeat> {
-        self.roll.alive(self.host, node)
-    }
-
-    fn is_running(&self, member: Member) -> bool {
-        self.alive.get(&member.node) == Some(&member)
-    }
-
-    fn is_leaving(&self, node: NodeId) -> bool {
-        self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.leaving)
-    }
-
-    fn is_disk_slow(&self, node: NodeId) -> bool {
-        let limit_ms = self.host.tuning.failure_timeout.as_millis() as u64 / 4;
-        self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.disk_busy_ms > limit_ms)
-    }
-
-    /// The member's news, if it is of the lane's present generation.
-    pub fn news(&self, lane: Lane, placement: &Placement, node: NodeId) -> Option<&LaneNews> {
-        self.roll.news(node, lane).filter(|news| news.tip.generation == placement.generation())
-    }
-
-    pub fn is_whole(&self, lane: Lane, placement: &Placement, node: NodeId) -> bool {
-        self.news(lane, placement, node).is_some_and(|news| news.whole)
-    }
-
-    /// Whether a head could account for the generation with the nodes that are running.
-    fn can_account_for(&self, map: &Map, roster: &Roster) -> bool {
-        roster.members.iter().any(|member| self.is_running(*member))
-            || roster.nodes().all(|node| self.alive.contains_key(&node) || map.is_forgotten(node))
-    }
-}
-
 impl Planner {
     pub fn new(host: &Host) -> Self {
         let (changed, complaints, standstills, benched) = Default::default();
@@ -104,7 +65,7 @@ impl Planner {
     }
 
     pub fn order(&mut self, order: Order) {
-        if !self.orders.contains(&order) && self.orders.len() < 1024 {
+        if !self.orders.contains(&order) && self.orders.len() < MAX_ORDERS {
             self.orders.push(order);
         }
     }
@@ -112,11 +73,9 @@ impl Planner {
     pub fn plan(&mut self, host: &Host, roll: &Roll, present: &Map) -> Option<Map> {
         let mut map = present.clone();
         for (member, heartbeat) in roll.all_alive(host) {
-            map.nodes
-                .entry(member.node)
-                .or_insert((heartbeat.info.clone(), Service::Serving))
-                .0
-                .clone_from(&heartbeat.info);
+            let (info, _) =
+                map.nodes.entry(member.node).or_insert((heartbeat.info.clone(), Service::Serving));
+            info.clone_from(&heartbeat.info);
             map.births.fill_from(&heartbeat.births);
         }
         map.retired.extend(Neighbours::retired_elsewhere(host));
@@ -294,7 +253,7 @@ impl Planner {
             let (until, strikes) = self.benched.entry(*node).or_insert((now, 0));
             if now >= *until {
                 tracing::warn!(%node, %lane, "passing over a node that held up a lane");
-                *strikes = if now - *until > 20 * FIRST_BENCH { 0 } else { MAX_STRIKES.min(*strikes + 1) };
+                *strikes = if now - *until > FORGIVE_AFTER { 0 } else { MAX_STRIKES.min(*strikes + 1) };
                 *until = now + FIRST_BENCH * (1 << strikes.saturating_sub(1));
             }
         }
@@ -305,7 +264,7 @@ impl Planner {
     fn seat(&self, scene: &Scene, map: &mut Map) {
         let host = scene.host;
         let serving = map.nodes_in(Service::Serving).count();
-        let seats = if serving >= MAX_CONTROLLERS { MAX_CONTROLLERS } else { 3 };
+        let seats = if serving >= MAX_CONTROLLERS { MAX_CONTROLLERS } else { MIN_CONTROLLERS };
         let is_lost = |it: &Member| {
             let silent = host.now - scene.roll.last_heard(it.node).unwrap_or(self.began) >= UNSEAT_AFTER;
             let unwanted = map.service(it.node) != Some(Service::Serving) || scene.is_leaving(it.node);
@@ -317,7 +276,7 @@ impl Planner {
         let candidate = candidates
             .min_by_key(|it| seated().filter(|other| map.share_a_zone(it.node, other.node)).count());
         match (lost, candidate.copied()) {
-            (Some(lost), candidate) if candidate.is_some() || map.controllers.len() > 3 => {
+            (Some(lost), candidate) if candidate.is_some() || map.controllers.len() > MIN_CONTROLLERS => {
                 map.controllers.remove(lost);
             }
             (None, Some(candidate)) if map.controllers.len() < seats => map.controllers.push(candidate),
@@ -334,9 +293,4 @@ impl Planner {
             }
         }
     }
-}
-
-/// The fewest members that a generation may have. A region of one node has nothing to copy to.
-pub(super) fn fewest(host: &Host, map: &Map) -> usize {
-    usize::from(host.tuning.min_replicas).min(map.nodes.len().max(1))
 }

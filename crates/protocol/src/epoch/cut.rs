@@ -100,9 +100,9 @@ pub(super) fn widest(remotes: &[Remote], local: Origin, admitted: &Links, copied
         for Remote { origin, admissions, .. } in remotes {
             let is_stranded =
                 |it: &&Admission| it.links.iter().any(|(other, epoch)| other != local && epoch > cut[other]);
-            let inside =
+            let mut inside =
                 admissions.iter().filter(|it| admitted[*origin] < it.epoch && it.epoch <= cut[*origin]);
-            if let Some(stranded) = { inside }.find(is_stranded) {
+            if let Some(stranded) = inside.find(is_stranded) {
                 reached!("an epoch waited for a third region's");
                 cut[*origin] = Epoch(stranded.epoch.0 - 1);
             }

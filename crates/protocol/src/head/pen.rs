@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use sennit_wire::{
-    Encoder, Epoch, Generation, Header, Hold, Links, Position, Record, Response, RunsBuilder, Shard, Shards,
-    Spread, Stamp, Stream, Summary, Wire, watermark,
+    Encoder, Epoch, Generation, Header, Hold, Lane, Links, Position, Record, Response, RunsBuilder, Shard,
+    Shards, Spread, Stamp, Stream, Summary, Wire, watermark,
 };
 
 use super::clock::Clock;
@@ -25,9 +25,9 @@ const BOOKKEEPING_BYTES: usize = 64;
 #[derive(Debug)]
 pub(crate) enum Reply {
     Client(ConnectionId, Response),
-    Step(sennit_wire::Lane, Step),
+    Step(Lane, Step),
     /// Tell a lane that this one never issued the stamp.
-    Deny(sennit_wire::Lane, Stamp),
+    Deny(Lane, Stamp),
     /// Tell the participants of a decision.
     Announce(Attempt),
 }

@@ -17,6 +17,8 @@ const EAGER_RECORDS: usize = 16;
 const MAX_RECORDS: usize = 256;
 const MAX_BYTES: usize = 6 << 20;
 
+/// Steps of agreement are taken beyond that limit, up to this one.
+const CHOKED_BYTES: usize = 6 * MAX_BYTES;
 /// Once a node's heads have this much uncommitted between them, each keeps to its assured share.
 /// More would add to every commit's wait, and nothing to the rate.
 const MAX_NODE_BYTES: usize = 6 << 20;
@@ -114,6 +116,7 @@ impl Pipeline {
         self.in_flight.is_empty()
     }
 
+    /// Whether the draft should become a record now.
     pub fn is_ready(&self, host: &Host) -> bool {
         self.in_flight.len() < EAGER_RECORDS
             && (!self.is_disk_full(host) || host.now - self.last_record >= FULL_DISK_ROUND)
@@ -128,8 +131,9 @@ impl Pipeline {
         self.bytes + unsent_bytes < limit && !self.is_choked()
     }
 
+    /// Whether it is too full even for what other lanes are waiting on.
     pub fn is_choked(&self) -> bool {
-        self.in_flight.len() >= MAX_RECORDS || self.bytes >= 6 * MAX_BYTES
+        self.in_flight.len() >= MAX_RECORDS || self.bytes >= CHOKED_BYTES
     }
 
     pub fn is_disk_full(&self, host: &Host) -> bool {

@@ -17,7 +17,7 @@ mod writers;
 use std::time::Duration;
 
 use sennit_storage::{OpenError, RecoveredLane};
-use sennit_wire::{Generation, Index, Lane, Links, NodeId, Position, Record, ReplicaReport, Wire};
+use sennit_wire::{Generation, Index, Lane, Links, NodeId, Position, Record, ReplicaReport, Stream, Wire};
 
 use self::follower::Follower;
 pub(crate) use self::lineage::Lineage;
@@ -236,13 +236,10 @@ impl Replica {
     /// just drop its own, which may be the only copy of some committed records.
     fn ask_fate(&self, host: &mut Host) {
         let lane = self.log.lane;
+        let tail_end = host.store.tail(lane).next_back().map(Record::position);
         if host.is_beat(ASK_FATE_EVERY)
             && let Some(placement) = host.map.placement(lane)
-            && host
-                .store
-                .tail(lane)
-                .next_back()
-                .is_some_and(|last| last.position().generation < placement.active)
+            && tail_end.is_some_and(|last| last.generation < placement.active)
         {
             self.log.tell(host, placement.head().node, self.generation, Kind::AskFate);
         }
@@ -263,8 +260,7 @@ impl Replica {
             Role::Idle if is_named_head => vec![host.me.node],
             _ => Vec::new(),
         };
-        let entries =
-            host.cluster.origins().map(|origin| host.store.tip(sennit_wire::Stream { lane, origin }).entries);
+        let entries = host.cluster.origins().map(|origin| host.store.tip(Stream { lane, origin }).entries);
         LaneNews { lane, tip: host.tip(lane).position, entries: entries.sum(), whole, laggards }
     }
 

@@ -11,11 +11,12 @@ use std::time::Duration;
 use sennit_wire::{NodeId, Position, Time};
 
 use super::{Kind, Log, Sealed};
-use crate::control::{Placement, Roster};
+use crate::control::{Member, Placement, Roster};
 use crate::head::Head;
 use crate::host::Host;
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
+const FETCH_EVERY: Duration = Duration::from_millis(200);
 
 /// A replica that has stopped answering cannot hand over its log, so another is looked for.
 const ANSWER_LASTS: Duration = Duration::from_secs(1);
@@ -86,7 +87,7 @@ impl Recovery {
         }
         if (overruled || self.is_complete(host, best)) && host.now >= self.fetch_again {
             reached!("a new head fetched a better log than its own");
-            self.fetch_again = host.now + 4 * ASK_EVERY;
+            self.fetch_again = host.now + FETCH_EVERY;
             log.tell(host, holder, self.placement.generation(), Kind::Fetch(mine));
         }
         None
@@ -113,8 +114,7 @@ impl Recovery {
         let no_further = |node: NodeId| {
             self.answers.get(&node).map(|(sealed, _)| sealed).filter(|sealed| sealed.last <= last)
         };
-        let witnessed =
-            |member: &crate::control::Member| no_further(member.node).is_some_and(|it| it.run == member.run);
+        let witnessed = |member: &Member| no_further(member.node).is_some_and(|it| it.run == member.run);
         let accounted_for = |node| {
             host.map.is_forgotten(node) || no_further(node).is_some_and(|it| it.commit_seen <= last.index)
         };

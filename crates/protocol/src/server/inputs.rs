@@ -1,7 +1,7 @@
 //! Handing each input to the part of the server that it is for.
 
 use sennit_storage::Done;
-use sennit_wire::{NodeId, Principal, Request, Response, Stamp};
+use sennit_wire::{Append, NodeId, Principal, Request, Response, Stamp};
 
 use super::{Life, Server};
 use crate::host::Asker;
@@ -95,7 +95,7 @@ impl Server {
         let host = &mut self.host;
         match request {
             Request::Ping => self.pong(from),
-            Request::Append(sennit_wire::Append { lane, .. })
+            Request::Append(Append { lane, .. })
             | Request::Fence { lane, .. }
             | Request::Floor { lane, .. }
             | Request::End { lane, .. } => {

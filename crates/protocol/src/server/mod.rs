@@ -10,7 +10,8 @@ use std::time::Duration;
 use sennit_storage::{OpenError, Recovered, Store};
 use sennit_wire::{Lane, Links, Response, RunId, Time, Totals, Wire};
 
-use crate::control::{Control, Map, Member, Note};
+use crate::config::TICK;
+use crate::control::{Control, Map, Member, Note, Placement};
 use crate::head::Head;
 use crate::host::Host;
 use crate::lane::Replica;
@@ -19,10 +20,9 @@ use crate::replay::Replay;
 use crate::shipping::{Backlog, Copies, Feeds, Neighbours, Ration, Strain};
 use crate::{Config, ConnectionId, Now, Output};
 
-/// Every timeout is checked this often.
-pub(crate) const TICK: Duration = Duration::from_millis(20);
-
 const MAINTAIN_EVERY: Duration = Duration::from_millis(100);
+/// The controller hears of an opened generation this soon. Lanes that open together share a heartbeat.
+const GATHER_OPENINGS_FOR: Duration = Duration::from_millis(2);
 
 /// One node's whole protocol.
 ///
@@ -201,7 +201,7 @@ impl Server {
             let was_active = replica.is_active(&self.host);
             replica.advance(&mut self.host, self.copies.closed(lane).unwrap_or(&Links::default()));
             if !was_active && replica.is_active(&self.host) {
-                self.control.hurry(self.host.now + Duration::from_millis(2));
+                self.control.hurry(self.host.now + GATHER_OPENINGS_FOR);
             }
         }
     }
@@ -229,6 +229,7 @@ impl Server {
 
     fn tick(&mut self) {
         let host = &mut self.host;
+        // Ticks fall on multiples of the wall clock, so nodes whose clocks agree tick together.
         let steady = Duration::from_millis(self.began.wall_ms) + (host.now - self.began.time);
         self.tick_at = host.now + (TICK - Duration::from_nanos((steady.as_nanos() % TICK.as_nanos()) as u64));
         host.ticked_ms = (host.ticked_ms.1, steady.as_millis() as u64);
@@ -245,8 +246,9 @@ impl Server {
             host.weigh_backlog();
         }
         // Until the next generation has committed, this process may be its only witness.
-        let is_needed = |it: &crate::control::Placement| {
-            it.includes(host.me) || it.earlier.iter().any(|it| it.members.contains(&host.me))
+        let is_needed = |placement: &Placement| {
+            placement.includes(host.me)
+                || placement.earlier.iter().any(|roster| roster.members.contains(&host.me))
         };
         if self.life == Life::Leaving && !host.map.lanes.iter().any(is_needed) {
             self.life = Life::Left;

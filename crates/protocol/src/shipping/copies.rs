@@ -1,32 +1,19 @@
-//! Keeping a node's copies of remote streams up to date, from whichever source will serve.
-//!
-//! One replica of a lane, the stream's gateway, pulls from the origin or else from any region that
-//! answers. The others pull from it, so each byte crosses to a region once.
+//! All that a node copies: each lane's remote streams, and its gaps. They share one disk with the
+//! local appends, so this decides whose records are stored next.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use sennit_storage::{Answer, Mark, Space, Ticket};
-use sennit_wire::{
-    CopyReport, Epoch, Index, Lane, Layout, Links, NodeId, Origin, Record, Stamp, Stream, Time,
-};
+use sennit_wire::{CopyReport, Index, Lane, Links, NodeId, Origin, Record, Stream};
 
 use super::backfill::{Backfill, gaps};
+use super::copy::Copy;
 use super::packer::Packer;
-use super::puller::{Fault, Puller, Source};
-use super::scout::Scout;
+use super::puller::{Fault, Puller};
 use super::{Neighbours, Status, Subject};
-use crate::control::{Births, Placement};
+use crate::control::Births;
 use crate::host::Host;
 use crate::lane::{Log, Replica};
-
-/// How long to stay with a second-best source that has nothing new.
-const STALE_AFTER: Duration = Duration::from_secs(1);
-
-/// Other sources are scouted once the best is this silent, or a second-best this unfruitful.
-const DOUBT_AFTER: Duration = Duration::from_millis(350);
-/// How long to stay with a second-best source before looking for a better.
-const RECONSIDER_AFTER: Duration = Duration::from_secs(10);
 
 /// Each write is padded to a whole block, so a disk that is short of space copies in bulk.
 const THRIFTY_COPY_BYTES: u64 = 64 << 10;
@@ -46,17 +33,6 @@ struct LaneCopies {
     packer: Packer,
     /// The newest epoch of each origin that is wholly on disk.
     closed: Links,
-}
-
-#[derive(Default)]
-struct Copy {
-    puller: Option<Puller>,
-    /// The best source when the puller was chosen, and when that was.
-    chosen: (Option<Source>, Time),
-    /// Chooses the source. It rises with each failure.
-    turn: usize,
-    scout: Scout,
-    unsynced: VecDeque<(Mark, Epoch)>,
 }
 
 impl Copies {
@@ -245,11 +221,7 @@ fn oldest_ready<'a>(
 
 impl LaneCopies {
     fn new(host: &mut Host, lane: Lane) -> Self {
-        let copy = |origin| {
-            let unsynced =
-                VecDeque::from([(host.store.written(), host.store.tip(Stream { lane, origin }).closed)]);
-            (origin, Copy { unsynced, ..Copy::default() })
-        };
+        let copy = |origin| (origin, Copy::new(host, Stream { lane, origin }));
         Self {
             copies: host.remote_origins().map(copy).collect(),
             backfill: Backfill::default(),
@@ -257,142 +229,4 @@ impl LaneCopies {
             closed: Links::default(),
         }
     }
-}
-
-impl Copy {
-    /// Stores the next records, and returns their size.
-    fn store_next(&mut self, host: &mut Host, stream: Stream) -> u64 {
-        let Some(puller) = &mut self.puller else { return 0 };
-        let mut bytes = 0;
-        for record in puller.take(host).unwrap_or_default() {
-            let tip = host.store.tip(stream).position;
-            if record.first_index() == tip.index + 1 && record.header().previous != tip.generation {
-                tracing::error!(?stream, "the origin has lost records that were copied here; retire it");
-                puller.fault = Some(Fault::Missing);
-                self.puller = None;
-                return bytes;
-            }
-            bytes += record.bytes().len() as u64;
-            host.store.add(record);
-        }
-        puller.extend_credit(host);
-        self.note_stored(host, stream);
-        bytes
-    }
-
-    fn note_stored(&mut self, host: &Host, stream: Stream) {
-        self.unsynced.push_back((host.store.written(), host.store.tip(stream).closed));
-    }
-
-    fn tick(&mut self, host: &mut Host, stream: Stream, placement: &Placement) {
-        let sources = sources(host, stream, placement);
-        let (best, mut passed_over) = (sources.first().copied(), None);
-        if let Some(puller) = &mut self.puller {
-            puller.tick(host);
-            let is_settled =
-                Some(puller.source) == best && puller.source.0 == usual_region(host, stream, placement);
-            let is_stale = !is_settled && host.now - puller.advanced >= STALE_AFTER;
-            let in_doubt =
-                DOUBT_AFTER <= if is_settled { puller.silence(host.now) } else { host.now - puller.advanced };
-            let lead = self.scout.take_lead(host, stream).filter(|_| in_doubt);
-            if in_doubt {
-                self.scout.ask(
-                    host,
-                    stream,
-                    sources.iter().copied().filter(|source| *source != puller.source),
-                );
-            }
-            if puller.is_ready() {
-                return;
-            } else if best != self.chosen.0 || (!is_settled && host.now - self.chosen.1 >= RECONSIDER_AFTER) {
-                self.turn = 0;
-            } else if let Some(Fault::Trimmed(trim)) = &puller.fault {
-                reached!("a copy began after its source's trim");
-                host.store.adopt_trim(stream, trim);
-                self.note_stored(host, stream);
-            } else if self.scout.take_return() {
-                reached!("the best source answered just after a scout had passed it over");
-                self.turn = 0;
-            } else if let Some(turn) = sources.iter().position(|(_, node)| Some(*node) == lead) {
-                reached!("a scout found a source with more");
-                self.turn = turn;
-                passed_over = best.filter(|best| *best == puller.source && best.0 != sources[turn].0);
-            } else if puller.fault.is_some() || is_stale || is_behind(host, stream, puller) {
-                self.turn += 1;
-            } else {
-                return;
-            }
-        }
-        self.chosen = (best, host.now);
-        self.scout.watch(passed_over.map(|(_, node)| node));
-        let earlier = self.puller.take();
-        self.puller = best.filter(|_| host.map.births.is_known(stream.origin)).map(|_| {
-            let source = sources[self.turn % sources.len()];
-            if source.0 != stream.origin && source.0 != host.origin {
-                reached!("a stream was pulled through a third region");
-            }
-            // What is admitted is safe on the other replicas, and can be filled in later.
-            let after = Stamp::end_of(host.tip(stream.lane).links[stream.origin]);
-            let range = (host.store.tip(stream).position.index + 1, Index::MAX);
-            let mut puller = Puller::new(host, Subject { stream, history: false }, source, range, after)
-                .succeeding(earlier.as_ref());
-            puller.extend_credit(host);
-            puller
-        });
-    }
-}
-
-fn lacks_admitted(host: &Host, stream: Stream) -> bool {
-    host.store.tip(stream).closed < host.tip(stream.lane).links[stream.origin]
-}
-
-/// Whether the source has not supplied what some other replica here must have.
-fn is_behind(host: &Host, stream: Stream, puller: &Puller) -> bool {
-    lacks_admitted(host, stream) && host.now - puller.advanced >= STALE_AFTER / 4
-}
-
-/// A member that is only there for a move is passed over, so that the move changes no gateway twice.
-fn gateway(host: &Host, stream: Stream, placement: &Placement) -> NodeId {
-    let members = &placement.roster.members;
-    members[Layout::gateway(host.origin, stream.origin, members.len().min(host.tuning.replicas.into()))].node
-}
-
-/// Where a replica pulls from when all is well.
-fn usual_region(host: &Host, stream: Stream, placement: &Placement) -> Origin {
-    if gateway(host, stream, placement) == host.me.node { stream.origin } else { host.origin }
-}
-
-/// Where the stream might be had, the best first.
-fn sources(host: &Host, stream: Stream, placement: &Placement) -> Vec<Source> {
-    let gateway = gateway(host, stream, placement);
-    let is_gateway = gateway == host.me.node;
-    let mut sources: Vec<_> =
-        placement.nodes().filter(|node| *node != host.me.node).map(|node| (host.origin, node)).collect();
-    sources.sort_by_key(|(_, node)| *node != gateway);
-    // No local read may wait on a remote link, so what is admitted is fetched from local peers.
-    if is_gateway && !lacks_admitted(host, stream) {
-        sources.clear();
-    }
-    if is_gateway {
-        let living = || host.remote_origins().filter(|origin| !host.map.retired.contains(origin));
-        let mut regions: Vec<_> =
-            living().filter(|origin| host.neighbours.is_reachable(host.now, *origin)).collect();
-        regions.sort_by_key(|origin| *origin != stream.origin);
-        let replicas =
-            |origin| host.neighbours.replicas(origin, stream.lane).iter().map(move |node| (origin, *node));
-        // Heads come first, so that a relay is tried before a cut-off origin's followers.
-        sources.extend(regions.iter().flat_map(|origin| replicas(*origin).take(1)));
-        sources.extend(regions.iter().flat_map(|origin| replicas(*origin).skip(1)));
-        // With no one answering, keep knocking at the origin, to be there the moment that it heals.
-        if regions.is_empty() {
-            sources.extend(living().filter(|origin| *origin == stream.origin).flat_map(replicas).take(1));
-        }
-    }
-    // If every member is new, what is admitted may be left only on a former one.
-    if lacks_admitted(host, stream) {
-        let bystanders =
-            host.map.present_nodes().filter(|node| placement.nodes().all(|member| member != *node));
-        sources.extend(bystanders.map(|node| (host.origin, node)));
-    }
-    sources
 }

@@ -26,6 +26,8 @@ const GATHER_BYTES: u64 = 128 << 10;
 /// Each bundle costs its holders some memory for as long as they keep it, so only a backlog gets them.
 const BACKLOG_RECORDS: Index = 256;
 
+const RECORD_OVERHEAD_BYTES: u64 = 256;
+/// A feed that is not pulled for this long is dropped.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 
 pub(crate) type FeedKey = (NodeId, Subject);
@@ -85,24 +87,7 @@ impl Feeds {
             return tell(host, key, token, Status::Missing);
         }
         if self.0.get(&key).is_none_or(|feed| feed.token != token) {
-            let seek = Seek { from: pull.from, after: pull.after, ..Seek::default() };
-            let (until, sent) = (pull.until, pull.received);
-            self.0.insert(
-                key,
-                Feed {
-                    token,
-                    seek,
-                    until,
-                    sent,
-                    allowed: 0,
-                    throttle: Throttle::new(host.now, host.store.grown_bytes(pull.subject.stream)),
-                    is_puller_strained: false,
-                    has_backlog: false,
-                    heard: host.now,
-                    reading: None,
-                    drained: None,
-                },
-            );
+            self.0.insert(key, Feed::new(host, pull));
         }
         if let Some(feed) = self.0.get_mut(&key) {
             (feed.allowed, feed.heard) = (feed.allowed.max(pull.allowed), host.now);
@@ -112,18 +97,8 @@ impl Feeds {
                 (feed.seek.from, feed.sent, feed.reading) = (pull.from, feed.sent.max(pull.received), None);
             }
             let (tip, has_backlog) = (*host.store.tip(pull.subject.stream), feed.has_backlog);
-            tell(
-                host,
-                key,
-                token,
-                Status::Feeding {
-                    next: feed.seek.from,
-                    sent: feed.sent,
-                    serial: host.totals.shipped_bytes,
-                    tip,
-                    has_backlog,
-                },
-            );
+            let (next, sent, serial) = (feed.seek.from, feed.sent, host.totals.shipped_bytes);
+            tell(host, key, token, Status::Feeding { next, sent, serial, tip, has_backlog });
         }
     }
 
@@ -142,9 +117,25 @@ impl Feeds {
 }
 
 impl Feed {
+    fn new(host: &Host, pull: &Pull) -> Self {
+        Self {
+            token: pull.token,
+            seek: Seek { from: pull.from, after: pull.after, ..Seek::default() },
+            until: pull.until,
+            sent: pull.received,
+            allowed: 0,
+            throttle: Throttle::new(host.now, host.store.grown_bytes(pull.subject.stream)),
+            is_puller_strained: false,
+            has_backlog: false,
+            heard: host.now,
+            reading: None,
+            drained: None,
+        }
+    }
+
     /// Returns whether the feed can go on.
     fn pump(&mut self, host: &mut Host, key: FeedKey) -> bool {
-        let stream = key.1.stream;
+        let (_, Subject { stream, history }) = key;
         let present = Drained::new(host, stream);
         if self.drained.as_ref().is_some_and(|drained| !drained.is_outgrown_by(&present)) {
             return true;
@@ -157,16 +148,14 @@ impl Feed {
             && self.seek.from <= self.until
             && self.drained.is_none()
         {
-            let is_far_behind =
-                !key.1.history && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
+            let is_far_behind = !history && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
             let want = if is_far_behind { Want::Bundles } else { Want::Records { until: self.until } };
-            let allowance =
-                if key.1.history { host.ration.allowance() } else { self.throttle.allowance(host.now) };
+            let allowance = if history { host.ration.allowance() } else { self.throttle.allowance(host.now) };
             let Some(allowance) = allowance else { break };
             let max_bytes = (self.allowed - self.sent).clamp(MESSAGE_BYTES, READ_BYTES).min(allowance) as u32;
             let query = Query { stream, seek: self.seek, want, max_bytes };
             match host.find(query, Asker::Feed(key)) {
-                Ok(Answer::Records(records)) if records.is_empty() && !key.1.history => {
+                Ok(Answer::Records(records)) if records.is_empty() && !history => {
                     self.drained = Some(present)
                 }
                 Ok(answer) => {
@@ -176,7 +165,7 @@ impl Feed {
                 }
                 Err(ticket) => self.reading = Some(ticket),
             }
-            if self.seek.from > present.index && !key.1.history {
+            if self.seek.from > present.index && !history {
                 self.drained = Some(present);
             }
         }
@@ -237,7 +226,7 @@ impl Feed {
 
 /// What records cost in credit. Tiny ones are charged for their keep in memory.
 pub(super) fn weight(records: &[Record]) -> u64 {
-    records.iter().map(|record| record.bytes().len() as u64 + 256).sum()
+    records.iter().map(|record| record.bytes().len() as u64 + RECORD_OVERHEAD_BYTES).sum()
 }
 
 fn tell(host: &mut Host, (node, subject): FeedKey, token: u64, status: Status) {

@@ -13,6 +13,7 @@
 mod backfill;
 mod backlog;
 mod copies;
+mod copy;
 mod feeds;
 mod loss;
 mod neighbours;

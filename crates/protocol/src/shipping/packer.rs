@@ -52,11 +52,11 @@ impl Packer {
     fn read(&mut self, host: &mut Host) {
         let (stream, seek) = (host.local(self.lane), Seek { from: self.next, ..Seek::default() });
         let query = Query { stream, seek, want: Want::Bundles, max_bytes: PACK_BYTES };
+        let is_newest = |last: &Record| last.index() >= self.seen.0;
         match host.find(query, Asker::Packer(self.lane)) {
             Err(ticket) => self.reading = Some(ticket),
             // There are too few for a bundle so far.
-            Ok(Answer::Records(records)) if records.last().is_none_or(|last| last.index() >= self.seen.0) => {
-            }
+            Ok(Answer::Records(records)) if records.last().is_none_or(is_newest) => {}
             Ok(_) => self.next = self.seen.0 + 1,
         }
     }

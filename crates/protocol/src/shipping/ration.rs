@@ -4,10 +4,13 @@
 //! links and disks that it uses are the appends' too. Senders need a ration of their own, because after
 //! a failure several learners turn to the same survivor.
 
-/// In a tick: 8 MB a second makes a node busy. It then gets at least 24, or 10 while its appends suffer.
+/// What a busy node writes in a tick: 8 MB a second.
 const BUSY_BYTES: u64 = 160_000;
+/// A busy node's ration is at least 24 MB a second, but only 10 while its appends suffer.
 const LEAST_BYTES: u64 = 480_000;
 const STRAINED_BYTES: u64 = 200_000;
+/// About how many ticks the smoothed rate remembers.
+const MEMORY_TICKS: u64 = 32;
 
 #[derive(Default)]
 pub(crate) struct Ration {
@@ -23,8 +26,9 @@ pub(crate) struct Ration {
 impl Ration {
     pub fn tick(&mut self, given_bytes: u64, is_strained: bool) {
         let written = given_bytes - std::mem::replace(&mut self.given_bytes, given_bytes);
+        // An eighth is allowed for what storing history writes beyond the records themselves.
         let live = written.saturating_sub(std::mem::take(&mut self.stored_bytes) / 8 * 9);
-        self.live_bytes = (31 * self.live_bytes + live) / 32;
+        self.live_bytes = ((MEMORY_TICKS - 1) * self.live_bytes + live) / MEMORY_TICKS;
         for left_bytes in [&mut self.to_store_bytes, &mut self.to_send_bytes] {
             *left_bytes = match self.live_bytes {
                 ..BUSY_BYTES => i64::MAX,

@@ -37,8 +37,11 @@ pub(super) struct Throttle {
     closed: Option<Epoch>,
     overdue_at: Time,
     unclosed_bytes: u64,
+    /// The feed has wanted more than was left, in this period.
     was_empty: bool,
+    /// How many periods in a row the rate has risen.
     rises: u64,
+    /// The rate has been cut, so the backlog's size is no longer a guide to it.
     has_yielded: bool,
 }
 

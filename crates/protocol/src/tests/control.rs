@@ -6,10 +6,10 @@ use sennit_wire::{Lane, NodeId};
 
 use super::process::{Effect, Event, Process, announcement, cluster, member, place};
 use super::region::Region;
+use crate::config::TICK;
 use crate::control::{ControlMessage, Map};
 use crate::lane::{Kind, ReplicaMessage};
 use crate::message::Message;
-use crate::server::TICK;
 
 /// A map that no disk had yet can be lost with the controller, after its head has sealed the old one.
 #[test]

@@ -10,11 +10,11 @@ use sennit_wire::{Append, Cluster, Decoder, Lane, NodeId, Receipt, Request, Resp
 use super::process::{Effect, Event, Process, announcement, cluster, member, place};
 use super::truth::Truth;
 use crate::atomic::Step;
+use crate::config::TICK;
 use crate::control::Map;
 use crate::head::HeadMessage;
 use crate::lane::Change;
 use crate::message::Message;
-use crate::server::TICK;
 
 pub struct Region {
     pub nodes: Vec<Process>,

@@ -1,0 +1,58 @@
+//! The nodes that can be given work, at one moment. Planning and balancing both begin from this.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sennit_wire::{Lane, NodeId};
+
+use super::map::{Map, Member, Placement, Roster};
+use super::roll::Roll;
+use super::{Heartbeat, LaneNews};
+use crate::host::Host;
+
+pub(super) struct Scene<'a> {
+    pub host: &'a Host,
+    pub roll: &'a Roll,
+    /// Those that are running, and that hear the controller.
+    pub alive: BTreeMap<NodeId, Member>,
+    /// Those of them that have no mark against them.
+    pub fit: BTreeSet<NodeId>,
+}
+
+impl Scene<'_> {
+    pub fn heartbeat(&self, node: NodeId) -> Option<&Heartbeat> {
+        self.roll.alive(self.host, node)
+    }
+
+    pub fn is_running(&self, member: Member) -> bool {
+        self.alive.get(&member.node) == Some(&member)
+    }
+
+    pub fn is_leaving(&self, node: NodeId) -> bool {
+        self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.leaving)
+    }
+
+    pub fn is_disk_slow(&self, node: NodeId) -> bool {
+        let limit_ms = self.host.tuning.failure_timeout.as_millis() as u64 / 4;
+        self.heartbeat(node).is_some_and(|heartbeat| heartbeat.health.disk_busy_ms > limit_ms)
+    }
+
+    /// The member's news, if it is of the lane's present generation.
+    pub fn news(&self, lane: Lane, placement: &Placement, node: NodeId) -> Option<&LaneNews> {
+        self.roll.news(node, lane).filter(|news| news.tip.generation == placement.generation())
+    }
+
+    pub fn is_whole(&self, lane: Lane, placement: &Placement, node: NodeId) -> bool {
+        self.news(lane, placement, node).is_some_and(|news| news.whole)
+    }
+
+    /// Whether a head could account for the generation with the nodes that are running.
+    pub fn can_account_for(&self, map: &Map, roster: &Roster) -> bool {
+        roster.members.iter().any(|member| self.is_running(*member))
+            || roster.nodes().all(|node| self.alive.contains_key(&node) || map.is_forgotten(node))
+    }
+}
+
+/// The fewest members that a generation may have. A region of one node has nothing to copy to.
+pub(super) fn fewest(host: &Host, map: &Map) -> usize {
+    usize::from(host.tuning.min_replicas).min(map.nodes.len().max(1))
+}

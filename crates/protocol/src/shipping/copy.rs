@@ -1,0 +1,177 @@
+//! One replica's copy of one remote stream, and the choice of where to pull it from.
+//!
+//! One replica of a lane, the stream's gateway, pulls from the origin or else from any region that
+//! answers. The others pull from it, so each byte crosses to a region once.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use sennit_storage::Mark;
+use sennit_wire::{Epoch, Index, Layout, NodeId, Origin, Stamp, Stream, Time};
+
+use super::Subject;
+use super::puller::{Fault, Puller, Source};
+use super::scout::Scout;
+use crate::control::Placement;
+use crate::host::Host;
+
+/// How long to stay with a second-best source that has nothing new.
+const STALE_AFTER: Duration = Duration::from_secs(1);
+
+/// Other sources are scouted once the best is this silent, or a second-best this unfruitful.
+const DOUBT_AFTER: Duration = Duration::from_millis(350);
+/// How long to stay with a second-best source before looking for a better.
+const RECONSIDER_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Copy {
+    pub puller: Option<Puller>,
+    /// The best source when the puller was chosen, and when that was.
+    chosen: (Option<Source>, Time),
+    /// Chooses the source. It rises with each failure.
+    turn: usize,
+    pub scout: Scout,
+    /// The newest closed epoch that will be on disk at each mark.
+    pub unsynced: VecDeque<(Mark, Epoch)>,
+}
+
+impl Copy {
+    pub fn new(host: &Host, stream: Stream) -> Self {
+        let mut copy = Self::default();
+        copy.note_stored(host, stream);
+        copy
+    }
+
+    /// Stores the next records, and returns their size.
+    pub fn store_next(&mut self, host: &mut Host, stream: Stream) -> u64 {
+        let Some(puller) = &mut self.puller else { return 0 };
+        let mut bytes = 0;
+        for record in puller.take(host).unwrap_or_default() {
+            let tip = host.store.tip(stream).position;
+            if record.first_index() == tip.index + 1 && record.header().previous != tip.generation {
+                tracing::error!(?stream, "the origin has lost records that were copied here; retire it");
+                self.puller = None;
+                return bytes;
+            }
+            bytes += record.bytes().len() as u64;
+            host.store.add(record);
+        }
+        puller.extend_credit(host);
+        self.note_stored(host, stream);
+        bytes
+    }
+
+    fn note_stored(&mut self, host: &Host, stream: Stream) {
+        self.unsynced.push_back((host.store.written(), host.store.tip(stream).closed));
+    }
+
+    /// Keeps the puller while its source serves, and otherwise replaces it.
+    pub fn tick(&mut self, host: &mut Host, stream: Stream, placement: &Placement) {
+        let sources = sources(host, stream, placement);
+        let (best, mut passed_over) = (sources.first().copied(), None);
+        if let Some(puller) = &mut self.puller {
+            puller.tick(host);
+            let is_settled =
+                Some(puller.source) == best && puller.source.0 == usual_region(host, stream, placement);
+            let is_stale = !is_settled && host.now - puller.advanced >= STALE_AFTER;
+            let waited = if is_settled { puller.silence(host.now) } else { host.now - puller.advanced };
+            let in_doubt = waited >= DOUBT_AFTER;
+            let lead = self.scout.take_lead(host, stream).filter(|_| in_doubt);
+            if in_doubt {
+                let others = sources.iter().copied().filter(|source| *source != puller.source);
+                self.scout.ask(host, stream, others);
+            }
+            if puller.is_ready() {
+                return;
+            } else if best != self.chosen.0 || (!is_settled && host.now - self.chosen.1 >= RECONSIDER_AFTER) {
+                self.turn = 0;
+            } else if let Some(Fault::Trimmed(trim)) = &puller.fault {
+                reached!("a copy began after its source's trim");
+                host.store.adopt_trim(stream, trim);
+                self.note_stored(host, stream);
+            } else if self.scout.take_return() {
+                reached!("the best source answered just after a scout had passed it over");
+                self.turn = 0;
+            } else if let Some(turn) = sources.iter().position(|(_, node)| Some(*node) == lead) {
+                reached!("a scout found a source with more");
+                self.turn = turn;
+                passed_over = best.filter(|best| *best == puller.source && best.0 != sources[turn].0);
+            } else if puller.fault.is_some() || is_stale || is_behind(host, stream, puller) {
+                self.turn += 1;
+            } else {
+                return;
+            }
+        }
+        self.chosen = (best, host.now);
+        self.scout.watch(passed_over.map(|(_, node)| node));
+        let earlier = self.puller.take();
+        self.puller = best.filter(|_| host.map.births.is_known(stream.origin)).map(|_| {
+            let source = sources[self.turn % sources.len()];
+            if source.0 != stream.origin && source.0 != host.origin {
+                reached!("a stream was pulled through a third region");
+            }
+            // What is admitted is safe on the other replicas, and can be filled in later.
+            let after = Stamp::end_of(host.tip(stream.lane).links[stream.origin]);
+            let range = (host.store.tip(stream).position.index + 1, Index::MAX);
+            let mut puller = Puller::new(host, Subject { stream, history: false }, source, range, after)
+                .succeeding(earlier.as_ref());
+            puller.extend_credit(host);
+            puller
+        });
+    }
+}
+
+fn lacks_admitted(host: &Host, stream: Stream) -> bool {
+    host.store.tip(stream).closed < host.tip(stream.lane).links[stream.origin]
+}
+
+/// Whether the source has not supplied what some other replica here must have.
+fn is_behind(host: &Host, stream: Stream, puller: &Puller) -> bool {
+    lacks_admitted(host, stream) && host.now - puller.advanced >= STALE_AFTER / 4
+}
+
+/// A member that is only there for a move is passed over, so that the move changes no gateway twice.
+fn gateway(host: &Host, stream: Stream, placement: &Placement) -> NodeId {
+    let members = &placement.roster.members;
+    members[Layout::gateway(host.origin, stream.origin, members.len().min(host.tuning.replicas.into()))].node
+}
+
+/// Where a replica pulls from when all is well.
+fn usual_region(host: &Host, stream: Stream, placement: &Placement) -> Origin {
+    if gateway(host, stream, placement) == host.me.node { stream.origin } else { host.origin }
+}
+
+/// Where the stream might be had, the best first.
+fn sources(host: &Host, stream: Stream, placement: &Placement) -> Vec<Source> {
+    let gateway = gateway(host, stream, placement);
+    let is_gateway = gateway == host.me.node;
+    let mut sources: Vec<_> =
+        placement.nodes().filter(|node| *node != host.me.node).map(|node| (host.origin, node)).collect();
+    sources.sort_by_key(|(_, node)| *node != gateway);
+    // No local read may wait on a remote link, so what is admitted is fetched from local peers.
+    if is_gateway && !lacks_admitted(host, stream) {
+        sources.clear();
+    }
+    if is_gateway {
+        let living = || host.remote_origins().filter(|origin| !host.map.retired.contains(origin));
+        let mut regions: Vec<_> =
+            living().filter(|origin| host.neighbours.is_reachable(host.now, *origin)).collect();
+        regions.sort_by_key(|origin| *origin != stream.origin);
+        let replicas =
+            |origin| host.neighbours.replicas(origin, stream.lane).iter().map(move |node| (origin, *node));
+        // Heads come first, so that a relay is tried before a cut-off origin's followers.
+        sources.extend(regions.iter().flat_map(|origin| replicas(*origin).take(1)));
+        sources.extend(regions.iter().flat_map(|origin| replicas(*origin).skip(1)));
+        // With no one answering, keep knocking at the origin, to be there the moment that it heals.
+        if regions.is_empty() {
+            sources.extend(living().filter(|origin| *origin == stream.origin).flat_map(replicas).take(1));
+        }
+    }
+    // If every member is new, what is admitted may be left only on a former one.
+    if lacks_admitted(host, stream) {
+        let bystanders =
+            host.map.present_nodes().filter(|node| placement.nodes().all(|member| member != *node));
+        sources.extend(bystanders.map(|node| (host.origin, node)));
+    }
+    sources
+}
