@@ -8,10 +8,12 @@ use std::task::Poll;
 use ring::rand::SystemRandom;
 use sennit_wire::{Cluster, Links, NodeInfo, Order, Origin, Rejection, Report, Stamp, Token};
 
-use crate::connection::{self, Dialer, Failure};
-use crate::driver::{self, Shared, State};
+use crate::connection::{self, Dialer};
 use crate::machine::{self, FindLinks, GatherReports, GiveOrder, OpenWriter};
-use crate::{AppendKey, ClientOptions, ConnectError, OrderError, ReadError, Session, Writer, WriterError};
+use crate::shared::{Failure, Shared, State};
+use crate::{
+    AppendKey, ClientOptions, ConnectError, OrderError, ReadError, Session, Writer, WriterError, driver,
+};
 
 /// Connections to every node of one region. Clones share them.
 ///
@@ -62,10 +64,8 @@ impl Client {
             machine.limit_appends_to(grants.append);
         }
         let shared = Arc::new(Shared::new(machine));
-        tokio::spawn(driver::drive(
-            shared.clone(),
-            Arc::new(Dialer { cluster: cluster.clone(), token, dial, tls }),
-        ));
+        let dialer = Arc::new(Dialer { cluster: cluster.clone(), token, dial, tls });
+        tokio::spawn(driver::drive(shared.clone(), dialer));
         Ok(Self(Arc::new(Handle { shared, cluster, origin })))
     }
 

@@ -17,8 +17,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use sennit_wire::frame::{self, Framer, Front, MAX_FRAME_BYTES};
 use sennit_wire::{
-    Caller, Cluster, Greeting, Hello, MAX_HELLO_BYTES, Malformed, NodeId, NodeInfo, PROTOCOL_VERSION,
-    Rejection, Response, Wire,
+    Caller, Cluster, Greeting, Hello, MAX_HELLO_BYTES, NodeId, NodeInfo, PROTOCOL_VERSION, Rejection,
+    Response, Wire,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::ConnectError;
-use crate::driver::Shared;
+use crate::shared::{Failure, Shared};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const LONGEST_REDIAL: Duration = Duration::from_millis(500);
@@ -48,23 +48,6 @@ thread_local! {
     // would have left the processor's cache by the time that it was next needed.
     static FRAMER: RefCell<Framer> = RefCell::default();
     static SPARE_BUFFER: Cell<BytesMut> = Cell::default();
-}
-
-/// Why a connection ended, or could not be made.
-#[derive(Debug, thiserror::Error)]
-pub enum Failure {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(transparent)]
-    Malformed(#[from] Malformed),
-    #[error(transparent)]
-    Rejected(Rejection),
-    #[error("{0}")]
-    Untrusted(String),
-    #[error("it closed the connection")]
-    Closed,
-    #[error("it is silent")]
-    Silent,
 }
 
 /// What all of a client's connections have in common.

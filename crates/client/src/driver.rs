@@ -1,128 +1,16 @@
-//! The machine behind a lock, and the task that keeps its time and starts its connections.
+//! The task that keeps the machine's time, and starts a connection to each node that it names.
 
-use std::collections::BTreeMap;
-use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use sennit_wire::{NodeId, Request, Time};
-use tokio::sync::Notify;
+use sennit_wire::Time;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
 
-use crate::connection::{self, Dialer, Failure};
-use crate::machine::{self, Errand, Mailbox, NoRoom, Pending};
+use crate::connection::{self, Dialer};
+use crate::shared::Shared;
 
-/// Requests to a node that takes none are dropped beyond this many. The machine repeats them.
-const MAX_QUEUED_REQUESTS: usize = 1 << 17;
-
-/// The way to one node.
-#[derive(Default)]
-pub struct Line {
-    pub name: String,
-    pub queue: Vec<Request>,
-    /// The connection's task, when it is waiting for something to send.
-    pub waker: Option<Waker>,
-    /// Why the last attempt to connect failed, if it did.
-    pub failure: Option<Failure>,
-}
-
-pub struct State {
-    pub machine: machine::Client,
-    pub lines: BTreeMap<NodeId, Line>,
-    /// The caller that is waiting for the first connection.
-    pub connecting: Option<Waker>,
-    /// The last handle has been dropped.
-    pub is_closing: bool,
-    /// When the driver will next wake by itself.
-    asleep_until: Time,
-}
-
-pub struct Shared {
-    pub state: Mutex<State>,
-    /// Wakes the driver early.
-    pub rouse: Notify,
-    began: Instant,
-}
-
-impl Shared {
-    pub fn new(machine: machine::Client) -> Self {
-        let (lines, asleep_until) = (BTreeMap::new(), Time::default());
-        let state = State { machine, lines, connecting: None, is_closing: false, asleep_until };
-        Self { state: Mutex::new(state), rouse: Notify::new(), began: Instant::now() }
-    }
-
-    /// Does something to the machine, and passes on what it then has to say.
-    pub fn with<T>(&self, act: impl FnOnce(&mut State, Time) -> T) -> T {
-        let mut state = self.state.lock();
-        let now = Time::default() + self.began.elapsed();
-        let output = act(&mut state, now);
-        let mut wakers = state.machine.take_wakers();
-        while let Some((node, request)) = state.machine.poll_request() {
-            let line = state.lines.entry(node).or_default();
-            if line.queue.len() < MAX_QUEUED_REQUESTS {
-                line.queue.push(request);
-            }
-            wakers.extend(line.waker.take());
-        }
-        // The driver's timer counts whole milliseconds, so it may be asleep past its time.
-        let is_early = state.asleep_until > Time::default()
-            && (state.machine.wake_at() < state.asleep_until.max(now)
-                || state.is_closing && state.machine.is_settled());
-        if is_early {
-            state.asleep_until = Time::default();
-        }
-        drop(state);
-        wakers.into_iter().for_each(Waker::wake);
-        if is_early {
-            self.rouse.notify_one();
-        }
-        output
-    }
-
-    /// Waits for room, and submits. Batches are cut later by the driver, so that all that a task
-    /// submits before it next yields can travel together.
-    pub async fn submit(
-        &self,
-        submit: impl Fn(&mut machine::Client, Time) -> Result<Pending, NoRoom>,
-    ) -> Pending {
-        tokio::task::coop::consume_budget().await;
-        poll_fn(|context| {
-            self.with(|state, now| match submit(&mut state.machine, now) {
-                Ok(pending) => Poll::Ready(pending),
-                Err(full) => {
-                    state.machine.wake_on_room(full, context.waker());
-                    Poll::Pending
-                }
-            })
-        })
-        .await
-    }
-
-    pub async fn run<E: Errand>(&self, errand: E) -> E::Output {
-        let mut running = self.with(|state, now| state.machine.begin(now, errand));
-        let _closer = Closer(self, running.mailbox());
-        poll_fn(|context| {
-            self.with(|state, now| {
-                let output = running.poll(&mut state.machine, now);
-                state.machine.wake_on_mail(running.mailbox(), context.waker());
-                output.map_or(Poll::Pending, Poll::Ready)
-            })
-        })
-        .await
-    }
-}
-
-/// Closes an errand's mailbox even if its future is dropped.
-struct Closer<'a>(&'a Shared, Mailbox);
-
-impl Drop for Closer<'_> {
-    fn drop(&mut self) {
-        self.0.with(|state, _| state.machine.close(self.1));
-    }
-}
+/// The machine may never need waking, and a timer cannot be set for that.
+const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 
 /// Runs until every handle has been dropped and every append has its outcome.
 pub async fn drive(shared: Arc<Shared>, dialer: Arc<Dialer>) {
@@ -137,7 +25,7 @@ pub async fn drive(shared: Arc<Shared>, dialer: Arc<Dialer>) {
                 state.lines.entry(node.id).or_default().name.clone_from(&node.name);
                 new_nodes.push(node);
             }
-            state.asleep_until = state.machine.wake_at().min(now + Duration::from_secs(3600));
+            state.asleep_until = state.machine.wake_at().min(now + LONGEST_SLEEP);
             (!state.is_closing || !state.machine.is_settled()).then_some(state.asleep_until)
         });
         let Some(wake_at) = wake_at else { return };

@@ -31,6 +31,7 @@ pub mod machine;
 mod options;
 mod reader;
 mod session;
+mod shared;
 pub mod status;
 mod writer;
 

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use sennit_wire::{Lane, Read, ReadAnswer, ReadId, Refusal, Request, Response, Selection, Summary, Time};
 
+use super::Client;
 use super::calls::{CallId, Calls, Mailbox, Target};
-use super::{Client, view::View};
+use super::view::View;
 
 pub trait Errand {
     type Output;

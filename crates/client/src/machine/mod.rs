@@ -27,7 +27,9 @@ use std::task::Waker;
 use sennit_wire::{Cluster, NodeId, NodeInfo, Origin, ReadAnswer, Request, Response, Routes, Stamp, Time};
 
 pub use self::admin::{GatherReports, GiveOrder};
+use self::append::Appends;
 pub use self::append::{AppendKey, NamedWriter, NoRoom, OpenWriter, Pending};
+use self::calls::Calls;
 pub use self::calls::Mailbox;
 pub use self::errand::{Desk, Errand, Running};
 pub use self::follow::Follow;
@@ -35,7 +37,7 @@ pub use self::read::{Entry, FindLinks, OpenReader, Reader, Start, Until};
 pub use self::session::Session;
 pub use self::tuning::Tuning;
 pub(crate) use self::view::region_name;
-use self::{append::Appends, calls::Calls, view::Reach, view::View};
+use self::view::{Reach, View};
 
 /// One client of one region.
 pub struct Client {
@@ -104,7 +106,8 @@ impl Client {
 
     fn handle_pong(&mut self, now: Time, from: NodeId, clock: Stamp, birth: u64) {
         let was_stranger = self.view.reach(from) == Reach::Stranger;
-        match (was_stranger, self.view.hear_birth(birth, clock)) {
+        let is_stranger = self.view.hear_birth(birth, clock);
+        match (was_stranger, is_stranger) {
             (true, true) => return,
             (false, true) => return self.lose(now, from, Reach::Stranger),
             (true, false) => self.handle_connected(now, from),

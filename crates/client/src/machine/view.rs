@@ -123,9 +123,10 @@ impl View {
         self.has_lost_all(Reach::Stranger)
     }
 
-    fn has_lost_all(&self, some_as: Reach) -> bool {
+    /// Whether every node is lost, and at least one of them in this way.
+    fn has_lost_all(&self, how: Reach) -> bool {
         let reaches = || self.nodes.values().map(|(_, reach)| *reach);
-        reaches().all(Reach::is_lost) && reaches().any(|reach| reach == some_as)
+        reaches().all(Reach::is_lost) && reaches().any(|reach| reach == how)
     }
 
     /// Takes in a pong's birth, and returns whether it is not the region's. A birth with no history
@@ -140,10 +141,9 @@ impl View {
     pub fn ping(&mut self, now: Time) {
         if now >= self.ping_at {
             self.ping_at = now + PING_EVERY;
-            let connected = self
-                .nodes
-                .iter()
-                .filter(|(_, (_, reach))| matches!(reach, Reach::Connected | Reach::Stranger));
+            // A stranger is pinged too, in case its node comes back with the region's own birth.
+            let is_open = |reach: Reach| matches!(reach, Reach::Connected | Reach::Stranger);
+            let connected = self.nodes.iter().filter(|(_, (_, reach))| is_open(*reach));
             self.outbox.extend(connected.map(|(node, _)| (*node, Request::Ping)));
         }
     }
@@ -195,7 +195,7 @@ impl View {
         }
     }
 
-    /// `first`, doubled so many times, and stretched at random so that clients do not act in step.
+    /// `first`, doubled so many times, and stretched by up to a quarter so that clients do not act in step.
     pub fn backoff(&mut self, first: Duration, doublings: u32) -> Duration {
         first * (1 << doublings) * self.random.u32(64..80) / 64
     }

@@ -167,8 +167,8 @@ impl<'a> Region<'a> {
             } else if !described.learners.is_empty() {
                 problems.push(format!("{name} is filling in history on {}", described.learners.join(", ")));
             }
-            if lane == layout.epoch_lane() { &mut status.epoch_lanes } else { &mut status.lanes }
-                .push(described);
+            let list = if lane == layout.epoch_lane() { &mut status.epoch_lanes } else { &mut status.lanes };
+            list.push(described);
             let slots = self.replicas(lane).filter(|replica| replica.head).flat_map(|head| &head.slots);
             for slot in slots.filter(|slot| slot.age_ms >= OLD_SLOT_MS) {
                 let (region, shard, decider, age_ms) =

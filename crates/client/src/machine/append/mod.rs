@@ -17,8 +17,10 @@ use sennit_wire::{AppendId, Lane, Receipt, Refusal, Sequence, ShardRanges, Stamp
 pub use self::key::AppendKey;
 pub use self::named::{NamedWriter, OpenWriter};
 pub use self::pending::Pending;
+use self::pipe::Pipe;
 pub use self::room::NoRoom;
-use self::{pipe::Pipe, room::Room, window::Parcel};
+use self::room::Room;
+use self::window::Parcel;
 use super::view::View;
 use crate::{AppendError, Refused, Unknown};
 
@@ -189,6 +191,7 @@ impl Appends {
     }
 
     fn expire(&mut self, now: Time, writer: WriterId, lane: Lane, view: &mut View) {
+        // Once the token is refused everywhere, every deadline counts as past.
         let (now, unknown, refused) = match view.is_shut_out() {
             true => (Time::NEVER, Unknown::ShutOut, Refused::Because(Refusal::Forbidden)),
             false => (now, Unknown::TimedOut(lane), Refused::NeverSent(lane)),

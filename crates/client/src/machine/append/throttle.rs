@@ -5,7 +5,7 @@
 //! first. A head must drop what it has no room for, and the repeats would crowd out the work.
 
 /// Enough for one client to keep a lane busy.
-const MAX_BYTES: usize = 3 << 19;
+const MAX_BYTES: usize = 1536 << 10;
 
 /// The lowest limit, and the least by which it grows in a round trip.
 const STEP_BYTES: usize = 16 << 10;

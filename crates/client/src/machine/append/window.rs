@@ -120,8 +120,7 @@ impl Window {
             self.sent.iter_mut().flatten().for_each(|sent| sent.once_at = None);
             self.resends += 1;
             self.is_paused = false;
-            self.resend_at =
-                now + view.backoff(view.tuning.resend_after.max(3 * self.latency), self.resends.min(3));
+            self.resend_at = now + self.patience(self.resends.min(3), view);
         }
         while self.has_serial()
             && let Some(mut parcel) = self.waiting.pop_front()
@@ -135,13 +134,18 @@ impl Window {
                 after = after.max(key.since);
             }
             if self.sent.is_empty() {
-                self.resend_at = now + view.backoff(view.tuning.resend_after.max(3 * self.latency), 0);
+                self.resend_at = now + self.patience(0, view);
             }
             self.in_flight_bytes += parcel.bytes;
             self.sent.push_back(Some(Sent { parcel, after, once_at: Some(now) }));
             self.in_flight += 1;
             self.send(self.sent.len() - 1, head, view);
         }
+    }
+
+    /// How long to wait for an answer before sending again.
+    fn patience(&self, doublings: u32, view: &mut View) -> Duration {
+        view.backoff(view.tuning.resend_after.max(3 * self.latency), doublings)
     }
 
     fn send(&self, place: usize, head: NodeId, view: &mut View) {
@@ -180,7 +184,7 @@ impl Window {
             // Only the front counts as progress: later answers must not hide that its own was lost.
             self.resends = 0;
             if !self.is_paused && self.resend_at > now {
-                self.resend_at = now + view.backoff(view.tuning.resend_after.max(3 * self.latency), 0);
+                self.resend_at = now + self.patience(0, view);
             }
         }
         Some(parcel)

@@ -23,15 +23,15 @@ pub struct Frontier {
 impl Frontier {
     /// Raises `end`, and returns whether it now covers every admission that has been acted on.
     pub fn poll(&mut self, desk: &mut Desk, end: &mut Summary) -> Result<bool, Refusal> {
-        let (epoch_lane, lanes) = (desk.view.layout.epoch_lane(), (0..desk.view.layout.lanes).map(Lane));
-        if desk.view.origins == 1 || self.ask(desk, epoch_lane, end)? {
+        let layout = desk.view.layout;
+        if desk.view.origins == 1 || self.ask(desk, layout.epoch_lane(), end)? {
             return Ok(true);
         }
         let widen_at = *self.widen_at.get_or_insert(desk.now + desk.view.tuning.resend_after / 4);
         if !desk.has_come(widen_at) {
             return Ok(false);
         }
-        { lanes }.try_fold(true, |all, lane| Ok(self.ask(desk, lane, end)? && all))
+        (0..layout.lanes).map(Lane).try_fold(true, |all, lane| Ok(self.ask(desk, lane, end)? && all))
     }
 
     /// Returns whether the lane has answered.

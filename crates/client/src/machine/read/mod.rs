@@ -223,9 +223,8 @@ impl Reader {
             return Ok(());
         }
         let stuck = self.merge.cursors().find(|cursor| cursor.is_in_the_way() || !cursor.has_answered);
-        Err(ReadError::Unavailable(
-            stuck.map(|cursor| cursor.stream.lane).unwrap_or(self.merge.admissions.lane()),
-        ))
+        let lane = stuck.map(|cursor| cursor.stream.lane);
+        Err(ReadError::Unavailable(lane.unwrap_or(self.merge.admissions.lane())))
     }
 }
 

@@ -225,8 +225,7 @@ impl Errand for OpenReader {
         if let Some(follow) = &mut self.follow {
             follow.give_up(desk).map_err(ReadError::Bookmark)?;
         }
-        Err(ReadError::Unavailable(
-            self.unanswered.keys().next().copied().unwrap_or(desk.view.layout.epoch_lane()),
-        ))
+        let silent = self.unanswered.keys().next().copied();
+        Err(ReadError::Unavailable(silent.unwrap_or(desk.view.layout.epoch_lane())))
     }
 }

@@ -1,0 +1,140 @@
+//! The machine behind a lock, as callers, connections and the driver all share it.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::io;
+use std::task::{Poll, Waker};
+
+use parking_lot::Mutex;
+use sennit_wire::{Malformed, NodeId, Rejection, Request, Time};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::machine::{self, Errand, Mailbox, NoRoom, Pending};
+
+/// Requests to a node that takes none are dropped beyond this many. The machine repeats them.
+const MAX_QUEUED_REQUESTS: usize = 1 << 17;
+
+/// Why a connection ended, or could not be made.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error(transparent)]
+    Rejected(Rejection),
+    #[error("{0}")]
+    Untrusted(String),
+    #[error("it closed the connection")]
+    Closed,
+    #[error("it is silent")]
+    Silent,
+}
+
+/// The way to one node.
+#[derive(Default)]
+pub struct Line {
+    pub name: String,
+    pub queue: Vec<Request>,
+    /// The connection's task, when it is waiting for something to send.
+    pub waker: Option<Waker>,
+    /// Why the last attempt to connect failed, if it did.
+    pub failure: Option<Failure>,
+}
+
+pub struct State {
+    pub machine: machine::Client,
+    pub lines: BTreeMap<NodeId, Line>,
+    /// The caller that is waiting for the first connection.
+    pub connecting: Option<Waker>,
+    /// The last handle has been dropped.
+    pub is_closing: bool,
+    /// When the driver will next wake by itself.
+    pub asleep_until: Time,
+}
+
+pub struct Shared {
+    pub state: Mutex<State>,
+    /// Wakes the driver early.
+    pub rouse: Notify,
+    /// The machine counts its time from here.
+    pub began: Instant,
+}
+
+impl Shared {
+    pub fn new(machine: machine::Client) -> Self {
+        let (lines, asleep_until) = (BTreeMap::new(), Time::default());
+        let state = State { machine, lines, connecting: None, is_closing: false, asleep_until };
+        Self { state: Mutex::new(state), rouse: Notify::new(), began: Instant::now() }
+    }
+
+    /// Does something to the machine, and passes on what it then has to say.
+    pub fn with<T>(&self, act: impl FnOnce(&mut State, Time) -> T) -> T {
+        let mut state = self.state.lock();
+        let now = Time::default() + self.began.elapsed();
+        let output = act(&mut state, now);
+        let mut wakers = state.machine.take_wakers();
+        while let Some((node, request)) = state.machine.poll_request() {
+            let line = state.lines.entry(node).or_default();
+            if line.queue.len() < MAX_QUEUED_REQUESTS {
+                line.queue.push(request);
+            }
+            wakers.extend(line.waker.take());
+        }
+        // The driver's timer counts whole milliseconds, so it may be asleep past its time.
+        let is_early = state.asleep_until > Time::default()
+            && (state.machine.wake_at() < state.asleep_until.max(now)
+                || state.is_closing && state.machine.is_settled());
+        if is_early {
+            state.asleep_until = Time::default();
+        }
+        drop(state);
+        wakers.into_iter().for_each(Waker::wake);
+        if is_early {
+            self.rouse.notify_one();
+        }
+        output
+    }
+
+    /// Waits for room, and submits. Batches are cut later by the driver, so that all that a task
+    /// submits before it next yields can travel together.
+    pub async fn submit(
+        &self,
+        submit: impl Fn(&mut machine::Client, Time) -> Result<Pending, NoRoom>,
+    ) -> Pending {
+        tokio::task::coop::consume_budget().await;
+        poll_fn(|context| {
+            self.with(|state, now| match submit(&mut state.machine, now) {
+                Ok(pending) => Poll::Ready(pending),
+                Err(full) => {
+                    state.machine.wake_on_room(full, context.waker());
+                    Poll::Pending
+                }
+            })
+        })
+        .await
+    }
+
+    pub async fn run<E: Errand>(&self, errand: E) -> E::Output {
+        let mut running = self.with(|state, now| state.machine.begin(now, errand));
+        let _closer = Closer(self, running.mailbox());
+        poll_fn(|context| {
+            self.with(|state, now| {
+                let output = running.poll(&mut state.machine, now);
+                state.machine.wake_on_mail(running.mailbox(), context.waker());
+                output.map_or(Poll::Pending, Poll::Ready)
+            })
+        })
+        .await
+    }
+}
+
+/// Closes an errand's mailbox even if its future is dropped.
+struct Closer<'a>(&'a Shared, Mailbox);
+
+impl Drop for Closer<'_> {
+    fn drop(&mut self) {
+        self.0.with(|state, _| state.machine.close(self.1));
+    }
+}
