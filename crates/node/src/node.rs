@@ -19,7 +19,7 @@ use crate::config::Settings;
 use crate::engine::{Engine, disks::Disks};
 use crate::host::Host;
 use crate::net::switchboard::{Desk, Switchboard};
-use crate::net::{door, worker};
+use crate::net::{dispatch, door};
 use crate::pace::Pace;
 use crate::peer::directory::Directory;
 use crate::security::{random, tls::Tls, tokens::Tokens};
@@ -102,7 +102,7 @@ impl Node {
             let engine = engine.take();
             node.spawn_async(name, is_paced, |host| async move {
                 engine.map(|engine| tokio::task::spawn_local(engine(host.clone())));
-                worker::serve(host, errands).await;
+                dispatch::serve(host, errands).await;
             })?;
         }
         let max_clients = config.max_clients.unwrap_or_else(process::room_for_clients);

@@ -21,6 +21,7 @@ const ROUND_BYTES: usize = 2 << 20;
 /// A tray is small enough for a round to stop near its limit.
 const TRAY_BYTES: usize = ROUND_BYTES / 8;
 
+/// Some work for the engine. Dropping it gives its room back.
 pub enum Delivery {
     Clients(Tray),
     Inputs { inputs: Vec<Input>, _permit: Option<OwnedSemaphorePermit> },

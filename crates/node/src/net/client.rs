@@ -50,6 +50,8 @@ const UNSENT_BYTES: usize = 16 << 20;
 /// Above this much unsent on one thread, the client that is furthest behind is closed.
 const THREAD_UNSENT_BYTES: usize = 256 << 20;
 
+/// Enough are closed to get down to this, so that the search for them is rare.
+const SHED_TO_BYTES: usize = THREAD_UNSENT_BYTES / 8 * 7;
 /// A client that takes nothing for this long is closed.
 const STUCK_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -144,7 +146,7 @@ impl Clients {
         let open = self.open.borrow();
         let outboxes = || open.values().map(|client| &client.outbox);
         let mut unsent: usize = outboxes().map(Outbox::bytes).sum();
-        while unsent > THREAD_UNSENT_BYTES / 8 * 7
+        while unsent > SHED_TO_BYTES
             && let Some(slowest) = outboxes().max_by_key(|outbox| outbox.bytes())
         {
             unsent -= slowest.bytes();

@@ -7,12 +7,11 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use sennit_wire::frame::{Framer, PREFIX_BYTES, Prefix};
-use sennit_wire::{MAX_HELLO_BYTES, Malformed, Rejection, Wire};
+use sennit_wire::frame::{PREFIX_BYTES, Prefix};
+use sennit_wire::{MAX_HELLO_BYTES, Malformed, Rejection};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::time::error::Elapsed;
 
-use super::outbox::Outbox;
 use super::socket::Socket;
 
 /// Why a connection is of no more use.
@@ -71,16 +70,6 @@ impl Connection {
         self.read_exact(&mut message).await?;
         prefix.verify(&message)?;
         Ok(message.into())
-    }
-
-    pub async fn send_one(&self, message: &impl Wire) -> Result<(), Broken> {
-        let (outbox, mut framer) = (Outbox::default(), Framer::default());
-        framer.push(message);
-        outbox.push(framer.drain());
-        while outbox.bytes() > 0 {
-            outbox.write_to(self).await?;
-        }
-        Ok(())
     }
 
     /// Waits for the other side to close. Closing first, with its bytes unread, would reset the

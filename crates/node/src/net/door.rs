@@ -17,6 +17,7 @@ use tracing::{debug, warn};
 
 use super::connection::{Broken, Connection};
 use super::lobby;
+use super::outbox::send_one;
 use super::socket::Socket;
 use super::switchboard::Arrival;
 use crate::host::Host;
@@ -26,6 +27,8 @@ use crate::security::{tls, tokens};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// How long a rejected caller has to read the reason and hang up.
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Peers have seats of their own, so that clients cannot crowd them out.
 const MAX_PEER_CONNECTIONS: usize = 8192;
 
@@ -101,27 +104,24 @@ impl Door {
         let (guest, seat) = match judgement {
             Ok(welcome) => welcome,
             Err(rejection) => {
-                connection.send_one(&Greeting::Rejected(rejection.clone())).await?;
-                timeout(HANDSHAKE_TIMEOUT / 5, connection.see_off()).await.ok();
+                send_one(&connection, &Greeting::Rejected(rejection.clone())).await?;
+                timeout(FAREWELL_TIMEOUT, connection.see_off()).await.ok();
                 return Err(rejection.into());
             }
         };
-        connection.send_one(&Greeting::Welcome).await?;
+        send_one(&connection, &Greeting::Welcome).await?;
         let switchboard = &self.host.switchboard;
         match guest {
             Guest::Client(caller) => {
                 let open = self.max_clients - self.client_seats.available_permits();
-                let id = switchboard
-                    .number_client(self.clients_so_far.replace(self.clients_so_far.get() + 1), open);
-                switchboard
-                    .hand_over_client(id, Arrival { socket: connection.into_socket(), caller, seat })
-                    .await;
+                let serial = self.clients_so_far.replace(self.clients_so_far.get() + 1);
+                let arrival = Arrival { socket: connection.into_socket(), caller, seat };
+                switchboard.hand_over_client(switchboard.number_client(serial, open), arrival).await;
             }
             Guest::Peer(node) => {
                 let caller = Opening::from_bytes(connection.receive_one().await?)?;
-                switchboard
-                    .hand_over_peer(node, Arrival { socket: connection.into_socket(), caller, seat })
-                    .await;
+                let arrival = Arrival { socket: connection.into_socket(), caller, seat };
+                switchboard.hand_over_peer(node, arrival).await;
                 switchboard.redial(node, &[Channel::Control, Channel::Data, Channel::Bulk]);
             }
         }

@@ -17,6 +17,8 @@ use tracing::warn;
 use crate::process;
 
 const MAX_STRANGERS: u64 = 1024;
+/// Strangers may hold one in this many of the files that the process may open.
+const FILES_PER_STRANGER: u64 = 16;
 
 /// No one is put out sooner than this. It is time for a handshake from another continent, and yet
 /// lets a caller through a full backlog of idlers before it gives up.
@@ -24,6 +26,8 @@ const GRACE: Duration = Duration::from_millis(400);
 
 /// How often a lobby that cannot take anyone looks again.
 const RETRY: Duration = Duration::from_millis(5);
+/// The rest after `accept` has failed, as it does when the process is out of files.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 type Strangers = Rc<RefCell<BTreeMap<u64, (Instant, AbortHandle)>>>;
 
@@ -45,14 +49,14 @@ pub async fn run<F: Future<Output = ()> + 'static>(
     mut receive: impl FnMut(TcpStream, SocketAddr, Place) -> F,
 ) {
     let listener = TcpListener::from_std(listener).expect("a starting node can watch its listener");
-    let capacity = MAX_STRANGERS.min(process::file_limit() / 16) as usize;
+    let capacity = MAX_STRANGERS.min(process::file_limit() / FILES_PER_STRANGER) as usize;
     let strangers = Strangers::default();
     for number in 0.. {
         let (tcp, address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
                 warn!(%error, "cannot accept a connection");
-                sleep(RETRY * 20).await;
+                sleep(ACCEPT_RETRY).await;
                 continue;
             }
         };

@@ -2,6 +2,7 @@
 
 pub mod client;
 pub mod connection;
+pub mod dispatch;
 pub mod door;
 pub mod lobby;
 pub mod outbox;

@@ -8,6 +8,8 @@ use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, Bytes};
+use sennit_wire::Wire;
+use sennit_wire::frame::Framer;
 use smallvec::SmallVec;
 use tokio::io::AsyncWrite;
 
@@ -132,4 +134,15 @@ impl Outbox {
             writer.wake();
         }
     }
+}
+
+/// Writes one message to a connection that has no outbox of its own, and waits until it has gone.
+pub async fn send_one(connection: &Connection, message: &impl Wire) -> Result<(), Broken> {
+    let (outbox, mut framer) = (Outbox::default(), Framer::default());
+    framer.push(message);
+    outbox.push(framer.drain());
+    while outbox.bytes() > 0 {
+        outbox.write_to(connection).await?;
+    }
+    Ok(())
 }

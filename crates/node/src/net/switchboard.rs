@@ -66,6 +66,7 @@ const ENGINE: usize = 0;
 const ENGINE_CLIENTS: usize = 32;
 
 impl Switchboard {
+    /// `count` is the number of threads besides those for bulk and control.
     pub fn new(count: usize) -> (Self, Vec<Desk>) {
         let (mut threads, mut desks) = (Vec::new(), Vec::new());
         let mut add = |name: &str, is_paced| {

@@ -20,6 +20,7 @@ use tracing::{info, warn};
 use super::link::{Carrier, Link};
 use super::{PULSE_INTERVAL, Pulse};
 use crate::net::connection::{Broken, Connection};
+use crate::net::outbox::send_one;
 use crate::net::receiver::Receiver;
 use crate::net::socket::Socket;
 use crate::security::tls;
@@ -49,6 +50,7 @@ struct Dialler {
     /// then ignored, by a proxy or a paused process: messages are safer in the queue.
     hopeful: Cell<bool>,
     rejected: Cell<bool>,
+    /// The last connection fell silent, as opposed to being closed.
     was_cut: Cell<bool>,
     /// How long the last connection took to be greeted.
     setup: Cell<Duration>,
@@ -166,7 +168,7 @@ impl Dialler {
             let tls = host.tls.as_ref().map(|tls| (&tls.connector, tls::name_of_node(to)));
             let connection =
                 Connection::new(Socket::call(TcpStream::connect(&node.address).await?, tls).await?);
-            connection.send_one(&hello).await.map(|()| connection)
+            send_one(&connection, &hello).await.map(|()| connection)
         };
         timeout(STEP_TIMEOUT, call).await?
     }

@@ -19,6 +19,7 @@ use super::{Opening, PULSE_BYTES, PULSE_INTERVAL, Probe, Pulse};
 use crate::clock::wall_ms;
 use crate::engine::inbox::Allowance;
 use crate::net::connection::{Broken, Connection};
+use crate::net::outbox::send_one;
 use crate::net::receiver::Receiver;
 use crate::net::switchboard::Arrival;
 use crate::net::worker::Worker;
@@ -28,6 +29,8 @@ const WAITING_BYTES: u32 = 8 << 20;
 
 /// How much is read from one connection before the others get a turn.
 const TURN_BYTES: usize = 512 << 10;
+/// A caller that will not take a pulse for this long is dropped.
+const PULSE_TIMEOUT: Duration = PULSE_INTERVAL.saturating_mul(10);
 
 /// The links that end on one network thread.
 pub struct Inbound {
@@ -98,12 +101,12 @@ async fn listen(
         });
         let (read_bytes, pulse_is_due) = tokio::select! {
             biased;
-            () = &mut pulse => {
-                pulse.set(sleep(until_next_pulse()));
-                (0, true)
-            }
+            () = &mut pulse => (0, true),
             read_bytes = read => (read_bytes?, false),
         };
+        if pulse_is_due {
+            pulse.set(sleep(until_next_pulse()));
+        }
         if !inputs.is_empty() {
             worker.host.inbox.push_from_peer(inputs, allowance.take(held_bytes).await);
             worker.ring();
@@ -111,7 +114,7 @@ async fn listen(
         received_bytes += read_bytes as u64;
         if pulse_is_due || (channel == Channel::Bulk && received_bytes - reported_bytes >= PULSE_BYTES) {
             reported_bytes = received_bytes;
-            timeout(PULSE_INTERVAL * 10, connection.send_one(&Pulse { received_bytes })).await??;
+            timeout(PULSE_TIMEOUT, send_one(connection, &Pulse { received_bytes })).await??;
         }
         if read_bytes >= TURN_BYTES {
             yield_now().await;

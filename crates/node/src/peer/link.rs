@@ -10,15 +10,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use sennit_protocol::{Channel, PeerMessage};
 use sennit_wire::NodeId;
 use tokio::sync::Notify;
-use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 use super::parcel::{Packer, Parcel};
-use super::{Opening, PULSE_BYTES, Probe, dial};
+use super::{Opening, PULSE_BYTES, Probe};
 use crate::net::outbox::Outbox;
 use crate::net::worker::{Frame, Worker};
 
@@ -39,12 +37,6 @@ const HANDFUL_BYTES: usize = 256 << 10;
 
 /// A connection with less than this on its way is as good as an idle one.
 const LIGHT_BYTES: u64 = 2 * PULSE_BYTES;
-
-/// The links that start on one network thread. Each is made when it is first used.
-pub struct Links {
-    worker: Rc<Worker>,
-    links: FxHashMap<(NodeId, Channel), Rc<Link>>,
-}
 
 pub struct Link {
     pub worker: Rc<Worker>,
@@ -87,36 +79,8 @@ impl Carrier {
     }
 }
 
-impl Links {
-    pub fn new(worker: Rc<Worker>) -> Self {
-        Self { worker, links: FxHashMap::default() }
-    }
-
-    pub fn send(&mut self, to: NodeId, message: PeerMessage) {
-        let channel = message.channel();
-        let link = self.links.entry((to, channel));
-        link.or_insert_with(|| Link::start(self.worker.clone(), to, channel)).send(message);
-    }
-
-    pub fn redial(&mut self, node: NodeId, channel: Channel) {
-        // Heads may move during a cut, so any node of another region may want records at the heal.
-        let host = &self.worker.host;
-        if channel == Channel::Bulk
-            && host.directory.find(node).is_some_and(|(origin, _)| origin != host.origin)
-        {
-            self.links
-                .entry((node, channel))
-                .or_insert_with(|| Link::start(self.worker.clone(), node, channel));
-        }
-        if let Some(link) = self.links.get(&(node, channel)).filter(|link| !link.is_up()) {
-            link.state.borrow_mut().wanted_until = Instant::now() + WANTED_FOR;
-            link.stir.notify_one();
-        }
-    }
-}
-
 impl Link {
-    fn start(worker: Rc<Worker>, to: NodeId, channel: Channel) -> Rc<Self> {
+    pub fn new(worker: Rc<Worker>, to: NodeId, channel: Channel) -> Self {
         let now = Instant::now();
         let state = RefCell::new(State {
             queue: VecDeque::new(),
@@ -127,12 +91,16 @@ impl Link {
             wide_until: now,
             packer: None,
         });
-        let link = Rc::new(Self { worker, to, channel, stir: Notify::new(), state });
-        spawn_local(dial::keep_up(link.clone()));
-        link
+        Self { worker, to, channel, stir: Notify::new(), state }
     }
 
-    fn send(&self, message: PeerMessage) {
+    /// Has it dialled now, even if it has had nothing to send.
+    pub fn rouse(&self) {
+        self.state.borrow_mut().wanted_until = Instant::now() + WANTED_FOR;
+        self.stir.notify_one();
+    }
+
+    pub fn send(&self, message: PeerMessage) {
         let (mut state, now) = (self.state.borrow_mut(), Instant::now());
         if std::mem::replace(&mut state.wanted_until, now + WANTED_FOR) <= now {
             self.stir.notify_one();

@@ -10,7 +10,8 @@
 mod dial;
 pub mod directory;
 pub mod inbound;
-pub mod link;
+mod link;
+pub mod outbound;
 pub mod parcel;
 
 use std::time::Duration;
