@@ -71,7 +71,7 @@ pub fn write_line(words: fmt::Arguments) {
     TRANSCRIPT.with_borrow_mut(|transcript| transcript.trace.push_str(&line));
 }
 
-/// A bit for each thing said since the last call, chosen by where in the code it was said. A server
+/// A bit for each thing said since the last call, chosen by its words. A server
 /// speaks only when it is recovering from something, which is a good moment for another fault.
 pub fn take_moments() -> u32 {
     MOMENTS.take()
@@ -87,7 +87,6 @@ impl Subscriber for Listener {
     fn event(&self, event: &Event) {
         let mut words = Words(String::new());
         event.record(&mut words);
-        MOMENTS.set(MOMENTS.get() | 1 << (event.metadata().line().unwrap_or(0) % u32::BITS));
         trace!("    {}{}", event.metadata().level(), words.0);
     }
 
@@ -112,6 +111,10 @@ impl Visit for Words {
     }
 
     fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {
+        if matches!(field.name(), "mark" | "message") {
+            let sum = format!("{value:?}").bytes().map(u32::from).sum::<u32>();
+            MOMENTS.set(MOMENTS.get() | 1 << (sum % u32::BITS));
+        }
         if is_tracing() {
             write!(self.0, " {field}={value:?}").expect("a string takes anything");
         }
