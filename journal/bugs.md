@@ -186,3 +186,6 @@ What was wrong, how it was found, and how it was fixed.
   a new gateway could fetch those only from the origin, and after four seconds it was blamed for lagging. Lanes were left
   with two replicas. Found by the audit, whose next fault then destroyed both disks of one. A follower is now expected to
   have only what is admitted or what its gateway has.
+- **With TLS, a heal took a round trip longer, which promise 9 could not spare.** After a cut a link waited for its
+  greeting before it sent anything, in case the callee was not really there. Found by the audit. A TLS handshake shows as
+  much, so the link now sends straight after it.

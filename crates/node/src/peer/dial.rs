@@ -122,7 +122,9 @@ impl Dialler {
     /// Returns a greeted connection, and its carrier if it is already carrying messages.
     async fn attempt(&self) -> Result<(Connection, Option<Rc<Carrier>>), Broken> {
         let connection = self.call().await?;
-        let early = self.hopeful.replace(false).then(|| self.link.carry_early()).flatten();
+        // A TLS handshake has shown that the callee is there, and a heal cannot spare a third round trip.
+        let is_hopeful = self.hopeful.replace(false) || self.link.worker.host.tls.is_some();
+        let early = is_hopeful.then(|| self.link.carry_early()).flatten();
         let send_early = async {
             match &early {
                 Some(carrier) => self.send(carrier, &connection).await,
