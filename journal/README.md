@@ -36,3 +36,4 @@ Sennit differs from it, the entry says so.
 | 61 | [Catching up](61-catching-up.md) |
 | 62 | [The front door](62-the-front-door.md) |
 | 63 | [What TLS costs](63-what-tls-costs.md) |
+| 64 | [The failover was quick, and what followed was not](64-after-a-failure.md) |
