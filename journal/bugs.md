@@ -157,6 +157,8 @@ What was wrong, how it was found, and how it was fixed.
   from a follower's progress whether a message was lost, and held back repeats for a time that grew with their size. So
   a transfer that came before its follower had the new map was ignored, and not repeated for a second. Now a follower
   asks for what it lacks, and a nudge travels behind the records that it asks about. No timer is left.
+- **Equal states had different bytes.** A hash map was written in its own order, so a replica that took over two open slots
+  seemed to the model checker to have drifted. No answer was wrong. Maps are now written in the order of their keys.
 - **A region kept its history and lost its birth.** Two disks were wiped, and a flipped bit took the map from the third.
   The region went on under a new birth, and old clients shunned it for ever. Each lane's first record now has the birth
   too. Found by the simulator.

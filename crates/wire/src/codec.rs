@@ -349,7 +349,10 @@ macro_rules! maps {
         impl<$($generics)*> Wire for $map {
             fn encode(&self, out: &mut Encoder) {
                 out.varint(self.len() as u64);
-                for (key, value) in self {
+                // Equal maps have equal bytes, whatever was put in and taken out on the way.
+                let mut pairs: Vec<_> = self.iter().collect();
+                pairs.sort_unstable_by_key(|(key, _)| *key);
+                for (key, value) in pairs {
                     key.encode(out);
                     value.encode(out);
                 }
@@ -363,7 +366,7 @@ macro_rules! maps {
 }
 maps!(
     [K: Wire + Ord, V: Wire] BTreeMap<K, V>,
-    [K: Wire + Eq + Hash, V: Wire, S: BuildHasher + Default] HashMap<K, V, S>
+    [K: Wire + Ord + Hash, V: Wire, S: BuildHasher + Default] HashMap<K, V, S>
 );
 
 #[cfg(test)]
