@@ -191,3 +191,7 @@ What was wrong, how it was found, and how it was fixed.
 - **With TLS, a heal took a round trip longer, which promise 9 could not spare.** After a cut a link waited for its
   greeting before it sent anything, in case the callee was not really there. Found by the audit. A TLS handshake shows as
   much, so the link now sends straight after it.
+- **A copy could go on from a log that had lost its tip.** After an `overrule` that loses shipped records, a copy must
+  stop. It compared generations only with a record that began just after its tip, and a bundle may begin before. Found by
+  review, and shown by a test. A bundle now says where each generation in it opened. The error is also logged once, where
+  it was logged at every tick.

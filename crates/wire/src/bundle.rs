@@ -11,9 +11,10 @@
 //! ```
 //!
 //! In place of changes, a bundle says which record each entry came from, so that a reader who has
-//! had some of the records elsewhere can be given exactly the rest.
+//! had some of the records elsewhere can be given exactly the rest. After that it says where
+//! each generation opened, so that a copy which ends inside it can tell whether it is the same log.
 
-use crate::{Header, Index, Record, RunsBuilder, Shard, Trailing, put_varint, take_varint};
+use crate::{Generation, Header, Index, Record, RunsBuilder, Shard, Trailing, put_varint, take_varint};
 
 /// No bundle stands for more records than this.
 pub const MAX_BUNDLED_RECORDS: usize = 2048;
@@ -60,6 +61,9 @@ fn join(records: &[Record]) -> Record {
     let mut bundler = Bundler::default();
     for (record, place) in records.iter().zip(0..) {
         bundler.add(record, |_| Some(place));
+        if record.position().generation != record.header().previous {
+            bundler.openings.extend([place, record.position().generation.0]);
+        }
     }
     let absorbed = Trailing(records.len() as u64 - 1);
     bundler.finish(Header { previous: first.header().previous, absorbed, ..last.header().clone() })
@@ -68,6 +72,24 @@ fn join(records: &[Record]) -> Record {
 impl Record {
     pub fn is_bundle(&self) -> bool {
         self.header().absorbed.0 > 0
+    }
+
+    /// The generation of one of the records that this stands for, or of the one just before them.
+    /// A bundle from an early release may not say.
+    pub fn generation_at(&self, index: Index) -> Option<Generation> {
+        let (previous, last) = (self.header().previous, self.position());
+        if index > last.index || index.saturating_add(1) < self.first_index() {
+            return None;
+        } else if index == last.index {
+            return Some(last.generation);
+        } else if index < self.first_index() || previous == last.generation {
+            return Some(previous);
+        }
+        let (changes, entries) = (self.changes(), self.runs().flat_map(|run| run.entries()).count());
+        let mut changes = &changes[..];
+        let numbers: Vec<_> = std::iter::from_fn(|| take_varint(&mut changes).ok()).skip(entries).collect();
+        let opening = numbers.chunks_exact(2).rfind(|opening| opening[0] <= index - self.first_index());
+        (!numbers.is_empty()).then(|| opening.map_or(previous, |opening| Generation(opening[1])))
     }
 
     /// This record without the entries of any before `index`. Admissions all stay, since they give
@@ -94,6 +116,8 @@ struct Bundler {
     runs: RunsBuilder,
     /// Each entry's shard, and how many of the bundle's records come before its own.
     places: Vec<(Shard, u64)>,
+    /// The place of each record that opens a generation, and that generation.
+    openings: Vec<u64>,
 }
 
 impl Bundler {
@@ -119,6 +143,7 @@ impl Bundler {
                 put_varint(&mut steps, place - std::mem::replace(&mut before, place));
             }
         }
+        self.openings.iter().for_each(|number| put_varint(&mut steps, *number));
         Record::build(header, &steps, &mut self.runs)
     }
 }
@@ -126,7 +151,7 @@ impl Bundler {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Epoch, Generation, Lane, Origin, Position, Spread, Stamp, Summary};
+    use crate::{Epoch, Lane, Origin, Position, Spread, Stamp, Summary};
 
     fn record(index: Index, shards: &[Shard], length: usize) -> Record {
         let (clock, mut runs) =
@@ -163,6 +188,7 @@ mod tests {
         for index in 1..=300 {
             let rest = bundled.entries_from(index);
             assert_eq!(entries(&[rest]), entries(&records[index as usize - 1..]));
+            assert_eq!(bundled.generation_at(index), Some(Generation(index / 10)));
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use sennit_storage::Mark;
-use sennit_wire::{Epoch, Index, Layout, NodeId, Origin, Stamp, Stream, Time};
+use sennit_wire::{Epoch, Index, Layout, NodeId, Origin, Position, Record, Stamp, Stream, Time};
 
 use super::Subject;
 use super::puller::{Fault, Puller, Source};
@@ -33,6 +33,8 @@ pub(super) struct Copy {
     pub scout: Scout,
     /// The newest closed epoch that will be on disk at each mark.
     pub unsynced: VecDeque<(Mark, Epoch)>,
+    /// When a source last sent records that do not follow on from this copy's.
+    diverged: Option<Time>,
 }
 
 impl Copy {
@@ -44,20 +46,26 @@ impl Copy {
 
     /// Stores the next records, and returns their size.
     pub fn store_next(&mut self, host: &mut Host, stream: Stream) -> u64 {
-        let Some(puller) = &mut self.puller else { return 0 };
+        let Some(records) = self.puller.as_mut().and_then(|puller| puller.take(host)) else { return 0 };
+        let bytes = self.store(host, stream, records);
+        self.puller.iter_mut().for_each(|puller| puller.extend_credit(host));
+        self.note_stored(host, stream);
+        bytes
+    }
+
+    fn store(&mut self, host: &mut Host, stream: Stream, records: Vec<Record>) -> u64 {
         let mut bytes = 0;
-        for record in puller.take(host).unwrap_or_default() {
-            let tip = host.store.tip(stream).position;
-            if record.first_index() == tip.index + 1 && record.header().previous != tip.generation {
-                tracing::error!(?stream, "the origin has lost records that were copied here; retire it");
+        for record in records {
+            if contradicts(&record, host.store.tip(stream).position) {
+                if self.diverged.replace(host.now).is_none() {
+                    tracing::error!(?stream, "the origin has lost records that were copied here; retire it");
+                }
                 self.puller = None;
-                return bytes;
+                break;
             }
             bytes += record.bytes().len() as u64;
             host.store.add(record);
         }
-        puller.extend_credit(host);
-        self.note_stored(host, stream);
         bytes
     }
 
@@ -67,6 +75,9 @@ impl Copy {
 
     /// Keeps the puller while its source serves, and otherwise replaces it.
     pub fn tick(&mut self, host: &mut Host, stream: Stream, placement: &Placement) {
+        if self.diverged.is_some_and(|at| host.now - at < RECONSIDER_AFTER) {
+            return;
+        }
         let sources = sources(host, stream, placement);
         let (best, mut passed_over) = (sources.first().copied(), None);
         if let Some(puller) = &mut self.puller {
@@ -119,6 +130,11 @@ impl Copy {
             puller
         });
     }
+}
+
+/// Whether the record is from a log that has some other record in the place of `tip`.
+fn contradicts(record: &Record, tip: Position) -> bool {
+    record.generation_at(tip.index).is_some_and(|generation| generation != tip.generation)
 }
 
 fn lacks_admitted(host: &Host, stream: Stream) -> bool {
@@ -174,4 +190,48 @@ fn sources(host: &Host, stream: Stream, placement: &Placement) -> Vec<Source> {
         sources.extend(bystanders.map(|node| (host.origin, node)));
     }
     sources
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_storage::MemoryDisk;
+    use sennit_wire::{Generation, Header, Lane, Region, RunsBuilder, Summary, bundle};
+
+    use super::*;
+    use crate::tests::process::{Process, cluster, member};
+
+    const STREAM: Stream = Stream { lane: Lane(0), origin: Origin(1) };
+
+    /// A stream of 40 records, whose second generation opens at the given one.
+    fn log(opening: Index) -> Vec<Record> {
+        let generation = |index| Generation(if index < opening { 1 } else { 2 });
+        let record = |index| {
+            let position = Position { generation: generation(index), index };
+            let summary = Summary { position, ..Summary::default() };
+            let header =
+                Header { stream: STREAM, summary, previous: generation(index - 1), ..Header::default() };
+            Record::build(header, &[], &mut RunsBuilder::default())
+        };
+        (1..=40).map(record).collect()
+    }
+
+    /// How far a copy of the first 20 records of generation 1 gets, when it is sent these.
+    fn tip_after(records: &[Record]) -> Index {
+        let mut cluster = cluster(1, 1);
+        cluster.regions.push(Region { name: "far".into(), nodes: Vec::new() });
+        let (mut process, _) = Process::start(&cluster, member(0, 0), MemoryDisk::new());
+        let (host, mut copy) = (process.server.parts().0, Copy::default());
+        log(Index::MAX).into_iter().take(20).for_each(|record| host.store.add(record));
+        copy.store(host, STREAM, records.iter().filter(|record| record.index() > 20).cloned().collect());
+        host.store.tip(STREAM).position.index
+    }
+
+    #[test]
+    fn a_copy_goes_on_only_if_its_origin_still_has_its_tip_however_the_records_are_bundled() {
+        for opening in 2..=41 {
+            let (records, expected) = (log(opening), if opening > 20 { 40 } else { 20 });
+            assert_eq!(tip_after(&records), expected, "opened at {opening}");
+            assert_eq!(tip_after(&bundle(&records)), expected, "opened at {opening}, and bundled");
+        }
+    }
 }

@@ -5,7 +5,7 @@ mod atomic;
 mod bad_input;
 mod control;
 mod model;
-mod process;
+pub mod process;
 mod region;
 mod replay;
 mod requests;
