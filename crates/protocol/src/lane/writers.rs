@@ -3,6 +3,7 @@
 //! It is bounded, so it forgets. What keeps that safe is that an append's entries are stamped above
 //! its `after`: if everything forgotten is older than that, no earlier attempt can be among it.
 
+mod forgetting;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -12,6 +13,7 @@ use sennit_wire::{
     WriterId,
 };
 
+use self::forgetting::forget_oldest;
 use self::table::Table;
 
 /// Names hold fences, so they are never forgotten.
@@ -223,20 +225,6 @@ impl Writers {
             }
             receipts.kept.shrink_to(2 * receipts.kept.len());
         }
-    }
-}
-
-/// Lets the table grow by a quarter and then cuts it back, so that the cost is spread thin.
-fn forget_oldest<K, V>(
-    table: &mut Table<K, V>,
-    age: impl Fn(&V) -> Stamp,
-    remembered: usize,
-    forgotten: &mut Stamp,
-) {
-    if table.len() > remembered + remembered / 4 {
-        let mut stamps: Vec<_> = table.values().map(&age).collect();
-        *forgotten = *stamps.select_nth_unstable(table.len() - remembered - 1).1;
-        table.retain(|_, value| age(value) > *forgotten);
     }
 }
 

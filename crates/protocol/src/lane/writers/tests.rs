@@ -1,3 +1,5 @@
+use std::iter::repeat_n;
+
 use bytes::Bytes;
 use sennit_wire::{Epoch, Key, Lane, Origin, Shards};
 
@@ -149,4 +151,44 @@ fn a_principal_that_takes_every_name_leaves_the_others_their_own() {
         }
         assert!(writers.has_room_for((principal, 0)) && !writers.has_room_for((principal, u64::MAX)));
     }
+}
+
+/// Each append has a writer and a key of its own.
+fn keyed(tick: u64) -> Append {
+    atomic(tick, 0, Some(Key { hash: (tick, 0), since: Stamp::ZERO }))
+}
+
+/// Settles one append for each of the principals in turn, in a table of 640.
+fn settled_by(principals: impl Iterator<Item = Principal>) -> Writers {
+    let mut writers = Writers::default();
+    for (principal, tick) in principals.zip(1..) {
+        writers.settle(&Settlement::new(principal, &keyed(tick), stamp(tick), None), 640);
+        assert!(writers.writers.len().max(writers.keys.len()) <= 800);
+    }
+    writers
+}
+
+#[test]
+fn a_flood_from_one_principal_leaves_another_its_newest_writers_and_keys() {
+    let flooder = Principal(2);
+    let writers = settled_by(repeat_n(ME, 15).chain(repeat_n(flooder, 5000)));
+    for tick in 1..=15 {
+        let expected = || if tick > 5 { stamped(tick) } else { TOO_OLD };
+        let unkeyed = atomic(tick, 0, None);
+        let from_a_new_writer = Append { id: atomic(0, 0, None).id, after: stamp(9000), ..keyed(tick) };
+        assert_eq!(writers.recall(ME, &unkeyed), expected());
+        assert_eq!(writers.recall(ME, &from_a_new_writer), expected());
+    }
+    assert_eq!(writers.recall(flooder, &keyed(16)), TOO_OLD);
+}
+
+#[test]
+fn many_quiet_principals_share_what_is_spared_and_take_nothing_from_a_busy_one() {
+    let quiet = (10..50).flat_map(|principal| repeat_n(Principal(principal), 10));
+    let writers = settled_by(quiet.chain(repeat_n(ME, 5000)));
+    for tick in 1..=400 {
+        let expected = if (tick - 1) % 10 >= 8 { stamped(tick) } else { TOO_OLD };
+        assert_eq!(writers.recall(Principal(10 + (tick - 1) / 10), &keyed(tick)), expected);
+    }
+    assert!((5400 - 639..=5400).all(|tick| writers.recall(ME, &keyed(tick)) == stamped(tick)));
 }
