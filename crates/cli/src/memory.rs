@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{hint, thread};
 
-use rustix::time::{ClockId, clock_gettime};
+use sennit_node::cpu_time;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -28,7 +28,6 @@ const WARM_EVERY: Duration = Duration::from_millis(500);
 /// On a virtual machine the first touch of a huge page can take 5 ms. Queues grow during a stall,
 /// and if that took fresh pages then one stall would cause the next.
 pub fn keep_a_warm_reserve(bytes: usize) {
-    let cpu_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
     let warm = move || {
         loop {
             let before = cpu_time();

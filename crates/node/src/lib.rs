@@ -29,6 +29,5 @@ pub use error::NodeError;
 pub use node::Node;
 #[doc(hidden)]
 pub use peer::{Opening, parcel::Packer, parcel::Parcel};
-pub use process::peak_rss_bytes;
-pub use process::run;
+pub use process::{cpu_time, peak_rss_bytes, run};
 pub use security::tokens::{TokenEntry, TokensFile};

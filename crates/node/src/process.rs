@@ -2,6 +2,7 @@
 
 use std::io::{IsTerminal, stderr};
 use std::path::Path;
+use std::time::Duration;
 use std::{env, fs, panic, process};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -86,10 +87,14 @@ pub(crate) fn room_for_clients() -> usize {
 
 /// Fills in what the protocol cannot know.
 pub(crate) fn describe(report: &mut Report) {
-    let cpu = clock_gettime(ClockId::ProcessCPUTime);
     report.pid = process::id();
-    report.cpu_ms = cpu.tv_sec as u64 * 1000 + cpu.tv_nsec as u64 / 1_000_000;
+    report.cpu_ms = cpu_time().as_millis() as u64;
     report.peak_rss_bytes = peak_rss_bytes();
+}
+
+/// How much all of this process's threads have run.
+pub fn cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default()
 }
 
 /// The most memory that this process has held. It is known only on Linux, and is zero elsewhere.

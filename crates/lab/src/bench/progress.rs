@@ -1,8 +1,6 @@
 //! A line on stderr for each second, and the count of the benchmark's own CPU time.
 
-use std::time::Duration;
-
-use rustix::time::{ClockId, clock_gettime};
+use sennit_node::cpu_time;
 
 use super::results::{Count, Second, Wait, brief};
 use super::run::Run;
@@ -12,8 +10,7 @@ const HAND_IN_US: u64 = 200_000;
 
 /// Never returns.
 pub(super) async fn show(run: &Run) {
-    let cpu_ms =
-        || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default().as_millis() as u64;
+    let cpu_ms = || cpu_time().as_millis() as u64;
     let seconds_a_line = if run.workload.duration.as_secs() > 120 { 10 } else { 1 };
     run.sleep_until(0).await;
     let mut counted_ms = cpu_ms();
