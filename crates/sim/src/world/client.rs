@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use sennit::machine::{self, Pending};
 use sennit_history::Event as Mark;
+use sennit_protocol::ConnectionId;
 use sennit_wire::{NodeId, Origin, Response, Time};
 
-use super::connection::Line;
 use super::operations::Errand;
 use super::{AppendId, Event, Message, Party, SessionId, World};
 use crate::dice::Dice;
@@ -29,6 +29,15 @@ pub(super) struct Client {
     pub errands: Vec<(Arc<Bell>, Errand)>,
     inbox: Vec<News>,
     life: Life,
+}
+
+/// One client's way to one node.
+#[derive(Default)]
+pub(super) struct Line {
+    pub connection: Option<ConnectionId>,
+    /// The latest arrival at the node, and at the client.
+    pub arrivals: [Time; 2],
+    pub failures: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

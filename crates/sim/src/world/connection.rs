@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use sennit_protocol::{ConnectionId, Input};
-use sennit_wire::{NodeId, Principal, Request, Response, Time};
+use sennit_wire::{NodeId, Principal, Request, Response};
 
-use super::client::News;
+use super::client::{Line, News};
 use super::{ClientId, Event, Party, World};
 use crate::dice::{Dice, ms};
 
@@ -13,15 +13,6 @@ const FIRST_REDIAL: Duration = ms(20);
 const LONGEST_REDIAL: Duration = ms(500);
 /// A client hangs up on a node that has said nothing for this long.
 const SILENCE: Duration = ms(2500);
-
-/// One client's way to one node.
-#[derive(Default)]
-pub(super) struct Line {
-    pub connection: Option<ConnectionId>,
-    /// The latest arrival at the node, and at the client.
-    pub arrivals: [Time; 2],
-    failures: u32,
-}
 
 impl World {
     pub(super) fn line(&mut self, client: ClientId, node: NodeId) -> &mut Line {
