@@ -15,10 +15,9 @@ const FAR: Origin = Origin(2);
 fn a_backlog_of_small_records_goes_in_bundles_that_keep_every_entry_and_its_links() {
     let mut shape = Shape::of(&[3, 3, 3], 2, 4);
     shape.storage.cache_bytes = 64 << 10;
-    let mut world = World::new(shape, 1);
-    world.await_health();
+    let mut world = World::healthy(shape);
     let sessions = [EAST, CENTRAL].map(|region| world.new_session(region));
-    isolate(&mut world, FAR);
+    world.isolate(FAR);
     let mut appends = Vec::new();
     for number in 0..1200 {
         let shards: &[u32] = if number % 7 == 0 { &[0, 1] } else { &[number % 3] };
@@ -47,8 +46,7 @@ fn a_backlog_of_small_records_goes_in_bundles_that_keep_every_entry_and_its_link
 
 #[test]
 fn a_gateway_that_joins_in_a_split_is_not_blamed_for_what_it_cannot_fetch() {
-    let mut world = World::new(Shape::of(&[4, 3, 3], 2, 2), 1);
-    world.await_health();
+    let mut world = World::healthy(Shape::of(&[4, 3, 3], 2, 2));
     // One lane's copy gets ahead of what can be admitted, as it does at any cut.
     world.filter(|envelope| {
         let is_held_back = envelope.mentions("Records {") && envelope.mentions("Lane(1)");
@@ -57,7 +55,7 @@ fn a_gateway_that_joins_in_a_split_is_not_blamed_for_what_it_cannot_fetch() {
     let session = world.new_session(FAR);
     world.append(session, &[0]);
     world.run_for(Duration::from_secs(1));
-    isolate(&mut world, EAST);
+    world.isolate(EAST);
     world.filter(|_| Fate::Deliver);
 
     world.crash(world.replicas(EAST, Lane(0))[2]);
@@ -68,14 +66,4 @@ fn a_gateway_that_joins_in_a_split_is_not_blamed_for_what_it_cannot_fetch() {
         assert_eq!((members.len(), &members), (3, &world.replicas(EAST, Lane(0))));
     }
     world.finish();
-}
-
-fn isolate(world: &mut World, region: Origin) {
-    let nodes = world.nodes_of(region);
-    for outside in world.all_nodes().filter(|node| !nodes.contains(node)).map(Party::Node) {
-        for inside in nodes.iter().copied().map(Party::Node) {
-            world.cut(outside, inside);
-            world.cut(inside, outside);
-        }
-    }
 }

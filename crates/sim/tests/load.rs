@@ -10,15 +10,9 @@ use sennit_wire::{Lane, Order, Origin};
 
 const EAST: Origin = Origin(0);
 
-fn healthy(shape: Shape) -> World {
-    let mut world = World::new(shape, 1);
-    world.await_health();
-    world
-}
-
 #[test]
 fn each_other_region_enters_a_lane_by_a_follower_of_its_own() {
-    let mut world = healthy(Shape::of(&[3, 3, 3], 1, 1));
+    let mut world = World::healthy(Shape::of(&[3, 3, 3], 1, 1));
     let (local, replicas) = (world.nodes_of(EAST), world.replicas(EAST, Lane(0)));
     let entrances = Rc::new(RefCell::new(Vec::new()));
     let noted = entrances.clone();
@@ -48,7 +42,7 @@ fn each_other_region_enters_a_lane_by_a_follower_of_its_own() {
 #[test]
 fn a_follower_that_is_only_slow_is_sent_nothing_twice() {
     for gap_ms in [20, 150, 600] {
-        let mut world = healthy(Shape::of(&[3], 1, 1));
+        let mut world = World::healthy(Shape::of(&[3], 1, 1));
         let (session, follower) = (world.new_session(EAST), world.replicas(EAST, Lane(0))[1]);
         let nudged = Rc::new(Cell::new(false));
         let noted = nudged.clone();
@@ -70,7 +64,7 @@ fn a_follower_that_is_only_slow_is_sent_nothing_twice() {
 
 #[test]
 fn a_client_that_hears_of_a_move_before_the_head_does_waits_for_no_timeout() {
-    let mut world = healthy(Shape::of(&[4], 4, 4));
+    let mut world = World::healthy(Shape::of(&[4], 4, 4));
     let leader = world.leader(EAST).unwrap();
     let mut lanes = (0..4).map(|lane| (lane, world.replicas(EAST, Lane(lane))));
     let (lane, replicas) =
@@ -93,7 +87,7 @@ fn a_client_that_hears_of_a_move_before_the_head_does_waits_for_no_timeout() {
 
 #[test]
 fn a_crowded_head_asks_for_less_and_loses_nothing() {
-    let mut world = healthy(Shape::of(&[3], 2, 2));
+    let mut world = World::healthy(Shape::of(&[3], 2, 2));
     let asked = Rc::new(Cell::new(false));
     let noted = asked.clone();
     world.filter(move |envelope| match (envelope.from, envelope.to) {
@@ -113,7 +107,7 @@ fn a_crowded_head_asks_for_less_and_loses_nothing() {
 
 #[test]
 fn a_node_shares_its_lanes_with_many_others() {
-    let world = healthy(Shape::of(&[12], 48, 48));
+    let world = World::healthy(Shape::of(&[12], 48, 48));
     for node in world.nodes_of(EAST) {
         let rosters = (0..48).map(|lane| world.replicas(EAST, Lane(lane)));
         let partners: BTreeSet<_> = rosters.filter(|roster| roster.contains(&node)).flatten().collect();
@@ -124,7 +118,7 @@ fn a_node_shares_its_lanes_with_many_others() {
 
 #[test]
 fn a_node_that_comes_back_takes_over_from_a_stand_in_that_is_still_learning() {
-    let mut world = healthy(Shape::of(&[4], 1, 1));
+    let mut world = World::healthy(Shape::of(&[4], 1, 1));
     let (session, before) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
     for _ in 0..1500 {
         let append = world.append(session, &[0]);

@@ -10,12 +10,6 @@ const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
 const FAR: Origin = Origin(2);
 
-fn healthy(shape: Shape) -> World {
-    let mut world = World::new(shape, 1);
-    world.await_health();
-    world
-}
-
 fn report(world: &World, node: NodeId) -> Report {
     world.server(node).unwrap().report()
 }
@@ -28,7 +22,7 @@ fn fill(world: &mut World, node: NodeId) {
 
 #[test]
 fn an_atomic_append_is_refused_if_any_of_its_lanes_has_a_full_disk() {
-    let mut world = healthy(Shape::of(&[6], 2, 2));
+    let mut world = World::healthy(Shape::of(&[6], 2, 2));
     let others = world.replicas(EAST, Lane(0));
     let full = world.replicas(EAST, Lane(1)).into_iter().find(|node| !others.contains(node)).unwrap();
     fill(&mut world, full);
@@ -50,7 +44,7 @@ fn an_atomic_append_is_refused_if_any_of_its_lanes_has_a_full_disk() {
 
 #[test]
 fn a_lane_still_answers_while_a_full_follower_copies_nothing() {
-    let mut world = healthy(Shape::plain(2));
+    let mut world = World::healthy(Shape::plain(2));
     let follower = world.replicas(EAST, Lane(0))[1];
     fill(&mut world, follower);
     let (local, remote) = (world.new_session(EAST), world.new_session(CENTRAL));
@@ -67,7 +61,7 @@ fn a_node_that_lost_its_lanes_gets_its_share_back() {
     let harms: [fn(&mut World, NodeId); 3] =
         [World::crash, World::wipe, |world, node| world.slow_disk(node, Duration::from_secs(5))];
     for (harm, lanes) in harms.into_iter().flat_map(|harm| [4, 16, 48].map(|lanes| (harm, lanes))) {
-        let (mut world, node) = (healthy(Shape::of(&[4], lanes, lanes.into())), NodeId(2));
+        let (mut world, node) = (World::healthy(Shape::of(&[4], lanes, lanes.into())), NodeId(2));
         let session = world.new_session(EAST);
         harm(&mut world, node);
         (0..lanes.into()).for_each(|shard| _ = world.append(session, &[shard]));
@@ -93,7 +87,7 @@ fn has_retired(world: &World, region: Origin, other: Origin) -> bool {
 
 #[test]
 fn a_region_that_was_not_told_of_a_retirement_learns_of_it() {
-    let mut world = healthy(Shape::plain(3));
+    let mut world = World::healthy(Shape::plain(3));
     world.destroy_region(FAR);
     world.order(EAST, Order::Retire(FAR));
     world.run_until("central to learn of it", |world| has_retired(world, CENTRAL, FAR));
@@ -102,7 +96,7 @@ fn a_region_that_was_not_told_of_a_retirement_learns_of_it() {
 
 #[test]
 fn no_one_is_retired_by_hearsay_while_it_answers_nor_on_the_word_of_the_retired() {
-    let mut world = healthy(Shape::plain(3));
+    let mut world = World::healthy(Shape::plain(3));
     world.order(FAR, Order::Retire(EAST));
     world.run_for(Duration::from_secs(20));
     assert!(!has_retired(&world, CENTRAL, EAST));
@@ -119,7 +113,7 @@ fn no_one_is_retired_by_hearsay_while_it_answers_nor_on_the_word_of_the_retired(
 
 #[test]
 fn a_former_member_gives_up_a_tail_that_was_never_committed() {
-    let mut world = healthy(Shape::of(&[5], 1, 1));
+    let mut world = World::healthy(Shape::of(&[5], 1, 1));
     let (head, session) = (world.replicas(EAST, Lane(0))[0], world.new_session(EAST));
     let append = world.append(session, &[0]);
     world.await_append(append).unwrap();
@@ -140,7 +134,7 @@ fn a_former_member_gives_up_a_tail_that_was_never_committed() {
 fn with_small_disks(regions: usize) -> World {
     let mut shape = Shape::plain(regions);
     (shape.storage.max_bytes, shape.storage.retain_bytes) = (Some(8 << 20), Some(6 << 20));
-    healthy(shape)
+    World::healthy(shape)
 }
 
 #[test]
@@ -149,13 +143,7 @@ fn regions_that_append_all_they_can_in_a_split_heal_without_more_space() {
         let mut world = with_small_disks(count);
         let regions = world.regions();
         let sessions: Vec<_> = regions.iter().map(|region| world.new_session(*region)).collect();
-        for (from, to) in
-            world.all_nodes().flat_map(|from| (0..3 * count as u16).map(move |to| (from, NodeId(to))))
-        {
-            if world.region_of(from) != world.region_of(to) {
-                world.cut(Party::Node(from), Party::Node(to));
-            }
-        }
+        world.regions().into_iter().for_each(|region| world.isolate(region));
         for &session in &sessions {
             let refusal = (0..).find_map(|number| {
                 let append = world.append_sized(session, &[number % 6], 32 << 10);
@@ -182,7 +170,7 @@ fn regions_that_append_all_they_can_in_a_split_heal_without_more_space() {
 fn a_writer_opens_though_every_answer_is_slower_than_its_resends() {
     let mut shape = Shape::plain(1);
     shape.client.resend_after = Duration::from_millis(10);
-    let mut world = healthy(shape);
+    let mut world = World::healthy(shape);
     world.filter(|it| match it.to {
         Party::Client(_) => Fate::Delay(Duration::from_millis(200)),
         Party::Node(_) => Fate::Deliver,

@@ -10,15 +10,9 @@ use sennit_wire::{Lane, NodeId, Order, Origin};
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
 
-fn healthy(shape: Shape) -> World {
-    let mut world = World::new(shape, 1);
-    world.await_health();
-    world
-}
-
 #[test]
 fn a_read_to_the_end_has_a_remote_atomic_entry_that_was_delivered_on_its_other_shard() {
-    let mut world = healthy(Shape::plain(2));
+    let mut world = World::healthy(Shape::plain(2));
     let (writer, reader) = (world.new_session(CENTRAL), world.new_session(EAST));
     let tail = world.read(reader, &[0], Start::Oldest, Until::Forever);
 
@@ -43,7 +37,7 @@ fn a_read_to_the_end_has_a_remote_atomic_entry_that_was_delivered_on_its_other_s
 
 #[test]
 fn a_read_to_the_end_goes_on_while_the_epoch_lane_does_not_answer() {
-    let mut world = healthy(Shape::plain(2));
+    let mut world = World::healthy(Shape::plain(2));
     let writer = world.new_session(CENTRAL);
     let append = world.append(writer, &[0, 1]);
     world.await_append(append).unwrap();
@@ -64,7 +58,7 @@ fn a_read_to_the_end_goes_on_while_the_epoch_lane_does_not_answer() {
 fn a_key_is_appended_once_even_by_a_client_that_is_behind_its_date() {
     let mut shape = Shape::plain(1);
     shape.tuning.remembered = 1;
-    let mut world = healthy(shape);
+    let mut world = World::healthy(shape);
     let (ahead, behind) = (world.new_session(EAST), world.new_session(EAST));
     world.run_for(Duration::from_millis(100));
 
@@ -123,7 +117,7 @@ fn a_client_follows_a_controller_that_is_formed_after_its_founder_lost_its_disk(
 
 #[test]
 fn records_that_are_only_slow_are_taken_when_they_come() {
-    let mut world = healthy(Shape::plain(2));
+    let mut world = World::healthy(Shape::plain(2));
     world.filter(|envelope| match &envelope.message {
         sennit_sim::Message::Peer(message) if message.channel() == Channel::Bulk => {
             Fate::Delay(Duration::from_millis(900))
@@ -140,7 +134,7 @@ fn records_that_are_only_slow_are_taken_when_they_come() {
 
 #[test]
 fn readers_asking_for_the_end_do_not_starve_a_lane_whose_disks_are_full() {
-    let mut world = healthy(Shape::plain(1));
+    let mut world = World::healthy(Shape::plain(1));
     let (session, reserve_bytes) = (world.new_session(EAST), world.shape().storage.reserve_bytes);
     world.nodes_of(EAST).into_iter().for_each(|node| world.fill_disk(node, Some(reserve_bytes)));
     world.run_for(Duration::from_secs(2));
@@ -159,7 +153,7 @@ fn readers_asking_for_the_end_do_not_starve_a_lane_whose_disks_are_full() {
 fn new_members_copy_admitted_entries_from_a_former_one_when_the_origin_is_gone() {
     let mut shape = Shape::of(&[4, 3], 1, 1);
     shape.tuning.replicas = 2;
-    let mut world = healthy(shape);
+    let mut world = World::healthy(shape);
     let writer = world.new_session(CENTRAL);
     let append = world.append(writer, &[0]);
     world.await_append(append).unwrap();
@@ -184,7 +178,7 @@ fn new_members_copy_admitted_entries_from_a_former_one_when_the_origin_is_gone()
 fn retention_goes_on_past_what_a_retired_region_shipped_only_in_part() {
     let mut shape = Shape::plain(2);
     shape.storage.retain_bytes = Some(128 << 10);
-    let mut world = healthy(shape);
+    let mut world = World::healthy(shape);
     let (local, remote) = (world.new_session(EAST), world.new_session(CENTRAL));
     world.run_for(Duration::from_secs(1));
     world.filter(|envelope| {

@@ -99,6 +99,17 @@ impl World {
         self.record(Mark::RegionDestroyed { region: region.0 });
     }
 
+    /// Cuts every link between the region and the others.
+    pub fn isolate(&mut self, region: Origin) {
+        let nodes = self.nodes_of(region);
+        for outside in self.all_nodes().filter(|node| !nodes.contains(node)).map(Party::Node) {
+            for inside in nodes.iter().copied().map(Party::Node) {
+                self.cut(outside, inside);
+                self.cut(inside, outside);
+            }
+        }
+    }
+
     /// Starts a destroyed region's machines on empty disks, as an operator might by mistake.
     pub fn impersonate(&mut self, region: Origin) {
         for node in self.all_nodes() {

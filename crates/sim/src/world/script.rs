@@ -7,6 +7,7 @@ use sennit_history::Report;
 use sennit_wire::{Lane, NodeId, Origin, Stamp};
 
 use super::{AppendId, World};
+use crate::Shape;
 use crate::check::health;
 use crate::dice::ms;
 
@@ -14,6 +15,13 @@ use crate::dice::ms;
 const PATIENCE: Duration = ms(120_000);
 
 impl World {
+    /// Where most scripts begin.
+    pub fn healthy(shape: Shape) -> Self {
+        let mut world = Self::new(shape, 1);
+        world.await_health();
+        world
+    }
+
     pub fn run_for(&mut self, duration: Duration) {
         let end = self.now + duration;
         while self.step(end) {}
