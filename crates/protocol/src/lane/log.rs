@@ -4,7 +4,7 @@ use bytes::Bytes;
 use sennit_storage::RecoveredLane;
 use sennit_wire::{Generation, Index, Lane, Malformed, NodeId, Position, Record, RunId, Summary, Wire};
 
-use super::{Kind, Lineage, ReplicaMessage, State};
+use super::{Change, Kind, Lineage, ReplicaMessage, State};
 use crate::host::Host;
 
 #[derive(Debug)]
@@ -56,6 +56,14 @@ impl Log {
             state.apply_record(record, &host.tuning).expect("a head writes only valid changes");
         }
         state
+    }
+
+    /// The region's birth, if the state or the tail has it.
+    pub fn birth(&self, host: &Host) -> Option<u64> {
+        let changes = host.store.tail(self.lane).flat_map(Change::all_in);
+        let born = changes
+            .filter_map(|change| if let Ok(Change::Born(birth)) = change { Some(birth) } else { None });
+        std::iter::once(self.state.birth.0).chain(born).find(|birth| *birth != 0)
     }
 
     pub fn has_diverged(&self) -> bool {

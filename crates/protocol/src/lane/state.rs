@@ -35,12 +35,22 @@ pub(crate) enum Change {
     Born(u64),
 }
 
+impl Change {
+    /// A record's changes, up to the first that is malformed.
+    pub fn all_in(record: &Record) -> impl Iterator<Item = Result<Self, Malformed>> + use<> {
+        let mut input = Some(Decoder::new(record.changes()));
+        std::iter::from_fn(move || {
+            let change = Self::decode(input.as_mut().filter(|input| input.remaining() > 0)?);
+            Some(change.inspect_err(|_| input = None))
+        })
+    }
+}
+
 impl State {
     pub fn apply_record(&mut self, record: &Record, tuning: &Tuning) -> Result<(), Malformed> {
         self.lineage.extend(record.position());
-        let mut changes = Decoder::new(record.changes());
-        while changes.remaining() > 0 {
-            self.apply(Change::decode(&mut changes)?, tuning);
+        for change in Change::all_in(record) {
+            self.apply(change?, tuning);
         }
         Ok(())
     }

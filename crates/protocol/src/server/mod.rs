@@ -119,9 +119,8 @@ impl Server {
     /// A history must keep its birth, or clients and other regions would take it for a stranger's.
     fn recall_birth(&mut self) {
         let host = &mut self.host;
-        let mut logged = self.replicas.iter().map(|replica| replica.log().state_after_tail(host).birth.0);
         if host.birth() == 0
-            && let Some(birth) = logged.find(|birth| *birth != 0)
+            && let Some(birth) = self.replicas.iter().find_map(|replica| replica.log().birth(host))
         {
             reached!("a birth was recalled from a log");
             Arc::make_mut(&mut host.map).births.0[host.origin] = birth;
