@@ -61,7 +61,7 @@ impl Host {
 
     /// Whether this node's lanes must refuse appends.
     pub fn is_disk_full(&self) -> bool {
-        self.store.space() != Space::Plenty || self.backlog.is_over_share
+        self.store.space() != Space::Plenty || self.backlog.spare_bytes(&self.store) == 0
     }
 
     pub fn weigh_backlog(&mut self) {

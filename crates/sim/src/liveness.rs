@@ -58,8 +58,8 @@ fn is_gridlocked(world: &World) -> bool {
         .is_some_and(|quota| regions.iter().any(is_stuck) && is_too_small(world, quota))
 }
 
-/// Whether no refusing of appends could have kept within the quota: one entry is as large, or the
-/// records without entries are, at a block each. Those are refusals, fences, floors and epochs.
+/// Whether no refusing of appends could have kept within the quota: the records without entries
+/// are as large, at a block each. Those are refusals, fences, floors and epochs.
 fn is_too_small(world: &World, quota: u64) -> bool {
     let mut bare_bytes = 0;
     for origin in world.cluster.origins() {
@@ -69,9 +69,6 @@ fn is_too_small(world: &World, quota: u64) -> bool {
         for lane in world.cluster.layout().all_lanes() {
             let mut entries = 0;
             for record in world.checks.commits.records(Stream { lane, origin }) {
-                if record.bytes().len() as u64 >= quota {
-                    return true;
-                }
                 let is_bare = std::mem::replace(&mut entries, record.summary().entries) == entries;
                 let is_held = Some(record.summary().clock.epoch()) > shipped;
                 bare_bytes += if is_bare && is_held { BLOCK_BYTES } else { 0 };

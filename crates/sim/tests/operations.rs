@@ -167,6 +167,44 @@ fn regions_that_append_all_they_can_in_a_split_heal_without_more_space() {
 }
 
 #[test]
+fn restarts_in_a_split_lend_a_region_no_further_share_of_its_disks() {
+    let mut world = with_small_disks(2);
+    world.regions().into_iter().for_each(|region| world.isolate(region));
+    for _ in 0..4 {
+        for region in world.regions() {
+            let session = world.new_session(region);
+            let mut append = || {
+                let append = world.append_sized(session, &[0], 256 << 10);
+                world.await_append(append)
+            };
+            while append().is_ok() {}
+        }
+        world.all_nodes().for_each(|node| world.crash(node));
+        world.all_nodes().for_each(|node| world.start(node));
+        world.run_for(Duration::from_secs(5));
+    }
+    world.mend_all();
+    world.await_health();
+    world.finish();
+}
+
+#[test]
+fn a_burst_in_a_split_is_cut_off_at_what_the_other_regions_can_hold() {
+    for shards in [&[0][..], &[0, 3], &[0, 1]] {
+        let mut world = with_small_disks(3);
+        world.regions().into_iter().for_each(|region| world.isolate(region));
+        for region in world.regions().repeat(12) {
+            let session = world.new_session(region);
+            world.append_sized(session, shards, 1 << 20);
+        }
+        world.run_for(Duration::from_secs(5));
+        world.mend_all();
+        world.await_health();
+        world.finish();
+    }
+}
+
+#[test]
 fn a_writer_opens_though_every_answer_is_slower_than_its_resends() {
     let mut shape = Shape::plain(1);
     shape.client.resend_after = Duration::from_millis(10);

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_storage::Mark;
-use sennit_wire::{ControllerReport, Lane, NodeId, NodeInfo, Order, Position, RunId, Time, Wire};
+use sennit_wire::{ControllerReport, Lane, NodeId, NodeInfo, Order, Position, RunId, Time, Trailing, Wire};
 
 use self::consensus::{Consensus, RaftMessage};
 use self::forming::Forming;
@@ -28,6 +28,7 @@ use crate::Output;
 use crate::config::TICK;
 use crate::host::Host;
 use crate::message::Message;
+use crate::shipping::Baseline;
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(100);
 
@@ -87,6 +88,14 @@ pub(crate) struct LaneNews {
 pub(crate) struct Note {
     pub promised: Incarnation,
     pub map: Map,
+    /// Not the controller's, but the store keeps only one note.
+    pub baseline: Trailing<Baseline>,
+}
+
+impl Note {
+    fn keep(host: &mut Host, promised: Incarnation, map: Map) {
+        host.store.set_note(Self { promised, map, baseline: Trailing(host.backlog.baseline) }.to_bytes());
+    }
 }
 
 pub(crate) struct Control {
@@ -202,7 +211,7 @@ impl Control {
 
     fn promise(&mut self, host: &mut Host, incarnation: Incarnation) {
         if incarnation > self.promised {
-            host.store.set_note(Note { promised: incarnation, map: Map::clone(&host.map) }.to_bytes());
+            Note::keep(host, incarnation, Map::clone(&host.map));
             (self.promised, self.promise_mark) = (incarnation, host.store.written());
             (self.consensus, self.planner, self.leader, self.forming) = (None, None, None, None);
         }
@@ -236,7 +245,7 @@ impl Control {
     fn adopt(&mut self, host: &mut Host, map: Map) {
         if map.version > host.map.version && map.version.incarnation >= self.promised {
             self.promise(host, map.version.incarnation);
-            host.store.set_note(Note { promised: self.promised, map: map.clone() }.to_bytes());
+            Note::keep(host, self.promised, map.clone());
             if map.controllers != host.map.controllers {
                 self.hurry(host.now);
             }

@@ -176,7 +176,7 @@ impl Head {
         let (layout, require) =
             (host.layout, |holds: bool| if holds { Ok(()) } else { Err(Refusal::Malformed) });
         let mut count = 0;
-        match &append.body {
+        let bytes = match &append.body {
             Body::Batch(batch) => {
                 for entry in batch_entries(batch) {
                     let (shard, data) = entry.map_err(|_| Refusal::Malformed)?;
@@ -184,17 +184,20 @@ impl Head {
                     require(layout.lane_of(shard) == self.lane)?;
                     count += 1;
                 }
+                batch.len()
             }
             Body::Atomic { shards, key, data } => {
                 layout.check_atomic(shards, data)?;
                 require(layout.decider(append.id.writer, *key, shards) == self.lane)?;
                 require(key.is_none_or(|key| key.since <= append.after))?;
                 count = 1;
+                data.len() * shards.len()
             }
-        }
+        };
         require((1..=MAX_BATCH_ENTRIES).contains(&count))?;
         self.pen.state.writers.check_fence((*principal, append.id.writer))?;
-        if self.pipeline.is_disk_full(host) { Err(Refusal::DiskFull) } else { Ok(count as u64) }
+        let fits = (self.pen.unsent_bytes() + bytes) as u64 <= host.backlog.spare_bytes(&host.store);
+        if fits && !self.pipeline.is_disk_full(host) { Ok(count as u64) } else { Err(Refusal::DiskFull) }
     }
 
     fn write_batch(&mut self, host: &mut Host, submission: &Submission, count: u64, batch: &Bytes) {

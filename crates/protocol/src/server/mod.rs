@@ -69,7 +69,7 @@ impl Server {
         let (origin, info) =
             cluster.nodes().find(|(_, info)| info.id == node).expect("the node is in the cluster");
         let info = info.clone();
-        let Note { promised, map } =
+        let Note { promised, map, baseline } =
             recovered.note.and_then(|note| Note::from_bytes(note).ok()).unwrap_or_default();
         let host = Host {
             now: now.time,
@@ -78,13 +78,13 @@ impl Server {
             me: Member { node, run },
             origin,
             layout: cluster.layout(),
+            backlog: Backlog::new(baseline.0, cluster.regions.len() as u8),
             cluster,
             tuning,
             map: Arc::new(map),
             neighbours: Neighbours::default(),
             store,
             uncommitted_bytes: 0,
-            backlog: Backlog::default(),
             strain: Strain::default(),
             ration: Ration::default(),
             random: fastrand::Rng::with_seed(run.0),
@@ -222,7 +222,6 @@ impl Server {
             self.replicas.iter().map(Replica::log).filter(|log| self.host.tip(log.lane).position.index > 0);
         let states = logs.map(|log| (log.lane, log.state.to_bytes())).collect();
         self.host.store.checkpoint(states);
-        // A burst can fill a whole share between two ticks, but not between two segments.
         self.host.weigh_backlog();
     }
 

@@ -2,28 +2,45 @@
 //!
 //! Retention frees nothing that some region has yet to admit, and a region admits only what it has
 //! room to copy. Regions that filled their disks in a split would wait for each other for ever, so
-//! each stops at its share.
+//! each takes no append that would carry it beyond its share.
 
 use sennit_storage::Store;
+use sennit_wire::Wire;
 
 pub(crate) struct Backlog {
-    /// The least that retention has had to hold back since the process started. A new region is owed
-    /// the whole log, and that must not stop appends, so only growth counts.
-    least_bytes: u64,
-    pub is_over_share: bool,
+    pub baseline: Baseline,
+    /// The share is used up when the store has been given this much in all.
+    limit_bytes: u64,
 }
 
-impl Default for Backlog {
-    fn default() -> Self {
-        Self { least_bytes: u64::MAX, is_over_share: false }
-    }
+/// A new region is owed the whole log, and that must not stop appends, so only growth counts. This
+/// is kept on disk, or each restart in a split would lend the node another share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Baseline {
+    regions: u8,
+    /// The least that retention has had to hold back since the cluster has had so many regions.
+    least_bytes: u64,
 }
 
 impl Backlog {
+    pub fn new(kept: Baseline, regions: u8) -> Self {
+        let baseline =
+            if kept.regions == regions { kept } else { Baseline { regions, least_bytes: u64::MAX } };
+        Self { baseline, limit_bytes: u64::MAX }
+    }
+
     pub fn weigh(&mut self, store: &Store, living_regions: usize) {
-        let bytes = store.held_back_bytes();
-        self.least_bytes = self.least_bytes.min(bytes);
-        // One share is spare, because a limit is overshot and space is freed by the segment.
-        self.is_over_share = bytes - self.least_bytes > store.room_bytes() / (living_regions as u64 + 1);
+        let held_bytes = store.held_back_bytes().filter(|_| living_regions > 1);
+        self.baseline.least_bytes = self.baseline.least_bytes.min(held_bytes.unwrap_or(0));
+        // One share is spare, for records without entries and because space is freed by the segment.
+        let share_bytes = store.room_bytes() / (living_regions as u64 + 1);
+        self.limit_bytes = held_bytes.map_or(u64::MAX, |held_bytes| {
+            store.given_bytes() + share_bytes.saturating_sub(held_bytes - self.baseline.least_bytes)
+        });
+    }
+
+    /// What is left of the share. All that was written since it was weighed is taken to be held back.
+    pub fn spare_bytes(&self, store: &Store) -> u64 {
+        self.limit_bytes.saturating_sub(store.given_bytes())
     }
 }

@@ -29,7 +29,7 @@ use std::collections::BTreeSet;
 use sennit_storage::Trim;
 use sennit_wire::{Index, Links, Origin, Record, Routes, Stamp, Stream, Summary, Wire};
 
-pub(crate) use self::backlog::Backlog;
+pub(crate) use self::backlog::{Backlog, Baseline};
 pub(crate) use self::copies::Copies;
 pub(crate) use self::feeds::{FeedKey, Feeds};
 pub(crate) use self::neighbours::Neighbours;

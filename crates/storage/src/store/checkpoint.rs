@@ -61,7 +61,7 @@ impl Store {
     }
 
     /// What the tails would take in a checkpoint.
-    fn tail_bytes(&self) -> u64 {
+    pub(super) fn tail_bytes(&self) -> u64 {
         let tails = self.catalog.streams.values().flat_map(|log| &log.tail.0);
         tails.map(|placed| placed.row.spot.end() - placed.row.spot.offset).sum()
     }

@@ -43,17 +43,20 @@ impl Retention {
 }
 
 impl Store {
-    /// How much retention may not drop because some region has yet to admit it. The oldest such
-    /// segment is left out, since there is one even when all is well. Without retention, nothing.
-    pub fn held_back_bytes(&self) -> u64 {
+    /// How much retention, if there is any, may not drop because some region has yet to admit it or it
+    /// is not yet committed. One segment's worth is left out, since there is that even when all is well.
+    pub fn held_back_bytes(&self) -> Option<u64> {
         let has_retention = self.options.retain_bytes.is_some() || self.options.retain_age.is_some();
-        let segments = self.catalog.segments.values().filter(|_| has_retention);
+        let segments = has_retention.then(|| self.catalog.segments.values())?;
         let held = segments.skip_while(|segment| self.retention.shipped.covers(&segment.newest_entry));
         let bytes = |segment: &Segment| match segment.sealed {
             Some(_) => segment.log_bytes + segment.index_bytes.unwrap_or(0),
             None => self.writer.segment_bytes(),
         };
-        held.skip(1).map(bytes).sum()
+        Some(
+            held.map(bytes).sum::<u64>().saturating_sub(self.options.full_segment_bytes())
+                + self.tail_bytes(),
+        )
     }
 
     /// To be called before the bundle is indexed.
