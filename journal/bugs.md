@@ -195,3 +195,6 @@ What was wrong, how it was found, and how it was fixed.
   stop. It compared generations only with a record that began just after its tip, and a bundle may begin before. Found by
   review, and shown by a test. A bundle now says where each generation in it opened. The error is also logged once, where
   it was logged at every tick.
+- **A heal could take over a second while the origin's retention was at work.** Records without entries are dropped whether
+  or not they were copied. A copy that was told of such a trim pulled again from beyond it, and a round trip later it had
+  moved on. Found by the simulator once small disks had surges (seed 7348765). The feed now goes on beyond the trim unasked.

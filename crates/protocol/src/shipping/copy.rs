@@ -99,7 +99,8 @@ impl Copy {
             } else if let Some(Fault::Trimmed(trim)) = &puller.fault {
                 reached!("a copy began after its source's trim");
                 host.store.adopt_trim(stream, trim);
-                self.note_stored(host, stream);
+                puller.leap_to(host, host.store.tip(stream).position.index + 1);
+                return self.note_stored(host, stream);
             } else if self.scout.take_return() {
                 reached!("the best source answered just after a scout had passed it over");
                 self.turn = 0;

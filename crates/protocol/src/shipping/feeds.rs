@@ -193,8 +193,12 @@ impl Feed {
             Answer::Trimmed => Status::Trimmed(host.store.trim(subject.stream).clone()),
             _ => Status::Missing,
         };
+        // A feed goes on beyond the trim unasked, because in a round trip that may have moved again.
+        let kept_from = host.store.trim(subject.stream).through.position.index + 1;
+        let goes_on = matches!(status, Status::Trimmed(_)) && !subject.history && kept_from > self.seek.from;
+        self.seek.from = self.seek.from.max(kept_from);
         tell(host, key, self.token, status);
-        false
+        goes_on
     }
 
     fn account_for(&mut self, host: &mut Host, subject: Subject, records: &[Record]) {

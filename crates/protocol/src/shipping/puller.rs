@@ -206,6 +206,11 @@ impl Puller {
         }
     }
 
+    /// Goes on from beyond the source's trim, as its feed does.
+    pub fn leap_to(&mut self, host: &Host, next: Index) {
+        (self.next, self.advanced, self.fault) = (self.next.max(next), host.now, None);
+    }
+
     pub fn is_ready(&self) -> bool {
         self.arrived.first_key_value().is_some_and(|(from, _)| *from <= self.next)
     }
