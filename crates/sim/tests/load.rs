@@ -137,3 +137,19 @@ fn a_node_that_comes_back_takes_over_from_a_stand_in_that_is_still_learning() {
     world.filter(|_| Fate::Deliver);
     world.finish();
 }
+
+#[test]
+fn an_attempt_is_not_given_up_for_a_lane_that_is_only_slow() {
+    let mut world = healthy(Shape::of(&[3], 3, 3));
+    let session = world.new_session(EAST);
+    for delay in (0..300).step_by(2).map(Duration::from_millis) {
+        world.filter(move |envelope| {
+            assert!(!envelope.mentions("Probe"), "a lane was taken for dead");
+            if envelope.mentions("steps: [To") { Fate::Delay(delay) } else { Fate::Deliver }
+        });
+        world.append(session, &[0, 1, 2]);
+        world.run_for(Duration::from_millis(20));
+    }
+    world.filter(|_| Fate::Deliver);
+    world.finish();
+}

@@ -18,6 +18,10 @@ const MAX_BYTES: usize = 16 << 20;
 /// How long an attempt may keep some lanes' readers waiting for another lane's slot.
 const PATIENCE: Duration = Duration::from_millis(400);
 
+/// A lane that is still answering earlier attempts is only slow, and would be as slow with the next.
+/// It has until the append is this old.
+const PATIENCE_WITH_THE_SLOW: Duration = Duration::from_secs(1);
+
 /// How many retries of one append may wait for its receipt.
 const MAX_CALLERS: usize = 64;
 
@@ -31,9 +35,10 @@ pub(crate) struct Decider {
     bytes: usize,
     /// One for each decision in the pen's state.
     unfinished: FxHashMap<Attempt, Unfinished>,
+    /// When each lane last answered.
+    heard: FxHashMap<Lane, Time>,
     /// Lanes that let an attempt time out. Nothing is proposed for them until they answer again.
     suspects: BTreeMap<Lane, Repeat>,
-    has_cleared_a_suspect: bool,
 }
 
 #[derive(Debug)]
@@ -88,11 +93,11 @@ impl Decider {
     }
 
     pub fn suspects_any(&self, host: &Host, shards: &[Shard]) -> bool {
-        shards.iter().any(|shard| self.suspects.contains_key(&host.layout.lane_of(*shard)))
+        shards.iter().any(|shard| self.suspects(host.layout.lane_of(*shard)))
     }
 
-    pub fn take_has_cleared_a_suspect(&mut self) -> bool {
-        std::mem::take(&mut self.has_cleared_a_suspect)
+    pub fn suspects(&self, lane: Lane) -> bool {
+        self.suspects.contains_key(&lane)
     }
 
     pub fn begin(&mut self, host: &mut Host, pen: &mut Pen, post: &mut Post, submission: Submission) {
@@ -127,7 +132,8 @@ impl Decider {
         from: Lane,
         step: ToDecider,
     ) {
-        self.has_cleared_a_suspect |= self.suspects.remove(&from).is_some();
+        self.suspects.remove(&from);
+        self.heard.insert(from, host.now);
         match step {
             ToDecider::Proposed { attempt, slot } if self.undecided.contains_key(&attempt) => {
                 self.hear_slot(host, pen, post, from, attempt, slot);
@@ -276,7 +282,7 @@ impl Decider {
     }
 
     pub fn hear_of_new_head(&mut self, host: &Host, lane: Lane) {
-        self.has_cleared_a_suspect |= self.suspects.remove(&lane).is_some();
+        self.suspects.remove(&lane);
         // The new head is given the whole of the decider's patience.
         for undecided in self.undecided.values_mut().filter(|it| it.silent().any(|silent| silent == lane)) {
             undecided.repeat = Repeat::hurried(host.now);
@@ -289,8 +295,7 @@ impl Decider {
     /// Repeats unanswered steps, and returns the appends whose attempts it gave up.
     pub fn tick(&mut self, host: &Host, log: &Log, post: &mut Post) -> Vec<Submission> {
         let mut given_up = Vec::new();
-        for (attempt, undecided) in self.undecided.extract_if(|_, it| host.now - it.repeat.since >= PATIENCE)
-        {
+        for (attempt, undecided) in self.undecided.extract_if(|_, it| it.is_overdue(host.now, &self.heard)) {
             reached!("an attempt was given up for a silent participant");
             undecided.abort(post, attempt);
             self.suspects.extend(undecided.silent().map(|lane| (lane, Repeat::hurried(host.now))));
@@ -319,6 +324,12 @@ impl Decider {
 }
 
 impl Undecided {
+    fn is_overdue(&self, now: Time, heard: &FxHashMap<Lane, Time>) -> bool {
+        let is_answering = |lane| heard.get(&lane).is_some_and(|at| now - *at < PATIENCE);
+        now - self.repeat.since >= PATIENCE
+            && (now - self.submission.arrived >= PATIENCE_WITH_THE_SLOW || !self.silent().all(is_answering))
+    }
+
     fn silent(&self) -> impl Iterator<Item = Lane> {
         self.slots.iter().filter(|(_, slot)| slot.is_none()).map(|(lane, _)| *lane)
     }

@@ -5,16 +5,9 @@ use std::time::Duration;
 
 use sennit_wire::{Lane, NodeId, Time};
 
+use super::load::{Loads, WEIGH_EVERY};
 use super::map::{Map, Member, Placement, Service};
 use super::scene::{Scene, fewest};
-
-const WEIGH_EVERY: Duration = Duration::from_secs(1);
-
-/// How much of a lane's load figure is its latest second.
-const RESPONSIVENESS: f64 = 0.2;
-
-/// Entries a second below which a lane counts as idle.
-const IDLE_LOAD: f64 = 2000.0;
 
 /// A move must lower the busier node's load by this much of the mean, or it is not worth a pause.
 /// Where lanes are many, none weighs so much, and half of an average lane is enough.
@@ -26,99 +19,51 @@ const HEAD_PREFERENCE: f64 = 1.5;
 
 const MOVE_EVERY: Duration = Duration::from_millis(250);
 
-/// A move is itself a load, so none is made for an imbalance younger than this, and a lane that has
-/// been moved is then left alone for a while.
+/// A move is itself a load, so none is made for an imbalance younger than this unless it is making a
+/// node late, and a lane that has been moved is then left alone for a while.
 const PATIENCE: Duration = Duration::from_secs(5);
 const LANE_REST: Duration = Duration::from_secs(10);
 
-/// How many lanes may be copying their history to a new node for the sake of balance.
-const MAX_MOVES: usize = 4;
+/// How many lanes may have a member too many, while it hands over to another.
+const MAX_HANDOVERS: usize = 4;
 
 pub(super) struct Balance {
-    /// Each lane's count of entries when last weighed, and its entries a second.
-    loads: BTreeMap<Lane, (Option<u64>, f64)>,
-    weighed: Time,
+    pub loads: Loads,
     move_at: Time,
     /// Since when some move has been worthwhile.
     uneven_since: Option<Time>,
     moved: BTreeMap<Lane, Time>,
-    /// A head's work beyond a follower's, which is 1. It comes from the region's own entries.
-    head_extra: f64,
-}
-
-/// How busy each node is.
-struct Burdens(BTreeMap<NodeId, f64>);
-
-impl Burdens {
-    fn of(&self, node: NodeId) -> f64 {
-        self.0.get(&node).copied().unwrap_or(0.0)
-    }
-
-    fn mean(&self, scene: &Scene) -> f64 {
-        scene.fit.iter().map(|node| self.of(*node)).sum::<f64>() / scene.fit.len().max(1) as f64
-    }
 }
 
 enum Move {
     Head(Lane, NodeId),
-    Replica { lane: Lane, from: NodeId, to: NodeId },
+    /// `from` goes at once, so that it is relieved at once. It keeps the history that it has, and
+    /// `to` fetches that from it if the other members cannot give it.
+    Swap {
+        lane: Lane,
+        from: NodeId,
+        to: NodeId,
+    },
+    /// `from` stays until `to` has all the history, since its disk may then be taken away.
+    Handover {
+        lane: Lane,
+        from: NodeId,
+        to: NodeId,
+    },
 }
 
 impl Balance {
     pub fn new(now: Time, regions: usize) -> Self {
         Self {
-            loads: BTreeMap::new(),
-            weighed: now,
+            loads: Loads::new(now, regions),
             move_at: now + 3 * WEIGH_EVERY,
             uneven_since: None,
             moved: BTreeMap::new(),
-            head_extra: 1.0 / regions as f64,
         }
-    }
-
-    pub fn weigh(&mut self, scene: &Scene, map: &Map) {
-        let elapsed = scene.host.now - self.weighed;
-        if elapsed < WEIGH_EVERY {
-            return;
-        }
-        self.weighed = scene.host.now;
-        let mut rates = Vec::new();
-        for (lane, placement) in lanes(map) {
-            let entries =
-                scene.news(lane, placement, placement.head().node).filter(|it| it.whole).map(|it| it.entries);
-            let before = std::mem::replace(&mut self.loads.entry(lane).or_default().0, entries);
-            let added = before.zip(entries).map(|(before, entries)| entries.saturating_sub(before));
-            rates.extend(added.map(|added| (lane, added as f64 / elapsed.as_secs_f64())));
-        }
-        // A lull says nothing of where the load will be, and must not undo the moves made for it.
-        if rates.iter().any(|(_, rate)| *rate >= IDLE_LOAD) {
-            for (lane, rate) in rates {
-                let (_, load) = self.loads.entry(lane).or_default();
-                // A new leader has no figures, and the failure that elected it leaves it lanes to place.
-                *load += if *load == 0.0 { rate } else { RESPONSIVENESS * (rate - *load) };
-            }
-        }
-    }
-
-    fn weight(&self, lane: Lane) -> f64 {
-        IDLE_LOAD + self.loads.get(&lane).map_or(0.0, |(_, load)| *load)
     }
 
     fn is_rested(&self, scene: &Scene, lane: Lane) -> bool {
         self.moved.get(&lane).is_none_or(|at| scene.host.now - *at >= LANE_REST)
-    }
-
-    fn burdens(&self, map: &Map) -> Burdens {
-        let mut burdens = BTreeMap::new();
-        for (lane, placement) in lanes(map) {
-            for (place, node) in
-                placement.nodes().enumerate().filter(|(_, node)| placement.outgoing != Some(*node))
-            {
-                *burdens.entry(node).or_default() +=
-                    self.weight(lane) * if place == 0 { 1.0 + self.head_extra } else { 1.0 };
-            }
-        }
-        Burdens(burdens)
     }
 
     /// Places every lane for the first time, once all of the region's nodes are there.
@@ -160,7 +105,7 @@ impl Balance {
         members: &[Member],
         desperate: bool,
     ) -> Option<Member> {
-        let burdens = self.burdens(map);
+        let burdens = self.loads.burdens(map);
         let is_willing = |node| scene.roll.alive(scene.host, node).is_some_and(|it| !it.health.leaving);
         let candidates = scene.alive.values().filter(|it| {
             members.iter().all(|member| member.node != it.node)
@@ -191,7 +136,7 @@ impl Balance {
         placement: &Placement,
         members: &mut [Member],
     ) {
-        let burdens = self.burdens(map);
+        let burdens = self.loads.burdens(map);
         members.sort_by_key(|it| {
             let is_whole = scene.roll.news(it.node, lane).is_some_and(|news| news.whole);
             (!placement.includes(*it), !scene.fit.contains(&it.node), !is_whole, burdens.of(it.node) as u64)
@@ -208,7 +153,8 @@ impl Balance {
             return;
         }
         let incarnation = map.version.incarnation;
-        let finished = lanes(map)
+        let finished = map
+            .placements()
             .find_map(|(lane, placement)| Some((lane, self.without_surplus(scene, map, lane, placement)?)));
         if let Some((lane, members)) = finished {
             return map.lanes[usize::from(lane.0)].reform(incarnation, members);
@@ -225,18 +171,35 @@ impl Balance {
         };
         reached!("a lane was moved for balance");
         self.move_at = scene.host.now + MOVE_EVERY;
-        let (Move::Head(lane, _) | Move::Replica { lane, .. }) = chosen;
+        let (Move::Head(lane, _) | Move::Swap { lane, .. } | Move::Handover { lane, .. }) = chosen;
         self.moved.insert(lane, scene.host.now);
-        let placement = &mut map.lanes[usize::from(lane.0)];
-        let mut members = placement.roster.members.clone();
+        let mut members = map.lanes[usize::from(lane.0)].roster.members.clone();
         match chosen {
             Move::Head(_, head) => members.sort_by_key(|member| member.node != head),
-            Move::Replica { from, to, .. } => {
+            Move::Swap { from, to, .. } => {
+                reached!("a replica was swapped for a learner");
+                if members[0].node == from {
+                    let heir = self.heir(map, &members);
+                    members.swap(0, heir);
+                }
+                // It takes the same place, so that the other follower stays the gateway that it was.
+                members
+                    .iter_mut()
+                    .filter(|member| member.node == from)
+                    .for_each(|member| *member = scene.alive[&to]);
+            }
+            Move::Handover { from, to, .. } => {
                 members.push(scene.alive[&to]);
-                placement.outgoing = Some(from);
+                map.lanes[usize::from(lane.0)].outgoing = Some(from);
             }
         }
-        placement.reform(incarnation, members);
+        map.lanes[usize::from(lane.0)].reform(incarnation, members);
+    }
+
+    /// The place of the least busy follower.
+    fn heir(&self, map: &Map, members: &[Member]) -> usize {
+        let burdens = self.loads.burdens(map);
+        (1..members.len()).min_by_key(|place| burdens.of(members[*place].node) as u64).unwrap_or(0)
     }
 
     /// The lane's members less the outgoing one, once the others can do without it.
@@ -263,8 +226,9 @@ impl Balance {
     /// Swaps a learner for a less busy node that has come back with most of the history. Otherwise a
     /// short absence would cost two copies of the lane: one to the stand-in, and a move for balance.
     fn homecoming(&self, scene: &Scene, map: &Map) -> Option<(Lane, Vec<Member>)> {
-        let burdens = self.burdens(map);
-        let mut calm = lanes(map).filter(|(lane, it)| it.outgoing.is_none() && self.is_rested(scene, *lane));
+        let burdens = self.loads.burdens(map);
+        let mut calm =
+            map.placements().filter(|(lane, it)| it.outgoing.is_none() && self.is_rested(scene, *lane));
         calm.find_map(|(lane, placement)| {
             let is_learner =
                 |node: &NodeId| scene.news(lane, placement, *node).is_some_and(|news| !news.whole);
@@ -275,7 +239,7 @@ impl Balance {
                 placement.nodes().all(|member| member != **node)
                     && scene.roll.news(**node, lane).is_some_and(|news| news.whole)
                     && has_most(scene, lane, **node)
-                    && burdens.of(**node) + self.weight(lane) <= OVERLOADED * burdens.of(learner)
+                    && burdens.of(**node) + self.loads.weight(lane) <= OVERLOADED * burdens.of(learner)
                     && zone_clashes(map, **node, &members) <= zone_clashes(map, learner, &members)
             };
             let returned = scene.alive[scene.fit.iter().find(is_better)?];
@@ -286,19 +250,19 @@ impl Balance {
 
     /// Takes a replica off a draining node, or out of a zone that has another.
     fn needed_move(&self, scene: &Scene, map: &Map) -> Option<Move> {
-        let may_copy = may_copy(scene, map);
-        settled(scene, map).filter(|_| may_copy).find_map(|(lane, placement)| {
+        let handovers = map.lanes.iter().filter(|placement| placement.outgoing.is_some()).count();
+        settled(scene, map).filter(|_| handovers < MAX_HANDOVERS).find_map(|(lane, placement)| {
             placement.roster.members.iter().rev().find_map(|&Member { node: from, .. }| {
                 let others: Vec<_> =
                     placement.roster.members.iter().copied().filter(|it| it.node != from).collect();
                 let is_draining = map.service(from) == Some(Service::Draining);
                 let clashes = zone_clashes(map, from, &others);
-                let burdens = (is_draining || clashes > 0).then(|| self.burdens(map))?;
+                let burdens = (is_draining || clashes > 0).then(|| self.loads.burdens(map))?;
                 let outsiders =
                     scene.fit.iter().copied().filter(|it| placement.nodes().all(|member| member != *it));
                 let to =
                     outsiders.min_by_key(|it| (zone_clashes(map, *it, &others), burdens.of(*it) as u64))?;
-                (is_draining || zone_clashes(map, to, &others) < clashes).then_some(Move::Replica {
+                (is_draining || zone_clashes(map, to, &others) < clashes).then_some(Move::Handover {
                     lane,
                     from,
                     to,
@@ -310,34 +274,51 @@ impl Balance {
     fn overdue_move(&mut self, scene: &Scene, map: &Map) -> Option<Move> {
         let (best, now) = (self.best_move(scene, map), scene.host.now);
         self.uneven_since = best.as_ref().map(|_| self.uneven_since.unwrap_or(now));
-        best.filter(|_| self.uneven_since.is_some_and(|since| now - since >= PATIENCE))
+        let is_overdue = self.uneven_since.is_some_and(|since| now - since >= PATIENCE);
+        best.filter(|_| is_overdue || self.loads.speeds.is_any_late())
     }
 
     /// The move that does most for an overloaded node, or for an underused one.
     fn best_move(&self, scene: &Scene, map: &Map) -> Option<Move> {
-        let burdens = self.burdens(map);
+        let burdens = self.loads.burdens(map);
         let mean = burdens.mean(scene);
-        let mean_weight = lanes(map).map(|(lane, _)| self.weight(lane)).sum::<f64>() / map.lanes.len() as f64;
+        let mean_weight =
+            map.placements().map(|(lane, _)| self.loads.weight(lane)).sum::<f64>() / map.lanes.len() as f64;
         let mut best = ((WORTHWHILE * mean).min(mean_weight / 2.0), None);
         let mut consider = |from: NodeId, to: NodeId, shifted: f64, preference: f64, candidate: Move| {
             let (high, low) = (burdens.of(from), burdens.of(to));
-            let gain = preference * (high - (high - shifted).max(low + shifted));
+            let speed = |node| self.loads.speeds.of(node);
+            let gain = preference * (high - (high - shifted / speed(from)).max(low + shifted / speed(to)));
             if (high > OVERLOADED * mean || low * OVERLOADED < mean) && gain > best.0 {
                 best = (gain, Some(candidate));
             }
         };
-        let may_copy = may_copy(scene, map);
-        for (lane, placement) in settled(scene, map).filter(|(lane, _)| self.is_rested(scene, *lane)) {
-            let (head, weight) = (placement.head().node, self.weight(lane));
-            for from in placement.nodes().skip(1) {
-                if scene.fit.contains(&from) {
-                    consider(head, from, self.head_extra * weight, HEAD_PREFERENCE, Move::Head(lane, from));
+        // Each learner has a history to fetch.
+        let may_swap = 2 * settled(scene, map).count() > map.lanes.len();
+        let calm = map.placements().filter(|(lane, it)| is_full(scene, it) && self.is_rested(scene, *lane));
+        for (lane, placement) in calm {
+            let (head, weight) = (placement.head().node, self.loads.weight(lane));
+            for from in placement.nodes() {
+                if from != head && scene.fit.contains(&from) && scene.is_whole(lane, placement, from) {
+                    consider(
+                        head,
+                        from,
+                        self.loads.head_extra * weight,
+                        HEAD_PREFERENCE,
+                        Move::Head(lane, from),
+                    );
                 }
                 let others: Vec<_> =
                     placement.roster.members.iter().copied().filter(|it| it.node != from).collect();
+                if !may_swap
+                    || others.is_empty()
+                    || !others.iter().all(|it| scene.is_whole(lane, placement, it.node))
+                {
+                    continue;
+                }
                 for &to in scene.fit.iter().filter(|it| placement.nodes().all(|member| member != **it)) {
-                    if may_copy && zone_clashes(map, to, &others) <= zone_clashes(map, from, &others) {
-                        consider(from, to, weight, 1.0, Move::Replica { lane, from, to });
+                    if zone_clashes(map, to, &others) <= zone_clashes(map, from, &others) {
+                        consider(from, to, weight, 1.0, Move::Swap { lane, from, to });
                     }
                 }
             }
@@ -346,20 +327,15 @@ impl Balance {
     }
 }
 
-fn lanes(map: &Map) -> impl Iterator<Item = (Lane, &Placement)> {
-    (0..).map(Lane).zip(&map.lanes)
-}
-
 /// The lanes that are not in the middle of a move.
 fn settled<'a>(scene: &'a Scene, map: &'a Map) -> impl Iterator<Item = (Lane, &'a Placement)> {
-    lanes(map).filter(|(lane, placement)| {
-        placement.roster.members.len() == usize::from(scene.host.tuning.replicas)
-            && placement.nodes().all(|node| scene.is_whole(*lane, placement, node))
+    map.placements().filter(|(lane, placement)| {
+        is_full(scene, placement) && placement.nodes().all(|node| scene.is_whole(*lane, placement, node))
     })
 }
 
-fn may_copy(scene: &Scene, map: &Map) -> bool {
-    map.lanes.len() - settled(scene, map).count() < MAX_MOVES
+fn is_full(scene: &Scene, placement: &Placement) -> bool {
+    placement.roster.members.len() == usize::from(scene.host.tuning.replicas)
 }
 
 /// Whether the node has over half of the lane's local records.

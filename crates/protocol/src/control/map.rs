@@ -185,6 +185,10 @@ impl Map {
         self.lanes.get(usize::from(lane.0))
     }
 
+    pub fn placements(&self) -> impl Iterator<Item = (Lane, &Placement)> {
+        (0..).map(Lane).zip(&self.lanes)
+    }
+
     pub fn has_history(&self) -> bool {
         self.lanes.iter().any(|placement| placement.active > Generation(0))
     }

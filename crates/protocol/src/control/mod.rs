@@ -6,10 +6,12 @@
 mod balance;
 mod consensus;
 mod forming;
+mod load;
 mod map;
 mod planner;
 mod roll;
 mod scene;
+mod speed;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -81,6 +83,8 @@ pub(crate) struct LaneNews {
     pub whole: bool,
     /// From a head: the members that are holding the lane up.
     pub laggards: Vec<NodeId>,
+    /// From a head: how long each follower has lately taken over a record.
+    pub delays_us: Vec<(NodeId, u64)>,
 }
 
 /// What a node keeps on its disk for the controller.

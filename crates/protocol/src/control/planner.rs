@@ -81,7 +81,7 @@ impl Planner {
         map.retired.extend(Neighbours::retired_elsewhere(host));
         let overruled = self.obey(host, &mut map);
         let scene = self.scene(host, roll, &map);
-        self.balance.weigh(&scene, &map);
+        self.balance.loads.weigh(&scene, &map);
         if map.lanes.is_empty() {
             self.balance.place_all(&scene, &mut map);
         }
@@ -285,7 +285,7 @@ impl Planner {
     }
 
     fn note_changes(&mut self, host: &Host, before: &Map, after: &Map) {
-        for (lane, placement) in (0..).map(Lane).zip(&after.lanes) {
+        for (lane, placement) in after.placements() {
             if before.placement(lane).is_none_or(|before| before.generation() != placement.generation()) {
                 let nodes: Vec<_> = placement.nodes().map(|node| after.name_of(node)).collect();
                 tracing::info!(%lane, generation = %placement.generation(), ?nodes, "placing a lane");

@@ -90,9 +90,6 @@ impl Head {
         while let Some(Waiting { submission, disowned }) = self.lobby.take_overdue(host.now) {
             self.give_up(host, &submission, disowned);
         }
-        if self.decider.take_has_cleared_a_suspect() {
-            self.lobby.stir(Need::Lane);
-        }
         for need in Need::ALL {
             for _ in 0..self.lobby.begin_turn(need) {
                 let is_open = self.has_room(host) && (need != Need::Agreement || self.decider.has_room());

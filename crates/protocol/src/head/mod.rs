@@ -224,7 +224,7 @@ impl Head {
 
     /// A full disk stops an atomic append for as long as it can be stopped: until it is decided.
     fn take_step(&mut self, host: &mut Host, log: &Log, from: Lane, step: Step) {
-        let Self { pen, post, decider, participant, pipeline, .. } = self;
+        let Self { pen, post, decider, participant, pipeline, lobby, .. } = self;
         match step {
             Step::ToParticipant(ToParticipant::Propose { attempt, .. }) if pipeline.is_disk_full(host) => {
                 post.add(from, Step::ToDecider(ToDecider::DiskFull { attempt }))
@@ -235,6 +235,9 @@ impl Head {
                     && pipeline.is_disk_full(host)
                 {
                     decider.refuse_for_space(host, pen, post, attempt);
+                }
+                if decider.suspects(from) {
+                    lobby.stir(Need::Lane);
                 }
                 decider.handle(host, pen, post, log, from, step)
             }
@@ -247,8 +250,8 @@ impl Head {
         self.pipeline.catch_up(host, log, node, theirs, transfers);
     }
 
-    pub fn hear_synced(&mut self, from: NodeId, synced: Synced) {
-        self.pipeline.hear_synced(from, synced);
+    pub fn hear_synced(&mut self, host: &Host, from: NodeId, synced: Synced) {
+        self.pipeline.hear_synced(host, from, synced);
     }
 
     pub fn hear_copied(&mut self, host: &Host, from: NodeId, closed: &Links) {
@@ -277,6 +280,7 @@ impl Head {
         self.decider.hear_of_new_head(host, lane);
         self.participant.hear_of_new_head(host, lane);
         self.lobby.stir(Need::News);
+        self.lobby.stir(Need::Lane);
         self.reported = None;
     }
 
@@ -367,6 +371,10 @@ impl Head {
     /// The members, perhaps the head itself, that have kept the lane waiting for too long.
     pub fn laggards(&self, host: &Host) -> Vec<NodeId> {
         self.pipeline.laggards(host)
+    }
+
+    pub fn delays_us(&self) -> Vec<(NodeId, u64)> {
+        self.pipeline.delays_us()
     }
 
     pub fn slot_reports(&self, host: &Host) -> Vec<SlotReport> {

@@ -35,6 +35,9 @@ const FULL_DISK_ROUND: Duration = Duration::from_millis(100);
 /// is at stake.
 const COPY_PATIENCE: u32 = 10;
 
+/// About how many answers a follower's delay is smoothed over.
+const DELAY_MEMORY: u32 = 32;
+
 #[derive(Debug)]
 pub(super) struct Pipeline {
     lane: Lane,
@@ -68,6 +71,8 @@ struct InFlight {
 struct Peer {
     node: NodeId,
     synced: Synced,
+    /// From sending it a record to hearing that it is synced, smoothed.
+    delay: Duration,
     /// What it had synced at the last tick, and how long it may stay there before a nudge.
     stood_at: Index,
     nudge_at: Time,
@@ -84,6 +89,7 @@ impl Pipeline {
         let peer = |node| Peer {
             node,
             synced: Synced::default(),
+            delay: Duration::ZERO,
             stood_at: 0,
             nudge_at: host.now + NUDGE_AFTER,
             transfers: 0,
@@ -186,8 +192,13 @@ impl Pipeline {
         }
     }
 
-    pub fn hear_synced(&mut self, from: NodeId, synced: Synced) {
-        if let Some(Peer { synced: known, .. }) = self.peer(from) {
+    pub fn hear_synced(&mut self, host: &Host, from: NodeId, synced: Synced) {
+        let began =
+            self.in_flight.iter().find(|record| record.index == synced.index).map(|record| record.began);
+        if let Some(Peer { synced: known, delay, .. }) = self.peer(from) {
+            if let Some(began) = began.filter(|_| synced.index > known.index) {
+                *delay = (*delay * (DELAY_MEMORY - 1) + (host.now - began)) / DELAY_MEMORY;
+            }
             *known = Synced {
                 index: synced.index.max(known.index),
                 barrier: synced.barrier.max(known.barrier),
@@ -295,6 +306,10 @@ impl Pipeline {
             }
         }
         obtainable
+    }
+
+    pub fn delays_us(&self) -> Vec<(NodeId, u64)> {
+        self.followers.iter().map(|peer| (peer.node, peer.delay.as_micros() as u64)).collect()
     }
 
     pub fn laggards(&self, host: &Host) -> Vec<NodeId> {

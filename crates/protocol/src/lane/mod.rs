@@ -188,7 +188,7 @@ impl Replica {
             (Kind::Replicate(replicate), Role::Follower(follower)) => {
                 follower.replicate(host, log, replicate)
             }
-            (Kind::Synced(synced), Role::Head(head)) => head.hear_synced(from, synced),
+            (Kind::Synced(synced), Role::Head(head)) => head.hear_synced(host, from, synced),
             (Kind::Copied(closed), Role::Head(head)) => head.hear_copied(host, from, &closed),
             (Kind::AskFate, _) => {
                 let fate = Kind::Fate(log.state.lineage.clone(), host.tip(log.lane).position);
@@ -261,7 +261,8 @@ impl Replica {
             _ => Vec::new(),
         };
         let entries = host.cluster.origins().map(|origin| host.store.tip(Stream { lane, origin }).entries);
-        LaneNews { lane, tip: host.tip(lane).position, entries: entries.sum(), whole, laggards }
+        let delays_us = self.as_head().map_or_else(Vec::new, Head::delays_us);
+        LaneNews { lane, tip: host.tip(lane).position, entries: entries.sum(), whole, laggards, delays_us }
     }
 
     /// Names the other members, since an operator must know whom to bring back.

@@ -1,0 +1,54 @@
+//! How the controller shares lanes out among nodes that differ.
+
+use std::time::Duration;
+
+use sennit_sim::{Fate, Shape, World};
+use sennit_wire::{Lane, NodeId, Origin};
+
+const EAST: Origin = Origin(0);
+const LANES: u16 = 6;
+
+/// Six nodes under an even load, until the one with a slow disk has lost a lane. Returns that lane,
+/// and the node. No history is copied meanwhile.
+fn shed_a_lane() -> (World, Lane, NodeId) {
+    let mut world = World::new(Shape::of(&[6], LANES, LANES.into()), 1);
+    world.await_health();
+    world.filter(|envelope| if envelope.mentions("history: true") { Fate::Lose } else { Fate::Deliver });
+    let (session, slow) = (world.new_session(EAST), world.nodes_of(EAST)[3]);
+    let has = |world: &World, lane: &Lane| world.replicas(EAST, *lane).contains(&slow);
+    let lanes: Vec<_> = (0..LANES).map(Lane).filter(|lane| has(&world, lane)).collect();
+    world.slow_disk(slow, Duration::from_millis(30));
+    for _ in 0..1000 {
+        (0..25 * u32::from(LANES))
+            .for_each(|turn| _ = world.append_sized(session, &[turn % u32::from(LANES)], 24));
+        world.run_for(Duration::from_millis(10));
+        if let Some(lane) = lanes.iter().find(|lane| !has(&world, lane)) {
+            return (world, *lane, slow);
+        }
+    }
+    panic!("the slow node kept all of its lanes");
+}
+
+#[test]
+fn a_slow_node_is_relieved_without_waiting_for_history_to_be_copied() {
+    let (mut world, lane, _) = shed_a_lane();
+    assert_eq!(world.replicas(EAST, lane).len(), 3);
+    world.filter(|_| Fate::Deliver);
+    world.finish();
+}
+
+#[test]
+fn a_history_survives_on_the_node_that_was_relieved_of_it() {
+    let (mut world, lane, _) = shed_a_lane();
+    world.run_for(Duration::from_millis(200));
+    let is_learner = |node: &NodeId| {
+        world.server(*node).unwrap().report().replicas.iter().any(|it| it.lane == lane && it.learner)
+    };
+    let whole: Vec<_> = world.replicas(EAST, lane).into_iter().filter(|node| !is_learner(node)).collect();
+    assert_eq!(whole.len(), 2);
+    whole.iter().for_each(|node| world.crash(*node));
+    whole.iter().for_each(|node| world.wipe(*node));
+    whole.iter().for_each(|node| world.start(*node));
+    world.filter(|_| Fate::Deliver);
+    world.finish();
+}
