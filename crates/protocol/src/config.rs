@@ -47,9 +47,9 @@ pub struct Tuning {
     /// How many writers, and how many keys, each lane remembers at the least.
     pub remembered: u32,
     /// How many bytes of copied records a node may have waiting for its disk. A local append can
-    /// queue behind this much.
+    /// queue behind this much, and behind the other regions' share of a disk that is overloaded.
     pub unsynced_copy_bytes: u64,
-    /// How much longer than usual commits may take before a catch-up slows down for them.
+    /// How much a catch-up may add to every commit before it slows down, as a share of a usual slow one.
     pub catch_up_slowdown_percent: u16,
 }
 

@@ -120,7 +120,9 @@ impl PeerMessage {
     pub fn channel(&self) -> Channel {
         match &self.message {
             Message::Replica(..) | Message::Head(..) => Channel::Data,
-            Message::Shipping(ShippingMessage::Records { .. }) => Channel::Bulk,
+            Message::Shipping(ShippingMessage::Records { .. } | ShippingMessage::Sent { .. }) => {
+                Channel::Bulk
+            }
             Message::Control(_) | Message::Shipping(_) => Channel::Control,
         }
     }

@@ -4,8 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use sennit_sim::{Fate, Party, Shape, World};
-use sennit_wire::{Lane, Origin};
+use sennit_protocol::Channel;
+use sennit_sim::{Fate, Message, Party, Shape, World};
+use sennit_wire::{Lane, Origin, Stream, Wire};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -65,5 +66,86 @@ fn a_gateway_that_joins_in_a_split_is_not_blamed_for_what_it_cannot_fetch() {
         world.run_for(Duration::from_millis(100));
         assert_eq!((members.len(), &members), (3, &world.replicas(EAST, Lane(0))));
     }
+    world.finish();
+}
+
+#[test]
+fn a_thin_link_is_not_filled_with_repeats() {
+    const BYTES_PER_S: f64 = 1e6;
+    const ENTRY_BYTES: usize = 10_000;
+    let mut world = World::healthy(Shape::of(&[3, 3], 16, 16));
+    let session = world.new_session(EAST);
+    world.isolate(CENTRAL);
+    let mut appends = Vec::new();
+    for number in 0..1600 {
+        appends.push(world.append_sized(session, &[number % 16], ENTRY_BYTES));
+        world.run_for(Duration::from_millis(2));
+    }
+
+    let (now, free_at) = (Rc::new(Cell::new(world.now())), Rc::new(Cell::new(world.now())));
+    let (clock, wire) = (now.clone(), free_at.clone());
+    let east = Vec::from_iter(world.nodes_of(EAST).into_iter().map(Party::Node));
+    world.filter(move |envelope| match (envelope.to, &envelope.message) {
+        (to, Message::Peer(it))
+            if it.channel() == Channel::Bulk && east.contains(&envelope.from) && !east.contains(&to) =>
+        {
+            let takes = Duration::from_secs_f64(it.to_bytes().len() as f64 / BYTES_PER_S);
+            wire.set(wire.get().max(clock.get()) + takes);
+            Fate::Delay(wire.get() - clock.get())
+        }
+        _ => Fate::Deliver,
+    });
+    world.mend_all();
+    let healed = world.now();
+    let run_for = |world: &mut World, duration| {
+        let end = world.now() + duration;
+        while world.step(end) {
+            now.set(world.now());
+        }
+    };
+    // Each restart has some pulls begin again.
+    for node in world.nodes_of(CENTRAL) {
+        run_for(&mut world, Duration::from_secs(3));
+        world.crash(node);
+        world.start(node);
+    }
+    run_for(&mut world, Duration::from_secs(30));
+    let (took_s, least_s) =
+        ((free_at.get() - healed).as_secs_f64(), (1600 * ENTRY_BYTES) as f64 / BYTES_PER_S);
+    assert!(took_s < 1.5 * least_s, "the link was busy for {took_s} s");
+    assert_eq!(world.replay(CENTRAL, &Vec::from_iter(0..16)).len(), appends.len());
+    world.finish();
+}
+
+#[test]
+fn a_relay_is_left_as_soon_as_the_origin_answers() {
+    let mut world = World::healthy(Shape::of(&[3, 3, 3], 1, 1));
+    let (session, head) = (world.new_session(EAST), Party::Node(world.replicas(EAST, Lane(0))[0]));
+    let far = Vec::from_iter(world.nodes_of(FAR).into_iter().map(Party::Node));
+    let stream = format!("{:?}", Stream { lane: Lane(0), origin: EAST });
+    let relayed = Rc::new(Cell::new(0));
+    let (counted, inside) = (relayed.clone(), far.clone());
+    world.filter(move |envelope| {
+        let is_relayed =
+            inside.contains(&envelope.to) && !inside.contains(&envelope.from) && envelope.from != head;
+        let is_of_the_lane = || envelope.mentions("Records {") && envelope.mentions(&stream);
+        counted.set(counted.get() + u32::from(is_relayed && is_of_the_lane()));
+        Fate::Deliver
+    });
+    let relayed_in_two_seconds = |world: &mut World| {
+        for _ in 0..100 {
+            world.append(session, &[0]);
+            world.run_for(Duration::from_millis(20));
+        }
+        relayed.take()
+    };
+
+    // The region stays in reach, so the best source is the same throughout.
+    far.iter().for_each(|node| world.cut(head, *node));
+    relayed_in_two_seconds(&mut world);
+    assert!(relayed_in_two_seconds(&mut world) > 0);
+    world.mend_all();
+    relayed_in_two_seconds(&mut world);
+    assert_eq!(relayed_in_two_seconds(&mut world), 0);
     world.finish();
 }

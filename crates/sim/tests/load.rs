@@ -140,7 +140,7 @@ fn a_node_that_comes_back_takes_over_from_a_stand_in_that_is_still_learning() {
 
 #[test]
 fn an_attempt_is_not_given_up_for_a_lane_that_is_only_slow() {
-    let mut world = healthy(Shape::of(&[3], 3, 3));
+    let mut world = World::healthy(Shape::of(&[3], 3, 3));
     let session = world.new_session(EAST);
     for delay in (0..300).step_by(2).map(Duration::from_millis) {
         world.filter(move |envelope| {

@@ -85,6 +85,9 @@ impl Server {
                 self.copies.hear_traffic(host, from, serial);
                 self.copies.hear_records(host, (subject, token, index), &births, records);
             }
+            ShippingMessage::Sent { subject, token, next, bytes, serial } => {
+                self.copies.hear_sent(host, (subject, token, next), bytes, serial)
+            }
             ShippingMessage::Status { subject, token, status } => {
                 self.copies.hear_status(host, from, subject, token, *status)
             }

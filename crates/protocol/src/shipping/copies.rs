@@ -87,6 +87,13 @@ impl Copies {
         }
     }
 
+    pub fn hear_sent(&mut self, host: &Host, end: (Subject, u64, Index), bytes: u64, serial: u64) {
+        let (subject, token, next) = end;
+        if let Some(puller) = self.puller(subject) {
+            puller.hear_sent(host.now, token, next, bytes, serial);
+        }
+    }
+
     pub fn hear_status(
         &mut self,
         host: &mut Host,
@@ -134,7 +141,7 @@ impl Copies {
         let cap = match host.store.space() {
             Space::Exhausted => 0,
             _ if host.is_disk_full() => host.tuning.unsynced_copy_bytes.max(THRIFTY_COPY_BYTES),
-            _ => host.tuning.unsynced_copy_bytes,
+            _ => host.tuning.unsynced_copy_bytes + self.fair_share_bytes(host),
         };
         let before = self.unsynced_bytes;
         while self.unsynced_bytes < cap
@@ -157,6 +164,13 @@ impl Copies {
         if self.unsynced_bytes > before {
             self.unsynced.push_back((host.store.written(), self.unsynced_bytes - before));
         }
+    }
+
+    /// When local records queue for the disk, each other region's may too. An overloaded disk then holds
+    /// appends back, where otherwise remote entries would fall ever further behind.
+    fn fair_share_bytes(&self, host: &Host) -> u64 {
+        let local_bytes = host.store.unsynced_bytes().saturating_sub(self.unsynced_bytes);
+        local_bytes * host.remote_origins().count() as u64
     }
 
     fn note_synced(&mut self, host: &Host) {

@@ -11,7 +11,7 @@ use sennit_wire::{Epoch, Index, Layout, NodeId, Origin, Position, Record, Stamp,
 
 use super::Subject;
 use super::puller::{Fault, Puller, Source};
-use super::scout::Scout;
+use super::scout::{Scout, pull_nothing};
 use crate::control::Placement;
 use crate::host::Host;
 
@@ -30,6 +30,8 @@ pub(super) struct Copy {
     chosen: (Option<Source>, Time),
     /// Chooses the source. It rises with each failure.
     turn: usize,
+    /// The best source answered, and did not have what was wanted.
+    is_best_lacking: bool,
     pub scout: Scout,
     /// The newest closed epoch that will be on disk at each mark.
     pub unsynced: VecDeque<(Mark, Epoch)>,
@@ -79,46 +81,58 @@ impl Copy {
             return;
         }
         let sources = sources(host, stream, placement);
-        let (best, mut passed_over) = (sources.first().copied(), None);
+        let best = sources.first().copied();
         if let Some(puller) = &mut self.puller {
             puller.tick(host);
             let is_settled =
                 Some(puller.source) == best && puller.source.0 == usual_region(host, stream, placement);
-            let is_stale = !is_settled && host.now - puller.advanced >= STALE_AFTER;
-            let waited = if is_settled { puller.silence(host.now) } else { host.now - puller.advanced };
+            // On a full link a source that has the records may be slow, and another would only add to the queue.
+            let is_promising = is_settled || puller.is_offered();
+            let waited = if is_promising { puller.silence(host.now) } else { host.now - puller.advanced };
+            let is_stale = !is_promising && waited >= STALE_AFTER;
             let in_doubt = waited >= DOUBT_AFTER;
             let lead = self.scout.take_lead(host, stream).filter(|_| in_doubt);
             if in_doubt {
                 let others = sources.iter().copied().filter(|source| *source != puller.source);
                 self.scout.ask(host, stream, others);
+            } else if let Some(passed_over) = self.scout.passed_over() {
+                self.scout.ask(host, stream, [passed_over].into_iter());
             }
             if puller.is_ready() {
                 return;
             } else if best != self.chosen.0 || (!is_settled && host.now - self.chosen.1 >= RECONSIDER_AFTER) {
-                self.turn = 0;
+                (self.turn, self.is_best_lacking) = (0, false);
             } else if let Some(Fault::Trimmed(trim)) = &puller.fault {
                 reached!("a copy began after its source's trim");
                 host.store.adopt_trim(stream, trim);
                 puller.leap_to(host, host.store.tip(stream).position.index + 1);
                 return self.note_stored(host, stream);
             } else if self.scout.take_return() {
-                reached!("the best source answered just after a scout had passed it over");
+                reached!("the best source answered after it had been passed over");
                 self.turn = 0;
             } else if let Some(turn) = sources.iter().position(|(_, node)| Some(*node) == lead) {
                 reached!("a scout found a source with more");
                 self.turn = turn;
-                passed_over = best.filter(|best| *best == puller.source && best.0 != sources[turn].0);
             } else if puller.fault.is_some() || is_stale || is_behind(host, stream, puller) {
-                self.turn += 1;
+                self.is_best_lacking |=
+                    Some(puller.source) == best && !matches!(puller.fault, Some(Fault::Silent));
+                self.turn = (self.turn + 1) % sources.len().max(1);
             } else {
                 return;
             }
         }
+        self.choose(host, stream, &sources);
+    }
+
+    /// Begins to pull from the source whose turn it is.
+    fn choose(&mut self, host: &mut Host, stream: Stream, sources: &[Source]) {
+        let best = sources.first().copied();
         self.chosen = (best, host.now);
-        self.scout.watch(passed_over.map(|(_, node)| node));
         let earlier = self.puller.take();
         self.puller = best.filter(|_| host.map.births.is_known(stream.origin)).map(|_| {
             let source = sources[self.turn % sources.len()];
+            let is_preferred = |best: &Source| best.0 == stream.origin && *best != source;
+            self.scout.watch(best.filter(|best| is_preferred(best) && !self.is_best_lacking));
             if source.0 != stream.origin && source.0 != host.origin {
                 reached!("a stream was pulled through a third region");
             }
@@ -128,6 +142,9 @@ impl Copy {
             let mut puller = Puller::new(host, Subject { stream, history: false }, source, range, after)
                 .succeeding(earlier.as_ref());
             puller.extend_credit(host);
+            if let Some(earlier) = earlier.filter(|earlier| earlier.source != source) {
+                pull_nothing(host, stream, earlier.source.1);
+            }
             puller
         });
     }
@@ -171,14 +188,18 @@ fn sources(host: &Host, stream: Stream, placement: &Placement) -> Vec<Source> {
     }
     if is_gateway {
         let living = || host.remote_origins().filter(|origin| !host.map.retired.contains(origin));
-        let mut regions: Vec<_> =
-            living().filter(|origin| host.neighbours.is_reachable(host.now, *origin)).collect();
+        // A heal waits a moment for the origin's head. Any other source would only send the same records too.
+        let is_settled = |origin: &Origin| host.neighbours.is_settled(host.now, *origin);
+        let is_origin_back =
+            |origin: &Origin| *origin == stream.origin && host.neighbours.is_reachable(host.now, *origin);
+        let mut regions: Vec<_> = living().filter(|it| is_settled(it) || is_origin_back(it)).collect();
         regions.sort_by_key(|origin| *origin != stream.origin);
         let replicas =
             |origin| host.neighbours.replicas(origin, stream.lane).iter().map(move |node| (origin, *node));
         // Heads come first, so that a relay is tried before a cut-off origin's followers.
         sources.extend(regions.iter().flat_map(|origin| replicas(*origin).take(1)));
-        sources.extend(regions.iter().flat_map(|origin| replicas(*origin).skip(1)));
+        sources
+            .extend(regions.iter().copied().filter(is_settled).flat_map(|origin| replicas(origin).skip(1)));
         // With no one answering, keep knocking at the origin, to be there the moment that it heals.
         if regions.is_empty() {
             sources.extend(living().filter(|origin| *origin == stream.origin).flat_map(replicas).take(1));

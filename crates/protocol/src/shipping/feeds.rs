@@ -7,6 +7,7 @@ use std::time::Duration;
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{Epoch, Index, NodeId, Record, Seek, Stream, Time};
 
+use super::speed::Unsent;
 use super::throttle::Throttle;
 use super::{Pull, ShippingMessage, Status, Subject};
 use crate::host::{Asker, Host};
@@ -44,6 +45,8 @@ struct Feed {
     throttle: Throttle,
     is_puller_strained: bool,
     has_backlog: bool,
+    /// The bytes and records that were sent since there were last none left, to judge the rest by.
+    sample: (u64, u64),
     heard: Time,
     reading: Option<Ticket>,
     drained: Option<Drained>,
@@ -97,8 +100,12 @@ impl Feeds {
                 (feed.seek.from, feed.sent, feed.reading) = (pull.from, feed.sent.max(pull.received), None);
             }
             let (tip, has_backlog) = (*host.store.tip(pull.subject.stream), feed.has_backlog);
-            let (next, sent, serial) = (feed.seek.from, feed.sent, host.totals.shipped_bytes);
-            tell(host, key, token, Status::Feeding { next, sent, serial, tip, has_backlog });
+            tell(host, key, token, Status::Feeding { tip, has_backlog });
+            if pull.from < feed.seek.from {
+                let (next, bytes, serial) = (feed.seek.from, feed.sent, host.totals.shipped_bytes);
+                let sent = ShippingMessage::Sent { subject: pull.subject, token, next, bytes, serial };
+                host.send(from, Message::Shipping(sent));
+            }
         }
     }
 
@@ -124,9 +131,14 @@ impl Feed {
             until: pull.until,
             sent: pull.received,
             allowed: 0,
-            throttle: Throttle::new(host.now, host.store.grown_bytes(pull.subject.stream)),
+            throttle: Throttle::new(
+                host.now,
+                host.layout.all_lanes().count(),
+                host.store.grown_bytes(pull.subject.stream),
+            ),
             is_puller_strained: false,
             has_backlog: false,
+            sample: (0, 0),
             heard: host.now,
             reading: None,
             drained: None,
@@ -141,7 +153,7 @@ impl Feed {
             return true;
         }
         self.drained = None;
-        let is_strained = self.is_puller_strained || host.strain.is_high;
+        let is_strained = self.is_puller_strained || host.strain.is_mounting;
         self.throttle.fill(host.now, present.grown_bytes, is_strained);
         while self.reading.is_none()
             && self.sent < self.allowed
@@ -207,10 +219,16 @@ impl Feed {
         if subject.history {
             host.ration.note_sent(bytes);
         }
-        let unsent = host.store.tip(subject.stream).position.index.saturating_sub(last.index());
-        let backlog_bytes = unsent.saturating_mul(bytes / (last.index() + 1 - first));
-        self.throttle.spend(host.now, bytes, last.summary().closed, backlog_bytes);
-        self.has_backlog = backlog_bytes > 2 * GATHER_BYTES;
+        let tip = host.store.tip(subject.stream);
+        let unsent_records = tip.position.index.saturating_sub(last.index());
+        let sample = (self.sample.0 + bytes, self.sample.1 + (last.index() + 1 - first));
+        self.sample = if unsent_records == 0 { (0, 0) } else { sample };
+        let unsent = Unsent {
+            bytes: unsent_records.saturating_mul(sample.0 / sample.1),
+            span: Duration::from_millis(tip.wall_ms.saturating_sub(last.summary().wall_ms)),
+        };
+        self.throttle.spend(host.now, bytes, last.summary().closed, unsent);
+        self.has_backlog = unsent.bytes > 2 * GATHER_BYTES;
         if self.has_backlog {
             host.strain.note_backlog(host.now);
         }

@@ -1,16 +1,19 @@
 //! Telling records that were lost from those that are only queued.
 //!
-//! A status overtakes the records that it speaks of. After a cut they must be pulled again quickly.
-//! But on a full link they are merely late, and pulling them again would fill it further, for ever.
+//! After a cut they must be pulled again quickly. But on a full link they are merely late, and pulling
+//! them again would fill it further, for ever. So the word that they were sent queues behind them, and
+//! the wait begins only when that arrives. It is still a wait, since connections overtake each other.
 
 use std::time::Duration;
 
 use sennit_wire::Time;
 
-/// Records that were sent this long ago, with none arriving since, are taken to be lost. It is
+/// Records that were announced this long ago, with none arriving since, are taken to be lost. It is
 /// longer by a millisecond for each so many bytes of them, up to a limit.
-const LOST_AFTER: Duration = Duration::from_millis(60);
+const LOST_AFTER: Duration = Duration::from_millis(250);
 const BYTES_PER_MS: u64 = 1 << 10;
+/// Just after a cut they are likely to be lost, and otherwise to be late.
+const LOST_AFTER_A_CUT: Duration = Duration::from_millis(60);
 /// A keep-alive, two round trips and this must fit in the second that a heal may take.
 const LOST_AFTER_AT_MOST: Duration = Duration::from_millis(400);
 
@@ -24,6 +27,8 @@ const CUT_AFTER: Duration = Duration::from_millis(350);
 pub(super) struct Loss {
     awaited: Option<Awaited>,
     caution: Duration,
+    /// The source has been cut off since records last came.
+    was_cut: bool,
     /// Records were given up for lost, and have not arrived after all.
     is_alleged: bool,
 }
@@ -36,15 +41,17 @@ struct Awaited {
 }
 
 impl Loss {
-    /// `outstanding_bytes` is what the source has sent and the puller has not taken, if there is any.
-    pub fn hear_status(&mut self, now: Time, silence: Duration, serial: u64, outstanding_bytes: Option<u64>) {
+    pub fn note_silence(&mut self, silence: Duration) {
         if silence >= CUT_AFTER {
-            self.caution = Duration::ZERO;
+            (self.caution, self.was_cut) = (Duration::ZERO, true);
         }
-        self.awaited = outstanding_bytes.map(|bytes| {
-            let patience = LOST_AFTER_AT_MOST.min(LOST_AFTER + Duration::from_millis(bytes / BYTES_PER_MS));
-            self.awaited.take().unwrap_or(Awaited { before_serial: serial, since: now, patience })
-        });
+    }
+
+    /// `bytes` is what the source has sent and the puller has not taken.
+    pub fn expect(&mut self, now: Time, serial: u64, bytes: u64) {
+        let least = if self.was_cut { LOST_AFTER_A_CUT } else { LOST_AFTER };
+        let patience = LOST_AFTER_AT_MOST.min(least + Duration::from_millis(bytes / BYTES_PER_MS));
+        self.awaited.get_or_insert(Awaited { before_serial: serial, since: now, patience });
     }
 
     /// Any feed's message from the same source shows that the queue is moving, if it is as old.
@@ -55,7 +62,7 @@ impl Loss {
     }
 
     pub fn hear_progress(&mut self) {
-        self.awaited = None;
+        (self.awaited, self.was_cut) = (None, false);
     }
 
     /// The records that come next have arrived. They are late if they had been given up for lost.

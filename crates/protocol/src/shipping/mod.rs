@@ -8,6 +8,7 @@
 //! puller ── Pull(from here, up to this many bytes) ──▶ feed       repeated, as credit and keep-alive
 //!        ◀─ Records, over any number of connections ──
 //!        ◀─ Status ───────────────────────────────────            one for each Pull
+//!        ◀─ Sent, behind the Records ─────────────────            one too, if any have yet to arrive
 //! ```
 
 mod backfill;
@@ -21,8 +22,10 @@ mod packer;
 mod puller;
 mod ration;
 mod scout;
+mod speed;
 mod strain;
 mod throttle;
+mod window;
 
 use std::collections::BTreeSet;
 
@@ -55,6 +58,14 @@ pub(crate) enum ShippingMessage {
         serial: u64,
         births: Box<Births>,
         records: Vec<Record>,
+    },
+    /// Everything before `next` has been sent, and it came to so many bytes.
+    Sent {
+        subject: Subject,
+        token: u64,
+        next: Index,
+        bytes: u64,
+        serial: u64,
     },
     Status {
         subject: Subject,
@@ -104,14 +115,7 @@ pub(crate) struct Pull {
 
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum Status {
-    /// Everything before `next` has been sent, and it came to so many bytes.
-    Feeding {
-        next: Index,
-        sent: u64,
-        serial: u64,
-        tip: Summary,
-        has_backlog: bool,
-    },
+    Feeding { tip: Summary, has_backlog: bool },
     Missing,
     Trimmed(Trim),
 }

@@ -17,6 +17,9 @@ const HAIL_EVERY: Duration = Duration::from_millis(200);
 const TRY_ANOTHER_AFTER: Duration = Duration::from_millis(500);
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(1200);
 
+/// At a heal, links come back in any order. This is time enough for all of them.
+const SETTLED_AFTER: Duration = Duration::from_millis(400);
+
 /// How long the survivors must agree on what they have of a retired region, before the rest of it is
 /// taken to be lost.
 const WRITE_OFF_AFTER: Duration = Duration::from_secs(3);
@@ -38,6 +41,8 @@ struct Neighbour {
     routes: Routes,
     links: Links,
     heard: Option<Time>,
+    /// When it was first heard after being out of reach.
+    returned: Time,
     missed_hails: u32,
     impostor: bool,
     /// If it is retired: the epoch of it that every survivor has admitted, and since when.
@@ -48,9 +53,27 @@ struct Neighbour {
     turn: usize,
 }
 
+impl Neighbour {
+    fn is_reachable(&self, now: Time) -> bool {
+        self.heard.is_some_and(|heard| now - heard < UNREACHABLE_AFTER)
+    }
+
+    fn hear(&mut self, now: Time) {
+        if !self.is_reachable(now) {
+            self.returned = now;
+        }
+        self.heard = Some(now);
+    }
+}
+
 impl Neighbours {
     pub fn is_reachable(&self, now: Time, origin: Origin) -> bool {
-        self.regions.get(&origin).and_then(|it| it.heard).is_some_and(|heard| now - heard < UNREACHABLE_AFTER)
+        self.regions.get(&origin).is_some_and(|it| it.is_reachable(now))
+    }
+
+    /// Whether it has been reachable for so long that the other links of the same heal would be back too.
+    pub fn is_settled(&self, now: Time, origin: Origin) -> bool {
+        self.regions.get(&origin).is_some_and(|it| it.is_reachable(now) && now - it.returned >= SETTLED_AFTER)
     }
 
     /// Whether some living region is out of reach.
@@ -105,7 +128,7 @@ impl Neighbours {
     pub fn hear_up(&mut self, now: Time, node: NodeId) {
         for neighbour in self.regions.values_mut().filter(|neighbour| !neighbour.impostor) {
             if neighbour.routes.nodes.iter().any(|listed| listed.id == node) {
-                neighbour.heard = Some(now);
+                neighbour.hear(now);
             }
         }
     }
@@ -136,7 +159,8 @@ impl Neighbours {
             reached!("a re-created region was refused");
             return;
         }
-        (neighbour.heard, neighbour.missed_hails) = (Some(host.now), 0);
+        neighbour.hear(host.now);
+        neighbour.missed_hails = 0;
         neighbour.retired.extend(answer.retired);
         neighbour.links.merge(&answer.links);
         if let Some(routes) =

@@ -8,6 +8,7 @@ use sennit_wire::{Index, NodeId, Origin, Record, Stamp, Summary, Time};
 
 use super::feeds::weight;
 use super::loss::Loss;
+use super::window::{self, Window};
 use super::{Pull, ShippingMessage, Status, Subject};
 use crate::host::Host;
 use crate::lane::Lineage;
@@ -17,16 +18,6 @@ const BUSY_KEEP_ALIVE: Duration = Duration::from_millis(100);
 /// Only the answer to a pull shows that records were lost, so this is part of the time to heal.
 const IDLE_KEEP_ALIVE: Duration = Duration::from_millis(250);
 const SILENT_AFTER: Duration = Duration::from_millis(1200);
-
-/// Credit is what was taken in the last one to two of these, within the bounds below. So it grows
-/// to fill a long link, and shrinks when the link or the disk is the limit.
-const RATE_PERIOD: Duration = Duration::from_millis(250);
-const MIN_WINDOW_BYTES: u64 = 2 << 20;
-const MAX_WINDOW_BYTES: u64 = 32 << 20;
-const NEARBY_WINDOW_BYTES: u64 = 8 << 20;
-const HISTORY_WINDOW_BYTES: u64 = 4 << 20;
-/// The most credit that is carried over a loss. The link may have become slow, and not been cut.
-const CARRIED_WINDOW_BYTES: u64 = 8 << 20;
 
 /// With this much waiting for the disk, more would only fill memory.
 const CROWDED_BYTES: u64 = 4 << 20;
@@ -63,13 +54,10 @@ pub(super) struct Puller {
     /// Bytes that are off the feed's account: taken, or found to be repeats.
     taken: u64,
     allowed: u64,
-    widest_bytes: u64,
-    /// Bytes taken in this period and in the one before, and when this one ends.
-    recent: (u64, u64, Time),
-    /// The window when records were last taken. A feed that starts afresh gets it once, because the
-    /// wait for lost records says nothing of the link, and to grow again costs round trips.
-    earned: u64,
+    window: Window,
     pulled: Time,
+    /// What the last pull said.
+    was_strained: bool,
     heard: Option<Time>,
     pub loss: Loss,
 }
@@ -99,14 +87,9 @@ impl Puller {
             token,
             taken: 0,
             allowed: 0,
-            widest_bytes: match (subject.history, source.0 == host.origin) {
-                (true, _) => HISTORY_WINDOW_BYTES,
-                (false, true) => NEARBY_WINDOW_BYTES,
-                (false, false) => MAX_WINDOW_BYTES,
-            },
-            recent: (0, 0, host.now),
-            earned: 0,
+            window: Window::new(host, subject, source),
             pulled: host.now,
+            was_strained: false,
             heard: None,
             loss: Loss::default(),
         }
@@ -119,8 +102,9 @@ impl Puller {
 
     /// Also takes the records that are still on their way to the puller that this one replaces.
     /// Sources change most just after a heal, when to ask again would cost another round trip.
-    pub fn succeeding(self, earlier: Option<&Self>) -> Self {
+    pub fn succeeding(mut self, earlier: Option<&Self>) -> Self {
         let Some(earlier) = earlier else { return self };
+        self.window.carry_from(&earlier.window);
         Self { first_token: earlier.first_token, token: earlier.token + 1, ..self }
     }
 
@@ -133,19 +117,16 @@ impl Puller {
         now - self.heard.unwrap_or(self.advanced)
     }
 
-    fn window(&self) -> u64 {
-        (2 * self.recent.0.max(self.recent.1)).clamp(MIN_WINDOW_BYTES, self.widest_bytes)
-    }
-
     /// Sends a pull if there is enough new credit to be worth a message.
     pub fn extend_credit(&mut self, host: &mut Host) {
-        if self.taken + self.window() >= self.allowed + MIN_WINDOW_BYTES / 4 {
+        if self.window.is_worth_granting((self.taken + self.window.bytes()).saturating_sub(self.allowed)) {
             self.pull(host);
         }
     }
 
     fn pull(&mut self, host: &mut Host) {
-        (self.allowed, self.pulled) = (self.allowed.max(self.taken + self.window()), host.now);
+        (self.allowed, self.pulled) = (self.allowed.max(self.taken + self.window.bytes()), host.now);
+        self.was_strained = host.strain.is_mounting;
         let pull = Pull {
             subject: self.subject,
             token: self.token,
@@ -154,7 +135,7 @@ impl Puller {
             until: self.until,
             received: self.taken,
             allowed: self.allowed,
-            is_strained: host.strain.is_high || (self.is_ready() && self.arrived_bytes > CROWDED_BYTES),
+            is_strained: self.was_strained || (self.is_ready() && self.arrived_bytes > CROWDED_BYTES),
             region: host.origin,
             births: host.map.births,
             committed: self.committed.clone(),
@@ -164,7 +145,7 @@ impl Puller {
 
     /// Records that were given up for lost are as good as any, so a wrong guess costs only a repeat.
     pub fn hear_records(&mut self, host: &Host, token: u64, from: Index, records: Vec<Record>) {
-        if !(self.first_token..=self.token).contains(&token) || self.arrived_bytes >= 2 * MAX_WINDOW_BYTES {
+        if !(self.first_token..=self.token).contains(&token) || self.arrived_bytes >= 2 * window::MOST_BYTES {
             return;
         }
         // Records beyond a hole are no sign of a useful source: it may not be hearing the pulls.
@@ -190,16 +171,14 @@ impl Puller {
         if token != self.token {
             return;
         }
-        let silence = self.silence(host.now);
+        self.loss.note_silence(self.silence(host.now));
         self.heard = Some(host.now);
         match status {
-            Status::Feeding { next, sent, serial, tip, has_backlog } => {
+            Status::Feeding { tip, has_backlog } => {
                 if has_backlog {
                     host.strain.note_backlog(host.now);
                 }
                 self.offered = tip;
-                let outstanding_bytes = (next > self.next).then(|| sent.saturating_sub(self.taken));
-                self.loss.hear_status(host.now, silence, serial, outstanding_bytes);
             }
             Status::Missing => self.fault = Some(Fault::Missing),
             Status::Trimmed(trim) => self.fault = Some(Fault::Trimmed(Box::new(trim))),
@@ -209,6 +188,18 @@ impl Puller {
     /// Goes on from beyond the source's trim, as its feed does.
     pub fn leap_to(&mut self, host: &Host, next: Index) {
         (self.next, self.advanced, self.fault) = (self.next.max(next), host.now, None);
+    }
+
+    pub fn hear_sent(&mut self, now: Time, token: u64, next: Index, bytes: u64, serial: u64) {
+        if token == self.token && next > self.next {
+            self.loss.note_silence(self.silence(now));
+            self.loss.expect(now, serial, bytes.saturating_sub(self.taken));
+        }
+    }
+
+    /// Whether the source has said that it has the next record.
+    pub fn is_offered(&self) -> bool {
+        self.offered.position.index >= self.next
     }
 
     pub fn is_ready(&self) -> bool {
@@ -221,8 +212,7 @@ impl Puller {
         let bytes = weight(&records);
         self.arrived_bytes -= bytes;
         self.taken += bytes;
-        self.recent.0 += bytes;
-        self.earned = self.window().min(CARRIED_WINDOW_BYTES);
+        self.window.note_taken(bytes);
         self.next = records.last().map_or(self.next, |last| self.next.max(last.index().saturating_add(1)));
         self.advanced = host.now;
         self.loss.hear_progress();
@@ -230,25 +220,24 @@ impl Puller {
     }
 
     pub fn tick(&mut self, host: &mut Host) {
-        if host.now >= self.recent.2 {
-            self.recent = (0, self.recent.0, host.now + RATE_PERIOD);
-        }
+        self.window.tick(host.now);
         if self.silence(host.now) >= SILENT_AFTER {
             self.fault.get_or_insert(Fault::Silent);
         }
         if !self.is_ready() && self.loss.take_due(host.now) {
             reached!("shipped records were lost and pulled again");
             // What lies beyond the hole is kept, in case that was only late.
-            if self.arrived_bytes > MAX_WINDOW_BYTES {
+            if self.arrived_bytes > window::MOST_BYTES {
                 (self.arrived, self.arrived_bytes) = Default::default();
             }
-            (self.token, self.taken, self.allowed) = (self.token + 1, 0, std::mem::take(&mut self.earned));
+            (self.token, self.taken, self.allowed) = (self.token + 1, 0, 0);
+            self.window.note_loss();
             self.pull(host);
         }
         let is_idle = self.is_answered() && host.now - self.advanced >= SILENT_AFTER;
         let is_due =
             if is_idle { host.is_beat(IDLE_KEEP_ALIVE) } else { host.now - self.pulled >= BUSY_KEEP_ALIVE };
-        if is_due {
+        if is_due || (!is_idle && host.strain.is_mounting && !self.was_strained) {
             self.pull(host);
         }
     }

@@ -19,34 +19,18 @@ pub(super) struct Scout {
     ask_at: Time,
     /// The first node to answer with more than is here, and its newest index.
     lead: Option<(NodeId, u64)>,
-    /// The best source, if a lead to another region has just replaced it, and whether it has answered
-    /// since. At a heal a relay may answer first by chance, but only the origin has packed the backlog.
-    passed_over: Option<(NodeId, bool)>,
+    /// A better source than the one in use, and whether it has answered with more than is here. A relay's
+    /// links carry two origins, and only the origin has packed the backlog, so it is left as soon as can be.
+    passed_over: Option<(Source, bool)>,
 }
 
 impl Scout {
-    /// A pull without credit is answered with a status and no records.
     pub fn ask(&mut self, host: &mut Host, stream: Stream, sources: impl Iterator<Item = Source>) {
         if host.now < self.ask_at {
             return;
         }
         self.ask_at = host.now + ASK_EVERY;
-        for (_, node) in sources {
-            let pull = Pull {
-                subject: Subject { stream, history: false },
-                token: TOKEN,
-                from: host.store.tip(stream).position.index + 1,
-                after: Stamp::ZERO,
-                until: 0,
-                received: 0,
-                allowed: 0,
-                is_strained: false,
-                region: host.origin,
-                births: host.map.births,
-                committed: None,
-            };
-            host.send(node, Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
-        }
+        sources.for_each(|(_, node)| pull_nothing(host, stream, node));
     }
 
     pub fn hear(&mut self, host: &Host, stream: Stream, (from, token): (NodeId, u64), status: &Status) {
@@ -55,13 +39,17 @@ impl Scout {
         if token == TOKEN && self.lead.is_none_or(|(_, newest)| newest <= here) {
             self.lead = Some((from, tip.position.index));
         }
-        if let Some((_, has_answered)) = self.passed_over.as_mut().filter(|(node, _)| *node == from) {
+        if let Some((_, has_answered)) = self.passed_over.as_mut().filter(|((_, node), _)| *node == from) {
             *has_answered |= tip.position.index > here;
         }
     }
 
-    pub fn watch(&mut self, passed_over: Option<NodeId>) {
-        self.passed_over = passed_over.map(|node| (node, false));
+    pub fn watch(&mut self, passed_over: Option<Source>) {
+        self.passed_over = passed_over.map(|source| (source, false));
+    }
+
+    pub fn passed_over(&self) -> Option<Source> {
+        self.passed_over.map(|(source, _)| source)
     }
 
     pub fn take_return(&mut self) -> bool {
@@ -75,4 +63,22 @@ impl Scout {
             .filter(|(_, newest)| *newest > host.store.tip(stream).position.index)
             .map(|(node, _)| node)
     }
+}
+
+/// A pull without credit is answered with a status and no records. It ends any feed that the node had for this one.
+pub(super) fn pull_nothing(host: &mut Host, stream: Stream, node: NodeId) {
+    let pull = Pull {
+        subject: Subject { stream, history: false },
+        token: TOKEN,
+        from: host.store.tip(stream).position.index + 1,
+        after: Stamp::ZERO,
+        until: 0,
+        received: 0,
+        allowed: 0,
+        is_strained: false,
+        region: host.origin,
+        births: host.map.births,
+        committed: None,
+    };
+    host.send(node, Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
 }

@@ -20,9 +20,15 @@ const BACKLOG_LINGERS: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Strain {
     pub is_high: bool,
+    /// It is high and not falling. Once a queue is shrinking, to give way further would only waste the hardware.
+    pub is_mounting: bool,
     /// How long this period's records took to commit.
     samples: Vec<Duration>,
+    /// How long the quickest quarter took at most, in the last period and in a usual one.
+    last: Duration,
     usual: Duration,
+    /// The longest in a usual period. It shows how noisy the machine is, and so how much more can go unnoticed.
+    usual_longest: Duration,
     periods: u32,
     backlog_until: Time,
     judge_at: Time,
@@ -44,21 +50,26 @@ impl Strain {
         if now < self.judge_at {
             return;
         }
-        (self.judge_at, self.is_high) = (now + PERIOD, false);
+        (self.judge_at, self.is_high, self.is_mounting) = (now + PERIOD, false, false);
         if self.samples.is_empty() {
             return;
         }
-        // A queue delays most commits, and a hiccup only a few.
-        let place = self.samples.len() * 3 / 4;
+        // A queue delays even the quickest commits, and a hiccup does not.
+        let place = self.samples.len() / 4;
         let took = *self.samples.select_nth_unstable(place).1;
-        self.samples.clear();
-        self.is_high = self.periods > 0 && took > self.usual + self.usual * slowdown_percent / 100 + SLACK;
+        let longest = self.samples.drain(..).max().unwrap_or(took);
+        self.is_high =
+            self.periods > 0 && took > self.usual + self.usual_longest * slowdown_percent / 100 + SLACK;
+        self.is_mounting = self.is_high && took > self.last * 9 / 10;
+        self.last = took;
         // A split takes work away, and the heal brings it back whatever the catch-up does.
         let is_misleading = now < self.backlog_until || (is_split && took < self.usual);
         self.periods = (self.periods + 1).min(CALM_MEMORY);
         let memory = if is_misleading && self.periods > 1 { BACKLOG_MEMORY } else { self.periods };
-        let took = if self.periods > 1 { took.min(4 * self.usual + SLACK) } else { took };
-        self.usual = (self.usual * (memory - 1) + took) / memory;
+        for (usual, took) in [(&mut self.usual, took), (&mut self.usual_longest, longest)] {
+            let took = if self.periods > 1 { took.min(4 * *usual + SLACK) } else { took };
+            *usual = (*usual * (memory - 1) + took) / memory;
+        }
     }
 }
 

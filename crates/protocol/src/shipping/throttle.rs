@@ -1,25 +1,20 @@
-//! How fast a feed may send a backlog.
+//! How much a feed may send now.
 //!
 //! It may always send a little more than its stream grows by, so live records never wait and every
-//! catch-up ends. On top of that comes a rate that rises while appends at both ends are well, and
-//! falls while they are not. It begins in proportion to the backlog, so that lanes advance together:
-//! an epoch can be admitted only when all of them have it. For the same reason, an epoch that is
-//! slow to end is sent at full speed, and so is the first.
+//! catch-up ends. On top of that comes the backlog's [`Speed`]. Nothing can be admitted until an epoch
+//! is whole, so one that is slow to end is sent at once, and so is the first.
 
 use std::time::Duration;
 
 use sennit_wire::{Epoch, Time};
 
+use super::speed::{Speed, Unsent};
 use super::strain::PERIOD;
 
-const LEAST_BYTES_PER_S: u64 = 1 << 20;
-const MOST_BYTES_PER_S: u64 = 8 << 30;
-
-/// The rate begins as if the backlog were to take this long.
-const FIRST_GUESS_S: u64 = 16;
-
-/// What may go at once, after a pause or at the start.
+/// What may go at once after a pause.
 const BURST_BYTES: i64 = 64 << 10;
+/// The first read is small, since a new connection carries little and every lane's first epoch must cross it.
+const FIRST_BYTES: i64 = 16 << 10;
 
 /// One read is for about this long, so that no append queues behind much more.
 const STEP: Duration = Duration::from_millis(10);
@@ -29,7 +24,7 @@ pub(super) struct Throttle {
     left_bytes: i64,
     /// What has been added to that in this period.
     earned_bytes: i64,
-    bytes_per_s: u64,
+    speed: Speed,
     /// The stream's size, and the time, when it was last topped up.
     filled: (u64, Time),
     review_at: Time,
@@ -39,32 +34,26 @@ pub(super) struct Throttle {
     unclosed_bytes: u64,
     /// The feed has wanted more than was left, in this period.
     was_empty: bool,
-    /// How many periods in a row the rate has risen.
-    rises: u64,
-    /// The rate has been cut, so the backlog's size is no longer a guide to it.
-    has_yielded: bool,
 }
 
 impl Throttle {
-    pub fn new(now: Time, grown_bytes: u64) -> Self {
+    pub fn new(now: Time, lanes: usize, grown_bytes: u64) -> Self {
         Self {
-            left_bytes: BURST_BYTES,
+            left_bytes: FIRST_BYTES,
             earned_bytes: 0,
-            bytes_per_s: LEAST_BYTES_PER_S,
+            speed: Speed::new(lanes),
             filled: (grown_bytes, now),
             review_at: now + PERIOD,
             closed: None,
             overdue_at: now,
             unclosed_bytes: 0,
             was_empty: false,
-            rises: 0,
-            has_yielded: false,
         }
     }
 
     pub fn fill(&mut self, now: Time, grown_bytes: u64, is_strained: bool) {
         let (before, then) = std::mem::replace(&mut self.filled, (grown_bytes, now));
-        if now >= self.review_at {
+        if now >= self.review_at || (is_strained && !self.speed.is_falling()) {
             self.review(is_strained);
             self.review_at = now + PERIOD;
         }
@@ -75,44 +64,37 @@ impl Throttle {
 
     fn review(&mut self, is_strained: bool) {
         let was_empty = std::mem::take(&mut self.was_empty);
-        // The longer that all has been well, the larger the step.
-        self.rises = if was_empty && !is_strained { self.rises + 1 } else { 0 };
-        self.has_yielded |= is_strained;
-        let percent = match self.rises {
-            0 if is_strained => 80,
-            0 => 100,
-            rises => (115 + 5 * rises).min(150),
-        };
-        self.bytes_per_s = (self.bytes_per_s * percent / 100).clamp(LEAST_BYTES_PER_S, MOST_BYTES_PER_S);
+        if is_strained {
+            self.speed.fall()
+        } else {
+            self.speed.rise(was_empty)
+        }
         self.left_bytes = self.left_bytes.min(BURST_BYTES + std::mem::take(&mut self.earned_bytes) / 2);
     }
 
     /// How much to read now, if anything.
     pub fn allowance(&mut self, now: Time) -> Option<u64> {
         if now >= self.overdue_at {
-            self.left_bytes = self.left_bytes.max(BURST_BYTES + self.unclosed_bytes as i64);
+            self.left_bytes = self.left_bytes.max(FIRST_BYTES + self.unclosed_bytes as i64);
         }
         self.was_empty |= self.left_bytes <= 0;
         (self.left_bytes > 0).then(|| self.bytes_in(STEP).max(self.left_bytes as u64))
     }
 
-    /// `backlog_bytes` is about how much is left to send.
-    pub fn spend(&mut self, now: Time, bytes: u64, closed: Epoch, backlog_bytes: u64) {
+    pub fn spend(&mut self, now: Time, bytes: u64, closed: Epoch, unsent: Unsent) {
         self.left_bytes -= bytes as i64;
         self.unclosed_bytes += bytes;
         if self.closed.replace(closed).is_some_and(|before| before < closed) {
             (self.overdue_at, self.unclosed_bytes) = (now + 2 * PERIOD, 0);
         }
-        if backlog_bytes == 0 {
-            (self.bytes_per_s, self.has_yielded) = (LEAST_BYTES_PER_S, false);
+        if unsent.bytes == 0 {
             self.left_bytes = self.left_bytes.max(0);
-        } else if !self.has_yielded {
-            self.bytes_per_s = (backlog_bytes / FIRST_GUESS_S).clamp(self.bytes_per_s, MOST_BYTES_PER_S);
         }
+        self.speed.note_unsent(unsent);
     }
 
     fn bytes_in(&self, time: Duration) -> u64 {
-        self.bytes_per_s * time.as_micros() as u64 / 1_000_000
+        self.speed.bytes_per_s * time.as_micros() as u64 / 1_000_000
     }
 }
 
@@ -123,13 +105,18 @@ mod tests {
     /// Seconds to drain 100 MB of a stream that grows by 20 MB a second.
     fn seconds_to_drain(is_strained: bool) -> f64 {
         let (mut now, mut grown, mut backlog) = (Time::default(), 0, 100_000_000u64);
-        let mut throttle = Throttle::new(now, grown);
+        let mut throttle = Throttle::new(now, 4, grown);
         while backlog > 0 {
             (now, grown, backlog) = (now + Duration::from_millis(1), grown + 20_000, backlog + 20_000);
             throttle.fill(now, grown, is_strained);
             if let Some(bytes) = throttle.allowance(now) {
                 backlog = backlog.saturating_sub(bytes);
-                throttle.spend(now, bytes, Epoch(grown), backlog);
+                throttle.spend(
+                    now,
+                    bytes,
+                    Epoch(grown),
+                    Unsent { bytes: backlog, span: Duration::from_micros(backlog / 20) },
+                );
             }
         }
         (now - Time::default()).as_secs_f64()
@@ -137,7 +124,7 @@ mod tests {
 
     #[test]
     fn a_backlog_drains_fast_if_appends_are_well_and_surely_if_they_are_not() {
-        assert!(seconds_to_drain(false) < 1.5);
+        assert!(seconds_to_drain(false) < 2.5);
         assert!((10.0..20.0).contains(&seconds_to_drain(true)));
     }
 }
