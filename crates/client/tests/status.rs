@@ -115,3 +115,31 @@ fn lag_and_old_slots_name_their_lane() {
     assert_eq!((lag.lag_ms, lag.entries, lag.cause.as_deref()), (3000, 40, Some("east's lane 0 is behind")));
     assert!(status.to_string().contains("readers of shard 1 in east have waited 5000 ms for lane 3"));
 }
+
+#[test]
+fn a_region_is_called_a_relay_only_while_it_reaches_the_origin() {
+    let region = |name: &str| Region { name: name.into(), nodes: vec![NodeInfo::default()] };
+    let regions = ["east", "central", "far"].map(region).into();
+    let cluster =
+        Cluster { id: ClusterId(1), shards: 1, lanes: 1, max_entry_bytes: 1, authority: None, regions };
+    // What central and far say of east, when far pulls east's stream from central.
+    let reports = |reachable, source| -> Reports {
+        let copies = vec![CopyReport { origin: Origin(0), source: Some(source), ..CopyReport::default() }];
+        let report = Report {
+            routes: Routes {
+                lanes: vec![Route { generation: Generation(0), replicas: vec![NodeId(0)] }; 2],
+                ..Routes::default()
+            },
+            replicas: vec![ReplicaReport { copies, ..Default::default() }],
+            regions: vec![RegionReport { origin: Origin(0), reachable, ..RegionReport::default() }],
+            ..Report::default()
+        };
+        vec![(NodeInfo::default(), Some(report))]
+    };
+    for (reachable, cause) in [(true, "the link is down; relayed by central"), (false, "the link is down")] {
+        let reports = [(Origin(1), reports(reachable, Origin(0))), (Origin(2), reports(false, Origin(1)))];
+        let status = Status::from_reports(&cluster, &reports);
+        let lag = status.lag.iter().find(|lag| (&*lag.from, &*lag.to) == ("east", "far")).unwrap();
+        assert_eq!(lag.cause.as_deref(), Some(cause));
+    }
+}

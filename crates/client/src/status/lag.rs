@@ -56,8 +56,10 @@ impl LaneLag {
 }
 
 impl Lag {
-    /// `from` is absent if that region was not asked.
-    pub(super) fn between(origin: Origin, from: Option<&Region>, to: &Region) -> Self {
+    /// `asked` need not have every region, nor even `origin`.
+    pub(super) fn between(origin: Origin, to: &Region, asked: &[Region]) -> Self {
+        let region = |origin| asked.iter().find(|region| region.origin == origin);
+        let from = region(origin);
         let layout = to.cluster.layout();
         let lanes: Vec<_> =
             (0..layout.lanes).map(|lane| LaneLag::new(Lane(lane), origin, from, to)).collect();
@@ -73,7 +75,10 @@ impl Lag {
             reachable: !is_impostor && to.views_of(origin).any(|view| view.reachable),
             cause: None,
         };
-        let relay = lanes.iter().filter_map(|lane| lane.source).find(|source| *source != origin);
+        // Regions that have all lost the origin still pull from each other, but nothing new comes of it.
+        let reaches = |relay: &Region| relay.views_of(origin).any(|view| view.reachable);
+        let is_relay = |source: &Origin| *source != origin && region(*source).is_none_or(reaches);
+        let relay = lanes.iter().filter_map(|lane| lane.source).find(is_relay);
         let relay = relay.map(|relay| region_name(to.cluster, relay));
         lag.cause =
             if to.has_retired(origin) {

@@ -112,7 +112,7 @@ impl Status {
         }
         for to in regions.iter().filter(|region| !is_retired(region.origin)) {
             for from in cluster.origins().filter(|origin| *origin != to.origin) {
-                let lag = Lag::between(from, regions.iter().find(|region| region.origin == from), to);
+                let lag = Lag::between(from, to, &regions);
                 if !lag.reachable && !is_retired(from) && to.reports().next().is_some() {
                     let cause = lag.cause.as_deref().unwrap_or_default();
                     status.problems.push(format!("{} cannot reach {}: {cause}", lag.to, lag.from));
