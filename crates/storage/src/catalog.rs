@@ -62,6 +62,8 @@ pub struct Segment {
     /// For each origin, the newest epoch with an entry here.
     pub newest_entry: Links,
     pub index_is_damaged: bool,
+    /// Its records have been written again to save space, or were found not to be worth it.
+    pub was_squeezed: bool,
 }
 
 impl Segment {

@@ -3,8 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
-use sennit_wire::{Encoder, Hold, Index, Origin, Stream, Wire};
+use sennit_wire::{Encoder, Hold, Index, Origin, Record, Stream, Wire};
 
+use super::squeeze::Squeeze;
 use crate::catalog::Segment;
 use crate::disk::is_full;
 use crate::format::index::{Directory, Extent};
@@ -30,6 +31,7 @@ pub enum Chore {
     /// Finds out what deleting a segment would lose.
     Survey(u64, Vec<Survey>),
     Delete(Deletion),
+    Squeeze(Squeeze),
     Scrub(Span),
 }
 
@@ -46,6 +48,7 @@ pub enum Finished {
     Rescanned(Segment),
     Surveyed(u64, Vec<(Stream, Trim)>),
     Deleted,
+    Squeezed(u64, Result<Vec<Record>, Fault>),
     Scrubbed {
         through: Index,
         bytes: u64,
@@ -107,6 +110,7 @@ impl Chore {
             Self::Delete(deletion) => {
                 deletion.run(disk).map_err(|error| Failure::new("deleting a segment", &error))?
             }
+            Self::Squeeze(squeeze) => Finished::Squeezed(squeeze.number, squeeze.run(disk, scratch)),
             Self::Scrub(span) => scrub(&span, disk, scratch),
         })
     }

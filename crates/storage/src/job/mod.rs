@@ -2,6 +2,7 @@
 
 pub mod chore;
 pub mod read;
+pub mod squeeze;
 pub mod write;
 
 use std::fmt;

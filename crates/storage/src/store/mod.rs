@@ -10,6 +10,7 @@ mod find;
 mod retention;
 mod scrub;
 mod space;
+mod squeeze;
 mod upkeep;
 
 use std::ops::RangeInclusive;
@@ -167,7 +168,10 @@ impl Store {
         if record.is_bundle() && record.first_index() <= log.tip.index() {
             reached!("a bundle filled a gap, or began behind the tip");
         }
-        let placed = self.put_history(record);
+        let placed = self.writer.put_record(Kind::History, record);
+        if placed.record.is_bundle() {
+            self.note_replaced(&placed);
+        }
         if ahead {
             self.advance(placed);
         } else {
@@ -179,17 +183,14 @@ impl Store {
     pub fn repack(&mut self, bundle: Record) {
         let log = self.log(bundle.header().stream);
         if (log.trim.index() + 1..=log.tip.index()).contains(&bundle.index()) {
-            let placed = self.put_history(bundle);
-            self.catalog.index(placed);
+            self.rewrite(bundle);
         }
     }
 
-    fn put_history(&mut self, record: Record) -> Placed {
+    fn rewrite(&mut self, record: Record) {
         let placed = self.writer.put_record(Kind::History, record);
-        if placed.record.is_bundle() {
-            self.note_replaced(&placed);
-        }
-        placed
+        self.note_replaced(&placed);
+        self.catalog.index(placed);
     }
 
     /// Makes a record its stream's tip.

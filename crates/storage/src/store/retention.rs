@@ -25,7 +25,7 @@ pub struct Retention {
     doomed: Option<(SegmentId, u64)>,
     pub deleting: bool,
     trims_files: Vec<u64>,
-    /// What bundles have replaced in sealed segments. It is the only copy until the mark is durable.
+    /// What has been written again from sealed segments. It is the only copy until the mark is durable.
     replaced: Vec<(Mark, Holding)>,
 }
 
@@ -37,6 +37,10 @@ impl Retention {
         Self { trims_files, ..Self::default() }
     }
 
+    pub fn is_awaiting_a_write(&self) -> bool {
+        !self.replaced.is_empty()
+    }
+
     fn next_trims_file(&self) -> u64 {
         self.trims_files.iter().max().map_or(1, |newest| newest + 1)
     }
@@ -46,9 +50,7 @@ impl Store {
     /// How much retention, if there is any, may not drop because some region has yet to admit it or it
     /// is not yet committed. One segment's worth is left out, since there is that even when all is well.
     pub fn held_back_bytes(&self) -> Option<u64> {
-        let has_retention = self.options.retain_bytes.is_some() || self.options.retain_age.is_some();
-        let segments = has_retention.then(|| self.catalog.segments.values())?;
-        let held = segments.skip_while(|segment| self.retention.shipped.covers(&segment.newest_entry));
+        let held = self.held_back()?;
         let bytes = |segment: &Segment| match segment.sealed {
             Some(_) => segment.log_bytes + segment.index_bytes.unwrap_or(0),
             None => self.writer.segment_bytes(),
@@ -59,12 +61,19 @@ impl Store {
         )
     }
 
-    /// To be called before the bundle is indexed.
-    pub(super) fn note_replaced(&mut self, bundle: &Placed) {
-        let header = bundle.record.header();
+    /// The segments from the first that has unshipped entries on, if there is any retention.
+    pub(super) fn held_back(&self) -> Option<impl Iterator<Item = &Segment>> {
+        let has_retention = self.options.retain_bytes.is_some() || self.options.retain_age.is_some();
+        let segments = has_retention.then(|| self.catalog.segments.values())?;
+        Some(segments.skip_while(|segment| self.retention.shipped.covers(&segment.newest_entry)))
+    }
+
+    /// To be called before the record is indexed.
+    pub(super) fn note_replaced(&mut self, placed: &Placed) {
+        let header = placed.record.header();
         let history = &self.log(header.stream).history;
-        let sealed = history.overlapping(header.indexes()).filter(|it| it.extent.segment != bundle.segment);
-        let replaced: Vec<_> = sealed.map(|piece| (bundle.mark, self.holding(piece))).collect();
+        let sealed = history.overlapping(header.indexes()).filter(|it| it.extent.segment != placed.segment);
+        let replaced: Vec<_> = sealed.map(|piece| (placed.mark, self.holding(piece))).collect();
         self.retention.replaced.extend(replaced);
     }
 
@@ -90,7 +99,8 @@ impl Store {
             // A segment that nothing is read from need not wait. Each restart can leave one.
             let mut behind = self.catalog.segments.range(..checkpoints.fallback);
             let unused = behind.find(|(other, segment)| {
-                segment.extents.is_empty() || (**other == number && self.holdings(number).next().is_none())
+                let may_be_unused = **other == number || segment.was_squeezed;
+                segment.extents.is_empty() || (may_be_unused && self.holdings(**other).next().is_none())
             });
             self.condemn(*unused?.0, Vec::new());
         }

@@ -103,7 +103,8 @@ impl Store {
         if written != Written::Synced {
             (self.room.capacity.free_bytes, self.room.ballast_is_laid) = (0, false);
         }
-        self.upkeep.due |= self.writer.is_stuck() || batch.offset == 0;
+        self.upkeep.due |=
+            self.writer.is_stuck() || batch.offset == 0 || self.retention.is_awaiting_a_write();
         self.room.may_retry = false;
         if written == Written::NoRoom {
             return self.writer.handle_refused(batch);

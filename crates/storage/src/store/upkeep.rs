@@ -56,7 +56,7 @@ impl Store {
         if self.upkeep.in_flight || !std::mem::take(&mut self.upkeep.due) {
             return None;
         }
-        let chore = self.plan_retention().or_else(|| self.plan_index());
+        let chore = self.plan_retention().or_else(|| self.plan_index()).or_else(|| self.plan_squeeze());
         let chore = chore.or_else(|| self.plan_measure()).or_else(|| self.plan_scrub())?;
         self.upkeep.in_flight = true;
         Some(Work::Chore(chore, std::mem::take(&mut self.upkeep.filed)))
@@ -116,6 +116,12 @@ impl Store {
             Finished::Deleted => {
                 self.handle_deleted();
                 self.count_sealed_bytes();
+            }
+            Finished::Squeezed(number, Ok(records)) => self.handle_squeezed(number, records),
+            // It is tried again at the next maintenance, without whatever was damaged.
+            Finished::Squeezed(_, Err(fault)) => {
+                self.upkeep.due = false;
+                self.handle_fault(fault);
             }
             Finished::Scrubbed { through, bytes, fault } => {
                 self.scrubber.handle_scrubbed(through, bytes);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sennit_storage::*;
+use sennit_wire::*;
 
 use crate::rig::*;
 
@@ -51,4 +52,49 @@ fn a_store_opens_and_serves_on_a_full_disk_and_retention_gets_it_out() {
     assert_eq!(rig.read(REMOTE, 1)[..durable as usize], records(REMOTE, 1..=durable));
     (0..3).for_each(|_| rig.pass(10_000));
     assert_eq!((rig.store.space(), rig.store.durable()), (Space::Plenty, rig.store.written()));
+}
+
+fn with_nothing_shipped() -> Rig {
+    let mut rig = Rig::new(Options { max_bytes: Some(1 << 20), retain_bytes: Some(512 << 10), ..small() });
+    rig.shipped = Links::default();
+    rig.pass(100);
+    rig
+}
+
+#[test]
+fn padding_that_retention_may_not_drop_is_squeezed_out_wherever_it_lies() {
+    let mut rig = with_nothing_shipped();
+    let large: Vec<_> = (1..=20).map(|index| build(header(REMOTE, index), &[0], 16 << 10)).collect();
+    for record in &large {
+        rig.store.add(record.clone());
+        rig.settle();
+    }
+    // At a block each, these would take the disk twice over.
+    for index in 1..=500 {
+        assert!(rig.store.stage(build(header(LOCAL, index), &[0], 20)));
+        rig.store.commit_next(LANE, index).unwrap();
+        rig.pass(100);
+        assert_ne!(rig.store.space(), Space::Exhausted);
+    }
+    let mut rig = Rig { options: small(), ..rig }.crash();
+    assert_eq!(rig.read(REMOTE, 1), large);
+    let local = rig.read(LOCAL, 1);
+    let entries = local.iter().flat_map(Record::runs).flat_map(|run| run.entries());
+    assert!(
+        entries.map(|entry| entry.unwrap().stamp).eq((1..=rig.tip(LOCAL)).map(|index| clock(LOCAL, index)))
+    );
+    assert!(rig.tip(LOCAL) >= 499);
+}
+
+#[test]
+fn a_store_that_is_full_of_entries_stops_squeezing() {
+    let mut rig = with_nothing_shipped();
+    while rig.store.space() != Space::Exhausted {
+        let next = rig.tip(REMOTE) + 1;
+        rig.fill(REMOTE, next..=next);
+    }
+    rig.pass(100);
+    let written = rig.store.written();
+    (0..20).for_each(|_| rig.pass(100));
+    assert_eq!((rig.store.written(), rig.gaps(REMOTE)), (written, vec![]));
 }

@@ -175,8 +175,8 @@ impl<D: Disk> Rig<D> {
     pub fn read(&mut self, stream: Stream, first: Index) -> Vec<Record> {
         let mut all = Vec::new();
         loop {
-            match self.ask(stream, from(first + all.len() as u64), Want::Records { until: Index::MAX }, 2000)
-            {
+            let next = all.last().map_or(first, |last: &Record| last.index() + 1);
+            match self.ask(stream, from(next), Want::Records { until: Index::MAX }, 2000) {
                 Answer::Records(records) if !records.is_empty() => all.extend(records),
                 _ => return all,
             }

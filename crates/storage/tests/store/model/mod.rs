@@ -57,6 +57,18 @@ fn nor_do_they_among_bundles() {
     for_many_seeds(run_with_bundles);
 }
 
+#[test]
+fn nor_do_they_while_segments_are_squeezed() {
+    for_many_seeds(|seed| {
+        let mut world = World { has_bundles: true, ..World::new(seed) };
+        // The store is always inside this reserve.
+        (world.options.reserve_bytes, world.options.retain_bytes) = (1 << 40, Some(300 << 10));
+        world.crash();
+        (0..STEPS).for_each(|_| world.step_with_bundles());
+        world.heal();
+    });
+}
+
 fn for_many_seeds(run: fn(u64)) {
     let seeds = std::env::var("SENNIT_STORAGE_SEEDS").map_or(1000, |text| text.parse().unwrap());
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
