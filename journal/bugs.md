@@ -181,9 +181,10 @@ What was wrong, how it was found, and how it was fixed.
   that model (seed 140714). Such a trim now stops at the tip.
 - **A replica could say that it lacked records that it had.** With a bundle first in its cache, it asked its disk only as
   far as the bundle's first record. Found by that model.
-- **Open: a small disk, a long split, restarts and steady refusals can still leave regions waiting for each other's
-  space.** The simulator's surges met this [known limit](23-room-for-the-others.md) in seed 4701, and in 2 more of a few
-  hundred given disks of 1 MiB, with packing or without. An operator must add space. Surges are now left out on such disks.
+- **Regions could still fill their disks and wait for each other for ever.** The simulator's surges found it (seed 4701), and
+  for a while were wrongly kept off disks with a quota. There were three causes: a burst was taken before the backlog was
+  weighed, each restart lent a node another share, and records without entries took a block each.
+  [All three are fixed](23-room-for-the-others.md), the surges are back, and the simulator no longer adds space to any disk.
 - **A failover during a split had healthy nodes thrown out of their lanes.** The head had copies beyond what was admitted,
   a new gateway could fetch those only from the origin, and after four seconds it was blamed for lagging. Lanes were left
   with two replicas. Found by the audit, whose next fault then destroyed both disks of one. A follower is now expected to

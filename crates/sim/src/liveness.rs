@@ -15,16 +15,8 @@ use crate::{AppendId, ReaderId, SessionId, World};
 const TRIES: u32 = 8;
 const RETRY_AFTER: Duration = ms(1100);
 
-/// How long regions may be too full to copy each other's entries before the operator adds space.
-const FULL_FOR: Duration = ms(5000);
-
-/// Each write is padded to this.
-const BLOCK_BYTES: u64 = 4096;
-
-/// `rest` is how long the cluster must at last go without writing. Returns whether it had to be
-/// given more space.
-pub fn demand(world: &mut World, faults: &Faults, rest: Duration) -> bool {
-    let quota = world.shape.storage.max_bytes;
+/// `rest` is how long the cluster must at last go without writing.
+pub fn demand(world: &mut World, faults: &Faults, rest: Duration) {
     converge(world, faults);
     let mut unstarted = world.live_readers();
     unstarted
@@ -35,7 +27,6 @@ pub fn demand(world: &mut World, faults: &Faults, rest: Duration) -> bool {
     world.declare_settled();
     read_everything(world, faults);
     demand_rest(world, faults, rest);
-    quota != world.shape.storage.max_bytes
 }
 
 /// An operator and a supervisor stand by: a failing sync may still be lying in wait.
@@ -44,49 +35,9 @@ fn attend(world: &mut World, faults: &Faults) {
     faults.repeat_orders(world);
 }
 
-/// Retention frees nothing that another region has yet to admit, and a region without space admits
-/// nothing. Only a disk that is too small excuses that: otherwise the cluster must recover by itself.
-fn is_gridlocked(world: &World) -> bool {
-    let regions = world.regions();
-    let is_stuck = |region: &Origin| {
-        world.is_exhausted(*region) && health::judge_admissions(world, *region, &regions).is_err()
-    };
-    world
-        .shape
-        .storage
-        .max_bytes
-        .is_some_and(|quota| regions.iter().any(is_stuck) && is_too_small(world, quota))
-}
-
-/// Whether no refusing of appends could have kept within the quota: the records without entries
-/// are as large, at a block each. Those are refusals, fences, floors and epochs.
-fn is_too_small(world: &World, quota: u64) -> bool {
-    let mut bare_bytes = 0;
-    for origin in world.cluster.origins() {
-        // Retention is free to take what every other region has admitted.
-        let others = world.regions().into_iter().filter(|region| *region != origin);
-        let shipped = others.map(|region| world.checks.admissions.admitted_by(region)[origin]).min();
-        for lane in world.cluster.layout().all_lanes() {
-            let mut entries = 0;
-            for record in world.checks.commits.records(Stream { lane, origin }) {
-                let is_bare = std::mem::replace(&mut entries, record.summary().entries) == entries;
-                let is_held = Some(record.summary().clock.epoch()) > shipped;
-                bare_bytes += if is_bare && is_held { BLOCK_BYTES } else { 0 };
-            }
-        }
-    }
-    bare_bytes >= quota
-}
-
 fn converge(world: &mut World, faults: &Faults) {
-    let mut free_at = world.now();
     world.outwait(|world| {
         attend(world, faults);
-        if !is_gridlocked(world) {
-            free_at = world.now();
-        } else if world.now() - free_at >= FULL_FOR {
-            world.lift_quota();
-        }
         health::obstacle(world).or_else(|| world.unfinished_operation())
     });
 }

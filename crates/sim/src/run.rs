@@ -40,8 +40,6 @@ pub struct Outcome {
 pub struct Tally {
     pub simulated: Duration,
     pub steps: u64,
-    /// How many times disks were too small for any limit on appends, and had to be given more space.
-    pub quotas_lifted: u64,
     pub marks: BTreeMap<&'static str, u64>,
     faults: BTreeMap<Fault, u64>,
     /// The chances that each promise had to be seen broken.
@@ -92,11 +90,10 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
         flow.judge(&mut world);
         world.run_for(LOOK_EVERY);
     }
-    let needed_space = liveness::demand(&mut world, &faults, ms(if random.one_in(16) { 5000 } else { 600 }));
+    liveness::demand(&mut world, &faults, ms(if random.one_in(16) { 5000 } else { 600 }));
 
     (tally.simulated, tally.steps, tally.faults) =
         (Duration::from_nanos(world.now().0), world.steps, faults.counts);
-    tally.quotas_lifted = needed_space.into();
     tally.evidence = world.finish().evidence.iter().map(|it| ((it.promise, it.what), it.count)).collect();
     tally.evidence.insert((Promise::Splits, "admissions awaited during a cut"), flow.waits_judged);
 }
@@ -163,7 +160,6 @@ impl Tally {
         }
         self.simulated += other.simulated;
         self.steps += other.steps;
-        self.quotas_lifted += other.quotas_lifted;
         add_counts(&mut self.marks, &other.marks);
         add_counts(&mut self.faults, &other.faults);
         add_counts(&mut self.evidence, &other.evidence);
@@ -186,7 +182,6 @@ impl fmt::Display for Tally {
         writeln!(f, "Rare branches reached:")?;
         self.marks.iter().try_for_each(|(mark, count)| writeln!(f, "{count:>12}  {mark}"))?;
         self.unreached().try_for_each(|mark| writeln!(f, "{:>12}  {mark}", "never"))?;
-        writeln!(f, "Quotas lifted, being too small for any limit on appends: {}", self.quotas_lifted)?;
         let (faults, seconds) = (self.faults.values().sum::<u64>(), self.simulated.as_secs_f64());
         write!(
             f,

@@ -65,7 +65,7 @@ fn judge_lane(world: &World, region: Origin, lane: Lane, reports: &[Report]) -> 
     })
 }
 
-pub fn judge_admissions(world: &World, region: Origin, living: &[Origin]) -> Result<(), String> {
+fn judge_admissions(world: &World, region: Origin, living: &[Origin]) -> Result<(), String> {
     let (commits, admissions) = (&world.checks.commits, &world.checks.admissions);
     for origin in world.cluster.origins().filter(|origin| *origin != region) {
         // Of a destroyed region, the survivors need only what one of them has admitted.

@@ -158,16 +158,6 @@ impl World {
         disk.set_capacity(free_bytes.map_or(ROOMY_BYTES, |free| disk.used_bytes() + free));
     }
 
-    /// Restarts every node without its quota.
-    pub fn lift_quota(&mut self) {
-        self.shape.storage.max_bytes = None;
-        self.cluster.origins().for_each(|region| self.declare_troubled(region));
-        for node in self.all_nodes() {
-            self.crash(node);
-            self.start(node);
-        }
-    }
-
     /// Whether some node of the region has too little space to copy remote entries.
     pub fn is_exhausted(&self, region: Origin) -> bool {
         self.nodes_of(region)
