@@ -64,7 +64,7 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     }
     let mut mix = if is_gentle { Fault::gentle_mix(&mut random) } else { Fault::random_mix(&mut random) };
     let mut length = ms(if is_gentle { 7000 } else { random.pick(&[500, 1500, 1500, 3000, 6000]) });
-    let surge = surge::Kind::of(seed).filter(|_| shape.copies_keep_up());
+    let surge = surge::Kind::of(seed);
     if let Some(surge) = surge {
         mix.extend(surge.faults());
         length = length.max(ms(5000));
