@@ -79,7 +79,6 @@ impl Server {
                 {
                     replica.settle(host, lineage, *committed);
                 }
-                self.copies.hear_pull(host, &pull);
                 self.feeds.pull(host, from, &pull, replica.serves_reads());
             }
             ShippingMessage::Records { subject, token, from: index, serial, births, records } => {

@@ -10,7 +10,7 @@ use super::backfill::{Backfill, gaps};
 use super::copy::Copy;
 use super::packer::Packer;
 use super::puller::{Fault, Puller};
-use super::{Neighbours, Pull, Status, Subject};
+use super::{Neighbours, Status, Subject};
 use crate::control::Births;
 use crate::host::Host;
 use crate::lane::{Log, Replica};
@@ -84,17 +84,6 @@ impl Copies {
             && let Some(puller) = self.puller(subject)
         {
             puller.hear_records(host, token, index, records);
-        }
-    }
-
-    /// Most of what a replica takes in comes through gateways, which pass on all that they get.
-    pub fn hear_pull(&mut self, host: &Host, pull: &Pull) {
-        if pull.is_strained
-            && pull.region == host.origin
-            && !pull.subject.history
-            && let Some(puller) = self.puller(pull.subject)
-        {
-            puller.is_follower_strained = true;
         }
     }
 

@@ -32,8 +32,6 @@ pub(super) struct Copy {
     turn: usize,
     /// The best source answered, and did not have what was wanted.
     is_best_lacking: bool,
-    /// The newest closed epoch at the last two looks, the older first.
-    lately_closed: (Epoch, Epoch),
     pub scout: Scout,
     /// The newest closed epoch that will be on disk at each mark.
     pub unsynced: VecDeque<(Mark, Epoch)>,
@@ -85,11 +83,6 @@ impl Copy {
         let sources = sources(host, stream, placement);
         let best = sources.first().copied();
         if let Some(puller) = &mut self.puller {
-            if host.is_beat(Duration::from_millis(400)) {
-                self.lately_closed = (self.lately_closed.1, host.store.tip(stream).closed);
-            }
-            puller.is_ahead = puller.source.0 != host.origin
-                && self.lately_closed.0 > host.tip(stream.lane).links[stream.origin];
             puller.tick(host);
             let is_settled =
                 Some(puller.source) == best && puller.source.0 == usual_region(host, stream, placement);

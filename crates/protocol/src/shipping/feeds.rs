@@ -44,7 +44,6 @@ struct Feed {
     allowed: u64,
     throttle: Throttle,
     is_puller_strained: bool,
-    is_puller_ahead: bool,
     has_backlog: bool,
     /// The bytes and records that were sent since there were last none left, to judge the rest by.
     sample: (u64, u64),
@@ -95,7 +94,7 @@ impl Feeds {
         }
         if let Some(feed) = self.0.get_mut(&key) {
             (feed.allowed, feed.heard) = (feed.allowed.max(pull.allowed), host.now);
-            (feed.is_puller_strained, feed.is_puller_ahead) = (pull.is_strained, pull.is_ahead);
+            feed.is_puller_strained = pull.is_strained;
             // Records that were given up for lost have arrived after all.
             if pull.from > feed.seek.from {
                 (feed.seek.from, feed.sent, feed.reading) = (pull.from, feed.sent.max(pull.received), None);
@@ -138,7 +137,6 @@ impl Feed {
                 host.store.grown_bytes(pull.subject.stream),
             ),
             is_puller_strained: false,
-            is_puller_ahead: false,
             has_backlog: false,
             sample: (0, 0),
             heard: host.now,
@@ -156,7 +154,7 @@ impl Feed {
         }
         self.drained = None;
         let is_strained = self.is_puller_strained || host.strain.is_mounting;
-        self.throttle.fill(host.now, present.grown_bytes, is_strained, self.is_puller_ahead);
+        self.throttle.fill(host.now, present.grown_bytes, is_strained);
         while self.reading.is_none()
             && self.sent < self.allowed
             && self.seek.from <= self.until

@@ -106,8 +106,6 @@ pub(crate) struct Pull {
     allowed: u64,
     /// Whether it wants a backlog more slowly.
     is_strained: bool,
-    /// Whether what it has is waiting for other lanes, so that more speed would only be taken from them.
-    is_ahead: bool,
     /// The puller's region, and the regions that it takes the origins to be.
     region: Origin,
     births: Births,

@@ -58,9 +58,6 @@ pub(super) struct Puller {
     pulled: Time,
     /// What the last pull said.
     was_strained: bool,
-    /// A replica that is fed from this one has asked for less, since the last pull.
-    pub is_follower_strained: bool,
-    pub is_ahead: bool,
     heard: Option<Time>,
     pub loss: Loss,
 }
@@ -93,8 +90,6 @@ impl Puller {
             window: Window::new(host, subject, source),
             pulled: host.now,
             was_strained: false,
-            is_follower_strained: false,
-            is_ahead: false,
             heard: None,
             loss: Loss::default(),
         }
@@ -131,7 +126,7 @@ impl Puller {
 
     fn pull(&mut self, host: &mut Host) {
         (self.allowed, self.pulled) = (self.allowed.max(self.taken + self.window.bytes()), host.now);
-        self.was_strained = std::mem::take(&mut self.is_follower_strained) || host.strain.is_mounting;
+        self.was_strained = host.strain.is_mounting;
         let pull = Pull {
             subject: self.subject,
             token: self.token,
@@ -141,7 +136,6 @@ impl Puller {
             received: self.taken,
             allowed: self.allowed,
             is_strained: self.was_strained || (self.is_ready() && self.arrived_bytes > CROWDED_BYTES),
-            is_ahead: self.is_ahead,
             region: host.origin,
             births: host.map.births,
             committed: self.committed.clone(),

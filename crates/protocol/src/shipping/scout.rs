@@ -76,7 +76,6 @@ pub(super) fn pull_nothing(host: &mut Host, stream: Stream, node: NodeId) {
         received: 0,
         allowed: 0,
         is_strained: false,
-        is_ahead: false,
         region: host.origin,
         births: host.map.births,
         committed: None,

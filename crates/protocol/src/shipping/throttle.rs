@@ -51,10 +51,10 @@ impl Throttle {
         }
     }
 
-    pub fn fill(&mut self, now: Time, grown_bytes: u64, is_strained: bool, is_ahead: bool) {
+    pub fn fill(&mut self, now: Time, grown_bytes: u64, is_strained: bool) {
         let (before, then) = std::mem::replace(&mut self.filled, (grown_bytes, now));
         if now >= self.review_at || (is_strained && !self.speed.is_falling()) {
-            self.review(is_strained, is_ahead);
+            self.review(is_strained);
             self.review_at = now + PERIOD;
         }
         let earned = ((grown_bytes - before) * 5 / 4 + self.bytes_in((now - then).min(PERIOD))) as i64;
@@ -62,12 +62,12 @@ impl Throttle {
         self.earned_bytes += earned;
     }
 
-    fn review(&mut self, is_strained: bool, is_ahead: bool) {
+    fn review(&mut self, is_strained: bool) {
         let was_empty = std::mem::take(&mut self.was_empty);
         if is_strained {
             self.speed.fall()
         } else {
-            self.speed.rise(was_empty && !is_ahead)
+            self.speed.rise(was_empty)
         }
         self.left_bytes = self.left_bytes.min(BURST_BYTES + std::mem::take(&mut self.earned_bytes) / 2);
     }
@@ -108,7 +108,7 @@ mod tests {
         let mut throttle = Throttle::new(now, 4, grown);
         while backlog > 0 {
             (now, grown, backlog) = (now + Duration::from_millis(1), grown + 20_000, backlog + 20_000);
-            throttle.fill(now, grown, is_strained, false);
+            throttle.fill(now, grown, is_strained);
             if let Some(bytes) = throttle.allowance(now) {
                 backlog = backlog.saturating_sub(bytes);
                 throttle.spend(
