@@ -6,7 +6,7 @@ use sennit_wire::{
     Time, WRITER_WINDOW, batch_entries,
 };
 
-use super::lobby::{CROWDED_WAIT, Need, PATIENCE, Waiting};
+use super::lobby::{Need, PATIENCE, Waiting};
 use super::{Head, Pen, Reply};
 use crate::ConnectionId;
 use crate::host::Host;
@@ -98,7 +98,7 @@ impl Head {
                     self.give_up(host, &submission, disowned);
                     continue;
                 }
-                if need.is_for_space() && host.now - submission.arrived >= CROWDED_WAIT {
+                if self.lobby.judge_crowding(host.now, need, &submission) {
                     reached!("a head asked a client to send less");
                     host.respond(
                         submission.from,

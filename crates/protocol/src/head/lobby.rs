@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use sennit_wire::{Response, Stamp, Time};
+use sennit_wire::{Response, Sequence, Stamp, Time};
 
 use super::Submission;
 use crate::ConnectionId;
@@ -14,7 +14,10 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 
 /// After waiting this long for room, an append's client is asked to send less. So a queue that lasts
 /// moves to the clients that cause it, and the others pass.
-pub(super) const CROWDED_WAIT: Duration = Duration::from_millis(5);
+const CROWDED_WAIT: Duration = Duration::from_millis(5);
+
+/// How far back the lobby looks to tell which kind of append is crowding it.
+const CROWD_MEMORY_BYTES: i64 = 1 << 20;
 
 const MAX_WAITING: usize = 1 << 15;
 const MAX_WAITING_BYTES: usize = 32 << 20;
@@ -39,7 +42,7 @@ impl Need {
     pub const ALL: [Self; 4] = [Self::News, Self::Lane, Self::Agreement, Self::Room];
 
     /// Whether those with this need are served in order, as space frees.
-    pub fn is_for_space(self) -> bool {
+    fn is_for_space(self) -> bool {
         matches!(self, Self::Room | Self::Agreement)
     }
 }
@@ -57,6 +60,8 @@ pub(super) struct Lobby {
     queues: [VecDeque<Waiting>; 4],
     bytes: usize,
     bytes_each: BTreeMap<ConnectionId, usize>,
+    /// Of those that lately waited for room, how many more bytes were batches than atomic appends.
+    batch_lead_bytes: i64,
     /// For each need, whether something has happened that may meet it.
     stirred: [bool; 4],
 }
@@ -74,6 +79,21 @@ impl Lobby {
 
     pub fn is_anyone_waiting_for(&self, need: Need) -> bool {
         !self.queues[need as usize].is_empty()
+    }
+
+    /// Whether the client of an append that has just been taken should be asked to send fewer like it.
+    /// Atomic appends take three times as long as batches, so they would lose every contest for room.
+    pub fn judge_crowding(&mut self, now: Time, need: Need, submission: &Submission) -> bool {
+        if !need.is_for_space() || now - submission.arrived < CROWDED_WAIT {
+            return false;
+        }
+        let (is_batch, weight) =
+            (submission.append.id.sequence == Sequence::Batches, submission.weight() as i64);
+        if need == Need::Room {
+            let lead = self.batch_lead_bytes + if is_batch { weight } else { -weight };
+            self.batch_lead_bytes = lead.clamp(0, CROWD_MEMORY_BYTES);
+        }
+        is_batch || need == Need::Agreement || self.batch_lead_bytes == 0
     }
 
     /// Lets a newcomer in, or tells it to try again.

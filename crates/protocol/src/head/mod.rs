@@ -6,6 +6,7 @@
 //!
 //! Every answer waits for a committed record. A deposed head can commit nothing, so it says nothing.
 
+mod allowance;
 mod clock;
 mod ends;
 mod intake;

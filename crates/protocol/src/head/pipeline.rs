@@ -6,6 +6,7 @@ use std::time::Duration;
 use sennit_storage::Mark;
 use sennit_wire::{Generation, Index, Lane, Layout, Links, NodeId, Record, Time};
 
+use super::allowance::{Allowance, MOST_BYTES};
 use super::{Pen, Reply};
 use crate::Topology;
 use crate::control::Placement;
@@ -15,10 +16,9 @@ use crate::lane::{Kind, Log, Nudge, ReplicaMessage, Replicate, Sealed, Synced};
 /// With this many records uncommitted, the draft grows instead of becoming another.
 const EAGER_RECORDS: usize = 16;
 const MAX_RECORDS: usize = 256;
-const MAX_BYTES: usize = 6 << 20;
 
-/// Steps of agreement are taken beyond that limit, up to this one.
-const CHOKED_BYTES: usize = 6 * MAX_BYTES;
+/// Steps of agreement are taken beyond the allowance, up to this.
+const CHOKED_BYTES: usize = 6 * MOST_BYTES;
 /// Once a node's heads have this much uncommitted between them, each keeps to its assured share.
 /// More would add to every commit's wait, and nothing to the rate.
 const MAX_NODE_BYTES: usize = 6 << 20;
@@ -45,6 +45,7 @@ pub(super) struct Pipeline {
     followers: Vec<Peer>,
     in_flight: VecDeque<InFlight>,
     bytes: usize,
+    allowance: Allowance,
     /// When followers were last sent anything, and when a record.
     last_sent: Time,
     last_record: Time,
@@ -103,6 +104,7 @@ impl Pipeline {
             followers: placement.nodes().skip(1).map(peer).collect(),
             in_flight: VecDeque::new(),
             bytes: 0,
+            allowance: Allowance::new(host.tuning.failure_timeout),
             last_sent: host.now,
             last_record: host.now,
             told_committed: 0,
@@ -133,8 +135,8 @@ impl Pipeline {
     }
 
     pub fn has_room(&self, host: &Host, unsent_bytes: usize) -> bool {
-        let limit = if host.uncommitted_bytes < MAX_NODE_BYTES { MAX_BYTES } else { ASSURED_BYTES };
-        self.bytes + unsent_bytes < limit && !self.is_choked()
+        let share = if host.uncommitted_bytes < MAX_NODE_BYTES { MOST_BYTES } else { ASSURED_BYTES };
+        self.bytes + unsent_bytes < share.min(self.allowance.bytes()) && !self.is_choked()
     }
 
     /// Whether it is too full even for what other lanes are waiting on.
@@ -224,6 +226,7 @@ impl Pipeline {
     pub fn commit_next(&mut self, host: &mut Host, log: &mut Log) -> Option<Vec<Reply>> {
         self.in_flight.front().filter(|oldest| self.awaited(host, oldest).next().is_none())?;
         let InFlight { index, began, bytes, replies, .. } = self.in_flight.pop_front()?;
+        self.allowance.note_commit(host.now, began, bytes, self.bytes);
         self.bytes -= bytes;
         host.strain.note_commit(host.now - began);
         log.commit(host, index);

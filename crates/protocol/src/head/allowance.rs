@@ -1,0 +1,65 @@
+//! How much a lane may have uncommitted.
+//!
+//! No fixed size suits every machine: what a fast one commits in a moment keeps a slow one's link full
+//! for so long that it seems to have failed. So, as in TCP, the allowance falls by a share when commits
+//! are slow, and creeps up otherwise. Of the lanes on one slow link, the busiest give way most.
+
+use std::time::Duration;
+
+use sennit_wire::Time;
+
+pub(super) const MOST_BYTES: usize = 6 << 20;
+const LEAST_BYTES: usize = 128 << 10;
+
+/// What it grows by for each allowance that is committed.
+const STEP_BYTES: usize = 32 << 10;
+
+/// A commit is slow if it takes this fraction of the failure timeout.
+const SLOW_FRACTION: u32 = 2;
+
+#[derive(Debug)]
+pub(super) struct Allowance {
+    bytes: usize,
+    slow: Duration,
+    /// Records that began earlier say nothing new.
+    cut_at: Time,
+}
+
+impl Allowance {
+    pub fn new(failure_timeout: Duration) -> Self {
+        Self { bytes: MOST_BYTES, slow: failure_timeout / SLOW_FRACTION, cut_at: Time::default() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// `uncommitted_bytes` includes the record that is being committed.
+    pub fn note_commit(&mut self, now: Time, began: Time, record_bytes: usize, uncommitted_bytes: usize) {
+        if now - began < self.slow {
+            self.bytes = MOST_BYTES.min(self.bytes + (STEP_BYTES * record_bytes).div_ceil(self.bytes));
+        } else if began >= self.cut_at {
+            reached!("a lane took less at once, because its commits were slow");
+            (self.bytes, self.cut_at) = (LEAST_BYTES.max(self.bytes.min(uncommitted_bytes) / 4 * 3), now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_settles_at_what_the_link_carries_in_half_of_the_failure_timeout() {
+        for bytes_per_ms in [2_000, 20_000] {
+            let (mut allowance, mut now) = (Allowance::new(Duration::from_millis(400)), Time::default());
+            for round in 0..200 {
+                let (began, bytes) = (now, allowance.bytes());
+                let took_ms = bytes as u64 / bytes_per_ms;
+                now = now + Duration::from_millis(took_ms);
+                allowance.note_commit(now, began, bytes, bytes);
+                assert!(round < 20 || (140..230).contains(&took_ms), "{took_ms} ms");
+            }
+        }
+    }
+}
