@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sennit_wire::{Lane, NodeId, Time};
 
-use super::load::{Loads, WEIGH_EVERY};
+use super::load::{Loads, WEIGH_EVERY, Work};
 use super::map::{Map, Member, Placement, Service};
 use super::scene::{Scene, fewest};
 
@@ -24,8 +24,8 @@ const MOVE_EVERY: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(5);
 const LANE_REST: Duration = Duration::from_secs(10);
 
-/// How many lanes may have a member too many, while it hands over to another.
-const MAX_HANDOVERS: usize = 4;
+/// How many lanes may be copying their history to a new node. To relieve a late one, half of them may.
+const MAX_MOVES: usize = 4;
 
 pub(super) struct Balance {
     pub loads: Loads,
@@ -37,15 +37,8 @@ pub(super) struct Balance {
 
 enum Move {
     Head(Lane, NodeId),
-    /// `from` goes at once, so that it is relieved at once. It keeps the history that it has, and
-    /// `to` fetches that from it if the other members cannot give it.
-    Swap {
-        lane: Lane,
-        from: NodeId,
-        to: NodeId,
-    },
-    /// `from` stays until `to` has all the history, since its disk may then be taken away.
-    Handover {
+    /// `to` joins as one member too many, and `from` goes later.
+    Replica {
         lane: Lane,
         from: NodeId,
         to: NodeId,
@@ -171,24 +164,12 @@ impl Balance {
         };
         reached!("a lane was moved for balance");
         self.move_at = scene.host.now + MOVE_EVERY;
-        let (Move::Head(lane, _) | Move::Swap { lane, .. } | Move::Handover { lane, .. }) = chosen;
+        let (Move::Head(lane, _) | Move::Replica { lane, .. }) = chosen;
         self.moved.insert(lane, scene.host.now);
         let mut members = map.lanes[usize::from(lane.0)].roster.members.clone();
         match chosen {
             Move::Head(_, head) => members.sort_by_key(|member| member.node != head),
-            Move::Swap { from, to, .. } => {
-                reached!("a replica was swapped for a learner");
-                if members[0].node == from {
-                    let heir = self.heir(map, &members);
-                    members.swap(0, heir);
-                }
-                // It takes the same place, so that the other follower stays the gateway that it was.
-                members
-                    .iter_mut()
-                    .filter(|member| member.node == from)
-                    .for_each(|member| *member = scene.alive[&to]);
-            }
-            Move::Handover { from, to, .. } => {
+            Move::Replica { from, to, .. } => {
                 members.push(scene.alive[&to]);
                 map.lanes[usize::from(lane.0)].outgoing = Some(from);
             }
@@ -196,13 +177,10 @@ impl Balance {
         map.lanes[usize::from(lane.0)].reform(incarnation, members);
     }
 
-    /// The place of the least busy follower.
-    fn heir(&self, map: &Map, members: &[Member]) -> usize {
-        let burdens = self.loads.burdens(map);
-        (1..members.len()).min_by_key(|place| burdens.of(members[*place].node) as u64).unwrap_or(0)
-    }
-
     /// The lane's members less the outgoing one, once the others can do without it.
+    ///
+    /// A history can take hours to copy, so a node that is late need not wait for that. It keeps what it
+    /// has, for the learner to fall back on. One that is draining must wait, since its disk may go.
     fn without_surplus(
         &self,
         scene: &Scene,
@@ -212,10 +190,17 @@ impl Balance {
     ) -> Option<Vec<Member>> {
         let mut members = placement.roster.members.clone();
         let outgoing = placement.outgoing.or(members.last().map(|member| member.node))?;
-        members.retain(|member| member.node != outgoing);
+        // The newcomer takes its place, so that the other follower stays the gateway that it was.
+        members.swap_remove(members.iter().position(|member| member.node == outgoing)?);
+        let is_urgent =
+            self.loads.speeds.is_late(outgoing) && map.service(outgoing) == Some(Service::Serving);
+        let learners = members.iter().filter(|member| !scene.is_whole(lane, placement, member.node)).count();
         let is_ready = members.len() >= usize::from(scene.host.tuning.replicas)
-            && members.iter().all(|member| scene.is_whole(lane, placement, member.node));
+            && (learners == 0 || (is_urgent && learners == 1 && members.len() > 1));
         is_ready.then(|| {
+            if learners > 0 {
+                reached!("a late node was let go before its successor was whole");
+            }
             if placement.head().node == outgoing {
                 self.choose_head(scene, map, lane, placement, &mut members);
             }
@@ -239,7 +224,8 @@ impl Balance {
                 placement.nodes().all(|member| member != **node)
                     && scene.roll.news(**node, lane).is_some_and(|news| news.whole)
                     && has_most(scene, lane, **node)
-                    && burdens.of(**node) + self.loads.weight(lane) <= OVERLOADED * burdens.of(learner)
+                    && burdens.after(**node, Work::default(), self.loads.work(lane).1)
+                        <= OVERLOADED * burdens.of(learner)
                     && zone_clashes(map, **node, &members) <= zone_clashes(map, learner, &members)
             };
             let returned = scene.alive[scene.fit.iter().find(is_better)?];
@@ -250,8 +236,8 @@ impl Balance {
 
     /// Takes a replica off a draining node, or out of a zone that has another.
     fn needed_move(&self, scene: &Scene, map: &Map) -> Option<Move> {
-        let handovers = map.lanes.iter().filter(|placement| placement.outgoing.is_some()).count();
-        settled(scene, map).filter(|_| handovers < MAX_HANDOVERS).find_map(|(lane, placement)| {
+        let may_copy = map.lanes.iter().filter(|placement| placement.outgoing.is_some()).count() < MAX_MOVES;
+        settled(scene, map).filter(|_| may_copy).find_map(|(lane, placement)| {
             placement.roster.members.iter().rev().find_map(|&Member { node: from, .. }| {
                 let others: Vec<_> =
                     placement.roster.members.iter().copied().filter(|it| it.node != from).collect();
@@ -262,7 +248,7 @@ impl Balance {
                     scene.fit.iter().copied().filter(|it| placement.nodes().all(|member| member != *it));
                 let to =
                     outsiders.min_by_key(|it| (zone_clashes(map, *it, &others), burdens.of(*it) as u64))?;
-                (is_draining || zone_clashes(map, to, &others) < clashes).then_some(Move::Handover {
+                (is_draining || zone_clashes(map, to, &others) < clashes).then_some(Move::Replica {
                     lane,
                     from,
                     to,
@@ -275,50 +261,51 @@ impl Balance {
         let (best, now) = (self.best_move(scene, map), scene.host.now);
         self.uneven_since = best.as_ref().map(|_| self.uneven_since.unwrap_or(now));
         let is_overdue = self.uneven_since.is_some_and(|since| now - since >= PATIENCE);
-        best.filter(|_| is_overdue || self.loads.speeds.is_any_late())
+        best.filter(|_| is_overdue || self.loads.speeds.is_any_overloaded())
     }
 
     /// The move that does most for an overloaded node, or for an underused one.
     fn best_move(&self, scene: &Scene, map: &Map) -> Option<Move> {
         let burdens = self.loads.burdens(map);
         let mean = burdens.mean(scene);
-        let mean_weight =
-            map.placements().map(|(lane, _)| self.loads.weight(lane)).sum::<f64>() / map.lanes.len() as f64;
-        let mut best = ((WORTHWHILE * mean).min(mean_weight / 2.0), None);
-        let mut consider = |from: NodeId, to: NodeId, shifted: f64, preference: f64, candidate: Move| {
-            let (high, low) = (burdens.of(from), burdens.of(to));
-            let speed = |node| self.loads.speeds.of(node);
-            let gain = preference * (high - (high - shifted / speed(from)).max(low + shifted / speed(to)));
-            if (high > OVERLOADED * mean || low * OVERLOADED < mean) && gain > best.0 {
+        let following = map.placements().map(|(lane, _)| self.loads.work(lane).1.size());
+        let mut best = ((WORTHWHILE * mean).min(following.sum::<f64>() / map.lanes.len() as f64 / 2.0), None);
+        // `highest` is the burden, after the move, of the busiest node that it touches.
+        let mut consider = |from: NodeId, to: NodeId, highest: f64, preference: f64, candidate: Move| {
+            let gain = preference * (burdens.of(from) - highest);
+            if (burdens.of(from) > OVERLOADED * mean || burdens.of(to) * OVERLOADED < mean) && gain > best.0 {
                 best = (gain, Some(candidate));
             }
         };
-        // Each learner has a history to fetch.
-        let may_swap = 2 * settled(scene, map).count() > map.lanes.len();
+        let copying = map.lanes.len() - settled(scene, map).count();
+        let may_copy = |from: &NodeId| {
+            copying < MAX_MOVES || (self.loads.speeds.is_late(*from) && 2 * copying < map.lanes.len())
+        };
         let calm = map.placements().filter(|(lane, it)| is_full(scene, it) && self.is_rested(scene, *lane));
         for (lane, placement) in calm {
-            let (head, weight) = (placement.head().node, self.loads.weight(lane));
-            for from in placement.nodes() {
-                if from != head && scene.fit.contains(&from) && scene.is_whole(lane, placement, from) {
-                    consider(
-                        head,
-                        from,
-                        self.loads.head_extra * weight,
-                        HEAD_PREFERENCE,
-                        Move::Head(lane, from),
-                    );
-                }
+            let (head, (leading, following)) = (placement.head().node, self.loads.work(lane));
+            let is_whole = |node| scene.is_whole(lane, placement, node);
+            let heirs = placement.nodes().skip(1).filter(|node| scene.fit.contains(node) && is_whole(*node));
+            let heir = heirs
+                .map(|node| (node, burdens.after(node, following, leading)))
+                .min_by_key(|it| it.1 as u64);
+            if let Some((heir, promoted)) = heir {
+                let highest = promoted.max(burdens.after(head, leading, following));
+                consider(head, heir, highest, HEAD_PREFERENCE, Move::Head(lane, heir));
+            }
+            for from in placement.nodes().filter(may_copy) {
                 let others: Vec<_> =
                     placement.roster.members.iter().copied().filter(|it| it.node != from).collect();
-                if !may_swap
-                    || others.is_empty()
-                    || !others.iter().all(|it| scene.is_whole(lane, placement, it.node))
-                {
-                    continue;
-                }
+                let relieved = match heir {
+                    _ if !others.iter().all(|it| is_whole(it.node)) => continue,
+                    _ if from != head => burdens.after(from, following, Work::default()),
+                    Some((_, promoted)) => promoted.max(burdens.after(from, leading, Work::default())),
+                    None => continue,
+                };
                 for &to in scene.fit.iter().filter(|it| placement.nodes().all(|member| member != **it)) {
                     if zone_clashes(map, to, &others) <= zone_clashes(map, from, &others) {
-                        consider(from, to, weight, 1.0, Move::Swap { lane, from, to });
+                        let highest = relieved.max(burdens.after(to, Work::default(), following));
+                        consider(from, to, highest, 1.0, Move::Replica { lane, from, to });
                     }
                 }
             }

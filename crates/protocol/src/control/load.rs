@@ -22,16 +22,41 @@ pub(super) struct Loads {
     lanes: BTreeMap<Lane, (Option<u64>, f64)>,
     weighed: Time,
     pub speeds: Speeds,
-    /// A head's work beyond a follower's, which is 1. It comes from the region's own entries.
-    pub head_extra: f64,
+    regions: f64,
+}
+
+/// Entries a second, each way. A node can be short of either, so they are not simply added.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Work {
+    received: f64,
+    sent: f64,
+}
+
+impl Work {
+    fn plus(self, times: f64, other: Self) -> Self {
+        Self { received: self.received + times * other.received, sent: self.sent + times * other.sent }
+    }
+
+    pub fn size(self) -> f64 {
+        (self.received * self.received + self.sent * self.sent).sqrt()
+    }
 }
 
 /// Each node's work, divided by its speed.
-pub(super) struct Burdens(BTreeMap<NodeId, f64>);
+pub(super) struct Burdens<'a> {
+    work: BTreeMap<NodeId, Work>,
+    speeds: &'a Speeds,
+}
 
-impl Burdens {
+impl Burdens<'_> {
     pub fn of(&self, node: NodeId) -> f64 {
-        self.0.get(&node).copied().unwrap_or(0.0)
+        self.after(node, Work::default(), Work::default())
+    }
+
+    /// What it would be if the node gave up some work, and took other work.
+    pub fn after(&self, node: NodeId, given: Work, taken: Work) -> f64 {
+        let work = self.work.get(&node).copied().unwrap_or_default();
+        work.plus(-1.0, given).plus(1.0, taken).size() / self.speeds.of(node)
     }
 
     pub fn mean(&self, scene: &Scene) -> f64 {
@@ -41,12 +66,7 @@ impl Burdens {
 
 impl Loads {
     pub fn new(now: Time, regions: usize) -> Self {
-        Self {
-            lanes: BTreeMap::new(),
-            weighed: now,
-            speeds: Speeds::default(),
-            head_extra: 1.0 / regions as f64,
-        }
+        Self { lanes: BTreeMap::new(), weighed: now, speeds: Speeds::default(), regions: regions as f64 }
     }
 
     pub fn weigh(&mut self, scene: &Scene, map: &Map) {
@@ -79,23 +99,29 @@ impl Loads {
             }
         }
         let burdens = self.burdens(map);
-        self.speeds.weigh(&delays, |node| burdens.of(node) / burdens.mean(scene));
+        let mean = burdens.mean(scene);
+        let shares = scene.alive.keys().map(|node| (*node, burdens.of(*node) / mean)).collect();
+        self.speeds.weigh(&delays, &shares);
     }
 
-    pub fn weight(&self, lane: Lane) -> f64 {
-        IDLE_LOAD + self.lanes.get(&lane).map_or(0.0, |(_, load)| *load)
+    /// The work of a lane's head, and of a follower. Every replica receives every region's entries. The
+    /// head sends its own region's to two followers, a reader and the other regions. Each of the rest
+    /// is passed on by one follower, to two replicas and a reader.
+    pub fn work(&self, lane: Lane) -> (Work, Work) {
+        let received = IDLE_LOAD + self.lanes.get(&lane).map_or(0.0, |(_, load)| *load);
+        let (local, others) = (received / self.regions, self.regions - 1.0);
+        (Work { received, sent: local * (3.0 + others) }, Work { received, sent: local * others * 3.0 / 2.0 })
     }
 
-    pub fn burdens(&self, map: &Map) -> Burdens {
-        let mut burdens = BTreeMap::new();
+    pub fn burdens(&self, map: &Map) -> Burdens<'_> {
+        let mut work: BTreeMap<_, Work> = BTreeMap::new();
         for (lane, placement) in map.placements() {
-            for (place, node) in
-                placement.nodes().enumerate().filter(|(_, node)| placement.outgoing != Some(*node))
-            {
-                let work = self.weight(lane) * if place == 0 { 1.0 + self.head_extra } else { 1.0 };
-                *burdens.entry(node).or_default() += work / self.speeds.of(node);
+            let (leading, following) = self.work(lane);
+            for node in placement.nodes().filter(|node| placement.outgoing != Some(*node)) {
+                let total = work.entry(node).or_default();
+                *total = total.plus(1.0, if node == placement.head().node { leading } else { following });
             }
         }
-        Burdens(burdens)
+        Burdens { work, speeds: &self.speeds }
     }
 }
