@@ -12,8 +12,8 @@ use sennit_wire::Time;
 /// longer by a millisecond for each so many bytes of them, up to a limit.
 const LOST_AFTER: Duration = Duration::from_millis(250);
 const BYTES_PER_MS: u64 = 1 << 10;
-/// Just after a cut they are likely to be lost, and otherwise to be late.
-const LOST_AFTER_A_CUT: Duration = Duration::from_millis(60);
+/// Just after a cut, or as a pull begins, they are likely to be lost, and otherwise to be late.
+const FIRST_LOST_AFTER: Duration = Duration::from_millis(60);
 /// A keep-alive, two round trips and this must fit in the second that a heal may take.
 const LOST_AFTER_AT_MOST: Duration = Duration::from_millis(400);
 
@@ -27,8 +27,8 @@ const CUT_AFTER: Duration = Duration::from_millis(350);
 pub(super) struct Loss {
     awaited: Option<Awaited>,
     caution: Duration,
-    /// The source has been cut off since records last came.
-    was_cut: bool,
+    /// Records have come, and the source has not been cut off since.
+    is_flowing: bool,
     /// Records were given up for lost, and have not arrived after all.
     is_alleged: bool,
 }
@@ -43,13 +43,13 @@ struct Awaited {
 impl Loss {
     pub fn note_silence(&mut self, silence: Duration) {
         if silence >= CUT_AFTER {
-            (self.caution, self.was_cut) = (Duration::ZERO, true);
+            (self.caution, self.is_flowing) = (Duration::ZERO, false);
         }
     }
 
     /// `bytes` is what the source has sent and the puller has not taken.
     pub fn expect(&mut self, now: Time, serial: u64, bytes: u64) {
-        let least = if self.was_cut { LOST_AFTER_A_CUT } else { LOST_AFTER };
+        let least = if self.is_flowing { LOST_AFTER } else { FIRST_LOST_AFTER };
         let patience = LOST_AFTER_AT_MOST.min(least + Duration::from_millis(bytes / BYTES_PER_MS));
         self.awaited.get_or_insert(Awaited { before_serial: serial, since: now, patience });
     }
@@ -62,7 +62,7 @@ impl Loss {
     }
 
     pub fn hear_progress(&mut self) {
-        (self.awaited, self.was_cut) = (None, false);
+        (self.awaited, self.is_flowing) = (None, true);
     }
 
     /// The records that come next have arrived. They are late if they had been given up for lost.

@@ -12,8 +12,9 @@ use std::time::Duration;
 const LEAST_BYTES_PER_S: u64 = 4 << 20;
 const MOST_BYTES_PER_S: u64 = 8 << 30;
 
-/// It begins as if the backlog were to take this long.
+/// It begins as if the backlog were to take this long, and at no less than this many times the least pace.
 const FIRST_GUESS_S: u64 = 32;
+const FIRST_PACES: u64 = 4;
 
 /// Each rise is a point more than the last, up to this. Each fall halves the next rise.
 const MOST_RISE_PERCENT: u64 = 20;
@@ -51,7 +52,7 @@ impl Speed {
 
     fn beginning_at(least_pace: u64) -> Self {
         Self {
-            bytes_per_s: least_pace,
+            bytes_per_s: FIRST_PACES * least_pace,
             harmless_bytes_per_s: 0,
             pace: least_pace,
             least_pace,

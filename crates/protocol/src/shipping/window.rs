@@ -14,8 +14,9 @@ use crate::host::Host;
 
 const PERIOD: Duration = Duration::from_millis(250);
 
+const LEAST_NEARBY_BYTES: u64 = 2 << 20;
 /// Lanes share this between regions, so that together they do not swamp a link that may be thin.
-const LEAST_BYTES: u64 = 2 << 20;
+const LEAST_BYTES: u64 = 4 << 20;
 const LEAST_SHARE_BYTES: u64 = 64 << 10;
 
 pub(super) const MOST_BYTES: u64 = 32 << 20;
@@ -38,8 +39,11 @@ pub(super) struct Window {
 impl Window {
     pub fn new(host: &Host, subject: Subject, (region, _): Source) -> Self {
         let share_bytes = (LEAST_BYTES / host.layout.all_lanes().count() as u64).max(LEAST_SHARE_BYTES);
-        let (least_bytes, most_bytes) =
-            if region == host.origin { (LEAST_BYTES, MOST_NEARBY_BYTES) } else { (share_bytes, MOST_BYTES) };
+        let (least_bytes, most_bytes) = if region == host.origin {
+            (LEAST_NEARBY_BYTES, MOST_NEARBY_BYTES)
+        } else {
+            (share_bytes, MOST_BYTES)
+        };
         let most_bytes = if subject.history { MOST_HISTORY_BYTES } else { most_bytes };
         Self { earned_bytes: 0, least_bytes, most_bytes, recent_bytes: (0, 0), period_ends: host.now }
     }
@@ -50,7 +54,7 @@ impl Window {
 
     /// Whether so much new credit is worth a message.
     pub fn is_worth_granting(&self, bytes: u64) -> bool {
-        bytes >= self.bytes().min(LEAST_BYTES) / 4
+        bytes >= self.bytes().min(LEAST_NEARBY_BYTES) / 4
     }
 
     pub fn note_taken(&mut self, bytes: u64) {
