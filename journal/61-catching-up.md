@@ -43,6 +43,8 @@ one reader of inner headers was `links`, which now finds them among the admissio
 
 ## Giving way
 
+[A later entry](66-full-links.md) changed how strain is judged, and how the speed answers it.
+
 Whether the disk, a link or a core is short differs from machine to machine, so no fixed ration suits. A feed watches
 what matters, the time that commits take at both ends, and slows down when that is 75% above the usual. It keeps a
 quarter more than the stream's own growth whatever happens, so at worst a catch-up takes four times as long as the split.

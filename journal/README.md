@@ -37,3 +37,4 @@ Sennit differs from it, the entry says so.
 | 62 | [The front door](62-the-front-door.md) |
 | 63 | [What TLS costs](63-what-tls-costs.md) |
 | 64 | [The failover was quick, and what followed was not](64-after-a-failure.md) |
+| 66 | [Catching up through a full link](66-full-links.md) |

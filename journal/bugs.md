@@ -199,3 +199,7 @@ What was wrong, how it was found, and how it was fixed.
 - **A heal could take over a second while the origin's retention was at work.** Records without entries are dropped whether
   or not they were copied. A copy that was told of such a trim pulled again from beyond it, and a round trip later it had
   moved on. Found by the simulator once small disks had surges (seed 7348765). The feed now goes on beyond the trim unasked.
+- **A thin link still filled with repeats,** because every pull that began again was granted megabytes. Found by the audit,
+  and explained by counting. [Word that records were sent now queues behind them](66-full-links.md).
+- **After a heal, a gateway could stay on a relay for ten seconds.** Found by listing each feed's progress. It now keeps
+  asking the origin, and returns when that answers.

@@ -1,0 +1,79 @@
+# Catching up through a full link
+
+**The problem.** On separate machines, flow resumed after 1.4 to 3.2 s and a backlog drained at 16 to 30% of the spare
+bandwidth. On links of 30 Mbit/s a catch-up took from 13 to 57 s, and we did not know why.
+
+The simulator has no bandwidth, so we ran nine real nodes on a shared 32-core machine. Linux's `tc` capped what each node
+could receive, the emulated links were given TCP's slow start, and for *noisy* runs each node was stopped for some 6 ms in
+every 36, and now and then for 100 to 220. Each figure is from one run. Before is `d6ddff3`, and after is `5a842f6`.
+
+| | | Flow resumes | Lag is normal | Append p99, before the split and in the catch-up |
+|---|---|---|---|---|
+| 150,000 a second, 8 s apart, 80 MB/s a node | before | 0.92 s | 8 s | 9 and 236 ms |
+| The cap allows 5.3 s | after | 0.78 s | 8 s | 12 and 41 ms |
+| The same, noisy | before | 1.3 s | 9 s | 220 and 291 ms |
+| | after | 1.2 s | 9 s | 230 and 241 ms |
+| The same, quiet, on four nodes with one killed | before | 0.89 s | 12 s | 7 and 170 ms |
+| | after | 0.83 s | 15 s | 7 and 40 ms |
+| 15,000 a second, 33 s apart, 30 MB/s (a draft) | before | 2.8 s | 5 s | 13 and 506 ms |
+| | after | 0.90 s | 6 s | 12 and 74 ms |
+| 12,000 a second, 10 s apart, links of 30 Mbit/s | before | 1.4 s | 5 s | |
+| | after | 0.68 s | 7 s | |
+| The audit's `catch_up`: its last backlogs | before | | 51 s | |
+| | after | | 2.6 s | |
+
+A shortened `workloads/split.toml` was readable after 4.4 s, against 5.3.
+
+**So the gain is in flow, in latency and in never collapsing, and not in the speed of a healthy drain.** That uses about
+two thirds of what the cap leaves. This set-up never showed the separate machines' 20%, unless the catch-up gave no way at
+all. And on a quiet machine p99 still more than doubles, since only a queue shows where the limit is.
+
+## Four causes
+
+- **Repeats.** Counters showed a thin link full for 30 s while nothing new was stored. Each pull that began again, after
+  a false alarm or a change of source, was granted 2 to 8 MiB, and what the last had asked for was still queued. Now
+  credit is half a second of what was lately taken. That alone passed the audit, and still collapsed in a simulated test at
+  8 Mbit/s: 92 s of sending for 16 s of entries, against 400 before. The cure was to send the word that records have been
+  sent *behind* them, so that no queue can raise an alarm.
+- **Relays.** At a heal, links come back in any order. Gateways turned to whichever region answered first, both sources
+  sent the same records, and some gateways stayed on the relay for ten seconds. Now a heal waits 0.4 s for the origin's
+  head, a source that is left is told to stop, and a relay is left as soon as the origin answers.
+- **The throttle swung.** It rose by up to half in each tenth of a second, and heard of the harm some three tenths later.
+- **Strain fired on noise.** It compared a period's upper quartile with the usual one. It now takes the lower quartile,
+  which only a standing queue moves, and allows a share of the usual *slowest* commit, so a noisy machine gets more room.
+
+## Options for the speed
+
+Each row adds to the one above. These are the first run of the table, quiet and noisy.
+
+| | Lag is normal | p99, quiet |
+|---|---|---|
+| Small steps, in proportion to a lane's pace | 11 and 12 s | 41 ms |
+| A fall is followed by a return to the last harmless speed; slower rises | over 14 s | 31 ms |
+| Room for noise, and a hiccup only halves the next rise | 10 and 10 s | 43 ms |
+| **The lower quartile** (the median gave 9 and 10 s) | 8 and 7 s | 42 ms |
+| Lanes that are ahead stop rising, and a follower's strain slows its gateway (`7603d41`) | 9 s. With more noise 13, against 10 | 46 ms |
+
+The last was meant for the tail, in which a few feeds that gave way more than the rest finish alone. It did not help, and
+is gone. The tail is most of what is still lost.
+
+## An overloaded disk
+
+Copies could have 2 MiB waiting for the disk, and local records 12. Now each region's may have as much as the local ones.
+With `kestrel.toml` offering 1.4 million a second to one disk:
+
+| | Acknowledged | Append p50 | Remote p50 |
+|---|---|---|---|
+| Before | 1.4 million | 60 ms | 11 s, and growing |
+| After | 1.06 million | 2.2 s, held back at the clients | 0.6 s more than that |
+
+This is a choice. A region that cannot store what all regions write now says so, by holding appends back. Before, its
+appends looked well while it fell behind without limit.
+
+## Wrong guesses
+
+- **That small backlogs could begin as gently as large ones.** They took 1.4 s, and in the audit the next fault struck
+  first. Feeds now begin four times as fast, with twice the credit. The first two runs of the table then took 7 and 9 s,
+  with p99s of 70 ms (from 16) and 268, and a plain split on the audit's thin links healed in 0.78 s.
+- **That late heals with TLS were the same thing.** Side by side at a load of 40, 10 of 26 heals took over a second
+  before and 8 of 28 after, and the worst 2.5 and 2.8 s. That is still open.
