@@ -179,8 +179,9 @@ impl Balance {
 
     /// The lane's members less the outgoing one, once the others can do without it.
     ///
-    /// A history can take hours to copy, so a node that is late need not wait for that. It keeps what it
-    /// has, for the learner to fall back on. One that is draining must wait, since its disk may go.
+    /// A history can take hours to copy, and a member too many is work for the head too. So if either is
+    /// late, the outgoing one goes at once, and keeps what it has for the learner to fall back on. One that
+    /// is draining must wait, since its disk may go.
     fn without_surplus(
         &self,
         scene: &Scene,
@@ -192,14 +193,15 @@ impl Balance {
         let outgoing = placement.outgoing.or(members.last().map(|member| member.node))?;
         // The newcomer takes its place, so that the other follower stays the gateway that it was.
         members.swap_remove(members.iter().position(|member| member.node == outgoing)?);
-        let is_urgent =
-            self.loads.speeds.is_late(outgoing) && map.service(outgoing) == Some(Service::Serving);
+        let is_late = [outgoing, placement.head().node].iter().any(|node| self.loads.speeds.is_late(*node));
+        let is_learner = scene.news(lane, placement, outgoing).is_some_and(|news| !news.whole);
+        let is_urgent = (is_late || is_learner) && map.service(outgoing) == Some(Service::Serving);
         let learners = members.iter().filter(|member| !scene.is_whole(lane, placement, member.node)).count();
         let is_ready = members.len() >= usize::from(scene.host.tuning.replicas)
             && (learners == 0 || (is_urgent && learners == 1 && members.len() > 1));
         is_ready.then(|| {
             if learners > 0 {
-                reached!("a late node was let go before its successor was whole");
+                reached!("a replica was let go before its successor was whole");
             }
             if placement.head().node == outgoing {
                 self.choose_head(scene, map, lane, placement, &mut members);
@@ -281,11 +283,14 @@ impl Balance {
         let may_copy = |from: &NodeId| {
             copying < MAX_MOVES || (self.loads.speeds.is_late(*from) && 2 * copying < map.lanes.len())
         };
+        // A node that is handing a lane over still carries it, though its burden does not say so.
+        let mut takers = scene.fit.clone();
+        takers.retain(|node| map.lanes.iter().all(|placement| placement.outgoing != Some(*node)));
         let calm = map.placements().filter(|(lane, it)| is_full(scene, it) && self.is_rested(scene, *lane));
         for (lane, placement) in calm {
             let (head, (leading, following)) = (placement.head().node, self.loads.work(lane));
             let is_whole = |node| scene.is_whole(lane, placement, node);
-            let heirs = placement.nodes().skip(1).filter(|node| scene.fit.contains(node) && is_whole(*node));
+            let heirs = placement.nodes().skip(1).filter(|node| takers.contains(node) && is_whole(*node));
             let heir = heirs
                 .map(|node| (node, burdens.after(node, following, leading)))
                 .min_by_key(|it| it.1 as u64);
@@ -302,7 +307,7 @@ impl Balance {
                     Some((_, promoted)) => promoted.max(burdens.after(from, leading, Work::default())),
                     None => continue,
                 };
-                for &to in scene.fit.iter().filter(|it| placement.nodes().all(|member| member != **it)) {
+                for &to in takers.iter().filter(|it| placement.nodes().all(|member| member != **it)) {
                     if zone_clashes(map, to, &others) <= zone_clashes(map, from, &others) {
                         let highest = relieved.max(burdens.after(to, Work::default(), following));
                         consider(from, to, highest, 1.0, Move::Replica { lane, from, to });
