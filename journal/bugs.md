@@ -203,3 +203,5 @@ What was wrong, how it was found, and how it was fixed.
   and explained by counting. [Word that records were sent now queues behind them](66-full-links.md).
 - **After a heal, a gateway could stay on a relay for ten seconds.** Found by listing each feed's progress. It now keeps
   asking the origin, and returns when that answers.
+- **A drain could wait for ever.** When a member died during a move, the lane stayed marked as moving, and four such marks
+  kept any other move from beginning. Found by review, and shown by a script. The mark now goes with the surplus member.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit_sim::{Fate, Shape, World};
-use sennit_wire::{Lane, NodeId, Origin};
+use sennit_wire::{Lane, NodeId, Order, Origin};
 
 const EAST: Origin = Origin(0);
 const LANES: u16 = 6;
@@ -50,5 +50,28 @@ fn a_history_survives_on_the_node_that_was_relieved_of_it() {
     whole.iter().for_each(|node| world.wipe(*node));
     whole.iter().for_each(|node| world.start(*node));
     world.filter(|_| Fate::Deliver);
+    world.finish();
+}
+
+#[test]
+fn a_drain_goes_on_after_the_node_that_was_taking_over_has_restarted() {
+    let mut world = World::healthy(Shape::of(&[4], 16, 16));
+    let (session, drained) = (world.new_session(EAST), NodeId(0));
+    for shard in 0..16 {
+        let append = world.append(session, &[shard]);
+        world.await_append(append).unwrap();
+    }
+    let rosters = |world: &World| Vec::from_iter((0..=16).map(|lane| world.replicas(EAST, Lane(lane))));
+    world.filter(|envelope| if envelope.mentions("history: true") { Fate::Lose } else { Fate::Deliver });
+    world.order(EAST, Order::Drain(drained));
+    for node in (1..4).map(NodeId) {
+        world.run_for(Duration::from_secs(5));
+        world.crash(node);
+        world.run_for(Duration::from_secs(1));
+        world.start(node);
+    }
+    world.filter(|_| Fate::Deliver);
+    world.run_until("the drain to end", |world| !rosters(world).concat().contains(&drained));
+    world.order(EAST, Order::Enlist(drained));
     world.finish();
 }

@@ -96,6 +96,10 @@ impl Planner {
             if let Some(members) = self.repair(&scene, &map, lane, &placement, is_overruled) {
                 placement.reform(map.version.incarnation, members);
             }
+            // A move that has lost a member is off. Left marked, it would keep others from beginning.
+            if placement.roster.members.len() <= usize::from(host.tuning.replicas) {
+                placement.outgoing = None;
+            }
             map.lanes[usize::from(lane.0)] = placement;
         }
         if map == *present {
