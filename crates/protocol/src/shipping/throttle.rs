@@ -111,12 +111,8 @@ mod tests {
             throttle.fill(now, grown, is_strained);
             if let Some(bytes) = throttle.allowance(now) {
                 backlog = backlog.saturating_sub(bytes);
-                throttle.spend(
-                    now,
-                    bytes,
-                    Epoch(grown),
-                    Unsent { bytes: backlog, span: Duration::from_micros(backlog / 20) },
-                );
+                let unsent = Unsent { bytes: backlog, span: Duration::from_micros(backlog / 20) };
+                throttle.spend(now, bytes, Epoch(grown), unsent);
             }
         }
         (now - Time::default()).as_secs_f64()
@@ -124,7 +120,7 @@ mod tests {
 
     #[test]
     fn a_backlog_drains_fast_if_appends_are_well_and_surely_if_they_are_not() {
-        assert!(seconds_to_drain(false) < 2.5);
+        assert!(seconds_to_drain(false) < 2.2);
         assert!((10.0..20.0).contains(&seconds_to_drain(true)));
     }
 }

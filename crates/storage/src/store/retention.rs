@@ -1,4 +1,4 @@
-//! Retention deletes whole segments, oldest first.
+//! Retention deletes whole segments, oldest first. One that nothing is read from may go out of turn.
 //!
 //! ```text
 //! survey what each shard would lose ──▶ raise the trims ──▶ make them durable, then delete
@@ -55,10 +55,8 @@ impl Store {
             Some(_) => segment.log_bytes + segment.index_bytes.unwrap_or(0),
             None => self.writer.segment_bytes(),
         };
-        Some(
-            held.map(bytes).sum::<u64>().saturating_sub(self.options.full_segment_bytes())
-                + self.tail_bytes(),
-        )
+        let held_bytes: u64 = held.map(bytes).sum();
+        Some(held_bytes.saturating_sub(self.options.full_segment_bytes()) + self.tail_bytes())
     }
 
     /// The segments from the first that has unshipped entries on, if there is any retention.

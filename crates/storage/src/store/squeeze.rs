@@ -24,8 +24,8 @@ impl Store {
         if self.space() == Space::Plenty || self.writer.is_stuck() || self.retention.is_awaiting_a_write() {
             return None;
         }
-        let sealed = self.held_back()?.take_while(|segment| segment.id.number < self.checkpoints.fallback);
-        let segment = { sealed }.find(|it| !it.was_squeezed && it.log_bytes >= LEAST_GAIN * BLOCK_BYTES)?;
+        let mut sealed = self.held_back()?.take_while(|it| it.id.number < self.checkpoints.fallback);
+        let segment = sealed.find(|it| !it.was_squeezed && it.log_bytes >= LEAST_GAIN * BLOCK_BYTES)?;
         let most_bytes = (segment.log_bytes / LEAST_GAIN / BLOCK_BYTES * BLOCK_BYTES).min(MAX_SQUEEZED_BYTES);
         let (number, pieces) = (segment.id.number, self.catalog.pieces_in(segment.id.number));
         let spans = pieces.map(|(_, piece)| self.catalog.span(piece, &(piece.first..=piece.last)));
