@@ -7,15 +7,8 @@ use sennit_wire::{Lane, NodeId, Time};
 
 use super::load::{Loads, WEIGH_EVERY, Work};
 use super::map::{Map, Member, Placement, Service};
+use super::moves::{MAX_MOVES, Move, OVERLOADED, Search};
 use super::scene::{Scene, fewest};
-
-/// A move must lower the busier node's load by this much of the mean, or it is not worth a pause.
-/// Where lanes are many, none weighs so much, and half of an average lane is enough.
-const WORTHWHILE: f64 = 0.08;
-/// A node is overloaded above this many times the mean, and underused as far below it.
-const OVERLOADED: f64 = 1.2;
-/// Moving a head copies nothing, so its gain counts this many times over.
-const HEAD_PREFERENCE: f64 = 1.5;
 
 const MOVE_EVERY: Duration = Duration::from_millis(250);
 
@@ -24,25 +17,12 @@ const MOVE_EVERY: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(5);
 const LANE_REST: Duration = Duration::from_secs(10);
 
-/// How many lanes may be copying their history to a new node. To relieve a late one, half of them may.
-const MAX_MOVES: usize = 4;
-
 pub(super) struct Balance {
     pub loads: Loads,
     move_at: Time,
     /// Since when some move has been worthwhile.
     uneven_since: Option<Time>,
     moved: BTreeMap<Lane, Time>,
-}
-
-enum Move {
-    Head(Lane, NodeId),
-    /// `to` joins as one member too many, and `from` goes later.
-    Replica {
-        lane: Lane,
-        from: NodeId,
-        to: NodeId,
-    },
 }
 
 impl Balance {
@@ -78,7 +58,7 @@ impl Balance {
                 let others = (from..from + nodes.len())
                     .map(|it| nodes[it % nodes.len()])
                     .filter(|it| !members.contains(it));
-                members.extend(others.min_by_key(|it| zone_clashes(map, it.node, &members)));
+                members.extend(others.min_by_key(|it| map.zone_clashes(it.node, &members)));
             }
             let mut placement = Placement::first(map.version.incarnation, members, map.present_nodes());
             // Every node has just said that it has nothing of the lane, so none need be asked again.
@@ -108,7 +88,7 @@ impl Balance {
             |node| map.placement(lane).is_some_and(|placement| placement.nodes().any(|it| it == node));
         let limit = OVERLOADED * burdens.mean(scene);
         let rank = |it: &&Member| {
-            let clashes = zone_clashes(map, it.node, members);
+            let clashes = map.zone_clashes(it.node, members);
             (
                 !scene.fit.contains(&it.node),
                 !was_member(it.node),
@@ -194,8 +174,7 @@ impl Balance {
         // The newcomer takes its place, so that the other follower stays the gateway that it was.
         members.swap_remove(members.iter().position(|member| member.node == outgoing)?);
         let is_late = [outgoing, placement.head().node].iter().any(|node| self.loads.speeds.is_late(*node));
-        let is_learner = scene.news(lane, placement, outgoing).is_some_and(|news| !news.whole);
-        let is_urgent = (is_late || is_learner) && map.service(outgoing) == Some(Service::Serving);
+        let is_urgent = is_late && map.service(outgoing) == Some(Service::Serving);
         let learners = members.iter().filter(|member| !scene.is_whole(lane, placement, member.node)).count();
         let is_ready = members.len() >= usize::from(scene.host.tuning.replicas)
             && (learners == 0 || (is_urgent && learners == 1 && members.len() > 1));
@@ -220,15 +199,14 @@ impl Balance {
             let is_learner =
                 |node: &NodeId| scene.news(lane, placement, *node).is_some_and(|news| !news.whole);
             let learner = placement.nodes().skip(1).find(is_learner)?;
-            let mut members = placement.roster.members.clone();
-            members.retain(|it| it.node != learner);
+            let mut members = placement.without(learner);
             let is_better = |node: &&NodeId| {
                 placement.nodes().all(|member| member != **node)
                     && scene.roll.news(**node, lane).is_some_and(|news| news.whole)
                     && has_most(scene, lane, **node)
                     && burdens.after(**node, Work::default(), self.loads.work(lane).1)
                         <= OVERLOADED * burdens.of(learner)
-                    && zone_clashes(map, **node, &members) <= zone_clashes(map, learner, &members)
+                    && map.zone_clashes(**node, &members) <= map.zone_clashes(learner, &members)
             };
             let returned = scene.alive[scene.fit.iter().find(is_better)?];
             members.push(returned);
@@ -239,103 +217,43 @@ impl Balance {
     /// Takes a replica off a draining node, or out of a zone that has another.
     fn needed_move(&self, scene: &Scene, map: &Map) -> Option<Move> {
         let may_copy = map.lanes.iter().filter(|placement| placement.outgoing.is_some()).count() < MAX_MOVES;
-        settled(scene, map).filter(|_| may_copy).find_map(|(lane, placement)| {
-            placement.roster.members.iter().rev().find_map(|&Member { node: from, .. }| {
-                let others: Vec<_> =
-                    placement.roster.members.iter().copied().filter(|it| it.node != from).collect();
-                let is_draining = map.service(from) == Some(Service::Draining);
-                let clashes = zone_clashes(map, from, &others);
-                let burdens = (is_draining || clashes > 0).then(|| self.loads.burdens(map))?;
-                let outsiders =
-                    scene.fit.iter().copied().filter(|it| placement.nodes().all(|member| member != *it));
-                let to =
-                    outsiders.min_by_key(|it| (zone_clashes(map, *it, &others), burdens.of(*it) as u64))?;
-                (is_draining || zone_clashes(map, to, &others) < clashes).then_some(Move::Replica {
-                    lane,
-                    from,
-                    to,
+        map.placements().filter(|(lane, it)| may_copy && scene.is_settled(*lane, it)).find_map(
+            |(lane, placement)| {
+                placement.roster.members.iter().rev().find_map(|&Member { node: from, .. }| {
+                    let others = placement.without(from);
+                    let is_draining = map.service(from) == Some(Service::Draining);
+                    let clashes = map.zone_clashes(from, &others);
+                    let burdens = (is_draining || clashes > 0).then(|| self.loads.burdens(map))?;
+                    let outsiders =
+                        scene.fit.iter().copied().filter(|it| placement.nodes().all(|member| member != *it));
+                    let to = outsiders
+                        .min_by_key(|it| (map.zone_clashes(*it, &others), burdens.of(*it) as u64))?;
+                    (is_draining || map.zone_clashes(to, &others) < clashes).then_some(Move::Replica {
+                        lane,
+                        from,
+                        to,
+                    })
                 })
-            })
-        })
+            },
+        )
     }
 
     fn overdue_move(&mut self, scene: &Scene, map: &Map) -> Option<Move> {
-        let (best, now) = (self.best_move(scene, map), scene.host.now);
+        let mut search = Search::new(scene, map, &self.loads);
+        for (lane, placement) in
+            map.placements().filter(|(lane, it)| scene.is_full(it) && self.is_rested(scene, *lane))
+        {
+            search.try_lane(lane, placement);
+        }
+        let (best, now) = (search.best, scene.host.now);
         self.uneven_since = best.as_ref().map(|_| self.uneven_since.unwrap_or(now));
         let is_overdue = self.uneven_since.is_some_and(|since| now - since >= PATIENCE);
         best.filter(|_| is_overdue || self.loads.speeds.is_any_overloaded())
     }
-
-    /// The move that does most for an overloaded node, or for an underused one.
-    fn best_move(&self, scene: &Scene, map: &Map) -> Option<Move> {
-        let burdens = self.loads.burdens(map);
-        let mean = burdens.mean(scene);
-        let following = map.placements().map(|(lane, _)| self.loads.work(lane).1.size());
-        let mut best = ((WORTHWHILE * mean).min(following.sum::<f64>() / map.lanes.len() as f64 / 2.0), None);
-        // `highest` is the burden, after the move, of the busiest node that it touches.
-        let mut consider = |from: NodeId, to: NodeId, highest: f64, preference: f64, candidate: Move| {
-            let gain = preference * (burdens.of(from) - highest);
-            if (burdens.of(from) > OVERLOADED * mean || burdens.of(to) * OVERLOADED < mean) && gain > best.0 {
-                best = (gain, Some(candidate));
-            }
-        };
-        let copying = map.lanes.len() - settled(scene, map).count();
-        let may_copy = |from: &NodeId| {
-            copying < MAX_MOVES || (self.loads.speeds.is_late(*from) && 2 * copying < map.lanes.len())
-        };
-        // A node that is handing a lane over still carries it, though its burden does not say so.
-        let mut takers = scene.fit.clone();
-        takers.retain(|node| map.lanes.iter().all(|placement| placement.outgoing != Some(*node)));
-        let calm = map.placements().filter(|(lane, it)| is_full(scene, it) && self.is_rested(scene, *lane));
-        for (lane, placement) in calm {
-            let (head, (leading, following)) = (placement.head().node, self.loads.work(lane));
-            let is_whole = |node| scene.is_whole(lane, placement, node);
-            let heirs = placement.nodes().skip(1).filter(|node| takers.contains(node) && is_whole(*node));
-            let heir = heirs
-                .map(|node| (node, burdens.after(node, following, leading)))
-                .min_by_key(|it| it.1 as u64);
-            if let Some((heir, promoted)) = heir {
-                let highest = promoted.max(burdens.after(head, leading, following));
-                consider(head, heir, highest, HEAD_PREFERENCE, Move::Head(lane, heir));
-            }
-            for from in placement.nodes().filter(may_copy) {
-                let others: Vec<_> =
-                    placement.roster.members.iter().copied().filter(|it| it.node != from).collect();
-                let relieved = match heir {
-                    _ if !others.iter().all(|it| is_whole(it.node)) => continue,
-                    _ if from != head => burdens.after(from, following, Work::default()),
-                    Some((_, promoted)) => promoted.max(burdens.after(from, leading, Work::default())),
-                    None => continue,
-                };
-                for &to in takers.iter().filter(|it| placement.nodes().all(|member| member != **it)) {
-                    if zone_clashes(map, to, &others) <= zone_clashes(map, from, &others) {
-                        let highest = relieved.max(burdens.after(to, Work::default(), following));
-                        consider(from, to, highest, 1.0, Move::Replica { lane, from, to });
-                    }
-                }
-            }
-        }
-        best.1
-    }
-}
-
-/// The lanes that are not in the middle of a move.
-fn settled<'a>(scene: &'a Scene, map: &'a Map) -> impl Iterator<Item = (Lane, &'a Placement)> {
-    map.placements().filter(|(lane, placement)| {
-        is_full(scene, placement) && placement.nodes().all(|node| scene.is_whole(*lane, placement, node))
-    })
-}
-
-fn is_full(scene: &Scene, placement: &Placement) -> bool {
-    placement.roster.members.len() == usize::from(scene.host.tuning.replicas)
 }
 
 /// Whether the node has over half of the lane's local records.
 fn has_most(scene: &Scene, lane: Lane, node: NodeId) -> bool {
     let tip = |node: &NodeId| scene.roll.news(*node, lane).map(|news| news.tip.index);
     tip(&node).map(|index| 2 * index) > scene.alive.keys().filter_map(tip).max()
-}
-
-fn zone_clashes(map: &Map, node: NodeId, others: &[Member]) -> usize {
-    others.iter().filter(|other| map.share_a_zone(node, other.node)).count()
 }

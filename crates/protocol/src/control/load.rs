@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use sennit_wire::{Lane, NodeId, Time};
 
+use super::lateness::{Delay, Speeds};
 use super::map::Map;
 use super::scene::Scene;
-use super::speed::{Delay, Speeds};
 
 pub(super) const WEIGH_EVERY: Duration = Duration::from_secs(1);
 
@@ -16,6 +16,9 @@ const RESPONSIVENESS: f64 = 0.2;
 
 /// Entries a second below which a lane counts as idle.
 const IDLE_LOAD: f64 = 2000.0;
+
+/// Entries a second below which a lane commits too seldom for its delays to tell of the present.
+const TIMED_LOAD: f64 = 200.0;
 
 pub(super) struct Loads {
     /// Each lane's count of entries when last weighed, and its entries a second.
@@ -84,7 +87,7 @@ impl Loads {
             let Some((before, news)) = before.zip(news) else { continue };
             let rate = news.entries.saturating_sub(before) as f64 / elapsed.as_secs_f64();
             rates.push((lane, rate));
-            if rate >= IDLE_LOAD {
+            if rate >= TIMED_LOAD {
                 let delay =
                     |&(follower, took_us)| Delay { head, follower, took: Duration::from_micros(took_us) };
                 delays.extend(news.delays_us.iter().map(delay));

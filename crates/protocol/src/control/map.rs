@@ -128,6 +128,10 @@ impl Placement {
         self.roster.nodes()
     }
 
+    pub fn without(&self, node: NodeId) -> Vec<Member> {
+        self.roster.members.iter().copied().filter(|member| member.node != node).collect()
+    }
+
     pub fn includes(&self, member: Member) -> bool {
         self.roster.members.contains(&member)
     }
@@ -217,6 +221,10 @@ impl Map {
     pub fn share_a_zone(&self, one: NodeId, other: NodeId) -> bool {
         let zone = |node| self.nodes.get(&node).map(|(info, _)| &info.zone).filter(|zone| !zone.is_empty());
         zone(one).is_some() && zone(one) == zone(other)
+    }
+
+    pub fn zone_clashes(&self, node: NodeId, others: &[Member]) -> usize {
+        others.iter().filter(|other| self.share_a_zone(node, other.node)).count()
     }
 
     pub fn routes(&self, cluster: &Cluster) -> Routes {

@@ -6,12 +6,13 @@
 mod balance;
 mod consensus;
 mod forming;
+mod lateness;
 mod load;
 mod map;
+mod moves;
 mod planner;
 mod roll;
 mod scene;
-mod speed;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

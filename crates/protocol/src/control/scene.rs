@@ -45,6 +45,15 @@ impl Scene<'_> {
         self.news(lane, placement, node).is_some_and(|news| news.whole)
     }
 
+    pub fn is_full(&self, placement: &Placement) -> bool {
+        placement.roster.members.len() == usize::from(self.host.tuning.replicas)
+    }
+
+    /// Whether the lane is not in the middle of a move or a repair.
+    pub fn is_settled(&self, lane: Lane, placement: &Placement) -> bool {
+        self.is_full(placement) && placement.nodes().all(|node| self.is_whole(lane, placement, node))
+    }
+
     /// Whether a head could account for the generation with the nodes that are running.
     pub fn can_account_for(&self, map: &Map, roster: &Roster) -> bool {
         roster.members.iter().any(|member| self.is_running(*member))

@@ -78,15 +78,12 @@ impl Speeds {
             *speed += RECOVERY;
             *speed < 1.0
         });
-        for (node, streak) in self
-            .streaks
-            .iter()
-            .filter(|(node, streak)| self.judged.contains(node) && **streak >= FIRST_STREAK)
-        {
-            let most = if *streak >= STUBBORN_STREAK { STUBBORN_LOSS } else { 1.0 };
-            let speed = self.speeds.entry(*node).or_insert(1.0);
-            *speed =
-                SLOWEST.max(*speed * shares.get(node).map_or(1.0, |share| share / LATE_BURDEN).min(most));
+        for node in &self.judged {
+            if self.is_late(*node) {
+                let most = if self.streaks[node] >= STUBBORN_STREAK { STUBBORN_LOSS } else { 1.0 };
+                let kept = shares.get(node).map_or(1.0, |share| share / LATE_BURDEN).min(most);
+                self.speeds.insert(*node, SLOWEST.max(self.of(*node) * kept));
+            }
         }
     }
 
