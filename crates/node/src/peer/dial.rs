@@ -1,7 +1,8 @@
 //! Keeps a link up, and tells the server what becomes of its control connections.
 //!
 //! While a link is down, attempts overlap: a new one starts before the last has failed. Whichever
-//! starts first after a heal gets through, so no one waits out TCP's backoff.
+//! starts first after a heal gets through, so no one waits out TCP's backoff. To another region
+//! they begin as soon as a connection stalls, since a cut may heal before that is given up for lost.
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -13,8 +14,9 @@ use std::time::Duration;
 use sennit_protocol::{Channel, Input};
 use sennit_wire::{Caller, Greeting, Hello, MAX_HELLO_BYTES, PROTOCOL_VERSION, Wire};
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
 
 use super::link::{Carrier, Link};
@@ -43,15 +45,21 @@ const REJECTED_INTERVAL: Duration = Duration::from_secs(1);
 /// is any shorter leaves TCP's backoff under a second.
 const SILENCE: Duration = Duration::from_secs(1);
 
+/// A connection to another region is doubted once the pulse that should show progress is this late.
+const DOUBT_AFTER: Duration = Duration::from_millis(100);
+
 struct Dialler {
     link: Rc<Link>,
+    is_remote: Cell<bool>,
     attempts: Cell<usize>,
     /// Whether to send without waiting for the greeting. Not after a connection was accepted and
     /// then ignored, by a proxy or a paused process: messages are safer in the queue.
     hopeful: Cell<bool>,
     rejected: Cell<bool>,
-    /// The last connection fell silent, as opposed to being closed.
-    was_cut: Cell<bool>,
+    /// Ends the attempts that are under way, because one has won.
+    won: Notify,
+    /// No more are made before this, while the winner waits for its greeting.
+    resumes: Cell<Instant>,
     /// How long the last connection took to be greeted.
     setup: Cell<Duration>,
     /// What was last logged, so that it is not logged at every attempt.
@@ -61,10 +69,12 @@ struct Dialler {
 pub async fn keep_up(link: Rc<Link>) {
     let dialler = Rc::new(Dialler {
         link: link.clone(),
+        is_remote: Cell::new(false),
         attempts: Cell::new(0),
         hopeful: Cell::new(true),
         rejected: Cell::new(false),
-        was_cut: Cell::new(false),
+        won: Notify::new(),
+        resumes: Cell::new(Instant::now()),
         setup: Cell::default(),
         complaint: RefCell::default(),
     });
@@ -77,7 +87,7 @@ pub async fn keep_up(link: Rc<Link>) {
                 continue;
             }
             _ if dialler.rejected.get() => (1, REJECTED_INTERVAL),
-            _ if !link.is_up() => (1, ATTEMPT_INTERVAL),
+            _ if !link.is_up() => (usize::from(dialler.resumes.get() <= Instant::now()), ATTEMPT_INTERVAL),
             shortfall => (shortfall, ATTEMPT_INTERVAL + 2 * dialler.setup.get()),
         };
         if roused.elapsed() > SILENCE {
@@ -96,10 +106,11 @@ pub async fn keep_up(link: Rc<Link>) {
 impl Dialler {
     async fn run_connection(self: Rc<Self>) {
         let began = Instant::now();
-        let attempt = self.attempt().await;
+        let attempt = self.attempt(began).await;
         self.attempts.set(self.attempts.get() - 1);
         let (connection, early) = match attempt {
-            Ok(greeted) => greeted,
+            Ok(Some(greeted)) => greeted,
+            Ok(None) => return,
             Err(broken) => return self.handle_failure(&broken),
         };
         let was_up = self.link.is_up();
@@ -119,12 +130,23 @@ impl Dialler {
         connection.into_socket().reset();
     }
 
-    /// Returns a greeted connection, and its carrier if it is already carrying messages.
-    async fn attempt(&self) -> Result<(Connection, Option<Rc<Carrier>>), Broken> {
-        let connection = self.call().await?;
+    /// Returns a greeted connection, and its carrier if it is already carrying messages. Returns nothing
+    /// if another attempt has won.
+    async fn attempt(&self, began: Instant) -> Result<Option<(Connection, Option<Rc<Carrier>>)>, Broken> {
+        let connection = tokio::select! {
+            biased;
+            () = self.won.notified() => return Ok(None),
+            connection = self.call() => connection?,
+        };
         // A TLS handshake has shown that the callee is there, and a heal cannot spare a third round trip.
-        let is_hopeful = self.hopeful.replace(false) || self.link.worker.host.tls.is_some();
-        let early = is_hopeful.then(|| self.link.carry_early()).flatten();
+        let is_there = self.link.worker.host.tls.is_some();
+        if is_there {
+            self.link.close_doubted();
+        }
+        let early = (self.hopeful.replace(false) || is_there).then(|| self.link.carry_early()).flatten();
+        if is_there && early.is_some() && !self.rejected.get() {
+            self.handle_win(began.elapsed());
+        }
         let send_early = async {
             match &early {
                 Some(carrier) => self.send(carrier, &connection).await,
@@ -143,7 +165,7 @@ impl Dialler {
             Err(broken) = send_early => Err(broken),
         };
         match greeted {
-            Ok(()) => Ok((connection, early)),
+            Ok(()) => Ok(Some((connection, early))),
             Err(broken) => {
                 early.inspect(|carrier| self.link.lose(carrier));
                 connection.into_socket().reset();
@@ -157,6 +179,7 @@ impl Dialler {
         let (origin, node) =
             host.directory.find(to).ok_or(Broken::Dropped("its address is not known yet"))?;
         if origin != host.origin {
+            self.is_remote.set(true);
             self.link.note_other_region();
         }
         let hello = Hello {
@@ -187,19 +210,24 @@ impl Dialler {
         let patience = SILENCE.max(2 * self.setup.get());
         let mut receiver = Receiver::new(MAX_HELLO_BYTES);
         let mut stalled_since = None;
+        // The first pulse is still a round trip away.
+        let mut moved = Instant::now() + self.setup.get() / 2;
         loop {
             let before = carrier.received_bytes.get();
             let heed = |pulse| {
                 Pulse::from_bytes(pulse).map(|pulse| carrier.received_bytes.set(pulse.received_bytes))
             };
-            timeout(
-                patience,
-                poll_fn(|cx| receiver.poll_receive(cx, &mut *connection.socket(), MAX_HELLO_BYTES, heed)),
-            )
-            .await??;
+            let pulse =
+                poll_fn(|cx| receiver.poll_receive(cx, &mut *connection.socket(), MAX_HELLO_BYTES, heed));
+            tokio::select! {
+                biased;
+                heard = timeout(patience, pulse) => heard??,
+                never = self.doubt_if_still(carrier, moved) => match never {},
+            };
             // Pulses can still come through a link that is cut only in the other direction.
             if carrier.received_bytes.get() > before || carrier.backlog_bytes() == 0 {
-                stalled_since = None;
+                (stalled_since, moved) = (None, Instant::now());
+                self.link.trust(carrier);
             } else if stalled_since.get_or_insert_with(Instant::now).elapsed() > patience - PULSE_INTERVAL {
                 return Err(Broken::Silent);
             }
@@ -212,22 +240,32 @@ impl Dialler {
         }
     }
 
+    async fn doubt_if_still(&self, carrier: &Carrier, moved: Instant) -> Infallible {
+        if self.is_remote.get() {
+            // Setting up takes at least two round trips, and progress shows within one and a pulse.
+            sleep_until(moved + self.setup.get() / 2 + PULSE_INTERVAL + DOUBT_AFTER).await;
+            self.link.doubt(carrier);
+        }
+        pending().await
+    }
+
+    /// At a heal every link dials at once, and needless handshakes would hold up those that are needed.
+    fn handle_win(&self, took: Duration) {
+        self.won.notify_waiters();
+        self.resumes.set(Instant::now() + took);
+        self.report_up();
+    }
+
     fn handle_up(&self) {
-        let Link { worker, to, channel, stir, .. } = &*self.link;
+        let Link { channel, stir, .. } = &*self.link;
         self.hopeful.set(true);
         self.rejected.set(false);
         stir.notify_one();
-        // After a cut there will be a backlog.
-        if self.was_cut.take() {
-            self.link.widen();
-        }
         if !self.complaint.take().is_empty() {
             info!(peer = self.peer_name(), ?channel, "a link is up");
         }
-        if *channel == Channel::Control {
-            worker.host.inbox.tell(Input::PeerUp(*to));
-            self.rouse_other_channels();
-        }
+        self.report_up();
+        self.rouse_other_channels();
     }
 
     /// They have nothing to send during a cut, and would otherwise start dialling only after the heal.
@@ -239,10 +277,8 @@ impl Dialler {
 
     fn handle_loss(&self, broken: &Broken) {
         self.link.stir.notify_one();
-        match broken {
-            Broken::Closed => self.report_down(),
-            Broken::Silent => self.was_cut.set(true),
-            _ => {}
+        if matches!(broken, Broken::Closed) {
+            self.report_down();
         }
         self.complain(broken);
     }
@@ -256,6 +292,12 @@ impl Dialler {
             _ => {}
         }
         self.complain(broken);
+    }
+
+    fn report_up(&self) {
+        if self.link.channel == Channel::Control {
+            self.link.worker.host.inbox.tell(Input::PeerUp(self.link.to));
+        }
     }
 
     fn report_down(&self) {

@@ -65,13 +65,27 @@ pub struct Carrier {
     /// What the callee's last pulse said.
     pub received_bytes: Cell<u64>,
     given_bytes: Cell<u64>,
-    greeted: Cell<bool>,
+    standing: Cell<Standing>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Standing {
+    /// Its greeting has yet to come.
+    #[default]
+    Early,
+    Greeted,
+    /// It has stalled, so it is given nothing until it moves again or another takes its place.
+    Doubted,
 }
 
 impl Carrier {
     fn give(&self, frame: Frame) {
         self.given_bytes.set(self.given_bytes.get() + size(&frame) as u64);
         self.outbox.push(frame);
+    }
+
+    fn is_ready(&self) -> bool {
+        self.standing.get() != Standing::Doubted && self.outbox.bytes() < HANDFUL_BYTES
     }
 
     pub fn backlog_bytes(&self) -> u64 {
@@ -124,7 +138,7 @@ impl Link {
     pub fn deal(&self) {
         let mut state = self.state.borrow_mut();
         while !state.queue.is_empty() {
-            let ready = state.carriers.iter().filter(|carrier| carrier.outbox.bytes() < HANDFUL_BYTES);
+            let ready = state.carriers.iter().filter(|carrier| carrier.is_ready());
             let Some(carrier) = ready.min_by_key(|carrier| carrier.backlog_bytes().max(LIGHT_BYTES)).cloned()
             else {
                 break;
@@ -140,7 +154,7 @@ impl Link {
     }
 
     /// Has no effect unless this is bulk to another region.
-    pub fn widen(&self) {
+    fn widen(&self) {
         let (mut state, now) = (self.state.borrow_mut(), Instant::now());
         if state.packer.is_some() && std::mem::replace(&mut state.wide_until, now + WANTED_FOR) <= now {
             self.stir.notify_one();
@@ -193,15 +207,30 @@ impl Link {
                 if state.greeted() >= state.width() {
                     return None;
                 }
-                for overtaken in state.carriers.extract_if(.., |carrier| !carrier.greeted.get()) {
-                    overtaken.outbox.close("a later connection was quicker");
-                }
+                state.close_overtaken(|standing| standing != Standing::Greeted);
                 drop(state);
                 self.add_carrier()
             }
         };
-        carrier.greeted.set(true);
+        carrier.standing.set(Standing::Greeted);
         Some(carrier)
+    }
+
+    /// Has the link dialled as if this connection were lost, but keeps it in case it is only slow.
+    pub fn doubt(&self, carrier: &Carrier) {
+        if carrier.standing.replace(Standing::Doubted) == Standing::Greeted && !self.is_up() {
+            self.stir.notify_one();
+        }
+    }
+
+    pub fn trust(&self, carrier: &Carrier) {
+        if carrier.standing.replace(Standing::Greeted) == Standing::Doubted {
+            self.deal();
+        }
+    }
+
+    pub fn close_doubted(&self) {
+        self.state.borrow_mut().close_overtaken(|standing| standing == Standing::Doubted);
     }
 
     /// Gives an idle connection something to deliver. Otherwise a cut in only this direction
@@ -233,7 +262,13 @@ impl State {
     }
 
     fn greeted(&self) -> usize {
-        self.carriers.iter().filter(|carrier| carrier.greeted.get()).count()
+        self.carriers.iter().filter(|carrier| carrier.standing.get() == Standing::Greeted).count()
+    }
+
+    fn close_overtaken(&mut self, is_overtaken: impl Fn(Standing) -> bool) {
+        for overtaken in self.carriers.extract_if(.., |carrier| is_overtaken(carrier.standing.get())) {
+            overtaken.outbox.close("a later connection was quicker");
+        }
     }
 
     fn pop(&mut self) -> Frame {
