@@ -40,4 +40,5 @@ How long one entry took to be read in far after a heal, on `sennit dev` (150 ms)
 | 40 s | 0.67 s | not run |
 
 We had expected long cuts to be the hard case. The short ones were, because the heal comes before the cut has been
-noticed. So the limit is 1 s. A cut of about that very length is still the worst.
+noticed. So the limit is 1 s. A cut of about that very length was still the worst, until
+[dialling began at the first stall](66-full-links.md#late-heals-with-tls).

@@ -76,4 +76,35 @@ appends looked well while it fell behind without limit.
   first. Feeds now begin four times as fast, with twice the credit. The first two runs of the table then took 7 and 9 s,
   with p99s of 70 ms (from 16) and 268, and a plain split on the audit's thin links healed in 0.78 s.
 - **That late heals with TLS were the same thing.** Side by side at a load of 40, 10 of 26 heals took over a second
-  before and 8 of 28 after, and the worst 2.5 and 2.8 s. That is still open.
+  before and 8 of 28 after, and the worst 2.5 and 2.8 s. They had causes of their own.
+
+## Late heals with TLS
+
+We logged each handshake and pull under the audit's load. The wait for the origin's head was on no path that we traced,
+and admission took about a tenth of a second. The time went to dialling.
+
+- **A cut of about a second healed before it was noticed.** Records went on into dead connections, and had to be found
+  lost and pulled again: 1.7 s, even with CPU to spare. The wait for silence also grows with the last handshake's
+  time, so load made it worse. Now a connection to another region is *doubted* when it has shown no progress for some 0.6 s.
+  Messages wait, dialling begins, and the connection is closed only if a new one gets through before it moves.
+- **Needless handshakes held up the needed ones.** About 130 links were down, and one heal finished over a thousand
+  handshakes. Attempts overlapped until the greeting, and every bulk link then widened to eight connections, backlog or
+  not. Now the first handshake to finish ends the others, and only a backlog widens a link.
+- **A gateway on a relay turned back only at the greeting.** Now the handshake is enough, which saves a round trip.
+
+Each row is one run of 12 cuts, which is 48 heals: of 0.8, 1.05, 1.3 and 3 s, each both ways and either way alone. That is
+harsher than the audit. Rows in a pair ran side by side, on a shared 32-core machine. Before is `4cbe48e`.
+
+| | | Median | 90% | Worst | Over 1 s |
+|---|---|--:|--:|--:|--:|
+| TLS, load 64 | before | 0.99 s | 3.6 s | 8.6 s | 23 |
+| | with only the first and third fixes | 0.83 s | 2.0 s | 2.5 s | 16 |
+| TLS, load 62 to 65, beside the simulator | before | 1.09 s | 3.1 s | 6.8 s | 24 |
+| | after | 0.70 s | 1.09 s | 1.34 s | 7 |
+| No TLS, load 66 to 69 | before | 0.58 s | 0.72 s | 0.74 s | 0 |
+| | after | 0.60 s | 0.67 s | 0.93 s | 0 |
+| TLS, alone, load 25 | after | 0.58 s | 0.65 s | 0.66 s | 0 |
+
+So there is now a third of a second to spare, and **a machine that is short of CPU can still miss the second.** Without
+TLS nothing was gained. In a shortened `workloads/split.toml`, flow resumed after 0.56 s against 0.61, and the backlog took
+2.9 s against 2.7, in one run each. That may be the price of widening later.
