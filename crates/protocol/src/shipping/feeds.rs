@@ -149,7 +149,9 @@ impl Feed {
     fn pump(&mut self, host: &mut Host, key: FeedKey) -> bool {
         let (_, Subject { stream, history }) = key;
         let present = Drained::new(host, stream);
-        if self.drained.as_ref().is_some_and(|drained| !drained.is_outgrown_by(&present)) {
+        if self.reading.is_some()
+            || self.drained.as_ref().is_some_and(|drained| !drained.is_outgrown_by(&present))
+        {
             return true;
         }
         self.drained = None;
@@ -162,9 +164,14 @@ impl Feed {
         {
             let is_far_behind = !history && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
             let want = if is_far_behind { Want::Bundles } else { Want::Records { until: self.until } };
-            let allowance = if history { host.ration.allowance() } else { self.throttle.allowance(host.now) };
+            let wanted_bytes = (self.allowed - self.sent).clamp(MESSAGE_BYTES, READ_BYTES);
+            let allowance = if history {
+                host.ration.allowance()
+            } else {
+                self.throttle.allowance(host.now, wanted_bytes)
+            };
             let Some(allowance) = allowance else { break };
-            let max_bytes = (self.allowed - self.sent).clamp(MESSAGE_BYTES, READ_BYTES).min(allowance) as u32;
+            let max_bytes = wanted_bytes.min(allowance) as u32;
             let query = Query { stream, seek: self.seek, want, max_bytes };
             match host.find(query, Asker::Feed(key)) {
                 Ok(Answer::Records(records)) if records.is_empty() && !history => {

@@ -33,7 +33,7 @@ pub(super) struct Throttle {
     overdue_at: Time,
     unclosed_bytes: u64,
     /// The feed has wanted more than was left, in this period.
-    was_empty: bool,
+    was_short: bool,
 }
 
 impl Throttle {
@@ -47,7 +47,7 @@ impl Throttle {
             closed: None,
             overdue_at: now,
             unclosed_bytes: 0,
-            was_empty: false,
+            was_short: false,
         }
     }
 
@@ -63,21 +63,22 @@ impl Throttle {
     }
 
     fn review(&mut self, is_strained: bool) {
-        let was_empty = std::mem::take(&mut self.was_empty);
+        let was_short = std::mem::take(&mut self.was_short);
         if is_strained {
             self.speed.fall()
         } else {
-            self.speed.rise(was_empty)
+            self.speed.rise(was_short)
         }
         self.left_bytes = self.left_bytes.min(BURST_BYTES + std::mem::take(&mut self.earned_bytes) / 2);
     }
 
-    /// How much to read now, if anything.
-    pub fn allowance(&mut self, now: Time) -> Option<u64> {
+    /// How much to read now, if anything. `wanted_bytes` is what the feed would read if it could.
+    pub fn allowance(&mut self, now: Time, wanted_bytes: u64) -> Option<u64> {
         if now >= self.overdue_at {
             self.left_bytes = self.left_bytes.max(FIRST_BYTES + self.unclosed_bytes as i64);
         }
-        self.was_empty |= self.left_bytes <= 0;
+        // While a slow disk reads, more is earned, so a feed can be held back and never run out.
+        self.was_short |= self.left_bytes < wanted_bytes as i64;
         (self.left_bytes > 0).then(|| self.bytes_in(STEP).max(self.left_bytes as u64))
     }
 
@@ -109,7 +110,7 @@ mod tests {
         while backlog > 0 {
             (now, grown, backlog) = (now + Duration::from_millis(1), grown + 20_000, backlog + 20_000);
             throttle.fill(now, grown, is_strained);
-            if let Some(bytes) = throttle.allowance(now) {
+            if let Some(bytes) = throttle.allowance(now, 4 << 20) {
                 backlog = backlog.saturating_sub(bytes);
                 let unsent = Unsent { bytes: backlog, span: Duration::from_micros(backlog / 20) };
                 throttle.spend(now, bytes, Epoch(grown), unsent);
