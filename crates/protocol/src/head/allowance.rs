@@ -1,8 +1,8 @@
 //! How much a lane may have uncommitted.
 //!
 //! No fixed size suits every machine: what a fast one commits in a moment keeps a slow one's link full
-//! for so long that it seems to have failed. So, as in TCP, the allowance falls by a share when commits
-//! are slow, and creeps up otherwise. Of the lanes on one slow link, the busiest give way most.
+//! for so long that it seems to have failed. So, as in TCP, the allowance falls by a share while commits
+//! stay slow, and grows otherwise. A hiccup is no queue, and must cut nothing.
 
 use std::time::Duration;
 
@@ -11,7 +11,8 @@ use sennit_wire::Time;
 pub(super) const MOST_BYTES: usize = 6 << 20;
 const LEAST_BYTES: usize = 128 << 10;
 
-/// What it grows by for each allowance that is committed.
+/// For each allowance that is committed, it grows by this fraction of itself, and by no less than a step.
+const GROWTH_FRACTION: usize = 8;
 const STEP_BYTES: usize = 32 << 10;
 
 /// A commit is slow if it takes this fraction of the failure timeout.
@@ -21,13 +22,13 @@ const SLOW_FRACTION: u32 = 2;
 pub(super) struct Allowance {
     bytes: usize,
     slow: Duration,
-    /// Records that began earlier say nothing new.
-    cut_at: Time,
+    /// When a slow commit was last heeded. Records that began earlier say nothing new.
+    slow_at: Option<Time>,
 }
 
 impl Allowance {
     pub fn new(failure_timeout: Duration) -> Self {
-        Self { bytes: MOST_BYTES, slow: failure_timeout / SLOW_FRACTION, cut_at: Time::default() }
+        Self { bytes: MOST_BYTES, slow: failure_timeout / SLOW_FRACTION, slow_at: None }
     }
 
     pub fn bytes(&self) -> usize {
@@ -36,11 +37,16 @@ impl Allowance {
 
     /// `uncommitted_bytes` includes the record that is being committed.
     pub fn note_commit(&mut self, now: Time, began: Time, record_bytes: usize, uncommitted_bytes: usize) {
+        if self.slow_at.is_some_and(|at| began < at) {
+            return;
+        }
         if now - began < self.slow {
-            self.bytes = MOST_BYTES.min(self.bytes + (STEP_BYTES * record_bytes).div_ceil(self.bytes));
-        } else if began >= self.cut_at {
+            let step_bytes = STEP_BYTES.max(self.bytes / GROWTH_FRACTION);
+            self.bytes = MOST_BYTES.min(self.bytes + (step_bytes * record_bytes).div_ceil(self.bytes));
+            self.slow_at = None;
+        } else if self.slow_at.replace(now).is_some() {
             reached!("a lane took less at once, because its commits were slow");
-            (self.bytes, self.cut_at) = (LEAST_BYTES.max(self.bytes.min(uncommitted_bytes) / 4 * 3), now);
+            self.bytes = LEAST_BYTES.max(self.bytes.min(uncommitted_bytes) / 4 * 3);
         }
     }
 }
@@ -48,6 +54,17 @@ impl Allowance {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn hiccups_cut_nothing() {
+        let (mut allowance, mut now) = (Allowance::new(Duration::from_millis(400)), Time::default());
+        for took_ms in [300, 50].repeat(20) {
+            let began = now;
+            now = now + Duration::from_millis(took_ms);
+            allowance.note_commit(now, began, 1 << 20, 1 << 20);
+        }
+        assert_eq!(allowance.bytes(), MOST_BYTES);
+    }
 
     #[test]
     fn it_settles_at_what_the_link_carries_in_half_of_the_failure_timeout() {
