@@ -37,7 +37,7 @@ out as two regions of three, and as one of six.
 All six ran at the pace of the slower three. It was not the window: twice as much gave no more, and half gave 15% less.
 Nor was it the atomic appends, since without them the rate was 2.0 million. Twelve and 24 machines could not be had.
 
-**Not built:** a balancer that learns each machine's speed from which member a crowded lane waits for. These machines'
+**Not built then,** but [later](65-machines-differ.md): a balancer that learns each machine's speed from which member a crowded lane waits for. These machines'
 speeds changed within a minute, and moving a replica under load took about as long, so we could not have told whether it
 helped or only churned.
 

@@ -108,3 +108,13 @@ harsher than the audit. Rows in a pair ran side by side, on a shared 32-core mac
 So there is now a third of a second to spare, and **a machine that is short of CPU can still miss the second.** Without
 TLS nothing was gained. In a shortened `workloads/split.toml`, flow resumed after 0.56 s against 0.61, and the backlog took
 2.9 s against 2.7, in one run each. That may be the price of widening later.
+
+## What the separate machines added
+
+There, one region's lag once grew to 20 s with no fault at all. Reading the throttle with that in mind showed why the 20%
+had never appeared on one machine. A feed's speed rose only if it had *run out* of allowance. But it went on earning while it
+waited for the disk, so with reads slower than 10 ms it never ran out, and stayed at its first guess. Our logs had been on
+tmpfs. Now a feed counts as held back whenever it would have read more (`d4b1b89`).
+
+A unit test shows the flaw and the cure. The machines did not settle it: after 15 s apart at full load, all was readable
+after 27 s before, and after 21 and 40 s since. Nor do we know that this was what let the lag grow.

@@ -37,4 +37,6 @@ Sennit differs from it, the entry says so.
 | 62 | [The front door](62-the-front-door.md) |
 | 63 | [What TLS costs](63-what-tls-costs.md) |
 | 64 | [The failover was quick, and what followed was not](64-after-a-failure.md) |
+| 65 | [Machines differ](65-machines-differ.md) |
 | 66 | [Catching up through a full link](66-full-links.md) |
+| 67 | [A slow lane is not a dead one](67-slow-is-not-dead.md) |

@@ -205,3 +205,7 @@ What was wrong, how it was found, and how it was fixed.
   asking the origin, and returns when that answers.
 - **A drain could wait for ever.** When a member died during a move, the lane stayed marked as moving, and four such marks
   kept any other move from beginning. Found by review, and shown by a script. The mark now goes with the surplus member.
+- **A slow head had its healthy followers dropped, and atomic appends starved behind it.** Found on separate machines, and
+  [explained behind capped links](67-slow-is-not-dead.md).
+- **A catch-up never sped up if its reads took over 10 ms.** Found by reading the code after a lag grew on separate
+  machines, and [shown by a test](66-full-links.md).

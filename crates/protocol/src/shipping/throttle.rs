@@ -103,12 +103,13 @@ impl Throttle {
 mod tests {
     use super::*;
 
-    /// Seconds to drain 100 MB of a stream that grows by 20 MB a second.
-    fn seconds_to_drain(is_strained: bool) -> f64 {
+    /// Seconds to drain 100 MB of a stream that grows by 20 MB a second, with a read every so often.
+    fn seconds_to_drain(is_strained: bool, read_ms: u64) -> f64 {
         let (mut now, mut grown, mut backlog) = (Time::default(), 0, 100_000_000u64);
         let mut throttle = Throttle::new(now, 4, grown);
         while backlog > 0 {
-            (now, grown, backlog) = (now + Duration::from_millis(1), grown + 20_000, backlog + 20_000);
+            (now, grown, backlog) =
+                (now + Duration::from_millis(read_ms), grown + 20_000 * read_ms, backlog + 20_000 * read_ms);
             throttle.fill(now, grown, is_strained);
             if let Some(bytes) = throttle.allowance(now, 4 << 20) {
                 backlog = backlog.saturating_sub(bytes);
@@ -121,7 +122,12 @@ mod tests {
 
     #[test]
     fn a_backlog_drains_fast_if_appends_are_well_and_surely_if_they_are_not() {
-        assert!(seconds_to_drain(false) < 2.2);
-        assert!((10.0..20.0).contains(&seconds_to_drain(true)));
+        assert!(seconds_to_drain(false, 1) < 2.2);
+        assert!((10.0..20.0).contains(&seconds_to_drain(true, 1)));
+    }
+
+    #[test]
+    fn slow_reads_do_not_keep_the_speed_from_rising() {
+        assert!(seconds_to_drain(false, 30) < 2.5);
     }
 }
