@@ -27,6 +27,8 @@ others cannot give. So every record is still on three disks.
 
 A drain always waits, since the disk may then be taken away.
 
+A move is also hurried for a late head: with four members the hottest lane's head once filled its link, and p99 went to 2.4 s.
+
 Random seeds never hurry a move: their loads are too light for any node to be judged. Two scripts do, and one wipes both
 whole replicas afterwards. We also ran 20,000 seeds once with *every* move hurried. That came to 583 early departures, and
 none failed.

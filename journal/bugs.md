@@ -209,3 +209,6 @@ What was wrong, how it was found, and how it was fixed.
   [explained behind capped links](67-slow-is-not-dead.md).
 - **A catch-up never sped up if its reads took over 10 ms.** Found by reading the code after a lag grew on separate
   machines, and [shown by a test](66-full-links.md).
+- **Open: with TLS and twice as much work as cores, a heal can take just over a second.** The [last audit](../audit/README.md)
+  failed on two of 16, by up to 0.06 s. The time goes to dialling.
+- **Open: lanes may share a full link unevenly.** Found in review, [in a model](67-slow-is-not-dead.md).
