@@ -212,3 +212,4 @@ What was wrong, how it was found, and how it was fixed.
 - **Open: with TLS and twice as much work as cores, a heal can take just over a second.** The [last audit](../audit/README.md)
   failed on two of 16, by up to 0.06 s. The time goes to dialling.
 - **Open: lanes may share a full link unevenly.** Found in review, [in a model](67-slow-is-not-dead.md).
+- **Open: p99 at 2 million a second on one disk has probably risen.** Found by [timing old and new in turn](../docs/PERFORMANCE.md).
