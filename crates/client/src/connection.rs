@@ -13,6 +13,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use sennit_wire::frame::{self, Framer, Front, MAX_FRAME_BYTES};
@@ -69,8 +70,10 @@ pub fn trust(authority: &Path) -> Result<TlsConnector, ConnectError> {
         if roots.is_empty() {
             return Err("it holds no certificate".into());
         }
+        // The library would begin with P-384. Nodes do not take it, and to be told so costs a round trip.
+        let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only a C compiler")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() });
         let builder =
             rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
         Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into())

@@ -15,7 +15,7 @@ use std::str::FromStr;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use rustls::pki_types::DnsName;
 use sennit_wire::{Cluster, ClusterId, Grants, NodeId, NodeInfo, Region};
@@ -99,7 +99,7 @@ pub fn init(
 
 /// Makes a cluster's authority and its first token in `folder`, and names the authority in `cluster`.
 pub fn secure(folder: &Path, cluster: &mut Cluster) -> Result<(), NodeError> {
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     let certificate = authority(cluster.id).self_signed(&key)?;
     write_file(&folder.join(AUTHORITY_KEY_FILE), &key.serialize_pem(), Secrecy::Secret)?;
     write_file(&folder.join(AUTHORITY_FILE), &certificate.pem(), Secrecy::Public)?;
@@ -138,6 +138,12 @@ fn enlist(cluster: &mut Cluster, region: &str, site: &Site) -> Result<NodeInfo, 
     cluster.check().map(|()| node).map_err(|mistake| mistake.0)
 }
 
+/// P-256 is as strong as the AES-128 that carries the data. The library would choose P-384, which makes
+/// every handshake many times dearer.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
+}
+
 fn authority(cluster: ClusterId) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, format!("Sennit cluster {cluster}"));
@@ -166,7 +172,7 @@ pub fn equip(folder: &Path, cluster: ClusterId, node: &NodeInfo) -> Result<(), N
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     params.use_authority_key_identifier_extension = true;
 
-    let (folder, key) = (folder.join(&node.name), KeyPair::generate()?);
+    let (folder, key) = (folder.join(&node.name), new_key()?);
     let files = tls_files();
     write_file(&folder.join(&files.key), &key.serialize_pem(), Secrecy::Secret)?;
     write_file(&folder.join(&files.certificate), &params.signed_by(&key, &issuer)?.pem(), Secrecy::Public)?;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::ring::{self, cipher_suite};
+use rustls::crypto::ring::{self, cipher_suite, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
@@ -96,7 +96,8 @@ pub fn is_node(certificate: Option<&CertificateDer>, node: NodeId) -> bool {
     parsed.is_some_and(|parsed| verify_server_name(&parsed, &name_of_node(node)).is_ok())
 }
 
-/// AES-128 comes first, as the cheapest for each byte.
+/// AES-128 comes first, as the cheapest for each byte, and the curves are as strong as that. P-384 is left
+/// out, since rustls chooses it whenever it can: it is many times dearer, and at a heal every link calls at once.
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only a C compiler")]
 fn provider() -> CryptoProvider {
     let cipher_suites = vec![
@@ -104,7 +105,8 @@ fn provider() -> CryptoProvider {
         cipher_suite::TLS13_AES_256_GCM_SHA384,
         cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    CryptoProvider { cipher_suites, ..ring::default_provider() }
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() }
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, NodeError> {
@@ -120,4 +122,31 @@ fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, NodeEr
 
 fn blame<E: Display>(path: &Path) -> impl Fn(E) -> NodeError {
     move |error| NodeError::mistake(path, error)
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::{HandshakeKind, NamedGroup};
+
+    use super::*;
+    use crate::provision;
+
+    #[tokio::test]
+    async fn peers_shake_hands_in_one_round_trip_on_cheap_curves() {
+        let folder = tempfile::tempdir().unwrap();
+        provision::init(folder.path(), 1, 1, &[("east".into(), vec!["127.0.0.1".parse().unwrap()])]).unwrap();
+        let settings = Settings::load(&folder.path().join("east-1/node.toml")).unwrap();
+        let tls = Tls::load(&settings).unwrap().unwrap();
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let call = tls.connector.connect(name_of_node(settings.info.id), near);
+        let (caller, _callee) = tokio::try_join!(call, tls.acceptor.accept(far)).unwrap();
+
+        let (_, handshake) = caller.get_ref();
+        assert_eq!(handshake.handshake_kind(), Some(HandshakeKind::Full));
+        assert_eq!(handshake.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+        for key in ["authority.key", "east-1/node.key"] {
+            let key = rcgen::KeyPair::from_pem(&read_text(&folder.path().join(key)).unwrap()).unwrap();
+            assert_eq!(key.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+        }
+    }
 }
