@@ -11,7 +11,8 @@ use sennit_wire::Time;
 pub(super) const MOST_BYTES: usize = 6 << 20;
 const LEAST_BYTES: usize = 128 << 10;
 
-/// For each allowance that is committed, it grows by this fraction of itself, and by no less than a step.
+/// For each allowance that is committed, it grows by a step, or by this fraction of itself while commits are
+/// far from slow. Only equal steps even out the shares of lanes that fill one link.
 const GROWTH_FRACTION: usize = 8;
 const STEP_BYTES: usize = 32 << 10;
 
@@ -40,8 +41,10 @@ impl Allowance {
         if self.slow_at.is_some_and(|at| began < at) {
             return;
         }
-        if now - began < self.slow {
-            let step_bytes = STEP_BYTES.max(self.bytes / GROWTH_FRACTION);
+        let took = now - began;
+        if took < self.slow {
+            let leap_bytes = if took < self.slow / 2 { self.bytes / GROWTH_FRACTION } else { 0 };
+            let step_bytes = STEP_BYTES.max(leap_bytes);
             self.bytes = MOST_BYTES.min(self.bytes + (step_bytes * record_bytes).div_ceil(self.bytes));
             self.slow_at = None;
         } else if self.slow_at.replace(now).is_some() {
@@ -53,6 +56,8 @@ impl Allowance {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
     #[test]
@@ -78,5 +83,28 @@ mod tests {
                 assert!(round < 20 || (140..230).contains(&took_ms), "{took_ms} ms");
             }
         }
+    }
+
+    #[test]
+    fn lanes_that_fill_one_link_come_to_share_it_evenly() {
+        const RECORD_BYTES: usize = 16 << 10;
+        let new = |bytes| (Allowance { bytes, ..Allowance::new(Duration::from_millis(400)) }, 0);
+        let (mut lanes, mut link) = ([MOST_BYTES, LEAST_BYTES, LEAST_BYTES].map(new), VecDeque::new());
+        let mut now = Time::default();
+        for _ in 0..60_000 {
+            for (lane, (allowance, uncommitted_bytes)) in lanes.iter_mut().enumerate() {
+                while *uncommitted_bytes < allowance.bytes() {
+                    *uncommitted_bytes += RECORD_BYTES;
+                    link.push_back((lane, now));
+                }
+            }
+            now = now + Duration::from_millis(1);
+            let (lane, began) = link.pop_front().unwrap();
+            let (allowance, uncommitted_bytes) = &mut lanes[lane];
+            allowance.note_commit(now, began, RECORD_BYTES, *uncommitted_bytes);
+            *uncommitted_bytes -= RECORD_BYTES;
+        }
+        let shares = lanes.map(|(allowance, _)| allowance.bytes());
+        assert!(*shares.iter().max().unwrap() < 2 * shares.iter().min().unwrap(), "{shares:?}");
     }
 }
