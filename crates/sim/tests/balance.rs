@@ -54,6 +54,29 @@ fn a_history_survives_on_the_node_that_was_relieved_of_it() {
 }
 
 #[test]
+fn a_replica_that_leaves_a_busy_node_goes_to_the_least_busy() {
+    const APPENDS_IN_10_MS: [u32; LANES as usize] = [90, 45, 30, 20, 15, 5];
+    let mut world = World::new(Shape::of(&[6], LANES, LANES.into()), 1);
+    world.await_health();
+    let (session, nodes) = (world.new_session(EAST), world.nodes_of(EAST));
+    // Three nodes have the even lanes and three the odd, and the last leads the lightest.
+    let newcomer = |world: &World| {
+        let mut replicas = [0, 2, 4].into_iter().flat_map(|lane| world.replicas(EAST, Lane(lane)));
+        replicas.find(|node| [nodes[1], nodes[3], nodes[5]].contains(node))
+    };
+    for _ in 0..1500 {
+        for (shard, appends) in (0..).zip(APPENDS_IN_10_MS) {
+            (0..appends).for_each(|_| _ = world.append_sized(session, &[shard], 24));
+        }
+        world.run_for(Duration::from_millis(10));
+        if let Some(newcomer) = newcomer(&world) {
+            return assert_eq!(newcomer, nodes[5]);
+        }
+    }
+    panic!("no replica was moved");
+}
+
+#[test]
 fn a_drain_goes_on_after_the_node_that_was_taking_over_has_restarted() {
     let mut world = World::healthy(Shape::of(&[4], 16, 16));
     let (session, drained) = (world.new_session(EAST), NodeId(0));

@@ -84,8 +84,7 @@ impl Balance {
             members.iter().all(|member| member.node != it.node)
                 && (scene.fit.contains(&it.node) || (desperate && is_willing(it.node)))
         });
-        let was_member =
-            |node| map.placement(lane).is_some_and(|placement| placement.nodes().any(|it| it == node));
+        let was_member = |node| map.placement(lane).is_some_and(|placement| placement.has_node(node));
         let limit = OVERLOADED * burdens.mean(scene);
         let rank = |it: &&Member| {
             let clashes = map.zone_clashes(it.node, members);
@@ -201,7 +200,7 @@ impl Balance {
             let learner = placement.nodes().skip(1).find(is_learner)?;
             let mut members = placement.without(learner);
             let is_better = |node: &&NodeId| {
-                placement.nodes().all(|member| member != **node)
+                !placement.has_node(**node)
                     && scene.roll.news(**node, lane).is_some_and(|news| news.whole)
                     && has_most(scene, lane, **node)
                     && burdens.after(**node, Work::default(), self.loads.work(lane).1)
@@ -217,25 +216,23 @@ impl Balance {
     /// Takes a replica off a draining node, or out of a zone that has another.
     fn needed_move(&self, scene: &Scene, map: &Map) -> Option<Move> {
         let may_copy = map.lanes.iter().filter(|placement| placement.outgoing.is_some()).count() < MAX_MOVES;
-        map.placements().filter(|(lane, it)| may_copy && scene.is_settled(*lane, it)).find_map(
-            |(lane, placement)| {
-                placement.roster.members.iter().rev().find_map(|&Member { node: from, .. }| {
-                    let others = placement.without(from);
-                    let is_draining = map.service(from) == Some(Service::Draining);
-                    let clashes = map.zone_clashes(from, &others);
-                    let burdens = (is_draining || clashes > 0).then(|| self.loads.burdens(map))?;
-                    let outsiders =
-                        scene.fit.iter().copied().filter(|it| placement.nodes().all(|member| member != *it));
-                    let to = outsiders
-                        .min_by_key(|it| (map.zone_clashes(*it, &others), burdens.of(*it) as u64))?;
-                    (is_draining || map.zone_clashes(to, &others) < clashes).then_some(Move::Replica {
-                        lane,
-                        from,
-                        to,
-                    })
-                })
-            },
-        )
+        let mut settled = map.placements().filter(|(lane, it)| may_copy && scene.is_settled(*lane, it));
+        settled.find_map(|(lane, placement)| {
+            placement.roster.members.iter().rev().find_map(|&Member { node: from, .. }| {
+                Some(Move::Replica { lane, from, to: self.refuge(scene, map, placement, from)? })
+            })
+        })
+    }
+
+    /// Where the replica on `from` should go, if it must go anywhere.
+    fn refuge(&self, scene: &Scene, map: &Map, placement: &Placement, from: NodeId) -> Option<NodeId> {
+        let others = placement.without(from);
+        let is_draining = map.service(from) == Some(Service::Draining);
+        let clashes = map.zone_clashes(from, &others);
+        let burdens = (is_draining || clashes > 0).then(|| self.loads.burdens(map))?;
+        let outsiders = scene.fit.iter().copied().filter(|it| !placement.has_node(*it));
+        let to = outsiders.min_by_key(|it| (map.zone_clashes(*it, &others), burdens.of(*it) as u64))?;
+        (is_draining || map.zone_clashes(to, &others) < clashes).then_some(to)
     }
 
     fn overdue_move(&mut self, scene: &Scene, map: &Map) -> Option<Move> {

@@ -132,6 +132,11 @@ impl Placement {
         self.roster.members.iter().copied().filter(|member| member.node != node).collect()
     }
 
+    /// Whether some run of the node is a member.
+    pub fn has_node(&self, node: NodeId) -> bool {
+        self.nodes().any(|member| member == node)
+    }
+
     pub fn includes(&self, member: Member) -> bool {
         self.roster.members.contains(&member)
     }

@@ -83,14 +83,18 @@ impl<'a> Search<'a> {
         if !self.scene.is_settled(lane, placement) || (self.copying >= MAX_MOVES && !is_pressing) {
             return;
         }
-        let others = placement.without(from);
-        for to in self.takers.clone() {
-            if placement.nodes().all(|member| member != to)
-                && self.map.zone_clashes(to, &others) <= self.map.zone_clashes(from, &others)
-            {
-                let taken = self.burdens.after(to, Work::default(), self.loads.work(lane).1);
-                self.consider(from, to, highest.max(taken), Move::Replica { lane, from, to });
-            }
+        let (others, (_, following)) = (placement.without(from), self.loads.work(lane));
+        let can_follow = |node: &&NodeId| {
+            !placement.has_node(**node)
+                && self.map.zone_clashes(**node, &others) <= self.map.zone_clashes(from, &others)
+        };
+        // Many takers may give the same gain. Any but the least busy might soon have to pass the lane on.
+        let takers = self.takers.iter().filter(can_follow);
+        let taker = takers
+            .map(|node| (*node, self.burdens.after(*node, Work::default(), following)))
+            .min_by_key(|it| it.1 as u64);
+        if let Some((to, taken)) = taker {
+            self.consider(from, to, highest.max(taken), Move::Replica { lane, from, to });
         }
     }
 
