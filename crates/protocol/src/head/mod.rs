@@ -269,7 +269,7 @@ impl Head {
     pub fn follow_map(&mut self, host: &Host) {
         let generations = host.map.lanes.iter().map(Placement::generation).collect();
         let before = std::mem::replace(&mut self.generations, generations);
-        for ((lane, placement), known) in (0..).map(Lane).zip(&host.map.lanes).zip(before) {
+        for ((lane, placement), known) in host.map.placements().zip(before) {
             if known != placement.generation() {
                 self.hear_of_new_head(host, lane);
             }

@@ -35,9 +35,7 @@ impl Server {
     pub fn report(&self) -> Report {
         let host = &self.host;
         let is_placed = |replica: &&Replica| {
-            host.map
-                .placement(replica.log().lane)
-                .is_some_and(|placement| placement.nodes().any(|it| it == host.me.node))
+            host.map.placement(replica.log().lane).is_some_and(|placement| placement.has_node(host.me.node))
         };
         let describe = |replica: &Replica| ReplicaReport {
             learner: !Copies::is_whole(host, replica.log()),

@@ -52,8 +52,7 @@ impl Backfill {
     fn give_up(&mut self, host: &mut Host, placement: &Placement, puller: &Puller) {
         // A bystander may have trimmed what the members still hold, so they are all asked first.
         if let Some(Fault::Trimmed(trim)) = &puller.fault
-            && (placement.nodes().any(|node| node == puller.source.1)
-                || self.turn >= 4 * host.map.nodes.len())
+            && (placement.has_node(puller.source.1) || self.turn >= 4 * host.map.nodes.len())
         {
             reached!("a gap turned out to have been trimmed");
             host.store.adopt_trim(puller.subject.stream, trim);
@@ -109,7 +108,7 @@ impl Backfill {
 fn sources(host: &Host, log: &Log, placement: &Placement) -> Vec<Source> {
     let mut nodes: Vec<_> = placement.nodes().collect();
     nodes.reverse();
-    nodes.extend(host.map.present_nodes().filter(|node| placement.nodes().all(|member| member != *node)));
+    nodes.extend(host.map.present_nodes().filter(|node| !placement.has_node(*node)));
     let local = nodes.into_iter().filter(|node| *node != host.me.node).map(|node| (host.origin, node));
     let reachable = host.remote_origins().filter(|origin| host.neighbours.is_reachable(host.now, *origin));
     let remote = reachable.flat_map(|origin| {

@@ -207,8 +207,7 @@ fn sources(host: &Host, stream: Stream, placement: &Placement) -> Vec<Source> {
     }
     // If every member is new, what is admitted may be left only on a former one.
     if lacks_admitted(host, stream) {
-        let bystanders =
-            host.map.present_nodes().filter(|node| placement.nodes().all(|member| member != *node));
+        let bystanders = host.map.present_nodes().filter(|node| !placement.has_node(*node));
         sources.extend(bystanders.map(|node| (host.origin, node)));
     }
     sources

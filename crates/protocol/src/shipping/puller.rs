@@ -87,7 +87,7 @@ impl Puller {
             token,
             taken: 0,
             allowed: 0,
-            window: Window::new(host, subject, source),
+            window: Window::new(host, subject, source.0),
             pulled: host.now,
             was_strained: false,
             heard: None,

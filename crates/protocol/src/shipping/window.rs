@@ -6,10 +6,9 @@
 
 use std::time::Duration;
 
-use sennit_wire::Time;
+use sennit_wire::{Origin, Time};
 
 use super::Subject;
-use super::puller::Source;
 use crate::host::Host;
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -37,7 +36,7 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub fn new(host: &Host, subject: Subject, (region, _): Source) -> Self {
+    pub fn new(host: &Host, subject: Subject, region: Origin) -> Self {
         let share_bytes = (LEAST_BYTES / host.layout.all_lanes().count() as u64).max(LEAST_SHARE_BYTES);
         let (least_bytes, most_bytes) = if region == host.origin {
             (LEAST_NEARBY_BYTES, MOST_NEARBY_BYTES)
