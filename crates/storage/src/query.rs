@@ -29,7 +29,7 @@ pub enum Want {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
-    /// If nothing is at or past the seek yet, this is an empty page through the tip.
+    /// It reaches the seek. If nothing is at or past that yet, it is an empty page through the tip.
     Page(Box<Page>),
     /// Consecutive, from the seek or the bundle that it falls in. Empty if there are none yet.
     Records(Vec<Record>),

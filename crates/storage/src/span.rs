@@ -33,6 +33,8 @@ pub enum Fault {
     Table(ExtentId),
     /// An error that says nothing about the data, such as having too many files open.
     Passing,
+    /// Nothing through this record reaches the seek. The bound of a carved piece had promised more.
+    Short(Index),
 }
 
 impl From<io::Error> for Fault {

@@ -31,6 +31,8 @@ pub struct Basis {
     pub rebuilds: u64,
     /// The trim, if the seek fell inside it.
     pub trimmed: Index,
+    /// The tip, if it fell short of the seek. Then the read is only for its holds.
+    pub short_tip: Option<Index>,
 }
 
 /// A record of one of the spans.
@@ -53,6 +55,8 @@ impl Read {
             return Ok(Answer::Records(bundle(&self.cached)));
         }
         let mut reader = Reader { read: self, disk, spots: None };
+        let span = self.spans.len() - 1;
+        let end = Cursor { span, index: self.spans[span].last };
         match (reader.seek()?, &self.query.want) {
             (Some(start), _) if self.after_gap && start.index == self.spans[0].first => Ok(Answer::Missing),
             (Some(start), Want::Runs(selection @ Selection::Only(_)))
@@ -61,16 +65,14 @@ impl Read {
                 reader.runs(start, selection, scratch)
             }
             (Some(start), _) => reader.records(start, scratch),
-            (None, Want::Runs(selection)) => {
-                let span = self.spans.len() - 1;
-                let end = Cursor { span, index: self.spans[span].last };
+            (None, Want::Runs(selection)) if self.basis.short_tip.is_some() => {
                 // After a crash, a bundle can go beyond the tip. Its header must not come without its entries.
                 if self.spans[span].straddles(self.query.seek.from) {
                     return reader.records(end, scratch);
                 }
                 reader.page(end, selection, Vec::new())
             }
-            (None, Want::Records { .. } | Want::Bundles) => Ok(Answer::Missing),
+            (None, _) => Err(Fault::Short(end.index)),
         }
     }
 }

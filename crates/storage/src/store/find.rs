@@ -75,9 +75,10 @@ impl Store {
     }
 
     fn basis(&self, query: &Query) -> Basis {
-        let trim = &self.log(query.stream).trim;
+        let StreamLog { trim, tip, .. } = self.log(query.stream);
         let trimmed = if query.seek.is_reached_by(&trim.through) { trim.index() } else { 0 };
-        Basis { rebuilds: self.reads.rebuilds, trimmed }
+        let short_tip = (!query.seek.is_reached_by(&tip.summary)).then(|| tip.index());
+        Basis { rebuilds: self.reads.rebuilds, trimmed, short_tip }
     }
 
     fn plan(&self, query: &Query) -> Plan {
@@ -160,15 +161,15 @@ impl Store {
         result: Result<Answer, Fault>,
     ) -> Option<Answer> {
         self.reads.count -= 1;
-        let tip = self.log(query.stream).tip.index();
         match result {
-            // What a read found says nothing if its records were trimmed or moved while it was out.
+            // What a read found says nothing if its records were trimmed, moved or overtaken while it was out.
             _ if basis != self.basis(&query) => self.begin(ticket, query),
-            // It went only for the holds of a tip that has since moved on.
-            Ok(Answer::Page(page)) if page.through.position.index < query.seek.from.min(tip) => {
-                self.begin(ticket, query)
-            }
             Ok(answer) => Some(self.complete(&query, answer)),
+            // A reader that seeks by clock would only ask the same again.
+            Err(Fault::Short(last)) => {
+                reached!("a read fell short of its seek, and went on");
+                self.begin(ticket, Query { seek: Seek { from: last + 1, ..query.seek }, ..query })
+            }
             // A bundle took the records' place, and their segment went.
             Err(Fault::Record(.., extent) | Fault::Table(extent))
                 if !self.catalog.segments.contains_key(&extent.segment) =>
@@ -201,7 +202,7 @@ impl Store {
                     self.upkeep.due = true;
                 }
             }
-            Fault::Passing => {}
+            Fault::Passing | Fault::Short(_) => {}
         }
     }
 }

@@ -63,6 +63,25 @@ fn pages_are_exact_however_bundles_overlap() {
 }
 
 #[test]
+fn a_seek_by_clock_goes_on_past_what_is_left_of_an_overwritten_extent() {
+    let mut rig = Rig::new(Options { cache_bytes: 0, ..Options::default() });
+    rig.fill(REMOTE, 1..=80);
+    // Records 21 to 30 keep the bound of all eighty, and no one read goes on from 50 into the older bundle.
+    for range in [1..=10, 11..=20, 41..=80, 31..=50] {
+        rig.store.repack(bundle_of(REMOTE, range));
+    }
+    rig.settle();
+    for first in 1..=80 {
+        let seek = Seek { after: Stamp::end_of(Epoch(first - 1)), ..Seek::default() };
+        for selection in [Selection::All, only(0)] {
+            assert!(seek.is_reached_by(&rig.page(REMOTE, seek, selection, 1).through), "{first}");
+        }
+        let Answer::Records(found) = rig.ask(REMOTE, seek, Want::Bundles, 1) else { panic!("{first}") };
+        assert!(found[0].header().indexes().contains(&first));
+    }
+}
+
+#[test]
 fn small_records_are_bundled_from_memory_and_from_disk() {
     for options in [Options::default(), small()] {
         let mut rig = Rig::new(options);

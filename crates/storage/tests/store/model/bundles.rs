@@ -76,7 +76,7 @@ impl World {
             (Answer::Page(page), Want::Runs(selection)) => {
                 let through = page.through.position.index;
                 assert_eq!((page.through, page.at_end), (truth.summary(through), through >= tip));
-                assert!(page.at_end || through >= query.seek.from, "a page must make progress");
+                assert!(page.at_end || query.seek.is_reached_by(&page.through), "a page must make progress");
                 let holds = truth.get(through).into_iter().flat_map(|record| &record.header().holds);
                 assert!(page.holds.iter().eq(holds.filter(|hold| selection.contains(hold.shard))));
                 assert_eq!(page.trimmed_links, (first <= trimmed).then(|| truth.summary(trimmed).links));

@@ -100,7 +100,7 @@ impl World {
                 let through = page.through.position.index;
                 assert_eq!(page.through, truth.summary(through));
                 assert!(through <= tip.position.index && page.at_end == (through == tip.position.index));
-                assert!(page.at_end || through >= query.seek.from, "a page must make progress");
+                assert!(page.at_end || query.seek.is_reached_by(&page.through), "a page must make progress");
                 assert!(query.max_bytes > 0 || through <= first.max(trimmed + 1));
                 let holds = truth.get(through).into_iter().flat_map(|record| &record.header().holds);
                 assert!(page.holds.iter().eq(holds.filter(|hold| selection.contains(hold.shard))));
