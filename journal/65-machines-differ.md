@@ -56,6 +56,26 @@ copying history matters more, they took 70% of what three would predict. Flat ou
 was 4.1 to 5.4 million against 4.3 to 5.8, which is no difference that we could see. The gain is for a cluster with
 a bad machine or a hot lane, and room elsewhere.
 
+## A move that was made twice
+
+The new balancer wrote more at 2 million a second on one disk, and p99 seemed worse. Its log showed why. A move's gain is
+set by the busiest node that it touches, which is usually the one relieved, so every taker gave the same gain and the first
+was chosen. Fifteen seconds later that node passed the lane on, and the whole history was copied again, in mid-run. Now the
+least busy takes it (`5e3f3a5`).
+
+| Six runs each, in turn, on a noisy machine | Append p50 | Append p99 | Written for each payload byte |
+|---|---|---|---|
+| Before the new balancer (`d6ddff3`) | 6.2 to 10.9 ms | 44, 55, 63, 99, 205, 227 ms | 3.42 to 3.44 |
+| Now | 5.3 to 9.0 ms | 44, 67, 84, 109, 352, 606 ms | 3.41 to 3.45, where it had been 3.48 |
+
+The second copy is gone. **Whether the tail is as good as it was, these runs cannot say:** each won three pairs, and the worst
+runs were the new one's, as was a warm-up with 1.6 s. On another machine's disk, at 1.5 and 1.8 million, the new won three of
+four pairs, with 15 to 36 ms against 17 to 32.
+
+Behind the capped links, this and [the even allowance](67-slow-is-not-dead.md) changed no rate that we could see: 538 to 583
+thousand against 544 to 603 with one slow link, and 531 and 687 against 483 and 686 with none. With the slow link, single
+appends' p99 was 2.0 to 3.0 s against 1.2 to 2.0, and atomic ones' 0.6 to 0.9 against 0.7 to 0.9.
+
 ## What it does not cure
 
 The hottest lane is as much as one whole server's share. Moving it helps only if some node can be emptied for it, it gets a

@@ -109,6 +109,8 @@ So there is now a third of a second to spare, and **a machine that is short of C
 TLS nothing was gained. In a shortened `workloads/split.toml`, flow resumed after 0.56 s against 0.61, and the backlog took
 2.9 s against 2.7, in one run each. That may be the price of widening later.
 
+The larger cause was [found afterwards](68-the-dear-curve.md).
+
 ## What the separate machines added
 
 There, one region's lag once grew to 20 s with no fault at all. Reading the throttle with that in mind showed why the 20%

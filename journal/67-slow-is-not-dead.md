@@ -38,8 +38,9 @@ every second or two, and the hottest lane then needs megabytes. In one run its a
 heal. Now only two slow round trips in a row cut it, and it grows in proportion. In the next run they were level after 25 s, but
 that is one run each, on machines that changed in between.
 
-**That has a price, found in review and still open.** Growth in proportion does not even out the shares of lanes on one full
-link: in a small model, four equal lanes ended at 10, 7, 7 and 75%. Growing by a fixed step once commits are half-way to slow
-cured the model, and is not tried in Sennit.
+**That had a price, found in review.** Growth in proportion does not even out the shares of lanes on one full link: in a
+small model, four equal lanes ended at 10, 7, 7 and 75%. Now it grows by a fixed step once commits are half-way to slow, and
+they end at 24 to 26%. A test shows the same of the real code. On a disk whose commits always take that long, an allowance
+that was cut now needs some 190 round trips to grow back, where it needed 35.
 
 Healthy nodes are still dropped when their host starves them: 13 times in ten minutes, among 48.

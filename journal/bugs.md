@@ -209,7 +209,13 @@ What was wrong, how it was found, and how it was fixed.
   [explained behind capped links](67-slow-is-not-dead.md).
 - **A catch-up never sped up if its reads took over 10 ms.** Found by reading the code after a lag grew on separate
   machines, and [shown by a test](66-full-links.md).
-- **Open: with TLS and twice as much work as cores, a heal can take just over a second.** The [last audit](../audit/README.md)
-  failed on two of 16, by up to 0.06 s. The time goes to dialling.
-- **Open: lanes may share a full link unevenly.** Found in review, [in a model](67-slow-is-not-dead.md).
-- **Open: p99 at 2 million a second on one disk has probably risen.** Found by [timing old and new in turn](../docs/PERFORMANCE.md).
+- **With TLS, a heal on a busy machine took over a second.** Found by the audit, and explained by a profile: the libraries had
+  [chosen a dear curve](68-the-dear-curve.md).
+- **Lanes could share a full link unevenly.** Found in review, [in a model](67-slow-is-not-dead.md).
+- **The balancer gave a lane to the first node that would do,** and then moved it again. Found by
+  [timing old and new in turn](65-machines-differ.md#a-move-that-was-made-twice).
+- **A replay could stop for good at one epoch.** Where two bundles had overwritten part of an extent, a seek by clock could begin
+  too early and end before its target. A reader of admissions got an empty page, and asked the same replica the same thing
+  until its timeout. Nothing was lost or wrong. Found by chaos, once, and not by 700 replays of the disks that it kept; seeking
+  every epoch on those disks then failed at just the one where the reader had stopped. The store now reads on. Its random
+  tests had asked only that a page reach the seek's *index*, and found this at once when they asked for the whole seek.
