@@ -23,8 +23,9 @@ Each row is one run, or several. Runs of 52 heals include 12 after short cuts.
 so it asked each caller to begin again with P-384: the same cost, and a round trip more. A test now checks that a
 handshake takes one round trip. Dialling more often gained nothing, so it was not kept.
 
-**The price** is 128 bits of strength in place of 192. The cipher already had 128. A cluster keeps the certificates that
-it was made with, so an older one gets only half of the gain until they are replaced.
+**The price** is 128 bits of strength in place of 192. The cipher already had 128. A deployed cluster keeps the certificates
+that it was made with, so an older one gets only part of the gain until they are replaced. A caller that begins with P-384, as an
+older client does, spends a round trip on being told otherwise.
 
 **What is left.** On a machine with so much more work than cores, 6 heals of 148 were still late. A trace shows no one
 slow step: each waits a little longer for a core, and three round trips and admission leave only 0.4 s for that.
