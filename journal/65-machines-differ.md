@@ -21,9 +21,9 @@ others cannot give. So every record is still on three disks.
 
 | | Remote p99 |
 |---|---|
-| Every move waits (`d6ddff3`) | 224 to 332 ms, and on another day 257 to 397 |
+| Every move waits (`d6ddff3`) | 224 to 332 ms, and in a later trial 257 to 397 |
 | None does (`49d640b`) | 676 to 729 ms |
-| **Only a late node's are hurried** (`31f77b6`), on that other day | 363 to 397 ms |
+| **Only a late node's are hurried** (`31f77b6`), in that later trial | 363 to 397 ms |
 
 A drain always waits, since the disk may then be taken away.
 
