@@ -14,6 +14,8 @@
 //! | `replay` | When is a reader answered? |
 //! | `server` | Which of these gets each input, and in what order do they take their turns? |
 
+#![allow(private_interfaces, reason = "`messages` exports the kinds of message, but not all that they carry")]
+
 /// Notes that a rare branch was taken, so that the simulator can show that it got here.
 macro_rules! reached {
     ($mark:literal) => {
@@ -41,3 +43,14 @@ mod tests;
 pub use config::{Config, Topology, Tuning};
 pub use message::{Channel, ConnectionId, Input, Now, Output, PeerMessage};
 pub use server::Server;
+
+/// The messages between servers, so that the simulator's scripts can select them by type.
+#[doc(hidden)]
+pub mod messages {
+    pub use crate::atomic::{Step, ToDecider, ToParticipant};
+    pub use crate::control::ControlMessage;
+    pub use crate::head::HeadMessage;
+    pub use crate::lane::{Kind, ReplicaMessage};
+    pub use crate::message::Message;
+    pub use crate::shipping::{Pull, ShippingMessage, Subject};
+}

@@ -66,7 +66,7 @@ pub struct PeerMessage {
 }
 
 #[derive(Clone, Debug, Wire)]
-pub(crate) enum Message {
+pub enum Message {
     Control(ControlMessage),
     /// Between the replicas of one lane.
     Replica(Lane, ReplicaMessage),
@@ -99,6 +99,12 @@ impl PeerMessage {
                 None
             }
         }
+    }
+
+    /// For a simulator's scripts, which select messages by type.
+    #[doc(hidden)]
+    pub fn body(&self) -> &Message {
+        &self.message
     }
 
     /// For a simulator's checks: the generation that a replica says this in.

@@ -5,20 +5,20 @@
 //! does the same thing.
 //!
 //! A [`World`] can also be driven by a script. The same checks watch it, and panic with the story
-//! of whatever they catch:
+//! of whatever they catch. A script also fails if one of its faults never fired.
 //!
 //! ```
-//! use sennit_sim::{Fate, Shape, World};
-//! use sennit_wire::{Lane, Origin};
+//! use sennit_sim::{Shape, World};
+//! use sennit_wire::{Lane, Origin, Response};
 //!
 //! let (east, mut world) = (Origin(0), World::new(Shape::plain(1), 7));
 //! world.await_health();
 //! let session = world.new_session(east);
 //!
 //! // The head commits an append, and dies before the client hears of it.
-//! world.filter(|envelope| if envelope.mentions("Receipt") { Fate::Lose } else { Fate::Deliver });
+//! world.drop_messages(|it| matches!(it.response(), Some(Response::Receipt { .. })));
 //! let append = world.append(session, &[0]);
-//! world.run_until("the commit", |world| world.is_committed(append));
+//! world.run_until("the receipt to be lost", |world| world.filtered() > 0);
 //! world.clear_filter();
 //! world.crash(world.replicas(east, Lane(0))[0]);
 //!
@@ -54,6 +54,6 @@ pub use run::{Outcome, Tally, run_seed};
 pub use shape::Shape;
 pub use transcript::{MARKS, Transcript};
 pub use world::{
-    AppendId, ClientId, Death, Envelope, Fate, Keepsake, Message, Notice, Party, ReaderId, Reading, Scope,
-    SessionId, Weather, World, WriterId,
+    AppendId, ClientId, Counter, Death, Envelope, Fate, Keepsake, Message, Notice, Party, ReaderId, Reading,
+    Scope, SessionId, Shipment, Weather, World, WriterId,
 };

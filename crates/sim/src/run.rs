@@ -74,6 +74,7 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     *choices = format!("{shape}\n{length:?} of {mix:?}, surge: {surge:?}");
 
     let mut world = World::new(shape, random.u64(..));
+    world.allow_unfired_faults();
     // Some clusters meet their faults while they are still being born.
     if is_gentle || !random.one_in(6) {
         world.await_health();

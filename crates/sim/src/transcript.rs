@@ -48,6 +48,14 @@ impl Transcript {
     pub fn take() -> Self {
         TRANSCRIPT.take()
     }
+
+    /// How often this thread's worlds have reached the mark. Panics if the code has no such mark, so
+    /// that rewording one cannot leave a test counting nothing.
+    #[track_caller]
+    pub fn times_reached(mark: &str) -> u64 {
+        assert!(MARKS.contains(&mark), "no `reached!` mark says {mark:?}");
+        TRANSCRIPT.with_borrow(|transcript| transcript.marks.get(mark).copied().unwrap_or(0))
+    }
 }
 
 pub fn listen() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit_sim::{Fate, Shape, World};
+use sennit_sim::{Envelope, Shape, World};
 use sennit_wire::{Lane, NodeId, Order, Origin};
 
 const EAST: Origin = Origin(0);
@@ -13,7 +13,7 @@ const LANES: u16 = 6;
 fn shed_a_lane() -> (World, Lane, NodeId) {
     let mut world = World::new(Shape::of(&[6], LANES, LANES.into()), 1);
     world.await_health();
-    world.filter(|envelope| if envelope.mentions("history: true") { Fate::Lose } else { Fate::Deliver });
+    world.drop_messages(Envelope::is_backfill);
     let (session, slow) = (world.new_session(EAST), world.nodes_of(EAST)[3]);
     let has = |world: &World, lane: &Lane| world.replicas(EAST, *lane).contains(&slow);
     let lanes: Vec<_> = (0..LANES).map(Lane).filter(|lane| has(&world, lane)).collect();
@@ -33,7 +33,7 @@ fn shed_a_lane() -> (World, Lane, NodeId) {
 fn a_slow_node_is_relieved_without_waiting_for_history_to_be_copied() {
     let (mut world, lane, _) = shed_a_lane();
     assert_eq!(world.replicas(EAST, lane).len(), 3);
-    world.filter(|_| Fate::Deliver);
+    world.clear_filter();
     world.finish();
 }
 
@@ -49,7 +49,7 @@ fn a_history_survives_on_the_node_that_was_relieved_of_it() {
     whole.iter().for_each(|node| world.crash(*node));
     whole.iter().for_each(|node| world.wipe(*node));
     whole.iter().for_each(|node| world.start(*node));
-    world.filter(|_| Fate::Deliver);
+    world.clear_filter();
     world.finish();
 }
 
@@ -85,7 +85,7 @@ fn a_drain_goes_on_after_the_node_that_was_taking_over_has_restarted() {
         world.await_append(append).unwrap();
     }
     let rosters = |world: &World| Vec::from_iter((0..=16).map(|lane| world.replicas(EAST, Lane(lane))));
-    world.filter(|envelope| if envelope.mentions("history: true") { Fate::Lose } else { Fate::Deliver });
+    world.drop_messages(Envelope::is_backfill);
     world.order(EAST, Order::Drain(drained));
     for node in (1..4).map(NodeId) {
         world.run_for(Duration::from_secs(5));
@@ -93,7 +93,7 @@ fn a_drain_goes_on_after_the_node_that_was_taking_over_has_restarted() {
         world.run_for(Duration::from_secs(1));
         world.start(node);
     }
-    world.filter(|_| Fate::Deliver);
+    world.clear_filter();
     world.run_until("the drain to end", |world| !rosters(world).concat().contains(&drained));
     world.order(EAST, Order::Enlist(drained));
     world.finish();

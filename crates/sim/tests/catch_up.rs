@@ -1,12 +1,13 @@
 //! What a region is sent after a long split, and what its readers make of it.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use sennit_protocol::Channel;
 use sennit_sim::{Fate, Message, Party, Shape, World};
-use sennit_wire::{Lane, Origin, Stream, Wire};
+use sennit_wire::{Lane, Origin, Record, Stream, Wire};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -28,11 +29,11 @@ fn a_backlog_of_small_records_goes_in_bundles_that_keep_every_entry_and_its_link
 
     let (records, gateway) = (Rc::new(Cell::new(0)), world.replicas(FAR, Lane(0))[1]);
     let counted = records.clone();
-    world.filter(move |envelope| {
-        let is_copy = envelope.to == Party::Node(gateway) && envelope.mentions("Records {");
-        let is_single = |index| envelope.mentions(&format!("Record({index} of"));
-        counted.set(counted.get() + (500..600).filter(|index| is_copy && is_single(*index)).count());
-        Fate::Deliver
+    world.watch(move |it| {
+        if let Some(shipment) = it.shipment().filter(|_| it.to == Party::Node(gateway)) {
+            let indexes = BTreeSet::from_iter(shipment.records.iter().map(Record::index));
+            counted.set(counted.get() + indexes.range(500..600).count());
+        }
     });
     world.mend_all();
     world.run_for(Duration::from_secs(3));
@@ -49,15 +50,12 @@ fn a_backlog_of_small_records_goes_in_bundles_that_keep_every_entry_and_its_link
 fn a_gateway_that_joins_in_a_split_is_not_blamed_for_what_it_cannot_fetch() {
     let mut world = World::healthy(Shape::of(&[4, 3, 3], 2, 2));
     // One lane's copy gets ahead of what can be admitted, as it does at any cut.
-    world.filter(|envelope| {
-        let is_held_back = envelope.mentions("Records {") && envelope.mentions("Lane(1)");
-        if is_held_back { Fate::Lose } else { Fate::Deliver }
-    });
+    world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane == Lane(1)));
     let session = world.new_session(FAR);
     world.append(session, &[0]);
     world.run_for(Duration::from_secs(1));
     world.isolate(EAST);
-    world.filter(|_| Fate::Deliver);
+    world.clear_filter();
 
     world.crash(world.replicas(EAST, Lane(0))[2]);
     world.run_for(Duration::from_secs(2));
@@ -122,15 +120,10 @@ fn a_relay_is_left_as_soon_as_the_origin_answers() {
     let mut world = World::healthy(Shape::of(&[3, 3, 3], 1, 1));
     let (session, head) = (world.new_session(EAST), Party::Node(world.replicas(EAST, Lane(0))[0]));
     let far = Vec::from_iter(world.nodes_of(FAR).into_iter().map(Party::Node));
-    let stream = format!("{:?}", Stream { lane: Lane(0), origin: EAST });
-    let relayed = Rc::new(Cell::new(0));
-    let (counted, inside) = (relayed.clone(), far.clone());
-    world.filter(move |envelope| {
-        let is_relayed =
-            inside.contains(&envelope.to) && !inside.contains(&envelope.from) && envelope.from != head;
-        let is_of_the_lane = || envelope.mentions("Records {") && envelope.mentions(&stream);
-        counted.set(counted.get() + u32::from(is_relayed && is_of_the_lane()));
-        Fate::Deliver
+    let inside = far.clone();
+    let relayed = world.count_messages(move |it| {
+        let is_relayed = inside.contains(&it.to) && !inside.contains(&it.from) && it.from != head;
+        is_relayed && it.shipment().is_some_and(|it| it.stream == Stream { lane: Lane(0), origin: EAST })
     });
     let relayed_in_two_seconds = |world: &mut World| {
         for _ in 0..100 {

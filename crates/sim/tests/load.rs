@@ -1,12 +1,13 @@
 //! What keeps a busy region from making more work for itself.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use sennit_sim::{Fate, Party, Shape, World};
-use sennit_wire::{Lane, Order, Origin};
+use sennit_protocol::messages::{HeadMessage, Kind, Step, ToParticipant};
+use sennit_sim::{Envelope, Party, Shape, World};
+use sennit_wire::{Lane, Order, Origin, Response};
 
 const EAST: Origin = Origin(0);
 
@@ -16,15 +17,14 @@ fn each_other_region_enters_a_lane_by_a_follower_of_its_own() {
     let (local, replicas) = (world.nodes_of(EAST), world.replicas(EAST, Lane(0)));
     let entrances = Rc::new(RefCell::new(Vec::new()));
     let noted = entrances.clone();
-    world.filter(move |envelope| {
+    world.watch(move |envelope| {
         if let (Party::Node(from), Party::Node(to)) = (envelope.from, envelope.to)
             && !local.contains(&from)
             && local.contains(&to)
-            && envelope.mentions("Records { subject: Subject { stream: Stream { lane: Lane(0)")
+            && envelope.shipment().is_some_and(|it| it.stream.lane == Lane(0))
         {
             noted.borrow_mut().push(to);
         }
-        Fate::Deliver
     });
     for origin in [1, 2].map(Origin) {
         let session = world.new_session(origin);
@@ -44,20 +44,17 @@ fn a_follower_that_is_only_slow_is_sent_nothing_twice() {
     for gap_ms in [20, 150, 600] {
         let mut world = World::healthy(Shape::of(&[3], 1, 1));
         let (session, follower) = (world.new_session(EAST), world.replicas(EAST, Lane(0))[1]);
-        let nudged = Rc::new(Cell::new(false));
-        let noted = nudged.clone();
-        world.filter(move |envelope| {
-            assert!(!envelope.mentions("Transfer"));
-            noted.set(noted.get() || envelope.mentions("Nudge"));
-            let is_slowed = envelope.to == Party::Node(follower) && envelope.mentions("Replica(");
-            if is_slowed { Fate::Delay(Duration::from_millis(250)) } else { Fate::Deliver }
+        let nudges = world.count_messages(|it| matches!(it.replication(), Some((_, Kind::Nudge(..)))));
+        world.watch(|it| assert!(!matches!(it.replication(), Some((_, Kind::Transfer(..))))));
+        world.delay_messages(Duration::from_millis(250), move |it| {
+            it.to == Party::Node(follower) && it.replication().is_some()
         });
         for _ in 0..2000 / gap_ms {
             world.append(session, &[0]);
             world.run_for(Duration::from_millis(gap_ms));
         }
         world.run_for(Duration::from_secs(1));
-        assert!(nudged.get());
+        assert!(nudges.count() > 0);
         world.finish();
     }
 }
@@ -70,9 +67,8 @@ fn a_client_that_hears_of_a_move_before_the_head_does_waits_for_no_timeout() {
     let (lane, replicas) =
         lanes.find(|(_, replicas)| replicas[0] != leader && replicas[1] != leader).unwrap();
     let (session, head) = (world.new_session(EAST), replicas[0]);
-    world.filter(move |envelope| {
-        let is_late = envelope.to == Party::Node(head) && envelope.mentions("Control(");
-        if is_late { Fate::Delay(Duration::from_millis(20)) } else { Fate::Deliver }
+    world.delay_messages(Duration::from_millis(20), move |it| {
+        it.to == Party::Node(head) && it.control().is_some()
     });
     let began = world.now();
     while world.replicas(EAST, Lane(lane)).contains(&replicas[1]) {
@@ -88,20 +84,13 @@ fn a_client_that_hears_of_a_move_before_the_head_does_waits_for_no_timeout() {
 #[test]
 fn a_crowded_head_asks_for_less_and_loses_nothing() {
     let mut world = World::healthy(Shape::of(&[3], 2, 2));
-    let asked = Rc::new(Cell::new(false));
-    let noted = asked.clone();
-    world.filter(move |envelope| match (envelope.from, envelope.to) {
-        (Party::Node(_), Party::Node(_)) => Fate::Delay(Duration::from_millis(10)),
-        _ => {
-            noted.set(noted.get() || envelope.mentions("Crowded"));
-            Fate::Deliver
-        }
-    });
+    let asked = world.count_messages(|it| matches!(it.response(), Some(Response::Crowded { .. })));
+    world.delay_messages(Duration::from_millis(10), |it| it.peer().is_some());
     let sessions = [(); 5].map(|()| world.new_session(EAST));
     world.run_for(Duration::from_millis(100));
     let appends: Vec<_> = (0..5000).map(|turn| world.append(sessions[turn % 5], &[0, 1])).collect();
     appends.into_iter().for_each(|append| _ = world.await_append(append).unwrap());
-    assert!(asked.get());
+    assert!(asked.count() > 0);
     world.finish();
 }
 
@@ -125,31 +114,37 @@ fn a_node_that_comes_back_takes_over_from_a_stand_in_that_is_still_learning() {
         world.await_append(append).unwrap();
     }
     let stand_in = world.nodes_of(EAST).into_iter().find(|node| !before.contains(node)).unwrap();
-    world.filter(move |envelope| {
-        let is_history = envelope.to == Party::Node(stand_in) && envelope.mentions("history: true");
-        if is_history { Fate::Lose } else { Fate::Deliver }
-    });
+    world.drop_messages(move |it| it.to == Party::Node(stand_in) && it.is_backfill());
     world.crash(before[2]);
     world.run_until("a stand-in", |world| world.replicas(EAST, Lane(0)).contains(&stand_in));
     world.start(before[2]);
     world.run_until("the stand-in to go", |world| !world.replicas(EAST, Lane(0)).contains(&stand_in));
     assert!(world.replicas(EAST, Lane(0)).contains(&before[2]));
-    world.filter(|_| Fate::Deliver);
+    world.clear_filter();
     world.finish();
+}
+
+/// The steps of atomic agreement that a message carries.
+fn steps(envelope: &Envelope) -> &[Step] {
+    match envelope.to_head() {
+        Some((_, HeadMessage::News { steps, .. })) => steps,
+        _ => &[],
+    }
 }
 
 #[test]
 fn an_attempt_is_not_given_up_for_a_lane_that_is_only_slow() {
     let mut world = World::healthy(Shape::of(&[3], 3, 3));
     let session = world.new_session(EAST);
+    let probes = world.count_messages(|it| {
+        steps(it).iter().any(|step| matches!(step, Step::ToParticipant(ToParticipant::Probe)))
+    });
     for delay in (0..300).step_by(2).map(Duration::from_millis) {
-        world.filter(move |envelope| {
-            assert!(!envelope.mentions("Probe"), "a lane was taken for dead");
-            if envelope.mentions("steps: [To") { Fate::Delay(delay) } else { Fate::Deliver }
-        });
+        world.delay_messages(delay, |it| !steps(it).is_empty());
         world.append(session, &[0, 1, 2]);
         world.run_for(Duration::from_millis(20));
     }
-    world.filter(|_| Fate::Deliver);
+    assert_eq!(probes.count(), 0, "a lane was taken for dead");
+    world.clear_filter();
     world.finish();
 }

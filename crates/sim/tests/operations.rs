@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit::AppendError;
-use sennit_sim::{Fate, Party, Shape, World};
+use sennit_sim::{Party, Shape, World};
 use sennit_wire::{Lane, NodeId, Order, Origin, Refusal, Report};
 
 const EAST: Origin = Origin(0);
@@ -119,7 +119,7 @@ fn a_former_member_gives_up_a_tail_that_was_never_committed() {
     world.await_append(append).unwrap();
     let tail = |world: &World| world.server(head).unwrap().store().tail(Lane(0)).len();
 
-    world.filter(move |it| if it.from == Party::Node(head) { Fate::Lose } else { Fate::Deliver });
+    world.drop_messages(move |it| it.from == Party::Node(head));
     world.append(session, &[0]);
     world.run_for(Duration::from_secs(5));
     assert!(tail(&world) > 0);
@@ -209,10 +209,7 @@ fn a_writer_opens_though_every_answer_is_slower_than_its_resends() {
     let mut shape = Shape::plain(1);
     shape.client.resend_after = Duration::from_millis(10);
     let mut world = World::healthy(shape);
-    world.filter(|it| match it.to {
-        Party::Client(_) => Fate::Delay(Duration::from_millis(200)),
-        Party::Node(_) => Fate::Deliver,
-    });
+    world.delay_messages(Duration::from_millis(200), |it| it.response().is_some());
     let session = world.new_session(EAST);
     let writer = world.open_writer(world.client_of(session), 1);
     world.run_until("the writer to open", |world| world.is_open(writer));

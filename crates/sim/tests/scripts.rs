@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use sennit::{Start, Until};
 use sennit_protocol::Channel;
-use sennit_sim::{Death, Fate, Party, Shape, World};
-use sennit_wire::{Lane, NodeId, Order, Origin};
+use sennit_protocol::messages::{ControlMessage, HeadMessage};
+use sennit_sim::{Death, Message, Party, Shape, World};
+use sennit_wire::{Lane, NodeId, Order, Origin, Request};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -20,13 +21,9 @@ fn a_read_to_the_end_has_a_remote_atomic_entry_that_was_delivered_on_its_other_s
     let east = world.nodes_of(EAST);
     let (opener, head) = (world.replicas(EAST, Lane(3))[0], world.replicas(EAST, Lane(1))[0]);
     assert_ne!(opener, head);
-    world.filter(move |envelope| {
-        let is_east = east.iter().any(|node| envelope.to == Party::Node(*node));
-        if is_east && envelope.mentions("Head(Lane(1), News") {
-            Fate::Delay(Duration::from_millis(200))
-        } else {
-            Fate::Deliver
-        }
+    world.delay_messages(Duration::from_millis(200), move |it| {
+        east.iter().any(|node| it.to == Party::Node(*node))
+            && matches!(it.to_head(), Some((Lane(1), HeadMessage::News { .. })))
     });
     let append = world.append(writer, &[0, 1]);
     world.run_until("the delivery", |world| world.reading(tail).delivered == [append]);
@@ -43,13 +40,7 @@ fn a_read_to_the_end_goes_on_while_the_epoch_lane_does_not_answer() {
     world.await_append(append).unwrap();
     world.await_health();
 
-    world.filter(|envelope| {
-        if envelope.mentions("End { id") && envelope.mentions("lane: Lane(3)") {
-            Fate::Lose
-        } else {
-            Fate::Deliver
-        }
-    });
+    world.drop_messages(|it| matches!(it.request(), Some(Request::End { lane: Lane(3), .. })));
     assert_eq!(world.replay(EAST, &[1]), [append]);
     world.finish();
 }
@@ -63,7 +54,7 @@ fn a_key_is_appended_once_even_by_a_client_that_is_behind_its_date() {
     world.run_for(Duration::from_millis(100));
 
     // Only lane 1 has the key's date, and lane 2 does not hear of its epoch, nor get the first attempt.
-    world.filter(|envelope| if envelope.mentions("Head(Lane(2)") { Fate::Lose } else { Fate::Deliver });
+    world.drop_messages(|it| matches!(it.to_head(), Some((Lane(2), _))));
     for _ in 0..2 {
         let append = world.append(ahead, &[1]);
         world.await_append(append).unwrap();
@@ -99,9 +90,8 @@ fn a_client_follows_a_controller_that_is_formed_after_its_founder_lost_its_disk(
                 world.clear_filter();
             } else {
                 // Only the founder and the client hear of the new controller.
-                world.filter(|envelope| {
-                    let tells = envelope.mentions("Control(Map") || envelope.mentions("Control(Raft");
-                    if tells { Fate::Lose } else { Fate::Deliver }
+                world.drop_messages(|it| {
+                    matches!(it.control(), Some(ControlMessage::Map(..) | ControlMessage::Raft(..)))
                 });
             }
             world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
@@ -118,12 +108,10 @@ fn a_client_follows_a_controller_that_is_formed_after_its_founder_lost_its_disk(
 #[test]
 fn records_that_are_only_slow_are_taken_when_they_come() {
     let mut world = World::healthy(Shape::plain(2));
-    world.filter(|envelope| match &envelope.message {
-        sennit_sim::Message::Peer(message) if message.channel() == Channel::Bulk => {
-            Fate::Delay(Duration::from_millis(900))
-        }
-        _ => Fate::Deliver,
-    });
+    world.delay_messages(
+        Duration::from_millis(900),
+        |it| matches!(&it.message, Message::Peer(message) if message.channel() == Channel::Bulk),
+    );
     let writer = world.new_session(CENTRAL);
     let append = world.append(writer, &[0]);
     world.await_append(append).unwrap();
@@ -161,7 +149,7 @@ fn new_members_copy_admitted_entries_from_a_former_one_when_the_origin_is_gone()
     world.destroy_region(CENTRAL);
 
     // Both members are replaced before either newcomer has copied anything.
-    world.filter(|envelope| if envelope.mentions("Shipping") { Fate::Lose } else { Fate::Deliver });
+    world.drop_messages(|it| it.shipping().is_some());
     let old = world.replicas(EAST, Lane(0));
     for node in &old {
         world.crash(*node);
@@ -181,13 +169,7 @@ fn retention_goes_on_past_what_a_retired_region_shipped_only_in_part() {
     let mut world = World::healthy(shape);
     let (local, remote) = (world.new_session(EAST), world.new_session(CENTRAL));
     world.run_for(Duration::from_secs(1));
-    world.filter(|envelope| {
-        if envelope.mentions("Records") && envelope.mentions("lane: Lane(1)") {
-            Fate::Lose
-        } else {
-            Fate::Deliver
-        }
-    });
+    world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane == Lane(1)));
     world.append(remote, &[0]);
     world.run_for(Duration::from_millis(300));
     world.destroy_region(CENTRAL);

@@ -59,7 +59,7 @@ pub(crate) struct Entry {
 }
 
 #[derive(Clone, Debug, Wire)]
-pub(crate) enum Step {
+pub enum Step {
     ToParticipant(ToParticipant),
     ToDecider(ToDecider),
 }
@@ -74,7 +74,7 @@ impl Step {
 }
 
 #[derive(Clone, Debug, Wire)]
-pub(crate) enum ToParticipant {
+pub enum ToParticipant {
     Propose {
         attempt: Attempt,
         shards: Shards,
@@ -93,7 +93,7 @@ pub(crate) enum ToParticipant {
 }
 
 #[derive(Clone, Debug, Wire)]
-pub(crate) enum ToDecider {
+pub enum ToDecider {
     /// Sent when the slot is committed, and again for as long as it stays open.
     Proposed {
         attempt: Attempt,

@@ -39,7 +39,7 @@ const HEARTBEAT_EVERY: Duration = Duration::from_millis(100);
 const ORPHANED_AFTER: u32 = 3;
 
 #[derive(Clone, Debug, Wire)]
-pub(crate) enum ControlMessage {
+pub enum ControlMessage {
     Heartbeat(Box<Heartbeat>),
     /// An agreed map, from anyone who has it.
     Map(Box<Map>),

@@ -48,7 +48,7 @@ const MAX_UNSYNCED_BYTES: u64 = 12 << 20;
 
 /// From one head to another.
 #[derive(Clone, Debug, Wire)]
-pub(crate) enum HeadMessage {
+pub enum HeadMessage {
     /// Asks for news from a lane that has `admissions` so far.
     Inquiry { from: Lane, admissions: u64, doubted: Stamp },
     /// The lane that the stamp names never issued it.

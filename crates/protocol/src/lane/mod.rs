@@ -34,13 +34,13 @@ const ASK_FATE_EVERY: Duration = Duration::from_millis(500);
 
 /// Between the replicas of one lane. A replica ignores generations older than its own.
 #[derive(Clone, Debug, Wire)]
-pub(crate) struct ReplicaMessage {
+pub struct ReplicaMessage {
     pub generation: Generation,
     pub kind: Kind,
 }
 
 #[derive(Clone, Debug, Wire)]
-pub(crate) enum Kind {
+pub enum Kind {
     /// From a head: take no further part in older generations, and say where your log ends.
     Seal,
     Sealed(Sealed),

@@ -42,7 +42,7 @@ use crate::control::Births;
 use crate::lane::Lineage;
 
 #[derive(Clone, Debug, Wire)]
-pub(crate) enum ShippingMessage {
+pub enum ShippingMessage {
     /// To another region: are you there, and where are your lanes?
     Hail {
         known_routes: (u64, u64),
@@ -86,14 +86,14 @@ pub(crate) struct HailAnswer {
 
 /// What a puller is after. A replica has at most one puller for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
-pub(crate) struct Subject {
+pub struct Subject {
     pub stream: Stream,
     /// Whether it wants a gap filled, and not the growing end.
-    history: bool,
+    pub history: bool,
 }
 
 #[derive(Clone, Debug, Wire)]
-pub(crate) struct Pull {
+pub struct Pull {
     pub subject: Subject,
     /// A new token starts the feed afresh from `from`.
     token: u64,

@@ -7,7 +7,7 @@ use sennit_protocol::{ConnectionId, Input};
 use sennit_storage::{MemoryDisk, Space};
 use sennit_wire::{NodeId, Order, Origin, Principal, Request, Time};
 
-use super::{Event, Party, Standing, World};
+use super::{Event, Party, Standing, Trigger, World};
 
 /// The size of a disk that has not been filled.
 const ROOMY_BYTES: u64 = 1 << 40;
@@ -56,7 +56,9 @@ impl World {
 
     /// Has the node die after its disk has made so many more changes, whether that is in a job or
     /// while it starts.
+    #[track_caller]
     pub fn light_fuse(&mut self, node: NodeId, changes: u64, death: Death) {
+        self.script.arm(Trigger::Fuse(node));
         self.disk(node).fail_after(changes);
         self.node_mut(node).fuse = Some(death);
     }
@@ -100,6 +102,7 @@ impl World {
     }
 
     /// Cuts every link between the region and the others.
+    #[track_caller]
     pub fn isolate(&mut self, region: Origin) {
         let nodes = self.nodes_of(region);
         for outside in self.all_nodes().filter(|node| !nodes.contains(node)).map(Party::Node) {
@@ -147,7 +150,9 @@ impl World {
         node.process.iter_mut().for_each(|process| process.is_undermined = true);
     }
 
+    #[track_caller]
     pub fn fail_next_sync(&mut self, node: NodeId) {
+        self.script.arm(Trigger::FailedSync(node));
         self.disk(node).fail_next_sync();
     }
 

@@ -4,6 +4,7 @@ mod agenda;
 mod client;
 mod connection;
 mod disk;
+mod filter;
 mod harm;
 mod network;
 mod node;
@@ -23,9 +24,11 @@ use sennit_wire::{Cluster, NodeId, Origin, Time};
 pub(crate) use self::agenda::Agenda;
 use self::client::Client;
 pub use self::client::ClientId;
+pub use self::filter::{Counter, Fate, Shipment};
+use self::filter::{Script, Trigger};
 pub use self::harm::Death;
 use self::network::Network;
-pub use self::network::{Envelope, Fate, Message, Party, Scope, Weather};
+pub use self::network::{Envelope, Message, Party, Scope, Weather};
 pub(crate) use self::node::{Node, Standing};
 use self::operations::Book;
 pub use self::operations::{AppendId, Keepsake, ReaderId, Reading, SessionId, WriterId};
@@ -60,6 +63,7 @@ pub struct World {
     /// When each node next runs, and then each client.
     alarms: Vec<Time>,
     network: Network,
+    script: Script,
     clients: Vec<Client>,
     book: Book,
     troubled: BTreeSet<Origin>,
@@ -123,6 +127,7 @@ impl World {
             now: Time(0),
             random,
             agenda: Agenda::default(),
+            script: Script::default(),
             clients: Vec::new(),
             book: Book::default(),
             troubled: BTreeSet::new(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use sennit_protocol::{Channel, ConnectionId, Input, PeerMessage};
 use sennit_wire::{NodeId, Origin, Request, Response, Time, Wire};
 
-use super::{ClientId, Event, World};
+use super::{ClientId, Event, Fate, Trigger, World};
 use crate::dice::{Dice, ms};
 
 /// How often a node that dials a dead process is refused.
@@ -37,23 +37,6 @@ pub struct Envelope {
     pub message: Message,
 }
 
-impl Envelope {
-    /// Whether the message's debug form has this text, such as `"Proposed"` or `"Replica(Lane(1)"`.
-    pub fn mentions(&self, text: &str) -> bool {
-        format!("{:?}", self.message).contains(text)
-    }
-}
-
-/// What a [filter](World::filter) does with a message as it is sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
-    Deliver,
-    Lose,
-    /// Keeps it for [`World::take_held`].
-    Hold,
-    Delay(Duration),
-}
-
 /// The links that share their weather.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Scope {
@@ -71,15 +54,12 @@ pub struct Weather {
     pub longest_delay: Duration,
 }
 
-type Filter = Box<dyn FnMut(&Envelope) -> Fate>;
-
 pub(super) struct Network {
     /// How many cuts each one-way link has.
     cuts: BTreeMap<(Party, Party), u32>,
     weather: BTreeMap<Scope, Weather>,
     /// For each sender and receiver among the nodes.
     links: Vec<Link>,
-    filter: Option<Filter>,
     held: Vec<Envelope>,
     pub last_connection: u64,
 }
@@ -94,7 +74,7 @@ struct Link {
 impl Network {
     pub fn new(nodes: usize) -> Self {
         let (cuts, weather, links) = (BTreeMap::new(), BTreeMap::new(), vec![Link::default(); nodes * nodes]);
-        Self { cuts, weather, links, filter: None, held: Vec::new(), last_connection: 0 }
+        Self { cuts, weather, links, held: Vec::new(), last_connection: 0 }
     }
 
     pub fn is_cut(&self, from: Party, to: Party) -> bool {
@@ -104,7 +84,9 @@ impl Network {
 
 impl World {
     /// Silently loses what `from` sends to `to`, until each such cut has been mended.
+    #[track_caller]
     pub fn cut(&mut self, from: Party, to: Party) {
+        self.script.arm(Trigger::Cut { from, to });
         *self.network.cuts.entry((from, to)).or_default() += 1;
     }
 
@@ -144,16 +126,6 @@ impl World {
         };
     }
 
-    /// Has `filter` judge every message from now on, in place of any earlier filter. What one lane
-    /// tells another on the same node never reaches the network.
-    pub fn filter(&mut self, filter: impl FnMut(&Envelope) -> Fate + 'static) {
-        self.network.filter = Some(Box::new(filter));
-    }
-
-    pub fn clear_filter(&mut self) {
-        self.network.filter = None;
-    }
-
     /// The messages that filters have kept, oldest first.
     pub fn held(&self) -> &[Envelope] {
         &self.network.held
@@ -188,7 +160,7 @@ impl World {
     pub(super) fn send(&mut self, from: Party, to: Party, message: Message) {
         let message = if self.random.one_in(ENCODE_ONE_IN) { through_bytes(message) } else { message };
         let envelope = Box::new(Envelope { from, to, message });
-        let fate = self.network.filter.as_mut().map_or(Fate::Deliver, |filter| filter(&envelope));
+        let fate = self.script.judge(&envelope);
         let mut arrival = self.now + self.hop(from, to);
         if let Some(latest) = self.latest_arrival(&envelope) {
             arrival = arrival.max(*latest);
@@ -248,6 +220,7 @@ impl World {
 
     pub(super) fn arrive(&mut self, envelope: Envelope) {
         if self.network.is_cut(envelope.from, envelope.to) {
+            self.script.fire(Trigger::Cut { from: envelope.from, to: envelope.to });
             return self.lose(&envelope);
         }
         trace!("{envelope}");

@@ -8,7 +8,7 @@ use sennit_protocol::{Config, ConnectionId, Input, Now, Output, Server};
 use sennit_storage::{Identity, Job, MemoryDisk, Store};
 use sennit_wire::{Cluster, NodeId, NodeInfo, Origin, RunId, Time};
 
-use super::{ClientId, Death, Message, Notice, Party, World};
+use super::{ClientId, Death, Message, Notice, Party, Trigger, World};
 use crate::dice::{Dice, ms};
 use crate::transcript;
 
@@ -165,6 +165,7 @@ impl World {
             death.is_some() || format!("{error:?}").contains(INJECTED_SYNC_FAILURE),
             "n{id} stopped unprovoked: {error:?}"
         );
+        self.script.fire(if death.is_some() { Trigger::Fuse(id) } else { Trigger::FailedSync(id) });
         self.kill(id, death.unwrap_or(Death::Crash));
         self.notify(Notice::Exited(id));
     }

@@ -218,7 +218,9 @@ fn without_marks(text: &str, durable: &str) -> String {
     let split = |rest: &str| {
         rest.split_once(')').map(|(mark, rest)| (mark.parse::<u64>().unwrap(), rest.to_owned())).unwrap()
     };
-    let (durable, mut parts) = (split(&durable["Mark(".len()..]).0, text.split("Mark("));
+    // The type's name is taken from the value, so that a rename cannot turn this off.
+    let (opening, durable) = durable.split_at(durable.find('(').unwrap() + 1);
+    let (durable, mut parts) = (split(durable).0, text.split(opening));
     let first = parts.next().unwrap().to_owned();
     parts
         .map(split)

@@ -1,0 +1,229 @@
+//! How a script drops, delays and counts messages, and the proof that each of its faults fired.
+//!
+//! Messages are selected by type, so the compiler follows a rename. A filter, a cut, a fuse and a failing
+//! sync do nothing until something runs into them. If nothing has by the time that the world is
+//! dropped, the test panics with the line that set the fault, since it has tested nothing.
+
+use std::cell::Cell;
+use std::panic::Location;
+use std::rc::Rc;
+use std::time::Duration;
+
+use sennit_protocol::messages::{self, ControlMessage, HeadMessage, Kind, ShippingMessage};
+use sennit_wire::{Lane, NodeId, Record, Request, Response, Stream};
+
+use super::{Envelope, Message, Party, World};
+
+/// What a [filter](World::filter) does with a message as it is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Deliver,
+    Lose,
+    /// Keeps it for [`World::take_held`].
+    Hold,
+    Delay(Duration),
+}
+
+/// Committed records on their way to a replica that lacks them.
+#[derive(Clone, Copy, Debug)]
+pub struct Shipment<'a> {
+    pub stream: Stream,
+    pub records: &'a [Record],
+}
+
+impl Envelope {
+    pub fn request(&self) -> Option<&Request> {
+        let Message::Request(_, request) = &self.message else { return None };
+        Some(request)
+    }
+
+    pub fn response(&self) -> Option<&Response> {
+        let Message::Response(_, response) = &self.message else { return None };
+        Some(response)
+    }
+
+    /// Any message between servers.
+    pub fn peer(&self) -> Option<&messages::Message> {
+        let Message::Peer(message) = &self.message else { return None };
+        Some(message.body())
+    }
+
+    pub fn control(&self) -> Option<&ControlMessage> {
+        let messages::Message::Control(message) = self.peer()? else { return None };
+        Some(message)
+    }
+
+    /// A message between the replicas of a lane.
+    pub fn replication(&self) -> Option<(Lane, &Kind)> {
+        let messages::Message::Replica(lane, message) = self.peer()? else { return None };
+        Some((*lane, &message.kind))
+    }
+
+    /// A message to the head of a lane, from another head.
+    pub fn to_head(&self) -> Option<(Lane, &HeadMessage)> {
+        let messages::Message::Head(lane, message) = self.peer()? else { return None };
+        Some((*lane, message))
+    }
+
+    pub fn shipping(&self) -> Option<&ShippingMessage> {
+        let messages::Message::Shipping(message) = self.peer()? else { return None };
+        Some(message)
+    }
+
+    pub fn shipment(&self) -> Option<Shipment<'_>> {
+        let ShippingMessage::Records { subject, records, .. } = self.shipping()? else { return None };
+        Some(Shipment { stream: subject.stream, records })
+    }
+
+    /// Whether it is any part of filling a gap in a replica's history.
+    pub fn is_backfill(&self) -> bool {
+        match self.shipping() {
+            Some(ShippingMessage::Pull(pull)) => pull.subject.history,
+            Some(
+                ShippingMessage::Records { subject, .. }
+                | ShippingMessage::Sent { subject, .. }
+                | ShippingMessage::Status { subject, .. },
+            ) => subject.history,
+            _ => false,
+        }
+    }
+}
+
+/// How many messages [`World::count_messages`] has selected.
+#[derive(Clone, Debug, Default)]
+pub struct Counter(Rc<Cell<usize>>);
+
+impl Counter {
+    pub fn count(&self) -> usize {
+        self.0.get()
+    }
+
+    /// Returns the count, and starts again from zero.
+    pub fn take(&self) -> usize {
+        self.0.take()
+    }
+}
+
+/// What must happen for a fault to take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Trigger {
+    /// The filter that has this number does not deliver some message.
+    Filter(usize),
+    Cut {
+        from: Party,
+        to: Party,
+    },
+    Fuse(NodeId),
+    FailedSync(NodeId),
+}
+
+struct UnfiredFault {
+    trigger: Trigger,
+    set_at: &'static Location<'static>,
+}
+
+type Filter = Box<dyn FnMut(&Envelope) -> Fate>;
+type Watcher = Box<dyn FnMut(&Envelope)>;
+
+#[derive(Default)]
+pub(super) struct Script {
+    filter: Option<Filter>,
+    /// The number of the newest filter.
+    filter_number: usize,
+    /// How many messages it has lost, held or delayed.
+    filtered: usize,
+    watchers: Vec<Watcher>,
+    unfired: Vec<UnfiredFault>,
+    allows_unfired: bool,
+}
+
+impl Script {
+    pub fn judge(&mut self, envelope: &Envelope) -> Fate {
+        self.watchers.iter_mut().for_each(|watcher| watcher(envelope));
+        let fate = self.filter.as_mut().map_or(Fate::Deliver, |filter| filter(envelope));
+        if fate != Fate::Deliver {
+            self.filtered += 1;
+            self.fire(Trigger::Filter(self.filter_number));
+        }
+        fate
+    }
+
+    #[track_caller]
+    pub fn arm(&mut self, trigger: Trigger) {
+        if !self.allows_unfired {
+            self.unfired.push(UnfiredFault { trigger, set_at: Location::caller() });
+        }
+    }
+
+    /// The cuts that one line of a script made are one fault, since a partition has many idle links.
+    pub fn fire(&mut self, trigger: Trigger) {
+        let is_cut = matches!(trigger, Trigger::Cut { .. });
+        while let Some(place) = self.unfired.iter().position(|fault| fault.trigger == trigger) {
+            let fired = self.unfired.remove(place);
+            self.unfired.retain(|fault| !(is_cut && fault.set_at == fired.set_at));
+        }
+    }
+}
+
+impl Drop for Script {
+    fn drop(&mut self) {
+        if let Some(UnfiredFault { trigger, set_at }) = self.unfired.first()
+            && !std::thread::panicking()
+        {
+            panic!("the fault that was set at {set_at} never fired: {trigger:?}");
+        }
+    }
+}
+
+impl World {
+    /// Has `filter` judge every message from now on, in place of any earlier filter. The test fails
+    /// unless it loses, holds or delays at least one. What one lane tells another on the same node
+    /// never reaches the network.
+    #[track_caller]
+    pub fn filter(&mut self, filter: impl FnMut(&Envelope) -> Fate + 'static) {
+        let script = &mut self.script;
+        script.filter = Some(Box::new(filter));
+        script.filter_number += 1;
+        script.filtered = 0;
+        script.arm(Trigger::Filter(script.filter_number));
+    }
+
+    /// A [filter](Self::filter) that loses the selected messages.
+    #[track_caller]
+    pub fn drop_messages(&mut self, select: impl Fn(&Envelope) -> bool + 'static) {
+        self.filter(move |it| if select(it) { Fate::Lose } else { Fate::Deliver });
+    }
+
+    /// A [filter](Self::filter) that delays the selected messages.
+    #[track_caller]
+    pub fn delay_messages(&mut self, delay: Duration, select: impl Fn(&Envelope) -> bool + 'static) {
+        self.filter(move |it| if select(it) { Fate::Delay(delay) } else { Fate::Deliver });
+    }
+
+    pub fn clear_filter(&mut self) {
+        self.script.filter = None;
+    }
+
+    /// How many messages the newest filter has lost, held or delayed.
+    pub fn filtered(&self) -> usize {
+        self.script.filtered
+    }
+
+    /// Shows `watcher` every message that is sent from now on, whatever a filter does with it.
+    pub fn watch(&mut self, watcher: impl FnMut(&Envelope) + 'static) {
+        self.script.watchers.push(Box::new(watcher));
+    }
+
+    /// Counts the selected messages that are sent from now on.
+    pub fn count_messages(&mut self, select: impl Fn(&Envelope) -> bool + 'static) -> Counter {
+        let counter = Counter::default();
+        let count = counter.0.clone();
+        self.watch(move |it| count.set(count.get() + usize::from(select(it))));
+        counter
+    }
+
+    /// For faults that are drawn at random, of which some are bound to meet nothing.
+    pub(crate) fn allow_unfired_faults(&mut self) {
+        self.script.allows_unfired = true;
+    }
+}
