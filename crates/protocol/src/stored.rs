@@ -1,10 +1,10 @@
 //! A way in for the fuzzer, to the decoders of what a server keeps inside records and checkpoints.
-//! Each function decodes, uses what it got, and returns whether the bytes were well formed.
+//! Each of its functions decodes, uses what it got, and returns whether the bytes were well formed.
 
 use std::hint::black_box;
 
 use bytes::Bytes;
-use sennit_wire::{Cluster, Decoder, Wire};
+use sennit_wire::{Cluster, Decoder, Schema, Wire};
 
 use crate::Tuning;
 use crate::control::Note;
@@ -26,4 +26,11 @@ pub fn changes(bytes: &Bytes) -> bool {
 
 pub fn map(bytes: &Bytes, cluster: &Cluster) -> bool {
     Note::from_bytes(bytes.clone()).map(|note| black_box(note.map.routes(cluster))).is_ok()
+}
+
+/// Lists what a server keeps on disk, for the test that holds a released format still.
+pub fn describe(schema: &mut Schema) {
+    State::describe(schema);
+    Change::describe(schema);
+    Note::describe(schema);
 }

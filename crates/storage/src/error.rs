@@ -4,7 +4,7 @@ use std::io;
 
 use sennit_wire::{ClusterId, Lane, NodeId, Origin};
 
-use crate::format::VERSION;
+use crate::format::{MIN_VERSION, VERSION};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -24,8 +24,8 @@ pub enum OpenError {
     )]
     OtherLayout { shards: u32, lanes: u16 },
     #[error(
-        "the data folder has format version {0}, and this program reads version {VERSION}; \
-         run the release that wrote it"
+        "the data folder has format version {0}, and this program reads versions {MIN_VERSION} to {VERSION}; \
+         run the release that wrote it, or a later one"
     )]
     Version(u32),
     /// For the store's caller to give, since only it can read a lane's state.

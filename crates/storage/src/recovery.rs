@@ -12,7 +12,7 @@ use crate::format::index::Directory;
 use crate::format::item::{Fact, Item};
 use crate::format::names::{self, INDEX_SUFFIX, LOG_SUFFIX, SegmentId};
 use crate::format::scan::Scanner;
-use crate::format::{MAX_NUMBER, blob};
+use crate::format::{MAX_NUMBER, VERSION, blob};
 use crate::replay::Replay;
 use crate::rescan::{rescan, witnesses_opening};
 use crate::{Disk, Identity, OpenError, Trim};
@@ -64,7 +64,7 @@ pub fn recover(disk: &dyn Disk, identity: &Identity, wall_ms: u64) -> Result<Rec
     // Nothing is changed until the folder has had every chance to show that it is someone else's.
     let label_bytes = files.get(names::IDENTITY).copied();
     let label = blob::read_first(disk, names::IDENTITY, label_bytes.unwrap_or(0))?;
-    let labelled = label.map_or(Ok(false), |label| identity.check(label))?;
+    let version = label.map_or(Ok(None), |label| identity.check(label))?;
     let (mut base, mut torn) = (None, Vec::new());
     for (slot, &(id, log_bytes)) in logs.iter().enumerate().rev() {
         match read_opening(disk, identity, id, log_bytes)? {
@@ -75,6 +75,11 @@ pub fn recover(disk: &dyn Disk, identity: &Identity, wall_ms: u64) -> Result<Rec
             Opening::Torn => torn.push(slot),
             Opening::Damaged => {}
         }
+    }
+    // An older program must refuse the folder from before anything is written that it cannot read.
+    // Should this file be lost, the label that opens each new segment has the same effect.
+    if version != Some(VERSION) {
+        blob::write_file(disk, names::IDENTITY, &identity.label())?;
     }
     // A crash loop would otherwise leave one of these behind at every turn.
     for slot in torn.into_iter().filter(|_| base.is_some()) {
@@ -105,10 +110,7 @@ pub fn recover(disk: &dyn Disk, identity: &Identity, wall_ms: u64) -> Result<Rec
         let trims = blob::read_first(disk, &name, files[&name])?.map(Vec::<(Stream, Trim)>::from_bytes);
         replay.trims.extend(trims.into_iter().flatten().flatten());
     }
-    if !labelled {
-        replay.damage += u64::from(label_bytes.is_some());
-        blob::write_file(disk, names::IDENTITY, &identity.label())?;
-    }
+    replay.damage += u64::from(version.is_none() && label_bytes.is_some());
     disk.sync_folder()?;
 
     settle(&mut replay, identity);
@@ -131,7 +133,7 @@ fn read_opening(
         }
         match scanned.item {
             Item::Fact(fact) => match *fact {
-                Fact::Opening(label) => unbroken &= identity.check(label)?,
+                Fact::Opening(label) => unbroken &= identity.check(label)?.is_some(),
                 Fact::Opened if unbroken => return Ok(Opening::Complete),
                 Fact::Opened => return Ok(Opening::Damaged),
                 _ => {}

@@ -29,8 +29,11 @@ pub fn derive_wire(input: proc_macro::TokenStream) -> proc_macro::TokenStream {
         }
         Data::Union(_) => return quote!(compile_error!("a union has no encoding");).into(),
     };
+    let describe = describe(&input);
     quote! {
         impl ::sennit_wire::Wire for #name {
+            fn describe(schema: &mut ::sennit_wire::Schema) { #describe }
+
             #[inline]
             fn encode(&self, out: &mut ::sennit_wire::Encoder) { #encode }
 
@@ -41,6 +44,23 @@ pub fn derive_wire(input: proc_macro::TokenStream) -> proc_macro::TokenStream {
         }
     }
     .into()
+}
+
+/// The body of `Wire::describe`.
+fn describe(input: &DeriveInput) -> TokenStream {
+    let group = |kind, name: &syn::Ident, parts| quote!(schema.group(#kind, stringify!(#name), |schema| { let _ = &schema; #parts }););
+    let fields = |fields: &Fields| {
+        let types = fields.iter().map(|field| &field.ty);
+        quote!(#(<#types as ::sennit_wire::Wire>::describe(schema);)*)
+    };
+    match &input.data {
+        Data::Struct(data) => group("struct", &input.ident, fields(&data.fields)),
+        Data::Enum(data) => {
+            let variants = data.variants.iter().map(|it| group("variant", &it.ident, fields(&it.fields)));
+            group("enum", &input.ident, variants.collect())
+        }
+        Data::Union(_) => TokenStream::new(),
+    }
 }
 
 /// How to take one list of fields apart, write it, and read it back.

@@ -6,6 +6,8 @@ use std::hash::{BuildHasher, Hash};
 use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
 
+use crate::Schema;
+
 /// Payloads at least this long are passed by reference. Copying a shorter one is cheaper.
 const SHARE_BYTES: usize = 2048;
 
@@ -29,6 +31,12 @@ pub trait Wire: Sized {
     fn encode(&self, out: &mut Encoder);
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed>;
+
+    /// Lists what the encoding is made of. An encoding that is written by hand, and has other
+    /// `Wire` values inside it, must override this to list them.
+    fn describe(schema: &mut Schema) {
+        schema.leaf::<Self>();
+    }
 
     fn to_bytes(&self) -> Bytes {
         let mut out = Encoder::default();
@@ -251,6 +259,10 @@ impl Wire for String {
 }
 
 impl<T: Wire> Wire for Option<T> {
+    fn describe(schema: &mut Schema) {
+        schema.group("option", "", T::describe);
+    }
+
     #[inline]
     fn encode(&self, out: &mut Encoder) {
         self.is_some().encode(out);
@@ -271,6 +283,10 @@ impl<T: Wire> Wire for Option<T> {
 pub struct Trailing<T>(pub T);
 
 impl<T: Wire + Default + PartialEq> Wire for Trailing<T> {
+    fn describe(schema: &mut Schema) {
+        schema.group("trailing", "", T::describe);
+    }
+
     fn encode(&self, out: &mut Encoder) {
         if self.0 != T::default() {
             self.0.encode(out);
@@ -283,6 +299,10 @@ impl<T: Wire + Default + PartialEq> Wire for Trailing<T> {
 }
 
 impl<T: Wire> Wire for Box<T> {
+    fn describe(schema: &mut Schema) {
+        T::describe(schema);
+    }
+
     fn encode(&self, out: &mut Encoder) {
         T::encode(self, out);
     }
@@ -293,6 +313,11 @@ impl<T: Wire> Wire for Box<T> {
 }
 
 impl<A: Wire, B: Wire> Wire for (A, B) {
+    fn describe(schema: &mut Schema) {
+        A::describe(schema);
+        B::describe(schema);
+    }
+
     fn encode(&self, out: &mut Encoder) {
         self.0.encode(out);
         self.1.encode(out);
@@ -304,6 +329,10 @@ impl<A: Wire, B: Wire> Wire for (A, B) {
 }
 
 impl<T: Wire> Wire for Vec<T> {
+    fn describe(schema: &mut Schema) {
+        schema.group("list", "", T::describe);
+    }
+
     fn encode(&self, out: &mut Encoder) {
         out.varint(self.len() as u64);
         self.iter().for_each(|item| item.encode(out));
@@ -322,6 +351,10 @@ impl<T: Wire> Wire for Vec<T> {
 macro_rules! sequences {
     ($([$($generics:tt)*] $sequence:ty: $add:ident),*) => {$(
         impl<$($generics)*> Wire for $sequence {
+            fn describe(schema: &mut Schema) {
+                Vec::<T>::describe(schema);
+            }
+
             fn encode(&self, out: &mut Encoder) {
                 out.varint(self.len() as u64);
                 self.iter().for_each(|item| item.encode(out));
@@ -347,6 +380,10 @@ sequences!(
 macro_rules! maps {
     ($([$($generics:tt)*] $map:ty),*) => {$(
         impl<$($generics)*> Wire for $map {
+            fn describe(schema: &mut Schema) {
+                Vec::<(K, V)>::describe(schema);
+            }
+
             fn encode(&self, out: &mut Encoder) {
                 out.varint(self.len() as u64);
                 // Equal maps have equal bytes, whatever was put in and taken out on the way.

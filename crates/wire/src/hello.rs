@@ -3,7 +3,7 @@
 use crate::{ClusterId, Layout, NodeId, Wire};
 
 /// The version of everything that crosses a socket.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 
 /// The most that a node reads from a caller whom it has not yet accepted.
 pub const MAX_HELLO_BYTES: usize = 4096;

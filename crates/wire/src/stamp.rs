@@ -205,6 +205,10 @@ impl<T: Copy + Default + Ord + fmt::Debug> fmt::Debug for PerOrigin<T> {
 }
 
 impl<T: Copy + Default + Ord + Wire> Wire for PerOrigin<T> {
+    fn describe(schema: &mut crate::Schema) {
+        Vec::<T>::describe(schema);
+    }
+
     fn encode(&self, out: &mut Encoder) {
         let length = self.0.iter().rposition(|value| *value != T::default()).map_or(0, |last| last + 1);
         out.byte(length as u8);

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use sennit::{AppendKey, Bookmark, Client, ClientOptions, Cluster, Context, Start, Until};
 use sennit_lab::cluster::{CLUSTER_FILE, LocalCluster, Plan};
+use sennit_storage::FORMAT_VERSION;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
-use crate::{ADVICE, is_recording, recorded};
+use crate::{ADVICE, is_recording, recorded, releases, version};
 
 const SHARDS: u32 = 4;
 const REGIONS: [&str; 2] = ["east", "far"];
@@ -30,16 +31,19 @@ struct Told {
 }
 
 #[tokio::test]
-async fn folders_of_the_first_release_are_read_back_and_written_to() {
-    read_back_and_write_to(&recorded("disk-0.1.0")).await;
+async fn folders_of_every_release_are_read_back_and_written_to() {
+    for release in releases() {
+        read_back_and_write_to(&recorded(&format!("disk-{release}"))).await;
+    }
 }
 
 #[tokio::test]
-async fn folders_of_this_release_are_read_back_and_written_to() {
-    let folders = recorded(concat!("disk-", env!("CARGO_PKG_VERSION")));
-    if is_recording() {
-        record(&folders).await;
-    }
+async fn folders_of_this_program_are_read_back_and_written_to() {
+    let (scratch, package) = (TempDir::new().unwrap(), env!("CARGO_PKG_VERSION"));
+    let is_kept = is_recording() && releases().all(|release| release != package);
+    let folders = if is_kept { recorded(&format!("disk-{package}")) } else { scratch.path().join("disk") };
+    record(&folders).await;
+    fs::write(folders.join(version::SCHEMA_FILE), version::schema()).unwrap();
     read_back_and_write_to(&folders).await;
 }
 
@@ -65,6 +69,9 @@ async fn read_back_and_write_to(folders: &Path) {
     assert_eq!(replay(&east, Start::Oldest).await, expected);
     for client in [east, far] {
         assert_eq!(client.reports().await[0].1.as_ref().unwrap().disk.damage_found, 0, "{ADVICE}");
+    }
+    for node in cluster.nodes() {
+        assert_eq!(version::of_folder(&node.data), FORMAT_VERSION, "an older program would open the folder");
     }
 }
 

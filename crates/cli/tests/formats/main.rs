@@ -7,9 +7,11 @@
 //! SENNIT_RECORD=1 cargo test -p sennit-cli --test formats
 //! ```
 //!
-//! That leaves the folders of earlier releases alone. `disk-0.1.0` was recorded by the tag `v0.1.0`.
+//! That leaves alone the folders of every version that CHANGELOG.md lists as released. So to make a
+//! release, set the package's version, record, and then give the version its heading there.
 
 mod disk;
+mod version;
 mod wire;
 
 use std::path::{Path, PathBuf};
@@ -22,4 +24,11 @@ fn recorded(name: &str) -> PathBuf {
 
 fn is_recording() -> bool {
     std::env::var_os("SENNIT_RECORD").is_some()
+}
+
+/// The versions that have a heading in the changelog.
+fn releases() -> impl Iterator<Item = &'static str> {
+    let headings =
+        include_str!("../../../../CHANGELOG.md").lines().filter_map(|line| line.strip_prefix("## "));
+    headings.filter_map(|heading| heading.split(' ').next()).filter(|version| *version != "Unreleased")
 }

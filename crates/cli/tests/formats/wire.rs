@@ -183,7 +183,7 @@ fn keepsakes(samples: &mut Samples) {
     samples.text("key", AppendKey::from_name("order 17"));
 }
 
-fn record() -> Record {
+pub fn record() -> Record {
     let mut runs = RunsBuilder::default();
     runs.add_batch(stamp(30), &batch());
     let spread = Spread { shards: [Shard(3), Shard(300)][..].into(), slot: stamp(28) };

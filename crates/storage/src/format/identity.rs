@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use sennit_wire::{ClusterId, Decoder, Layout, NodeId, Origin, Wire};
 
-use super::VERSION;
+use super::{MIN_VERSION, VERSION};
 use crate::OpenError;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
@@ -20,14 +20,15 @@ impl Identity {
         (VERSION, *self).to_bytes()
     }
 
-    /// Refuses a label that is someone else's. Returns whether it could be read at all.
-    pub(crate) fn check(&self, label: Bytes) -> Result<bool, OpenError> {
+    /// Refuses a label that is someone else's, or of an unknown version. Returns its version, or none
+    /// if it cannot be read at all.
+    pub(crate) fn check(&self, label: Bytes) -> Result<Option<u32>, OpenError> {
         let mut input = Decoder::new(label);
-        let Ok(version) = u32::decode(&mut input) else { return Ok(false) };
-        if version != VERSION {
+        let Ok(version) = u32::decode(&mut input) else { return Ok(None) };
+        if !(MIN_VERSION..=VERSION).contains(&version) {
             return Err(OpenError::Version(version));
         }
-        let Ok(Self { cluster, node, origin, layout }) = Self::decode(&mut input) else { return Ok(false) };
+        let Ok(Self { cluster, node, origin, layout }) = Self::decode(&mut input) else { return Ok(None) };
         if cluster != self.cluster {
             Err(OpenError::OtherCluster { found: cluster, expected: self.cluster })
         } else if (node, origin) != (self.node, self.origin) {
@@ -35,7 +36,7 @@ impl Identity {
         } else if (layout.shards, layout.lanes) != (self.layout.shards, self.layout.lanes) {
             Err(OpenError::OtherLayout { shards: layout.shards, lanes: layout.lanes })
         } else {
-            Ok(true)
+            Ok(Some(version))
         }
     }
 }

@@ -7,11 +7,26 @@ pub mod item;
 pub mod names;
 pub mod scan;
 
-/// The version of everything in a data folder but the indexes.
-pub const VERSION: u32 = 1;
+use sennit_wire::{Schema, Stream, Wire};
+
+use crate::{Identity, Trim};
+
+/// The version of everything in a data folder but the indexes. It must rise with any change that the
+/// last release could not read, even an addition. `crates/cli/tests/formats` fails if it has not.
+pub const VERSION: u32 = 2;
+
+/// The oldest version that is still read. Releases 0.1 and 0.2 wrote it.
+pub const MIN_VERSION: u32 = 1;
 
 /// Each write to the log begins a new block, so a torn write cannot harm what was synced before.
 pub const BLOCK_BYTES: u64 = 4096;
 
 /// No honest index or offset comes near this, and arithmetic below it cannot overflow.
 pub const MAX_NUMBER: u64 = 1 << 62;
+
+/// Lists what a data folder's files are made of, apart from records and the caller's opaque values.
+pub fn describe(schema: &mut Schema) {
+    Identity::describe(schema);
+    item::Fact::describe(schema);
+    Vec::<(Stream, Trim)>::describe(schema);
+}

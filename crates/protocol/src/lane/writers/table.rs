@@ -34,6 +34,10 @@ impl<K, V> DerefMut for Table<K, V> {
 }
 
 impl<K: Wire + Ord + Hash, V: Wire> Wire for Table<K, V> {
+    fn describe(schema: &mut sennit_wire::Schema) {
+        Vec::<(K, V)>::describe(schema);
+    }
+
     fn encode(&self, out: &mut Encoder) {
         let mut rows: Vec<_> = self.iter().collect();
         rows.sort_unstable_by_key(|(key, _)| *key);

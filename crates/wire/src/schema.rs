@@ -1,0 +1,34 @@
+//! The structure of an encoding, as text, so that a test can tell when a released format changes.
+//!
+//! Samples cannot show that: a new variant or trailing field leaves every old sample as it was, and
+//! is still something that the older program cannot read.
+
+use std::any::type_name;
+
+/// One line for each part, indented by depth. What follows a `#` is a name, which no byte depends on.
+#[derive(Debug, Default)]
+pub struct Schema {
+    text: String,
+    depth: usize,
+}
+
+impl Schema {
+    /// Adds a part that is made of whatever `parts` adds.
+    pub fn group(&mut self, kind: &str, name: &str, parts: impl FnOnce(&mut Self)) {
+        let comment = if name.is_empty() { "" } else { " # " };
+        self.text += &format!("{:indent$}{kind}{comment}{name}\n", "", indent = self.depth);
+        self.depth += 1;
+        parts(self);
+        self.depth -= 1;
+    }
+
+    /// Adds a part whose encoding is written by hand. It goes by its type's name.
+    pub fn leaf<T>(&mut self) {
+        let path = type_name::<T>().split('<').next().unwrap_or_default();
+        self.group(path.rsplit("::").next().unwrap_or_default(), "", |_| {});
+    }
+
+    pub fn into_text(self) -> String {
+        self.text
+    }
+}
