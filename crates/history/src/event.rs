@@ -161,6 +161,9 @@ pub struct Writer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Start {
+    /// The first entry ever. The reader must get everything, or be told that some is gone.
+    Beginning,
+    /// Whatever retention has left.
     Oldest,
     End,
     /// The bookmark that `reader` had after `deliveries` of its own deliveries, in any region.

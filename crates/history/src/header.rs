@@ -15,8 +15,23 @@ pub struct Header {
     /// Whether retention may have dropped old entries.
     #[serde(default)]
     pub may_trim: bool,
+    /// What retention must keep all the same.
+    #[serde(default)]
+    pub retention: Retention,
     #[serde(default)]
     pub bounds: Bounds,
+}
+
+/// Promise 10: an entry must be kept until it has passed one of these limits. With neither, a history
+/// that [may be trimmed](Header::may_trim) cannot tell what was dropped from what was lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Retention {
+    /// It may go this long after its append began.
+    pub age_ms: Option<u64>,
+    /// It may go once so many later appends have begun, in all regions and on all shards. A recorder
+    /// derives this from a limit in bytes.
+    pub appends: Option<u64>,
 }
 
 /// The limits of the timed promises. A check whose bound is absent is skipped.
@@ -37,7 +52,8 @@ impl Header {
     /// One clock, no retention, and no timed checks.
     pub fn new(regions: impl IntoIterator<Item = impl Into<String>>) -> Self {
         let regions = regions.into_iter().map(Into::into).collect();
-        Self { regions, clock_uncertainty_ns: 0, may_trim: false, bounds: Bounds::default() }
+        let (retention, bounds) = Default::default();
+        Self { regions, clock_uncertainty_ns: 0, may_trim: false, retention, bounds }
     }
 
     /// Whether `earlier` came first, whichever clocks told the two times.

@@ -1,4 +1,4 @@
-//! What clients sent and got, and a checker that judges it against Sennit's nine promises.
+//! What clients sent and got, and a checker that judges it against Sennit's promises.
 //!
 //! The checker knows nothing of servers. Stamps are opaque to it, and it derives causality from the
 //! history alone. `docs/HISTORY.md` gives the file format, the rules for recorders, and every check.
@@ -26,5 +26,5 @@ mod report;
 pub use check::{Checker, check};
 pub use event::{Ending, Event, Outcome, Region, Shards, Stamp, Start, Time, Until, Writer};
 pub use file::{FileError, HistoryReader, HistoryWriter, check_file};
-pub use header::{Bounds, Header};
+pub use header::{Bounds, Header, Retention};
 pub use report::{Evidence, Promise, Report, Violation};

@@ -12,7 +12,7 @@ const EXAMPLES: u64 = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
-    /// Not one of the nine: the history contradicts itself, so its recorder is at fault.
+    /// Not one of the ten: the history contradicts itself, so its recorder is at fault.
     WellFormed,
     Durable,
     OneOrder,
@@ -23,13 +23,14 @@ pub enum Promise {
     DeadClients,
     Splits,
     Healing,
+    Kept,
 }
 
 impl Promise {
-    /// The nine, in the order of `docs/PROMISES.md`.
-    pub const ALL: [Promise; 9] = {
+    /// The ten, in the order of `docs/PROMISES.md`.
+    pub const ALL: [Promise; 10] = {
         use Promise::*;
-        [Durable, OneOrder, Atomic, Causal, Fresh, Once, DeadClients, Splits, Healing]
+        [Durable, OneOrder, Atomic, Causal, Fresh, Once, DeadClients, Splits, Healing, Kept]
     };
 
     pub fn number(self) -> usize {
@@ -48,6 +49,7 @@ impl Promise {
             Self::DeadClients => "Dead clients block nobody",
             Self::Splits => "Splits cost only staleness",
             Self::Healing => "Healing",
+            Self::Kept => "Kept",
         }
     }
 }
@@ -74,7 +76,7 @@ pub struct Report {
     pub violations: Vec<Violation>,
     pub evidence: Vec<Evidence>,
     /// All violations, counted by [`Promise::number`].
-    counts: [u64; 10],
+    counts: [u64; 11],
 }
 
 impl Report {
@@ -132,7 +134,7 @@ impl fmt::Display for Report {
                 (false, 0) => "untested",
                 (false, _) => "kept",
             };
-            write!(f, "{}. {:<27} {verdict}", promise.number(), promise.title())?;
+            write!(f, "{:<30} {verdict}", format!("{}. {}", promise.number(), promise.title()))?;
             let mut separator = ": ";
             for evidence in self.evidence.iter().filter(|evidence| evidence.promise == promise) {
                 write!(f, "{}{} {}", std::mem::replace(&mut separator, ", "), evidence.count, evidence.what)?;

@@ -146,7 +146,7 @@ impl Walk<'_> {
             Place { on_chains: vec![NONE; shards.len() * regions], opened: NEVER, ..Place::default() };
         if reader.start == Start::End {
             Place { on_shards: vec![NONE; shards.len()], opened: reader.opened, ..unknown }
-        } else if self.ledger.header.may_trim {
+        } else if !self.ledger.is_owed_everything(reader) {
             Place { is_ragged: true, ..unknown }
         } else {
             let chains = shards.clone().flat_map(|shard| shard * regions..(shard + 1) * regions);

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! outcomes      what exists was sent, was not refused, and has a stamp of its own
+//! kept          what retention had to keep could be read, and was never said to be trimmed
 //! lineage       follows each reader and its bookmarks, linking entries that were neighbours
 //! chains        lays those links out, and says what each reader is still owed
 //! real_time     the chains agree with the clock, and readers from the end start where they should
@@ -16,6 +17,7 @@ mod completeness;
 mod cycle;
 mod due;
 mod fences;
+mod kept;
 mod lineage;
 mod links;
 mod outcomes;
@@ -50,6 +52,7 @@ impl Checker {
         let Self { mut ledger, mut report } = self;
         outcomes::check(&mut ledger, &mut report);
         let timeline = Timeline::new(&ledger);
+        kept::check(&ledger, &timeline, &mut report);
         // Once readers contradict each other there is no order to judge, and stories about it would mislead.
         if let Some(trails) = lineage::follow(&ledger, &mut report) {
             let chains = Chains::new(&ledger, trails);

@@ -168,9 +168,8 @@ impl Flow {
         let follower = ledger.numbered_readers().zip(&chains.places).find(|((_, reader), place)| {
             let is_following =
                 reader.until == Until::Forever && reader.begun <= during.start && reader.ended > during.end;
-            let is_owed =
-                reader.start == Start::Oldest && !ledger.header.may_trim && reader.begun <= acknowledged
-                    || ledger.header.is_before(place.opened, ledger.entry(entry).begun);
+            let is_owed = ledger.is_owed_everything(reader) && reader.begun <= acknowledged
+                || ledger.header.is_before(place.opened, ledger.entry(entry).begun);
             (reader.region == self.region && is_following && is_owed && !place.has_moved)
                 && ledger.shards_of(entry).any(|shard| reader.shards.contains(&shard))
                 && timeline.is_present(reader.client, during)

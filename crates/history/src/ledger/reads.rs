@@ -62,6 +62,11 @@ impl Reader {
 }
 
 impl Ledger {
+    /// Whether the reader starts before the first entry of every chain.
+    pub fn is_owed_everything(&self, reader: &Reader) -> bool {
+        reader.start == Start::Beginning || (reader.start == Start::Oldest && !self.header.may_trim)
+    }
+
     pub(super) fn begin_read(&mut self, id: u64, reader: Reader, report: &mut Report) {
         if self.reader_ids.number(id) as usize == self.readers.len() {
             self.readers.push(reader);

@@ -3,6 +3,7 @@
 mod allowed;
 mod files;
 mod generated;
+mod kept;
 mod model;
 mod script;
 mod timed;

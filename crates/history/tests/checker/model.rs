@@ -279,6 +279,8 @@ impl<'a> Model<'a> {
         let shards = self.some_shards(width);
         // Replays are kept to the early part of a long history, so that its size stays linear in its steps.
         let start = if self.random.bool() || self.appends.len() > 1000 { Start::End } else { Start::Oldest };
+        let is_strict = start == Start::Oldest && self.shape.may_trim && self.random.bool();
+        let start = if is_strict { Start::Beginning } else { start };
         let until = if self.random.bool() { Until::End } else { Until::Forever };
         self.open_read(session, shards, start, until);
     }
@@ -287,7 +289,7 @@ impl<'a> Model<'a> {
         let log = &self.logs[session % REGIONS];
         let (bookmark, next) =
             if start == Start::End { (log.counts, log.order.len()) } else { ([0; REGIONS], 0) };
-        let limits = if self.shape.may_trim { log.counts } else { [0; REGIONS] };
+        let limits = if self.shape.may_trim && start != Start::Beginning { log.counts } else { [0; REGIONS] };
         let trimmed = shards.iter().map(|_| limits.map(|limit| self.random.usize(..=limit))).collect();
         let end = (until == Until::End).then_some(log.order.len());
         let reader = Reader { id: self.name(), session, shards, trimmed, bookmark, next, end, deliveries: 0 };

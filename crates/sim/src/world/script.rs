@@ -91,7 +91,7 @@ impl World {
         self.nodes_of(region).into_iter().find(leads)
     }
 
-    /// Judges all that the clients saw against the nine promises.
+    /// Judges all that the clients saw against the promises.
     #[track_caller]
     pub fn finish(self) -> Report {
         let report = self.history.finish();
