@@ -9,7 +9,7 @@ use super::chains::Chains;
 use super::timeline::{Phase, Timeline};
 use crate::ledger::{Ledger, NEVER, NONE, Step};
 use crate::report::Seconds;
-use crate::{Promise, Region, Report, Start, Time, Until};
+use crate::{Promise, Region, Report, Time, Until};
 
 pub(super) fn check(ledger: &Ledger, chains: &Chains, timeline: &Timeline, report: &mut Report) {
     if timeline.splits.is_empty() {
