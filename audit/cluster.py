@@ -26,7 +26,7 @@ class Cluster:
     def __enter__(self):
         self.folder.mkdir(parents=True, exist_ok=True)
         with open(self.folder / "dev.log", "a") as log:
-            command = [BINARY, "dev", "--dir", self.folder, *self.options]
+            command = [BINARY, "dev", "--dir", self.folder, "--port", "0", *self.options]
             self.dev = subprocess.Popen(command, stdout=log, stderr=log)
         deadline = time.monotonic() + 60
         while self.run("status").returncode != 0:

@@ -15,10 +15,11 @@ def connect(
     timeout: float = 30,
     connect_timeout: float = 5,
 ) -> Client:
-    """Connects to one region, by default the first.
+    """Connects to one region: by default that of the URL's first node, or the first in the cluster file.
 
-    `cluster` is the cluster file: by default $SENNIT_CLUSTER, else .sennit/cluster.toml. `token` is by
-    default $SENNIT_TOKEN. `timeout` is how many seconds an append, or any other request, may take.
+    `cluster` is a URL such as "sennit://10.0.1.1:7400?authority=authority.pem", or a cluster file. It is by
+    default $SENNIT_CLUSTER, else .sennit/cluster.toml. `token` is by default $SENNIT_TOKEN. `timeout` is how
+    many seconds an append, or any other request, may take.
     """
     return Client(_base.connect(cluster, region, token, timeout, connect_timeout).wait())
 

@@ -22,7 +22,7 @@ pub fn connect(
     connect_timeout: Seconds,
 ) -> PyResult<Task> {
     let failed = |error: sennit::ConnectError| ConnectError::new_err(error.to_string());
-    let mut options = ClientOptions::from_file(cluster).map_err(failed)?;
+    let mut options = ClientOptions::from_file_or_url(cluster).map_err(failed)?;
     options = options.timeout(timeout.0).connect_timeout(connect_timeout.0);
     if let Some(region) = region {
         options = options.region(region);

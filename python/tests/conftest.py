@@ -12,6 +12,9 @@ import sennit
 
 BINARY = os.environ.get("SENNIT_BINARY") or str(Path(__file__).parents[2] / "target/debug/sennit")
 
+# Tests run side by side, so they leave the usual ports alone.
+os.environ["SENNIT_DEV_PORT"] = "0"
+
 
 class Cluster:
     def __init__(self, folder):

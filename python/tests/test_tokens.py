@@ -15,7 +15,8 @@ def free_port():
 
 
 def test_a_token_allows_what_it_grants_and_no_more(tmp_path, monkeypatch):
-    subprocess.run([BINARY, "init", "--dir", tmp_path, "--lanes", "2", f"east=127.0.0.1:{free_port()}"], check=True)
+    address = f"127.0.0.1:{free_port()}"
+    subprocess.run([BINARY, "init", "--dir", tmp_path, "--lanes", "2", f"east={address}"], check=True)
     cluster, config = Cluster(tmp_path), tmp_path / "east-1/node.toml"
     token = cluster.run("token", "add", "billing", "--append", "0-9", "--read", "3")
     config.write_text(f'http_listen = "127.0.0.1:0"\n{config.read_text()}\n[tuning]\nreplicas = 1\nmin_replicas = 1\n')
@@ -30,3 +31,7 @@ def test_a_token_allows_what_it_grants_and_no_more(tmp_path, monkeypatch):
             cluster.connect(token="made up")
         monkeypatch.setenv("SENNIT_TOKEN", token)
         assert [entry.data for entry in cluster.connect().session().read(3)] == [b"granted"]
+        with pytest.raises(sennit.ConnectError, match="speaks only TLS"):
+            sennit.connect(f"sennit://{address}")
+        by_url = sennit.connect(f"sennit://{address}?authority={tmp_path}/authority.pem")
+        assert [entry.data for entry in by_url.session().read(3)] == [b"granted"]

@@ -5,6 +5,7 @@ use clap::{Args, Subcommand};
 use sennit::{Client, Cluster, Lane, NodeId, Order, Origin, Status};
 
 use crate::exit::Exit;
+use crate::progress::{Progress, describe_rebuild};
 use crate::status::POLL_EVERY;
 use crate::target::{Target, origin_named};
 
@@ -104,7 +105,7 @@ fn node_named(cluster: &Cluster, name: &str) -> anyhow::Result<(Origin, NodeId)>
 
 /// It takes as long as copying the node's history does, so there is no timeout.
 async fn wait_until_drained(client: Client, node: &String) -> anyhow::Result<()> {
-    let mut said = 0;
+    let mut progress = Progress::start();
     loop {
         let status = Status::gather(std::slice::from_ref(&client)).await;
         let lanes = || status.lanes.iter().chain(&status.epoch_lanes);
@@ -119,9 +120,8 @@ async fn wait_until_drained(client: Client, node: &String) -> anyhow::Result<()>
                 "{node} is marked as draining, but its replicas have nowhere to go; add a node, or enlist it"
             );
         }
-        if std::mem::replace(&mut said, left) != left && left > 0 {
-            eprintln!("{node} is still a replica of {left} lanes");
-        }
+        let copying = describe_rebuild(&status).map(|rebuild| format!("; {rebuild}")).unwrap_or_default();
+        progress.report(format!("{node} is a replica of {left} lanes{copying}"));
         tokio::time::sleep(POLL_EVERY).await;
     }
 }

@@ -45,8 +45,8 @@ pub struct Dev {
     /// One link's own conditions, such as east,far,rtt=300ms,jitter=20ms,mbit=100. May be repeated
     #[arg(long, value_name = "A,B,CONDITIONS")]
     link: Vec<String>,
-    /// The nodes' ports count up from here [default: any that are free]
-    #[arg(long, value_name = "N")]
+    /// The nodes' ports count up from here, and 0 takes any [default: 7400, 7410, … by region, if free]
+    #[arg(long, value_name = "N", env = "SENNIT_DEV_PORT")]
     port: Option<u16>,
     /// Drop entries older than this, such as 10m
     #[arg(long, value_name = "AGE", value_parser = parse_duration)]
@@ -87,7 +87,8 @@ impl Dev {
             nodes: self.nodes.unwrap_or(usual.nodes),
             shards: self.shards.unwrap_or(usual.shards),
             lanes: self.lanes.or(usual.lanes),
-            port: self.port.or(usual.port),
+            port: self.port.filter(|port| *port != 0).or(usual.port),
+            prefer_usual_ports: self.port.is_none(),
             rtt: self.rtt,
             tls: self.tls,
             links: self.link.iter().map(|text| parse_link(text, self.rtt)).collect::<Result<_, _>>()?,
@@ -114,7 +115,7 @@ impl Dev {
             false => format!("{status}\nRunning, but not healthy yet."),
         };
         // The cluster is worth keeping even if nobody is reading.
-        let _ = writeln!(io::stdout(), "{headline} {}", self.welcome(cluster.plan()));
+        let _ = writeln!(io::stdout(), "{headline} {}\n\n{}", self.welcome(cluster.plan()), urls(cluster));
         let mut mourned = BTreeSet::new();
         loop {
             for node in cluster.nodes() {
@@ -162,6 +163,19 @@ impl Dev {
             self.dir.join("*/node.log").display(),
         )
     }
+}
+
+/// A URL for each region.
+fn urls(local: &LocalCluster) -> String {
+    let cluster = local.cluster();
+    let authority = cluster.authority.as_ref().map(|file| local.plan().dir.join(file));
+    let query = authority.map(|file| format!("?authority={}", file.display())).unwrap_or_default();
+    let width = cluster.regions.iter().map(|region| region.name.len()).max().unwrap_or_default();
+    let lines = cluster.regions.iter().map(|region| {
+        let addresses: Vec<&str> = region.nodes.iter().take(2).map(|node| node.address.as_str()).collect();
+        format!("\n  {:width$}  {}{}{query}", region.name, sennit::ClusterUrl::PREFIX, addresses.join(","))
+    });
+    format!("From any other folder, and from the SDKs, connect to:\n{}", lines.collect::<String>())
 }
 
 fn parse_link(text: &str, rtt: Duration) -> anyhow::Result<Link> {

@@ -54,7 +54,7 @@ impl Fault {
             Self::Restart { node, wipe } => Applied::Restart { node, wipe },
             Self::AddNode { to } => Applied::AddNode { region: to },
         };
-        let file = target.file();
+        let file = target.file()?;
         let dir = file.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
         control::send(dir, &fault)?;
         eprintln!("done: {fault}");

@@ -56,11 +56,11 @@ impl Init {
 
 impl AddNode {
     pub fn run(self, target: &Target) -> anyhow::Result<()> {
-        let node = provision::add_node(&target.file(), &self.home, &self.site)?;
+        let node = provision::add_node(&target.file()?, &self.home, &self.site)?;
         eprintln!(
             "Copy the new cluster file, authority.pem, tokens.toml and this node's folder to its machine."
         );
-        println!("{}", target.file().with_file_name(node.name).join("node.toml").display());
+        println!("{}", target.file()?.with_file_name(node.name).join("node.toml").display());
         Ok(())
     }
 }

@@ -10,9 +10,11 @@ mod control;
 mod dev;
 mod exit;
 mod fault;
+mod help;
 mod init;
 mod kept;
 mod memory;
+mod progress;
 mod read;
 mod shards;
 mod status;
@@ -22,7 +24,7 @@ mod token;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::target::Target;
 
@@ -73,11 +75,15 @@ enum Command {
     Bench(bench::Bench),
     /// Check a recorded history against every promise
     Check(check::Check),
+    /// Print a script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
     memory::keep_freed_pages();
-    let Arguments { command, target } = Arguments::parse();
+    let matches = help::with_examples(Arguments::command()).get_matches();
+    let Arguments { command, target } =
+        Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     match command {
         Command::Node { .. } => memory::keep_a_warm_reserve(128 << 20),
         Command::Bench(_) => memory::keep_a_warm_reserve(512 << 20),
@@ -97,6 +103,7 @@ fn main() -> ExitCode {
         Command::Admin(admin) => block_on(admin.run(&target)),
         Command::Bench(bench) => block_on(bench.run(&target)),
         Command::Check(check) => check.run(),
+        Command::Completions { shell } => help::print_completions(shell, Arguments::command()),
     })
 }
 

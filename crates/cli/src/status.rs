@@ -8,6 +8,7 @@ use clap::Args;
 use sennit::{Client, ConnectError};
 use tokio::time::sleep;
 
+use crate::progress::{Progress, describe_wait};
 use crate::target::Target;
 
 pub const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -46,9 +47,10 @@ pub async fn wait_for_health(
     wait: Duration,
     excuse_full_disks: bool,
 ) -> anyhow::Result<sennit::Status> {
-    let start = Instant::now();
-    // A `dev` that was started a moment ago may not have written the file yet.
-    while !target.file().exists() && start.elapsed() < wait {
+    let (start, mut progress) = (Instant::now(), Progress::start());
+    // A `dev` that was started a moment ago may not have written the file, or begun to listen.
+    while start.elapsed() < wait && target.is_absent() {
+        progress.report("waiting for the cluster to start".into());
         sleep(POLL_EVERY).await;
     }
     target.origin(&target.cluster()?)?;
@@ -61,6 +63,7 @@ pub async fn wait_for_health(
         if status.healthy || start.elapsed() >= wait {
             return Ok(status);
         }
+        progress.report(describe_wait(&status));
         sleep(POLL_EVERY).await;
     }
 }

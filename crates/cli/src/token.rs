@@ -6,7 +6,7 @@ use sennit_node::provision::TOKENS_FILE;
 use sennit_wire::{Grants, ShardRanges};
 
 use crate::exit::Exit;
-use crate::target::Target;
+use crate::target::{Target, read_cluster};
 
 #[derive(Subcommand)]
 pub enum Token {
@@ -31,10 +31,10 @@ pub enum Token {
 
 impl Token {
     pub fn run(self, target: &Target) -> anyhow::Result<()> {
-        let path = target.file().with_file_name(TOKENS_FILE);
+        let path = target.file()?.with_file_name(TOKENS_FILE);
         match self {
             Self::Add { name, append, read, admin } => {
-                let shards = target.cluster()?.shards;
+                let shards = read_cluster(&target.file()?)?.shards;
                 let last = |ranges: &ShardRanges| {
                     ranges.0.iter().map(|(_, last)| last.0).max().filter(|_| !ranges.is_all())
                 };

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use ring::rand::SystemRandom;
-use sennit_wire::{Cluster, Links, NodeInfo, Order, Origin, Rejection, Report, Stamp, Token};
+use sennit_wire::{Cluster, Links, NodeInfo, Order, Origin, Report, Stamp, Token};
 
 use crate::connection::{self, Dialer};
 use crate::machine::{self, FindLinks, GatherReports, GiveOrder, OpenWriter};
-use crate::shared::{Failure, Shared, State};
+use crate::shared::{Shared, State};
 use crate::{
     AppendKey, ClientOptions, ConnectError, OrderError, ReadError, Session, Writer, WriterError, driver,
 };
@@ -38,7 +38,7 @@ impl Client {
     /// Waits until some node of the region has accepted the client.
     pub async fn connect(options: ClientOptions) -> Result<Self, ConnectError> {
         let timeout = options.connect_timeout;
-        let client = Self::start(options)?;
+        let client = Self::start(options.discover().await?)?;
         let settled = poll_fn(|context| {
             let mut state = client.shared().state.lock();
             state.connecting = Some(context.waker().clone());
@@ -52,10 +52,12 @@ impl Client {
     }
 
     /// Connects in the background, so it succeeds even if the region is down. It must be called
-    /// inside a Tokio runtime.
+    /// inside a Tokio runtime. Options that hold a URL must [discover](ClientOptions::discover) first.
     pub fn start(options: ClientOptions) -> Result<Self, ConnectError> {
         let origin = options.origin()?;
-        let ClientOptions { cluster, token, dial, tuning, .. } = options;
+        let cluster = options.cluster().ok_or(ConnectError::Undiscovered)?.clone();
+        let token = options.token_to_send().map(String::from);
+        let ClientOptions { dial, tuning, .. } = options;
         let tls = cluster.authority.as_deref().map(connection::trust).transpose()?;
         let cluster = Arc::new(cluster);
         let seed = ring::rand::generate(&SystemRandom::new()).expect("the system has randomness").expose();
@@ -135,17 +137,7 @@ impl Client {
 
 /// A node's reason for turning the client away, if trying again will not help.
 fn lasting_failure(state: &State) -> Option<ConnectError> {
-    state.lines.values().find_map(|line| {
-        let node = line.name.clone();
-        match line.failure.as_ref()? {
-            Failure::Rejected(Rejection::Crowded) => None,
-            Failure::Rejected(rejection) => {
-                Some(ConnectError::Rejected { node, rejection: rejection.clone() })
-            }
-            Failure::Untrusted(reason) => Some(ConnectError::Untrusted { node, reason: reason.clone() }),
-            _ => None,
-        }
-    })
+    state.lines.values().find_map(|line| line.failure.as_ref()?.lasting_error(&line.name))
 }
 
 impl fmt::Debug for Client {

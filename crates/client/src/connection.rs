@@ -18,13 +18,14 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use sennit_wire::frame::{self, Framer, Front, MAX_FRAME_BYTES};
 use sennit_wire::{
-    Caller, Cluster, Greeting, Hello, MAX_HELLO_BYTES, NodeId, NodeInfo, PROTOCOL_VERSION, Rejection,
-    Response, Wire,
+    Caller, Cluster, Description, Greeting, Hello, MAX_HELLO_BYTES, Malformed, NodeId, NodeInfo,
+    PROTOCOL_VERSION, Rejection, Response, Wire,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
 use crate::ConnectError;
 use crate::shared::{Failure, Shared};
@@ -43,6 +44,10 @@ const MIN_READ_BYTES: usize = 4 << 10;
 const MAX_READ_BYTES: usize = 64 << 10;
 
 const MAX_WRITE_CHUNKS: usize = 64;
+
+/// What a TLS server answers to plain text, before it closes (RFC 8446, section 5.1).
+const TLS_ALERT_PREFIX: [u8; 2] = [21, 3];
+const TLS_ALERT_BYTES: usize = 7;
 
 thread_local! {
     // A thread's connections take turns with these. If each of a thousand had its own, every one
@@ -103,22 +108,76 @@ pub async fn maintain(shared: Arc<Shared>, dialer: Arc<Dialer>, node: NodeInfo) 
 
 async fn connect(shared: &Shared, dialer: &Dialer, node: &NodeInfo) -> Result<Infallible, Failure> {
     let address = dialer.dial.get(&node.name).unwrap_or(&node.address);
-    let mut socket = timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await.or(Err(Failure::Silent))??;
-    socket.set_nodelay(true)?;
+    let mut socket = dial(address).await?;
     let Some(tls) = &dialer.tls else {
         let (input, output) = socket.split();
         return converse(shared, dialer, node.id, input, output).await;
     };
+    let (input, output) = tokio::io::split(secure(socket, tls, &node.name).await?);
+    converse(shared, dialer, node.id, input, output).await
+}
+
+async fn dial(address: &str) -> Result<TcpStream, Failure> {
+    let socket = timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await.or(Err(Failure::Silent))??;
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
+
+/// Succeeds only if the other side has the authority's certificate for `name`.
+async fn secure(
+    socket: TcpStream,
+    tls: &TlsConnector,
+    name: &str,
+) -> Result<TlsStream<BufReader<TcpStream>>, Failure> {
     let name =
-        ServerName::try_from(node.name.clone()).map_err(|error| Failure::Untrusted(error.to_string()))?;
+        ServerName::try_from(name.to_owned()).map_err(|error| Failure::Untrusted(error.to_string()))?;
     // Left to itself, rustls would read its socket 4 KiB at a time.
     let socket = BufReader::with_capacity(MAX_READ_BYTES, socket);
     let stream = timeout(SILENCE, tls.connect(name, socket)).await.or(Err(Failure::Silent))?;
-    let (input, output) = tokio::io::split(stream.map_err(|error| match error.kind() {
+    stream.map_err(|error| match error.kind() {
         io::ErrorKind::InvalidData => Failure::Untrusted(error.to_string()),
         _ => error.into(),
-    })?);
-    converse(shared, dialer, node.id, input, output).await
+    })
+}
+
+/// Asks one node for its cluster file. Its certificate must name `host`, as an HTTPS server's would.
+pub async fn ask_for_cluster(
+    address: &str,
+    host: &str,
+    tls: Option<&TlsConnector>,
+    token: Option<&str>,
+) -> Result<Description, Failure> {
+    let (socket, hello) = (dial(address).await?, Hello::discovery(token.map(Into::into)));
+    let greeting = match tls {
+        Some(tls) => timeout(SILENCE, exchange(secure(socket, tls, host).await?, hello)).await,
+        None => timeout(SILENCE, exchange(socket, hello)).await,
+    };
+    match greeting.or(Err(Failure::Silent))?? {
+        Greeting::Described(description) => Ok(description),
+        Greeting::Rejected(rejection) => Err(Failure::Rejected(rejection)),
+        Greeting::Welcome => Err(Malformed("it did not describe its cluster").into()),
+    }
+}
+
+async fn exchange(
+    mut socket: impl AsyncRead + AsyncWrite + Unpin,
+    hello: Hello,
+) -> Result<Greeting, Failure> {
+    let mut chunks = VecDeque::new();
+    frame_all([hello], &mut chunks);
+    socket.write_all(&chunks.make_contiguous().concat()).await?;
+    socket.flush().await?;
+    let mut buffer = BytesMut::new();
+    loop {
+        if let Front::Message(message) = frame::take(&mut buffer, MAX_FRAME_BYTES)? {
+            return Ok(Greeting::from_bytes(message)?);
+        }
+        if socket.read_buf(&mut buffer).await.is_ok_and(|bytes| bytes > 0) {
+            continue;
+        }
+        let is_alert = buffer.len() == TLS_ALERT_BYTES && buffer.starts_with(&TLS_ALERT_PREFIX);
+        return Err(if is_alert { Failure::NeedsTls } else { Failure::Closed });
+    }
 }
 
 async fn converse(
@@ -248,8 +307,10 @@ async fn receive(
     node: NodeId,
     mut input: Input<'_, impl AsyncRead + Unpin>,
 ) -> Result<Infallible, Failure> {
-    if let Greeting::Rejected(rejection) = Greeting::from_bytes(input.next(MAX_HELLO_BYTES).await?)? {
-        return Err(Failure::Rejected(rejection));
+    match Greeting::from_bytes(input.next(MAX_HELLO_BYTES).await?)? {
+        Greeting::Welcome => {}
+        Greeting::Rejected(rejection) => return Err(Failure::Rejected(rejection)),
+        Greeting::Described(_) => return Err(Malformed("it described its cluster unasked").into()),
     }
     shared.with(|state, now| {
         state.lines.entry(node).or_default().failure = None;

@@ -72,8 +72,22 @@ pub enum ConnectError {
     UnknownRegion { name: String, known: Vec<String> },
     #[error("{node} turned the client away: {rejection}")]
     Rejected { node: String, rejection: Rejection },
-    #[error("TLS with {node} failed: {reason}; check the authority in the cluster file")]
+    #[error("TLS with {node} failed: {reason}; check the authority, and the node's name")]
     Untrusted { node: String, reason: String },
+    #[error("the cluster's URL is mistaken: {0}")]
+    BadUrl(&'static str),
+    #[error("{node} speaks only TLS; add ?authority=FILE to the URL, naming the cluster's authority.pem")]
+    NeedsTls { node: String },
+    #[error(
+        "the cluster wants a token but has no TLS, and a URL never sends a token in the clear; use its cluster file"
+    )]
+    TokenNeedsTls,
+    #[error(
+        "{address} does not answer, and the cluster does not list it, so its region is unknown; name a region"
+    )]
+    UnknownHome { address: String },
+    #[error("the options hold only a URL; call `discover` on them, or use `Client::connect`")]
+    Undiscovered,
     #[error("no node of {region} answered ({reasons}); is the cluster running?")]
     Unreachable { region: String, reasons: String },
 }

@@ -4,7 +4,7 @@
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
 //! use sennit::{Client, ClientOptions, Start, Until};
 //!
-//! let client = Client::connect(ClientOptions::from_file("cluster.toml")?.region("east")).await?;
+//! let client = Client::connect(ClientOptions::from_url("sennit://127.0.0.1:7400")?).await?;
 //! let session = client.session();
 //! session.append(3, "open account 17").await?;
 //! session.append_atomic([3, 7], "move 20 from 17 to 42").await?;
@@ -25,6 +25,7 @@
 
 mod client;
 mod connection;
+mod discovery;
 mod driver;
 mod error;
 pub mod machine;
@@ -36,6 +37,7 @@ pub mod status;
 mod writer;
 
 pub use client::Client;
+pub use discovery::ClusterUrl;
 pub use error::*;
 pub use machine::{AppendKey, Entry, NoRoom, Pending, Start, Tuning, Until};
 pub use options::ClientOptions;

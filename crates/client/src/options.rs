@@ -6,13 +6,16 @@ use std::time::Duration;
 
 use sennit_wire::{Cluster, Origin};
 
-use crate::{ConnectError, Tuning};
+use crate::discovery::Discovered;
+use crate::{ClusterUrl, ConnectError, Tuning};
 
 #[derive(Clone)]
 pub struct ClientOptions {
-    pub(crate) cluster: Cluster,
+    /// At least one of these two is set.
+    cluster: Option<Cluster>,
+    url: Option<ClusterUrl>,
     region: Option<String>,
-    pub(crate) token: Option<String>,
+    token: Option<String>,
     pub(crate) dial: BTreeMap<String, String>,
     pub(crate) connect_timeout: Duration,
     pub(crate) tuning: Tuning,
@@ -20,9 +23,14 @@ pub struct ClientOptions {
 
 impl ClientOptions {
     pub fn new(cluster: Cluster) -> Self {
+        Self::with_source(Some(cluster), None)
+    }
+
+    fn with_source(cluster: Option<Cluster>, url: Option<ClusterUrl>) -> Self {
         Self {
+            region: url.as_ref().and_then(|url| url.region.clone()),
             cluster,
-            region: None,
+            url,
             token: None,
             dial: BTreeMap::new(),
             connect_timeout: Duration::from_secs(5),
@@ -40,11 +48,38 @@ impl ClientOptions {
         Ok(Self::new(cluster))
     }
 
-    pub fn cluster(&self) -> &Cluster {
-        &self.cluster
+    /// Takes a [URL](ClusterUrl), such as `sennit://10.0.1.1:7400,10.0.1.2:7400?authority=authority.pem`.
+    pub fn from_url(url: &str) -> Result<Self, ConnectError> {
+        Ok(Self::with_source(None, Some(url.parse()?)))
     }
 
-    /// The region to append and read in. The default is the first in the cluster file.
+    /// Takes what `SENNIT_CLUSTER` holds: a URL, or the path of a `cluster.toml`.
+    pub fn from_file_or_url(location: impl AsRef<Path>) -> Result<Self, ConnectError> {
+        match location.as_ref().to_str().filter(|text| text.contains("://")) {
+            Some(url) => Self::from_url(url),
+            None => Self::from_file(location),
+        }
+    }
+
+    /// Asks the URL's nodes for the cluster file, if it is not known yet. [`Client::connect`](crate::Client::connect)
+    /// does this by itself.
+    pub async fn discover(mut self) -> Result<Self, ConnectError> {
+        if let (None, Some(url)) = (&self.cluster, &self.url) {
+            let Discovered { cluster, home } =
+                url.discover(self.token_to_send(), self.region.is_none(), self.connect_timeout).await?;
+            self.region = self.region.or_else(|| Some(cluster.region(home?)?.name.clone()));
+            self.cluster = Some(cluster);
+        }
+        Ok(self)
+    }
+
+    /// The cluster file. For a URL there is none until [`discover`](Self::discover).
+    pub fn cluster(&self) -> Option<&Cluster> {
+        self.cluster.as_ref()
+    }
+
+    /// The region to append and read in. The default is that of the URL's first node, or the first in
+    /// the cluster file.
     pub fn region(self, name: impl Into<String>) -> Self {
         Self { region: Some(name.into()), ..self }
     }
@@ -76,12 +111,19 @@ impl ClientOptions {
         self
     }
 
-    pub(crate) fn origin(&self) -> Result<Origin, ConnectError> {
-        self.cluster.check().map_err(|error| ConnectError::BadCluster(error.0))?;
+    /// The region that a client with these options would append and read in.
+    pub fn origin(&self) -> Result<Origin, ConnectError> {
+        let cluster = self.cluster().ok_or(ConnectError::Undiscovered)?;
+        cluster.check().map_err(|error| ConnectError::BadCluster(error.0))?;
         let Some(name) = &self.region else { return Ok(Origin(0)) };
-        self.cluster.origin_named(name).ok_or_else(|| ConnectError::UnknownRegion {
+        cluster.origin_named(name).ok_or_else(|| ConnectError::UnknownRegion {
             name: name.clone(),
-            known: self.cluster.regions.iter().map(|region| region.name.clone()).collect(),
+            known: cluster.regions.iter().map(|region| region.name.clone()).collect(),
         })
+    }
+
+    /// A URL with no authority never sends the token, so that forgetting the authority cannot leak it.
+    pub(crate) fn token_to_send(&self) -> Option<&str> {
+        self.token.as_deref().filter(|_| self.url.as_ref().is_none_or(|url| url.authority.is_some()))
     }
 }

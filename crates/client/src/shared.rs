@@ -10,6 +10,7 @@ use sennit_wire::{Malformed, NodeId, Rejection, Request, Time};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::ConnectError;
 use crate::machine::{self, Errand, Mailbox, NoRoom, Pending};
 
 /// Requests to a node that takes none are dropped beyond this many. The machine repeats them.
@@ -30,6 +31,22 @@ pub enum Failure {
     Closed,
     #[error("it is silent")]
     Silent,
+    #[error("it speaks only TLS")]
+    NeedsTls,
+}
+
+impl Failure {
+    /// The error to report, if trying again will not help.
+    pub fn lasting_error(&self, node: &str) -> Option<ConnectError> {
+        let node = node.into();
+        match self {
+            Self::Rejected(Rejection::Crowded) => None,
+            Self::Rejected(rejection) => Some(ConnectError::Rejected { node, rejection: rejection.clone() }),
+            Self::Untrusted(reason) => Some(ConnectError::Untrusted { node, reason: reason.clone() }),
+            Self::NeedsTls => Some(ConnectError::NeedsTls { node }),
+            _ => None,
+        }
+    }
 }
 
 /// The way to one node.

@@ -61,6 +61,7 @@ impl Samples {
             );
         }
         self.value("greeting", &Greeting::Rejected(Rejection::Version(2)));
+        self.value("greeting", &Hello::discovery(Some(token.to_string())));
         self.add("greeting", vec![1, 9, 9]);
         self.value("request", &Request::Order { id: 1, order: Order::Drain(NodeId(1)) });
         self.value("context", &user.session.context());

@@ -18,7 +18,7 @@ use rcgen::{
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use rustls::pki_types::DnsName;
-use sennit_wire::{Cluster, ClusterId, Grants, NodeId, NodeInfo, Region};
+use sennit_wire::{Cluster, ClusterId, DEFAULT_PORT, Grants, NodeId, NodeInfo, Region};
 
 use crate::config::read_cluster;
 use crate::error::read_text;
@@ -31,10 +31,8 @@ pub const ADMIN_TOKEN_FILE: &str = "admin.token";
 const AUTHORITY_FILE: &str = "authority.pem";
 const AUTHORITY_KEY_FILE: &str = "authority.key";
 
-const USUAL_PORT: u16 = 7400;
-
 /// HTTP is served this far above a node's own port.
-const HTTP_PORT_OFFSET: u16 = 1000;
+pub const HTTP_PORT_OFFSET: u16 = 1000;
 
 /// Where a node will run, written as `HOST[:PORT][@ZONE]`.
 #[derive(Clone, Debug)]
@@ -55,7 +53,7 @@ impl FromStr for Site {
         let (address, zone) = text.split_once('@').unwrap_or((text, ""));
         let (host, port) = match address.rsplit_once(':').filter(|_| !address.ends_with(']')) {
             Some((host, port)) => (host, port.parse().map_err(|_| BadSite)?),
-            None => (address, USUAL_PORT),
+            None => (address, DEFAULT_PORT),
         };
         let http_port = port.checked_add(HTTP_PORT_OFFSET).filter(|_| !host.is_empty()).ok_or(BadSite)?;
         Ok(Self {

@@ -1,9 +1,12 @@
 //! The first frame in each direction of every connection.
 
-use crate::{ClusterId, Layout, NodeId, Wire};
+use crate::{ClusterId, Layout, NodeId, Origin, Wire};
 
 /// The version of everything that crosses a socket.
 pub const PROTOCOL_VERSION: u32 = 4;
+
+/// The port of an address that names none.
+pub const DEFAULT_PORT: u16 = 7400;
 
 /// The most that a node reads from a caller whom it has not yet accepted.
 pub const MAX_HELLO_BYTES: usize = 4096;
@@ -23,8 +26,14 @@ pub struct Hello {
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum Caller {
-    Client { token: Option<String> },
+    Client {
+        token: Option<String>,
+    },
     Node(NodeId),
+    /// A client that has only a URL, and asks for the cluster file. See [`Hello::discovery`].
+    Discovery {
+        token: Option<String>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -32,6 +41,29 @@ pub enum Greeting {
     Welcome,
     /// The connection is closed after this.
     Rejected(Rejection),
+    /// The answer to [`Caller::Discovery`], once its token has been accepted. The connection is closed after this.
+    Described(Description),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub struct Description {
+    /// The region of the node that answers.
+    pub origin: Origin,
+    /// Its cluster file, with the nodes that it has learned of since, and without the authority's path.
+    pub cluster_toml: String,
+}
+
+impl Hello {
+    /// The caller does not know the cluster, the layout or the callee yet, so the node ignores them.
+    pub fn discovery(token: Option<String>) -> Self {
+        Self {
+            version: PROTOCOL_VERSION,
+            cluster: ClusterId(0),
+            layout: Layout { shards: 0, lanes: 0, max_entry_bytes: 0 },
+            callee: NodeId(0),
+            caller: Caller::Discovery { token },
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire, thiserror::Error)]

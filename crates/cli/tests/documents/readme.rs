@@ -25,6 +25,7 @@ impl Dev {
         let words = set_up.strip_prefix("cargo run --release -- ").unwrap().split('#').next().unwrap();
         let mut command = Command::new(SENNIT);
         command.args(words.split_whitespace()).current_dir(terminal.folder()).stdout(Stdio::piped());
+        command.env("SENNIT_DEV_PORT", "0");
         let mut dev = Self(command.spawn().unwrap());
         let headline = BufReader::new(dev.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
         assert!(headline.starts_with("Ready"), "{headline}");

@@ -59,6 +59,7 @@ impl Terminal {
         let mut bash = Command::new("bash");
         bash.arg("-c").arg([STRICTLY, &self.profile, script].join("\n")).current_dir(self.folder());
         bash.env_remove("SENNIT_CLUSTER").env_remove("SENNIT_TOKEN").env("no_proxy", "*");
+        bash.env("SENNIT_DEV_PORT", "0");
         let status = bash.stdin(Stdio::null()).stdout(File::create(&printed).unwrap()).status().unwrap();
         (fs::read_to_string(printed).unwrap(), status.success())
     }

@@ -72,6 +72,9 @@ fn greetings(samples: &mut Samples) {
         "hello",
         [Caller::Client { token: Some("token".into()) }, Caller::Node(NodeId(9))].map(hello),
     );
+    samples.frames("discovery", [Hello { version: 1, ..Hello::discovery(Some("token".into())) }]);
+    let description = Description { origin: Origin(1), cluster_toml: "shards = 400".into() };
+    samples.frames("description", [Greeting::Described(description)]);
     use Rejection::*;
     let rejections =
         [Version(2), OtherCluster, OtherLayout, OtherNode(NodeId(9)), Unauthenticated, Crowded, Malformed];

@@ -13,3 +13,4 @@ mod operations;
 mod regions;
 mod retention;
 mod rig;
+mod urls;

@@ -78,7 +78,7 @@ pub async fn run(settings: Settings) -> Result<Results, BenchError> {
     settings.check()?;
     crate::links::raise_open_file_limit();
     let mut site = Site::prepare(&settings).await?;
-    let run = Arc::new(settings.new_run(&site)?);
+    let run = Arc::new(settings.new_run(&site).await?);
     if let Err(error) = conduct(&run, &site, settings.start_at).await {
         site.keep(false);
         return Err(error);

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::sync::Mutex;
 use std::time::SystemTime;
 
-use sennit::ClientOptions;
+use sennit::{ClientOptions, ConnectError};
 use sennit_history::Header;
 use sennit_wire::Origin;
 
@@ -26,7 +26,7 @@ pub struct Settings {
     pub workload: Workload,
     /// The `sennit` program, to run nodes with.
     pub binary: PathBuf,
-    /// The file of a cluster to use, in place of the one that the workload describes.
+    /// The file or URL of a cluster to use, in place of the one that the workload describes.
     pub cluster: Option<PathBuf>,
     pub token: Option<String>,
     /// The only region to work in. With `start_at`, other processes must see to all the others.
@@ -74,17 +74,20 @@ impl Settings {
         Ok(self.workload.check()?)
     }
 
-    pub(super) fn new_run(&self, site: &Site) -> Result<Run, BenchError> {
+    pub(super) async fn new_run(&self, site: &Site) -> Result<Run, BenchError> {
+        let usage = |error: ConnectError| BenchError::Usage(error.to_string());
         let (workload, path) = (self.workload.clone(), &site.cluster_file);
-        let options = ClientOptions::from_file(path).map_err(|error| BenchError::Usage(error.to_string()))?;
+        let options = ClientOptions::from_file_or_url(path).map_err(usage)?;
         let token = site.local.as_ref().map_or_else(|| self.token.clone(), |local| local.token());
         let options = token.into_iter().fold(options, ClientOptions::token);
+        let options =
+            self.region.iter().fold(options, ClientOptions::region).discover().await.map_err(usage)?;
         let options = options.tune(|tuning| {
             tuning.batches_in_flight = workload.load.batches_in_flight.unwrap_or(tuning.batches_in_flight);
             tuning.linger = workload.load.linger.unwrap_or(tuning.linger);
             tuning.batch_bytes = workload.load.batch_bytes.unwrap_or(tuning.batch_bytes);
         });
-        let cluster = options.cluster().clone();
+        let cluster = options.cluster().expect("the cluster has been discovered").clone();
         workload.check_against(&cluster)?;
 
         let unknown = |name| BenchError::Usage(format!("{} has no region {name}", path.display()));

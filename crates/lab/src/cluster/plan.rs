@@ -28,6 +28,9 @@ pub struct Plan {
     pub links: Vec<Link>,
     /// The nodes' ports count up from here. By default free ones are found.
     pub port: Option<u16>,
+    /// With no `port`: whether to try 7400, 7401, … for the first region and 7410, … for the next, with
+    /// HTTP 1000 higher. A cluster keeps its ports for good, so those that run side by side should not.
+    pub prefer_usual_ports: bool,
     /// Whether a new cluster has certificates and asks for tokens, as in production.
     pub tls: bool,
     /// Added to every node's config: `threads`, `[storage]` and `[tuning]`.
@@ -57,6 +60,7 @@ impl Plan {
             rtt: Duration::from_millis(150),
             links: Vec::new(),
             port: None,
+            prefer_usual_ports: false,
             tls: false,
             node_config: toml::Table::new(),
         }

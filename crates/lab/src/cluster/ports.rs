@@ -39,6 +39,14 @@ impl Ports {
         port.map(loopback).ok_or(ClusterError::NoPorts)
     }
 
+    /// Takes `wanted` if it is free at this moment, and otherwise the next that is.
+    pub fn take_preferring(&mut self, wanted: Option<u16>) -> Result<SocketAddr, ClusterError> {
+        let next = self.next;
+        let taken = wanted.filter(|port| self.lease(*port));
+        self.next = next;
+        taken.map_or_else(|| self.take_next(), |port| Ok(loopback(port)))
+    }
+
     pub fn take(&mut self, port: u16) -> Result<SocketAddr, ClusterError> {
         let leased = port != 0 && eventually(RELEASE_TIMEOUT, || self.lease(port));
         if leased { Ok(loopback(port)) } else { Err(ClusterError::PortInUse(port)) }

@@ -4,17 +4,21 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 
-use sennit_node::provision;
-use sennit_wire::{Cluster, ClusterId, NodeId, NodeInfo, Origin, Region};
+use sennit_node::provision::{self, HTTP_PORT_OFFSET};
+use sennit_wire::{Cluster, ClusterId, DEFAULT_PORT, NodeId, NodeInfo, Origin, Region};
 
 use super::error::At;
 use super::plan::check_region_name;
 use super::ports::Ports;
 use super::{CLUSTER_FILE, ClusterError, Plan, replace_file};
 
+/// How far apart the usual ports of two regions are.
+const PORTS_PER_REGION: u16 = 10;
+
 pub(super) struct Roster {
     pub cluster: Cluster,
     ports: Ports,
+    prefers_usual_ports: bool,
 }
 
 impl Roster {
@@ -36,7 +40,8 @@ impl Roster {
         if plan.tls {
             provision::secure(&plan.dir, &mut cluster)?;
         }
-        let mut roster = Self { cluster, ports: Ports::counting_from(plan.port) };
+        let prefers_usual_ports = plan.prefer_usual_ports && plan.port.is_none();
+        let mut roster = Self { cluster, ports: Ports::counting_from(plan.port), prefers_usual_ports };
         for region in &plan.regions {
             roster.add_region(region, plan.nodes)?;
         }
@@ -52,7 +57,7 @@ impl Roster {
         for address in cluster.nodes().flat_map(|(_, node)| [&node.address].into_iter().chain(&node.http)) {
             ports.take(socket_address(address)?.port())?;
         }
-        Ok(Self { cluster, ports })
+        Ok(Self { cluster, ports, prefers_usual_ports: false })
     }
 
     pub fn save(&self, dir: &Path) -> Result<(), ClusterError> {
@@ -73,11 +78,18 @@ impl Roster {
     pub fn add_node(&mut self, origin: Origin) -> Result<NodeInfo, ClusterError> {
         let id = NodeId(self.cluster.nodes().map(|(_, node)| node.id.0).max().unwrap_or(0) + 1);
         let region = &mut self.cluster.regions[usize::from(origin.0)];
+        let rank = region.nodes.len() as u16;
+        let usual = (self.prefers_usual_ports && rank < PORTS_PER_REGION)
+            .then(|| DEFAULT_PORT + PORTS_PER_REGION * u16::from(origin.0) + rank);
+        let address = self.ports.take_preferring(usual)?;
+        // If one is taken, another cluster is using them, and the rest are left to it.
+        self.prefers_usual_ports &= usual.is_none_or(|port| port == address.port());
+        let usual_http = usual.filter(|_| self.prefers_usual_ports).map(|port| port + HTTP_PORT_OFFSET);
         let node = NodeInfo {
             id,
             name: node_name(&region.name, region.nodes.len() + 1),
-            address: self.ports.take_next()?.to_string(),
-            http: Some(self.ports.take_next()?.to_string()),
+            address: address.to_string(),
+            http: Some(self.ports.take_preferring(usual_http)?.to_string()),
             zone: String::new(),
         };
         region.nodes.push(node.clone());

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sennit_protocol::Channel;
-use sennit_wire::{Caller, Greeting, Hello, NodeId, PROTOCOL_VERSION, Rejection, Wire, take_number};
+use sennit_wire::{
+    Caller, Cluster, Description, Greeting, Hello, NodeId, PROTOCOL_VERSION, Rejection, Wire, take_number,
+};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
@@ -47,6 +49,13 @@ struct Door {
 enum Guest {
     Client(Pass),
     Peer(NodeId),
+}
+
+enum Admission {
+    /// The connection stays open, and holds the permit until it closes.
+    Serve(Guest, OwnedSemaphorePermit),
+    /// The caller gets the cluster file, and nothing more.
+    Describe,
 }
 
 pub async fn serve(host: Arc<Host>, listener: TcpListener, max_clients: usize) {
@@ -102,7 +111,12 @@ impl Door {
             Err(broken) => return Err(broken),
         };
         let (guest, seat) = match judgement {
-            Ok(welcome) => welcome,
+            Ok(Admission::Serve(guest, seat)) => (guest, seat),
+            Ok(Admission::Describe) => {
+                send_one(&connection, &Greeting::Described(self.describe())).await?;
+                timeout(FAREWELL_TIMEOUT, connection.see_off()).await.ok();
+                return Ok(());
+            }
             Err(rejection) => {
                 send_one(&connection, &Greeting::Rejected(rejection.clone())).await?;
                 timeout(FAREWELL_TIMEOUT, connection.see_off()).await.ok();
@@ -128,14 +142,14 @@ impl Door {
         Ok(())
     }
 
-    fn judge(&self, hello: Bytes, socket: &Socket) -> Result<(Guest, OwnedSemaphorePermit), Rejection> {
+    fn judge(&self, hello: Bytes, socket: &Socket) -> Result<Admission, Rejection> {
         let host = &self.host;
         let version: u32 = take_number(&mut &hello[..]).map_err(|_| Rejection::Malformed)?;
         if version != PROTOCOL_VERSION {
             return Err(Rejection::Version(PROTOCOL_VERSION));
         }
         let hello = Hello::from_bytes(hello).map_err(|_| Rejection::Malformed)?;
-        if hello.cluster != host.cluster.id {
+        if hello.cluster != host.cluster.id && !matches!(hello.caller, Caller::Discovery { .. }) {
             return Err(Rejection::OtherCluster);
         }
         let (guest, seats) = match hello.caller {
@@ -148,6 +162,10 @@ impl Door {
                 (Guest::Peer(node), &self.peer_seats)
             }
             Caller::Node(_) => return Err(Rejection::Unauthenticated),
+            Caller::Discovery { token } => {
+                host.tokens.admit(token.as_deref()).ok_or(Rejection::Unauthenticated)?;
+                return Ok(Admission::Describe);
+            }
         };
         if hello.layout != host.cluster.layout() {
             return Err(Rejection::OtherLayout);
@@ -155,6 +173,11 @@ impl Door {
         if hello.callee != host.me.id {
             return Err(Rejection::OtherNode(host.me.id));
         }
-        Ok((guest, seats.clone().try_acquire_owned().map_err(|_| Rejection::Crowded)?))
+        Ok(Admission::Serve(guest, seats.clone().try_acquire_owned().map_err(|_| Rejection::Crowded)?))
+    }
+
+    fn describe(&self) -> Description {
+        let cluster = self.host.directory.update(Cluster { authority: None, ..self.host.cluster.clone() });
+        Description { origin: self.host.origin, cluster_toml: cluster.to_toml() }
     }
 }

@@ -157,6 +157,7 @@ impl Dialler {
             match Greeting::from_bytes(timeout(STEP_TIMEOUT, connection.receive_one()).await??)? {
                 Greeting::Welcome => Ok(()),
                 Greeting::Rejected(rejection) => Err(Broken::Rejected(rejection)),
+                Greeting::Described(_) => Err(Broken::Dropped("it described its cluster unasked")),
             }
         };
         let greeted = tokio::select! {

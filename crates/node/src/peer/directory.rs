@@ -30,6 +30,26 @@ impl Directory {
         Some((origin, node))
     }
 
+    /// The cluster file, brought up to date with the nodes that have been added or moved since it was
+    /// read. Regions that it lacks stay out, since nodes do not tell each other their regions' names.
+    pub fn update(&self, mut cluster: Cluster) -> Cluster {
+        let is_listed = |node: &NodeInfo| cluster.nodes().any(|(_, listed)| listed == node);
+        let learned: Vec<_> =
+            self.nodes.read().values().filter(|(_, node)| !is_listed(node)).cloned().collect();
+        for (origin, node) in learned {
+            if cluster.region(origin).is_none() {
+                continue;
+            }
+            for region in &mut cluster.regions {
+                region
+                    .nodes
+                    .retain(|old| old.id != node.id && old.name != node.name && old.address != node.address);
+            }
+            cluster.regions[usize::from(origin.0)].nodes.push(node);
+        }
+        cluster
+    }
+
     pub fn detours(&self) -> &BTreeMap<String, String> {
         &self.detours
     }

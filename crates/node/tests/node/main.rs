@@ -1,6 +1,7 @@
 //! Real nodes, on real sockets and files, inside the test's process.
 
 mod config;
+mod discovery;
 mod door;
 mod fixture;
 mod http;

@@ -33,6 +33,8 @@ impl Shell {
         let mut command = Command::new(BINARY);
         command.args(words.split(' ')).current_dir(&self.0).kill_on_drop(true);
         command.env_remove("SENNIT_CLUSTER").env_remove("SENNIT_TOKEN");
+        // Tests run side by side, so they leave the usual ports alone.
+        command.env("SENNIT_DEV_PORT", "0");
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         command
     }
@@ -52,8 +54,7 @@ impl Shell {
     }
 
     pub fn spawn(&self, words: &str) -> Running {
-        let mut child = self.command(words).stderr(Stdio::null()).spawn().unwrap();
-        Running { stdout: BufReader::new(child.stdout.take().unwrap()).lines(), child }
+        Running::spawn(self.command(words))
     }
 
     pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
@@ -80,6 +81,11 @@ impl Ran {
 }
 
 impl Running {
+    pub fn spawn(mut command: Command) -> Self {
+        let mut child = command.stderr(Stdio::null()).spawn().unwrap();
+        Self { stdout: BufReader::new(child.stdout.take().unwrap()).lines(), child }
+    }
+
     pub async fn line(&mut self) -> Option<String> {
         patiently("a line of output", self.stdout.next_line()).await.unwrap()
     }

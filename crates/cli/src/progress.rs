@@ -1,0 +1,55 @@
+//! Progress of a long operation, as lines on stderr that read as well in a log as on a terminal.
+
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use sennit::Status;
+
+/// The least time between two lines, and before the first, so that a short wait prints nothing.
+const MIN_INTERVAL: Duration = Duration::from_secs(1);
+/// A line that has not changed is repeated after this long, to show that the command is alive.
+const MAX_INTERVAL: Duration = Duration::from_secs(15);
+
+pub struct Progress {
+    started: Instant,
+    printed_at: Instant,
+    printed: String,
+}
+
+impl Progress {
+    pub fn start() -> Self {
+        Self { started: Instant::now(), printed_at: Instant::now(), printed: String::new() }
+    }
+
+    pub fn report(&mut self, line: String) {
+        let interval = if line == self.printed { MAX_INTERVAL } else { MIN_INTERVAL };
+        if self.printed_at.elapsed() >= interval {
+            // The operation is worth finishing even if nobody is reading.
+            let _ = writeln!(io::stderr(), "{:>4} s  {line}", self.started.elapsed().as_secs());
+            (self.printed_at, self.printed) = (Instant::now(), line);
+        }
+    }
+}
+
+/// How far each node that is copying history has come, if any is.
+pub fn describe_rebuild(status: &Status) -> Option<String> {
+    let lanes = || status.lanes.iter().chain(&status.epoch_lanes);
+    let describe = |node: &sennit::status::NodeStatus| {
+        let copying = lanes().filter(|lane| lane.learners.contains(&node.name)).count();
+        let (whole, all, used) =
+            (node.replicas.saturating_sub(copying), node.replicas, ByteSize(node.disk_used_bytes));
+        (copying > 0).then(|| format!("{} has {whole} of {all} lanes whole, and {used} on disk", node.name))
+    };
+    let nodes: Vec<String> = status.nodes.iter().filter_map(describe).collect();
+    (!nodes.is_empty()).then(|| format!("copying history: {}", nodes.join("; ")))
+}
+
+/// What keeps a cluster from being healthy.
+pub fn describe_wait(status: &Status) -> String {
+    describe_rebuild(status).unwrap_or_else(|| match &status.problems[..] {
+        [] => "waiting".into(),
+        [only] => format!("waiting: {only}"),
+        [first, rest @ ..] => format!("waiting: {first} (and {} more)", rest.len()),
+    })
+}
