@@ -83,7 +83,7 @@ class Python:
         with suppress(sennit.ContextError, sennit.ReadError, TimeoutError):
             session = self.session(luggage)
             deadline = time.monotonic() + (follow_s or 120)
-            with session.read(shards, start=luggage.bookmark or "oldest", follow=bool(follow_s)) as reader:
+            with session.read(shards, start=luggage.bookmark or "beginning", follow=bool(follow_s)) as reader:
                 while (left := deadline - time.monotonic()) > 0:
                     batch = reader.batch(left)
                     luggage.context, luggage.bookmark = session.context, reader.bookmark

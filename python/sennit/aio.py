@@ -59,8 +59,8 @@ class Session(_base.Session):
         # Most submits, and most outcomes in a pipeline, need no wait. Skipping `_finish` saves much of their cost.
         return Pending(ready[0] if (ready := task.peek()) else await _finish(task))
 
-    async def read(self, shards: Shards, *, start: str = "oldest", follow: bool = False) -> Reader:
-        """Replays shards from "oldest", "end" or a bookmark, to their end or with `follow` for ever."""
+    async def read(self, shards: Shards, *, start: str = "beginning", follow: bool = False) -> Reader:
+        """Replays shards from "beginning", "oldest", "end" or a bookmark, to their end or for ever."""
         return Reader(await _finish(self._native.read(shards, start, follow)))
 
     async def follow(self, context: str) -> None:

@@ -53,10 +53,11 @@ class Session(_base.Session):
         """Begins an append, waiting only for room. Single-shard entries keep their order on a shard."""
         return Pending(self._native.submit(shards, data).wait())
 
-    def read(self, shards: Shards, *, start: str = "oldest", follow: bool = False) -> Reader:
+    def read(self, shards: Shards, *, start: str = "beginning", follow: bool = False) -> Reader:
         """Replays shards, merged in the region's order, to their present end or with `follow` for ever.
 
-        `start` is "oldest", "end", or the bookmark of an earlier reader of the same shards.
+        `start` is "beginning", "oldest", "end", or the bookmark of an earlier reader of the same shards.
+        "beginning" raises Trimmed if retention has dropped any of their entries; "oldest" takes what is left.
         """
         return Reader(self._native.read(shards, start, follow).wait())
 

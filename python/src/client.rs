@@ -91,10 +91,11 @@ impl Session {
 
     fn read(&self, shards: Shards, start: &str, follow: bool) -> PyResult<Task> {
         let start = match start {
+            "beginning" => Start::Beginning,
             "oldest" => Start::Oldest,
             "end" => Start::End,
             _ => Start::Bookmark(start.parse().map_err(|_| {
-                PyValueError::new_err("start must be 'oldest', 'end' or an undamaged bookmark")
+                PyValueError::new_err("start must be 'beginning', 'oldest', 'end' or an undamaged bookmark")
             })?),
         };
         let (session, threads, until) =

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use clap::Args;
+use clap::{Args, ValueEnum};
 use sennit::{Client, Entry, Epoch, Origin, Shard, Stamp, Start, Until};
 use serde::{Serialize, Serializer};
 
@@ -23,12 +23,25 @@ use crate::target::Target;
 pub struct Read {
     #[command(flatten)]
     reading: Tail,
+    /// Where to start, unless the bookmark file has a place
+    #[arg(long, value_enum, default_value_t = Edge::Beginning, value_name = "PLACE")]
+    from: Edge,
     /// Go on for ever, instead of stopping at the present end
     #[arg(long)]
     follow: bool,
     /// Resume from this file's place, which may come from any region, and keep it up to date
     #[arg(long, value_name = "FILE")]
     bookmark: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Edge {
+    /// The first entry ever; fails if retention has dropped any of these shards' history
+    Beginning,
+    /// Whatever retention has left
+    Oldest,
+    /// The present end
+    End,
 }
 
 #[derive(Args)]
@@ -50,7 +63,12 @@ pub struct Tail {
 impl Read {
     pub async fn run(self, target: &Target) -> anyhow::Result<()> {
         let bookmark = Kept(self.bookmark);
-        let start = bookmark.load()?.map_or(Start::Oldest, Start::Bookmark);
+        let start = match (bookmark.load()?, self.from) {
+            (Some(place), _) => Start::Bookmark(place),
+            (None, Edge::Beginning) => Start::Beginning,
+            (None, Edge::Oldest) => Start::Oldest,
+            (None, Edge::End) => Start::End,
+        };
         self.reading.replay(target, start, self.follow, bookmark).await
     }
 }
@@ -62,7 +80,7 @@ impl Tail {
 
     async fn replay(self, target: &Target, start: Start, follow: bool, bookmark: Kept) -> anyhow::Result<()> {
         let client = target.connect().await?;
-        let (session, is_tail) = (client.session(), matches!(start, Start::End));
+        let (session, is_tail) = (client.session(), follow && matches!(start, Start::End));
         let mut seen = Seen::follow(self.context, &session).await?;
         let mut reader =
             session.read(self.shard.0, start, if follow { Until::Forever } else { Until::End }).await?;

@@ -118,8 +118,8 @@ pub enum ReadError {
     #[error("the bookmark cannot be used: {0}")]
     Bookmark(ContextError),
     #[error(
-        "retention has dropped entries from {region} that this reader had yet to get; \
-         start again from the oldest entry, or retain more"
+        "retention has dropped entries from {region} that this read asked for; \
+         state built from the entries that are left would be incomplete, so restore it from a snapshot"
     )]
     Trimmed { region: String },
     #[error("this region has no entry stamped {0}")]

@@ -8,7 +8,7 @@
 //! let session = client.session();
 //! session.append(3, "open account 17").await?;
 //! session.append_atomic([3, 7], "move 20 from 17 to 42").await?;
-//! let mut reader = session.read([3, 7], Start::Oldest, Until::End).await?;
+//! let mut reader = session.read([3, 7], Start::Beginning, Until::End).await?;
 //! while let Some(entry) = reader.next().await.transpose()? {
 //!     println!("{} on {:?}: {:?}", entry.stamp, entry.shards(), entry.data);
 //! }

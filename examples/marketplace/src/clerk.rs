@@ -22,7 +22,7 @@ pub struct Clerk {
 
 impl Clerk {
     pub fn new(client: &Client) -> Self {
-        Self { books: Books::default(), session: client.session(), place: Start::Oldest }
+        Self { books: Books::default(), session: client.session(), place: Start::Beginning }
     }
 
     pub fn region(&self) -> Origin {

@@ -55,7 +55,7 @@ async fn read_back_and_write_to(folders: &Path) {
 
     for (client, expected) in [&east, &far].into_iter().zip(&told.replays) {
         client.session().follow(&told.context.parse::<Context>().unwrap()).await.expect(ADVICE);
-        assert_eq!(&replay(client, Start::Oldest).await, expected, "{ADVICE}");
+        assert_eq!(&replay(client, Start::Beginning).await, expected, "{ADVICE}");
     }
     let bookmark: Bookmark = told.bookmark.parse().expect(ADVICE);
     assert_eq!(replay(&east, Start::Bookmark(bookmark)).await, told.replays[0][1..]);
@@ -66,7 +66,7 @@ async fn read_back_and_write_to(folders: &Path) {
     let stamp = writer.append(3, [2, 3], "new").await.unwrap();
     let mut expected = told.replays[0].clone();
     expected.push(format!("{stamp} [2, 3] new"));
-    assert_eq!(replay(&east, Start::Oldest).await, expected);
+    assert_eq!(replay(&east, Start::Beginning).await, expected);
     for client in [east, far] {
         assert_eq!(client.reports().await[0].1.as_ref().unwrap().disk.damage_found, 0, "{ADVICE}");
     }
@@ -96,7 +96,7 @@ async fn record(folders: &Path) {
     writer.append(2, [0, 1], "numbered and atomic").await.unwrap();
     let (first, second) = (here.submit(2, "").await, here.submit(2, "batched").await);
     tokio::try_join!(first, second).unwrap();
-    let mut reader = here.read(0..SHARDS, Start::Oldest, Until::End).await.unwrap();
+    let mut reader = here.read(0..SHARDS, Start::Beginning, Until::End).await.unwrap();
     reader.next().await.unwrap().unwrap();
     there.follow(&writer.context()).await.unwrap();
     there.follow(&here.context()).await.unwrap();
@@ -105,7 +105,7 @@ async fn record(folders: &Path) {
         keyed_stamp,
         context: there.context().to_string(),
         bookmark: reader.bookmark().to_string(),
-        replays: [replay(&east, Start::Oldest).await, replay(&far, Start::Oldest).await],
+        replays: [replay(&east, Start::Beginning).await, replay(&far, Start::Beginning).await],
     };
     assert!(told.replays.iter().all(|replay| replay.len() == 8));
     drop(cluster);

@@ -38,6 +38,7 @@ pub struct Parameters {
 #[derive(Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Edge {
+    Beginning,
     Oldest,
     End,
 }
@@ -109,7 +110,8 @@ impl Reading {
         let start = match (parameters.bookmark, parameters.start) {
             (Some(bookmark), _) => Start::Bookmark(bookmark.parse()?),
             (None, Some(Edge::End)) => Start::End,
-            (None, Some(Edge::Oldest) | None) => Start::Oldest,
+            (None, Some(Edge::Oldest)) => Start::Oldest,
+            (None, Some(Edge::Beginning) | None) => Start::Beginning,
         };
         let permit = caller.gateway.readers.clone().try_acquire_owned().map_err(|_| Problem::crowded())?;
         let session = caller.session(parameters.context.as_deref()).await?;

@@ -22,7 +22,10 @@ use crate::machine::{Desk, Errand, Follow, Session};
     reason = "it is made once for a read, and a box would be in every caller's way"
 )]
 pub enum Start {
-    /// With the oldest entries that retention has left.
+    /// With the first entry that the shards ever had. The read fails with [`ReadError::Trimmed`] if
+    /// retention has dropped any of them. Use this to rebuild state.
+    Beginning,
+    /// With the oldest entries that retention has left, without saying whether there were earlier ones.
     Oldest,
     /// After everything acknowledged or delivered before the read was asked for, and before
     /// anything appended once it is open.
@@ -182,7 +185,7 @@ impl OpenReader {
     fn build(&mut self, desk: &mut Desk) -> Reader {
         let (mut began, mut delivered) = (PerOrigin::default(), PerOrigin::default());
         match &self.start {
-            Start::Oldest => {}
+            Start::Beginning | Start::Oldest => {}
             Start::End => {
                 skip_admitted(&mut began, &self.end.links);
                 began[desk.view.origin] = self.end.clock;
