@@ -104,6 +104,11 @@ impl Buffer {
         self.bytes
     }
 
+    /// How many decoded atomic entries it holds.
+    pub fn atomic_entries(&self) -> usize {
+        self.atomics.len()
+    }
+
     pub fn is_decoded(&self) -> bool {
         self.undecoded.is_empty()
     }

@@ -25,8 +25,9 @@ use crate::machine::view::FLOOR_EVERY;
 const SEARCH_ROOM: usize = 4;
 /// How many ordinary pages go into each of a search's.
 const SEARCH_PAGES: usize = 4;
-/// With room for only one ending, it would cross the stream again for each hold.
-const MIN_SEARCH_BYTES: usize = 2 << 10;
+/// A search adds at least this many endings to the buffer, however large they are and however many earlier
+/// ones still wait there. With room for only one, it would cross the stream again for each hold.
+const MIN_SEARCH_ENTRIES: usize = 16;
 
 /// A look ahead that is under way.
 #[derive(Clone, Copy)]
@@ -35,6 +36,8 @@ struct Search {
     index: Index,
     /// It keeps what ends the holds at or below this, which is all of them until room runs out.
     through: Stamp,
+    /// How many atomic entries the buffer held as it began.
+    entries_before: usize,
 }
 
 pub struct Cursor {
@@ -132,10 +135,12 @@ impl Cursor {
     }
 
     /// Moves the search past `page`, and returns the newest hold whose ending is to be kept from it.
-    fn search_on(&mut self, Search { mut through, .. }: Search, page: &Page, held_at: Stamp) -> Stamp {
+    fn search_on(&mut self, search: Search, page: &Page, held_at: Stamp) -> Stamp {
+        let Search { mut through, entries_before, .. } = search;
         let (index, clock) = (page.through.position.index, page.through.clock);
         if through == Stamp::MAX
-            && self.buffer.bytes() >= MIN_SEARCH_BYTES.max(SEARCH_ROOM * self.limit_bytes)
+            && self.buffer.bytes() >= SEARCH_ROOM * self.limit_bytes
+            && self.buffer.atomic_entries() >= entries_before + MIN_SEARCH_ENTRIES
         {
             through = self.gleaned.1.max(self.clock);
         } else if through == Stamp::MAX {
@@ -144,7 +149,7 @@ impl Cursor {
         self.found_through = self.found_through.max(through.min(clock).min(held_at.just_before()));
         // A narrowed search must be repeated, so it gets all that it can out of this pass.
         let goal = if through == Stamp::MAX || page.at_end { self.clock } else { through };
-        self.search = (self.found_through < goal).then_some(Search { index, through });
+        self.search = (self.found_through < goal).then_some(Search { index, through, entries_before });
         through
     }
 
@@ -168,7 +173,11 @@ impl Cursor {
                 return;
             }
             // The buffer is full and none of it can leave.
-            let search = Search { index: self.index.max(self.gleaned.0), through: Stamp::MAX };
+            let search = Search {
+                index: self.index.max(self.gleaned.0),
+                through: Stamp::MAX,
+                entries_before: self.buffer.atomic_entries(),
+            };
             self.search = (self.watermark < self.clock).then_some(search);
         }
         let need = match self.has_answered {
