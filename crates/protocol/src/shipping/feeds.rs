@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
-use sennit_wire::{Epoch, Index, NodeId, Record, Seek, Stream, Time};
+use sennit_wire::{Epoch, Index, NodeId, Record, Seek, Shard, Stream, Time};
 
 use super::speed::Unsent;
 use super::throttle::Throttle;
-use super::{Pull, ShippingMessage, Status, Subject};
+use super::{Pull, ShippingMessage, Status, Subject, window};
 use crate::host::{Asker, Host};
 use crate::message::Message;
 
@@ -42,6 +42,7 @@ struct Feed {
     until: Index,
     sent: u64,
     allowed: u64,
+    first_epoch: FirstEpoch,
     throttle: Throttle,
     is_puller_strained: bool,
     has_backlog: bool,
@@ -50,6 +51,30 @@ struct Feed {
     heard: Time,
     reading: Option<Ticket>,
     drained: Option<Drained>,
+}
+
+/// How far a feed to another region has got with the first epoch that has entries for it.
+///
+/// The puller can admit nothing until that epoch is whole, so it is sent without waiting for credit, up to
+/// the largest window. Credit starts small and grows once a round trip, which a heal has no time for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FirstEpoch {
+    /// No entry has been sent yet.
+    Unknown,
+    Open(Epoch),
+    Closed,
+}
+
+impl FirstEpoch {
+    fn after_sending(self, record: &Record) -> Self {
+        let summary = record.summary();
+        let epoch = match self {
+            Self::Open(epoch) => epoch,
+            Self::Unknown if record.runs().any(|run| run.shard != Shard::ADMISSIONS) => summary.newest_entry,
+            Self::Unknown | Self::Closed => return self,
+        };
+        if summary.closed >= epoch { Self::Closed } else { Self::Open(epoch) }
+    }
 }
 
 /// The stream as it was when there was last nothing to send.
@@ -131,6 +156,7 @@ impl Feed {
             until: pull.until,
             sent: pull.received,
             allowed: 0,
+            first_epoch: if pull.region == host.origin { FirstEpoch::Closed } else { FirstEpoch::Unknown },
             throttle: Throttle::new(
                 host.now,
                 host.layout.all_lanes().count(),
@@ -143,6 +169,10 @@ impl Feed {
             reading: None,
             drained: None,
         }
+    }
+
+    fn is_finishing_first_epoch(&self) -> bool {
+        matches!(self.first_epoch, FirstEpoch::Open(_)) && self.sent < window::MOST_BYTES
     }
 
     /// Returns whether the feed can go on.
@@ -158,13 +188,16 @@ impl Feed {
         let is_strained = self.is_puller_strained || host.strain.is_mounting;
         self.throttle.fill(host.now, present.grown_bytes, is_strained);
         while self.reading.is_none()
-            && self.sent < self.allowed
+            && (self.sent < self.allowed || self.is_finishing_first_epoch())
             && self.seek.from <= self.until
             && self.drained.is_none()
         {
             let is_far_behind = !history && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
             let want = if is_far_behind { Want::Bundles } else { Want::Records { until: self.until } };
-            let wanted_bytes = (self.allowed - self.sent).clamp(MESSAGE_BYTES, READ_BYTES);
+            let wanted_bytes = self.allowed.saturating_sub(self.sent).clamp(MESSAGE_BYTES, READ_BYTES);
+            if self.is_finishing_first_epoch() {
+                self.throttle.hurry(host.now);
+            }
             let allowance = if history {
                 host.ration.allowance()
             } else {
@@ -245,6 +278,7 @@ impl Feed {
         let next = records.last().map_or(0, Record::index) + 1;
         let (from, bytes) = (std::mem::replace(&mut self.seek.from, next), weight(&records));
         self.sent += bytes;
+        self.first_epoch = records.iter().fold(self.first_epoch, FirstEpoch::after_sending);
         let serial = host.totals.shipped_bytes;
         host.totals.shipped_bytes += bytes;
         let births = Box::new(host.map.births);

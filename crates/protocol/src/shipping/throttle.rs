@@ -72,6 +72,11 @@ impl Throttle {
         self.left_bytes = self.left_bytes.min(BURST_BYTES + std::mem::take(&mut self.earned_bytes) / 2);
     }
 
+    /// Takes the epoch that is being sent to be overdue.
+    pub fn hurry(&mut self, now: Time) {
+        self.overdue_at = now;
+    }
+
     /// How much to read now, if anything. `wanted_bytes` is what the feed would read if it could.
     pub fn allowance(&mut self, now: Time, wanted_bytes: u64) -> Option<u64> {
         if now >= self.overdue_at {

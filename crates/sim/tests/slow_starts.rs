@@ -1,0 +1,68 @@
+//! Large entries must not make a heal or a replay take many more round trips than small ones.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use sennit::{Start, Until};
+use sennit_sim::{Fate, Message, Shape, World};
+use sennit_wire::{Origin, Request};
+
+const EAST: Origin = Origin(0);
+const CENTRAL: Origin = Origin(1);
+
+#[test]
+fn a_burst_that_was_lost_in_a_short_split_flows_within_a_second_of_the_heal() {
+    let mut shape = Shape::of(&[3, 3], 3, 3);
+    shape.tuning.epoch = Duration::from_millis(100);
+    let mut world = World::healthy(shape);
+    let (tail, writer) = (world.new_session(CENTRAL), world.new_session(EAST));
+    let reader = world.read(tail, &[0], Start::Oldest, Until::Forever);
+    let writers: Vec<_> = (0..16).map(|_| world.new_session(EAST)).collect();
+    world.run_for(Duration::from_secs(1));
+    world.append(writer, &[0]);
+    world.run_for(Duration::from_millis(500));
+
+    // This append closes an epoch, so the next one lasts long enough to hold the whole burst.
+    world.append(writer, &[1]);
+    world.run_for(Duration::from_millis(20));
+    world.isolate(CENTRAL);
+    writers.into_iter().for_each(|writer| _ = world.append_sized(writer, &[0], 1 << 20));
+    world.run_for(Duration::from_millis(200));
+    world.mend_all();
+
+    let healed = world.now();
+    world.run_until("the burst to flow", |world| world.reading(reader).delivered.len() > 1);
+    assert!(world.now() - healed <= Duration::from_secs(1), "it took {:?}", world.now() - healed);
+    world.finish();
+}
+
+#[test]
+fn a_reader_with_a_small_buffer_does_not_cross_a_stream_again_for_each_large_atomic_entry() {
+    const APPENDS: usize = 200;
+    let mut shape = Shape::of(&[3], 2, 2);
+    shape.client.reader_bytes = 1;
+    let mut world = World::healthy(shape);
+    let writers: Vec<_> = (0..8).map(|_| world.new_session(EAST)).collect();
+    // Slow news between the heads keeps dozens of reservations open at once.
+    world.filter(|it| match &it.message {
+        Message::Peer(_) if it.mentions("Head(") => Fate::Delay(Duration::from_millis(50)),
+        _ => Fate::Deliver,
+    });
+    for number in 0..APPENDS {
+        world.append_sized(writers[number % writers.len()], &[0, 1], 3000);
+        world.run_for(Duration::from_millis(2));
+    }
+    world.run_for(Duration::from_secs(2));
+
+    let reads = Rc::new(Cell::new(0));
+    let counted = reads.clone();
+    world.filter(move |it| {
+        counted.set(counted.get() + usize::from(matches!(it.message, Message::Request(_, Request::Read(_)))));
+        Fate::Deliver
+    });
+    assert_eq!(world.replay(EAST, &[0, 1]).len(), APPENDS);
+    // Each entry is in two lanes, and a page holds one. So this allows four passes.
+    assert!((1..=8 * APPENDS).contains(&reads.get()), "it took {} reads", reads.get());
+    world.finish();
+}
