@@ -7,6 +7,7 @@ use std::time::Duration;
 use sennit_storage::{Answer, Found, Query, Space, Store, Ticket};
 use sennit_wire::{Cluster, Lane, Layout, NodeId, Origin, Response, Stream, Summary, Time, Totals};
 
+use crate::addresses::AddressBook;
 use crate::control::{Map, Member};
 use crate::head::HeadMessage;
 use crate::lane::ReplicaMessage;
@@ -28,6 +29,7 @@ pub(crate) struct Host {
     /// The newest map heard of. It reaches the store before anything that is done on its word.
     pub map: Arc<Map>,
     pub neighbours: Neighbours,
+    pub addresses: AddressBook,
     pub store: Store,
     /// What this node's heads had in flight at the end of the last round.
     pub uncommitted_bytes: usize,

@@ -23,6 +23,7 @@ macro_rules! reached {
     };
 }
 
+mod addresses;
 mod atomic;
 mod config;
 mod control;

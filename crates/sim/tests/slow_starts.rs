@@ -1,11 +1,9 @@
 //! Large entries must not make a heal or a replay take many more round trips than small ones.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use sennit::{Start, Until};
-use sennit_sim::{Fate, Message, Shape, World};
+use sennit_sim::{Shape, World};
 use sennit_wire::{Origin, Request};
 
 const EAST: Origin = Origin(0);
@@ -45,24 +43,17 @@ fn a_reader_with_a_small_buffer_does_not_cross_a_stream_again_for_each_large_ato
     let mut world = World::healthy(shape);
     let writers: Vec<_> = (0..8).map(|_| world.new_session(EAST)).collect();
     // Slow news between the heads keeps dozens of reservations open at once.
-    world.filter(|it| match &it.message {
-        Message::Peer(_) if it.mentions("Head(") => Fate::Delay(Duration::from_millis(50)),
-        _ => Fate::Deliver,
-    });
+    world.delay_messages(Duration::from_millis(50), |it| it.to_head().is_some());
     for number in 0..APPENDS {
         world.append_sized(writers[number % writers.len()], &[0, 1], 3000);
         world.run_for(Duration::from_millis(2));
     }
     world.run_for(Duration::from_secs(2));
 
-    let reads = Rc::new(Cell::new(0));
-    let counted = reads.clone();
-    world.filter(move |it| {
-        counted.set(counted.get() + usize::from(matches!(it.message, Message::Request(_, Request::Read(_)))));
-        Fate::Deliver
-    });
+    world.clear_filter();
+    let reads = world.count_messages(|it| matches!(it.request(), Some(Request::Read(_))));
     assert_eq!(world.replay(EAST, &[0, 1]).len(), APPENDS);
     // Each entry is in two lanes, and a page holds one. So this allows four passes.
-    assert!((1..=8 * APPENDS).contains(&reads.get()), "it took {} reads", reads.get());
+    assert!((1..=8 * APPENDS).contains(&reads.count()), "it took {} reads", reads.count());
     world.finish();
 }

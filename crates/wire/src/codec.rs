@@ -298,6 +298,21 @@ impl<T: Wire + Default + PartialEq> Wire for Trailing<T> {
     }
 }
 
+/// A field that was added to the end of a stored value. It is always written, so more may follow it, and
+/// it reads as its default from bytes that end before it. The value that it ends must fill its input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Added<T>(pub T);
+
+impl<T: Wire + Default> Wire for Added<T> {
+    fn encode(&self, out: &mut Encoder) {
+        self.0.encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        if input.remaining() == 0 { Ok(Self::default()) } else { T::decode(input).map(Self) }
+    }
+}
+
 impl<T: Wire> Wire for Box<T> {
     fn describe(schema: &mut Schema) {
         T::describe(schema);

@@ -2,7 +2,7 @@
 
 use sennit::Status;
 use sennit_lab::cluster::Fault;
-use sennit_wire::Lane;
+use sennit_wire::{Lane, Origin};
 
 use crate::rig::{CENTRAL, EAST, Rig, until};
 
@@ -84,5 +84,65 @@ async fn a_lane_that_cannot_be_sure_of_its_log_waits_until_it_is_overruled() {
         rig.shell.run(&format!("admin overrule {lane} --yes")).await.succeeds();
     }
     // The disk that came back was whole, so here nothing is lost.
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it takes half a minute; .ci/run runs it"]
+async fn regions_keep_in_touch_when_every_node_is_replaced_and_old_cluster_files_stay() {
+    let rig = Rig::three_regions(|plan| {
+        plan.regions.truncate(2);
+        plan.nodes = 2;
+    });
+    let rig = rig.await.loaded().await;
+    let flow_both_ways = async || {
+        rig.flows(EAST, CENTRAL).await;
+        rig.flows(CENTRAL, EAST).await;
+    };
+    // No node's file ever lists a new node of the other region.
+    let first = rig.cluster.cluster();
+    let keep_file_old = |node: &str, own: Origin| {
+        let (mut file, own) = (first.clone(), usize::from(own.0));
+        file.regions[own] = rig.cluster.cluster().regions.swap_remove(own);
+        rig.cluster.give_cluster_file(node, &file).unwrap();
+    };
+    let replace = async |region| {
+        let old = rig.nodes(region);
+        let new = [(); 2].map(|()| rig.cluster.add_node(&rig.name(region)).unwrap());
+        new.iter().for_each(|node| keep_file_old(node, region));
+        rig.shell.run("status --wait 50").await.succeeds();
+        for node in old {
+            rig.shell.run(&format!("admin drain {node}")).await.succeeds();
+            rig.wipe(&node);
+            rig.shell.run(&format!("admin forget {node} --yes")).await.succeeds();
+        }
+        new
+    };
+
+    let east = replace(EAST).await;
+    for wipe in [false, true] {
+        for node in rig.nodes(CENTRAL) {
+            keep_file_old(&node, CENTRAL);
+            rig.apply(Fault::Restart { node, wipe });
+            rig.shell.run("status --wait 50").await.succeeds();
+            flow_both_ways().await;
+        }
+    }
+
+    let central = replace(CENTRAL).await;
+    flow_both_ways().await;
+    rig.cluster.stop();
+    east.iter().chain(&central).for_each(|node| rig.restart(node));
+    flow_both_ways().await;
+
+    // With an empty disk, and a file that lists none of its region's other living nodes.
+    let mut file = rig.cluster.cluster();
+    file.regions[0].nodes.retain(|node| node.name != east[1]);
+    file.regions[1] = first.regions[1].clone();
+    rig.cluster.give_cluster_file(&east[0], &file).unwrap();
+    rig.shell.run("status --wait 50").await.succeeds();
+    rig.apply(Fault::Restart { node: east[0].clone(), wipe: true });
+    rig.shell.run("status --wait 50").await.succeeds();
+    flow_both_ways().await;
     rig.finish().await;
 }

@@ -118,6 +118,12 @@ impl LocalCluster {
         nodes.iter().for_each(|node| node.process().kill());
     }
 
+    /// Has the node read this in place of the shared cluster file from its next start on, as a machine would
+    /// whose copy is out of date.
+    pub fn give_cluster_file(&self, node: &str, cluster: &Cluster) -> Result<(), ClusterError> {
+        replace_file(&self.node(node)?.folder.join(CLUSTER_FILE), &cluster.to_toml())
+    }
+
     /// Returns the new node's name.
     pub fn add_node(&self, region: &str) -> Result<String, ClusterError> {
         let origin = self.origin(region)?;
@@ -169,7 +175,8 @@ impl LocalCluster {
     fn config_of(&self, node: &Node) -> Result<Table, ClusterError> {
         let mut config = self.plan.node_config.clone();
         config.insert("name".into(), node.name.as_str().into());
-        config.insert("cluster".into(), format!("../{CLUSTER_FILE}").into());
+        let folder = if node.folder.join(CLUSTER_FILE).exists() { "" } else { "../" };
+        config.insert("cluster".into(), format!("{folder}{CLUSTER_FILE}").into());
         config.insert("data".into(), "data".into());
         if self.at_start.authority.is_some() {
             let files = Table::try_from(provision::tls_files()).expect("paths are plain data");

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_storage::Mark;
-use sennit_wire::{ControllerReport, Lane, NodeId, NodeInfo, Order, Position, RunId, Time, Trailing, Wire};
+use sennit_wire::{Added, ControllerReport, Lane, NodeId, NodeInfo, Order, Position, RunId, Time, Wire};
 
 use self::consensus::{Consensus, RaftMessage};
 use self::forming::Forming;
@@ -27,13 +27,15 @@ pub(crate) use self::map::{Births, Map, Member, Placement, Roster};
 use self::map::{Incarnation, Service, Version};
 use self::planner::Planner;
 use self::roll::Roll;
-use crate::Output;
+use crate::addresses::LearnedAddresses;
 use crate::config::TICK;
 use crate::host::Host;
 use crate::message::Message;
 use crate::shipping::Baseline;
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(100);
+
+const SEEK_SILENT_NODES_EVERY: Duration = Duration::from_secs(1);
 
 /// How many failure timeouts without a leader make a node an orphan.
 const ORPHANED_AFTER: u32 = 3;
@@ -94,12 +96,15 @@ pub(crate) struct Note {
     pub promised: Incarnation,
     pub map: Map,
     /// Not the controller's, but the store keeps only one note.
-    pub baseline: Trailing<Baseline>,
+    pub baseline: Added<Baseline>,
+    pub addresses: Added<LearnedAddresses>,
 }
 
 impl Note {
     fn keep(host: &mut Host, promised: Incarnation, map: Map) {
-        host.store.set_note(Self { promised, map, baseline: Trailing(host.backlog.baseline) }.to_bytes());
+        let (baseline, addresses) = (Added(host.backlog.baseline), Added(host.addresses.learned.clone()));
+        host.store.set_note(Self { promised, map, baseline, addresses }.to_bytes());
+        host.addresses.is_unsaved = false;
     }
 }
 
@@ -226,11 +231,7 @@ impl Control {
         if host.map.is_forgotten(from) {
             return;
         }
-        if !self.roll.has_met(from, &heartbeat.info)
-            && host.cluster.nodes().all(|(_, node)| *node != heartbeat.info)
-        {
-            host.outputs.push_back(Output::Meet(host.origin, heartbeat.info.clone()));
-        }
+        host.learn_address(host.origin, &heartbeat.info);
         // A node that has promised can follow no older controller, so all must move on with it.
         self.promise(host, heartbeat.promised);
         let leads = self.consensus.as_ref().is_some_and(Consensus::is_leader);
@@ -284,6 +285,22 @@ impl Control {
             consensus.tick();
         }
         self.consider_forming(host);
+        if host.addresses.is_unsaved {
+            Note::keep(host, self.promised, Map::clone(&host.map));
+        }
+        if host.is_beat(SEEK_SILENT_NODES_EVERY) {
+            self.send_map_to_silent_nodes(host);
+        }
+    }
+
+    /// A node with an empty disk and an old cluster file may know of no living node to send a heartbeat to.
+    fn send_map_to_silent_nodes(&self, host: &mut Host) {
+        if self.leader(host).is_none_or(|leader| leader == host.me.node) {
+            let is_silent = |node: &NodeId| *node != host.me.node && self.roll.alive(host, *node).is_none();
+            for node in host.map.present_nodes().filter(is_silent).collect::<Vec<_>>() {
+                send(host, node, ControlMessage::Map(Box::new(Map::clone(&host.map))));
+            }
+        }
     }
 
     pub fn advance(&mut self, host: &mut Host) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{Lane, NodeId, NodeInfo, Time};
+use sennit_wire::{Lane, NodeId, Time};
 
 use super::map::Member;
 use super::{Heartbeat, LaneNews};
@@ -34,10 +34,6 @@ struct Entry {
 impl Roll {
     pub fn new(now: Time) -> Self {
         Self { nodes: BTreeMap::new(), ticked: now, stirred: false, stir_at: now }
-    }
-
-    pub fn has_met(&self, node: NodeId, info: &NodeInfo) -> bool {
-        self.nodes.get(&node).is_some_and(|entry| entry.heartbeat.info == *info)
     }
 
     pub fn hear(&mut self, now: Time, node: NodeId, heartbeat: Heartbeat) {

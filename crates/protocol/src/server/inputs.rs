@@ -69,7 +69,7 @@ impl Server {
     fn hear_shipping(&mut self, from: NodeId, message: ShippingMessage) {
         let host = &mut self.host;
         match message {
-            ShippingMessage::Hail { known_routes } => Neighbours::answer_hail(host, from, known_routes),
+            ShippingMessage::Hail(hail) => Neighbours::answer_hail(host, from, *hail),
             ShippingMessage::Answer(answer) => Neighbours::hear_answer(host, *answer),
             ShippingMessage::Pull(pull) => {
                 let stream = pull.subject.stream;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use sennit_storage::{OpenError, Recovered, Store};
 use sennit_wire::{Lane, Links, Response, RunId, Time, Totals, Wire};
 
+use crate::addresses::AddressBook;
 use crate::config::TICK;
 use crate::control::{Control, Map, Member, Note, Placement};
 use crate::head::Head;
@@ -69,7 +70,7 @@ impl Server {
         let (origin, info) =
             cluster.nodes().find(|(_, info)| info.id == node).expect("the node is in the cluster");
         let info = info.clone();
-        let Note { promised, map, baseline } =
+        let Note { promised, map, baseline, addresses } =
             recovered.note.and_then(|note| Note::from_bytes(note).ok()).unwrap_or_default();
         let host = Host {
             now: now.time,
@@ -83,6 +84,7 @@ impl Server {
             tuning,
             map: Arc::new(map),
             neighbours: Neighbours::default(),
+            addresses: AddressBook::default(),
             store,
             uncommitted_bytes: 0,
             strain: Strain::default(),
@@ -97,12 +99,13 @@ impl Server {
         let mut server = Self {
             control: Control::new(&host, info, promised),
             replicas: host.layout.all_lanes().map(replica).collect::<Result<_, _>>()?,
+            // The addresses in this map are not followed, since the cluster file may be newer.
+            followed: Arc::new(Map { nodes: host.map.nodes.clone(), ..Map::default() }),
             host,
             copies: Copies::default(),
             feeds: Feeds::default(),
             replay: Replay::default(),
             clients: BTreeSet::new(),
-            followed: Arc::default(),
             began: now,
             tick_at: now.time,
             maintain_at: now.time,
@@ -110,6 +113,7 @@ impl Server {
             writing_since: None,
             life: Life::Serving,
         };
+        server.host.restore_addresses(addresses.0);
         server.recall_birth();
         server.checkpoint();
         server.follow_map();
@@ -134,9 +138,8 @@ impl Server {
         let host = &mut self.host;
         let before = std::mem::replace(&mut self.followed, host.map.clone());
         for (node, (info, _)) in &self.followed.nodes {
-            let is_known = before.nodes.get(node).is_some_and(|(known, _)| known == info);
-            if !is_known && host.cluster.nodes().all(|(_, listed)| listed != info) {
-                host.outputs.push_back(Output::Meet(host.origin, info.clone()));
+            if before.nodes.get(node).is_none_or(|(known, _)| known != info) {
+                host.learn_address(host.origin, info);
             }
         }
         for replica in &mut self.replicas {

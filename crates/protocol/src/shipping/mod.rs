@@ -30,7 +30,7 @@ mod window;
 use std::collections::BTreeSet;
 
 use sennit_storage::Trim;
-use sennit_wire::{Index, Links, Origin, Record, Routes, Stamp, Stream, Summary, Wire};
+use sennit_wire::{Index, Links, NodeInfo, Origin, Record, Routes, Stamp, Stream, Summary, Wire};
 
 pub(crate) use self::backlog::{Backlog, Baseline};
 pub(crate) use self::copies::Copies;
@@ -44,9 +44,7 @@ use crate::lane::Lineage;
 #[derive(Clone, Debug, Wire)]
 pub enum ShippingMessage {
     /// To another region: are you there, and where are your lanes?
-    Hail {
-        known_routes: (u64, u64),
-    },
+    Hail(Box<Hail>),
     Answer(Box<HailAnswer>),
     Pull(Box<Pull>),
     /// Consecutive records. They answer a seek that began at `from`, and may begin later.
@@ -82,6 +80,29 @@ pub(crate) struct HailAnswer {
     links: Links,
     routes: Option<Routes>,
     retired: BTreeSet<Origin>,
+    /// One for each region that the caller cannot reach.
+    referrals: Vec<Referral>,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub struct Hail {
+    /// The caller's region and address, since the callee may never have heard of it.
+    origin: Origin,
+    caller: NodeInfo,
+    known_routes: (u64, u64),
+    /// The regions that the caller cannot reach, perhaps because their nodes have been replaced.
+    unreachable: Vec<Origin>,
+}
+
+/// What one node knows of a region, for another that cannot reach it.
+#[derive(Clone, Debug, Wire)]
+struct Referral {
+    origin: Origin,
+    nodes: Vec<NodeInfo>,
+    /// The region answers the sender at these addresses, so they replace any others.
+    is_current: bool,
+    /// What that region is known to have admitted.
+    links: Links,
 }
 
 /// What a puller is after. A replica has at most one puller for each.

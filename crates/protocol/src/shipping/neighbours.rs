@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use sennit_wire::{Epoch, Lane, Links, NodeId, Origin, RegionReport, Routes, Stream, Time};
 
-use super::{HailAnswer, ShippingMessage};
-use crate::Output;
+use super::{Hail, HailAnswer, Referral, ShippingMessage};
 use crate::control::Births;
 use crate::host::Host;
 use crate::message::Message;
@@ -34,6 +33,8 @@ pub(crate) struct Neighbours {
     pub births: Births,
     /// What this region has admitted, as a node with no lanes hears it from one that has.
     home_links: Links,
+    /// Chooses which of this region's nodes to ask for referrals.
+    home_turn: usize,
 }
 
 #[derive(Default)]
@@ -78,9 +79,13 @@ impl Neighbours {
 
     /// Whether some living region is out of reach.
     pub fn is_split(host: &Host) -> bool {
-        let is_missed =
-            |origin| !host.map.retired.contains(&origin) && !host.neighbours.is_reachable(host.now, origin);
-        host.remote_origins().any(is_missed)
+        Self::unreachable(host).next().is_some()
+    }
+
+    fn unreachable(host: &Host) -> impl Iterator<Item = Origin> {
+        host.remote_origins().filter(|origin| {
+            !host.map.retired.contains(origin) && !host.neighbours.is_reachable(host.now, *origin)
+        })
     }
 
     /// The lane's replicas in that region, the head first.
@@ -104,23 +109,48 @@ impl Neighbours {
             neighbour.turn +=
                 usize::from(neighbour.heard.is_none_or(|heard| host.now - heard >= TRY_ANOTHER_AFTER));
             neighbour.missed_hails = neighbour.missed_hails.saturating_add(1);
-            let listed = host.cluster.region(origin).map_or(&[][..], |region| &region.nodes);
-            let nodes = if neighbour.routes.nodes.is_empty() { listed } else { &neighbour.routes.nodes };
-            if !nodes.is_empty() && !host.map.retired.contains(&origin) {
-                let (node, known_routes) = (nodes[neighbour.turn % nodes.len()].id, neighbour.routes.version);
-                host.send(node, Message::Shipping(ShippingMessage::Hail { known_routes }));
+            if !host.map.retired.contains(&origin) {
+                Self::hail_region(host, origin);
             }
         }
     }
 
-    /// A node with no lanes sees no admissions, and its retention would wait for them for ever.
+    /// Hails one of the nodes that the region last said it had. While it is out of reach, this also hails one
+    /// of the others that it is known to have had or gained, since it may have been replaced meanwhile.
+    fn hail_region(host: &mut Host, origin: Origin) {
+        let neighbour = &host.neighbours.regions[&origin];
+        let routed: Vec<_> = neighbour.routes.nodes.iter().map(|node| node.id).collect();
+        let is_sought = |node: &NodeId| {
+            routed.is_empty() || (!neighbour.is_reachable(host.now) && !routed.contains(node))
+        };
+        let others: Vec<_> = host.known_nodes(origin).map(|node| node.id).filter(is_sought).collect();
+        let (turn, known_routes) = (neighbour.turn, neighbour.routes.version);
+        for nodes in [routed, others].into_iter().filter(|nodes| !nodes.is_empty()) {
+            Self::send_hail(host, nodes[turn % nodes.len()], known_routes);
+        }
+    }
+
+    fn send_hail(host: &mut Host, to: NodeId, known_routes: (u64, u64)) {
+        let caller = host.address_of(host.me.node).expect("a node is in its own cluster file").clone();
+        let unreachable = Self::unreachable(host).collect();
+        let hail = Hail { origin: host.origin, caller, known_routes, unreachable };
+        host.send(to, Message::Shipping(ShippingMessage::Hail(Box::new(hail))));
+    }
+
+    /// A node with no lanes sees no admissions, and its retention would wait for them for ever. And one
+    /// that cannot reach a region asks its own region's nodes, in turn, where that is.
     fn hail_home(host: &mut Host) {
         if host.remote_origins().next().is_some()
             && !host.map.lanes.iter().any(|placement| placement.includes(host.me))
             && let Some(placement) = host.map.placement(host.layout.epoch_lane())
         {
-            let hail = ShippingMessage::Hail { known_routes: host.map.version.as_pair() };
-            host.send(placement.head().node, Message::Shipping(hail));
+            Self::send_hail(host, placement.head().node, host.map.version.as_pair());
+        }
+        let peers: Vec<_> = host.map.present_nodes().filter(|node| *node != host.me.node).collect();
+        if Self::is_split(host) && !peers.is_empty() {
+            host.neighbours.home_turn += 1;
+            let peer = peers[(host.neighbours.home_turn + usize::from(host.me.node.0)) % peers.len()];
+            Self::send_hail(host, peer, host.map.version.as_pair());
         }
     }
 
@@ -133,7 +163,11 @@ impl Neighbours {
         }
     }
 
-    pub fn answer_hail(host: &mut Host, from: NodeId, known_routes: (u64, u64)) {
+    pub fn answer_hail(host: &mut Host, from: NodeId, hail: Hail) {
+        let Hail { origin, caller, known_routes, unreachable } = hail;
+        if caller.id == from {
+            host.learn_address(origin, &caller);
+        }
         // Until a lane has committed something, a power cut could make the region forget its birth.
         if host.map.has_history() {
             let routes =
@@ -144,12 +178,40 @@ impl Neighbours {
                 links: admitted_by(host, host.origin),
                 routes,
                 retired: host.map.retired.clone(),
+                referrals: unreachable.into_iter().filter_map(|it| Self::referral(host, it)).collect(),
             };
             host.send(from, Message::Shipping(ShippingMessage::Answer(Box::new(answer))));
         }
     }
 
+    fn referral(host: &Host, origin: Origin) -> Option<Referral> {
+        let neighbour = host.neighbours.regions.get(&origin)?;
+        let is_current = neighbour.is_reachable(host.now) && !neighbour.routes.nodes.is_empty();
+        let nodes = if is_current {
+            neighbour.routes.nodes.clone()
+        } else {
+            host.known_nodes(origin).cloned().collect()
+        };
+        Some(Referral { origin, nodes, is_current, links: Self::known_admitted(host, origin) })
+    }
+
+    fn handle_referral(host: &mut Host, referral: &Referral, births: &Births) {
+        let Referral { origin, nodes, is_current, links } = referral;
+        let Some(neighbour) = host.neighbours.regions.get_mut(origin) else { return };
+        if neighbour.is_reachable(host.now) {
+            return;
+        }
+        if host.map.births.is_same(births, *origin) && host.map.births.is_same(births, host.origin) {
+            neighbour.links.merge(links);
+        }
+        let learn = if *is_current { Host::learn_address } else { Host::learn_address_if_unknown };
+        nodes.iter().for_each(|info| learn(host, *origin, info));
+    }
+
     pub fn hear_answer(host: &mut Host, answer: HailAnswer) {
+        if !answer.births.conflicts_with(&host.map.births) {
+            answer.referrals.iter().for_each(|it| Self::handle_referral(host, it, &answer.births));
+        }
         if answer.origin == host.origin && !answer.births.conflicts_with(&host.map.births) {
             return host.neighbours.home_links.merge(&answer.links);
         }
@@ -166,11 +228,9 @@ impl Neighbours {
         if let Some(routes) =
             answer.routes.filter(|routes| supersedes(routes.version, neighbour.routes.version))
         {
-            let listed = |node| host.cluster.nodes().any(|(_, listed)| listed == node);
-            let strangers =
-                routes.nodes.iter().filter(|node| !listed(*node) && !neighbour.routes.nodes.contains(node));
-            host.outputs.extend(strangers.map(|node| Output::Meet(answer.origin, node.clone())));
+            let nodes = routes.nodes.clone();
             neighbour.routes = routes;
+            host.learn_region(answer.origin, &nodes);
         }
         host.neighbours.births.fill_from(&answer.births);
     }
@@ -208,11 +268,15 @@ impl Neighbours {
 
     /// Each living region, and what it is known to have admitted.
     fn survivors(host: &Host) -> impl Iterator<Item = (Origin, Links)> {
-        host.cluster.origins().filter(|region| !host.map.retired.contains(region)).map(|region| {
-            let mut admitted = admitted_by(host, region);
-            host.neighbours.regions.get(&region).inspect(|neighbour| admitted.merge(&neighbour.links));
-            (region, admitted)
-        })
+        let living = host.cluster.origins().filter(|region| !host.map.retired.contains(region));
+        living.map(|region| (region, Self::known_admitted(host, region)))
+    }
+
+    /// What a region has admitted, by its own word or by its streams on this node.
+    fn known_admitted(host: &Host, region: Origin) -> Links {
+        let mut admitted = admitted_by(host, region);
+        host.neighbours.regions.get(&region).inspect(|neighbour| admitted.merge(&neighbour.links));
+        admitted
     }
 
     /// The newest admitted epoch of a retired origin, if every survivor answers and has the same.
