@@ -5,7 +5,10 @@ use std::fmt;
 use std::sync::Mutex;
 use std::thread;
 
-use crate::{Outcome, Tally, run_seed};
+use crate::{Outcome, Recipe, Tally, run_seed};
+
+/// A shorter campaign may miss a recipe by chance.
+const MIN_SEEDS_FOR_EVERY_RECIPE: u64 = 500;
 
 /// What came of many seeds. It does not depend on how they were shared out.
 #[derive(Debug, Default)]
@@ -13,6 +16,17 @@ pub struct Campaign {
     pub seeds: u64,
     pub tally: Tally,
     pub failures: BTreeMap<u64, String>,
+}
+
+impl Campaign {
+    /// No seed failed, and each of the operator's recipes was tested.
+    pub fn has_passed(&self) -> bool {
+        self.failures.is_empty() && self.missing_recipes().next().is_none()
+    }
+
+    fn missing_recipes(&self) -> impl Iterator<Item = Recipe> {
+        self.tally.untested_recipes().filter(|_| self.seeds >= MIN_SEEDS_FOR_EVERY_RECIPE)
+    }
 }
 
 /// Runs the seeds on `jobs` threads. `watch` sees each outcome as it comes, and returns whether to go on.
@@ -44,6 +58,9 @@ impl fmt::Display for Campaign {
         writeln!(f, "{}", self.tally)?;
         for (seed, failure) in &self.failures {
             writeln!(f, "Seed {seed} failed: {}", failure.lines().take(2).collect::<Vec<_>>().join(" "))?;
+        }
+        for recipe in self.missing_recipes() {
+            writeln!(f, "The campaign failed: the recipe {recipe:?} never ran to completion.")?;
         }
         write!(f, "{} seeds, {} failed.", self.seeds, self.failures.len())
     }

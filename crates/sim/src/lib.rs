@@ -50,6 +50,7 @@ mod workload;
 mod world;
 
 pub use campaign::{Campaign, run_seeds};
+pub use faults::Recipe;
 pub use run::{Outcome, Tally, run_seed};
 pub use shape::Shape;
 pub use transcript::{MARKS, Transcript};

@@ -53,7 +53,7 @@ fn main() -> ExitCode {
         });
         println!("{campaign}");
         eprintln!("took {:.1?} on {jobs} threads", began.elapsed());
-        campaign.failures.is_empty()
+        campaign.has_passed()
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

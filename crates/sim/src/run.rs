@@ -13,7 +13,7 @@ use sennit_wire::Time;
 
 use crate::check::flow::Flow;
 use crate::dice::{Dice, ms};
-use crate::faults::{Fault, Faults};
+use crate::faults::{Fault, Faults, Operator, Recipe};
 use crate::surge::{self, Surge};
 use crate::workload::Workload;
 use crate::{MARKS, Shape, Transcript, World, liveness};
@@ -42,6 +42,8 @@ pub struct Tally {
     pub steps: u64,
     pub marks: BTreeMap<&'static str, u64>,
     faults: BTreeMap<Fault, u64>,
+    /// How often each recipe ran to completion.
+    recipes: BTreeMap<Recipe, u64>,
     /// The chances that each promise had to be seen broken.
     evidence: BTreeMap<(Promise, &'static str), u64>,
 }
@@ -57,7 +59,7 @@ pub fn run_seed(seed: u64, trace: bool) -> Outcome {
 fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     let mut random = Rng::with_seed(seed);
     let mut shape = Shape::random(&mut random);
-    let is_gentle = shape.cluster.regions.len() > 1 && random.one_in(12);
+    let is_gentle = shape.cluster.regions.len() > 1 && random.one_in(12) && !Operator::is_in(seed);
     // Few shapes have readers that keep up, and only with those is a heal timed as far as a reader.
     if is_gentle && random.bool() {
         (shape.client.reader_bytes, shape.client.page_bytes) = (64 << 20, 512 << 10);
@@ -68,10 +70,16 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     if let Some(surge) = surge {
         mix.extend(surge.faults());
         length = length.max(ms(5000));
+    }
+    let has_operator = Operator::is_in(seed);
+    if has_operator {
+        Operator::prepare(&mut shape, &mut mix, &mut random);
+    }
+    if surge.is_some() || has_operator {
         // More clients than a lane remembers would rightly be told "too old" for ever.
         shape.tuning.remembered = shape.tuning.remembered.max(64);
     }
-    *choices = format!("{shape}\n{length:?} of {mix:?}, surge: {surge:?}");
+    *choices = format!("{shape}\n{length:?} of {mix:?}, surge: {surge:?}, operator: {has_operator}");
 
     let mut world = World::new(shape, random.u64(..));
     world.allow_unfired_faults();
@@ -84,8 +92,13 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     let mut faults = Faults::new(&world, random.fork(), mix, length);
     let surge = surge.map(|kind| Surge::new(&mut world, random.fork(), kind, length));
     let mut flow = Flow::default();
-    torment(&mut world, &mut workload, surge, &mut faults, &mut flow, length);
+    let mut operator = has_operator.then(|| Operator::new(&world, random.fork(), seed));
+    torment(&mut world, &mut workload, surge, operator.as_mut(), &mut faults, &mut flow, length);
     faults.heal(&mut world);
+    if let Some(mut operator) = operator {
+        complete_recipes(&mut world, &mut operator, &mut faults);
+        tally.recipes = operator.completed;
+    }
 
     for _ in (0..HEALING_LOOKS).take_while(|_| is_gentle) {
         flow.judge(&mut world);
@@ -103,6 +116,7 @@ fn torment(
     world: &mut World,
     workload: &mut Workload,
     mut surge: Option<Surge>,
+    mut operator: Option<&mut Operator>,
     faults: &mut Faults,
     flow: &mut Flow,
     length: Duration,
@@ -110,7 +124,8 @@ fn torment(
     let (end, mut look_at) = (world.now() + length, world.now());
     while world.now() < end {
         let surge_at = surge.as_ref().map_or(Time::NEVER, |surge| surge.next_at);
-        world.step(end.min(workload.next_at()).min(surge_at).min(faults.next_at()));
+        let operator_at = operator.as_ref().map_or(Time::NEVER, |operator| operator.next_at);
+        world.step(end.min(workload.next_at()).min(surge_at).min(operator_at).min(faults.next_at()));
         while let Some(notice) = world.take_notice() {
             workload.react(world, notice);
             faults.react(world, notice);
@@ -121,6 +136,9 @@ fn torment(
         if let Some(surge) = surge.as_mut().filter(|_| world.now() >= surge_at) {
             surge.act(world);
         }
+        if let Some(operator) = operator.as_mut().filter(|_| world.now() >= operator_at) {
+            operator.act(world, faults);
+        }
         if world.now() >= faults.next_at() {
             faults.act(world).into_iter().for_each(|region| workload.stir(world, region));
             look_at = world.now();
@@ -129,6 +147,15 @@ fn torment(
             flow.judge(world);
             look_at = world.now() + LOOK_EVERY;
         }
+    }
+}
+
+fn complete_recipes(world: &mut World, operator: &mut Operator, faults: &mut Faults) {
+    while !operator.is_done() {
+        world.run_for(operator.next_at - world.now());
+        operator.supervise(world);
+        faults.repeat_orders(world);
+        operator.act(world, faults);
     }
 }
 
@@ -163,7 +190,13 @@ impl Tally {
         self.steps += other.steps;
         add_counts(&mut self.marks, &other.marks);
         add_counts(&mut self.faults, &other.faults);
+        add_counts(&mut self.recipes, &other.recipes);
         add_counts(&mut self.evidence, &other.evidence);
+    }
+
+    /// The recipes that never ran to completion.
+    pub fn untested_recipes(&self) -> impl Iterator<Item = Recipe> {
+        Recipe::ALL.into_iter().filter(|recipe| !self.recipes.contains_key(recipe))
     }
 
     /// The marks in the code under test that were never reached.
@@ -176,6 +209,9 @@ impl fmt::Display for Tally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Faults injected:")?;
         self.faults.iter().try_for_each(|(fault, count)| writeln!(f, "{count:>12}  {fault:?}"))?;
+        writeln!(f, "Recipes completed:")?;
+        self.recipes.iter().try_for_each(|(recipe, count)| writeln!(f, "{count:>12}  {recipe:?}"))?;
+        self.untested_recipes().try_for_each(|recipe| writeln!(f, "{:>12}  {recipe:?}", "never"))?;
         writeln!(f, "Chances for a promise to be seen broken:")?;
         for ((promise, what), count) in &self.evidence {
             writeln!(f, "{count:>12}  {}: {what}", promise.title())?;

@@ -7,7 +7,7 @@ use sennit_sim::{run_seed, run_seeds};
 
 fn expect_clean(seeds: impl Iterator<Item = u64> + Send) {
     let campaign = run_seeds(seeds, available_parallelism().map_or(1, NonZero::get).min(8), |_, _| true);
-    assert!(campaign.failures.is_empty(), "{campaign}");
+    assert!(campaign.has_passed(), "{campaign}");
 }
 
 #[test]

@@ -5,10 +5,14 @@
 //! strike   how each is done
 //! usurp    those that replace a head without its knowing
 //! model    which disks may be damaged without breaking what Sennit assumes
+//! recipes  the steps of what operators do
+//! operator follows them, in some seeds
 //! ```
 
 mod kinds;
 mod model;
+mod operator;
+mod recipes;
 mod strike;
 mod usurp;
 
@@ -20,6 +24,8 @@ use sennit_storage::MemoryDisk;
 use sennit_wire::{Lane, NodeId, Order, Origin, Time};
 
 pub use self::kinds::Fault;
+pub use self::operator::Operator;
+pub use self::recipes::Recipe;
 use crate::dice::{Dice, ms};
 use crate::world::Agenda;
 use crate::{ClientId, Notice, Party, Scope, Shape, World};

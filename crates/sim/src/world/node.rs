@@ -143,11 +143,11 @@ impl World {
         })
     }
 
-    pub(super) fn spare_of(&self, region: Origin) -> NodeId {
+    pub(crate) fn spare_of(&self, region: Origin) -> NodeId {
         NodeId(self.cluster.nodes().count() as u16 + u16::from(region.0))
     }
 
-    pub(super) fn cluster_file(&self, region: Origin) -> Cluster {
+    pub(crate) fn cluster_file(&self, region: Origin) -> Cluster {
         let (mut cluster, id) = (self.shape.cluster.clone(), self.spare_of(region));
         if self.node(id).standing != Standing::Spare {
             let listed = &mut cluster.regions[usize::from(region.0)];

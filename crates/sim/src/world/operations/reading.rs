@@ -38,7 +38,8 @@ impl World {
     /// Begins a read from the oldest entry or from the end. For a bookmark, see [`Self::resume_reading`].
     pub fn read(&mut self, session: SessionId, shards: &[u32], start: Start, until: Until) -> ReaderId {
         let told = match start {
-            Start::Beginning | Start::Oldest => history::Start::Oldest,
+            Start::Beginning => history::Start::Beginning,
+            Start::Oldest => history::Start::Oldest,
             Start::End => history::Start::End,
             Start::Bookmark(_) => panic!("the history must know whose bookmark it is; use `resume_reading`"),
         };

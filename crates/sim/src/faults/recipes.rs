@@ -1,0 +1,98 @@
+//! The recipes of `docs/OPERATIONS.md`, as lists of steps. [`Operator`](super::Operator) follows them.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use sennit_wire::{NodeId, Order, Origin};
+
+use crate::World;
+use crate::dice::{Dice, ms};
+use crate::world::Standing;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Recipe {
+    AddNode,
+    DrainAndForget,
+    DrainAndEnlist,
+    RollingRestart,
+    /// A machine is replaced at the same address, with an empty disk.
+    ReplaceDisk,
+    /// A machine is replaced by a node at another address, and forgotten.
+    ReplaceNode,
+    /// Every disk of a region is replaced in turn, with a wait for health after each.
+    ReplaceEveryDisk,
+    /// A node is restored from an old copy of its disk.
+    RestoreNode,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// `sennit status --wait`.
+    AwaitHealth,
+    /// The wait with which `sennit admin drain` ends.
+    AwaitDrained(NodeId),
+    Wait(Duration),
+    Give(Order),
+    AddNode,
+    /// Asks for a clean shutdown.
+    Leave(NodeId),
+    /// Kills the process if it has not left in time, as systemd does.
+    AwaitExit(NodeId),
+    Start(NodeId),
+    Wipe(NodeId),
+    Destroy(NodeId),
+    BackUp(NodeId),
+    Restore(NodeId),
+}
+
+impl Recipe {
+    pub const ALL: [Self; 8] = [
+        Self::AddNode,
+        Self::DrainAndForget,
+        Self::DrainAndEnlist,
+        Self::RollingRestart,
+        Self::ReplaceDisk,
+        Self::ReplaceNode,
+        Self::ReplaceEveryDisk,
+        Self::RestoreNode,
+    ];
+
+    /// `None` if the region has too few nodes or replicas for the recipe, or no machine to add.
+    pub fn steps(self, world: &World, region: Origin, random: &mut Rng) -> Option<Vec<Step>> {
+        use Step::*;
+        let mut nodes = world.nodes_of(region);
+        random.shuffle(&mut nodes);
+        let (node, replicas) = (*nodes.first()?, usize::from(world.shape.tuning.replicas));
+        let can_add = world.node(world.spare_of(region)).standing == Standing::Spare;
+        let can_drain = nodes.len() > replicas;
+        let can_lose_a_disk = nodes.len().min(replicas) > 1;
+
+        let restart = |node| [Leave(node), AwaitExit(node), Start(node)];
+        let drain = [Give(Order::Drain(node)), AwaitDrained(node)];
+        let (enlist, forget) = (Give(Order::Enlist(node)), Give(Order::Forget(node)));
+        let steps = match self {
+            Self::AddNode if can_add => vec![AddNode],
+            Self::DrainAndForget if can_drain => {
+                [&drain[..], &[Leave(node), AwaitExit(node), Destroy(node), forget]].concat()
+            }
+            Self::DrainAndEnlist if can_drain => [&drain[..], &restart(node), &[enlist]].concat(),
+            Self::RollingRestart => {
+                nodes.iter().flat_map(|node| restart(*node).into_iter().chain([AwaitHealth])).collect()
+            }
+            Self::ReplaceDisk if can_lose_a_disk => {
+                vec![Wipe(node), Wait(random.any_scale(ms(2000))), Start(node)]
+            }
+            Self::ReplaceNode if can_lose_a_disk && can_add => {
+                vec![Destroy(node), Wait(random.any_scale(ms(2000))), AddNode, forget]
+            }
+            Self::ReplaceEveryDisk if can_lose_a_disk => {
+                nodes.iter().flat_map(|node| [Wipe(*node), Start(*node), AwaitHealth]).collect()
+            }
+            Self::RestoreNode if can_lose_a_disk => {
+                vec![BackUp(node), Wait(random.up_to(ms(3000))), AwaitHealth, Restore(node), Start(node)]
+            }
+            _ => return None,
+        };
+        Some([&[AwaitHealth], &steps[..], &[AwaitHealth]].concat())
+    }
+}
