@@ -125,6 +125,7 @@ impl Actor {
 }
 
 impl Departure {
+    pub const BEGINNING: Self = Self(Start::Beginning, history::Start::Beginning);
     pub const OLDEST: Self = Self(Start::Oldest, history::Start::Oldest);
     pub const END: Self = Self(Start::End, history::Start::End);
 }

@@ -154,7 +154,7 @@ async fn play(
         }
         join_all(readers::start_final_reads(run, tailed && run.part.count == 1)).await;
     }
-    saboteur.report_crashes(&run.cluster.nodes().map(|(_, node)| node.name.clone()).collect::<Vec<_>>());
+    saboteur.report_all_crashes();
 }
 
 fn take_verdict(run: &Run, report: &sennit_history::Report) {

@@ -183,7 +183,9 @@ impl Picture {
         let outsider = |(node, _): &&(NodeInfo, _)| {
             self.reports().any(|report| report.controller.leader.is_none() && report.node == node.id)
         };
-        let silent = self.nodes.iter().find(|(_, report)| report.is_none());
+        let is_forgotten =
+            |node: &NodeInfo| self.reports().any(|it| it.controller.forgotten.contains(&node.id));
+        let silent = self.nodes.iter().find(|(node, report)| report.is_none() && !is_forgotten(node));
         (silent.map(|(node, _)| format!("{} does not answer", node.name)))
             .or_else(|| {
                 self.nodes.iter().find(outsider).map(|(node, _)| format!("{} hears no controller", node.name))

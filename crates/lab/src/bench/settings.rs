@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use std::time::SystemTime;
 
 use sennit::{ClientOptions, ConnectError};
-use sennit_history::Header;
+use sennit_history::{Header, Retention};
 use sennit_wire::Origin;
 
 use super::check::{Tag, mix};
@@ -112,8 +112,10 @@ impl Settings {
 
         let may_trim = site.local.is_none() || workload.cluster.trims();
         let alone = writers.len() == origins.len();
+        let streams = cluster.regions.len() * cluster.layout().all_lanes().count();
         let header = Header {
             may_trim,
+            retention: if site.local.is_some() { workload.retention(streams) } else { Retention::default() },
             bounds: workload.bounds,
             clock_uncertainty_ns: if alone { 0 } else { CLOCK_UNCERTAINTY_NS },
             ..Header::new(&heading.regions)

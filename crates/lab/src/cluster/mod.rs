@@ -124,6 +124,12 @@ impl LocalCluster {
         replace_file(&self.node(node)?.folder.join(CLUSTER_FILE), &cluster.to_toml())
     }
 
+    /// How many more nodes of the region the other regions have links ready for.
+    pub fn spare_links(&self, origin: Origin) -> usize {
+        let count = self.cluster().region(origin).map_or(0, |region| region.nodes.len());
+        self.linked_nodes(origin).saturating_sub(count)
+    }
+
     /// Returns the new node's name.
     pub fn add_node(&self, region: &str) -> Result<String, ClusterError> {
         let origin = self.origin(region)?;
@@ -235,7 +241,7 @@ impl Drop for LocalCluster {
 }
 
 /// Whether `condition` came true within `timeout`.
-fn eventually(timeout: Duration, mut condition: impl FnMut() -> bool) -> bool {
+pub(crate) fn eventually(timeout: Duration, mut condition: impl FnMut() -> bool) -> bool {
     let deadline = Instant::now() + timeout;
     while !condition() {
         if Instant::now() > deadline {

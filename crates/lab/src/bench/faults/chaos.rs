@@ -12,6 +12,7 @@ use futures::future::join_all;
 use sennit_wire::{Cluster, Shard};
 
 use super::Saboteur;
+use super::recipes::Operator;
 use crate::bench::load::VICTIM_LEAD_US;
 use crate::bench::workload::{Chaos, Harm, Mishap, Target};
 
@@ -20,17 +21,34 @@ impl Saboteur<'_> {
         let (run, end_us) = (self.run, self.run.workload.end_us());
         let mut random = run.random("chaos");
         run.sleep_until(run.workload.time_us(Duration::ZERO).saturating_sub(VICTIM_LEAD_US)).await;
+        let mut operator = Operator::new(self, &chaos.recipes).await;
         while run.now_us() + 2 * VICTIM_LEAD_US < end_us {
-            let (episode, start_us) =
-                (episode(chaos, &run.cluster, &mut random), run.now_us() + VICTIM_LEAD_US);
-            let time_us = |after: Duration| end_us.min(start_us + after.as_micros() as u64);
-            let during_us =
-                |it: &Mishap| -> Range<u64> { time_us(it.at)..time_us(it.at + it.lasts.unwrap_or_default()) };
-            join_all(episode.iter().map(|mishap| self.inflict(mishap, during_us(mishap)))).await;
-            if join_all(self.monitors.iter().map(|monitor| monitor.healthy(run))).await.contains(&false) {
-                return;
+            let mut mishaps = episode(chaos, &self.members(), &mut random);
+            let task = operator.next_task();
+            // A recipe is for a healthy region, so the faults that come with it are those of the others.
+            let is_beside =
+                |mishap: &mut Mishap| task.is_some_and(|it| it.origin != run.origin_of(&mishap.region));
+            let beside: Vec<_> = mishaps.extract_if(.., is_beside).collect();
+            if let Some(task) = task
+                && !operator.perform(task, self.inflict_episode(&beside)).await
+            {
+                break;
+            }
+            if !self.inflict_episode(&mishaps).await {
+                break;
             }
         }
+        operator.finish();
+    }
+
+    /// Returns whether every region recovered.
+    async fn inflict_episode(&self, episode: &[Mishap]) -> bool {
+        let (run, start_us) = (self.run, self.run.now_us() + VICTIM_LEAD_US);
+        let time_us = |after: Duration| run.workload.end_us().min(start_us + after.as_micros() as u64);
+        let during_us =
+            |it: &Mishap| -> Range<u64> { time_us(it.at)..time_us(it.at + it.lasts.unwrap_or_default()) };
+        join_all(episode.iter().map(|mishap| self.inflict(mishap, during_us(mishap)))).await;
+        !join_all(self.monitors.iter().map(|monitor| monitor.healthy(run))).await.contains(&false)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Doing harm on time, and undoing it.
 
 mod chaos;
+mod recipes;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sennit_history::Event;
-use sennit_wire::Origin;
+use sennit_wire::{Cluster, Origin};
 
 use super::load::{VICTIM_LEAD_US, start_victim};
 use super::monitor::Monitor;
@@ -29,11 +30,26 @@ pub(super) struct Saboteur<'run> {
     monitors: &'run [Monitor],
     /// The nodes that a fault is under way on.
     struck: RefCell<BTreeSet<String>>,
+    /// The nodes that a recipe has removed for good.
+    forgotten: RefCell<BTreeSet<String>>,
 }
 
 impl<'run> Saboteur<'run> {
     pub fn new(run: &'run Arc<Run>, cluster: Option<Arc<LocalCluster>>, monitors: &'run [Monitor]) -> Self {
-        Self { run, cluster, monitors, struck: RefCell::default() }
+        Self { run, cluster, monitors, struck: RefCell::default(), forgotten: RefCell::default() }
+    }
+
+    /// The cluster as it is now, with the nodes that recipes added and without those that they removed.
+    fn members(&self) -> Cluster {
+        let mut cluster = self.cluster.as_ref().map_or_else(|| self.run.cluster.clone(), |it| it.cluster());
+        for region in &mut cluster.regions {
+            region.nodes.retain(|node| !self.forgotten.borrow().contains(&node.name));
+        }
+        cluster
+    }
+
+    fn members_of(&self, origin: Origin) -> Vec<String> {
+        self.members().regions[usize::from(origin.0)].nodes.iter().map(|node| node.name.clone()).collect()
     }
 
     /// Returns once every fault has been undone.
@@ -115,13 +131,10 @@ impl<'run> Saboteur<'run> {
         let (run, harm, monitor) = (self.run, mishap.fault, &self.monitors[usize::from(origin.0)]);
         let nodes: Vec<String> = match &mishap.node {
             Some(target) => monitor.find(run, target).into_iter().collect(),
-            None => run.cluster.regions[usize::from(origin.0)]
-                .nodes
-                .iter()
-                .map(|node| node.name.clone())
-                .collect(),
+            None => self.members_of(origin),
         };
-        if nodes.is_empty() || nodes.iter().any(|node| self.struck.borrow().contains(node)) {
+        let is_taken = |node| self.struck.borrow().contains(node) || self.forgotten.borrow().contains(node);
+        if nodes.is_empty() || nodes.iter().any(is_taken) {
             if run.workload.chaos.is_none() {
                 run.warn(format!(
                     "the fault at {:?} was left out, since its target was already down",
@@ -175,8 +188,12 @@ impl<'run> Saboteur<'run> {
         }
     }
 
+    pub fn report_all_crashes(&self) {
+        self.report_crashes(&self.members().nodes().map(|(_, node)| node.name.clone()).collect::<Vec<_>>());
+    }
+
     /// A node that ended by itself has crashed. This is asked before a restart can hide it, and at the end.
-    pub fn report_crashes(&self, nodes: &[String]) {
+    fn report_crashes(&self, nodes: &[String]) {
         let states = nodes.iter().filter_map(|node| self.cluster.as_ref()?.state_of(node).ok());
         for NodeState { name, exit, log, .. } in states {
             if let Some(exit) = exit.filter(|exit| !exit.success()) {
@@ -187,8 +204,16 @@ impl<'run> Saboteur<'run> {
 
     /// Lets a fault last, and notes it for the report.
     async fn hold(&self, what: String, began_ms: u32, until_us: u64, split: bool) {
-        eprintln!("{:>7.1} s  {what}", f64::from(began_ms) / 1e3 - self.run.workload.warm_up.as_secs_f64());
+        self.announce(&what, began_ms);
         self.run.sleep_until(until_us).await;
+        self.record_incident(what, began_ms, split);
+    }
+
+    fn announce(&self, what: &str, began_ms: u32) {
+        eprintln!("{:>7.1} s  {what}", f64::from(began_ms) / 1e3 - self.run.workload.warm_up.as_secs_f64());
+    }
+
+    fn record_incident(&self, what: String, began_ms: u32, split: bool) {
         let during_ms = began_ms..self.run.now_ms();
         self.run.results().incidents.push(Incident { what, during_ms, split });
     }

@@ -3,9 +3,11 @@
 //! Each has a thread and a client to itself, and every entry that it gets is checked.
 
 mod aside;
+mod kept;
 mod tail;
 
 pub(super) use aside::{start_extras, start_final_reads};
+pub(super) use kept::RetentionProbe;
 use sennit::{Client, ReadError, Until};
 use sennit_history::Ending;
 pub(super) use tail::start_tails;

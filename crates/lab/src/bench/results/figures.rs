@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::series::Latencies;
 use super::{Count, Incident, Replay, Results, Second, Wait};
+use crate::bench::workload::Recipe;
 
 /// Beyond this at p99, the generator's own lateness is a real part of the latencies.
 const TOLERABLE_LATENESS_MS: f64 = 2.0;
@@ -53,6 +54,7 @@ pub struct Figures {
     pub unknown: u64,
     pub unsent: u64,
     pub effects: u64,
+    pub recipes: BTreeMap<Recipe, u64>,
     pub violations: u64,
     pub violation_examples: Vec<String>,
     pub warnings: Vec<String>,
@@ -141,6 +143,7 @@ impl Results {
             refused: onward.count(Count::Refused),
             unknown: onward.count(Count::Unknown),
             unsent: onward.count(Count::Unsent),
+            recipes: self.recipes.clone(),
             effects: onward.count(Count::Effects),
             violations: violations.count,
             violation_examples: violations.examples,

@@ -7,7 +7,7 @@ mod series;
 mod summary;
 mod trace;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 
@@ -20,6 +20,7 @@ pub use trace::{Sample, Trace};
 
 use super::BenchError;
 use super::check::{Seen, Sent, Tag, Violations, audit};
+use super::workload::Recipe;
 
 /// What one process measured, or several once they are merged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,6 +34,8 @@ pub struct Results {
     pub(super) seen: Vec<Seen>,
     pub(super) incidents: Vec<Incident>,
     pub(super) replays: Vec<Replay>,
+    /// How often each recipe ran to completion.
+    pub(super) recipes: BTreeMap<Recipe, u64>,
     /// When some lane of a region had too few replicas for its new appends.
     pub(super) short_of_replicas_ms: Vec<Range<u32>>,
     /// When that was so, or a replica had history to fill in.

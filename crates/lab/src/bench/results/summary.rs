@@ -53,6 +53,7 @@ impl fmt::Display for Figures {
         for (wait, ReplayCost { beside_p99_ms: beside, alone_p99_ms: alone }) in &self.replay_cost {
             writeln!(f, "{} p99: {beside:.1} ms beside a replay, {alone:.1} ms otherwise", wait.name())?;
         }
+        self.recipes.iter().try_for_each(|(recipe, count)| writeln!(f, "{count:>4} completed: {recipe}"))?;
         self.warnings.iter().try_for_each(|warning| writeln!(f, "warning: {warning}"))?;
         self.violation_examples.iter().try_for_each(|example| writeln!(f, "VIOLATION: {example}"))?;
         write!(f, "{} violations", self.violations)

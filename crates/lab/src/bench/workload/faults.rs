@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit_wire::Shard;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 /// A fault on the timeline. It is undone after `lasts`, or else when the load ends.
 #[derive(Clone, Debug, Deserialize)]
@@ -71,6 +71,26 @@ pub struct Chaos {
     /// The longest that one lasts.
     #[serde(with = "humantime_serde")]
     pub longest: Duration,
+    /// These take turns with the faults. A run fails unless each of them was completed.
+    pub recipes: Vec<Recipe>,
+}
+
+/// Something that `docs/OPERATIONS.md` tells an operator to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Recipe {
+    AddNode,
+    DrainAndForget,
+    DrainAndEnlist,
+    RollingRestart,
+    /// A machine is replaced at the same address, with an empty disk.
+    ReplaceDisk,
+    /// A machine is replaced by a node at another address, and forgotten.
+    ReplaceNode,
+    /// Every disk of a region is replaced in turn, with a wait for health after each.
+    ReplaceEveryDisk,
+    /// A node is restored from a copy of its disk that was made as the run began.
+    RestoreNode,
 }
 
 impl Harm {
@@ -110,6 +130,10 @@ impl Default for Chaos {
         use Harm::*;
         let servers = [Kill, Stop, Pause, Wipe, RollBack, Tear, Corrupt, Blackout, Split];
         let clients = [KillClient, FreezeClient, PauseClient];
-        Self { faults: [&servers[..], &clients].concat(), longest: Duration::from_secs(4) }
+        Self {
+            faults: [&servers[..], &clients].concat(),
+            longest: Duration::from_secs(4),
+            recipes: Vec::new(),
+        }
     }
 }

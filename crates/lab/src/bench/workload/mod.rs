@@ -5,13 +5,14 @@
 mod faults;
 mod load;
 mod readers;
+mod retention;
 mod rules;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-pub use faults::{Chaos, Harm, Mishap, Target};
+pub use faults::{Chaos, Harm, Mishap, Recipe, Target};
 pub use load::{Burst, Greedy, HotSpot, Load, Payload, ReadThenWrite, Roaming};
 pub use readers::{ExtraReader, Manner, Tail};
 use sennit_history::Bounds;

@@ -102,6 +102,11 @@ impl Workload {
         let Some(chaos) = &self.chaos else { return Ok(()) };
         require(self.fault.is_empty(), "chaos cannot keep within the promises beside a timeline of faults")?;
         require(self.cluster.nodes >= 3, "chaos needs at least three nodes in a region")?;
+        let rots = chaos.faults.contains(&Harm::Corrupt);
+        require(
+            chaos.recipes.is_empty() || !rots,
+            "chaos cannot keep within the promises with recipes and `corrupt`",
+        )?;
         require(!chaos.faults.is_empty(), "chaos.faults must list some")
     }
 
