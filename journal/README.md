@@ -42,3 +42,4 @@ Sennit differs from it, the entry says so.
 | 67 | [A slow lane is not a dead one](67-slow-is-not-dead.md) |
 | 68 | [The late heals were a dear curve](68-the-dear-curve.md) |
 | 83 | [A URL means its first node's region, and never holds a token](83-urls-mean-the-first-nodes-region.md) |
+| 84 | [Keep `raft` unchanged, and replace three of its dependencies](84-raft-without-protobuf.md) |
