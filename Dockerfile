@@ -1,0 +1,16 @@
+# The sennit program, run as an ordinary user. deploy/compose.yaml makes a cluster of it.
+
+FROM rust:1.95-bookworm AS build
+WORKDIR /src
+COPY . .
+RUN deploy/release
+
+FROM debian:bookworm-slim
+# A new volume takes the owner of the folder that it is mounted on.
+RUN useradd --system --uid 10001 --user-group sennit \
+    && install -d -o sennit -g sennit /var/lib/sennit /var/lib/sennit-cluster
+COPY --from=build /src/target/dist/sennit /usr/local/bin/sennit
+USER 10001
+EXPOSE 7400 8400
+ENTRYPOINT ["sennit"]
+CMD ["--help"]
