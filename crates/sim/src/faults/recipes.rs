@@ -63,6 +63,7 @@ impl Recipe {
         let mut nodes = world.nodes_of(region);
         random.shuffle(&mut nodes);
         let (node, replicas) = (*nodes.first()?, usize::from(world.shape.tuning.replicas));
+        let min_replicas = usize::from(world.shape.tuning.min_replicas);
         let can_add = world.node(world.spare_of(region)).standing == Standing::Spare;
         let can_drain = nodes.len() > replicas;
         let can_lose_a_disk = nodes.len().min(replicas) > 1;
@@ -82,7 +83,7 @@ impl Recipe {
             Self::ReplaceDisk if can_lose_a_disk => {
                 vec![Wipe(node), Wait(random.any_scale(ms(2000))), Start(node)]
             }
-            Self::ReplaceNode if can_lose_a_disk && can_add => {
+            Self::ReplaceNode if can_lose_a_disk && can_add && nodes.len() >= min_replicas => {
                 vec![Destroy(node), Wait(random.any_scale(ms(2000))), AddNode, forget]
             }
             Self::ReplaceEveryDisk if can_lose_a_disk => {
