@@ -160,7 +160,9 @@ impl World {
             append.result = Some(result);
             let outcome = match result {
                 Ok(stamp) => {
-                    self.checks.entries.expect_committed(id, stamp, &append.shards, "acknowledged");
+                    if self.is_checked {
+                        self.checks.entries.expect_committed(id, stamp, &append.shards, "acknowledged");
+                    }
                     self.notify(Notice::Learned(session));
                     Outcome::Acknowledged(opaque(stamp))
                 }
