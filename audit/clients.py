@@ -115,14 +115,20 @@ class Role:
             self.recorder.read(self.random.choice(doors), luggage, self.name, watched)
 
     def repeat_keys(self):
-        """Repeats each key until it is acknowledged, and again long after, with another body and a new client."""
+        """Repeats each key until it is acknowledged, and again long after with a new client. Another body must fail."""
         doors, done = self.doors([self.region]), []
 
         def attempt(door, name, shards, key, data, **how):
             self.recorder.send(name, name, door, shards, data)
             outcome = door.append(Luggage(), shards, data, key, **how)
             self.recorder.answer(name, outcome)
+            assert outcome[0] in ("acknowledged", "unknown"), f"{name} was told {outcome} through {door.name}"
             return outcome[1]
+
+        def repeat(door, name, shards, key, data):
+            attempt(door, name, shards, key, data)
+            outcome = door.append(Luggage(), shards, b"a-repeat's-body", key)
+            assert outcome[0] in ("conflict", "unknown"), f"another body under {name}'s key was told {outcome}"
 
         while self.running(0.03):
             (name, data), shards = self.entry(), self.shards(0.4)
@@ -131,13 +137,14 @@ class Role:
                 attempt(doors[1], name, shards, key, data, hang_up=True)
             while self.running():
                 if attempt(self.random.choice(doors), name, shards, key, data):
-                    done.append((name, shards, key))
-                    attempt(self.random.choice(doors), *self.random.choice(done), b"a-repeat's-body")
+                    done.append((name, shards, key, data))
+                    # A key that is only a name expires, so these stay well inside its window.
+                    repeat(self.random.choice(doors), *self.random.choice(done[-1000:]))
                     break
                 time.sleep(0.05)
         door = Python(self.cluster, self.region)
-        for keyed in self.random.sample(done, min(len(done), 100)):
-            attempt(door, *keyed, b"a-repeat's-body")
+        for keyed in self.random.sample(done[-1000:], min(len(done), 100)):
+            repeat(door, *keyed)
 
     def follow(self):
         door, luggage = Python(self.cluster, self.region), Luggage()

@@ -54,6 +54,8 @@ def outcome_of(call):
         return "refused", None
     except sennit.OutcomeUnknown:
         return "unknown", None
+    except sennit.KeyReused:
+        return "conflict", None
 
 
 class Python:
@@ -74,7 +76,7 @@ class Python:
         try:
             session = self.session(luggage)
         except sennit.ContextError:
-            return "refused", None
+            return "unknown" if key else "refused", None
         outcome = outcome_of(lambda: session.append(shards, data, key=key))
         luggage.context = session.context
         return outcome
@@ -128,7 +130,8 @@ class Http:
         if response.status == 200:
             luggage.context = answer["context"]
             return "acknowledged", answer["stamp"]
-        assert answer["outcome"] == ("unknown" if response.status in (410, 504) else "refused"), answer
+        is_unknown = key or response.status in (410, 504)
+        assert answer["outcome"] == ("conflict" if response.status == 422 else "unknown" if is_unknown else "refused"), answer
         return answer["outcome"], None
 
     def read(self, luggage, shards, deliver, follow_s=None):
@@ -194,7 +197,7 @@ class CommandLine:
                     setattr(luggage, name, path.read_text().strip())
 
     def append(self, luggage, shards, data, key=None):
-        return self.append_lines(luggage, shards, [data], *(["--key", key, os.fsdecode(data)] if key else []))[0]
+        return self.append_lines(luggage, shards, [data], *(["--idempotency-key", key, os.fsdecode(data)] if key else []))[0]
 
     def append_lines(self, luggage, shards, lines, *options):
         with self.files(luggage, "context") as files:
@@ -203,7 +206,7 @@ class CommandLine:
         stamps = {each["line"]: each["stamp"] for each in map(json.loads, done.stdout.splitlines())}
         assert list(stamps) == sorted(stamps), f"acknowledgements are out of input order: {done}"
         assert done.returncode in ((0,) if len(stamps) == len(lines) else (1, 3)), done
-        failure = "unknown" if done.returncode == 3 else "refused"
+        failure = "unknown" if done.returncode == 3 else "conflict" if b"key was used" in done.stderr else "refused"
         return [("acknowledged" if line in stamps else failure, stamps.get(line)) for line in range(1, len(lines) + 1)]
 
     def read(self, luggage, shards, deliver, follow_s=None):

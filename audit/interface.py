@@ -128,8 +128,8 @@ def a_split_shows_in_status_and_holds_back_contexts(cluster):
     cluster.await_health()
 
 
-def a_key_beyond_the_window_is_too_old(cluster):
-    """A lane must remember 65,536 keys. It may remember more, but once it forgets one it must say so."""
+def a_key_outlasts_a_flood_and_stands_for_one_entry(cluster):
+    """A key is remembered for ten minutes, however many others follow it."""
     async def crowd_out(numbers):
         client = await sennit.aio.connect(cluster.file)
         for start in range(0, len(numbers), 2000):
@@ -137,12 +137,12 @@ def a_key_beyond_the_window_is_too_old(cluster):
 
     key = http(cluster, "/v1/keys", b"")[1]["key"]
     first = http(cluster, "/v1/append?shards=9", b"once", key)[1]["stamp"]
-    asyncio.run(crowd_out(range(65_535)))
-    assert http(cluster, "/v1/append?shards=9", b"twice", key)[1].get("stamp") == first
-    asyncio.run(crowd_out(range(65_535, 140_000)))
-    code, answer = http(cluster, "/v1/append?shards=9", b"twice", key)
-    assert (code, answer.get("outcome")) == (410, "unknown"), answer
-    expect(cluster, 3, "append", "--shard", 9, "--key", key, "thrice")
+    asyncio.run(crowd_out(range(140_000)))
+    assert http(cluster, "/v1/append?shards=9", b"once", key)[1].get("stamp") == first
+    for shard, body in (9, b"twice"), (25, b"once"), (10, b"once"):
+        code, answer = http(cluster, f"/v1/append?shards={shard}", body, key)
+        assert (code, answer.get("outcome")) == (422, "conflict"), answer
+    expect(cluster, 1, "append", "--shard", 9, "--idempotency-key", key, "thrice")
     assert [each["data"] for each in lines(cluster, "read", "--shard", 9)] == ["once"]
     for node in 0, 1, 2, 3:
         fresh = http(cluster, "/v1/keys", b"", node=node)[1]["key"]
@@ -226,7 +226,7 @@ def a_trimmed_bookmark_is_an_error(cluster):
 PROBES = [
     status_has_its_fields, append_and_read_have_their_fields, the_cluster_is_found_by_flag_then_variable_then_folder,
     bad_input_is_refused_and_changes_nothing, the_limits_themselves_are_allowed, a_node_answers_its_operator,
-    a_split_shows_in_status_and_holds_back_contexts, a_key_beyond_the_window_is_too_old,
+    a_split_shows_in_status_and_holds_back_contexts, a_key_outlasts_a_flood_and_stands_for_one_entry,
     one_replica_acknowledges_nothing, a_second_writer_fences_the_first, bench_and_check_have_their_fields,
     dev_stops_everything_and_resumes, a_trimmed_bookmark_is_an_error,
 ]

@@ -23,12 +23,6 @@ groups:
         annotations:
           summary: "{{ $labels.region }} cannot fail over. `sennit status` names the nodes that it awaits."
 
-      - alert: SennitRegionRolledBack
-        expr: max by (region) (sennit_rolled_back) > 0
-        labels: { severity: critical }
-        annotations:
-          summary: "{{ $labels.region }} has lost entries that another region holds, and has stopped. See docs/OPERATIONS.md."
-
       - alert: SennitUnderReplicated
         expr: max by (region) (sennit_under_replicated_lanes) > 0
         for: 2m
@@ -77,6 +71,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Lanes in {{ $labels.region }} keep changing replicas. Look for a bad disk or link."
+
+      - alert: SennitKeysFilling
+        expr: max by (region) (sennit_key_capacity_ratio) > 0.7
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.region }} is short of room for idempotency keys, and one token is pushed back at 80%. Raise tuning.max_keys."
 
       - alert: SennitDiskFilling
         expr: predict_linear(sennit_disk_free_bytes[30m], 4 * 3600) < 0

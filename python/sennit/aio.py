@@ -48,14 +48,15 @@ class Session(_base.Session):
     """What it appends comes, in every region, after all that it has read or had acknowledged."""
 
     async def append(self, shards: Shards, data: Data, *, key: str | None = None) -> Stamp:
-        """Appends to one shard, or atomically to up to 16. Raises Refused or OutcomeUnknown."""
-        if key is None:
-            return await (await self.submit(shards, data))
-        return await _finish(self._native.append_keyed(shards, data, key))
+        """Appends to one shard, or atomically to up to 16.
 
-    async def submit(self, shards: Shards, data: Data) -> Pending:
-        """Begins an append, waiting only for room. Single-shard entries keep their order on a shard."""
-        task = self._native.submit(shards, data)
+        Without a key it raises Refused or OutcomeUnknown, and with one KeyReused or OutcomeUnknown.
+        """
+        return await (await self.submit(shards, data, key=key))
+
+    async def submit(self, shards: Shards, data: Data, *, key: str | None = None) -> Pending:
+        """Begins an append, waiting only for room. Single-shard entries without keys keep their order on a shard."""
+        task = self._native.submit(shards, data, key)
         # Most submits, and most outcomes in a pipeline, need no wait. Skipping `_finish` saves much of their cost.
         return Pending(ready[0] if (ready := task.peek()) else await _finish(task))
 

@@ -42,16 +42,14 @@ class Session(_base.Session):
     def append(self, shards: Shards, data: Data, *, key: str | None = None) -> Stamp:
         """Appends to one shard, or atomically to up to 16, and returns once that is durable.
 
-        Raises Refused or OutcomeUnknown. Appends with the same key and shards happen once in a region,
-        and a refusal then speaks only for this attempt. After Ctrl-C the outcome is unknown.
+        Without a key it raises Refused or OutcomeUnknown. With one, the entry is appended once however often
+        this is repeated, and it raises KeyReused or OutcomeUnknown. After Ctrl-C the outcome is unknown.
         """
-        if key is None:
-            return self.submit(shards, data).result()
-        return self._native.append_keyed(shards, data, key).wait()
+        return self.submit(shards, data, key=key).result()
 
-    def submit(self, shards: Shards, data: Data) -> Pending:
-        """Begins an append, waiting only for room. Single-shard entries keep their order on a shard."""
-        return Pending(self._native.submit(shards, data).wait())
+    def submit(self, shards: Shards, data: Data, *, key: str | None = None) -> Pending:
+        """Begins an append, waiting only for room. Single-shard entries without keys keep their order on a shard."""
+        return Pending(self._native.submit(shards, data, key).wait())
 
     def read(self, shards: Shards, *, start: str = "beginning", follow: bool = False) -> Reader:
         """Replays shards, merged in the region's order, to their present end or with `follow` for ever.

@@ -6,7 +6,7 @@ class SennitError(Exception):
 
 
 class Refused(SennitError):
-    """The append is not in the log, and never will be."""
+    """The append is not in the log, and never will be. An append with a key never raises this."""
 
 
 class Fenced(Refused):
@@ -14,7 +14,18 @@ class Fenced(Refused):
 
 
 class OutcomeUnknown(SennitError):
-    """The append may be in the log, now or later. Repeat it only under its key or its writer's number."""
+    """The append may be in the log, now or later. Repeat it only under its key or its writer's number.
+
+    `retryable` is true if the append had a key and the cause passes, so that a repeat may succeed.
+    """
+
+    def __init__(self, message: str, retryable: bool = False) -> None:
+        super().__init__(message)
+        self.retryable = retryable
+
+
+class KeyReused(SennitError):
+    """The key stands for an entry that is in the log, and that has other shards or other data."""
 
 
 class ConnectError(SennitError):

@@ -70,22 +70,17 @@ pub struct Session(sennit::Session, Threads);
 
 #[pymethods]
 impl Session {
-    fn submit(&self, shards: Shards, data: Data) -> PyResult<Task> {
+    fn submit(&self, shards: Shards, data: Data, key: Option<&str>) -> PyResult<Task> {
+        let key =
+            key.map(AppendKey::from_text).transpose().map_err(|error| PyValueError::new_err(error.0))?;
         let (session, threads) = (self.0.clone(), self.1);
         threads.task(async move {
-            let pending = match shards.0[..] {
-                [shard] => session.submit(shard, data.0).await,
-                _ => session.submit_atomic(shards.0, data.0).await,
+            let outcome = match (key, &shards.0[..]) {
+                (Some(key), _) => Outcome::Keyed(session.submit_keyed(&key, shards.0, data.0).await.shared()),
+                (None, [shard]) => Outcome::Plain(session.submit(*shard, data.0).await.shared()),
+                (None, _) => Outcome::Plain(session.submit_atomic(shards.0, data.0).await.shared()),
             };
-            Ok(Pending(pending.shared(), threads))
-        })
-    }
-
-    fn append_keyed(&self, shards: Shards, data: Data, key: &str) -> PyResult<Task> {
-        let key = AppendKey::from_text(key).map_err(|error| PyValueError::new_err(error.0))?;
-        let session = self.0.clone();
-        self.1.task(async move {
-            session.append_keyed(&key, shards.0, data.0).await.map(Stamp).map_err(error::from_append)
+            Ok(Pending(outcome, threads))
         })
     }
 
@@ -124,9 +119,9 @@ pub struct Writer(Arc<sennit::Writer>, Threads);
 impl Writer {
     fn submit(&self, number: Number, shards: Shards, data: Data) -> PyResult<Task> {
         let (writer, threads) = (self.0.clone(), self.1);
-        threads.task(
-            async move { Ok(Pending(writer.submit(number.0, shards.0, data.0).await.shared(), threads)) },
-        )
+        threads.task(async move {
+            Ok(Pending(Outcome::Plain(writer.submit(number.0, shards.0, data.0).await.shared()), threads))
+        })
     }
 
     fn next_number(&self) -> u64 {
@@ -143,16 +138,31 @@ impl Writer {
 }
 
 /// Shared, since any number of threads and coroutines may wait for one outcome.
+enum Outcome {
+    Plain(Shared<sennit::Pending>),
+    Keyed(Shared<sennit::KeyedPending>),
+}
+
 #[pyclass(frozen, module = "sennit._native")]
-pub struct Pending(Shared<sennit::Pending>, Threads);
+pub struct Pending(Outcome, Threads);
 
 #[pymethods]
 impl Pending {
     fn done(&self) -> PyResult<bool> {
-        self.1.check().map(|()| self.0.clone().now_or_never().is_some())
+        self.1.check().map(|()| match &self.0 {
+            Outcome::Plain(pending) => pending.clone().now_or_never().is_some(),
+            Outcome::Keyed(pending) => pending.clone().now_or_never().is_some(),
+        })
     }
 
     fn outcome(&self) -> PyResult<Task> {
-        self.1.task(self.0.clone().map(|outcome| outcome.map(Stamp).map_err(error::from_append)))
+        match &self.0 {
+            Outcome::Plain(it) => {
+                self.1.task(it.clone().map(|end| end.map(Stamp).map_err(error::from_append)))
+            }
+            Outcome::Keyed(it) => {
+                self.1.task(it.clone().map(|end| end.map(Stamp).map_err(error::from_keyed)))
+            }
+        }
     }
 }

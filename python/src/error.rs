@@ -1,11 +1,12 @@
 //! The SDK's errors as the exceptions of `sennit/errors.py`.
 
 use pyo3::{PyErr, import_exception};
-use sennit::{AppendError, Refusal};
+use sennit::{AppendError, KeyedError, Refusal};
 
 import_exception!(sennit.errors, ConnectError);
 import_exception!(sennit.errors, ContextError);
 import_exception!(sennit.errors, Fenced);
+import_exception!(sennit.errors, KeyReused);
 import_exception!(sennit.errors, OutcomeUnknown);
 import_exception!(sennit.errors, ReadError);
 import_exception!(sennit.errors, Refused);
@@ -19,6 +20,13 @@ pub fn from_append(error: AppendError) -> PyErr {
             Fenced::new_err(error.to_string())
         }
         AppendError::Refused(_) => Refused::new_err(error.to_string()),
+    }
+}
+
+pub fn from_keyed(error: KeyedError) -> PyErr {
+    match error {
+        KeyedError::Reused(_) => KeyReused::new_err(error.to_string()),
+        KeyedError::Unknown(_) => OutcomeUnknown::new_err((error.to_string(), error.is_retryable())),
     }
 }
 

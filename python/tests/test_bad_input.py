@@ -21,7 +21,7 @@ MISTAKES = [
     ("session.append(shard, bytes(2**20 + 1))", sennit.Refused, "over the limit"),
     ("session.append(shard, 'data', key='')", ValueError, "empty"),
     ("session.append(shard, 'data', key=cluster.connect().new_key()[:20])", ValueError, "damaged"),
-    ("session.append(shard, 'data', key=cluster.connect(region='far').new_key())", sennit.Refused, "region"),
+    ("session.append(shard, 'data', key=cluster.connect(region='far').new_key())", sennit.OutcomeUnknown, "region"),
     ("cluster.connect().writer('careless').append(0, shard, 'data')", sennit.Refused, "rise from 1"),
     ("cluster.connect().writer('careless').append(-1, shard, 'data')", ValueError, "rise from 1"),
     ("session.read([])", sennit.ReadError, "at least one shard"),

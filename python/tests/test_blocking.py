@@ -61,6 +61,19 @@ def test_a_key_appends_once_across_clients(cluster, shard):
     assert len(list(cluster.connect().session().read(shard))) == 2
 
 
+def test_keyed_appends_pipeline_and_a_key_stands_for_one_entry(session, shard, other):
+    keys = [f"invoice {number}" for number in range(100)]
+    first, again = ([session.submit(shard, key, key=key) for key in keys] for _ in range(2))
+    assert [each.result() for each in first] == [each.result() for each in again]
+    for shards, data in (shard, "other data"), (other, keys[0]):
+        with pytest.raises(sennit.KeyReused, match=str(first[0].result())):
+            session.append(shards, data, key=keys[0])
+    with pytest.raises(sennit.OutcomeUnknown, match="no shard") as failure:
+        session.append(99_999, keys[0], key=keys[0])
+    assert not failure.value.retryable
+    assert len(list(session.read([shard, other]))) == 100
+
+
 def test_a_reopened_writer_learns_where_it_stood_and_fences_the_old_one(cluster, session, shard, other):
     old = cluster.connect().writer("ledger")
     old.append(1, shard, "one")

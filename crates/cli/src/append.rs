@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use clap::Args;
-use sennit::{AppendError, AppendKey, Pending, Session, Shard, Stamp, Writer};
+use sennit::{AppendError, AppendKey, KeyedError, Pending, Session, Shard, Stamp, Writer};
 use sennit_wire::MAX_ATOMIC_SHARDS;
 use tokio::sync::mpsc;
 
@@ -44,9 +44,11 @@ pub struct Append {
     /// Append as this named writer, and fence whoever had the name before
     #[arg(long, value_name = "NAME")]
     writer: Option<String>,
-    /// Make it safe to repeat: while the lane remembers the key, a repeat gets the first stamp
-    #[arg(long, requires = "data", conflicts_with = "writer", value_parser = AppendKey::from_text)]
-    key: Option<AppendKey>,
+    /// Make it safe to repeat: for ten minutes by default, a repeat gets the first stamp. The exit status
+    /// is then 1 only if the key was used for another entry, and 3 for any other failure
+    #[arg(long, value_name = "KEY", requires = "data", conflicts_with = "writer")]
+    #[arg(value_parser = AppendKey::from_text)]
+    idempotency_key: Option<AppendKey>,
     /// Print {"line": 1, "stamp": "…"} for each acknowledgement, not just the stamp
     #[arg(long)]
     json: bool,
@@ -60,6 +62,15 @@ impl Append {
         if shards.len() > MAX_ATOMIC_SHARDS {
             return Err(Exit::usage(format!("an append may name at most {MAX_ATOMIC_SHARDS} shards")));
         }
+        if let Some(key) = self.idempotency_key {
+            return self.append_keyed(target, key).await.map_err(|error| match error.downcast_ref() {
+                Some(KeyedError::Reused(_)) => error,
+                Some(KeyedError::Unknown(_)) => Exit::unknown(error),
+                None if error.downcast_ref::<Exit>().is_some() => error,
+                // Even a run that cannot connect may be the repeat of one that appended.
+                None => Exit::unknown(format!("the append's outcome is unknown: {error:#}")),
+            });
+        }
         let client = target.connect().await?;
         // Opening a writer fences another, which a mistyped shard should not do.
         client.cluster().layout().check_atomic(shards, &[])?;
@@ -72,11 +83,6 @@ impl Append {
         let interrupted = exit::interruption(Duration::from_secs(5), exit::UNKNOWN)?;
         let mut receipts = Receipts::new(seen, self.json);
         let data = self.data.map(OsString::into_vec);
-        if let (Some(key), Some(data)) = (&self.key, &data) {
-            receipts.note(session.append_keyed(key, shards.iter().copied(), data).await);
-            return receipts.finish();
-        }
-
         let lines = read_lines(data, client.cluster().max_entry_bytes.into());
         let (submitted, pending) = mpsc::channel(MAX_PENDING);
         let writer = writer.as_ref();
@@ -89,6 +95,21 @@ impl Append {
         };
         let (input, ()) = tokio::join!(submitting, receipts.collect(pending));
         receipts.finish().and(input)
+    }
+
+    async fn append_keyed(self, target: &Target, key: AppendKey) -> anyhow::Result<()> {
+        let interrupted = exit::interruption(Duration::from_secs(5), exit::UNKNOWN)?;
+        let append = async {
+            let session = target.connect().await?.session();
+            let mut receipts = Receipts::new(Seen::follow(self.context, &session).await?, self.json);
+            let data = self.data.expect("a key requires DATA").into_vec();
+            receipts.note(Ok(session.append_keyed(&key, self.shard.0, data).await?));
+            receipts.finish()
+        };
+        tokio::select! {
+            outcome = append => outcome,
+            () = interrupted => bail!("interrupted"),
+        }
     }
 }
 

@@ -5,14 +5,14 @@ use std::path::PathBuf;
 use sennit_wire::{Lane, Malformed, Refusal, Rejection, Shard, Stamp};
 use thiserror::Error;
 
-/// An append that was not acknowledged.
+/// An append without a key that was not acknowledged. One with a key fails with a [`KeyedError`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 pub enum AppendError {
     /// It is not in the log, and it never will be.
     #[error("not appended: {0}")]
     Refused(Refused),
-    /// It may be in the log, now or later. Sending it again may duplicate it, unless it has a key
-    /// or comes from a named writer.
+    /// It may be in the log, now or later. Sending it again may duplicate it, unless it comes from
+    /// a named writer.
     #[error("the append's outcome is unknown: {0}")]
     Unknown(Unknown),
 }
@@ -38,7 +38,55 @@ impl From<Refusal> for AppendError {
     }
 }
 
-/// Why an append definitely did not happen.
+/// An append with an idempotency key that was not acknowledged.
+///
+/// No variant says "not appended". A refusal speaks only for its own attempt, and another attempt under
+/// the key, perhaps by another process, may have been appended or still be on its way. So there is no
+/// conversion to [`AppendError`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+pub enum KeyedError {
+    /// The key stands for the entry with this stamp, which is in the log and has other shards or data.
+    #[error("{}", Refusal::KeyReused(*.0))]
+    Reused(Stamp),
+    /// The entry may be in the log, now or later. Repeating it under the same key is safe.
+    #[error("the append's outcome is unknown: {0}")]
+    Unknown(KeyedUnknown),
+}
+
+/// Why nobody can say whether a keyed append happened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+pub enum KeyedUnknown {
+    #[error("this attempt failed, though another under its key may not have: {0}")]
+    AttemptRefused(Refused),
+    #[error(transparent)]
+    Unanswered(Unknown),
+}
+
+impl KeyedError {
+    /// Whether the cause passes, so that the same append may succeed later.
+    pub fn is_retryable(&self) -> bool {
+        matches!(
+            self,
+            Self::Unknown(
+                KeyedUnknown::Unanswered(Unknown::TimedOut(_))
+                    | KeyedUnknown::AttemptRefused(
+                        Refused::NeverSent(_) | Refused::Because(Refusal::DiskFull | Refusal::TooManyKeys)
+                    )
+            )
+        )
+    }
+
+    /// What the fate of one attempt says about its key.
+    pub(crate) fn of_attempt(error: AppendError) -> Self {
+        match error {
+            AppendError::Refused(Refused::Because(Refusal::KeyReused(stamp))) => Self::Reused(stamp),
+            AppendError::Refused(refused) => Self::Unknown(KeyedUnknown::AttemptRefused(refused)),
+            AppendError::Unknown(unknown) => Self::Unknown(KeyedUnknown::Unanswered(unknown)),
+        }
+    }
+}
+
+/// Why an append, or one attempt at a keyed append, definitely did not happen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 pub enum Refused {
     #[error(transparent)]
@@ -135,10 +183,6 @@ pub enum ReadError {
     MadeAnew,
     #[error("lane {0} did not answer in time; see `sennit status`")]
     Unavailable(Lane),
-    #[error(
-        "lane {0} is not serving, so there may be entries after those that were delivered; see `sennit status`"
-    )]
-    EndUnknown(Lane),
     #[error("a node sent a page that cannot be right: {0}")]
     Corrupt(#[from] Malformed),
     #[error("a node sent an entry from behind its stream's watermark; please report this: {0}")]
@@ -172,10 +216,6 @@ pub enum WriterError {
 pub enum OrderError {
     #[error("the order has not been seen to take effect, though it still may; see `sennit status`")]
     Unconfirmed,
-    #[error("the node is running; drain it and stop it first")]
-    NodeIsRunning,
-    #[error("the node has been forgotten, which is for good; add the machine again under a new name")]
-    NodeIsForgotten,
     #[error(transparent)]
     Refused(Refusal),
 }

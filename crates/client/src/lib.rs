@@ -18,7 +18,7 @@
 //! A [`Client`] holds the connections to one region, and batches, routes and retries for all of
 //! its [`Session`]s. An append ends in one of three ways: a [`Stamp`], [`AppendError::Refused`] or
 //! [`AppendError::Unknown`]. To settle an unknown one, even after a restart, use an [`AppendKey`]
-//! or a named [`Writer`].
+//! or a named [`Writer`]. An append with a key fails with a [`KeyedError`], which never says "not appended".
 //!
 //! Every decision is made in [`machine`], which has no sockets, clocks or threads. The rest of the
 //! crate carries its messages.
@@ -39,7 +39,7 @@ mod writer;
 pub use client::Client;
 pub use discovery::ClusterUrl;
 pub use error::*;
-pub use machine::{AppendKey, Entry, NoRoom, Pending, Start, Tuning, Until};
+pub use machine::{AppendKey, Entry, KeyedPending, NoRoom, Pending, Start, Tuning, Until};
 pub use options::ClientOptions;
 pub use reader::Reader;
 pub use sennit_wire::{

@@ -3,7 +3,10 @@
 use sennit_wire::{Context, Shard, Shards, Stamp};
 
 use crate::machine::{self, Follow, OpenReader};
-use crate::{AppendError, AppendKey, Client, ContextError, NoRoom, Pending, ReadError, Reader, Start, Until};
+use crate::{
+    AppendError, AppendKey, Client, ContextError, KeyedError, KeyedPending, NoRoom, Pending, ReadError,
+    Reader, Start, Until,
+};
 
 /// Appends and reads. What it appends comes, in every region, after all that it has read or had
 /// acknowledged. Clones are the same session.
@@ -71,7 +74,8 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<Shard>>,
         data: impl AsRef<[u8]>,
     ) -> Pending {
-        self.submit_singly(&collect_shards(shards), None, data.as_ref()).await
+        let (shards, data, shared) = (collect_shards(shards), data.as_ref(), self.client.shared());
+        shared.submit(|machine, now| machine.submit_atomic(now, &self.seen, &shards, data)).await
     }
 
     /// Like [`Self::submit_atomic`], but does nothing if one of the lanes has no room.
@@ -81,27 +85,29 @@ impl Session {
         data: impl AsRef<[u8]>,
     ) -> Result<Pending, NoRoom> {
         let (shards, data) = (collect_shards(shards), data.as_ref());
-        self.client
-            .shared()
-            .with(|state, now| state.machine.submit_atomic(now, &self.seen, &shards, None, data))
+        self.client.shared().with(|state, now| state.machine.submit_atomic(now, &self.seen, &shards, data))
     }
 
-    /// Appends unless an append with this key and these shards has been made, by anyone in this
-    /// region. A refusal speaks only for this attempt: an earlier one may still have happened.
+    /// Appends one entry to up to 16 shards, unless this token has already appended it under this key in
+    /// this region. Either way, a stamp means that this entry is on these shards.
     pub async fn append_keyed(
         &self,
         key: &AppendKey,
         shards: impl IntoIterator<Item = impl Into<Shard>>,
         data: impl AsRef<[u8]>,
-    ) -> Result<Stamp, AppendError> {
-        self.submit_singly(&collect_shards(shards), Some(key), data.as_ref()).await.await
+    ) -> Result<Stamp, KeyedError> {
+        self.submit_keyed(key, shards, data).await.await
     }
 
-    async fn submit_singly(&self, shards: &[Shard], key: Option<&AppendKey>, data: &[u8]) -> Pending {
-        self.client
-            .shared()
-            .submit(|machine, now| machine.submit_atomic(now, &self.seen, shards, key, data))
-            .await
+    /// Begins a keyed append, waiting only for room. It is concurrent with others in flight, even on one shard.
+    pub async fn submit_keyed(
+        &self,
+        key: &AppendKey,
+        shards: impl IntoIterator<Item = impl Into<Shard>>,
+        data: impl AsRef<[u8]>,
+    ) -> KeyedPending {
+        let (shards, data, shared) = (collect_shards(shards), data.as_ref(), self.client.shared());
+        shared.submit(|machine, now| machine.submit_keyed(now, &self.seen, key, &shards, data)).await
     }
 
     /// Replays shards, merged in the region's order. An atomic entry comes once.

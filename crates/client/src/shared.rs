@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::ConnectError;
-use crate::machine::{self, Errand, Mailbox, NoRoom, Pending};
+use crate::machine::{self, Errand, Mailbox, NoRoom};
 
 /// Requests to a node that takes none are dropped beyond this many. The machine repeats them.
 const MAX_QUEUED_REQUESTS: usize = 1 << 17;
@@ -116,10 +116,7 @@ impl Shared {
 
     /// Waits for room, and submits. Batches are cut later by the driver, so that all that a task
     /// submits before it next yields can travel together.
-    pub async fn submit(
-        &self,
-        submit: impl Fn(&mut machine::Client, Time) -> Result<Pending, NoRoom>,
-    ) -> Pending {
+    pub async fn submit<P>(&self, submit: impl Fn(&mut machine::Client, Time) -> Result<P, NoRoom>) -> P {
         tokio::task::coop::consume_budget().await;
         poll_fn(|context| {
             self.with(|state, now| match submit(&mut state.machine, now) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit::machine::{Client, NamedWriter, NoRoom, OpenWriter, Pending, Session, Tuning};
-use sennit::{AppendError, AppendKey, Refused, Unknown, WriterError};
+use sennit::{AppendError, AppendKey, KeyedError, KeyedUnknown, Refused, Unknown, WriterError};
 use sennit_wire::*;
 
 /// Two lanes: node 0 heads lane 0 and its even shards, and node 1 heads lane 1.
@@ -195,7 +195,7 @@ fn mistakes_are_refused_without_asking() {
     assert_eq!(error(&script.submit(3)), Refusal::Forbidden.into());
     let mut atomic = |shards: &[u32], data: &[u8]| {
         let shards: Shards = shards.iter().map(Shard::from).collect();
-        error(&script.client.submit_atomic(Time(0), &script.session, &shards, None, data).unwrap())
+        error(&script.client.submit_atomic(Time(0), &script.session, &shards, data).unwrap())
     };
     assert_eq!(atomic(&[], b""), Refusal::BadShardList.into());
     assert_eq!(atomic(&[1, 0, 1], b""), Refusal::BadShardList.into());
@@ -227,7 +227,7 @@ fn a_dead_lane_fills_up_without_blocking_the_others() {
 fn atomic_appends_that_wait_for_a_dead_lane_block_only_each_other() {
     let mut script = Script::new(Tuning { lane_bytes: 8000, ..eager() });
     let mut atomic = |shards: [u32; 2]| {
-        script.client.submit_atomic(Time(0), &script.session, &shards.map(Shard), None, &[0; 100]).err()
+        script.client.submit_atomic(Time(0), &script.session, &shards.map(Shard), &[0; 100]).err()
     };
     assert_eq!((0..20).find_map(|_| atomic([1, 3])), Some(NoRoom(Lane(1))));
     assert_eq!(
@@ -273,7 +273,7 @@ fn a_crowded_lane_is_sent_less_until_it_stops_saying_so() {
 fn serials_stay_inside_the_window() {
     let mut script = Script::new(Tuning { lane_bytes: 32 << 20, ..eager() });
     for _ in 0..=WRITER_WINDOW {
-        script.client.submit_atomic(Time(0), &script.session, &[Shard(2), Shard(0)], None, b"").unwrap();
+        script.client.submit_atomic(Time(0), &script.session, &[Shard(2), Shard(0)], b"").unwrap();
     }
     let mut sent = script.sent(0);
     let mut answered = 1;
@@ -288,6 +288,29 @@ fn serials_stay_inside_the_window() {
 }
 
 #[test]
+fn a_keyed_append_that_is_refused_or_never_sent_is_unknown_and_holds_up_no_other() {
+    let mut script = Script::new(eager());
+    let submit = |script: &mut Script| {
+        let key = AppendKey::from_name("order-17");
+        script.client.submit_keyed(script.now, &script.session, &key, &[Shard(0)], b"").unwrap()
+    };
+    let unknown = |refused| Some(Err(KeyedError::Unknown(KeyedUnknown::AttemptRefused(refused))));
+    let mut lane = Lane(0);
+    for refusal in [Refusal::DiskFull, Refusal::TooManyKeys, Refusal::Forbidden] {
+        let (pending, sent) = (submit(&mut script), script.sent(0).remove(0));
+        script.answer(&sent, Receipt::Refused(refusal));
+        assert_eq!(pending.try_result(), unknown(Refused::Because(refusal)));
+        lane = sent.lane;
+    }
+    assert_eq!(script.submit(lane.0.into()).try_result(), None, "the full disk may be another lane's");
+
+    script.client.handle_disconnected(script.now, NodeId(lane.0));
+    let pending = submit(&mut script);
+    script.sent(60_000);
+    assert_eq!(pending.try_result(), unknown(Refused::NeverSent(lane)));
+}
+
+#[test]
 fn a_keyed_append_follows_its_key_and_raises_no_other() {
     let mut script = Script::new(eager());
     let made = script.client.new_key();
@@ -295,7 +318,7 @@ fn a_keyed_append_follows_its_key_and_raises_no_other() {
     assert_ne!(script.client.new_key(), made);
     script.hear(Response::Pong { clock: stamp(8), birth: 1 });
     let mut since = |key: AppendKey| {
-        script.client.submit_atomic(Time(0), &script.session, &[Shard(0)], Some(&key), b"").unwrap();
+        script.client.submit_keyed(Time(0), &script.session, &key, &[Shard(0)], b"").unwrap();
         match script.sent(0).pop()? {
             Append { body: Body::Atomic { key, .. }, after, .. } => Some((key?.since, after)),
             other => panic!("{other:?}"),

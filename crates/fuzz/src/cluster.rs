@@ -80,10 +80,7 @@ impl Rig {
             let (store, recovered) = open(node, &disk).expect("an empty disk opens");
             let config = Config { cluster: file(), node: NodeId(node), tuning };
             let server = Server::new(config, RunId(u64::from(node) + 1), store, recovered, now);
-            let mut server = server.expect("an empty disk has no state");
-            let request = Request::Order { id: 0, order: sennit_wire::Order::Found };
-            server.handle(now, Input::Request { from: ConnectionId(0), principal: Principal(0), request });
-            rig.nodes.push((server, disk));
+            rig.nodes.push((server.expect("an empty disk has no state"), disk));
         }
         rig.replace_users(seed);
         rig.await_acknowledgements(tap);
@@ -220,7 +217,10 @@ impl User {
         let (data, key) = (vec![b'x'; random.usize(..40)], random.bool().then(|| client.new_key()));
         self.pending.extend(client.submit(now, session, Shard(random.u32(..6)), &data));
         match random.u8(..12) {
-            0..=3 => self.pending.extend(client.submit_atomic(now, session, &shards, key.as_ref(), &data)),
+            0..=3 => match key {
+                Some(key) => drop(client.submit_keyed(now, session, &key, &shards, &data)),
+                None => self.pending.extend(client.submit_atomic(now, session, &shards, &data)),
+            },
             4..=6 => {
                 let start = if random.bool() { Start::End } else { Start::Oldest };
                 let until = if random.bool() { Until::End } else { Until::Forever };

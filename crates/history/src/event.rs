@@ -50,6 +50,12 @@ pub enum Event {
         outcome: Outcome,
     },
 
+    /// Append `id` has the key that was first given to append `first`, but other shards or another payload.
+    KeyShared {
+        id: u64,
+        first: u64,
+    },
+
     /// `context` stands for all that the session had seen by now.
     ContextExported {
         session: u64,
@@ -143,10 +149,14 @@ pub enum Event {
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Acknowledged(Stamp),
-    /// Definitely not appended.
+    /// Definitely not appended: with a key, by no attempt before or after this one.
     Refused,
-    /// It may appear or not. "Too old" is this too.
+    /// It may appear or not.
     Unknown,
+    /// Unknown, because the cluster says that it has forgotten.
+    TooOld,
+    /// The cluster says that another append took the key. See [`Event::KeyShared`].
+    KeyReused,
 }
 
 /// One life of a named writer.

@@ -38,6 +38,9 @@ pub struct Retention {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Bounds {
+    /// Promise 6: how long an idempotency key is remembered. Without it, no key may be used for two entries.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key_window_ms: Option<u64>,
     /// Promise 7: how soon a dead client's appends are finished or aborted.
     pub dead_client_ms: Option<u64>,
     /// Promise 8: the longest that an append or a read to the end may wait during a split.

@@ -98,7 +98,7 @@ impl Scrape {
         ]
     }
 
-    fn gauges(&self) -> [(&str, &str, f64); 15] {
+    fn gauges(&self) -> [(&str, &str, f64); 14] {
         let Report { disk, replicas, routes, controller, peak_rss_bytes, .. } = &self.report;
         let wanted = usize::from(controller.replicas_wanted);
         let short = routes.lanes.iter().filter(|route| route.replicas.len() < wanted).count();
@@ -112,27 +112,22 @@ impl Scrape {
                 "Its lanes with history still to fill in",
                 replicas.iter().filter(|replica| replica.learner).count() as f64,
             ),
+            (
+                "keys",
+                "Idempotency keys that its lanes remember",
+                replicas.iter().map(|it| it.keys as f64).sum(),
+            ),
+            (
+                "key_capacity_ratio",
+                "How full the fullest of their key tables is",
+                replicas.iter().map(|it| it.keys as f64 / it.key_capacity as f64).fold(0.0, f64::max),
+            ),
             ("waiting_replicas", "Its lanes that are not serving", waiting as f64),
             ("under_replicated_lanes", "The region's lanes with too few replicas", short as f64),
             (
                 "controller_has_leader",
                 "Whether a controller is in charge",
                 controller.leader.is_some().into(),
-            ),
-            (
-                "founded",
-                "Whether it knows of its region, which a node with an empty disk may not",
-                controller.founded.into(),
-            ),
-            (
-                "rolled_back",
-                "Whether its region has stopped, having lost entries that another holds",
-                (!controller.rollback_witnesses.is_empty()).into(),
-            ),
-            (
-                "excluded_nodes",
-                "The region's nodes that are down and are not waited for",
-                (controller.excluded.len() + controller.timed_out.len()) as f64,
             ),
             (
                 "oldest_slot_seconds",

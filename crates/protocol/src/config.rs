@@ -44,12 +44,14 @@ pub struct Tuning {
     /// How long a node may be silent, or hold up a record, before it is replaced.
     #[serde(with = "humantime_serde")]
     pub failure_timeout: Duration,
-    /// If set, a node that has been silent for this long is no longer waited for, by lanes that can
-    /// hear from two of their own disks. docs/PROMISES.md says what that assumes.
-    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
-    pub exclude_after: Option<Duration>,
-    /// How many writers, and how many keys, each lane remembers at the least.
+    /// How many writers each lane remembers at the least.
     pub remembered: u32,
+    /// How long an idempotency key is remembered at the least.
+    #[serde(with = "humantime_serde")]
+    pub key_window: Duration,
+    /// How many idempotency keys the region has room for, at 50 bytes each. The lanes have equal
+    /// shares, and one token can take four fifths.
+    pub max_keys: u64,
     /// How many bytes of copied records a node may have waiting for its disk. A local append can
     /// queue behind this much, and behind the other regions' share of a disk that is overloaded.
     pub unsynced_copy_bytes: u64,
@@ -66,8 +68,9 @@ impl Default for Tuning {
             epoch: Duration::from_millis(10),
             round: Duration::from_micros(400),
             failure_timeout: Duration::from_millis(400),
-            exclude_after: None,
             remembered: 1 << 16,
+            key_window: Duration::from_secs(600),
+            max_keys: 12_000_000,
             unsynced_copy_bytes: 2 << 20,
             catch_up_slowdown_percent: 75,
         }
@@ -87,13 +90,10 @@ impl Tuning {
             "failure_timeout must be from 100ms to 1m",
         )?;
         require(
-            self.exclude_after.is_none_or(|delay| delay >= self.failure_timeout),
-            "exclude_after must be at least failure_timeout",
+            (1..=30 * 86_400).contains(&self.key_window.as_secs()),
+            "key_window must be from 1s to 30days",
         )?;
-        require(
-            self.exclude_after.is_none() || self.min_replicas >= 2,
-            "exclude_after needs a min_replicas of at least 2",
-        )?;
+        require(self.max_keys > 0, "max_keys must be at least 1")?;
         require(self.remembered > 0, "remembered must be at least 1")?;
         require(self.unsynced_copy_bytes > 0, "unsynced_copy_bytes must be at least 1")
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_storage::{Answer, Found, Query, Space, Store, Ticket};
-use sennit_wire::{Cluster, Lane, Layout, NodeId, Origin, Position, Response, Stream, Summary, Time, Totals};
+use sennit_wire::{Cluster, Lane, Layout, NodeId, Origin, Response, Stream, Summary, Time, Totals};
 
 use crate::addresses::AddressBook;
 use crate::control::{Map, Member};
@@ -13,7 +13,6 @@ use crate::head::HeadMessage;
 use crate::lane::ReplicaMessage;
 use crate::message::Message;
 use crate::replay::ReadKey;
-use crate::rollback::RemoteCopies;
 use crate::shipping::{Backlog, FeedKey, Neighbours, Ration, Strain};
 use crate::{ConnectionId, Output, PeerMessage, Tuning};
 
@@ -31,7 +30,6 @@ pub(crate) struct Host {
     pub map: Arc<Map>,
     pub neighbours: Neighbours,
     pub addresses: AddressBook,
-    pub remote_copies: RemoteCopies,
     pub store: Store,
     /// What this node's heads had in flight at the end of the last round.
     pub uncommitted_bytes: usize,
@@ -68,6 +66,11 @@ impl Host {
         self.store.space() != Space::Plenty || self.backlog.spare_bytes(&self.store) == 0
     }
 
+    /// How many idempotency keys each lane has room for.
+    pub fn key_capacity(&self) -> u64 {
+        self.tuning.max_keys.div_ceil(self.layout.lanes.into())
+    }
+
     pub fn weigh_backlog(&mut self) {
         let living = self.cluster.origins().filter(|origin| !self.map.retired.contains(origin));
         self.backlog.weigh(&self.store, living.count());
@@ -76,26 +79,6 @@ impl Host {
     /// The random number that names this life of the region, or zero until a map or a log has given it.
     pub fn birth(&self) -> u64 {
         self.map.births.0[self.origin]
-    }
-
-    /// The regions that hold records which this one has lost. One that is retired no longer counts.
-    pub fn rollback_witnesses(&self) -> impl Iterator<Item = Origin> {
-        let witnesses = self.map.rollback_witnesses.union(&self.remote_copies.witnesses).copied();
-        witnesses.filter(|region| !self.map.retired.contains(region))
-    }
-
-    pub fn is_rolled_back(&self) -> bool {
-        self.rollback_witnesses().next().is_some()
-    }
-
-    /// Whether records may be sent to the region, and taken from it.
-    pub fn may_exchange_with(&self, region: Origin) -> bool {
-        region == self.origin || (self.map.verified_regions.contains(&region) && !self.is_rolled_back())
-    }
-
-    /// Where this node's copy of a region's stream ends.
-    pub fn copy_end(&self, lane: Lane, origin: Origin) -> Position {
-        self.store.tip(Stream { lane, origin }).position
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {

@@ -5,7 +5,7 @@ use sennit_wire::{Generation, Lane, NodeId, NodeInfo, Origin, Principal, Request
 
 use crate::control::ControlMessage;
 use crate::head::HeadMessage;
-use crate::lane::ReplicaMessage;
+use crate::lane::{Kind, ReplicaMessage};
 use crate::shipping::ShippingMessage;
 
 #[derive(Clone, Copy, Debug)]
@@ -125,6 +125,7 @@ impl PeerMessage {
 
     pub fn channel(&self) -> Channel {
         match &self.message {
+            Message::Replica(_, ReplicaMessage { kind: Kind::KeyRun { .. }, .. }) => Channel::Bulk,
             Message::Replica(..) | Message::Head(..) => Channel::Data,
             Message::Shipping(ShippingMessage::Records { .. } | ShippingMessage::Sent { .. }) => {
                 Channel::Bulk

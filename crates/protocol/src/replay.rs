@@ -48,7 +48,7 @@ struct Waiting {
 }
 
 impl Replay {
-    /// `is_serving` says whether this node may answer for the lane.
+    /// `is_serving` says whether this node is an up-to-date replica of the lane.
     pub fn read(&mut self, host: &mut Host, from: ConnectionId, read: Read, is_serving: bool) {
         let (stream, key) = (read.stream, (from, read.id.cursor));
         if !is_serving || host.cluster.region(stream.origin).is_none() {
@@ -122,9 +122,7 @@ impl Replay {
     pub fn tick(&mut self, host: &mut Host, is_serving: impl Fn(Lane) -> bool) {
         for (stream, queue) in &mut self.queues {
             queue.reads.retain(|_, waiting| {
-                // A replica that is not up to date finishes what it has, and then sends the reader on.
-                let is_at_end = waiting.read.seek.from > host.store.tip(*stream).position.index;
-                if !is_serving(stream.lane) && is_at_end && waiting.reading.is_none() {
+                if !is_serving(stream.lane) {
                     answer(host, waiting.from, waiting.read.id, ReadAnswer::Elsewhere);
                     return false;
                 }

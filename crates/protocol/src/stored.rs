@@ -4,10 +4,11 @@
 use std::hint::black_box;
 
 use bytes::Bytes;
+use sennit_storage::RecoveredLane;
 use sennit_wire::{Cluster, Decoder, Schema, Wire};
 
 use crate::Tuning;
-use crate::control::HardState;
+use crate::control::Note;
 use crate::lane::{Change, State};
 
 pub fn state(bytes: &Bytes) -> bool {
@@ -24,13 +25,20 @@ pub fn changes(bytes: &Bytes) -> bool {
     true
 }
 
+/// For a simulator's fault model: whether a disk gives back every idempotency key that its lane's state names.
+pub fn has_all_keys(recovered: &RecoveredLane) -> bool {
+    let mut state = recovered.state.clone().and_then(|it| State::from_bytes(it).ok()).unwrap_or_default();
+    recovered.records.iter().all(|record| state.apply_record(record, &Tuning::default()).is_ok())
+        && state.keys.missing_runs().all(|name| recovered.attachments.contains_key(&name.0))
+}
+
 pub fn map(bytes: &Bytes, cluster: &Cluster) -> bool {
-    HardState::load(bytes.clone()).map(|note| black_box(note.map.routes(cluster))).is_ok()
+    Note::from_bytes(bytes.clone()).map(|note| black_box(note.map.routes(cluster))).is_ok()
 }
 
 /// Lists what a server keeps on disk, for the test that holds a released format still.
 pub fn describe(schema: &mut Schema) {
     State::describe(schema);
     Change::describe(schema);
-    HardState::describe(schema);
+    Note::describe(schema);
 }

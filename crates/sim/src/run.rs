@@ -69,6 +69,7 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     let surge = surge::Kind::of(seed);
     if let Some(surge) = surge {
         mix.extend(surge.faults());
+        surge.tune(&mut shape.tuning);
         length = length.max(ms(5000));
     }
     let has_operator = Operator::is_in(seed);

@@ -48,7 +48,7 @@ fn a_read_to_the_end_goes_on_while_the_epoch_lane_does_not_answer() {
 #[test]
 fn a_key_is_appended_once_even_by_a_client_that_is_behind_its_date() {
     let mut shape = Shape::plain(1);
-    shape.tuning.remembered = 1;
+    (shape.tuning.remembered, shape.tuning.key_window) = (1, Duration::from_secs(1));
     let mut world = World::healthy(shape);
     let (ahead, behind) = (world.new_session(EAST), world.new_session(EAST));
     world.run_for(Duration::from_millis(100));
@@ -60,19 +60,23 @@ fn a_key_is_appended_once_even_by_a_client_that_is_behind_its_date() {
         world.await_append(append).unwrap();
         world.run_for(Duration::from_millis(20));
     }
-    let keyed = world.append_keyed(ahead, &[2]);
+    let key = world.new_key_in(ahead, Lane(2));
+    let keyed = world.append_under(ahead, key, &[2]);
     world.pause_client(world.client_of(ahead));
     world.repeat_keyed(behind, keyed);
     world.run_for(Duration::from_millis(20));
     world.clear_filter();
-    world.await_append(keyed).unwrap();
+    world.await_keyed(keyed).unwrap();
 
-    let other = world.append_keyed(behind, &[2]);
-    world.await_append(other).unwrap();
+    let key = world.new_key_in(behind, Lane(2));
+    let other = world.append_under(behind, key, &[2]);
+    world.await_keyed(other).unwrap();
+    // The first attempt is sent only once the key has expired.
+    world.run_for(Duration::from_secs(2));
     world.resume_client(world.client_of(ahead));
     world.run_for(Duration::from_secs(2));
     world.repeat_keyed(ahead, keyed);
-    world.await_append(keyed).unwrap_err();
+    world.await_keyed(keyed).unwrap_err();
     assert_eq!(world.replay(EAST, &[2]), [keyed, other]);
     world.finish();
 }

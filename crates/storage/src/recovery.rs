@@ -10,7 +10,7 @@ use sennit_wire::{Index, Lane, Origin, Record, Stream, Wire};
 use crate::catalog::{Catalog, Segment};
 use crate::format::index::Directory;
 use crate::format::item::{Fact, Item};
-use crate::format::names::{self, INDEX_SUFFIX, LOG_SUFFIX, SegmentId};
+use crate::format::names::{self, AttachmentId, INDEX_SUFFIX, LOG_SUFFIX, SegmentId};
 use crate::format::scan::Scanner;
 use crate::format::{MAX_NUMBER, VERSION, blob};
 use crate::replay::Replay;
@@ -33,6 +33,8 @@ pub struct RecoveredLane {
     pub records: Vec<Record>,
     /// The highest commit seen anywhere. It is above the tip if the disk has lost something.
     pub commit_seen: Index,
+    /// Every intact [attachment](crate::Store::set_attachments), by name.
+    pub attachments: BTreeMap<u64, Bytes>,
 }
 
 pub struct Recovery {
@@ -42,6 +44,8 @@ pub struct Recovery {
     /// The highest number that any segment has had.
     pub newest: u64,
     pub trims_files: Vec<u64>,
+    /// The size of each attachment's file.
+    pub attachment_files: BTreeMap<AttachmentId, u64>,
 }
 
 /// How much of the checkpoint that opens a segment can be read.
@@ -111,10 +115,34 @@ pub fn recover(disk: &dyn Disk, identity: &Identity, wall_ms: u64) -> Result<Rec
         replay.trims.extend(trims.into_iter().flatten().flatten());
     }
     replay.damage += u64::from(version.is_none() && label_bytes.is_some());
+    let attachment_files = load_attachments(disk, &files, &mut replay.recovered)?;
     disk.sync_folder()?;
 
     settle(&mut replay, identity);
-    Ok(Recovery { replay, checkpointed: base.map_or(0, |slot| logs[slot].0.number), newest, trims_files })
+    let checkpointed = base.map_or(0, |slot| logs[slot].0.number);
+    Ok(Recovery { replay, checkpointed, newest, trims_files, attachment_files })
+}
+
+/// Reads the attachments' files, and removes any that is torn or damaged.
+fn load_attachments(
+    disk: &dyn Disk,
+    files: &BTreeMap<String, u64>,
+    recovered: &mut Recovered,
+) -> io::Result<BTreeMap<AttachmentId, u64>> {
+    let mut intact = BTreeMap::new();
+    for (file_name, &bytes) in files {
+        let Some(id) = AttachmentId::parse(file_name) else { continue };
+        // The last run may have died between the write and its sync.
+        disk.sync(file_name)?;
+        match blob::read_first(disk, file_name, bytes)? {
+            Some(body) => {
+                intact.insert(id, bytes);
+                recovered.lanes.entry(id.lane).or_default().attachments.insert(id.name, body);
+            }
+            None => disk.remove(file_name)?,
+        }
+    }
+    Ok(intact)
 }
 
 fn read_opening(

@@ -112,6 +112,9 @@ impl Replay {
                 }
             }
             Fact::Trim(stream, trim) => self.trims.push((stream, trim)),
+            Fact::Attachment { lane, name, body } if self.keeps_records => {
+                self.recovered.lanes.entry(lane).or_default().attachments.insert(name, body);
+            }
             _ => {}
         }
     }

@@ -69,6 +69,15 @@ pub enum Body {
     },
 }
 
+impl Body {
+    pub fn key(&self) -> Option<Key> {
+        match self {
+            Self::Batch(_) => None,
+            Self::Atomic { key, .. } => *key,
+        }
+    }
+}
+
 /// Lets a caller that has lost its writer, by restarting or by speaking HTTP, repeat an append.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct Key {
@@ -83,7 +92,8 @@ pub struct Key {
 pub enum Receipt {
     /// Durable. The first entry has this stamp, and the others follow it tick by tick.
     Stamped(Stamp),
-    /// Not appended, and it never will be.
+    /// This append, by its [`AppendId`], is not appended and never will be. If it has a key, another
+    /// append under that key may be.
     Refused(Refusal),
     /// The lane no longer remembers whether this was appended, and will not append it now.
     TooOld,
@@ -111,6 +121,10 @@ pub enum Refusal {
     TooManyWriters,
     #[error("the token does not grant this")]
     Forbidden,
+    #[error("the idempotency key was used for entry {0}, which has other shards or other data")]
+    KeyReused(Stamp),
+    #[error("this token has its full share of idempotency keys; try again as they expire, or raise max_keys")]
+    TooManyKeys,
 }
 
 /// What a lane knows of a named writer once its fence is committed.

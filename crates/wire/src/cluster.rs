@@ -46,9 +46,14 @@ impl Layout {
     }
 
     /// The lane that decides an atomic append. Retries agree on it, and hot shards share the work.
+    ///
+    /// A key alone chooses its lane, which may hold none of the shards. Otherwise two lanes could each
+    /// take the key for another entry.
     pub fn decider(&self, writer: WriterId, key: Option<Key>, ascending: &[Shard]) -> Lane {
-        let choice = key.map_or(writer.key, |key| key.hash.0);
-        self.lane_of(ascending[(choice % ascending.len() as u64) as usize])
+        match key {
+            Some(key) => self.home(key.hash.0),
+            None => self.lane_of(ascending[(writer.key % ascending.len() as u64) as usize]),
+        }
     }
 
     /// Which of a lane's replicas, counted from the head, is the *gateway* for an origin: the one
@@ -58,9 +63,9 @@ impl Layout {
         usize::from(rank) % replicas.max(1)
     }
 
-    /// The lane that hands out a named writer's incarnations.
-    pub fn home(&self, writer_key: u64) -> Lane {
-        Lane((writer_key % u64::from(self.lanes)) as u16)
+    /// The lane that hands out a named writer's incarnations, or that remembers an idempotency key.
+    pub fn home(&self, hash: u64) -> Lane {
+        Lane((hash % u64::from(self.lanes)) as u16)
     }
 
     #[inline]

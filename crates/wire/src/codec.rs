@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::hash::{BuildHasher, Hash};
+use std::ops::{Deref, DerefMut};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
@@ -304,12 +305,30 @@ impl<T: Wire + Default + PartialEq> Wire for Trailing<T> {
 pub struct Added<T>(pub T);
 
 impl<T: Wire + Default> Wire for Added<T> {
+    fn describe(schema: &mut Schema) {
+        schema.group("added", "", T::describe);
+    }
+
     fn encode(&self, out: &mut Encoder) {
         self.0.encode(out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
         if input.remaining() == 0 { Ok(Self::default()) } else { T::decode(input).map(Self) }
+    }
+}
+
+impl<T> Deref for Added<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+impl<T> DerefMut for Added<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        &mut self.0
     }
 }
 

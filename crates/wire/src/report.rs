@@ -28,15 +28,6 @@ pub struct ControllerReport {
     pub awaited: Vec<NodeId>,
     pub draining: Vec<NodeId>,
     pub forgotten: Vec<NodeId>,
-    /// Nodes that are down and are not waited for: on an operator's word, and after `exclude_after`.
-    pub excluded: Vec<NodeId>,
-    pub timed_out: Vec<NodeId>,
-    /// Whether this node knows the region to have been founded. One with an empty disk does not,
-    /// until it hears from one that does.
-    pub founded: bool,
-    /// The regions that hold entries of this one which it has lost. While there are any, it serves
-    /// no appends.
-    pub rollback_witnesses: Vec<Origin>,
     /// How many replicas each lane should have.
     pub replicas_wanted: u8,
 }
@@ -70,6 +61,9 @@ pub struct ReplicaReport {
     /// At the head: for each shard with an open slot, the oldest.
     pub slots: Vec<SlotReport>,
     pub copies: Vec<CopyReport>,
+    /// How many idempotency keys the lane remembers, and how many it has room for.
+    pub keys: u64,
+    pub key_capacity: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -97,10 +91,6 @@ pub struct RegionReport {
     pub retired: bool,
     /// It answers, but it or we have been created anew since we first met.
     pub impostor: bool,
-    /// This region has met it, and will accept no other under its name.
-    pub met: bool,
-    /// It has admitted another history of this origin than we have, so its entries are not admitted.
-    pub disagrees_about: Option<Origin>,
 }
 
 /// Counts since this process started.

@@ -40,7 +40,8 @@ pub struct RunEntry<'a> {
     pub data: &'a [u8],
 }
 
-/// What an entry on several shards carries besides its data. It is stored once in each shard.
+/// What an entry carries besides its data if it is on several shards, or was decided by another lane.
+/// It is stored once in each shard.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Spread {
     /// All of the entry's shards, ascending.

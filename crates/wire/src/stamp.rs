@@ -86,6 +86,11 @@ impl Stamp {
         u128::from(self.epoch) << 64 | u128::from(self.rest)
     }
 
+    /// The reverse of [`Self::wide`].
+    pub fn from_wide(wide: u128) -> Self {
+        Self { epoch: (wide >> 64) as u64, rest: wide as u64 }
+    }
+
     /// Whether only the ticks differ.
     #[inline]
     pub(crate) fn is_sibling(self, other: Stamp) -> bool {

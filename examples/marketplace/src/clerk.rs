@@ -4,7 +4,7 @@
 //! everything by replaying.
 
 use anyhow::Context as _;
-use sennit::{AppendError, Client, Context, Origin, Session, Stamp, Start, Until};
+use sennit::{Client, Context, Origin, Session, Stamp, Start, Until};
 
 use crate::books::{Action, Books, Seller, Verdict};
 
@@ -67,9 +67,8 @@ impl Clerk {
         let attempt = || self.session.append_keyed(&key, action.shards(), &data);
         let mut outcome = attempt().await;
         for _ in 1..ATTEMPTS {
-            // A refusal of a later attempt would not settle an earlier one, so only a stamp ends the doubt.
-            if let Err(AppendError::Unknown(_)) = outcome {
-                outcome = attempt().await.or(outcome);
+            if outcome.is_err_and(|error| error.is_retryable()) {
+                outcome = attempt().await;
             }
         }
         Ok(outcome?)

@@ -7,7 +7,10 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use sennit::{AppendKey, Bookmark, Client, ClientOptions, Cluster, Context, Start, Until};
+use sennit::{
+    AppendKey, Bookmark, Client, ClientOptions, Cluster, Context, KeyedError, KeyedUnknown, Start, Unknown,
+    Until,
+};
 use sennit_lab::cluster::{CLUSTER_FILE, LocalCluster, Plan};
 use sennit_storage::FORMAT_VERSION;
 use serde::{Deserialize, Serialize};
@@ -60,7 +63,11 @@ async fn read_back_and_write_to(folders: &Path) {
     let bookmark: Bookmark = told.bookmark.parse().expect(ADVICE);
     assert_eq!(replay(&east, Start::Bookmark(bookmark)).await, told.replays[0][1..]);
 
-    assert_eq!(append_keyed(&east).await, told.keyed_stamp, "a key was forgotten");
+    // Versions 0.1 and 0.2 kept no fingerprint, so a repeat of one of their keys cannot be confirmed.
+    let is_legacy = ["disk-0.1.0", "disk-0.2.0"].iter().any(|name| folders.ends_with(name));
+    let too_old = KeyedError::Unknown(KeyedUnknown::Unanswered(Unknown::TooOld));
+    let expected = if is_legacy { Err(too_old) } else { Ok(told.keyed_stamp) };
+    assert_eq!(append_keyed(&east).await, expected, "a key was forgotten");
     let writer = east.writer("billing").await.unwrap();
     assert_eq!((writer.next_number(), writer.was_committed(2, [0, 1])), (3, Some(true)));
     let stamp = writer.append(3, [2, 3], "new").await.unwrap();
@@ -83,7 +90,7 @@ async fn record(folders: &Path) {
     let (here, there) = (east.session(), far.session());
     here.append(0, "plain").await.unwrap();
     here.append_atomic([0, 1, 3], "atomic across lanes").await.unwrap();
-    let keyed_stamp = append_keyed(&east).await;
+    let keyed_stamp = append_keyed(&east).await.unwrap();
     let writer = east.writer("billing").await.unwrap();
     writer.append(1, [1], "numbered").await.unwrap();
     there.follow(&here.context()).await.unwrap();
@@ -154,9 +161,9 @@ async fn connect(cluster: &LocalCluster) -> [Client; 2] {
     tokio::try_join!(east, far).unwrap_or_else(|error| panic!("{ADVICE}: {error}\n{}", logs())).into()
 }
 
-async fn append_keyed(client: &Client) -> String {
+async fn append_keyed(client: &Client) -> Result<String, KeyedError> {
     let key = AppendKey::from_name("order 17");
-    client.session().append_keyed(&key, [2, 3], "keyed").await.expect(ADVICE).to_string()
+    client.session().append_keyed(&key, [2, 3], "keyed").await.map(|stamp| stamp.to_string())
 }
 
 async fn replay(client: &Client, start: Start) -> Vec<String> {

@@ -85,8 +85,17 @@ async fn tail_gives_only_what_comes_after_it() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_key_appends_once_and_a_reopened_writer_fences_the_old_one() {
     let rig = Rig::one_region(|_| {}).await;
-    let first = rig.shell.run("append --shard 3,4 order --key order-17").await.succeeds();
-    assert_eq!(rig.shell.run("append --shard 3,4 order --key order-17").await.succeeds(), first);
+    let first = rig.shell.run("append --shard 3,4 order --idempotency-key order-17").await.succeeds();
+    assert_eq!(rig.shell.run("append --shard 3,4 order --idempotency-key order-17").await.succeeds(), first);
+    for other in ["3,4 another", "5 order"] {
+        let reused = rig.shell.run(&format!("append --shard {other} --idempotency-key order-17")).await;
+        reused.fails(1, &format!("was used for entry {}", first.trim()));
+    }
+    // Neither run can know that the first one appended.
+    for mistake in ["--cluster missing.toml --shard 3,4", "--shard 99999"] {
+        let failed = rig.shell.run(&format!("append {mistake} order --idempotency-key order-17")).await;
+        failed.fails(3, "outcome is unknown");
+    }
 
     let mut old = rig.shell.spawn("append --shard 3 --writer billing");
     say(&mut old, "early\n").await;

@@ -18,6 +18,7 @@ mod cycle;
 mod due;
 mod fences;
 mod kept;
+mod keys;
 mod lineage;
 mod links;
 mod outcomes;

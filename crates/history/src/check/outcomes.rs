@@ -8,6 +8,7 @@ pub(super) fn check(ledger: &mut Ledger, report: &mut Report) {
     check_answers_to_writers(ledger, report);
     check_fates(ledger, report);
     check_stamps_differ(ledger, report);
+    super::keys::check(ledger, report);
     // A phantom has been reported. Dating it from the start keeps it out of every check on real time.
     ledger.entries.iter_mut().filter(|entry| entry.begun == NEVER).for_each(|entry| entry.begun = 0);
 }
@@ -23,11 +24,13 @@ fn check_fates(ledger: &Ledger, report: &mut Report) {
             });
         } else if entry.refused {
             report.violate(Promise::Once, || {
-                format!("{},\nbut it was refused at {}.", sighting(ledger, number), Seconds(entry.ended))
-            });
-        } else if entry.keyed && ledger.header.is_before(known, ledger.repeats[&number].refused_since) {
-            report.violate(Promise::Once, || {
-                format!("{},\nbut a later repeat under its key was refused.", sighting(ledger, number))
+                let seen = sighting(ledger, number);
+                match entry.keyed {
+                    true => {
+                        format!("{seen},\nbut an attempt under its key was told that it was not appended.")
+                    }
+                    false => format!("{seen},\nbut it was refused at {}.", Seconds(entry.ended)),
+                }
             });
         }
     }

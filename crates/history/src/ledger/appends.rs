@@ -22,7 +22,7 @@ pub(crate) struct Entry {
     pub stamped: bool,
     /// It is stamped, or a writer was told that it was committed.
     pub exists: bool,
-    /// Every attempt was refused.
+    /// Some attempt was told that it is not appended.
     pub refused: bool,
 }
 
@@ -31,11 +31,19 @@ pub(crate) struct Entry {
 pub(crate) struct Repeats {
     pub attempts: u32,
     answers: u32,
-    refusals: u32,
     /// No attempt that is still unanswered began before this.
     open_since: Time,
-    /// Some attempt that began at this time or later was refused.
-    pub refused_since: Time,
+    /// The attempts that were told "too old".
+    pub too_old: Vec<Span>,
+    /// When an attempt was first told that another append has the key.
+    pub reused: Option<Time>,
+}
+
+/// An attempt began at `began` or later, and had its answer at `ended`.
+#[derive(Clone, Copy)]
+pub(crate) struct Span {
+    pub began: Time,
+    pub ended: Time,
 }
 
 pub(super) struct Content<'a> {
@@ -75,7 +83,6 @@ impl Ledger {
             let is_alone = repeats.attempts == repeats.answers;
             repeats.open_since = if is_alone { attempt.at } else { repeats.open_since.min(attempt.at) };
             repeats.attempts += 1;
-            entry.refused = false;
         }
     }
 
@@ -92,15 +99,22 @@ impl Ledger {
         };
         let entry = &mut self.entries[number as usize];
         entry.ended = entry.ended.min(at);
-        if !entry.keyed {
-            entry.refused |= outcome == Outcome::Refused;
-        } else if let Some(repeats) = self.repeats.get_mut(&number) {
-            repeats.answers += 1;
-            if outcome == Outcome::Refused {
-                repeats.refusals += 1;
-                repeats.refused_since = repeats.refused_since.max(repeats.open_since);
+        entry.refused |= outcome == Outcome::Refused;
+        match (self.repeats.get_mut(&number), outcome) {
+            (Some(repeats), _) => {
+                repeats.answers += 1;
+                match outcome {
+                    Outcome::TooOld => repeats.too_old.push(Span { began: repeats.open_since, ended: at }),
+                    Outcome::KeyReused => {
+                        repeats.reused = Some(repeats.reused.map_or(at, |first| first.min(at)))
+                    }
+                    _ => {}
+                }
             }
-            entry.refused = repeats.refusals == repeats.attempts;
+            (None, Outcome::KeyReused) => report.violate(Promise::Once, || {
+                format!("Append {id} has no key, yet was told that it reused one.")
+            }),
+            (None, _) => {}
         }
         if let Outcome::Acknowledged(stamp) = outcome {
             entry.acknowledged = entry.acknowledged.min(at);

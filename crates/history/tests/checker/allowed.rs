@@ -55,10 +55,20 @@ fn unknown_outcomes_appear_late_or_never() {
 }
 
 #[test]
-fn a_refused_key_succeeds_when_repeated() {
+fn a_key_whose_outcome_was_unknown_succeeds_when_repeated() {
     let mut script = Script::new();
-    script.begin(1, EAST, &[0]).keyed().end(1, Outcome::Refused);
+    script.begin(1, EAST, &[0]).keyed().end(1, Outcome::Unknown);
     script.begin(1, EAST, &[0]).keyed().by(2).acknowledge(1).by(2).replay(EAST, &[0], &[1]).passes();
+}
+
+#[test]
+fn a_key_is_refused_to_another_entry_until_its_window_has_passed() {
+    let mut script = Script::new();
+    script.header.bounds.key_window_ms = Some(1000);
+    script.begin(1, EAST, &[0]).keyed().acknowledge(1).mark(Event::KeyShared { id: 2, first: 1 });
+    script.begin(2, EAST, &[1]).keyed().end(2, Outcome::KeyReused).wait_ms(1000);
+    script.begin(1, EAST, &[0]).keyed().end(1, Outcome::TooOld);
+    script.begin(2, EAST, &[1]).keyed().acknowledge(2).passes();
 }
 
 #[test]

@@ -221,7 +221,29 @@ impl<'a> Model<'a> {
         {
             self.emit_begun(id, session);
             self.sessions[session].committed.push(id);
+            self.misuse_key(id, session);
         }
+    }
+
+    /// Now and then another entry is sent under the key, and is turned away. This draws no random number.
+    fn misuse_key(&mut self, first: usize, session: usize) {
+        let outcome = match first % 4 {
+            0 => Outcome::KeyReused,
+            1 => Outcome::TooOld,
+            _ => return,
+        };
+        let Append { shards, .. } = self.appends[first].clone();
+        let (id, at) = (u64::MAX - self.now, self.now + SKEW_NS * (session % REGIONS) as u64);
+        let (client, region) = (self.sessions[session].client, (session % REGIONS) as Region);
+        let (session, keyed, writer) = (session as u64, true, None);
+        for event in [
+            Event::KeyShared { id, first: first as u64 },
+            Event::AppendBegun { id, session, client, region, shards, digest: id, keyed, writer },
+            Event::AppendEnded { id, session, outcome },
+        ] {
+            (self.record)(region.into(), at, event);
+        }
+        self.now += 1;
     }
 
     fn open_writer(&mut self, region: usize) {

@@ -10,8 +10,13 @@ const CUT: Event = Event::Split { between: [EAST, FAR] };
 fn timed() -> Script {
     let mut script = Script::new();
     let second = Some(1000);
-    script.header.bounds =
-        Bounds { dead_client_ms: Some(2000), local_wait_ms: second, relay_ms: second, heal_ms: second };
+    script.header.bounds = Bounds {
+        dead_client_ms: Some(2000),
+        local_wait_ms: second,
+        relay_ms: second,
+        heal_ms: second,
+        ..Bounds::default()
+    };
     script
 }
 

@@ -299,6 +299,38 @@ fn a_repeat_of_an_acknowledged_key_is_refused() {
 }
 
 #[test]
+fn a_key_that_was_called_not_appended_is_appended_by_another_attempt() {
+    let mut script = Script::new();
+    script.begin(1, EAST, &[0]).keyed().end(1, Outcome::Refused);
+    script.begin(1, EAST, &[0]).keyed().by(2).acknowledge(1).by(2).breaks(Once);
+}
+
+#[test]
+fn a_reused_key_is_acknowledged_with_the_first_stamp_or_with_its_own() {
+    for stamp in [1, 2] {
+        let mut script = Script::new();
+        script.begin(1, EAST, &[3]).keyed().acknowledge(1).mark(Event::KeyShared { id: 2, first: 1 });
+        script.begin(2, EAST, &[19]).keyed().end(2, Outcome::Acknowledged(Stamp(stamp))).breaks(Once);
+    }
+}
+
+#[test]
+fn a_key_is_called_another_entry_s_and_is_not() {
+    Script::new().begin(1, EAST, &[0]).keyed().end(1, Outcome::KeyReused).breaks(Once);
+    let mut script = Script::new();
+    script.begin(1, EAST, &[0]).keyed().acknowledge(1).mark(Event::KeyShared { id: 2, first: 1 });
+    script.begin(2, EAST, &[1]).keyed().begin(1, EAST, &[0]).keyed().end(1, Outcome::KeyReused).breaks(Once);
+}
+
+#[test]
+fn a_key_is_forgotten_inside_its_window() {
+    let mut script = Script::new();
+    script.header.bounds.key_window_ms = Some(1000);
+    script.begin(1, EAST, &[0]).keyed().acknowledge(1).wait_ms(900);
+    script.begin(1, EAST, &[0]).keyed().end(1, Outcome::TooOld).breaks(Once);
+}
+
+#[test]
 fn two_entries_share_a_stamp() {
     let mut script = Script::new();
     script.append(1, EAST, &[0]).begin(2, FAR, &[1]).end(2, Outcome::Acknowledged(Stamp(1))).breaks(Once);

@@ -2,7 +2,10 @@
 //!
 //! Entries that are not of this run are left out, so the log need not have been empty.
 
-use sennit::{AppendError, Client, ContextError, Entry, ReadError, Session, Start, Until};
+use sennit::{
+    AppendError, Client, ContextError, Entry, KeyedError, KeyedUnknown, ReadError, Session, Start, Unknown,
+    Until,
+};
 use sennit_history::{self as history, Ending, Event, Outcome};
 use sennit_wire::{Context, Origin, Shard, Stamp, checksum};
 
@@ -77,6 +80,16 @@ impl Actor {
             Ok(stamp) => Outcome::Acknowledged(history::Stamp(stamp.wide())),
             Err(error) if error.is_definite() => Outcome::Refused,
             Err(_) => Outcome::Unknown,
+        };
+        Event::AppendEnded { id, session: self.name, outcome }
+    }
+
+    pub fn ended_keyed(&self, id: u64, result: &Result<Stamp, KeyedError>) -> Event {
+        let outcome = match result {
+            Ok(stamp) => Outcome::Acknowledged(history::Stamp(stamp.wide())),
+            Err(KeyedError::Reused(_)) => Outcome::KeyReused,
+            Err(KeyedError::Unknown(KeyedUnknown::Unanswered(Unknown::TooOld))) => Outcome::TooOld,
+            Err(KeyedError::Unknown(_)) => Outcome::Unknown,
         };
         Event::AppendEnded { id, session: self.name, outcome }
     }

@@ -27,13 +27,14 @@ pub struct Parameters {
 }
 
 pub async fn append(
-    caller: Caller,
+    caller: Result<Caller, Problem>,
     parameters: Result<Query<Parameters>, QueryRejection>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>, Problem> {
     let key = headers.get("idempotency-key");
     let attempt = async {
+        let caller = caller?;
         let data = read_entry(body, caller.gateway.host.cluster.max_entry_bytes).await?;
         let Query(Parameters { shards, context }) = parameters?;
         let (shards, key) = (caller.shards(&shards)?, key.map(parse_key).transpose()?);

@@ -1,13 +1,13 @@
-//! Failures, as status codes and JSON. Only 504 and 410 leave an append's fate in doubt.
+//! Failures, as status codes and JSON. The status gives the cause, and `outcome` an append's fate.
 
 use std::fmt::Display;
 
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
-use axum::http::header::WWW_AUTHENTICATE;
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use sennit::{AppendError, ContextError, ReadError, Refusal, Refused, Unknown};
+use sennit::{AppendError, ContextError, KeyedError, KeyedUnknown, ReadError, Refusal, Refused, Unknown};
 use sennit_wire::Malformed;
 use serde::Serialize;
 
@@ -26,6 +26,8 @@ pub struct Problem {
 enum Outcome {
     Refused,
     Unknown,
+    /// Another entry was appended under the key.
+    Conflict,
 }
 
 impl Problem {
@@ -54,18 +56,17 @@ impl Problem {
         )
     }
 
-    /// Says what this means for an append. A keyed append that never reached its lane may be a
-    /// retry of one that did, so it is not called refused.
+    /// Says what this means for an append. However a keyed one failed, it may be a repeat of one that
+    /// did not, so it is never called refused.
     pub fn of_append(self, is_keyed: bool) -> Self {
-        match self.status {
-            StatusCode::SERVICE_UNAVAILABLE if is_keyed => {
-                Self { status: StatusCode::GATEWAY_TIMEOUT, outcome: Some(Outcome::Unknown), ..self }
-            }
-            StatusCode::GATEWAY_TIMEOUT | StatusCode::GONE => {
-                Self { outcome: Some(Outcome::Unknown), ..self }
-            }
-            _ => Self { outcome: Some(Outcome::Refused), ..self },
-        }
+        let (status, outcome) = match self.status {
+            _ if self.outcome.is_some() => return self,
+            StatusCode::SERVICE_UNAVAILABLE if is_keyed => (StatusCode::GATEWAY_TIMEOUT, Outcome::Unknown),
+            status @ (StatusCode::GATEWAY_TIMEOUT | StatusCode::GONE) => (status, Outcome::Unknown),
+            status if is_keyed => (status, Outcome::Unknown),
+            status => (status, Outcome::Refused),
+        };
+        Self { status, outcome: Some(outcome), ..self }
     }
 }
 
@@ -74,6 +75,9 @@ impl IntoResponse for Problem {
         let mut response = (self.status, Json(&self)).into_response();
         if self.status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        if self.status == StatusCode::TOO_MANY_REQUESTS {
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
         }
         response
     }
@@ -87,6 +91,7 @@ impl From<Refusal> for Problem {
             Refusal::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             Refusal::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Refusal::DiskFull => (StatusCode::INSUFFICIENT_STORAGE, "disk_full"),
+            Refusal::TooManyKeys => (StatusCode::TOO_MANY_REQUESTS, "too_many_keys"),
             _ => return Self::bad_request(refusal),
         };
         Self::new(status, error, refusal)
@@ -102,6 +107,21 @@ impl From<AppendError> for Problem {
             AppendError::Unknown(Unknown::TooOld) => Self::new(StatusCode::GONE, "too_old", error),
             AppendError::Unknown(_) => Self::new(StatusCode::GATEWAY_TIMEOUT, "unknown", error),
         }
+    }
+}
+
+impl From<KeyedError> for Problem {
+    fn from(error: KeyedError) -> Self {
+        let (cause, outcome) = match error {
+            KeyedError::Reused(_) => {
+                (Self::new(StatusCode::UNPROCESSABLE_ENTITY, "key_reused", error), Some(Outcome::Conflict))
+            }
+            KeyedError::Unknown(KeyedUnknown::AttemptRefused(why)) => {
+                (AppendError::Refused(why).into(), None)
+            }
+            KeyedError::Unknown(KeyedUnknown::Unanswered(why)) => (AppendError::Unknown(why).into(), None),
+        };
+        Self { message: error.to_string(), outcome, ..cause }
     }
 }
 
@@ -136,7 +156,6 @@ impl From<ReadError> for Problem {
             }
             ReadError::Bookmark(ContextError::Unavailable)
             | ReadError::Unavailable(_)
-            | ReadError::EndUnknown(_)
             | ReadError::MadeAnew => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             ReadError::Bookmark(_) | ReadError::OtherShards => (StatusCode::BAD_REQUEST, "bad_bookmark"),
         };

@@ -1,6 +1,7 @@
 //! The HTTP port, over TLS, as curl would use it.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use reqwest::{Certificate, Method, RequestBuilder, Response};
 use sennit_wire::{ClusterId, Context, Epoch, Lane, Origin, Stamp};
@@ -116,20 +117,86 @@ async fn a_key_appends_once_through_any_node() {
 }
 
 #[tokio::test]
-async fn a_minted_key_that_the_lane_has_forgotten_is_too_old() {
+async fn a_key_is_refused_to_other_shards_and_to_other_data() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    let keyed =
+        |shards: &str, data| port.append(&format!("shards={shards}"), data).header("Idempotency-Key", "k");
+    let first = success(keyed("3", "pay 20")).await;
+    for (shards, data) in
+        [("3", "pay 21"), ("0", "pay 20"), ("1", "pay 20"), ("2", "pay 20"), ("3,4", "pay 20")]
+    {
+        let (status, problem) = answer(keyed(shards, data)).await;
+        assert_eq!(
+            (status, text(&problem["error"]), text(&problem["outcome"])),
+            (422, "key_reused", "conflict")
+        );
+        assert!(text(&problem["message"]).contains(text(&first["stamp"])));
+    }
+    assert_eq!(success(keyed("3", "pay 20")).await["stamp"], first["stamp"]);
+    assert_eq!(success(port.get("/v1/read?shards=all")).await["entries"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_minted_key_that_has_expired_is_too_old() {
     let fixture = Fixture::plain(&[("east", 1)]);
-    fixture.configure("east-1", |config| config.tuning.remembered = 4);
+    fixture.configure("east-1", |config| config.tuning.key_window = Duration::from_secs(1));
     let fixture = fixture.started();
     let port = Port::ready(&fixture, "east-1").await;
-    let keyed = |key: &str| port.append("shards=0", key).header("Idempotency-Key", key);
-    let mint = async || text(&success(port.request(Method::POST, "/v1/keys")).await["key"]).to_owned();
-    let old = mint().await;
-    success(keyed(&old)).await;
-    for _ in 0..20 {
-        success(keyed(&mint().await)).await;
-    }
-    let (status, problem) = answer(keyed(&old)).await;
+    let key = text(&success(port.request(Method::POST, "/v1/keys")).await["key"]).to_owned();
+    let keyed = || port.append("shards=0", "once").header("Idempotency-Key", &key);
+    let (began, first) = (Instant::now(), success(keyed()).await);
+    let (status, problem) = loop {
+        match answer(keyed()).await {
+            (200, again) => assert_eq!(again["stamp"], first["stamp"]),
+            failure => break failure,
+        }
+        assert!(began.elapsed() < Duration::from_secs(60), "the key never expired");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    };
+    assert!(began.elapsed() >= Duration::from_secs(1));
     assert_eq!((status, text(&problem["error"]), text(&problem["outcome"])), (410, "too_old", "unknown"));
+}
+
+#[tokio::test]
+async fn a_token_with_too_many_keys_is_pushed_back_and_leaves_room_for_another() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    fixture.configure("east-1", |config| config.tuning.max_keys = 100);
+    let token = fixture.add_token("flooder", "0", "none");
+    let fixture = fixture.started();
+    let (port, flooder) = (Port::ready(&fixture, "east-1").await, Port::of(&fixture, "east-1", &token));
+    let keyed =
+        |port: &Port, number| port.append("shards=0", "x").header("Idempotency-Key", format!("k{number}"));
+    let first = success(keyed(&flooder, 0)).await;
+    for number in 1..300 {
+        let (status, problem) = answer(keyed(&flooder, number)).await;
+        if status != 200 || number == 299 {
+            let said = (status, text(&problem["error"]), text(&problem["outcome"]));
+            assert_eq!(said, (429, "too_many_keys", "unknown"));
+        }
+    }
+    assert_eq!(success(keyed(&flooder, 0)).await["stamp"], first["stamp"]);
+    for number in 0..3 {
+        success(keyed(&port, number)).await;
+    }
+}
+
+#[tokio::test]
+async fn no_failure_of_a_keyed_request_is_called_refused() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let reader = fixture.add_token("reader", "none", "0");
+    let fixture = fixture.started();
+    let port = Port::ready(&fixture, "east-1").await;
+    let requests = [
+        (400, port.append("shards=0&context=damaged", "x")),
+        (400, port.append("shards=99999", "x")),
+        (401, Port::of(&fixture, "east-1", "revoked").append("shards=0", "x")),
+        (403, Port::of(&fixture, "east-1", &reader).append("shards=0", "x")),
+    ];
+    for (expected, request) in requests {
+        let (status, problem) = answer(request.header("Idempotency-Key", "k")).await;
+        assert_eq!((status, text(&problem["outcome"])), (expected, "unknown"));
+    }
 }
 
 #[tokio::test]

@@ -150,6 +150,7 @@ impl Decider {
             ToDecider::Finished { attempt } => self.hear_finished(host, pen, from, attempt),
             ToDecider::Alive => {}
             ToDecider::DiskFull { attempt } => self.refuse_for_space(host, pen, post, attempt),
+            ToDecider::LegacyKey { attempt } => self.handle_legacy_key(pen, post, attempt),
         }
     }
 
@@ -160,10 +161,18 @@ impl Decider {
         undecided.abort(post, attempt);
         let submission = &undecided.submission;
         self.release(submission);
-        match pen.state.writers.recall(submission.principal, &submission.append) {
+        match submission.recall(pen) {
             Known::Settled(receipt) => self.repeat(pen, submission.caller(), receipt),
             _ => submission.refuse(host, pen, Refusal::DiskFull),
         }
+    }
+
+    /// Ends an attempt under a key that version 0.2 may have used in a participant's lane.
+    fn handle_legacy_key(&mut self, pen: &mut Pen, post: &mut Post, attempt: Attempt) {
+        let Some(undecided) = self.undecided.remove(&attempt) else { return };
+        undecided.abort(post, attempt);
+        self.release(&undecided.submission);
+        pen.reply(undecided.submission.caller().reply(Receipt::TooOld));
     }
 
     fn hear_slot(
@@ -204,16 +213,20 @@ impl Decider {
         let submission = &undecided.submission;
         let (shards, data) = parts(submission);
         self.release(submission);
-        // Another attempt or a fence may have come since this attempt began.
-        if let Known::Settled(receipt) = pen.state.writers.recall(submission.principal, &submission.append) {
-            reached!("an attempt lost to another of the same append");
-            undecided.abort(post, attempt);
-            return self.repeat(pen, submission.caller(), receipt);
-        }
-        if let Err(refusal) =
-            pen.state.writers.check_fence((submission.principal, submission.append.id.writer))
-        {
-            reached!("a writer was fenced during an attempt");
+        // Another attempt, another entry under the same key, or a fence may have come since this attempt began.
+        let verdict = match submission.recall(pen) {
+            Known::New => submission.check_rights(host, pen),
+            Known::KeyReused(stamp) => Err(Refusal::KeyReused(stamp)),
+            Known::Settled(receipt) => {
+                reached!("an attempt lost to another of the same append");
+                undecided.abort(post, attempt);
+                return self.repeat(pen, submission.caller(), receipt);
+            }
+            Known::Early => unreachable!("only a batch waits for an earlier one"),
+            Known::KeysUnavailable => unreachable!("a head that had all of its keys never loses one"),
+        };
+        if let Err(refusal) = verdict {
+            reached!("an attempt lost its writer's fence or its key while it was under way");
             undecided.abort(post, attempt);
             return submission.refuse(host, pen, refusal);
         }
@@ -342,7 +355,8 @@ impl Undecided {
         for lane in self.silent() {
             let shards =
                 parts(&self.submission).0.iter().copied().filter(|shard| host.layout.lane_of(*shard) == lane);
-            post.tell_participant(lane, ToParticipant::Propose { attempt, shards: shards.collect() });
+            let key = self.submission.append.body.key().map(|key| Box::new((self.submission.principal, key)));
+            post.tell_participant(lane, ToParticipant::Propose { attempt, shards: shards.collect(), key });
         }
     }
 

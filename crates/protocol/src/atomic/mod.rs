@@ -10,6 +10,9 @@
 //!  answers the client
 //! ```
 //!
+//! The decider of a keyed append is its key's lane, which may hold none of the shards. It then commits
+//! the decision and the key, and only the participants commit the entry.
+//!
 //! The decider's log alone says what happened. Any step may be lost or repeated, and one that names
 //! another attempt or another slot changes nothing.
 
@@ -20,7 +23,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sennit_wire::{Generation, Lane, Shards, Stamp, Time, Wire};
+use sennit_wire::{Generation, Key, Lane, Principal, Shards, Stamp, Time, Wire};
 use smallvec::SmallVec;
 
 pub(crate) use self::decider::Decider;
@@ -78,6 +81,8 @@ pub enum ToParticipant {
     Propose {
         attempt: Attempt,
         shards: Shards,
+        /// Only so that the participant can look among the keys that it has from version 0.2.
+        key: Option<Box<(Principal, Key)>>,
     },
     Commit {
         attempt: Attempt,
@@ -105,6 +110,10 @@ pub enum ToDecider {
     Alive,
     /// In place of a slot, from a lane that has no room for the entry.
     DiskFull {
+        attempt: Attempt,
+    },
+    /// In place of a slot, from a lane in which version 0.2 may have used the key.
+    LegacyKey {
         attempt: Attempt,
     },
 }

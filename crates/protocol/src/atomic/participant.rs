@@ -25,7 +25,12 @@ impl Participant {
 
     pub fn handle(&mut self, host: &Host, pen: &mut Pen, decider: Lane, step: ToParticipant) {
         let answer = match step {
-            ToParticipant::Propose { attempt, shards } => {
+            ToParticipant::Propose { attempt, key: Some(key), .. }
+                if pen.state.writers.may_be_legacy_key(key.0, key.1) =>
+            {
+                ToDecider::LegacyKey { attempt }
+            }
+            ToParticipant::Propose { attempt, shards, .. } => {
                 let slot =
                     pen.state.slots.get(&(decider, attempt)).map(|slot| slot.stamp).unwrap_or_else(|| {
                         let stamp = pen.stamp(host, Stamp::ZERO, 1);

@@ -10,7 +10,7 @@ use super::lobby::{Need, PATIENCE, Waiting};
 use super::{Head, Pen, Reply};
 use crate::ConnectionId;
 use crate::host::Host;
-use crate::lane::{Change, Known, Settlement};
+use crate::lane::{Change, KeyClaim, Known, Settlement};
 
 /// An append, and where it came from.
 #[derive(Debug)]
@@ -18,6 +18,8 @@ pub(crate) struct Submission {
     pub from: ConnectionId,
     pub principal: Principal,
     pub append: Append,
+    /// If the append has a key.
+    pub claim: Option<Box<KeyClaim>>,
     pub arrived: Time,
 }
 
@@ -52,15 +54,36 @@ impl Submission {
         body_bytes + size_of::<Self>()
     }
 
+    pub fn recall(&self, pen: &Pen) -> Known {
+        pen.state.recall(self.principal, &self.append, self.claim.as_deref())
+    }
+
+    /// Whether a new append may be written, as far as its writer's fence and the room for its key go.
+    /// Either can change while an atomic append is under way.
+    pub fn check_rights(&self, host: &Host, pen: &Pen) -> Result<(), Refusal> {
+        pen.state.writers.check_fence((self.principal, self.append.id.writer))?;
+        match &self.claim {
+            Some(claim) if !pen.state.keys.has_room_for(claim, host.key_capacity()) => {
+                reached!("a lane had no room for a key");
+                Err(Refusal::TooManyKeys)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Writes down the append's fate, and returns its receipt.
     pub fn settle(&self, host: &Host, pen: &mut Pen, stamp: Stamp, refusal: Option<Refusal>) -> Receipt {
         let settlement = Settlement::new(self.principal, &self.append, stamp, refusal);
         let receipt = settlement.receipt();
         pen.change(host, Change::Settle(settlement));
+        if let (Some(claim), None) = (&self.claim, refusal) {
+            pen.change(host, Change::RememberKey(**claim, stamp));
+        }
         receipt
     }
 
-    /// The refusal is committed like any other fate, which bars every other attempt.
+    /// The refusal is committed like any other fate, which bars every resend of this append. It does not
+    /// bar another append under the same key.
     pub fn refuse(&self, host: &mut Host, pen: &mut Pen, refusal: Refusal) {
         host.totals.refusals += 1;
         let after = if refusal == Refusal::UnknownContext { Stamp::ZERO } else { self.append.after };
@@ -113,11 +136,11 @@ impl Head {
     }
 
     fn give_up(&mut self, host: &mut Host, submission: &Submission, disowned: bool) {
-        let Submission { principal, append, .. } = submission;
+        let append = &submission.append;
         let forged = disowned || append.after.lane() > host.layout.epoch_lane();
         if forged
             && !self.pen.clock.can_follow(host.now, append.after)
-            && self.pen.state.writers.recall(*principal, append) == Known::New
+            && matches!(submission.recall(&self.pen), Known::New | Known::KeyReused(_))
         {
             submission.refuse(host, &mut self.pen, Refusal::UnknownContext);
         } else {
@@ -132,10 +155,15 @@ impl Head {
         if !self.has_room(host) {
             return Err((Need::Room, submission));
         }
-        let Submission { principal, append, .. } = &submission;
+        let append = &submission.append;
         // A duplicate is looked for before any refusal.
-        match self.pen.state.writers.recall(*principal, append) {
-            Known::New => {}
+        let reused = match submission.recall(&self.pen) {
+            Known::New => None,
+            Known::KeyReused(stamp) => Some(Refusal::KeyReused(stamp)),
+            Known::KeysUnavailable => {
+                reached!("a keyed append waited for its head to fetch the lane's keys");
+                return Err((Need::Lane, submission));
+            }
             Known::Early => return Err((Need::News, submission)),
             Known::Settled(receipt) => {
                 reached!("a retry was answered from memory");
@@ -146,12 +174,12 @@ impl Head {
                 }
                 return Ok(());
             }
-        }
+        };
         if !self.pen.clock.can_follow(host.now, append.after) {
             self.inquire(host, append.after);
             return Err((Need::News, submission));
         }
-        match (self.vet(host, &submission), &append.body) {
+        match (reused.map_or_else(|| self.vet(host, &submission), Err), &append.body) {
             (Err(refusal), _) => submission.refuse(host, &mut self.pen, refusal),
             (Ok(count), Body::Batch(batch)) => self.write_batch(host, &submission, count, batch),
             (Ok(_), Body::Atomic { shards, .. }) if self.decider.suspects_any(host, shards) => {
@@ -169,7 +197,8 @@ impl Head {
     }
 
     /// Returns how many entries the append has.
-    fn vet(&self, host: &Host, Submission { principal, append, .. }: &Submission) -> Result<u64, Refusal> {
+    fn vet(&self, host: &Host, submission: &Submission) -> Result<u64, Refusal> {
+        let append = &submission.append;
         let (layout, require) =
             (host.layout, |holds: bool| if holds { Ok(()) } else { Err(Refusal::Malformed) });
         let mut count = 0;
@@ -192,7 +221,7 @@ impl Head {
             }
         };
         require((1..=MAX_BATCH_ENTRIES).contains(&count))?;
-        self.pen.state.writers.check_fence((*principal, append.id.writer))?;
+        submission.check_rights(host, &self.pen)?;
         let fits = (self.pen.unsent_bytes() + bytes) as u64 <= host.backlog.spare_bytes(&host.store);
         if fits && !self.pipeline.is_disk_full(host) { Ok(count as u64) } else { Err(Refusal::DiskFull) }
     }

@@ -34,7 +34,8 @@ pub(super) enum Need {
     Agreement,
     /// For an earlier batch, or for another lane's clock. This is rare.
     News,
-    /// For a silent lane to come back. Thousands may wait for this, so they are left in peace until one does.
+    /// For a silent lane to come back, or for this lane's keys to be fetched. Thousands may wait for
+    /// this, so they are left in peace until it happens.
     Lane,
 }
 

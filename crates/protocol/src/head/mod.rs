@@ -10,6 +10,7 @@ mod allowance;
 mod clock;
 mod ends;
 mod intake;
+mod key_clock;
 mod lobby;
 mod openings;
 mod pen;
@@ -25,6 +26,7 @@ use sennit_wire::{
 
 use self::ends::Ends;
 pub(crate) use self::intake::{Caller, Submission};
+use self::key_clock::KeyClock;
 use self::lobby::{Lobby, Need};
 use self::openings::Openings;
 pub(crate) use self::pen::{Pen, Reply};
@@ -34,7 +36,7 @@ use crate::atomic::{Decider, Participant, Post, Step, ToDecider, ToParticipant};
 use crate::control::Placement;
 use crate::epoch::{News, Opener, Progress};
 use crate::host::Host;
-use crate::lane::{Change, Log, Sealed, Synced};
+use crate::lane::{Change, KeyClaim, Log, Sealed, Synced};
 
 /// How often a head repeats its progress to the epoch lane when nothing has changed.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
@@ -71,6 +73,7 @@ pub(crate) struct Head {
     lobby: Lobby,
     ends: Ends,
     openings: Openings,
+    key_clock: KeyClock,
     decider: Decider,
     participant: Participant,
     post: Post,
@@ -109,6 +112,7 @@ impl Head {
             lobby: Lobby::default(),
             ends: Ends::default(),
             openings: Openings::default(),
+            key_clock: KeyClock::new(host.now),
             post: Post::default(),
             opener: (log.lane == host.layout.epoch_lane()).then(|| Opener::new(host)),
             floor: None,
@@ -121,7 +125,8 @@ impl Head {
     pub fn request(&mut self, host: &mut Host, from: ConnectionId, principal: Principal, request: Request) {
         match request {
             Request::Append(append) => {
-                self.submit(host, Submission { from, principal, append, arrived: host.now })
+                let claim = KeyClaim::of(principal, &append).map(Box::new);
+                self.submit(host, Submission { from, principal, append, claim, arrived: host.now })
             }
             Request::Fence { id, writer, .. } => self.fence(host, from, principal, id, writer),
             Request::Floor { stamp, .. } => self.raise_floor(host, stamp),
@@ -259,9 +264,9 @@ impl Head {
         self.pipeline.hear_copied(host, from, closed);
     }
 
-    pub fn hear_answer(&mut self, host: &mut Host, origin: Origin, ticket: Ticket, answer: Answer) {
+    pub fn hear_answer(&mut self, origin: Origin, ticket: Ticket, answer: Answer) {
         if let Some(opener) = &mut self.opener {
-            opener.hear_answer(host, origin, ticket, answer);
+            opener.hear_answer(origin, ticket, answer);
         }
     }
 
@@ -336,6 +341,7 @@ impl Head {
     /// Makes a record of the draft, and starts it on its way.
     pub fn end_round(&mut self, host: &mut Host) {
         if !self.pen.is_blank() && self.pipeline.is_ready(host) {
+            self.key_clock.log_if_due(host, &mut self.pen);
             self.pen.seal(host);
         }
         self.pipeline.send(host, &mut self.pen);
@@ -361,11 +367,23 @@ impl Head {
         self.reported.take_if(|_| host.is_beat(REPORT_EVERY));
         self.lobby.stir(Need::News);
         self.floor.take_if(|(_, asked)| host.now - *asked >= lobby::PATIENCE);
+        self.tick_keys(host, log);
         if self.pipeline.is_active(host) {
             self.participant.tick(host, log, &mut self.post);
             for submission in self.decider.tick(host, log, &mut self.post) {
                 self.submit(host, submission);
             }
+        }
+    }
+
+    fn tick_keys(&mut self, host: &Host, log: &Log) {
+        // The log may have fetched runs, or have frozen the same ones as the pen.
+        let was_lacking = self.pen.state.keys.missing_runs().next().is_some();
+        self.pen.state.keys.share_bodies(&log.state.keys);
+        let has_room = self.pipeline.is_active(host) && !self.pipeline.is_choked();
+        self.key_clock.tick(host, &mut self.pen, has_room);
+        if was_lacking && self.pen.state.keys.missing_runs().next().is_none() {
+            self.lobby.stir(Need::Lane);
         }
     }
 

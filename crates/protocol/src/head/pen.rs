@@ -5,13 +5,13 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use sennit_wire::{
     Encoder, Epoch, Generation, Header, Hold, Lane, Links, Position, Record, Response, RunsBuilder, Shard,
-    Shards, Spread, Stamp, Stream, Summary, Trailing, Wire, watermark,
+    Shards, Spread, Stamp, Stream, Summary, Wire, watermark,
 };
 
 use super::clock::Clock;
 use crate::ConnectionId;
 use crate::atomic::{Attempt, Step};
-use crate::epoch::{Admission, News, Sources};
+use crate::epoch::{Admission, News};
 use crate::host::Host;
 use crate::lane::{Change, Log, State};
 
@@ -140,11 +140,17 @@ impl Pen {
     /// Writes an entry to those of its shards that are in this lane, ending `slot` if it had one.
     pub fn write_atomic(&mut self, host: &Host, stamp: Stamp, shards: &Shards, slot: Stamp, data: &Bytes) {
         self.clock.lift(stamp);
-        for &shard in shards.iter().filter(|shard| host.layout.lane_of(**shard) == self.stream.lane) {
-            let spread = (shards.len() > 1).then(|| Spread { shards: shards.clone(), slot });
+        let lane_of = |shard: &Shard| host.layout.lane_of(*shard);
+        for &shard in shards.iter().filter(|shard| lane_of(shard) == self.stream.lane) {
+            // A reader must learn which hold an entry ends, even if the entry has only one shard.
+            let spread =
+                (shards.len() > 1 || slot != Stamp::ZERO).then(|| Spread { shards: shards.clone(), slot });
             self.runs.add(shard, stamp, spread, data.clone());
         }
-        self.count_entries(stamp, u64::from(slot == Stamp::ZERO));
+        // One lane counts the entry: its decider, unless that is a key's lane and holds none of it.
+        let counter = shards.iter().map(lane_of).find(|lane| *lane == stamp.lane());
+        let is_counted = counter.or(shards.first().map(lane_of)) == Some(self.stream.lane);
+        self.count_entries(stamp, is_counted.into());
     }
 
     fn count_entries(&mut self, stamp: Stamp, count: u64) {
@@ -158,14 +164,13 @@ impl Pen {
     pub fn adopt(&mut self, host: &Host, news: &News) -> bool {
         if news.clock.epoch() > self.clock.epoch() {
             let Some(missed) = news.admissions_after(self.state.admissions.count()) else { return false };
-            self.enter(host, news.clock.epoch(), missed, Sources::default());
+            self.enter(host, news.clock.epoch(), missed);
         }
         self.clock.hear(host.now, news.clock);
         true
     }
 
-    /// Only the epoch lane has `sources`, which it logs after the links of its one admission.
-    pub fn enter(&mut self, host: &Host, epoch: Epoch, admissions: &[Admission], sources: Sources) {
+    pub fn enter(&mut self, host: &Host, epoch: Epoch, admissions: &[Admission]) {
         // A record's links are those of all the entries stamped in it.
         if self.has_entries && !admissions.is_empty() {
             self.seal(host);
@@ -175,7 +180,7 @@ impl Pen {
                 Shard::ADMISSIONS,
                 self.clock.start_of(admission.epoch),
                 None,
-                (admission.links, Trailing(sources)).to_bytes(),
+                admission.links.to_bytes(),
             );
             self.summary.links = admission.links;
             self.change(host, Change::Admit(Box::new(*admission)));

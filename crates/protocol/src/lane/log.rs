@@ -4,6 +4,7 @@ use bytes::Bytes;
 use sennit_storage::RecoveredLane;
 use sennit_wire::{Generation, Index, Lane, Malformed, NodeId, Position, Record, RunId, Summary, Wire};
 
+use super::keys::{RunFetcher, RunName};
 use super::{Change, Kind, Lineage, ReplicaMessage, State};
 use crate::host::Host;
 
@@ -15,6 +16,7 @@ pub(crate) struct Log {
     /// The highest commit mark that start-up saw, even if damage cut the log short of it.
     commit_seen: Index,
     diverged: bool,
+    fetcher: RunFetcher,
 }
 
 /// A replica's account of its log, given once it has left all older generations.
@@ -38,13 +40,17 @@ pub(crate) struct Transfer {
 
 impl Log {
     pub fn recover(lane: Lane, recovered: Option<RecoveredLane>, host: &Host) -> Result<Self, Malformed> {
-        let mut log = Self { lane, state: State::default(), commit_seen: 0, diverged: false };
-        if let Some(RecoveredLane { state, records, commit_seen }) = recovered {
+        let (state, fetcher) = Default::default();
+        let mut log = Self { lane, state, commit_seen: 0, diverged: false, fetcher };
+        if let Some(RecoveredLane { state, records, commit_seen, attachments }) = recovered {
             log.commit_seen = commit_seen;
             if let Some(state) = state {
                 log.state = State::from_bytes(state)?;
             }
             records.iter().try_for_each(|record| log.state.apply_record(record, &host.tuning))?;
+            for (name, body) in attachments {
+                log.state.keys.supply(RunName(name), body);
+            }
         }
         Ok(log)
     }
@@ -75,8 +81,47 @@ impl Log {
     }
 
     pub fn commit(&mut self, host: &mut Host, through: Index) {
+        let key_clock_ms = self.state.keys.clock_ms();
         while let Some(record) = host.store.commit_next(self.lane, through) {
             self.state.apply_record(&record, &host.tuning).expect("a head writes only valid changes");
+        }
+        // Runs come and go only as the key clock advances.
+        if self.state.keys.clock_ms() != key_clock_ms {
+            self.store_key_runs(host);
+        }
+    }
+
+    /// Gives the store the runs of keys that the state now names. A checkpoint relies on that.
+    pub fn store_key_runs(&self, host: &mut Host) {
+        let bodies = self.state.keys.bodies().map(|(name, body)| (name.0, body.clone()));
+        host.store.set_attachments(self.lane, bodies);
+    }
+
+    /// Whether this replica has every key that the lane remembers.
+    pub fn has_all_keys(&self) -> bool {
+        self.fetcher.is_done(&self.state.keys)
+    }
+
+    pub fn fetch_key_runs(&mut self, host: &mut Host, generation: Generation) {
+        if let Some((node, name)) = self.fetcher.tick(host, self.lane, &self.state.keys) {
+            self.tell(host, node, generation, Kind::KeyRunRequest(name));
+        }
+    }
+
+    pub fn send_key_run(&self, host: &mut Host, to: NodeId, generation: Generation, name: RunName) {
+        let body = self.state.keys.bodies().find(|(held, _)| *held == name).map(|(_, body)| body.clone());
+        self.tell(host, to, generation, Kind::KeyRun { name, body });
+    }
+
+    pub fn handle_key_run(&mut self, host: &mut Host, name: RunName, body: Option<Bytes>) {
+        let was_useful = body.is_some_and(|body| self.state.keys.supply(name, body));
+        self.fetcher.handle_answer(was_useful);
+        if was_useful {
+            reached!("a replica fetched a run of keys");
+            self.store_key_runs(host);
+            if self.state.keys.missing_runs().next().is_none() {
+                tracing::info!(lane = %self.lane, keys = self.state.keys.len(), "fetched all idempotency keys");
+            }
         }
     }
 
@@ -139,9 +184,11 @@ impl Log {
         self.settle(host, &lineage, tip.position.index);
         if host.tip(self.lane).position.index < tip.position.index {
             let Some(state) = state else { return };
-            let Ok(decoded) = State::from_bytes(state.clone()) else { return };
+            let Ok(mut decoded) = State::from_bytes(state.clone()) else { return };
             reached!("a replica leapt to another's state");
+            decoded.keys.share_bodies(&self.state.keys);
             self.state = decoded;
+            self.store_key_runs(host);
             host.store.install(self.lane, tip, state);
         }
         for record in tail {

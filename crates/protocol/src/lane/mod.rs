@@ -8,6 +8,7 @@
 //! ```
 
 mod follower;
+mod keys;
 mod lineage;
 mod log;
 mod recovery;
@@ -16,22 +17,21 @@ mod writers;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use sennit_storage::{OpenError, RecoveredLane};
-use sennit_wire::{
-    Generation, Index, Lane, Links, NodeId, Origin, Position, Record, ReplicaReport, Stream, Wire,
-};
+use sennit_wire::{Generation, Index, Lane, Links, NodeId, Position, Record, ReplicaReport, Stream, Wire};
 
 use self::follower::Follower;
+use self::keys::RunName;
+pub(crate) use self::keys::{Aging, KeyClaim};
 pub(crate) use self::lineage::Lineage;
 pub(crate) use self::log::{Log, Sealed, Transfer};
 use self::recovery::Recovery;
 pub(crate) use self::state::{Change, State};
 pub(crate) use self::writers::{Known, Name, Settlement};
 use crate::control::LaneNews;
-use crate::control::Placement;
 use crate::head::Head;
 use crate::host::Host;
-use crate::rollback::Comparison;
 
 /// How often a former member asks what became of its tail.
 const ASK_FATE_EVERY: Duration = Duration::from_millis(500);
@@ -66,6 +66,13 @@ pub enum Kind {
     AskFate,
     /// Who wrote the committed log, and where it ends.
     Fate(Lineage, Position),
+    /// From a member that lacks a run of the lane's idempotency keys, to any node.
+    KeyRunRequest(RunName),
+    KeyRun {
+        name: RunName,
+        /// None if the sender lacks it too.
+        body: Option<Bytes>,
+    },
 }
 
 /// It travels behind what it asks about, so a follower that is only slow lacks nothing by then.
@@ -114,8 +121,9 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn new(lane: Lane, recovered: Option<RecoveredLane>, host: &Host) -> Result<Self, OpenError> {
+    pub fn new(lane: Lane, recovered: Option<RecoveredLane>, host: &mut Host) -> Result<Self, OpenError> {
         let log = Log::recover(lane, recovered, host).map_err(|_| OpenError::State(lane))?;
+        log.store_key_runs(host);
         Ok(Self { log, generation: Generation(0), role: Role::Idle, caught_up: false, deposed: false })
     }
 
@@ -125,14 +133,6 @@ impl Replica {
 
     pub fn serves_reads(&self) -> bool {
         self.caught_up
-    }
-
-    /// Whether its disk has the lane's history up to the last known generation. It may then give readers
-    /// what it knows to be committed, even while the lane is not serving.
-    pub fn has_history(&self, host: &Host) -> bool {
-        let (lane, tip) = (self.log.lane, host.tip(self.log.lane).position);
-        let is_own = |it: &Placement| it.has_node(host.me.node) && tip.generation >= it.active;
-        tip.index > 0 && !self.log.has_diverged() && host.map.placement(lane).is_some_and(is_own)
     }
 
     pub fn take_deposed(&mut self) -> bool {
@@ -207,6 +207,8 @@ impl Replica {
                 log.tell(host, from, generation, fate)
             }
             (Kind::Fate(lineage, tip), Role::Idle) => log.end_tail(host, &lineage, tip),
+            (Kind::KeyRunRequest(name), _) => log.send_key_run(host, from, generation, name),
+            (Kind::KeyRun { name, body }, _) => log.handle_key_run(host, name, body),
             _ => {}
         }
     }
@@ -236,6 +238,7 @@ impl Replica {
     }
 
     pub fn tick(&mut self, host: &mut Host) {
+        self.log.fetch_key_runs(host, self.generation);
         match &mut self.role {
             Role::Idle => self.ask_fate(host),
             Role::Follower(_) => {}
@@ -274,15 +277,7 @@ impl Replica {
         };
         let entries = host.cluster.origins().map(|origin| host.store.tip(Stream { lane, origin }).entries);
         let delays_us = self.as_head().map_or_else(Vec::new, Head::delays_us);
-        let (tip, remote_copies) = (host.tip(lane).position, self.compare_remote_copies(host).collect());
-        LaneNews { lane, tip, entries: entries.sum(), whole, laggards, delays_us, remote_copies }
-    }
-
-    /// Only a serving member compares. Another's log may be one that the lane went on without.
-    pub fn compare_remote_copies(&self, host: &Host) -> impl Iterator<Item = (Origin, Comparison)> {
-        let (lineage, tip) = (&self.log.state.lineage, host.tip(self.log.lane).position);
-        let ends = host.remote_copies.of_lane(self.log.lane).filter(|_| self.is_active(host));
-        ends.map(move |(region, end)| (region, Comparison::of(end, lineage, tip)))
+        LaneNews { lane, tip: host.tip(lane).position, entries: entries.sum(), whole, laggards, delays_us }
     }
 
     /// Names the other members, since an operator must know whom to bring back.
@@ -316,6 +311,8 @@ impl Replica {
             waiting,
             tip: *host.tip(self.log.lane),
             slots: if let Role::Head(head) = &self.role { head.slot_reports(host) } else { Vec::new() },
+            keys: self.log.state.keys.len(),
+            key_capacity: host.key_capacity(),
             ..ReplicaReport::default()
         }
     }

@@ -1,15 +1,17 @@
 //! What a lane remembers besides its entries, and the changes by which records alter it.
 
 use rustc_hash::FxHashMap;
-use sennit_wire::{Decoder, Hold, Lane, Malformed, Record, Trailing, Wire};
+use sennit_wire::{Added, Append, Decoder, Hold, Lane, Malformed, Principal, Receipt, Record, Stamp, Wire};
 
+use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
 use super::writers::{Name, Writers};
-use super::{Lineage, Settlement};
+use super::{Known, Lineage, Settlement};
 use crate::Tuning;
 use crate::atomic::{Attempt, Decision, Slot};
 use crate::epoch::{Admission, Admissions};
 
-/// The same on every replica at the same record. Checkpoints and transfers carry all of it.
+/// The same on every replica at the same record. Checkpoints and transfers carry all of it but the
+/// bodies of the key table's runs.
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct State {
     pub lineage: Lineage,
@@ -20,7 +22,8 @@ pub(crate) struct State {
     pub decisions: FxHashMap<Attempt, Decision>,
     pub admissions: Admissions,
     /// The region's. It is in the map too, but the last disk left may have lost that.
-    pub birth: Trailing<u64>,
+    pub birth: Added<u64>,
+    pub keys: Added<KeyTable>,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -33,6 +36,8 @@ pub(crate) enum Change {
     Finish(Attempt),
     Admit(Box<Admission>),
     Born(u64),
+    RememberKey(KeyClaim, Stamp),
+    AgeKeys(Aging),
 }
 
 impl Change {
@@ -64,7 +69,35 @@ impl State {
             Change::Decide(attempt, decision) => drop(self.decisions.insert(attempt, decision)),
             Change::Finish(attempt) => drop(self.decisions.remove(&attempt)),
             Change::Admit(admission) => self.admissions.push(*admission),
-            Change::Born(birth) => self.birth = Trailing(birth),
+            Change::Born(birth) => self.birth = Added(birth),
+            Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),
+            Change::AgeKeys(aging) => {
+                self.keys.age(aging);
+                // Version 0.2's keys are older than the key clock's zero.
+                if aging.expire_before_ms > 0 {
+                    self.writers.expire_legacy_keys();
+                }
+            }
+        }
+    }
+
+    /// What the lane knows of an append, by its writer and by its key. `claim` is that key's.
+    pub fn recall(&self, principal: Principal, append: &Append, claim: Option<&KeyClaim>) -> Known {
+        let by_writer = self.writers.recall(principal, append);
+        let (Some(claim), Some(key)) = (claim, append.body.key()) else { return by_writer };
+        let too_old = Known::Settled(Receipt::TooOld);
+        if by_writer != Known::New && by_writer != too_old {
+            return by_writer;
+        }
+        match self.keys.lookup(claim, key.since) {
+            // The key answers for as long as it is remembered, even if the writer has been forgotten.
+            KeyStatus::Appended(stamp) => Known::Settled(Receipt::Stamped(stamp)),
+            KeyStatus::Unavailable => Known::KeysUnavailable,
+            _ if by_writer == too_old => too_old,
+            KeyStatus::Reused(stamp) => Known::KeyReused(stamp),
+            KeyStatus::Expired => too_old,
+            KeyStatus::Unused if self.writers.may_be_legacy_key(principal, key) => too_old,
+            KeyStatus::Unused => Known::New,
         }
     }
 

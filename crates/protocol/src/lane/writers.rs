@@ -1,4 +1,5 @@
-//! The memory that makes a retry harmless: each writer's receipts, recent keys, and fences.
+//! The memory that makes a retry harmless: each writer's receipts, and fences. Idempotency keys have
+//! [a table of their own](super::keys).
 //!
 //! It is bounded, so it forgets. What keeps that safe is that an append's entries are stamped above
 //! its `after`: if everything forgotten is older than that, no earlier attempt can be among it.
@@ -9,7 +10,7 @@ mod table;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use sennit_wire::{
-    Append, AppendId, Body, Principal, Receipt, Refusal, Sequence, Stamp, Standing, WRITER_WINDOW, Wire,
+    Append, AppendId, Body, Key, Principal, Receipt, Refusal, Sequence, Stamp, Standing, WRITER_WINDOW, Wire,
     WriterId,
 };
 
@@ -44,7 +45,8 @@ pub(crate) struct Settlement {
     /// How far the append's serial is beyond those that its client has settled.
     lead: u64,
     number: u64,
-    key: Option<KeyHash>,
+    /// Only version 0.2 and earlier wrote one.
+    legacy_key: Option<KeyHash>,
     /// The first entry's stamp, or for a refusal a stamp spent to date it.
     stamp: Stamp,
     refusal: Option<Refusal>,
@@ -52,9 +54,8 @@ pub(crate) struct Settlement {
 
 impl Settlement {
     pub fn new(principal: Principal, append: &Append, stamp: Stamp, refusal: Option<Refusal>) -> Self {
-        let key = if let Body::Atomic { key: Some(key), .. } = &append.body { Some(key.hash) } else { None };
         let lead = append.id.serial - append.settled;
-        Self { principal, id: append.id, lead, number: append.number, key, stamp, refusal }
+        Self { principal, id: append.id, lead, number: append.number, legacy_key: None, stamp, refusal }
     }
 
     pub fn receipt(&self) -> Receipt {
@@ -68,6 +69,10 @@ pub(crate) enum Known {
     Settled(Receipt),
     /// A batch before it has yet to arrive.
     Early,
+    /// Its key was used for the entry with this stamp, which is another.
+    KeyReused(Stamp),
+    /// The head has yet to fetch some of the lane's keys.
+    KeysUnavailable,
     New,
 }
 
@@ -76,8 +81,9 @@ pub(crate) struct Writers {
     writers: Table<Author, Writer>,
     /// The newest stamp of any writer that has been forgotten.
     writers_forgotten: Stamp,
-    keys: Table<(Principal, KeyHash), Stamp>,
-    keys_forgotten: Stamp,
+    /// The keys of version 0.2, which kept no fingerprint, and kept each in the lane of one of its shards.
+    legacy_keys: Table<(Principal, KeyHash), Stamp>,
+    legacy_keys_forgotten: Stamp,
     names: BTreeMap<Name, Named>,
     /// How many appends the lane has settled.
     settlements: u64,
@@ -135,13 +141,23 @@ impl Writers {
                     _ => Known::Early,
                 }
             }
-            Body::Atomic { key: Some(key), .. } => match self.keys.get(&(principal, key.hash)) {
-                Some(stamp) => Known::Settled(Receipt::Stamped(*stamp)),
-                None if key.since < self.keys_forgotten => Known::Settled(Receipt::TooOld),
-                None => Known::New,
-            },
             _ => Known::New,
         }
+    }
+
+    /// Whether version 0.2 may have appended under the key in this lane. Nobody can tell which entry
+    /// that was, so a repeat is neither appended nor acknowledged: it is too old.
+    pub fn may_be_legacy_key(&self, principal: Principal, key: Key) -> bool {
+        key.since < self.legacy_keys_forgotten || self.legacy_keys.contains_key(&(principal, key.hash))
+    }
+
+    pub fn has_legacy_keys(&self) -> bool {
+        !self.legacy_keys.is_empty()
+    }
+
+    pub fn expire_legacy_keys(&mut self) {
+        let expired = std::mem::take(&mut self.legacy_keys);
+        self.legacy_keys_forgotten = expired.values().copied().fold(self.legacy_keys_forgotten, Stamp::max);
     }
 
     /// Whether a named writer still has the right to append.
@@ -200,9 +216,9 @@ impl Writers {
             self.shed_receipts();
         }
 
-        if let (Some(key), None) = (settlement.key, settlement.refusal) {
-            self.keys.insert((principal, key), stamp);
-            forget_oldest(&mut self.keys, |stamp| *stamp, remembered, &mut self.keys_forgotten);
+        if let (Some(key), None) = (settlement.legacy_key, settlement.refusal) {
+            self.legacy_keys.insert((principal, key), stamp);
+            forget_oldest(&mut self.legacy_keys, |stamp| *stamp, remembered, &mut self.legacy_keys_forgotten);
         }
         if id.writer.incarnation != 0
             && let Some(named) = self.names.get_mut(&(principal, id.writer.key))

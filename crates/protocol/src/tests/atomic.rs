@@ -6,7 +6,7 @@ use sennit_wire::{Append, Lane, ReadAnswer, Receipt, Refusal, Request, Response,
 
 use super::process::Event;
 use super::region::Region;
-use super::requests::{WRITER, atomic, batch, read};
+use super::requests::{WRITER, atomic, batch, keyed, read};
 
 const MOMENT: Duration = Duration::from_millis(100);
 
@@ -48,6 +48,28 @@ fn the_client_hears_only_once_the_entry_is_in_every_shard() {
          the client hears Stamped
          lane 0 commits Finish",
     );
+}
+
+#[test]
+fn a_key_s_lane_decides_an_entry_that_only_another_lane_holds_and_counts() {
+    let mut region = Region::new(&[&[0, 1], &[2, 3]]);
+    region.transcript();
+    let stamp = region.stamp(&keyed(1, &[1], "pay"));
+    expect(
+        &mut region,
+        "lane 0 tells lane 1 Propose
+         lane 1 commits OpenSlot
+         lane 1 tells lane 0 Proposed
+         lane 0 commits Settle, RememberKey, Decide
+         lane 0 tells lane 1 Commit
+         lane 1 commits CloseSlot, an entry on shard 1
+         lane 1 tells lane 0 Finished
+         the client hears Stamped
+         lane 0 commits Finish",
+    );
+    assert_eq!([0, 1].map(|lane| region.truth.log(Lane(lane)).last().unwrap().summary().entries), [0, 1]);
+    assert_eq!(region.stamp(&keyed(2, &[1], "pay")), stamp);
+    assert_eq!(region.append(&keyed(3, &[3], "pay")), Receipt::Refused(Refusal::KeyReused(stamp)));
 }
 
 #[test]

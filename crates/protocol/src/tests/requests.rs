@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use sennit_wire::{
-    Append, AppendId, Body, Lane, Read, ReadId, Request, Seek, Selection, Sequence, Shard, Stamp, Stream,
-    WriterId, put_batch_entry,
+    Append, AppendId, Body, Key, Lane, Read, ReadId, Request, Seek, Selection, Sequence, Shard, Stamp,
+    Stream, WriterId, put_batch_entry,
 };
 
 pub const WRITER: WriterId = WriterId { key: 0, incarnation: 0 };
@@ -35,6 +35,14 @@ pub fn atomic(writer: WriterId, serial: u64, shards: &[u32]) -> Append {
     let body =
         Body::Atomic { shards: shards.iter().map(Shard::from).collect(), key: None, data: payload(id) };
     Append { lane, id, settled: 0, after: Stamp::ZERO, number: 0, body }
+}
+
+/// An entry from a writer of its own, under the one key that all of these share. Lane 0 remembers it.
+pub fn keyed(writer: u64, shards: &[u32], data: &'static str) -> Append {
+    let id = AppendId { writer: WriterId { key: writer, ..WRITER }, sequence: Sequence::Atomics, serial: 0 };
+    let key = Some(Key { hash: (0, 0), since: Stamp::ZERO });
+    let body = Body::Atomic { shards: shards.iter().map(Shard::from).collect(), key, data: data.into() };
+    Append { lane: Lane(0), id, settled: 0, after: Stamp::ZERO, number: 0, body }
 }
 
 pub fn shards_of(append: &Append) -> Vec<Shard> {

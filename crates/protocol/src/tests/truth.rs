@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use sennit_wire::{
-    Append, AppendId, Generation, Hold, Lane, Receipt, Record, Request, Response, Selection, Shard, Stamp,
-    Wire, watermark,
+    Append, AppendId, Body, Generation, Hold, Lane, Receipt, Record, Refusal, Request, Response, Selection,
+    Shard, Stamp, Wire, watermark,
 };
 
 use super::process::{Commit, Effect};
@@ -33,11 +33,18 @@ pub struct Truth {
     /// The shards that each append is meant for.
     meant: BTreeMap<AppendId, Vec<Shard>>,
     receipts: BTreeMap<AppendId, Receipt>,
+    /// The payloads and shards of the appends with a key, which is the same for all of them.
+    keyed: BTreeMap<AppendId, (Bytes, Vec<Shard>)>,
 }
 
 impl Truth {
     pub fn expect(&mut self, append: &Append) {
-        self.meant.insert(append.id, shards_of(append));
+        match &append.body {
+            Body::Atomic { key: Some(_), data, .. } => {
+                self.keyed.insert(append.id, (data.clone(), shards_of(append)));
+            }
+            _ => drop(self.meant.insert(append.id, shards_of(append))),
+        }
     }
 
     pub fn receipt(&self, id: AppendId) -> Option<Receipt> {
@@ -139,7 +146,31 @@ impl Truth {
         self.check_receipts()
     }
 
+    /// The key stands for one entry, and each answer says truly whether that is the one asked for.
+    fn check_key(&self) -> Verdict {
+        let mut found = self.keyed.values().filter_map(|(data, _)| self.entries.get(data));
+        let first = found.next();
+        require!(found.all(|entry| Some(entry) == first), "two entries were appended under one key");
+        for (id, (data, shards)) in &self.keyed {
+            let placed =
+                self.entries.get(data).filter(|(_, placed)| placed == shards).map(|(stamp, _)| *stamp);
+            match self.receipt(*id) {
+                Some(Receipt::Stamped(stamp)) => {
+                    require!(placed == Some(stamp), "{id:?} got {stamp}, against {first:?}")
+                }
+                Some(Receipt::Refused(Refusal::KeyReused(stamp))) => require!(
+                    placed.is_none() && first.is_none_or(|(first, _)| *first == stamp),
+                    "{id:?} was told that {stamp} has its key, against {first:?}"
+                ),
+                Some(Receipt::TooOld) => return Err(format!("{id:?} was too old, inside its key's window")),
+                Some(Receipt::Refused(_)) | None => {}
+            }
+        }
+        Ok(())
+    }
+
     fn check_receipts(&self) -> Verdict {
+        self.check_key()?;
         for (id, shards) in &self.meant {
             let found = self.entries.get(&payload(*id));
             match self.receipt(*id) {

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 
+use sennit_protocol::stored;
 use sennit_storage::{Answer, Found, MemoryDisk, Options, Query, Scratch, Store, Want};
 use sennit_wire::{Index, Lane, Links, NodeId, Origin, Seek, Stream};
 
@@ -61,6 +62,8 @@ struct Copy {
     disk: MemoryDisk,
     store: Store,
     is_suspect: bool,
+    /// The lanes of which it lacks some idempotency keys.
+    lacking_keys: Vec<Lane>,
 }
 
 impl Copy {
@@ -72,8 +75,10 @@ impl Copy {
             disk.revive();
         }
         let options = Options { retain_bytes: None, retain_age: None, ..world.shape.storage.clone() };
-        let (store, _) = Store::open(&disk, world.identity(node), options, 0, 0).ok()?;
-        let mut copy = Self { disk, store, is_suspect };
+        let (store, recovered) = Store::open(&disk, world.identity(node), options, 0, 0).ok()?;
+        let lacking = recovered.lanes.iter().filter(|(_, lane)| !stored::has_all_keys(lane));
+        let lacking_keys = lacking.map(|(lane, _)| *lane).collect();
+        let mut copy = Self { disk, store, is_suspect, lacking_keys };
         if is_suspect {
             copy.scrub();
         }
@@ -86,6 +91,7 @@ impl Copy {
         // A member of the newest generation will also have whatever is about to be committed.
         last.generation == commits.newest_generation(local)
             && last.index >= commits.tip(local).position.index
+            && !self.lacking_keys.contains(&lane)
             && world.cluster.origins().all(|origin| {
                 let stream = Stream { lane, origin };
                 self.store.tip(stream).closed >= admitted[origin]

@@ -9,12 +9,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Wake, Waker};
 use std::time::Duration;
 
-use sennit::machine::{self, Pending};
+use sennit::machine::{self};
 use sennit_history::Event as Mark;
 use sennit_protocol::ConnectionId;
 use sennit_wire::{NodeId, Origin, Response, Time};
 
-use super::operations::Errand;
+use super::operations::{Attempt, Errand};
 use super::{AppendId, Event, Message, Party, SessionId, World};
 use crate::dice::Dice;
 
@@ -25,7 +25,7 @@ pub(super) struct Client {
     pub region: Origin,
     pub machine: machine::Client,
     pub lines: BTreeMap<NodeId, Line>,
-    pub appends: Vec<(AppendId, SessionId, Pending)>,
+    pub appends: Vec<(AppendId, SessionId, Attempt)>,
     pub errands: Vec<(Arc<Bell>, Errand)>,
     inbox: Vec<News>,
     life: Life,

@@ -43,6 +43,7 @@ const MAX_NOTICES: usize = 1024;
 /// The timed promises. A local wait has no figure in them, and is held to less than any timeout
 /// that could depend on a remote link.
 const BOUNDS: Bounds = Bounds {
+    key_window_ms: None,
     dead_client_ms: Some(2000),
     local_wait_ms: Some(500),
     relay_ms: Some(2000),
@@ -57,8 +58,6 @@ pub struct World {
     pub(crate) checks: Checks,
     pub(crate) history: Checker,
     pub(crate) steps: u64,
-    /// False once a region has a second history, which the checks cannot follow.
-    is_checked: bool,
     now: Time,
     random: Rng,
     agenda: Agenda<Event>,
@@ -117,6 +116,7 @@ impl World {
         // and holds every shape to the same bounds.
         let bounds =
             if shape.keeps_up() { BOUNDS } else { Bounds { relay_ms: None, heal_ms: None, ..BOUNDS } };
+        let bounds = Bounds { key_window_ms: Some(shape.tuning.key_window.as_millis() as u64), ..bounds };
         let mut world = Self {
             history: Checker::new(Header { may_trim: shape.may_trim(), bounds, ..Header::new(regions) }),
             checks: Checks::new(&shape, nodes.len()),
@@ -126,7 +126,6 @@ impl World {
             cluster,
             nodes,
             steps: 0,
-            is_checked: true,
             now: Time(0),
             random,
             agenda: Agenda::default(),
@@ -197,9 +196,7 @@ impl World {
 
     fn record(&mut self, event: sennit_history::Event) {
         trace!("history: {event:?}");
-        if self.is_checked {
-            self.history.record(self.now.0, &event);
-        }
+        self.history.record(self.now.0, &event);
     }
 
     /// Does the next thing that happens by `limit`. If there is none, moves the clock there and

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit_protocol::{Config, ConnectionId, Input, Now, Output, Server};
 use sennit_storage::{Identity, Job, MemoryDisk, Store};
-use sennit_wire::{Cluster, NodeId, NodeInfo, Order, Origin, RunId, Time};
+use sennit_wire::{Cluster, NodeId, NodeInfo, Origin, RunId, Time};
 
 use super::{ClientId, Death, Message, Notice, Party, Trigger, World};
 use crate::dice::{Dice, ms};
@@ -129,10 +129,6 @@ impl World {
         self.alarms[usize::from(id.0)] = self.now;
         self.checks.note_started(id);
         self.all_nodes().filter(|other| *other != id).for_each(|other| self.give(other, Input::PeerUp(id)));
-        // An operator repeats the order until a lane has committed a record, and never after that.
-        if self.node(id).standing == Standing::Impostor || !self.checks.commits.has_any(self.region_of(id)) {
-            self.give_order(id, Order::Found);
-        }
         self.notify(Notice::Recovering { node: id, moments: 1 });
     }
 
@@ -195,7 +191,7 @@ impl World {
         server.advance(now);
         self.alarms[usize::from(id.0)] =
             self.now + (server.wake_at() - now.time).max(Duration::from_micros(1));
-        if node.standing == Standing::Member && self.is_checked {
+        if node.standing == Standing::Member {
             self.checks.observe(id, node.region, server);
         }
         if let moments @ 1.. = transcript::take_moments() {
@@ -218,9 +214,7 @@ impl World {
             }
             Output::Response { to, response } => {
                 if let Some(&client) = process.connections.get(&to) {
-                    if self.is_checked {
-                        self.checks.ends.judge(&self.checks.commits, to, &response);
-                    }
+                    self.checks.ends.judge(&self.checks.commits, to, &response);
                     self.send(Party::Node(id), Party::Client(client), Message::Response(to, response));
                 }
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit::{AppendError, Start, Until};
+use sennit::{AppendError, KeyedError, Start, Until};
 use sennit_history::Report;
 use sennit_wire::{Lane, NodeId, Origin, Stamp};
 
@@ -64,6 +64,12 @@ impl World {
     pub fn await_append(&mut self, append: AppendId) -> Result<Stamp, AppendError> {
         self.run_until("an append's answer", |world| world.result(append).is_some());
         self.result(append).expect("it has an answer")
+    }
+
+    #[track_caller]
+    pub fn await_keyed(&mut self, append: AppendId) -> Result<Stamp, KeyedError> {
+        self.run_until("a keyed append's answer", |world| world.keyed_result(append).is_some());
+        self.keyed_result(append).expect("it has an answer")
     }
 
     /// What a new client of the region reads from the oldest entry to the end.

@@ -61,6 +61,12 @@ pub enum Fact {
     /// This record is committed, and so are all before it.
     Commit(Lane, Position),
     Trim(Stream, Trim),
+    /// In a checkpoint, an attachment whose own file was not yet durable.
+    Attachment {
+        lane: Lane,
+        name: u64,
+        body: Bytes,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]

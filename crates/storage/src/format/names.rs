@@ -5,9 +5,12 @@
 //! NUMBER-SALT.log     a segment
 //! NUMBER-SALT.index   where a sealed segment's records and runs are; it can be rebuilt
 //! NUMBER.trims        what retention has dropped
+//! LANE-NAME.part      an attachment: a large part of a lane's state
 //! spare               a deleted segment, kept to be overwritten by the next
 //! *.ballast           space set aside for getting out of a full disk
 //! ```
+
+use sennit_wire::Lane;
 
 use super::MAX_NUMBER;
 
@@ -17,6 +20,7 @@ pub const LOG_BALLAST: &str = "log.ballast";
 pub const TRIMS_BALLAST: &str = "trims.ballast";
 pub const LOG_SUFFIX: &str = ".log";
 pub const INDEX_SUFFIX: &str = ".index";
+const ATTACHMENT_SUFFIX: &str = ".part";
 const TRIMS_SUFFIX: &str = ".trims";
 
 /// The salt is in the file's name, where no damage to its contents can take it away.
@@ -53,4 +57,22 @@ pub fn trims_name(number: u64) -> String {
 pub fn trims_number(name: &str) -> Option<u64> {
     let number = name.strip_suffix(TRIMS_SUFFIX)?.parse().ok()?;
     (number < MAX_NUMBER && trims_name(number) == name).then_some(number)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AttachmentId {
+    pub lane: Lane,
+    pub name: u64,
+}
+
+impl AttachmentId {
+    pub fn file_name(self) -> String {
+        format!("{}-{:016x}{ATTACHMENT_SUFFIX}", self.lane, self.name)
+    }
+
+    pub fn parse(file_name: &str) -> Option<Self> {
+        let (lane, name) = file_name.strip_suffix(ATTACHMENT_SUFFIX)?.split_once('-')?;
+        let id = Self { lane: Lane(lane.parse().ok()?), name: u64::from_str_radix(name, 16).ok()? };
+        (id.file_name() == file_name).then_some(id)
+    }
 }

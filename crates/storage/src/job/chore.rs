@@ -3,13 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use sennit_wire::{Encoder, Hold, Index, Origin, Record, Stream, Wire};
 
 use super::squeeze::Squeeze;
 use crate::catalog::Segment;
 use crate::disk::is_full;
 use crate::format::index::{Directory, Extent};
-use crate::format::names::{self, SegmentId};
+use crate::format::names::{self, AttachmentId, SegmentId};
 use crate::format::{BLOCK_BYTES, blob};
 use crate::rescan::{Witness, rescan};
 use crate::span::{Fault, Span};
@@ -33,6 +34,8 @@ pub enum Chore {
     Delete(Deletion),
     Squeeze(Squeeze),
     Scrub(Span),
+    WriteAttachment(AttachmentId, Bytes),
+    DeleteAttachments(Vec<AttachmentId>),
 }
 
 pub enum Finished {
@@ -40,6 +43,8 @@ pub enum Finished {
     /// It could not be done now, and may be tried again later.
     Postponed,
     Ballasted,
+    /// With the size of its file.
+    AttachmentWritten(AttachmentId, u64),
     Indexed {
         number: u64,
         extents: Vec<Extent>,
@@ -112,6 +117,16 @@ impl Chore {
             }
             Self::Squeeze(squeeze) => Finished::Squeezed(squeeze.number, squeeze.run(disk, scratch)),
             Self::Scrub(span) => scrub(&span, disk, scratch),
+            Self::WriteAttachment(id, body) => match blob::write_file(disk, &id.file_name(), &body) {
+                Ok(true) => Finished::AttachmentWritten(id, (blob::PREFIX_BYTES + body.len()) as u64),
+                Ok(false) => Finished::Postponed,
+                Err(error) => return Err(Failure::new("writing an attachment", &error)),
+            },
+            Self::DeleteAttachments(ids) => {
+                let removed = ids.into_iter().try_for_each(|id| disk.remove(&id.file_name()));
+                removed.map_err(|error| Failure::new("deleting an attachment", &error))?;
+                Finished::Nothing
+            }
         })
     }
 }

@@ -5,6 +5,7 @@
 //!        trim                          tip                        last
 //! ```
 
+mod attachments;
 mod checkpoint;
 mod find;
 mod retention;
@@ -18,6 +19,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use sennit_wire::{DiskReport, Hold, Index, Lane, Position, Record, Stream, Summary};
 
+use self::attachments::Attachments;
 use self::checkpoint::Checkpoints;
 use self::find::Reads;
 use self::retention::Retention;
@@ -51,6 +53,7 @@ pub struct Store {
     /// At least what the caches hold. It is counted afresh whenever it passes the budget.
     cached_bytes: u64,
     checkpoints: Checkpoints,
+    attachments: Attachments,
     reads: Reads,
     retention: Retention,
     room: Room,
@@ -68,7 +71,8 @@ impl Store {
         seed: u64,
         wall_ms: u64,
     ) -> Result<(Self, Recovered), OpenError> {
-        let Recovery { replay, checkpointed, newest, trims_files } = recover(disk, &identity, wall_ms)?;
+        let Recovery { replay, checkpointed, newest, trims_files, attachment_files } =
+            recover(disk, &identity, wall_ms)?;
         let mut store = Self {
             room: Room::new(disk, &options)?,
             identity,
@@ -80,6 +84,7 @@ impl Store {
             writer: Writer::after(newest),
             cached_bytes: 0,
             checkpoints: Checkpoints::new(seed, newest, checkpointed, replay.strays),
+            attachments: Attachments::new(attachment_files),
             reads: Reads::default(),
             retention: Retention::new(trims_files),
             scrubber: Scrubber::default(),

@@ -72,7 +72,8 @@ impl Store {
 
     /// Counts what is still waiting to be written as used.
     pub(super) fn free_bytes(&self) -> u64 {
-        let quota = self.options.max_bytes.map_or(u64::MAX, |max| max.saturating_sub(self.used_bytes()));
+        let used_bytes = self.used_bytes() + self.attachments.file_bytes();
+        let quota = self.options.max_bytes.map_or(u64::MAX, |max| max.saturating_sub(used_bytes));
         quota.min(self.room.capacity.free_bytes.saturating_sub(self.writer.unsynced_bytes))
     }
 

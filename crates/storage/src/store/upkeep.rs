@@ -57,6 +57,7 @@ impl Store {
             return None;
         }
         let chore = self.plan_retention().or_else(|| self.plan_index()).or_else(|| self.plan_squeeze());
+        let chore = chore.or_else(|| self.plan_attachments());
         let chore = chore.or_else(|| self.plan_measure()).or_else(|| self.plan_scrub())?;
         self.upkeep.in_flight = true;
         Some(Work::Chore(chore, std::mem::take(&mut self.upkeep.filed)))
@@ -99,6 +100,10 @@ impl Store {
         self.room.capacity = capacity.unwrap_or(self.room.capacity);
         match finished {
             Finished::Nothing | Finished::Postponed => {}
+            Finished::AttachmentWritten(id, bytes) => {
+                self.attachments.handle_written(id, bytes);
+                self.totals.written_bytes += bytes;
+            }
             Finished::Ballasted => self.room.ballast_is_laid = true,
             Finished::Indexed { number, extents, index_bytes } => {
                 let segment = self.catalog.segment(number);

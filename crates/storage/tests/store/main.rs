@@ -1,5 +1,6 @@
 //! The store's behaviour, through its public interface.
 
+mod attachments;
 mod bundles;
 mod commits;
 mod damage;

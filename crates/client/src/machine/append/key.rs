@@ -4,16 +4,18 @@ use std::fmt;
 use std::str::FromStr;
 
 use ring::digest::{SHA256, digest};
-use sennit_wire::{Key, Malformed, Origin, Stamp};
+use sennit_wire::{Key, Lane, Layout, Malformed, Origin, Stamp};
 
 /// A key made from a name takes its date from each append as it is sent.
 pub const UNDATED: Stamp = Stamp::MAX;
 
-/// Appends with the same key and shards happen once, and all get the first one's stamp.
+/// An idempotency key. It stands for one entry: its shards and its data. That entry is appended once, and
+/// every repeat gets its stamp. Another entry under the same key fails with
+/// [`KeyedError::Reused`](crate::KeyedError::Reused).
 ///
-/// A lane remembers only its most recent keys. One from [`Client::new_key`](crate::Client::new_key)
-/// knows when it was made, so a repeat that comes too late is answered "too old". One made from a
-/// name does not, and a repeat that comes too late is appended again.
+/// A region remembers a key for ten minutes, unless its `key_window` says otherwise. A key from
+/// [`Client::new_key`](crate::Client::new_key) records when it was made, so a later repeat is answered
+/// "too old". One made from a name does not, and a later repeat is appended again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct AppendKey {
     hash: (u64, u64),
@@ -40,6 +42,11 @@ impl AppendKey {
             printed if printed.trim_start().starts_with("k1-") => printed.parse(),
             name => Ok(Self::from_name(name)),
         }
+    }
+
+    /// The lane that remembers the key. An append under it needs that lane, as well as its shards' lanes.
+    pub fn lane(&self, layout: Layout) -> Lane {
+        layout.home(self.hash.0)
     }
 
     pub(super) fn new(hash: (u64, u64), origin: Origin, since: Stamp) -> Self {

@@ -16,7 +16,7 @@ use sennit_wire::{AppendId, Lane, Receipt, Refusal, Sequence, ShardRanges, Stamp
 
 pub use self::key::AppendKey;
 pub use self::named::{NamedWriter, OpenWriter};
-pub use self::pending::Pending;
+pub use self::pending::{KeyedPending, Pending};
 use self::pipe::Pipe;
 pub use self::room::NoRoom;
 use self::room::Room;
@@ -135,7 +135,8 @@ impl Appends {
             }
             _ => {}
         }
-        if receipt == Receipt::Refused(Refusal::DiskFull) {
+        // A key's lane also refuses for the disks of lanes that its own appends never touch.
+        if receipt == Receipt::Refused(Refusal::DiskFull) && parcel.body.key().is_none() {
             self.room.lane(lane).disk_full_until = now + DISK_FULL_PAUSE;
         }
         for parcel in [parcel].into_iter().chain(stranded) {

@@ -7,8 +7,8 @@ use std::task::{Context, Poll, Waker};
 use parking_lot::Mutex;
 use sennit_wire::Stamp;
 
-use crate::AppendError;
 use crate::machine::Session;
+use crate::{AppendError, KeyedError};
 
 #[derive(Debug, Default)]
 pub struct Ticket {
@@ -74,5 +74,24 @@ impl Future for Pending {
             }
         }
         Poll::Pending
+    }
+}
+
+/// A keyed append that has been submitted. It goes ahead whether or not this is awaited or kept.
+#[derive(Debug)]
+pub struct KeyedPending(pub(super) Pending);
+
+impl KeyedPending {
+    /// The outcome, if it is known. Seeing a stamp adds it to the session's context.
+    pub fn try_result(&self) -> Option<Result<Stamp, KeyedError>> {
+        Some(self.0.try_result()?.map_err(KeyedError::of_attempt))
+    }
+}
+
+impl Future for KeyedPending {
+    type Output = Result<Stamp, KeyedError>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.get_mut().0).poll(context).map_err(KeyedError::of_attempt)
     }
 }

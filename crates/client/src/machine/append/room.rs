@@ -79,10 +79,11 @@ impl Room {
         self.bytes += bytes;
     }
 
-    pub fn take_for_atomic(&mut self, shards: &[Shard], bytes: usize) -> Result<(), NoRoom> {
+    pub fn take_for_atomic(&mut self, decider: Lane, shards: &[Shard], bytes: usize) -> Result<(), NoRoom> {
         let layout = self.layout;
-        lanes_of(layout, shards).try_for_each(|lane| self.check(lane, Sequence::Atomics))?;
-        lanes_of(layout, shards).for_each(|lane| self.lane(lane).bytes[Sequence::Atomics as usize] += bytes);
+        lanes_of(layout, decider, shards).try_for_each(|lane| self.check(lane, Sequence::Atomics))?;
+        lanes_of(layout, decider, shards)
+            .for_each(|lane| self.lane(lane).bytes[Sequence::Atomics as usize] += bytes);
         self.bytes += bytes;
         Ok(())
     }
@@ -100,7 +101,7 @@ impl Room {
         match &parcel.body {
             Body::Batch(_) => release(lane, Sequence::Batches),
             Body::Atomic { shards, .. } => {
-                lanes_of(layout, shards).for_each(|lane| release(lane, Sequence::Atomics))
+                lanes_of(layout, lane, shards).for_each(|lane| release(lane, Sequence::Atomics))
             }
         }
     }
@@ -116,11 +117,12 @@ impl Room {
     }
 }
 
-/// The lanes of some shards, each once.
-fn lanes_of(layout: Layout, shards: &[Shard]) -> impl Iterator<Item = Lane> {
+/// The lanes that an atomic append waits for, each once. A key's lane may hold none of the shards.
+fn lanes_of(layout: Layout, decider: Lane, shards: &[Shard]) -> impl Iterator<Item = Lane> {
     let lanes = shards.iter().map(move |shard| layout.lane_of(*shard));
     let is_new = move |(place, lane): &(usize, Lane)| {
         shards[..*place].iter().all(|earlier| layout.lane_of(*earlier) != *lane)
     };
-    lanes.enumerate().filter(is_new).map(|(_, lane)| lane)
+    let is_apart = lanes.clone().all(|lane| lane != decider);
+    lanes.enumerate().filter(is_new).map(|(_, lane)| lane).chain(is_apart.then_some(decider))
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use sennit_wire::{Body, Key, Lane, Refusal, Sequence, Shard, ShardRanges, Shards, Time, WriterId};
 
 use super::pipe::ENTRY_OVERHEAD_BYTES;
-use super::{AppendKey, NamedWriter, NoRoom, Parcel, Pending, Writer, key};
+use super::{AppendKey, KeyedPending, NamedWriter, NoRoom, Parcel, Pending, Writer, key};
 use crate::machine::{Client, Session};
 use crate::{AppendError, Refused};
 
@@ -57,14 +57,25 @@ impl Client {
         now: Time,
         session: &Session,
         shards: &[Shard],
-        key: Option<&AppendKey>,
         data: &[u8],
     ) -> Result<Pending, NoRoom> {
-        let key = match key.map(|key| key.in_region(self.view.origin)) {
-            Some(None) => return Ok(Pending::failed(AppendError::Refused(Refused::ForeignKey), session)),
-            key => key.flatten(),
-        };
-        self.queue_atomic(now, Sender { session, writer: self.appends.own, number: 0 }, shards, key, data)
+        self.queue_atomic(now, Sender { session, writer: self.appends.own, number: 0 }, shards, None, data)
+    }
+
+    /// Submits one entry to all of `shards`, unless it has been appended under `key`.
+    pub fn submit_keyed(
+        &mut self,
+        now: Time,
+        session: &Session,
+        key: &AppendKey,
+        shards: &[Shard],
+        data: &[u8],
+    ) -> Result<KeyedPending, NoRoom> {
+        let sender = Sender { session, writer: self.appends.own, number: 0 };
+        Ok(KeyedPending(match key.in_region(self.view.origin) {
+            Some(key) => self.queue_atomic(now, sender, shards, Some(key), data)?,
+            None => Pending::failed(AppendError::Refused(Refused::ForeignKey), session),
+        }))
     }
 
     /// Submits a named writer's entry, to one shard or several.
@@ -169,7 +180,7 @@ impl Client {
             return Ok(self.refuse(sender, refusal));
         }
         let bytes = data.len() + ATOMIC_OVERHEAD_BYTES;
-        self.appends.room.take_for_atomic(&shards, bytes)?;
+        self.appends.room.take_for_atomic(lane, &shards, bytes)?;
         let parcel = Parcel {
             body: Body::Atomic { shards, key, data: Bytes::copy_from_slice(data) },
             number,

@@ -49,18 +49,25 @@ impl<'run> Author<'run> {
             _ => actor.session.append_atomic(draft.shards.iter().copied(), &draft.payload).await,
         };
         self.run.record(|| actor.ended(draft.id(), &result));
-        self.conclude(&draft, std::slice::from_ref(&result));
+        self.conclude(&draft, &result);
         result.is_ok()
     }
 
-    /// Writes down how all the attempts at one entry ended.
-    pub fn conclude(&mut self, draft: &Draft, attempts: &[Result<Stamp, AppendError>]) {
+    /// Writes down how an append without a key ended.
+    pub fn conclude(&mut self, draft: &Draft, result: &Result<Stamp, AppendError>) {
+        let failure =
+            |error: AppendError| if error.is_definite() { Failure::Refused } else { Failure::Unknown };
+        self.record(draft, result.err().map(failure));
+    }
+
+    /// The same for all the attempts under one key.
+    pub fn conclude_keyed(&mut self, draft: &Draft, was_acknowledged: bool) {
+        self.record(draft, (!was_acknowledged).then_some(Failure::Unknown));
+    }
+
+    fn record(&mut self, draft: &Draft, failure: Option<Failure>) {
         self.meter.set_time(self.run.now_us());
-        if attempts.iter().any(Result::is_ok) {
-            return self.meter.acknowledged(draft.payload.len());
-        }
-        let refused = attempts.iter().all(|attempt| attempt.as_ref().is_err_and(AppendError::is_definite));
-        let failure = if refused { Failure::Refused } else { Failure::Unknown };
+        let Some(failure) = failure else { return self.meter.acknowledged(draft.payload.len()) };
         self.sent.failed(&draft.label.places, failure);
         self.meter.failed(failure);
     }

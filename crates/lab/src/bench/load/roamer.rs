@@ -103,13 +103,13 @@ impl<'run> Roamer<'run> {
             tokio::time::sleep(delay).await;
             run.record(|| actor.begun(&draft.shards, &draft.payload, true, None));
             let result = actor.session.append_keyed(&key, draft.shards.iter().copied(), &draft.payload).await;
-            run.record(|| actor.ended(draft.id(), &result));
+            run.record(|| actor.ended_keyed(draft.id(), &result));
             result
         };
         // Either attempt may be the one that is stamped, so neither session may have a past.
         let [first, second] = actors.each_ref().map(|actor| actor.sibling(run));
         let attempts = join(attempt(first, Duration::ZERO), attempt(second, delay)).await;
-        author.conclude(&draft, &[attempts.0, attempts.1]);
+        author.conclude_keyed(&draft, attempts.0.is_ok() || attempts.1.is_ok());
     }
 
     /// A named writer is fenced with appends in flight, and then tries one more.
@@ -130,7 +130,7 @@ impl<'run> Roamer<'run> {
         for (_, draft, pending) in appends {
             let result = pending.await;
             self.run.record(|| old.actor.ended(draft.id(), &result));
-            self.homes[self.here].author.conclude(&draft, &[result]);
+            self.homes[self.here].author.conclude(&draft, &result);
         }
     }
 
@@ -179,7 +179,6 @@ impl<'run> Roamer<'run> {
             Ok(Err(ReadError::Trimmed { .. })) if run.may_trim => self.bookmark = Departure::END,
             Ok(Err(
                 ReadError::Unavailable(_)
-                | ReadError::EndUnknown(_)
                 | ReadError::Bookmark(ContextError::NotYetHere { .. } | ContextError::Unavailable),
             )) => {}
             Ok(Err(error)) => run.violation(format!("a read to the end in {region} failed: {error}")),

@@ -69,15 +69,15 @@ fn a_forgotten_writer_s_retry_is_too_old_even_after_the_writer_returns() {
 }
 
 #[test]
-fn a_key_is_recognised_from_any_writer_until_it_is_too_old() {
-    let (mut writers, key) = (Writers::default(), |hash| Some(Key { hash: (hash, 0), since: stamp(5) }));
-    let repeat = Append { after: stamp(99), ..atomic(2, 0, key(7)) };
-    writers.settle(&Settlement::new(ME, &atomic(1, 0, key(7)), stamp(9), Some(Refusal::DiskFull)), 1);
-    assert_eq!(writers.recall(ME, &repeat), Known::New);
-    settle(&mut writers, &atomic(1, 1, key(7)), 10, 1);
-    assert_eq!(writers.recall(ME, &repeat), stamped(10));
-    settle(&mut writers, &atomic(1, 2, key(8)), 11, 1);
-    assert_eq!(writers.recall(ME, &repeat), TOO_OLD);
+fn a_key_of_version_0_2_is_known_until_it_expires_and_by_its_date_after_that() {
+    let (mut writers, key) = (Writers::default(), |hash, since| Key { hash: (hash, 0), since: stamp(since) });
+    let settlement = Settlement::new(ME, &atomic(1, 0, None), stamp(10), None);
+    writers.settle(&Settlement { legacy_key: Some((7, 0)), ..settlement }, 9);
+    let doubts =
+        |writers: &Writers| [key(7, 5), key(7, 99), key(8, 5)].map(|key| writers.may_be_legacy_key(ME, key));
+    assert_eq!(doubts(&writers), [true, true, false]);
+    writers.expire_legacy_keys();
+    assert_eq!(doubts(&writers), [true, false, true]);
 }
 
 #[test]
@@ -153,33 +153,30 @@ fn a_principal_that_takes_every_name_leaves_the_others_their_own() {
     }
 }
 
-/// Each append has a writer and a key of its own.
-fn keyed(tick: u64) -> Append {
-    atomic(tick, 0, Some(Key { hash: (tick, 0), since: Stamp::ZERO }))
+/// Each append has a writer of its own.
+fn lone(tick: u64) -> Append {
+    atomic(tick, 0, None)
 }
 
 /// Settles one append for each of the principals in turn, in a table of 640.
 fn settled_by(principals: impl Iterator<Item = Principal>) -> Writers {
     let mut writers = Writers::default();
     for (principal, tick) in principals.zip(1..) {
-        writers.settle(&Settlement::new(principal, &keyed(tick), stamp(tick), None), 640);
-        assert!(writers.writers.len().max(writers.keys.len()) <= 800);
+        writers.settle(&Settlement::new(principal, &lone(tick), stamp(tick), None), 640);
+        assert!(writers.writers.len() <= 800);
     }
     writers
 }
 
 #[test]
-fn a_flood_from_one_principal_leaves_another_its_newest_writers_and_keys() {
+fn a_flood_from_one_principal_leaves_another_its_newest_writers() {
     let flooder = Principal(2);
     let writers = settled_by(repeat_n(ME, 15).chain(repeat_n(flooder, 5000)));
     for tick in 1..=15 {
-        let expected = || if tick > 5 { stamped(tick) } else { TOO_OLD };
-        let unkeyed = atomic(tick, 0, None);
-        let from_a_new_writer = Append { id: atomic(0, 0, None).id, after: stamp(9000), ..keyed(tick) };
-        assert_eq!(writers.recall(ME, &unkeyed), expected());
-        assert_eq!(writers.recall(ME, &from_a_new_writer), expected());
+        let expected = if tick > 5 { stamped(tick) } else { TOO_OLD };
+        assert_eq!(writers.recall(ME, &lone(tick)), expected);
     }
-    assert_eq!(writers.recall(flooder, &keyed(16)), TOO_OLD);
+    assert_eq!(writers.recall(flooder, &lone(16)), TOO_OLD);
 }
 
 #[test]
@@ -188,7 +185,7 @@ fn many_quiet_principals_share_what_is_spared_and_take_nothing_from_a_busy_one()
     let writers = settled_by(quiet.chain(repeat_n(ME, 5000)));
     for tick in 1..=400 {
         let expected = if (tick - 1) % 10 >= 8 { stamped(tick) } else { TOO_OLD };
-        assert_eq!(writers.recall(Principal(10 + (tick - 1) / 10), &keyed(tick)), expected);
+        assert_eq!(writers.recall(Principal(10 + (tick - 1) / 10), &lone(tick)), expected);
     }
-    assert!((5400 - 639..=5400).all(|tick| writers.recall(ME, &keyed(tick)) == stamped(tick)));
+    assert!((5400 - 639..=5400).all(|tick| writers.recall(ME, &lone(tick)) == stamped(tick)));
 }

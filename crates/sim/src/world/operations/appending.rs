@@ -1,9 +1,9 @@
 //! Appends of every kind: plain, atomic, keyed, and from named writers.
 
 use sennit::machine::{NamedWriter, NoRoom, OpenWriter};
-use sennit::{AppendError, AppendKey, Refused};
+use sennit::{AppendError, AppendKey, KeyedError, KeyedPending, KeyedUnknown, Pending, Refused, Unknown};
 use sennit_history::{Event as Mark, Outcome};
-use sennit_wire::{Origin, Refusal, Shard, Stamp, checksum};
+use sennit_wire::{Lane, Origin, Refusal, Shard, Stamp, checksum};
 
 use super::reading::opaque;
 use super::{Errand, SessionId};
@@ -23,9 +23,29 @@ pub(super) struct Append {
     data: Vec<u8>,
     key: Option<AppendKey>,
     writer: Option<sennit_history::Writer>,
-    attempts: u32,
     /// The latest answer to any attempt.
-    result: Option<Result<Stamp, AppendError>>,
+    answer: Option<Answer>,
+}
+
+/// One attempt that a client has under way.
+pub(in crate::world) enum Attempt {
+    Plain(Pending),
+    Keyed(KeyedPending),
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Answer {
+    Plain(Result<Stamp, AppendError>),
+    Keyed(Result<Stamp, KeyedError>),
+}
+
+impl Attempt {
+    fn answer(&self) -> Option<Answer> {
+        match self {
+            Self::Plain(pending) => pending.try_result().map(Answer::Plain),
+            Self::Keyed(pending) => pending.try_result().map(Answer::Keyed),
+        }
+    }
 }
 
 impl AppendId {
@@ -50,8 +70,32 @@ impl World {
 
     /// Begins an append under a new key.
     pub fn append_keyed(&mut self, session: SessionId, shards: &[u32]) -> AppendId {
-        let (id, client) = (self.draft(session, shards), self.client_of(session));
-        self.book.appends[id.0 as usize].key = Some(self.clients[client.0].machine.new_key());
+        let key = self.new_key(session);
+        self.append_under(session, key, shards)
+    }
+
+    /// A key that is dated by what the session's client has seen.
+    pub fn new_key(&mut self, session: SessionId) -> AppendKey {
+        let client = self.client_of(session);
+        self.clients[client.0].machine.new_key()
+    }
+
+    /// The same, of those that this lane would remember.
+    pub fn new_key_in(&mut self, session: SessionId, lane: Lane) -> AppendKey {
+        let layout = self.cluster.layout();
+        std::iter::repeat_with(|| self.new_key(session))
+            .find(|key| key.lane(layout) == lane)
+            .expect("keys never run out")
+    }
+
+    /// Begins a new entry under this key, which another entry may have too.
+    pub fn append_under(&mut self, session: SessionId, key: AppendKey, shards: &[u32]) -> AppendId {
+        let (id, region) = (self.draft(session, shards), self.home_of(session));
+        let first = self.book.appends.iter().position(|it| it.key == Some(key) && it.region == region);
+        if let Some(first) = first {
+            self.record(Mark::KeyShared { id: id.0, first: first as u64 });
+        }
+        self.book.appends[id.0 as usize].key = Some(key);
         self.attempt(id, session, None)
     }
 
@@ -87,9 +131,20 @@ impl World {
         self.attempt(id, session, Some(&named))
     }
 
-    /// The answer to the append's latest attempt, if it has had one.
+    /// The answer to an append without a key, if it has had one.
     pub fn result(&self, append: AppendId) -> Option<Result<Stamp, AppendError>> {
-        self.book.appends[append.0 as usize].result
+        match self.book.appends[append.0 as usize].answer? {
+            Answer::Plain(result) => Some(result),
+            Answer::Keyed(_) => panic!("{append:?} has a key"),
+        }
+    }
+
+    /// The answer to a keyed append's latest attempt, if it has had one.
+    pub fn keyed_result(&self, append: AppendId) -> Option<Result<Stamp, KeyedError>> {
+        match self.book.appends[append.0 as usize].answer? {
+            Answer::Keyed(result) => Some(result),
+            Answer::Plain(_) => panic!("{append:?} has no key"),
+        }
     }
 
     /// Whether the append is in a committed record of any lane, whatever its client has heard.
@@ -102,34 +157,33 @@ impl World {
         let mut data = vec![id.0 as u8 | 1; self.random.u32(8..=self.shape.entry_bytes as u32) as usize];
         data[..8].copy_from_slice(&id.0.to_le_bytes());
         let (region, shards) = (self.home_of(session), shards.iter().map(Shard::from).collect());
-        self.book.appends.push(Append {
-            region,
-            shards,
-            data,
-            key: None,
-            writer: None,
-            attempts: 0,
-            result: None,
-        });
+        self.book.appends.push(Append { region, shards, data, key: None, writer: None, answer: None });
         id
     }
 
     fn attempt(&mut self, id: AppendId, session: SessionId, named: Option<&NamedWriter>) -> AppendId {
         let (client, seen) = &self.book.sessions[session.0];
         let (client, now, machine) = (*client, self.now, &mut self.clients[client.0].machine);
-        let Append { region, shards, data, key, writer, attempts, result } =
-            &mut self.book.appends[id.0 as usize];
-        (*attempts, *result) = (*attempts + 1, None);
+        let Append { region, shards, data, key, writer, answer } = &mut self.book.appends[id.0 as usize];
+        *answer = None;
         let pending = match (named, &shards[..], &key) {
-            (Some(named), ..) => machine.submit_numbered(now, named, id.0 + 1, shards, data),
-            (None, [shard], None) => machine.submit(now, seen, *shard, data),
-            (None, ..) => machine.submit_atomic(now, seen, shards, key.as_ref(), data),
+            (Some(named), ..) => {
+                machine.submit_numbered(now, named, id.0 + 1, shards, data).map(Attempt::Plain)
+            }
+            (None, _, Some(key)) => machine.submit_keyed(now, seen, key, shards, data).map(Attempt::Keyed),
+            (None, [shard], None) => machine.submit(now, seen, *shard, data).map(Attempt::Plain),
+            (None, _, None) => machine.submit_atomic(now, seen, shards, data).map(Attempt::Plain),
         };
         let pending = match pending {
             Ok(pending) => pending,
             // Nothing was submitted, so the history hears nothing.
             Err(NoRoom(lane)) => {
-                (*writer, *result) = (None, Some(Err(AppendError::Refused(Refused::NeverSent(lane)))));
+                let unsent = Refused::NeverSent(lane);
+                *writer = None;
+                *answer = Some(match key {
+                    Some(_) => Answer::Keyed(Err(KeyedError::Unknown(KeyedUnknown::AttemptRefused(unsent)))),
+                    None => Answer::Plain(Err(AppendError::Refused(unsent))),
+                });
                 return id;
             }
         };
@@ -152,27 +206,44 @@ impl World {
     pub(in crate::world) fn poll_appends(&mut self, client: ClientId) {
         let mut ended = Vec::new();
         self.clients[client.0].appends.retain(|(id, session, pending)| {
-            pending.try_result().map(|result| ended.push((*id, *session, result))).is_none()
+            pending.answer().map(|answer| ended.push((*id, *session, answer))).is_none()
         });
-        for (id, session, result) in ended {
-            trace!("{id:?} ends: {result:?}");
+        for (id, session, answer) in ended {
+            trace!("{id:?} ends: {answer:?}");
             let append = &mut self.book.appends[id.0 as usize];
-            append.result = Some(result);
-            let outcome = match result {
-                Ok(stamp) => {
-                    if self.is_checked {
-                        self.checks.entries.expect_committed(id, stamp, &append.shards, "acknowledged");
-                    }
+            append.answer = Some(answer);
+            let judge = |refused| {
+                assert!(is_deserved(refused, append), "{id:?} was sound, but was refused: {refused}");
+            };
+            let outcome = match answer {
+                Answer::Plain(Ok(stamp)) | Answer::Keyed(Ok(stamp)) => {
+                    self.checks.entries.expect_committed(id, stamp, &append.shards, "acknowledged");
                     self.notify(Notice::Learned(session));
                     Outcome::Acknowledged(opaque(stamp))
                 }
-                // A repeat that never left the client says nothing of the attempts before it.
-                Err(AppendError::Refused(Refused::NeverSent(_))) if append.attempts > 1 => Outcome::Unknown,
-                Err(AppendError::Unknown(_)) => Outcome::Unknown,
-                Err(AppendError::Refused(refused)) => {
-                    assert!(is_deserved(refused, append), "{id:?} was sound, but was refused: {refused}");
+                Answer::Plain(Err(AppendError::Unknown(_))) => Outcome::Unknown,
+                Answer::Plain(Err(AppendError::Refused(refused))) => {
+                    judge(refused);
                     Outcome::Refused
                 }
+                Answer::Keyed(Err(KeyedError::Reused(stamp))) => {
+                    let (key, mut all) = (append.key, (0..).map(AppendId).zip(&self.book.appends));
+                    let is_owner = |(other, it): (AppendId, &Append)| {
+                        // It may be decided, and have yet to fill the slots that its shards' readers wait at.
+                        let committed = self.checks.entries.stamp_of(other);
+                        other != id && it.key == key && committed.is_none_or(|committed| committed == stamp)
+                    };
+                    assert!(all.any(is_owner), "a key was called reused, and is not: {id:?}, by {stamp}");
+                    Outcome::KeyReused
+                }
+                Answer::Keyed(Err(KeyedError::Unknown(why))) => match why {
+                    KeyedUnknown::Unanswered(Unknown::TooOld) => Outcome::TooOld,
+                    KeyedUnknown::Unanswered(_) => Outcome::Unknown,
+                    KeyedUnknown::AttemptRefused(refused) => {
+                        judge(refused);
+                        Outcome::Unknown
+                    }
+                },
             };
             self.record(Mark::AppendEnded { id: id.0, session: session.0 as u64, outcome });
         }
@@ -207,6 +278,7 @@ fn is_deserved(refused: Refused, append: &Append) -> bool {
     match refused {
         Refused::NeverSent(_) | Refused::Because(Refusal::DiskFull) => true,
         Refused::Because(Refusal::Fenced | Refusal::Interrupted) => append.writer.is_some(),
+        Refused::Because(Refusal::TooManyKeys) => append.key.is_some(),
         _ => false,
     }
 }

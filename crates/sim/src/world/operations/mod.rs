@@ -9,6 +9,7 @@ use sennit_history::Event as Mark;
 use sennit_wire::{Context, Origin, Stamp};
 
 use self::appending::Append;
+pub(super) use self::appending::Attempt;
 pub use self::appending::{AppendId, WriterId};
 pub use self::reading::{Keepsake, ReaderId, Reading};
 use super::{ClientId, Notice, World};

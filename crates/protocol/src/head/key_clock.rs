@@ -1,0 +1,83 @@
+//! Advances a lane's key clock, and so decides when idempotency keys expire.
+//!
+//! The key clock counts only time that some head has seen pass, tick by tick, on its own monotonic
+//! clock. A new head goes on from the last reading in the log. No wall clock is read and no two
+//! machines' clocks are compared, so failovers, pauses and jumps can only make a key live longer.
+
+use std::time::Duration;
+
+use sennit_wire::Time;
+
+use super::Pen;
+use crate::config::TICK;
+use crate::host::Host;
+use crate::lane::{Aging, Change};
+
+/// The most that one tick counts for, so that a leap of the monotonic clock expires nothing.
+const MAX_STEP: Duration = TICK.saturating_mul(2);
+
+/// Keys are kept for this fraction of the window beyond it: 75 s by default. That covers a retry that
+/// begins just inside the window and then takes its whole timeout, and clocks that run fast.
+const GRACE_FRACTION: u64 = 8;
+
+/// A run spans this fraction of the window, or else has this many keys. Until they are frozen, keys
+/// are in every checkpoint and catch-up.
+const RUN_FRACTION: u64 = 32;
+const MAX_RUN_KEYS: u64 = 1 << 16;
+
+/// A reading is logged this often if the lane is writing anyway, so a failover sets the clock back little.
+const LOG_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct KeyClock {
+    /// The time that has been seen to pass since the last reading in the log.
+    unlogged: Duration,
+    ticked: Time,
+}
+
+impl KeyClock {
+    pub fn new(now: Time) -> Self {
+        Self { unlogged: Duration::ZERO, ticked: now }
+    }
+
+    /// Freezes and expires runs when that is due, which is all that an idle lane writes for its keys.
+    /// `has_room` says whether the pen may be given a change.
+    pub fn tick(&mut self, host: &Host, pen: &mut Pen, has_room: bool) {
+        let step = (host.now - std::mem::replace(&mut self.ticked, host.now)).min(MAX_STEP);
+        let (keys, has_legacy_keys) = (&pen.state.keys, pen.state.writers.has_legacy_keys());
+        if keys.len() == 0 && !has_legacy_keys {
+            return;
+        }
+        self.unlogged += step;
+        let aging = self.aging(host, pen);
+        let is_old = aging.clock_ms - keys.newest_run_ms().unwrap_or(0) >= window_ms(host) / RUN_FRACTION;
+        let freeze = keys.recent_len() >= MAX_RUN_KEYS || (keys.recent_len() > 0 && is_old);
+        let oldest_ms = if has_legacy_keys { Some(0) } else { keys.oldest_run_ms() };
+        let expires = oldest_ms.is_some_and(|oldest_ms| oldest_ms < aging.expire_before_ms);
+        if (freeze || expires) && has_room && aging.clock_ms > keys.clock_ms() {
+            self.log(host, pen, Aging { freeze, ..aging });
+        }
+    }
+
+    /// To be called before a draft becomes a record.
+    pub fn log_if_due(&mut self, host: &Host, pen: &mut Pen) {
+        if self.unlogged >= LOG_INTERVAL {
+            self.log(host, pen, self.aging(host, pen));
+        }
+    }
+
+    fn aging(&self, host: &Host, pen: &Pen) -> Aging {
+        let clock_ms = pen.state.keys.clock_ms() + self.unlogged.as_millis() as u64;
+        let kept_ms = window_ms(host) + window_ms(host) / GRACE_FRACTION;
+        Aging { clock_ms, freeze: false, expire_before_ms: clock_ms.saturating_sub(kept_ms) }
+    }
+
+    fn log(&mut self, host: &Host, pen: &mut Pen, aging: Aging) {
+        pen.change(host, Change::AgeKeys(aging));
+        self.unlogged = Duration::ZERO;
+    }
+}
+
+fn window_ms(host: &Host) -> u64 {
+    host.tuning.key_window.as_millis() as u64
+}

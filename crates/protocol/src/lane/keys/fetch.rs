@@ -1,0 +1,56 @@
+//! Fetches the runs of keys that a member lacks, after it has joined or has lost a file.
+//!
+//! It asks for one run at a time, and for the next once that is on disk. Until it has them all, the
+//! replica is a learner. It replicates as usual, but as a head it can take no new key.
+
+use std::time::Duration;
+
+use sennit_wire::{Lane, NodeId, Time};
+
+use super::{KeyTable, RunName};
+use crate::host::Host;
+
+/// How long a node has to send a run before the next one is asked.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(crate) struct RunFetcher {
+    /// How many requests have failed, which chooses the next node and run to try.
+    failures: usize,
+    /// When the request in flight will have failed.
+    deadline: Option<Time>,
+    /// A run has been fetched, and may not be on disk yet.
+    is_writing: bool,
+}
+
+impl RunFetcher {
+    /// Whether every run is here, and would be after a power cut.
+    pub fn is_done(&self, keys: &KeyTable) -> bool {
+        !self.is_writing && keys.missing_runs().next().is_none()
+    }
+
+    /// Whom to ask for which run, if it is time to.
+    pub fn tick(&mut self, host: &Host, lane: Lane, keys: &KeyTable) -> Option<(NodeId, RunName)> {
+        self.is_writing = self.is_writing && !host.store.has_written_attachments(lane);
+        if self.deadline.take_if(|deadline| host.now >= *deadline).is_some() {
+            self.failures += 1;
+        }
+        let missing: Vec<_> = keys.missing_runs().collect();
+        if missing.is_empty() || self.is_writing || self.deadline.is_some() {
+            return None;
+        }
+        // Members come first, but a former member may have what none of them has.
+        let placement = host.map.placement(lane).filter(|placement| placement.includes(host.me))?;
+        let others = host.map.nodes.keys().copied().filter(|node| !placement.has_node(*node));
+        let nodes: Vec<_> = placement.nodes().chain(others).filter(|node| *node != host.me.node).collect();
+        let node = nodes[self.failures.checked_rem(nodes.len())?];
+        self.deadline = Some(host.now + FETCH_TIMEOUT);
+        Some((node, missing[self.failures / nodes.len() % missing.len()]))
+    }
+
+    pub fn handle_answer(&mut self, was_useful: bool) {
+        self.deadline = None;
+        self.is_writing |= was_useful;
+        self.failures += usize::from(!was_useful);
+    }
+}
