@@ -31,7 +31,7 @@
 //! |---|---|
 //! | `world` | Machines, network and clients, and the ways to harm them |
 //! | `check` | What must hold at every step, judged with a view of everything |
-//! | `shape`, `workload`, `surge`, `faults` | What a seed chooses |
+//! | `shape`, `limits`, `workload`, `surge`, `faults` | What a seed chooses |
 //! | `run`, `liveness` | One seed from start to finish |
 //! | `campaign` | Many seeds on many cores |
 
@@ -42,6 +42,7 @@ mod campaign;
 mod check;
 mod dice;
 mod faults;
+mod limits;
 mod liveness;
 mod run;
 mod shape;
@@ -51,6 +52,7 @@ mod world;
 
 pub use campaign::{Campaign, run_seeds};
 pub use faults::Recipe;
+pub use limits::{CpuCost, Limits};
 pub use run::{Outcome, Tally, run_seed};
 pub use shape::Shape;
 pub use transcript::{MARKS, Transcript};

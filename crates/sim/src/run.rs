@@ -16,7 +16,7 @@ use crate::dice::{Dice, ms};
 use crate::faults::{Fault, Faults, Operator, Recipe};
 use crate::surge::{self, Surge};
 use crate::workload::Workload;
-use crate::{MARKS, Shape, Transcript, World, liveness};
+use crate::{Limits, MARKS, Shape, Transcript, World, liveness};
 
 /// How often the flow between regions is judged, and how many times more after the last heal.
 const LOOK_EVERY: Duration = ms(20);
@@ -60,6 +60,7 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     let mut random = Rng::with_seed(seed);
     let mut shape = Shape::random(&mut random);
     let is_gentle = shape.cluster.regions.len() > 1 && random.one_in(12) && !Operator::is_in(seed);
+    shape.limits = Limits::of(seed);
     // Few shapes have readers that keep up, and only with those is a heal timed as far as a reader.
     if is_gentle && random.bool() {
         (shape.client.reader_bytes, shape.client.page_bytes) = (64 << 20, 512 << 10);

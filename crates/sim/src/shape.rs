@@ -8,6 +8,7 @@ use sennit_protocol::{Topology, Tuning};
 use sennit_storage::Options;
 use sennit_wire::{Cluster, ClusterId, NodeId, NodeInfo, Region};
 
+use crate::Limits;
 use crate::dice::{Dice, ms};
 
 const REGION_NAMES: [&str; 4] = ["east", "central", "far", "south"];
@@ -26,6 +27,7 @@ pub struct Shape {
     pub disk_job: Duration,
     /// The longest that a process takes to wake. Inputs that arrive meanwhile are one burst.
     pub reaction: Duration,
+    pub limits: Limits,
     /// The longest payload.
     pub entry_bytes: usize,
 }
@@ -63,6 +65,7 @@ impl Shape {
             remote_hop: ms(75),
             disk_job: ms(1),
             reaction: Duration::from_micros(50),
+            limits: Limits::default(),
             entry_bytes: 64,
         }
     }
@@ -143,11 +146,24 @@ impl Shape {
 
 impl fmt::Display for Shape {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { cluster, tuning, storage, client, local_hop, remote_hop, disk_job, reaction, entry_bytes } =
-            self;
+        let Self {
+            cluster,
+            tuning,
+            storage,
+            client,
+            local_hop,
+            remote_hop,
+            disk_job,
+            reaction,
+            limits,
+            entry_bytes,
+        } = self;
         let sizes: Vec<_> = cluster.regions.iter().map(|region| region.nodes.len()).collect();
         writeln!(f, "regions of {sizes:?} nodes, {} shards in {} lanes", cluster.shards, cluster.lanes)?;
         writeln!(f, "servers: {tuning:?}\nstorage: {storage:?}\nclients: {client:?}")?;
+        if *limits != Limits::default() {
+            writeln!(f, "{limits:?}")?;
+        }
         write!(f, "hops {local_hop:?} and {remote_hop:?}, disks {disk_job:?}, waking {reaction:?}, ")?;
         write!(f, "entries up to {entry_bytes} bytes")
     }

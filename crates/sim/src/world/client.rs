@@ -163,7 +163,7 @@ impl World {
         }
         while let Some((node, request)) = self.clients[id.0].machine.poll_request() {
             if let Some(connection) = self.line(id, node).connection {
-                self.send(Party::Client(id), Party::Node(node), Message::Request(connection, request));
+                self.transmit(Party::Client(id), Party::Node(node), Message::Request(connection, request));
             }
         }
         let soonest = now + Duration::from_micros(1);

@@ -9,6 +9,7 @@ use sennit_wire::{NodeId, Record};
 
 use super::{Event, World};
 use crate::dice::Dice;
+use crate::limits::transfer_time;
 
 impl World {
     pub(super) fn begin_job(&mut self, id: NodeId, job: Job) {
@@ -38,7 +39,25 @@ impl World {
         node.written_bytes += seen.bytes;
         seen.synced.iter().for_each(|record| self.checks.note_synced(id, record));
 
-        if node.disk.is_dead() { self.fall_over(id, &done) } else { self.give(id, Input::Disk(done)) }
+        let bytes_per_s = self.shape.limits.disk_bytes_per_s;
+        if node.disk.is_dead() {
+            self.fall_over(id, &done);
+        } else if bytes_per_s.is_none() {
+            self.give(id, Input::Disk(done));
+        } else {
+            // A job's size is known only once it has run, so it is the news of its end that waits.
+            let takes = transfer_time(seen.bytes + seen.read_bytes, bytes_per_s);
+            node.disk_free_at = node.disk_free_at.max(self.now) + takes;
+            process.transfers.push((number, done));
+            self.agenda.push(node.disk_free_at, Event::DiskTransfer(id, number));
+        }
+    }
+
+    pub(super) fn finish_transfer(&mut self, id: NodeId, number: u64) {
+        let Some(process) = &mut self.node_mut(id).process else { return };
+        let Some(place) = process.transfers.iter().position(|(own, _)| *own == number) else { return };
+        let (_, done) = process.transfers.swap_remove(place);
+        self.give(id, Input::Disk(done));
     }
 }
 
@@ -52,6 +71,7 @@ struct Watched<'a> {
 #[derive(Default)]
 struct Seen {
     bytes: u64,
+    read_bytes: u64,
     /// Records that were written, and to which file.
     written: Vec<(Record, String)>,
     synced: Vec<Record>,
@@ -99,7 +119,9 @@ impl Disk for Watched<'_> {
     }
 
     fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        self.disk.read_at(name, offset, buffer)
+        let length = self.disk.read_at(name, offset, buffer)?;
+        self.seen.lock().expect("nothing panicked").read_bytes += length as u64;
+        Ok(length)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

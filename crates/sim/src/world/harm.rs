@@ -33,6 +33,7 @@ impl World {
     pub fn kill(&mut self, id: NodeId, death: Death) {
         trace!("n{id} dies: {death:?}");
         self.alarms[usize::from(id.0)] = Time::NEVER;
+        self.drop_unsent(id);
         let node = &mut self.nodes[usize::from(id.0)];
         let (jobs, connections) = node.process.take().map(|it| (it.jobs, it.connections)).unwrap_or_default();
         for (_, job) in jobs {

@@ -1,6 +1,7 @@
 //! The world: machines, a network and clients, and one clock that jumps from event to event.
 
 mod agenda;
+mod bandwidth;
 mod client;
 mod connection;
 mod disk;
@@ -22,6 +23,7 @@ use sennit_storage::Scratch;
 use sennit_wire::{Cluster, NodeId, Origin, Time};
 
 pub(crate) use self::agenda::Agenda;
+use self::bandwidth::{Bandwidth, Flow};
 use self::client::Client;
 pub use self::client::ClientId;
 pub use self::filter::{Counter, Fate, Shipment};
@@ -65,6 +67,7 @@ pub struct World {
     alarms: Vec<Time>,
     network: Network,
     script: Script,
+    bandwidth: Bandwidth,
     clients: Vec<Client>,
     book: Book,
     troubled: BTreeSet<Origin>,
@@ -91,6 +94,10 @@ enum Event {
     Arrival(Box<Envelope>),
     /// The node's disk finishes the job that has this number.
     Disk(NodeId, u64),
+    /// A disk of limited bandwidth has moved the bytes of the job that has this number.
+    DiskTransfer(NodeId, u64),
+    /// A connection of limited bandwidth ends its turn.
+    Turn(Flow),
     PeerDown {
         hearer: NodeId,
         gone: NodeId,
@@ -122,6 +129,7 @@ impl World {
             checks: Checks::new(&shape, nodes.len()),
             alarms: vec![Time::NEVER; nodes.len()],
             network: Network::new(nodes.len()),
+            bandwidth: Bandwidth::default(),
             shape,
             cluster,
             nodes,
@@ -225,6 +233,8 @@ impl World {
         match event {
             Event::Arrival(envelope) => self.arrive(*envelope),
             Event::Disk(node, job) => self.finish_job(node, job),
+            Event::DiskTransfer(node, job) => self.finish_transfer(node, job),
+            Event::Turn(flow) => self.take_turn(flow),
             Event::PeerDown { hearer, gone } => self.give(hearer, sennit_protocol::Input::PeerDown(gone)),
             Event::Dial(client, node) => self.dial(client, node),
             Event::Reset(client, node, connection) => self.reset(client, node, connection),

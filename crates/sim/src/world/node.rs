@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sennit_protocol::{Config, ConnectionId, Input, Now, Output, Server};
-use sennit_storage::{Identity, Job, MemoryDisk, Store};
+use sennit_storage::{Done, Identity, Job, MemoryDisk, Store};
 use sennit_wire::{Cluster, NodeId, NodeInfo, Origin, RunId, Time};
 
 use super::{ClientId, Death, Message, Notice, Party, Trigger, World};
@@ -27,6 +27,8 @@ pub struct Node {
     pub standing: Standing,
     /// How much longer than usual each of its disk's jobs may take.
     pub disk_delay: Duration,
+    /// When its disk will have moved all the bytes of the jobs so far.
+    pub disk_free_at: Time,
     /// How it is to die when its disk's [fuse](World::light_fuse) runs out.
     pub fuse: Option<Death>,
 
@@ -50,10 +52,14 @@ pub struct Process {
     pub server: Server,
     pub inbox: Vec<Input>,
     pub jobs: Vec<(u64, Job)>,
+    /// Jobs that have run, but whose bytes the disk is still moving.
+    pub transfers: Vec<(u64, Done)>,
     pub connections: BTreeMap<ConnectionId, ClientId>,
     /// The nodes whose addresses it knows.
     pub met: Vec<NodeId>,
     pub paused_until: Time,
+    /// Its CPU is paying for its last round until then.
+    pub busy_until: Time,
     /// A bit has flipped under it, so what it is writing may be built on damage.
     pub is_undermined: bool,
 }
@@ -67,6 +73,7 @@ impl Node {
             is_silent: true,
             standing,
             disk_delay: Duration::ZERO,
+            disk_free_at: Time(0),
             fuse: None,
 
             written_bytes: 0,
@@ -121,9 +128,11 @@ impl World {
                 .expect("whatever passes its checksum decodes"),
             inbox: Vec::new(),
             jobs: Vec::new(),
+            transfers: Vec::new(),
             connections: BTreeMap::new(),
             met,
             paused_until: self.now,
+            busy_until: self.now,
             is_undermined: false,
         });
         self.alarms[usize::from(id.0)] = self.now;
@@ -176,8 +185,10 @@ impl World {
         process.inbox.push(input);
         if process.inbox.len() == 1 {
             let alarm = &mut self.alarms[usize::from(id.0)];
-            *alarm =
-                (self.now + self.random.up_to(self.shape.reaction)).min(*alarm).max(process.paused_until);
+            *alarm = (self.now + self.random.up_to(self.shape.reaction))
+                .min(*alarm)
+                .max(process.paused_until)
+                .max(process.busy_until);
         }
     }
 
@@ -187,6 +198,7 @@ impl World {
         let Process { server, inbox, .. } = node.process.as_mut().expect("only a process sets an alarm");
         transcript::take_moments();
         trace!("n{id} runs");
+        let (cpu, mut events) = (self.shape.limits.cpu, inbox.len() as u32);
         inbox.drain(..).for_each(|input| server.handle(now, input));
         server.advance(now);
         self.alarms[usize::from(id.0)] =
@@ -200,7 +212,18 @@ impl World {
         while let Some(output) =
             self.node_mut(id).process.as_mut().and_then(|process| process.server.poll_output())
         {
+            events += 1;
             self.carry_out(id, output);
+        }
+        self.charge_cpu(id, cpu.per_round + cpu.per_event * events);
+    }
+
+    /// Puts off the node's next round.
+    pub(super) fn charge_cpu(&mut self, id: NodeId, cost: Duration) {
+        if let Some(process) = &mut self.nodes[usize::from(id.0)].process {
+            process.busy_until = process.busy_until.max(self.now) + cost;
+            let alarm = &mut self.alarms[usize::from(id.0)];
+            *alarm = process.busy_until.max(*alarm);
         }
     }
 
@@ -210,12 +233,12 @@ impl World {
             Output::Peer { to, .. } if !process.met.contains(&to) => trace!("n{id} has no address for n{to}"),
             Output::Peer { to, message } => {
                 self.checks.fencing.judge(id, &process.server, &message);
-                self.send(Party::Node(id), Party::Node(to), Message::Peer(message))
+                self.transmit(Party::Node(id), Party::Node(to), Message::Peer(message))
             }
             Output::Response { to, response } => {
                 if let Some(&client) = process.connections.get(&to) {
                     self.checks.ends.judge(&self.checks.commits, to, &response);
-                    self.send(Party::Node(id), Party::Client(client), Message::Response(to, response));
+                    self.transmit(Party::Node(id), Party::Client(client), Message::Response(to, response));
                 }
             }
             Output::Disk(job) => self.begin_job(id, job),

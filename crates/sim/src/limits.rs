@@ -1,0 +1,66 @@
+//! How much a world's hardware can do in a second. By default there is no limit.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use crate::dice::Dice;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Limits {
+    /// What a node may send, and also what it may receive. Clients have no such limit.
+    pub node_bytes_per_s: Option<u64>,
+    /// What one connection may carry in each direction.
+    pub connection_bytes_per_s: Option<u64>,
+    /// What a disk may read and write, together.
+    pub disk_bytes_per_s: Option<u64>,
+    pub cpu: CpuCost,
+}
+
+/// What a server's work costs its one CPU. It does not run again until that time has passed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CpuCost {
+    /// For each time that it wakes.
+    pub per_round: Duration,
+    /// For each input, and each output.
+    pub per_event: Duration,
+    /// For each KiB that it sends.
+    pub per_kib: Duration,
+}
+
+impl CpuCost {
+    /// About what version 0.2 costs on a server core, with each socket write shared by a few events.
+    pub const SERVER: Self = Self {
+        per_round: Duration::from_micros(84),
+        per_event: Duration::from_micros(5),
+        per_kib: Duration::from_micros(1),
+    };
+}
+
+impl Limits {
+    /// One seed in eight has limits. They make messages and disk jobs queue, but are far above a random
+    /// workload's mean rate, so that every timed check still applies. This draws on nothing that the
+    /// rest of the seed does.
+    pub(crate) fn of(seed: u64) -> Self {
+        if seed % 8 != 6 {
+            return Self::default();
+        }
+        let mut random = Rng::with_seed(!seed);
+        let mut bytes_per_s = |mb: &[u64]| Some(random.pick(mb) * 1_000_000);
+        Self {
+            node_bytes_per_s: bytes_per_s(&[10, 60]),
+            connection_bytes_per_s: bytes_per_s(&[4, 40]),
+            disk_bytes_per_s: bytes_per_s(&[50, 500]),
+            cpu: CpuCost::SERVER,
+        }
+    }
+
+    pub(crate) fn limits_network(&self) -> bool {
+        self.node_bytes_per_s.or(self.connection_bytes_per_s).is_some()
+    }
+}
+
+/// How long so many bytes take at a rate, which may be unlimited.
+pub(crate) fn transfer_time(bytes: u64, bytes_per_s: Option<u64>) -> Duration {
+    bytes_per_s.map_or(Duration::ZERO, |rate| Duration::from_nanos(bytes * 1_000_000_000 / rate))
+}

@@ -1,0 +1,130 @@
+//! Full links, disks and CPUs. Time is simulated, so each figure here is the same on every machine.
+//!
+//! The tests named `known_limit_*` pin what the present data path cannot do. A change that lifts a
+//! limit should turn its assertion round.
+
+use std::time::Duration;
+
+use sennit::{Start, Until};
+use sennit_sim::{AppendId, CpuCost, Limits, SessionId, Shape, World};
+use sennit_wire::{Lane, Origin};
+
+const EAST: Origin = Origin(0);
+const FAR: Origin = Origin(1);
+const MB: u64 = 1_000_000;
+const ENTRY_BYTES: usize = 4_000;
+
+fn world_with(region_sizes: &[u16], lanes: u16, limits: Limits) -> World {
+    World::healthy(Shape { limits, ..Shape::of(region_sizes, lanes, lanes.into()) })
+}
+
+/// Has four clients append 2 MB to one shard at once. Returns the MB/s at which it is acknowledged.
+fn flat_out_mb_per_s(world: &mut World) -> f64 {
+    let sessions = [(); 4].map(|()| world.new_session(EAST));
+    world.run_for(Duration::from_millis(100));
+    let began = world.now();
+    let appends =
+        Vec::from_iter((0..500).map(|turn| world.append_sized(sessions[turn % 4], &[0], ENTRY_BYTES)));
+    appends.iter().for_each(|append| _ = world.await_append(*append).unwrap());
+    (appends.len() * ENTRY_BYTES) as f64 / 1e6 / (world.now() - began).as_secs_f64()
+}
+
+#[track_caller]
+fn assert_held_to(mb_per_s: f64, limits: Limits) -> World {
+    let mut world = world_with(&[3], 1, limits);
+    let reached = flat_out_mb_per_s(&mut world);
+    assert!((0.7 * mb_per_s..=mb_per_s).contains(&reached), "{reached} MB/s");
+    world
+}
+
+#[test]
+fn known_limit_one_shard_is_held_to_one_connections_worth() {
+    for mb in [4, 8] {
+        let connection_bytes_per_s = Some(mb * MB);
+        let limits = Limits { node_bytes_per_s: Some(60 * MB), connection_bytes_per_s, ..Limits::default() };
+        assert_held_to(mb as f64, limits).finish();
+    }
+}
+
+#[test]
+fn known_limit_a_head_sends_every_byte_twice() {
+    let world = assert_held_to(4.0, Limits { node_bytes_per_s: Some(8 * MB), ..Limits::default() });
+    assert!(world.sent_bytes(world.replicas(EAST, Lane(0))[0]) > 4 * MB);
+    world.finish();
+}
+
+#[test]
+fn a_shard_is_held_to_its_disks_bandwidth() {
+    assert_held_to(4.0, Limits { disk_bytes_per_s: Some(4 * MB), ..Limits::default() }).finish();
+}
+
+#[test]
+fn a_shard_is_held_to_what_its_heads_cpu_can_send() {
+    // The head sends 8.2 MB/s at most, to two followers.
+    let cpu = CpuCost { per_kib: Duration::from_micros(125), ..CpuCost::SERVER };
+    assert_held_to(4.1, Limits { cpu, ..Limits::default() }).finish();
+}
+
+/// Steady appends in two regions, and a reader of every shard in far.
+struct Load {
+    sessions: [SessionId; 2],
+    reader: sennit_sim::ReaderId,
+    seen: usize,
+    turn: u32,
+    /// Far's own appends that the reader has yet to get, and when each began.
+    awaited: Vec<(AppendId, sennit_wire::Time)>,
+}
+
+impl Load {
+    const SHARDS: u32 = 6;
+    const INTERVAL: Duration = Duration::from_millis(5);
+
+    fn start(world: &mut World) -> Self {
+        let (sessions, reading) =
+            ([EAST, FAR].map(|region| world.new_session(region)), world.new_session(FAR));
+        let reader = world.read(reading, &Vec::from_iter(0..Self::SHARDS), Start::Oldest, Until::Forever);
+        Self { sessions, reader, seen: 0, turn: 0, awaited: Vec::new() }
+    }
+
+    /// Returns the longest that one of far's appends took to reach far's reader.
+    fn run_for(&mut self, world: &mut World, duration: Duration) -> Duration {
+        let (end, mut longest) = (world.now() + duration, Duration::ZERO);
+        while world.now() < end {
+            self.turn += 1;
+            let [_, local] =
+                self.sessions.map(|it| world.append_sized(it, &[self.turn % Self::SHARDS], ENTRY_BYTES));
+            self.awaited.push((local, world.now()));
+            world.run_for(Self::INTERVAL);
+            longest = longest.max(world.now() - self.awaited[0].1);
+            let delivered = &world.reading(self.reader).delivered;
+            self.awaited.retain(|(append, _)| !delivered[self.seen..].contains(append));
+            self.seen = delivered.len();
+        }
+        longest
+    }
+}
+
+/// The longest local delivery before a split of 4 s, and after its heal.
+fn local_delivery_around_a_split(limits: Limits) -> [Duration; 2] {
+    let mut world = world_with(&[3, 3], Load::SHARDS as u16, limits);
+    let mut load = Load::start(&mut world);
+    load.run_for(&mut world, Duration::from_secs(1));
+    let before = load.run_for(&mut world, Duration::from_secs(1));
+    world.isolate(FAR);
+    load.run_for(&mut world, Duration::from_secs(4));
+    world.mend_all();
+    let after = load.run_for(&mut world, Duration::from_secs(5));
+    world.await_health();
+    world.finish();
+    [before, after]
+}
+
+#[test]
+fn known_limit_a_catch_up_on_full_links_stalls_local_delivery() {
+    let [_, unlimited] = local_delivery_around_a_split(Limits::default());
+    let [before, after] =
+        local_delivery_around_a_split(Limits { node_bytes_per_s: Some(3 * MB), ..Limits::default() });
+    println!("local delivery: {before:?} before, {after:?} after, and {unlimited:?} after without limits");
+    assert!(before.max(unlimited) < Duration::from_millis(100));
+    assert!(after > Duration::from_millis(300));
+}
