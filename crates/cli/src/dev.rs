@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use clap::Args;
 use humantime::{format_duration, parse_duration};
-use sennit_lab::cluster::{CLUSTER_FILE, ClusterError, Link, LocalCluster, Plan};
+use sennit_lab::cluster::{CLUSTER_FILE, ClusterError, Link, LocalCluster, MAX_PROXIED_NODES, Plan};
 use sennit_node::provision::ADMIN_TOKEN_FILE;
 
 use crate::exit::{self, Exit};
@@ -60,6 +60,9 @@ pub struct Dev {
     /// Make a new cluster with TLS and tokens, as in production
     #[arg(long)]
     tls: bool,
+    /// Connect nodes and clients directly inside a region. That is faster, but no node can be isolated
+    #[arg(long)]
+    direct: bool,
 }
 
 impl Dev {
@@ -94,6 +97,7 @@ impl Dev {
             links: self.link.iter().map(|text| parse_link(text, self.rtt)).collect::<Result<_, _>>()?,
             ..usual
         };
+        plan.proxy_all = !self.direct && plan.regions.len().saturating_mul(plan.nodes) <= MAX_PROXIED_NODES;
         if let Some(age) = self.retain_age {
             plan.set("storage", "retain_age", format_duration(age).to_string());
         }

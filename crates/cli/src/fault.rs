@@ -1,6 +1,7 @@
 //! `sennit fault`: breaks a `dev` cluster, or mends it.
 
 use std::path::Path;
+use std::time::Duration;
 
 use clap::Subcommand;
 use sennit_lab::cluster::Fault as Applied;
@@ -18,7 +19,26 @@ pub enum Fault {
         #[arg(long)]
         one_way: bool,
     },
-    /// Mend every link
+    /// Cut a node off silently from every node and client. Its HTTP port stays open
+    Isolate {
+        node: String,
+        /// Leave its links to other regions whole
+        #[arg(long)]
+        own_region_only: bool,
+    },
+    /// Slow a node's disk
+    SlowDisk {
+        node: String,
+        /// Add this to every fsync [default: 200ms, or nothing with --mb-per-s]
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        sync_delay: Option<Duration>,
+        /// Limit what it reads and writes
+        #[arg(long, value_name = "N")]
+        mb_per_s: Option<f64>,
+    },
+    /// Leave a node's disk no room but what the node itself frees
+    FillDisk { node: String },
+    /// End every split and isolation, and mend every slow or full disk
     Heal,
     /// Kill a node's process. It stays down until it is restarted
     Kill { node: String },
@@ -46,6 +66,9 @@ impl Fault {
     pub fn run(self, target: &Target) -> anyhow::Result<()> {
         let fault = match self {
             Self::Split { a, b, one_way } => Applied::Split { from: a, to: b, one_way },
+            Self::Isolate { node, own_region_only } => Applied::Isolate { node, own_region_only },
+            Self::SlowDisk { node, sync_delay, mb_per_s } => Applied::slow_disk(node, sync_delay, mb_per_s),
+            Self::FillDisk { node } => Applied::FillDisk { node },
             Self::Heal => Applied::Heal,
             Self::Kill { node } => Applied::Kill { node },
             Self::Stop { node } => Applied::Stop { node },

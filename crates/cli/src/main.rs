@@ -94,7 +94,9 @@ fn main() -> ExitCode {
         Command::Init(init) => init.run(),
         Command::AddNode(add) => add.run(&target),
         Command::Token(token) => token.run(&target),
-        Command::Node { config, insecure } => sennit_node::run(&config, insecure).map_err(Into::into),
+        Command::Node { config, insecure } => {
+            sennit_node::run_with_disk(&config, insecure, sennit_lab::faulty_disk::wrap).map_err(Into::into)
+        }
         Command::Append(append) => block_on(append.run(&target)),
         Command::Read(read) => block_on(read.run(&target)),
         Command::Tail(tail) => block_on(tail.run(&target)),

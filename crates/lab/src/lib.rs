@@ -2,4 +2,5 @@
 
 pub mod bench;
 pub mod cluster;
+pub mod faulty_disk;
 pub mod links;

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use sennit_lab::links::{BACKOFF_AFTER, Link, Network};
+use sennit_lab::links::{BACKOFF_AFTER, Bandwidth, Endpoint, Link, Network};
 
 const RTT: Duration = Duration::from_millis(40);
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -19,10 +19,10 @@ struct Wire {
 impl Wire {
     fn new(rtt: Duration, mbit_per_s: Option<f64>) -> Self {
         let link = Link { between: ["far".into(), "east".into()], rtt, mbit_per_s, ..Link::default() };
-        let network = Network::new(Duration::ZERO, vec![link]).unwrap();
+        let network = Network::new(Duration::ZERO, vec![link], Bandwidth::default()).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         network.attach("far-1", listener.local_addr().unwrap());
-        let entrance = network.entrance("east", "far", "far-1").unwrap();
+        let entrance = entrance(&network, "far-1");
         Self { network, listener, entrance }
     }
 
@@ -30,6 +30,10 @@ impl Wire {
         let east = TcpStream::connect(self.entrance).unwrap();
         (east, self.listener.accept().unwrap().0)
     }
+}
+
+fn entrance(network: &Network, node: &str) -> SocketAddr {
+    network.entrance(&Endpoint::anyone_in("east"), &Endpoint::node("far", node)).unwrap()
 }
 
 /// Whether a byte sent at one end reaches the other in time. A closed connection fails the test.
@@ -88,7 +92,7 @@ fn after_a_long_cut_only_new_connections_work() {
     wire.network.cut("east", "far");
     let during = TcpStream::connect(wire.entrance).unwrap();
     assert!(!carries(&east, &far, 2 * BACKOFF_AFTER));
-    wire.network.heal();
+    wire.network.mend_links();
     assert!(!carries(&east, &far, 5 * RTT) && !hears(&during, RTT));
     let (east, far) = wire.connect();
     assert!(carries(&east, &far, PATIENCE));
@@ -97,7 +101,7 @@ fn after_a_long_cut_only_new_connections_work() {
 #[test]
 fn calling_a_node_that_is_not_there_ends_in_a_close() {
     let wire = Wire::new(RTT, None);
-    let mut east = TcpStream::connect(wire.network.entrance("east", "far", "far-2").unwrap()).unwrap();
+    let mut east = TcpStream::connect(entrance(&wire.network, "far-2")).unwrap();
     assert_eq!(east.read(&mut [0]).unwrap(), 0);
 }
 

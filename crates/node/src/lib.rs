@@ -26,8 +26,8 @@ mod security;
 
 pub use config::{LogFormat, NodeConfig, StorageConfig, TlsConfig};
 pub use error::NodeError;
-pub use node::Node;
+pub use node::{Node, WrapDisk};
 #[doc(hidden)]
 pub use peer::{Opening, parcel::Packer, parcel::Parcel};
-pub use process::{cpu_time, peak_rss_bytes, run};
+pub use process::{cpu_time, peak_rss_bytes, run, run_with_disk};
 pub use security::tokens::{TokenEntry, TokensFile};

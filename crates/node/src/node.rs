@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use sennit_protocol::{Config, Input, Server};
-use sennit_storage::{Failure, FileDisk, Identity, Store};
+use sennit_storage::{Disk, Failure, FileDisk, Identity, Store};
 use sennit_wire::RunId;
 use socket2::{Domain, Socket, Type};
 use tokio::runtime::{Builder, LocalOptions};
@@ -34,6 +34,9 @@ const LAST_WORDS: Duration = Duration::from_millis(30);
 /// Room for thousands of clients that all connect at once. The kernel may allow less.
 const LISTEN_BACKLOG: i32 = 8192;
 
+/// Makes the disk that a node uses from its opened data folder and that folder's path.
+pub type WrapDisk = fn(FileDisk, &Path) -> Arc<dyn Disk>;
+
 /// A running node. Dropping it stops it abruptly, as a crash would.
 pub struct Node {
     host: Arc<Host>,
@@ -45,10 +48,14 @@ impl Node {
     /// Recovers the node's data and starts serving. Unlike [`run`](crate::run), this leaves the
     /// process's signals, limits and logging alone.
     pub fn start(config_path: &Path, insecure: bool) -> Result<Self, NodeError> {
-        Self::start_with(Settings::load(config_path)?, insecure)
+        Self::start_with(Settings::load(config_path)?, insecure, |disk, _| Arc::new(disk))
     }
 
-    pub(crate) fn start_with(settings: Settings, insecure: bool) -> Result<Self, NodeError> {
+    pub(crate) fn start_with(
+        settings: Settings,
+        insecure: bool,
+        wrap_disk: WrapDisk,
+    ) -> Result<Self, NodeError> {
         let tls = Tls::load(&settings)?;
         let Settings { config, cluster, origin, info } = settings;
         let tokens = Tokens::load(config.tokens.clone())?;
@@ -59,11 +66,12 @@ impl Node {
 
         let path = config.data;
         let disk = FileDisk::open(&path).map_err(|cause| NodeError::Folder { path: path.clone(), cause })?;
+        let disk = wrap_disk(disk, &path);
         let identity = Identity { cluster: cluster.id, node: info.id, origin, layout: cluster.layout() };
         let seed = u64::from_le_bytes(random());
         let unusable = |cause| NodeError::Data { path: path.clone(), cause: Box::new(cause) };
         let (store, recovered) =
-            Store::open(&disk, identity, config.storage.options(), seed, clock::wall_ms())
+            Store::open(&*disk, identity, config.storage.options(), seed, clock::wall_ms())
                 .map_err(unusable)?;
         let protocol = Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning };
         let (run, started) = (RunId(u64::from_le_bytes(random())), Instant::now());
@@ -90,7 +98,7 @@ impl Node {
 
         let (end, ended) = oneshot::channel();
         let mut node = Self { host, threads: Vec::new(), ended };
-        let (disk, disks) = (Arc::new(disk), Disks::default());
+        let disks = Disks::default();
         for (name, jobs) in disks.crew() {
             let disk = disk.clone();
             node.spawn(name, move |host| jobs.run(&*disk, &host.inbox))?;

@@ -2,6 +2,7 @@
 
 use std::io::{IsTerminal, stderr};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{env, fs, panic, process};
 
@@ -14,7 +15,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::config::Settings;
-use crate::{LogFormat, Node, NodeError};
+use crate::{LogFormat, Node, NodeError, WrapDisk};
 
 const USUAL_MAX_CLIENTS: u64 = 50_000;
 
@@ -22,6 +23,11 @@ const USUAL_MAX_CLIENTS: u64 = 50_000;
 ///
 /// With `insecure` it will listen beyond loopback without TLS and tokens.
 pub fn run(config_path: &Path, insecure: bool) -> Result<(), NodeError> {
+    run_with_disk(config_path, insecure, |disk, _| Arc::new(disk))
+}
+
+/// Like [`run`], with a layer of the caller's between the node and its data folder.
+pub fn run_with_disk(config_path: &Path, insecure: bool, wrap_disk: WrapDisk) -> Result<(), NodeError> {
     let settings = Settings::load(config_path)?;
     log_to_stderr(settings.config.log.unwrap_or_default());
     abort_on_panic();
@@ -36,7 +42,7 @@ pub fn run(config_path: &Path, insecure: bool) -> Result<(), NodeError> {
                 _ = interrupt.recv() => {}
             }
         };
-        let mut node = Node::start_with(settings, insecure)?;
+        let mut node = Node::start_with(settings, insecure, wrap_disk)?;
         let outcome = node.serve_until(signalled).await;
         node.abandon();
         outcome.inspect(|()| info!("stopped"))

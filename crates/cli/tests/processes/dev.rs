@@ -125,3 +125,28 @@ async fn a_mistaken_plan_is_refused_with_the_reason() {
     let port = taken.local_addr().unwrap().port();
     shell.run(&format!("dev --regions east --nodes 1 --port {port}")).await.fails(1, "port");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_slow_disk_a_full_disk_and_isolation_take_effect_and_heal() {
+    let (_turn, scratch) = (turn().await, Scratch::new());
+    let shell = &scratch.shell();
+    let _running = dev(shell, "dev --regions east --nodes 3 --shards 4 --port 0").await;
+
+    shell.run("fault slow-disk east-2 --sync-delay 100ms").await.succeeds();
+    let began = std::time::Instant::now();
+    shell.run("append --shard 3 slow").await.succeeds();
+    assert!(began.elapsed().as_millis() >= 100, "the append waited for no slow fsync");
+    shell.run("fault heal").await.succeeds();
+
+    shell.run("fault fill-disk east-2").await.succeeds();
+    until("a full disk", async || shell.run("status").await.stdout.contains("DISK FULL")).await;
+    shell.run("fault heal").await.succeeds();
+    shell.run("status --wait 60").await.succeeds();
+
+    shell.run("fault isolate east-2").await.succeeds();
+    shell.run("append --shard 3 without-east-2").await.succeeds();
+    assert_eq!(status(shell).await["nodes"][1]["up"], false);
+    shell.run("fault heal").await.succeeds();
+    shell.run("status --wait 60").await.succeeds();
+    assert_eq!(until_read(shell, "east", 2).await, ["slow", "without-east-2"]);
+}

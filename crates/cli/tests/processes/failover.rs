@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit::Until;
 use sennit_lab::cluster::Fault;
-use sennit_lab::links::Network;
+use sennit_lab::links::{Bandwidth, Endpoint, Network};
 use sennit_wire::Lane;
 
 use crate::rig::{Begin, EAST, EPOCH_LANE, Rig, all_shards};
@@ -90,12 +90,17 @@ async fn the_controllers_leader_is_replaced_again_and_again() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn appends_whose_replies_were_lost_are_retried_across_a_failover_and_appear_once() {
     let mut rig = Rig::one_region(|_| {}).await;
-    let network = Network::new(Duration::ZERO, Vec::new()).unwrap();
+    let network = Network::new(Duration::ZERO, Vec::new(), Bandwidth::default()).unwrap();
     let mut options = rig.options(EAST);
     for (_, node) in rig.cluster.cluster().nodes() {
         network.attach(&node.name, node.address.parse().unwrap());
-        options =
-            options.dial(&node.name, network.entrance("clients", "east", &node.name).unwrap().to_string());
+        options = options.dial(
+            &node.name,
+            network
+                .entrance(&Endpoint::anyone_in("clients"), &Endpoint::node("east", &node.name))
+                .unwrap()
+                .to_string(),
+        );
     }
     rig.load(EAST, all_shards(), options.clone()).await;
     let (deaf, witness) = (rig.actor_with(EAST, options).await, rig.actor(EAST));
@@ -109,7 +114,7 @@ async fn appends_whose_replies_were_lost_are_retried_across_a_failover_and_appea
     tail.until_given(&sent.each_ref().map(|sent| sent.id)).await;
     rig.kill(&head);
     rig.until_whole_without(EAST, &head).await;
-    network.heal();
+    network.mend_links();
     for sent in sent {
         deaf.settle(sent).await.unwrap();
     }

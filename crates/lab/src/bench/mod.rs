@@ -14,6 +14,7 @@ mod check;
 mod faults;
 mod load;
 mod monitor;
+mod network;
 mod progress;
 mod readers;
 mod recorder;
@@ -29,7 +30,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use faults::Saboteur;
-use futures::future::{join, join_all, join3, try_join_all};
+use futures::future::{join_all, join3, try_join_all};
 use monitor::Monitor;
 use results::Count;
 pub use results::{Figures, Percentiles, Replay, ReplayCost, Results, Wait};
@@ -120,7 +121,11 @@ async fn conduct(run: &Arc<Run>, site: &Site, start_at: Option<SystemTime>) -> R
     keeper.open();
 
     let saboteur = Saboteur::new(run, site.local.clone(), &monitors);
-    let watching = join(progress::show(run), join_all(monitors.iter().map(|monitor| monitor.watch(run))));
+    let watching = join3(
+        progress::show(run),
+        network::watch(run, site.local.as_deref()),
+        join_all(monitors.iter().map(|monitor| monitor.watch(run))),
+    );
     tokio::select! {
         () = play(run, &saboteur, &clients, writers, readers) => Ok(()),
         _ = watching => unreachable!("watching never ends"),

@@ -26,7 +26,7 @@ impl Site {
             return Ok(Self { cluster_file, local: None, folder });
         }
         eprintln!("starting {} nodes in {}", shape.regions.len() * shape.nodes, folder.path().display());
-        let plan = shape.plan(&settings.binary, folder.path());
+        let plan = settings.workload.plan(&settings.binary, folder.path());
         let local = tokio::task::spawn_blocking(|| LocalCluster::start(plan))
             .await
             .expect("starting does not panic")?;

@@ -27,6 +27,10 @@ pub enum ClusterError {
     UnknownRegion { name: String, known: String },
     #[error("a split needs two different regions")]
     SameRegion,
+    #[error("no node can be isolated, since this cluster's nodes reach one another directly")]
+    NotProxied,
+    #[error("a disk must carry at least 0.01 MB/s")]
+    BadDiskRate,
     #[error("{0} is not running; restart it first")]
     NotRunning(String),
     #[error("no copy of {0}'s disk has been saved")]

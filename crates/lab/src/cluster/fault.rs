@@ -1,14 +1,17 @@
 //! Everything that can be done to a running cluster, as data.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::error::At;
 use super::{ClusterError, LocalCluster, disk};
+use crate::faulty_disk::{self, DiskFaults};
+use crate::links::Isolation;
 
 /// In TOML: `{ fault = "kill", node = "east-1" }`. Nodes and regions go by name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "fault", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Fault {
     /// Ends the process at once. It stays down until it is restarted.
@@ -63,7 +66,31 @@ pub enum Fault {
         #[serde(default)]
         one_way: bool,
     },
-    /// Mends every link.
+    /// Silently cuts a node off from every node and client, or only from those of its own region.
+    /// Its HTTP port stays open.
+    Isolate {
+        node: String,
+        #[serde(default)]
+        own_region_only: bool,
+    },
+    /// Adds a delay to each of a node's fsyncs, and may limit what its disk reads and writes.
+    SlowDisk {
+        node: String,
+        #[serde(with = "humantime_serde")]
+        sync_delay: Duration,
+        mb_per_s: Option<f64>,
+    },
+    /// Leaves a node's disk no room but what the node itself frees.
+    FillDisk {
+        node: String,
+    },
+    /// Ends one node's isolation, and the faults of its disk.
+    HealNode {
+        node: String,
+    },
+    /// Mends every link between regions.
+    HealLinks,
+    /// Heals the links, and every node.
     Heal,
     /// Lists one more node in the cluster file, and starts it.
     AddNode {
@@ -74,6 +101,14 @@ pub enum Fault {
     AddRegion {
         region: String,
     },
+}
+
+impl Fault {
+    /// A slow disk. If neither limit is given, each fsync takes 200 ms longer.
+    pub fn slow_disk(node: String, sync_delay: Option<Duration>, mb_per_s: Option<f64>) -> Self {
+        let usual = Duration::from_millis(if mb_per_s.is_none() { 200 } else { 0 });
+        Self::SlowDisk { node, sync_delay: sync_delay.unwrap_or(usual), mb_per_s }
+    }
 }
 
 impl LocalCluster {
@@ -137,10 +172,44 @@ impl LocalCluster {
                     self.network.cut(to, from);
                 }
             }
-            Fault::Heal => self.network.heal(),
+            Fault::Isolate { node, own_region_only } => {
+                if !self.plan.proxies_all() {
+                    return Err(ClusterError::NotProxied);
+                }
+                let isolation = if *own_region_only { Isolation::OwnRegion } else { Isolation::Everything };
+                self.network.isolate(&self.node(node)?.name, Some(isolation));
+            }
+            Fault::SlowDisk { node, sync_delay, mb_per_s } => {
+                if !mb_per_s.is_none_or(|mb| mb >= 0.01) {
+                    return Err(ClusterError::BadDiskRate);
+                }
+                let (sync_delay, mb_per_s) = (*sync_delay, mb_per_s.or(self.plan.disk_mb_per_s));
+                self.harm_disk(node, |faults| *faults = DiskFaults { sync_delay, mb_per_s, ..*faults })?;
+            }
+            Fault::FillDisk { node } => {
+                let used_bytes = faulty_disk::used_bytes(&self.node(node)?.data());
+                self.harm_disk(node, |faults| faults.max_bytes = Some(used_bytes))?;
+            }
+            Fault::HealNode { node } => {
+                self.network.isolate(node, None);
+                self.node(node)?.change_disk_faults(|faults| *faults = self.healthy_disk())?;
+            }
+            Fault::HealLinks => self.network.mend_links(),
+            Fault::Heal => {
+                self.network.mend_links();
+                for node in self.all_nodes() {
+                    self.apply(&Fault::HealNode { node: node.name.clone() })?;
+                }
+            }
             Fault::AddNode { region } => drop(self.add_node(region)?),
             Fault::AddRegion { region } => self.add_region(region)?,
         }
+        Ok(())
+    }
+
+    fn harm_disk(&self, node: &str, change: impl FnOnce(&mut DiskFaults)) -> Result<(), ClusterError> {
+        self.node(node)?.change_disk_faults(change)?;
+        std::thread::sleep(faulty_disk::REFRESH_INTERVAL);
         Ok(())
     }
 }
@@ -161,7 +230,16 @@ impl fmt::Display for Fault {
             Self::Tear { node, bytes } => write!(f, "tear {bytes} bytes from {node}'s log"),
             Self::Split { from, to, one_way: false } => write!(f, "split {from} from {to}"),
             Self::Split { from, to, one_way: true } => write!(f, "cut what {from} sends to {to}"),
-            Self::Heal => write!(f, "heal every link"),
+            Self::Isolate { node, own_region_only: false } => write!(f, "isolate {node}"),
+            Self::Isolate { node, own_region_only: true } => write!(f, "isolate {node} from its own region"),
+            Self::SlowDisk { node, sync_delay, mb_per_s } => {
+                write!(f, "slow {node}'s disk by {sync_delay:?} a sync")?;
+                mb_per_s.map_or(Ok(()), |mb| write!(f, ", and to {mb} MB/s"))
+            }
+            Self::FillDisk { node } => write!(f, "fill {node}'s disk"),
+            Self::HealNode { node } => write!(f, "heal {node}'s links and disk"),
+            Self::HealLinks => write!(f, "heal every link between regions"),
+            Self::Heal => write!(f, "heal every link and disk"),
             Self::AddNode { region } => write!(f, "add a node to {region}"),
             Self::AddRegion { region } => write!(f, "add the region {region}"),
         }

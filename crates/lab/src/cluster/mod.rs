@@ -5,6 +5,7 @@
 //! DIR/shape.toml          what the folder was made for
 //! DIR/east-1/node.toml    written afresh each time that the node starts
 //! DIR/east-1/node.log
+//! DIR/east-1/disk-faults.json
 //! DIR/east-1/data/
 //! ```
 //!
@@ -30,7 +31,8 @@ pub use error::ClusterError;
 pub use fault::Fault;
 use node::Node;
 pub use node::NodeState;
-pub use plan::Plan;
+pub use plan::{MAX_PROXIED_NODES, Plan};
+use ports::Ports;
 use process::Watchdog;
 use roster::{Roster, node_name, socket_address};
 use sennit_node::provision::{self, ADMIN_TOKEN_FILE, TOKENS_FILE};
@@ -39,8 +41,9 @@ use toml::Table;
 
 pub use sennit_node::provision::CLUSTER_FILE;
 
-pub use crate::links::Link;
-use crate::links::Network;
+use crate::faulty_disk::DiskFaults;
+pub use crate::links::{Bandwidth, Link};
+use crate::links::{Endpoint, Network};
 
 /// A running node cannot be told of new links, so each region has links ready for nodes yet to come.
 const SPARE_LINKS: usize = 2;
@@ -53,6 +56,8 @@ pub struct LocalCluster {
     /// The cluster as it was when its nodes were all started.
     at_start: Cluster,
     network: Network,
+    /// Where nodes listen when proxies have their listed addresses.
+    inner_ports: Mutex<Ports>,
     watchdog: Watchdog,
     _folder_lock: File,
 }
@@ -72,7 +77,9 @@ impl LocalCluster {
             nodes: Mutex::default(),
             at_start: roster.cluster.clone(),
             roster: Mutex::new(roster),
-            network: Network::new(plan.rtt, plan.links.clone()).map_err(ClusterError::Links)?,
+            network: Network::new(plan.rtt, plan.links.clone(), plan.bandwidth)
+                .map_err(ClusterError::Links)?,
+            inner_ports: Mutex::new(Ports::counting_from(None)),
             watchdog: Watchdog::start().at(Path::new(Watchdog::SHELL))?,
             _folder_lock: folder_lock,
             plan,
@@ -86,6 +93,10 @@ impl LocalCluster {
 
     pub fn plan(&self) -> &Plan {
         &self.plan
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.network
     }
 
     pub fn cluster(&self) -> Cluster {
@@ -154,14 +165,21 @@ impl LocalCluster {
 
     fn enrol(&self, region: &str, nodes: &[NodeInfo]) -> Result<Vec<Arc<Node>>, ClusterError> {
         let enrol_one = |info @ NodeInfo { name, address, .. }: &NodeInfo| {
-            let (address, folder) = (socket_address(address)?, self.plan.dir.join(name));
+            let (mut address, folder) = (socket_address(address)?, self.plan.dir.join(name));
             fs::create_dir_all(&folder).at(&folder)?;
             if self.at_start.authority.is_some() {
                 provision::equip(&self.plan.dir, self.at_start.id, info)?;
             }
+            if self.plan.proxies_all() {
+                let (clients, node) = (Endpoint::anyone_in(region), Endpoint::node(region, name));
+                self.network.entrance_at(address, &clients, &node).map_err(ClusterError::Links)?;
+                address = self.inner_ports.lock().unwrap().take_next()?;
+            }
             self.network.attach(name, address);
             let (name, region) = (name.clone(), region.into());
-            let node = Arc::new(Node { name, region, address, folder, process: Mutex::default() });
+            let (process, disk_faults) = Default::default();
+            let node = Arc::new(Node { name, region, address, folder, process, disk_faults });
+            node.change_disk_faults(|faults| *faults = self.healthy_disk())?;
             self.nodes.lock().unwrap().push(node.clone());
             Ok(node)
         };
@@ -173,9 +191,15 @@ impl LocalCluster {
         for node in nodes {
             fs::write(node.config(), self.config_of(node)?.to_string()).at(&node.config())?;
             let log = File::options().create(true).append(true).open(node.log()).at(&node.log())?;
-            node.process().start(binary, &node.config(), log, &self.watchdog).at(binary)?;
+            node.process().start(binary, node, log, &self.watchdog).at(binary)?;
         }
-        nodes.iter().try_for_each(|node| node.wait_until_listening())
+        nodes.iter().try_for_each(|node| node.wait_until_listening())?;
+        eventually(Duration::from_secs(1), || nodes.iter().all(|node| self.network.is_open(&node.name)));
+        Ok(())
+    }
+
+    fn healthy_disk(&self) -> DiskFaults {
+        DiskFaults { mb_per_s: self.plan.disk_mb_per_s, ..DiskFaults::default() }
     }
 
     fn config_of(&self, node: &Node) -> Result<Table, ClusterError> {
@@ -195,17 +219,30 @@ impl LocalCluster {
             tuning.entry("replicas").or_insert((self.plan.nodes as i64).into());
             tuning.entry("min_replicas").or_insert((self.plan.nodes as i64).into());
         }
-        let cluster = self.cluster();
-        let mut dial = Table::new();
+        if self.plan.proxies_all() {
+            config.insert("listen".into(), node.address.to_string().into());
+        }
+        config.insert("dial".into(), self.dial_table(node)?.into());
+        Ok(config)
+    }
+
+    /// Where `node` finds the entrances that lead to other nodes.
+    fn dial_table(&self, node: &Node) -> Result<Table, ClusterError> {
+        let (cluster, proxies_all, mut dial) = (self.cluster(), self.plan.proxies_all(), Table::new());
+        let caller = Endpoint { region: node.region.clone(), node: proxies_all.then(|| node.name.clone()) };
         for (origin, region) in cluster.origins().zip(&cluster.regions) {
-            for number in (1..=self.linked_nodes(origin)).filter(|_| region.name != node.region) {
+            for number in
+                (1..=self.linked_nodes(origin)).filter(|_| proxies_all || region.name != node.region)
+            {
                 let name = node_name(&region.name, number);
-                let entrance = self.network.entrance(&node.region, &region.name, &name);
-                dial.insert(name, entrance.map_err(ClusterError::Links)?.to_string().into());
+                let address = match name == node.name {
+                    true => Ok(node.address),
+                    false => self.network.entrance(&caller, &Endpoint::node(&region.name, &name)),
+                };
+                dial.insert(name, address.map_err(ClusterError::Links)?.to_string().into());
             }
         }
-        config.insert("dial".into(), dial.into());
-        Ok(config)
+        Ok(dial)
     }
 
     /// How many nodes of a region the other regions have links to.

@@ -7,9 +7,11 @@ use std::process::ExitStatus;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use super::error::At;
 use super::ports::is_listening;
 use super::process::Process;
 use super::{ClusterError, eventually};
+use crate::faulty_disk::DiskFaults;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -32,9 +34,11 @@ pub struct NodeState {
 pub(super) struct Node {
     pub name: String,
     pub region: String,
+    /// Where it really listens. A proxy may stand at the address that the cluster file lists.
     pub address: SocketAddr,
     pub folder: PathBuf,
     pub process: Mutex<Process>,
+    pub disk_faults: Mutex<DiskFaults>,
 }
 
 impl Node {
@@ -56,6 +60,20 @@ impl Node {
 
     pub fn saved_data(&self) -> PathBuf {
         self.folder.join("saved")
+    }
+
+    pub fn disk_faults_file(&self) -> PathBuf {
+        self.folder.join("disk-faults.json")
+    }
+
+    /// The faults outlast a restart. A running node sees them within [`crate::faulty_disk::REFRESH_INTERVAL`].
+    pub fn change_disk_faults(&self, change: impl FnOnce(&mut DiskFaults)) -> Result<(), ClusterError> {
+        let (mut faults, file) = (self.disk_faults.lock().unwrap(), self.disk_faults_file());
+        change(&mut faults);
+        // No fsync: the file means nothing once the cluster has stopped, and a heal must not wait for one.
+        let (draft, json) =
+            (file.with_extension("new"), serde_json::to_vec(&*faults).expect("it is plain data"));
+        fs::write(&draft, json).and_then(|()| fs::rename(&draft, &file)).at(&file)
     }
 
     pub fn state(&self) -> NodeState {

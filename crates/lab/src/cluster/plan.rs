@@ -7,10 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use super::error::{At, ClusterError};
 use super::replace_file;
-use crate::links::Link;
+use crate::links::{Bandwidth, Link};
 
 const MAX_REGIONS: usize = 8;
 const MAX_NODES: usize = 64;
+
+/// Each pair of proxied nodes takes two ports, and several connections.
+pub const MAX_PROXIED_NODES: usize = 48;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -26,6 +29,12 @@ pub struct Plan {
     /// Between any two regions that `links` does not mention.
     pub rtt: Duration,
     pub links: Vec<Link>,
+    pub bandwidth: Bandwidth,
+    /// Whether connections inside a region, clients' included, pass through the emulated network too,
+    /// so that a node can be isolated. Any limit on `bandwidth` implies it.
+    pub proxy_all: bool,
+    /// What each node's disk may read and write, together.
+    pub disk_mb_per_s: Option<f64>,
     /// The nodes' ports count up from here. By default free ones are found.
     pub port: Option<u16>,
     /// With no `port`: whether to try 7400, 7401, … for the first region and 7410, … for the next, with
@@ -59,6 +68,9 @@ impl Plan {
             lanes: None,
             rtt: Duration::from_millis(150),
             links: Vec::new(),
+            bandwidth: Bandwidth::default(),
+            proxy_all: false,
+            disk_mb_per_s: None,
             port: None,
             prefer_usual_ports: false,
             tls: false,
@@ -88,6 +100,10 @@ impl Plan {
         self.lanes.unwrap_or(self.shards.clamp(1, 16) as u16)
     }
 
+    pub fn proxies_all(&self) -> bool {
+        self.proxy_all || self.bandwidth.is_limited()
+    }
+
     pub(super) fn check(&self) -> Result<(), ClusterError> {
         let require =
             |holds: bool, rule: String| if holds { Ok(()) } else { Err(ClusterError::BadPlan(rule)) };
@@ -98,6 +114,14 @@ impl Plan {
         let ports = 2 * regions * self.nodes;
         let fits = self.port.is_none_or(|port| port > 0 && usize::from(port) + ports <= 1 << 16);
         require(fits, format!("the first port must be from 1 to {}", (1 << 16) - ports))?;
+        let Bandwidth { node_mb_per_s, connection_mb_per_s } = self.bandwidth;
+        let mut rates = [node_mb_per_s, connection_mb_per_s, self.disk_mb_per_s].into_iter().flatten();
+        require(
+            rates.all(|mb| mb >= 0.01),
+            "a node, connection or disk must carry at least 0.01 MB/s".into(),
+        )?;
+        let few = !self.proxies_all() || regions * self.nodes <= MAX_PROXIED_NODES;
+        require(few, format!("at most {MAX_PROXIED_NODES} nodes can have limited bandwidth or be isolated"))?;
         for Link { between: [a, b], mbit_per_s, .. } in &self.links {
             let joins = a != b && self.regions.contains(a) && self.regions.contains(b);
             require(joins, format!("a link must join two of {}, not {a} and {b}", self.regions.join(", ")))?;

@@ -8,6 +8,9 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::Node;
+use crate::faulty_disk;
+
 /// Kills every node once we are gone, even if we were killed outright and they are paused.
 ///
 /// It is a shell that leads the nodes' process group, and waits for the end of a pipe that only we
@@ -43,10 +46,11 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub fn start(&mut self, binary: &Path, config: &Path, log: File, watchdog: &Watchdog) -> io::Result<()> {
+    pub fn start(&mut self, binary: &Path, node: &Node, log: File, watchdog: &Watchdog) -> io::Result<()> {
         self.kill();
         let mut command = Command::new(binary);
-        command.arg("node").arg("--config").arg(config).process_group(watchdog.0.id() as i32);
+        command.arg("node").arg("--config").arg(node.config()).process_group(watchdog.0.id() as i32);
+        command.env(faulty_disk::FILE_VARIABLE, node.disk_faults_file());
         self.child = Some(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?);
         self.exit = None;
         Ok(())

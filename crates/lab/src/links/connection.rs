@@ -4,18 +4,17 @@
 //! waiting to retransmit, and one opened during a cut is silent from the start. A cut closes nothing.
 
 use std::io;
-use std::net::SocketAddr;
-use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{sleep, sleep_until};
 
-use super::Path;
+use super::entrance::Route;
+use super::{Path, Wire};
 
 /// A connection that has been cut for this long does not recover when the link is healed.
 pub const BACKOFF_AFTER: Duration = Duration::from_secs(1);
@@ -23,17 +22,11 @@ pub const BACKOFF_AFTER: Duration = Duration::from_secs(1);
 /// How long after a heal a silent connection is closed at last. It is TCP's longest backoff.
 const BACKOFF: Duration = Duration::from_secs(120);
 
-/// What a connection may have in flight each way: about 100 MB/s when regions are 150 ms apart.
-const WINDOW_BYTES: usize = 8 << 20;
-
 /// How many reads a connection may have in flight each way, however small they are.
 const WINDOW_CHUNKS: usize = 1 << 14;
 
 /// Most connections carry only heartbeats, so a buffer starts at this size and grows with use.
 const SMALLEST_BUFFER_BYTES: usize = 4 << 10;
-
-/// How far a sender may run ahead of a narrow wire, so that a coarse timer never leaves it idle.
-const WIRE_QUEUE: Duration = Duration::from_millis(5);
 
 /// Bytes on their way. No bytes means the end of the stream, which is delayed like the rest.
 struct Chunk {
@@ -41,50 +34,98 @@ struct Chunk {
     bytes: Bytes,
 }
 
-pub(super) async fn carry(mut caller: TcpStream, exit: Option<SocketAddr>, out: Arc<Path>, back: Arc<Path>) {
-    // A handshake needs both directions.
-    let is_cut = || out.is_cut() || back.is_cut();
-    let was_cut = is_cut();
-    sleep(out.delay + back.delay).await;
-    if was_cut || is_cut() {
-        return swallow(&mut caller.split().0, &out).await;
+pub(super) async fn carry(mut caller: TcpStream, route: &Route) {
+    let Route { out, back, exit, .. } = route;
+    let was_cut = route.is_cut();
+    if out.is_delayed() {
+        sleep(out.delay + back.delay).await;
     }
-    let Some(exit) = exit else { return };
-    let Ok(mut callee) = TcpStream::connect(exit).await else { return };
+    if was_cut || route.is_cut() {
+        return swallow(&mut caller.split().0, out).await;
+    }
+    let Ok(mut callee) = exit.connect(back).await else { return };
     let _ = (caller.set_nodelay(true), callee.set_nodelay(true));
     let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
-    tokio::join!(one_way(from_caller, to_callee, &out), one_way(from_callee, to_caller, &back));
+    tokio::join!(one_way(from_caller, to_callee, out), one_way(from_callee, to_caller, back));
 }
 
 async fn one_way(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, path: &Path) {
-    let window = Semaphore::new(WINDOW_BYTES);
-    let (wire, far_end) = mpsc::channel(WINDOW_CHUNKS);
+    let mut sender = Sender::new(&mut from, path);
+    let forward = async {
+        if path.is_delayed() {
+            forward_later(&mut sender, &mut to).await
+        } else {
+            forward(&mut sender, &mut to).await
+        }
+    };
     tokio::select! {
-        () = send(&mut from, wire, &window, path) => {}
-        _ = deliver(far_end, &mut to, &window, path) => return,
+        _ = forward => return,
         () = path.until_cut_for(BACKOFF_AFTER) => {}
     }
     swallow(&mut from, path).await;
 }
 
-/// Puts what it reads on the wire. It never returns: delivery decides when the stream has ended.
-async fn send(from: &mut ReadHalf<'_>, wire: mpsc::Sender<Chunk>, window: &Semaphore, path: &Path) {
-    let mut buffer = BytesMut::new();
-    let mut length = 0;
-    loop {
-        if buffer.capacity() < SMALLEST_BUFFER_BYTES / 4 {
-            buffer = BytesMut::with_capacity((length * 4).max(SMALLEST_BUFFER_BYTES));
+/// Reads from the sending side of a connection no faster than its path carries.
+struct Sender<'a, 'socket> {
+    from: &'a mut ReadHalf<'socket>,
+    path: &'a Path,
+    wire: Wire,
+    chunk_bytes: usize,
+    buffer: BytesMut,
+    last_bytes: usize,
+}
+
+impl<'a, 'socket> Sender<'a, 'socket> {
+    fn new(from: &'a mut ReadHalf<'socket>, path: &'a Path) -> Self {
+        let (wire, chunk_bytes) = (path.connection_wire(), path.chunk_bytes());
+        Self { from, path, wire, chunk_bytes, buffer: BytesMut::new(), last_bytes: 0 }
+    }
+
+    /// Returns the next bytes once they have left. None of them means the end of the stream.
+    async fn next(&mut self) -> Bytes {
+        // Every busy connection must have room for a whole turn, or its share would be smaller.
+        let wanted = (self.last_bytes * 2).clamp(SMALLEST_BUFFER_BYTES / 4, self.chunk_bytes);
+        if self.buffer.capacity() < wanted {
+            self.buffer = BytesMut::with_capacity((wanted * 2).max(SMALLEST_BUFFER_BYTES));
         }
         // A reset reaches the other side as a close.
-        length = from.read_buf(&mut (&mut buffer).limit(path.chunk_bytes())).await.unwrap_or(0);
-        window.acquire_many(length as u32).await.expect("the window is never closed").forget();
-        let (leaves, arrives) = path.send(length);
-        if wire.send(Chunk { arrives, bytes: buffer.split().freeze() }).await.is_err() || length == 0 {
-            return std::future::pending().await;
+        self.last_bytes =
+            self.from.read_buf(&mut (&mut self.buffer).limit(self.chunk_bytes)).await.unwrap_or(0);
+        self.path.until_whole().await;
+        self.path.transmit(&self.wire, self.last_bytes).await;
+        self.buffer.split().freeze()
+    }
+}
+
+/// Inside a region nothing is in flight, so there is no queue and, below the limits, no timer.
+async fn forward(sender: &mut Sender<'_, '_>, to: &mut WriteHalf<'_>) -> io::Result<()> {
+    loop {
+        let bytes = sender.next().await;
+        if bytes.is_empty() {
+            return to.shutdown().await;
         }
-        if leaves > Instant::now() + WIRE_QUEUE {
-            sleep_until(leaves - WIRE_QUEUE).await;
+        to.write_all(&bytes).await?;
+    }
+}
+
+async fn forward_later(sender: &mut Sender<'_, '_>, to: &mut WriteHalf<'_>) -> io::Result<()> {
+    let path = sender.path;
+    let window = Semaphore::new(path.window_bytes());
+    let (in_flight, far_end) = mpsc::channel(WINDOW_CHUNKS);
+    let send = async {
+        loop {
+            let bytes = sender.next().await;
+            let length = bytes.len();
+            window.acquire_many(length as u32).await.expect("the window is never closed").forget();
+            if in_flight.send(Chunk { arrives: path.arrival(), bytes }).await.is_err() || length == 0 {
+                // Delivery decides when the stream has ended.
+                return std::future::pending().await;
+            }
         }
+    };
+    tokio::select! {
+        outcome = send => outcome,
+        outcome = deliver(far_end, to, &window, path) => outcome,
     }
 }
 
@@ -96,7 +137,7 @@ async fn deliver(
 ) -> io::Result<()> {
     while let Some(Chunk { arrives, bytes }) = wire.recv().await {
         if arrives > Instant::now() {
-            sleep_until(arrives).await;
+            sleep_until(arrives.into()).await;
         }
         path.until_whole().await;
         if bytes.is_empty() {

@@ -91,6 +91,9 @@ fn mishap(chaos: &Chaos, cluster: &Cluster, region: usize, random: &mut Rng) -> 
         node: fault.needs_node().then_some(target),
         from: (other != region).then(|| cluster.regions[other].name.clone()),
         one_way: random.u8(..3) == 0,
+        own_region_only: fault == Harm::Isolate && random.bool(),
+        sync_delay: None,
+        mb_per_s: None,
     }
 }
 

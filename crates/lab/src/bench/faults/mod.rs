@@ -117,7 +117,7 @@ impl<'run> Saboteur<'run> {
             self.apply(cut).await?;
         }
         self.hold(cuts.join(", "), began_ms, until_us, true).await;
-        self.apply(Fault::Heal).await?;
+        self.apply(Fault::HealLinks).await?;
         run.record(|| Event::Healed);
         Ok(())
     }
@@ -149,7 +149,8 @@ impl<'run> Saboteur<'run> {
             run.record(|| Event::NodeFault { region: origin.0, node, what: harm.verb().into() });
         }
         let began_ms = run.now_ms();
-        let harmed = join_all(nodes.iter().map(|node| self.harm(node.clone(), harm, during_us.start))).await;
+        let harmed =
+            join_all(nodes.iter().map(|node| self.harm(node.clone(), mishap, during_us.start))).await;
         self.hold(format!("{} {}", harm.verb(), nodes.join(", ")), began_ms, during_us.end, false).await;
         self.report_crashes(&nodes);
         let mended = join_all(nodes.iter().map(|node| self.mend(node.clone(), harm))).await;
@@ -162,9 +163,13 @@ impl<'run> Saboteur<'run> {
         Ok(())
     }
 
-    async fn harm(&self, node: String, harm: Harm, time_us: u64) -> Result<(), ClusterError> {
+    async fn harm(&self, node: String, mishap: &Mishap, time_us: u64) -> Result<(), ClusterError> {
         let mut random = self.run.random(("damage", time_us));
-        let fault = match harm {
+        let Mishap { own_region_only, sync_delay, mb_per_s, .. } = *mishap;
+        let fault = match mishap.fault {
+            Harm::Isolate => Fault::Isolate { node, own_region_only },
+            Harm::SlowDisk => Fault::slow_disk(node, sync_delay, mb_per_s),
+            Harm::FillDisk => Fault::FillDisk { node },
             Harm::Stop => Fault::Stop { node },
             Harm::Pause => Fault::Pause { node },
             Harm::Wipe => Fault::Wipe { node },
@@ -183,6 +188,7 @@ impl<'run> Saboteur<'run> {
     async fn mend(&self, node: String, harm: Harm) -> Result<(), ClusterError> {
         match harm {
             Harm::Corrupt => Ok(()),
+            _ if harm.is_healed_in_place() => self.apply(Fault::HealNode { node }).await,
             Harm::Pause => self.apply(Fault::Resume { node }).await,
             _ => self.apply(Fault::Restart { node, wipe: false }).await,
         }
@@ -234,6 +240,9 @@ impl Harm {
             Self::RollBack => "roll back",
             Self::Tear => "tear the log of",
             Self::Corrupt => "corrupt",
+            Self::SlowDisk => "slow the disk of",
+            Self::FillDisk => "fill the disk of",
+            Self::Isolate => "isolate",
             Self::Blackout => "black out",
             Self::Split => "split",
             Self::KillClient => "kill a client",

@@ -70,6 +70,7 @@ pub struct Chooser {
     /// A 32-bit draw below this makes an append atomic.
     atomic_threshold: u64,
     atomic_widths: Vec<usize>,
+    atomic_includes: Option<Shard>,
     sizes: Vec<usize>,
     size_shares: Weighted,
 }
@@ -84,6 +85,7 @@ impl Chooser {
             moves_every_us: load.skew_moves_every.map(|period| period.as_micros() as u64),
             atomic_threshold: 0,
             atomic_widths: load.atomic_shards.clone(),
+            atomic_includes: load.atomic_includes,
             sizes: load.payloads.iter().map(|payload| payload.bytes).collect(),
             size_shares: Weighted::new(load.payloads.iter().map(|payload| payload.share)),
         }
@@ -113,6 +115,7 @@ impl Chooser {
         shards.clear();
         shards.push(self.pick_shard(random));
         if u64::from(random.u32(..)) < self.atomic_threshold {
+            shards[0] = self.atomic_includes.unwrap_or(shards[0]);
             self.widen(random, shards);
         }
         *bytes = self.sizes[self.size_shares.pick(random)];

@@ -12,6 +12,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
+use super::poll::poll;
 use super::{excuse, open};
 use crate::bench::actor::Departure;
 use crate::bench::check::{Inspector, Seen};
@@ -24,23 +25,30 @@ const UNCHECKED_BATCHES: usize = 4;
 
 pub fn start_extras(run: &Arc<Run>, gate: &Gate) -> Vec<Worker> {
     let start = |(number, reader): (usize, &ExtraReader)| {
-        let ExtraReader { kind, region, shards, at, rate } = reader.clone();
+        let ExtraReader { kind, region, shards, at, rate, width, .. } = reader.clone();
         let origin =
             Some(run.origin_of(&region)).filter(|origin| run.leads(*origin) && at < run.workload.duration)?;
-        let shards = shards.unwrap_or_else(|| (0..run.cluster.shards).map(Shard).collect());
+        let mut shards = shards.unwrap_or_else(|| (0..run.cluster.shards).map(Shard).collect());
+        if let Some(width) = width {
+            shards = run.random(("reader", number)).choose_multiple(shards, width);
+            shards.sort_unstable();
+        }
         let name = format!("reader {number} ({kind:?}, {} of the shards)", shards.len()).to_lowercase();
         let (mut seen, gate) = (Seen::new(name, origin, shards), gate.clone());
         seen.from_the_start = kind == Manner::Replay && !run.may_trim;
         Some(run.spawn("reader", async move |run| {
             if gate.pass(Ok(())).await.is_some() {
                 run.sleep_until(run.workload.time_us(at)).await;
-                if let Some(replay) = read_aside(run, seen, kind, rate).await {
+                if let (Manner::Poll, Some(rate)) = (kind, rate) {
+                    poll(run, seen, rate).await;
+                } else if let Some(replay) = read_aside(run, seen, kind, rate).await {
                     run.results().replays.push(replay);
                 }
             }
         }))
     };
-    (1..).zip(&run.workload.reader).filter_map(start).collect()
+    let readers = run.workload.reader.iter().flat_map(|reader| std::iter::repeat_n(reader, reader.count));
+    (1..).zip(readers).filter_map(start).collect()
 }
 
 /// Replays each region whole, once all is over.

@@ -4,6 +4,7 @@
 
 mod aside;
 mod kept;
+mod poll;
 mod tail;
 
 pub(super) use aside::{start_extras, start_final_reads};

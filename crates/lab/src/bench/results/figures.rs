@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use super::series::Latencies;
-use super::{Count, Incident, Replay, Results, Second, Wait};
+use super::{Count, Incident, NodeRates, Replay, Results, Second, Wait};
 use crate::bench::workload::Recipe;
 
 /// Beyond this at p99, the generator's own lateness is a real part of the latencies.
@@ -40,6 +40,11 @@ pub struct Figures {
     pub remote_flow_s: Option<f64>,
     pub catch_up_s: Option<f64>,
     pub backlog_entries: Option<u64>,
+    pub catch_up_cost: BTreeMap<Wait, CatchUpCost>,
+    pub drain_percent_of_spare: Option<f64>,
+    pub drain_percent_of_node_spare: Option<f64>,
+    pub nodes: BTreeMap<String, NodeRates>,
+    pub busiest_sender_over_mean: Option<f64>,
     pub replays: Vec<Replay>,
     pub replay_cost: BTreeMap<Wait, ReplayCost>,
     pub server_cpu_s_per_million: Option<f64>,
@@ -48,6 +53,7 @@ pub struct Figures {
     pub server_peak_rss_mib: Option<f64>,
     pub disk_bytes_per_payload_byte: Option<f64>,
     pub generator_cores: f64,
+    pub network_cores: Option<f64>,
     pub generator_peak_rss_mib: Option<f64>,
     pub generator_fell_behind: bool,
     pub refused: u64,
@@ -58,6 +64,25 @@ pub struct Figures {
     pub violations: u64,
     pub violation_examples: Vec<String>,
     pub warnings: Vec<String>,
+    pub seconds: Vec<SecondFigures>,
+}
+
+/// One second after the warm-up, for questions of the form "how soon was it back to normal?".
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct SecondFigures {
+    pub acked: u64,
+    pub append_p99_ms: Option<f64>,
+    pub local_delivery_p99_ms: Option<f64>,
+    pub remote_delivery_p99_ms: Option<f64>,
+    pub server_cores: f64,
+    pub failovers: u64,
+}
+
+/// One kind of wait's p99 from the first heal until the last catch-up ended, and before the first split.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct CatchUpCost {
+    pub during_p99_ms: f64,
+    pub before_p99_ms: f64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -78,6 +103,7 @@ pub struct ReplayCost {
 
 /// How readers recovered from one split.
 struct Healing {
+    split_ms: Range<u32>,
     flow_s: Option<f64>,
     catch_up_s: Option<f64>,
     backlog: u64,
@@ -106,6 +132,14 @@ impl Results {
         let healings: Vec<_> =
             self.incidents.iter().filter(|it| it.split).map(|it| self.healing(it)).collect();
         let violations = self.violations();
+        let [start_ms, end_ms] = [0, heading.duration_s].map(|s| (heading.warm_up_s + s) as u32 * 1_000);
+        let nodes = self.traffic.rates(&(start_ms..end_ms));
+        let sent = || nodes.values().map(|node| node.sent_mb_per_s);
+        let before_ms = start_ms..healings.iter().map(|it| it.split_ms.start).min().unwrap_or(0);
+        let last_healing = healings.iter().max_by_key(|healing| healing.split_ms.end);
+        let last_catch_up_ms = last_healing.map_or(0..0, Healing::catch_up_ms);
+        let drain = self.traffic.drain(&before_ms, &last_catch_up_ms);
+        let catch_ups_ms = healings.iter().map(|it| it.split_ms.end).min().unwrap_or(0)..last_catch_up_ms.end;
 
         let mut figures = Figures {
             workload: heading.name.clone(),
@@ -129,6 +163,12 @@ impl Results {
             remote_flow_s: largest(healings.iter().filter_map(|healing| healing.flow_s)),
             catch_up_s: largest(healings.iter().filter_map(|healing| healing.catch_up_s)),
             backlog_entries: healings.iter().map(|healing| healing.backlog).max(),
+            catch_up_cost: self.catch_up_cost(before_ms, catch_ups_ms),
+            drain_percent_of_spare: drain.as_ref().and_then(|drain| drain.region_percent),
+            drain_percent_of_node_spare: drain.and_then(|drain| drain.node_percent),
+            busiest_sender_over_mean: largest(sent())
+                .and_then(|most| ratio(most * nodes.len() as f64, sent().sum())),
+            nodes,
             replays: self.replays.clone(),
             replay_cost: self.replay_cost(),
             server_cpu_s_per_million: ratio(server_cores, acked_per_s / 1e6),
@@ -137,6 +177,7 @@ impl Results {
             server_peak_rss_mib: ratio(self.peak_rss_bytes as f64, f64::from(1 << 20)),
             disk_bytes_per_payload_byte: ratio(per_s(Count::DiskBytes), per_s(Count::AckedBytes)),
             generator_cores: per_s(Count::GeneratorCpuMs) / 1e3,
+            network_cores: ratio(per_s(Count::NetworkCpuMs), 1e3),
             generator_peak_rss_mib: ratio(self.generator_peak_rss_bytes as f64, f64::from(1 << 20)),
             generator_fell_behind: p99_ms(Wait::Lateness)
                 .is_some_and(|late_ms| late_ms > TOLERABLE_LATENESS_MS),
@@ -148,6 +189,7 @@ impl Results {
             violations: violations.count,
             violation_examples: violations.examples,
             warnings: self.warnings.iter().cloned().collect(),
+            seconds: seconds.iter().skip(heading.warm_up_s).map(SecondFigures::of).collect(),
             waits,
         };
         self.add_warnings(&mut figures);
@@ -197,6 +239,20 @@ impl Results {
         [Wait::Append, Wait::LocalDelivery, Wait::RemoteDelivery].into_iter().filter_map(cost).collect()
     }
 
+    fn catch_up_cost(&self, before_ms: Range<u32>, during_ms: Range<u32>) -> BTreeMap<Wait, CatchUpCost> {
+        let sum = |span: Range<u32>| {
+            Second::sum(self.series.0.iter().take(span.end as usize).skip(span.start as usize))
+        };
+        let before = sum(before_ms.start / 1_000..before_ms.end / 1_000);
+        let during = sum(during_ms.start / 1_000..during_ms.end.div_ceil(1_000));
+        let cost = |wait| {
+            let [during_p99_ms, before_p99_ms] =
+                [&during, &before].map(|sum| sum.waits(wait).quantile_ms(0.99));
+            Some((wait, CatchUpCost { during_p99_ms: during_p99_ms?, before_p99_ms: before_p99_ms? }))
+        };
+        [Wait::Append, Wait::LocalDelivery].into_iter().filter_map(cost).collect()
+    }
+
     fn healing(&self, split: &Incident) -> Healing {
         let (cut_ms, heal_ms) = (split.during_ms.start, split.during_ms.end);
         let since_heal = |time_ms: u32| f64::from(time_ms.saturating_sub(heal_ms)) / 1e3;
@@ -210,9 +266,30 @@ impl Results {
                 trace.catch_up(heal_ms).map_or(0, |(_, count)| count);
         }
         Healing {
+            split_ms: split.during_ms.clone(),
             flow_s: largest(stopped.filter_map(|trace| Some(since_heal(trace.after(heal_ms)?.at_ms)))),
             catch_up_s: largest(remote().filter_map(|trace| Some(since_heal(trace.catch_up(heal_ms)?.0)))),
             backlog: backlogs.into_values().max().unwrap_or(0),
+        }
+    }
+}
+
+impl Healing {
+    fn catch_up_ms(&self) -> Range<u32> {
+        self.split_ms.end..self.split_ms.end + (self.catch_up_s.unwrap_or(0.0) * 1e3) as u32
+    }
+}
+
+impl SecondFigures {
+    fn of(second: &Second) -> Self {
+        let p99_ms = |wait| second.waits(wait).quantile_ms(0.99);
+        Self {
+            acked: second.count(Count::Acked),
+            append_p99_ms: p99_ms(Wait::Append),
+            local_delivery_p99_ms: p99_ms(Wait::LocalDelivery),
+            remote_delivery_p99_ms: p99_ms(Wait::RemoteDelivery),
+            server_cores: second.count(Count::ServerCpuMs) as f64 / 1e3,
+            failovers: second.count(Count::Failovers),
         }
     }
 }

@@ -6,17 +6,19 @@ mod report;
 mod series;
 mod summary;
 mod trace;
+mod traffic;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 
-pub use figures::{Figures, Percentiles, ReplayCost};
+pub use figures::{CatchUpCost, Figures, Percentiles, ReplayCost};
 use sennit_wire::Origin;
 use serde::{Deserialize, Serialize};
 pub use series::{Count, Meter, Second, Series, Wait};
 pub use summary::brief;
 pub use trace::{Sample, Trace};
+pub use traffic::{NodeRates, TrafficLog};
 
 use super::BenchError;
 use super::check::{Seen, Sent, Tag, Violations, audit};
@@ -40,6 +42,9 @@ pub struct Results {
     pub(super) short_of_replicas_ms: Vec<Range<u32>>,
     /// When that was so, or a replica had history to fill in.
     pub(super) rebuilding_ms: Vec<Range<u32>>,
+    /// Empty unless all of the cluster's traffic passed through the emulated network.
+    #[serde(default)]
+    pub(super) traffic: TrafficLog,
     pub(super) peak_rss_bytes: u64,
     pub(super) generator_peak_rss_bytes: u64,
     /// Those that the audit of `sent` and `seen` will not find again.

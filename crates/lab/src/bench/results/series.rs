@@ -32,6 +32,8 @@ pub enum Wait {
     Lateness,
     /// The same, when the SDK had no room.
     Backpressure,
+    /// One read from a bookmark to the end.
+    Poll,
 }
 
 /// Something that is counted.
@@ -50,13 +52,15 @@ pub enum Count {
     Effects,
     ServerCpuMs,
     GeneratorCpuMs,
+    /// The part of `GeneratorCpuMs` that the emulated network used.
+    NetworkCpuMs,
     DiskBytes,
     /// Changes of a lane's head.
     Failovers,
 }
 
 impl Wait {
-    pub const ALL: [Wait; 11] = {
+    pub const ALL: [Wait; 12] = {
         use Wait::*;
         [
             Append,
@@ -70,12 +74,13 @@ impl Wait {
             DoomedDelivery,
             Lateness,
             Backpressure,
+            Poll,
         ]
     };
 }
 
 impl Count {
-    const ALL: [Count; 12] = {
+    const ALL: [Count; 13] = {
         use Count::*;
         [
             Offered,
@@ -88,6 +93,7 @@ impl Count {
             Effects,
             ServerCpuMs,
             GeneratorCpuMs,
+            NetworkCpuMs,
             DiskBytes,
             Failovers,
         ]

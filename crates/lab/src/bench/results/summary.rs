@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use super::{Figures, Percentiles, ReplayCost, Wait};
+use super::figures::largest;
+use super::{CatchUpCost, Figures, Percentiles, ReplayCost, Wait};
 
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -27,12 +28,17 @@ impl fmt::Display for Figures {
             ("remote entries flowed", self.remote_flow_s, "s after a heal"),
             ("caught up", self.catch_up_s, "s after a heal"),
             ("backlog", self.backlog_entries.and_then(some), "entries"),
+            ("the drain used", self.drain_percent_of_spare, "% of a region's spare bandwidth"),
+            ("", self.drain_percent_of_node_spare, "% of one node's"),
+            ("the busiest node sent", largest(self.nodes.values().map(|it| it.sent_mb_per_s)), "MB/s"),
+            ("", self.busiest_sender_over_mean, "times the mean"),
             ("servers used", self.server_cores, "cores"),
             ("", self.server_cpu_s_per_million, "CPU-seconds for a million"),
             ("each core acknowledged", self.acked_per_s_per_server_core, "a second"),
             ("largest server", self.server_peak_rss_mib, "MiB"),
             ("all disks took", self.disk_bytes_per_payload_byte, "times the payload"),
             ("the benchmark used", Some(self.generator_cores), "cores"),
+            ("", self.network_cores, "of them for the emulated network"),
             ("", self.generator_peak_rss_mib, "MiB"),
         ];
         for (name, value, unit) in rows {
@@ -54,6 +60,9 @@ impl fmt::Display for Figures {
             writeln!(f, "{} p99: {beside:.1} ms beside a replay, {alone:.1} ms otherwise", wait.name())?;
         }
         self.recipes.iter().try_for_each(|(recipe, count)| writeln!(f, "{count:>4} completed: {recipe}"))?;
+        for (wait, CatchUpCost { during_p99_ms: during, before_p99_ms: before }) in &self.catch_up_cost {
+            writeln!(f, "{} p99: {during:.1} ms in a catch-up, {before:.1} ms before", wait.name())?;
+        }
         self.warnings.iter().try_for_each(|warning| writeln!(f, "warning: {warning}"))?;
         self.violation_examples.iter().try_for_each(|example| writeln!(f, "VIOLATION: {example}"))?;
         write!(f, "{} violations", self.violations)
@@ -74,6 +83,7 @@ impl Wait {
             Self::DoomedDelivery => "dead client's delivery",
             Self::Lateness => "generator's lateness",
             Self::Backpressure => "backpressure",
+            Self::Poll => "read to the end",
         }
     }
 }

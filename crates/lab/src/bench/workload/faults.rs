@@ -24,6 +24,14 @@ pub struct Mishap {
     /// A split loses only what `region` sends.
     #[serde(default)]
     pub one_way: bool,
+    /// An isolated node keeps its links to other regions.
+    #[serde(default)]
+    pub own_region_only: bool,
+    /// What a slow disk adds to each fsync. By default 200 ms, or nothing if `mb_per_s` is given.
+    #[serde(default, with = "humantime_serde")]
+    pub sync_delay: Option<Duration>,
+    /// What a slow disk may read and write.
+    pub mb_per_s: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -41,6 +49,11 @@ pub enum Harm {
     Tear,
     /// Some bytes on the disk are inverted under the running node.
     Corrupt,
+    SlowDisk,
+    /// The disk has no room but what the node itself frees.
+    FillDisk,
+    /// The node is silently cut off from nodes and clients.
+    Isolate,
     /// Every node of the region is killed at once.
     Blackout,
     Split,
@@ -95,7 +108,14 @@ pub enum Recipe {
 
 impl Harm {
     pub fn needs_node(self) -> bool {
-        self.loses_data() || matches!(self, Self::Kill | Self::Stop | Self::Pause)
+        self.loses_data()
+            || self.is_healed_in_place()
+            || matches!(self, Self::Kill | Self::Stop | Self::Pause)
+    }
+
+    /// Whether the process runs on through the fault and its end.
+    pub fn is_healed_in_place(self) -> bool {
+        matches!(self, Self::SlowDisk | Self::FillDisk | Self::Isolate)
     }
 
     pub fn loses_data(self) -> bool {

@@ -29,6 +29,8 @@ pub struct Load {
     pub atomic_share: f64,
     /// An atomic append's width is picked evenly from these.
     pub atomic_shards: Vec<usize>,
+    /// A shard that every atomic append is on.
+    pub atomic_includes: Option<Shard>,
     pub sessions: usize,
     /// At least this many. A client has one to each node of its region.
     pub connections: usize,
@@ -146,6 +148,7 @@ impl Default for Load {
             payloads: vec![Payload { bytes: 200, share: 1.0 }],
             atomic_share: 0.0,
             atomic_shards: vec![2, 3],
+            atomic_includes: None,
             sessions: 100,
             connections: 1,
             clients: None,

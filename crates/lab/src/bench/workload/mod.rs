@@ -18,7 +18,7 @@ pub use readers::{ExtraReader, Manner, Tail};
 use sennit_history::Bounds;
 use serde::Deserialize;
 
-use crate::cluster::{Link, Plan};
+use crate::cluster::{Bandwidth, Link, Plan};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -59,6 +59,10 @@ pub struct ClusterShape {
     #[serde(with = "humantime_serde")]
     pub rtt: Duration,
     pub link: Vec<Link>,
+    pub bandwidth: Bandwidth,
+    /// Whether connections inside a region pass through the emulated network even with no limit or fault.
+    pub proxy_all: bool,
+    pub disk_mb_per_s: Option<f64>,
     /// Whether the cluster uses TLS and tokens.
     pub tls: bool,
     /// The data goes in a new folder inside this one. By default, the system's temporary folder.
@@ -92,6 +96,42 @@ impl Workload {
         self.read_then_write.iter_mut().for_each(|reactions| reactions.rate *= factor);
     }
 
+    /// The cluster to start for it.
+    pub(super) fn plan(&self, binary: &Path, dir: &Path) -> Plan {
+        let ClusterShape {
+            regions,
+            nodes,
+            shards,
+            lanes,
+            rtt,
+            link: links,
+            bandwidth,
+            proxy_all,
+            disk_mb_per_s,
+            tls,
+            node: node_config,
+            dir: _,
+        } = self.cluster.clone();
+        let random = self.chaos.iter().flat_map(|chaos| chaos.faults.iter().copied());
+        let isolates =
+            self.fault.iter().map(|mishap| mishap.fault).chain(random).any(|it| it == Harm::Isolate);
+        let proxy_all = proxy_all || isolates;
+        Plan {
+            regions,
+            nodes,
+            shards,
+            lanes,
+            rtt,
+            links,
+            bandwidth,
+            proxy_all,
+            disk_mb_per_s,
+            tls,
+            node_config,
+            ..Plan::new(binary, dir)
+        }
+    }
+
     /// When the load ends, by the run's clock.
     pub(super) fn end_us(&self) -> u64 {
         self.time_us(self.duration)
@@ -119,12 +159,6 @@ impl Workload {
 }
 
 impl ClusterShape {
-    pub(super) fn plan(&self, binary: &Path, dir: &Path) -> Plan {
-        let Self { regions, nodes, shards, lanes, rtt, link: links, tls, node: node_config, .. } =
-            self.clone();
-        Plan { regions, nodes, shards, lanes, rtt, links, tls, node_config, ..Plan::new(binary, dir) }
-    }
-
     /// Whether the nodes drop old entries.
     pub(super) fn trims(&self) -> bool {
         let storage = self.node.get("storage").and_then(toml::Value::as_table);
@@ -158,6 +192,20 @@ impl Default for Workload {
 impl Default for ClusterShape {
     fn default() -> Self {
         let Plan { nodes, shards, lanes, rtt, links: link, tls, node_config: node, .. } = Plan::new("", "");
-        Self { regions: vec!["east".into()], nodes, shards, lanes, rtt, link, tls, dir: None, node }
+        let (bandwidth, proxy_all, disk_mb_per_s) = Default::default();
+        Self {
+            regions: vec!["east".into()],
+            bandwidth,
+            proxy_all,
+            disk_mb_per_s,
+            nodes,
+            shards,
+            lanes,
+            rtt,
+            link,
+            tls,
+            dir: None,
+            node,
+        }
     }
 }

@@ -26,8 +26,17 @@ pub struct ExtraReader {
     pub shards: Option<Vec<Shard>>,
     #[serde(default, with = "humantime_serde")]
     pub at: Duration,
-    /// The most entries that it takes in a second.
+    /// The most entries that it takes in a second, or for `poll` the reads that it makes.
     pub rate: Option<f64>,
+    /// How many such readers there are, each with a client of its own.
+    #[serde(default = "one")]
+    pub count: usize,
+    /// Each reads only this many of the shards, picked at random.
+    pub width: Option<usize>,
+}
+
+fn one() -> usize {
+    1
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -36,7 +45,10 @@ pub enum Manner {
     /// From the oldest entry to the end as it then is. Its speed is reported.
     Replay,
     /// Follows from the present end until the load is over.
+    #[serde(alias = "tail")]
     Slow,
+    /// Reads from its last bookmark to the end, again and again. Each read is timed.
+    Poll,
     /// Follows from the present end, takes one delivery, and never asks again.
     Stuck,
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit_wire::{Cluster, MAX_ATOMIC_SHARDS};
 
-use super::{BadWorkload, Harm, Target, Workload};
+use super::{BadWorkload, Harm, Manner, Target, Workload};
 use crate::bench::check::MIN_PAYLOAD_BYTES;
 
 fn require(holds: bool, rule: &str) -> Result<(), BadWorkload> {
@@ -27,6 +27,14 @@ impl Workload {
         )?;
         let reads = self.reader.iter().all(|reader| reader.rate.is_none_or(|rate| rate >= 1.0));
         require(reads, "a reader's rate must be at least 1")?;
+        for reader in &self.reader {
+            require((1..=1000).contains(&reader.count), "a reader's count must be from 1 to 1000")?;
+            require(reader.width != Some(0), "a reader's width must be at least 1")?;
+            require(
+                reader.kind != Manner::Poll || reader.rate.is_some(),
+                "a reader that polls needs a rate",
+            )?;
+        }
         self.check_names(&self.cluster.regions, self.cluster.shards)
     }
 
@@ -97,6 +105,12 @@ impl Workload {
             )?;
             let plain = mishap.from.is_none() && !mishap.one_way;
             require(plain || harm == Harm::Split, "only a split takes `from` and `one_way`")?;
+            require(
+                !mishap.own_region_only || harm == Harm::Isolate,
+                "only isolate takes `own_region_only`",
+            )?;
+            let plain = mishap.sync_delay.is_none() && mishap.mb_per_s.is_none();
+            require(plain || harm == Harm::SlowDisk, "only slow_disk takes `sync_delay` and `mb_per_s`")?;
             require(mishap.every.is_none() || mishap.lasts.is_some(), "a fault with `every` needs `lasts`")?;
         }
         let Some(chaos) = &self.chaos else { return Ok(()) };
@@ -124,6 +138,7 @@ impl Workload {
         let loaded = regions.iter().any(|region| self.load.shares.get(region) != Some(&0.0));
         require(loaded, "there must be a region with a share of the load")?;
 
+        require(self.load.atomic_includes.is_none_or(|it| it.0 < shards), "atomic_includes names no shard")?;
         let complaint =
             format!("a list of shards must ascend, and name some from 0 to {}", shards.max(1) - 1);
         let listed = self.reader.iter().filter_map(|reader| reader.shards.as_ref());
@@ -149,7 +164,9 @@ mod tests {
     #[test]
     fn every_shipped_workload_is_sound() {
         let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
-        let paths: Vec<_> = std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().path()).collect();
+        let files = [folder.into(), format!("{folder}/targets")].map(|it| std::fs::read_dir(it).unwrap());
+        let paths = files.into_iter().flatten().map(|file| file.unwrap().path());
+        let paths: Vec<_> = paths.filter(|path| path.is_file()).collect();
         assert!(paths.iter().any(|path| path.ends_with("kestrel.toml")));
         paths.iter().for_each(|path| drop(Workload::from_file(path).unwrap()));
     }
