@@ -1,5 +1,6 @@
 //! What all of a node's threads share.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use sennit_wire::{Cluster, NodeInfo, Origin, RunId};
@@ -7,6 +8,7 @@ use tokio::sync::watch;
 
 use crate::engine::inbox::Inbox;
 use crate::metrics::Metrics;
+use crate::net::pool::Pool;
 use crate::net::switchboard::Switchboard;
 use crate::pace::Pace;
 use crate::peer::directory::Directory;
@@ -20,6 +22,8 @@ pub struct Host {
     pub run: RunId,
     /// The way to the engine.
     pub inbox: Inbox,
+    /// The bytes of clients' large requests that have only partly arrived.
+    pub partial_requests: Arc<Pool>,
     pub pace: Pace,
     /// The way to the network threads.
     pub switchboard: Switchboard,

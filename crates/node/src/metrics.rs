@@ -9,16 +9,20 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use sennit_wire::{AppendId, Cluster, CopyReport, Lane, Origin, Receipt, Report, Request, Response};
 
 use crate::clock::wall_ms;
+use crate::net::pool::PoolMetrics;
 
 /// A connection times an append at most this often, and times at most so many at once.
 const TIMING_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_STOPWATCHES: usize = 16;
+
+type PoolLabel = [(&'static str, &'static str); 1];
 
 /// What the network threads count for themselves.
 pub struct Metrics {
@@ -27,6 +31,8 @@ pub struct Metrics {
     pub forbidden: Counter,
     pub dropped: Counter,
     append_seconds: Histogram,
+    pool_used: Family<PoolLabel, Gauge>,
+    pool_evictions: Family<PoolLabel, Counter>,
 }
 
 impl Default for Metrics {
@@ -37,11 +43,19 @@ impl Default for Metrics {
             forbidden: Counter::default(),
             dropped: Counter::default(),
             append_seconds: Histogram::new(exponential_buckets(0.000_156_25, 2.0, 16)),
+            pool_used: Family::default(),
+            pool_evictions: Family::default(),
         }
     }
 }
 
 impl Metrics {
+    pub fn pool(&self, name: &'static str) -> PoolMetrics {
+        let label = [("pool", name)];
+        let used = self.pool_used.get_or_create(&label).clone();
+        PoolMetrics { used, evictions: self.pool_evictions.get_or_create(&label).clone() }
+    }
+
     /// The page that Prometheus scrapes.
     pub fn render(&self, cluster: &Cluster, origin: Origin, report: Report) -> String {
         let scrape = Scrape { cluster: cluster.clone(), report };
@@ -63,6 +77,12 @@ impl Metrics {
             "append_seconds",
             "From an append's arrival to its acknowledgement, sampled",
             self.append_seconds.clone(),
+        );
+        registry.register("pool_used", "How much of a shared resource is held", self.pool_used.clone());
+        registry.register(
+            "pool_evictions",
+            "Connections closed to give another token its share",
+            self.pool_evictions.clone(),
         );
         registry.register_collector(Box::new(scrape));
         let mut page = String::new();

@@ -18,6 +18,9 @@ use tracing::{info, warn};
 use crate::config::Settings;
 use crate::engine::{Engine, disks::Disks};
 use crate::host::Host;
+use crate::metrics::Metrics;
+use crate::net::client::MAX_PARTIAL_REQUEST_BYTES;
+use crate::net::pool::Pool;
 use crate::net::switchboard::{Desk, Switchboard};
 use crate::net::{dispatch, door};
 use crate::pace::Pace;
@@ -79,6 +82,7 @@ impl Node {
         let (listener, http_listener) = (listen(address)?, http_address.map(listen).transpose()?);
 
         let (switchboard, desks) = Switchboard::new(config.threads.unwrap_or_else(usual_threads));
+        let metrics = Metrics::default();
         let host = Arc::new(Host {
             directory: Directory::new(&cluster, config.dial),
             cluster,
@@ -86,11 +90,12 @@ impl Node {
             me: info,
             run,
             inbox: Default::default(),
+            partial_requests: Pool::new(MAX_PARTIAL_REQUEST_BYTES, metrics.pool("partial_request_bytes")),
             pace: Pace::default(),
             switchboard,
             tls,
             tokens,
-            metrics: Default::default(),
+            metrics,
             leaving: false.into(),
             stopping: watch::Sender::new(false),
         });

@@ -12,6 +12,7 @@ use crate::control::{Map, Member};
 use crate::head::HeadMessage;
 use crate::lane::ReplicaMessage;
 use crate::message::Message;
+use crate::read_slots::ReadSlots;
 use crate::replay::ReadKey;
 use crate::shipping::{Backlog, FeedKey, Neighbours, Ration, Strain};
 use crate::{ConnectionId, Output, PeerMessage, Tuning};
@@ -41,6 +42,7 @@ pub(crate) struct Host {
     pub outputs: VecDeque<Output>,
     /// Messages from this node to itself.
     pub loopback: VecDeque<Message>,
+    pub read_slots: ReadSlots,
     pub askers: BTreeMap<Ticket, Asker>,
 }
 

@@ -33,8 +33,10 @@ mod host;
 mod lane;
 mod message;
 mod pace;
+mod read_slots;
 mod replay;
 mod server;
+mod shares;
 mod shipping;
 #[doc(hidden)]
 pub mod stored;
@@ -44,6 +46,7 @@ mod tests;
 pub use config::{Config, Topology, Tuning};
 pub use message::{Channel, ConnectionId, Input, Now, Output, PeerMessage};
 pub use server::Server;
+pub use shares::Shares;
 
 /// The messages between servers, so that the simulator's scripts can select them by type.
 #[doc(hidden)]

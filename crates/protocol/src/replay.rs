@@ -5,16 +5,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
-use sennit_wire::{Index, Lane, Page, Read, ReadAnswer, ReadId, Response, Stamp, Stream, Time};
+use sennit_wire::{Index, Lane, Page, Principal, Read, ReadAnswer, ReadId, Response, Stamp, Stream, Time};
 
-use crate::ConnectionId;
 use crate::host::{Asker, Host};
+use crate::read_slots::Turn;
+use crate::{ConnectionId, Shares};
 
 /// A read lasts this long. If it has had no page by then, an empty one says that the server is there.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 const MAX_PAGE_BYTES: u32 = 4 << 20;
 const MAX_WINDOW_BYTES: u32 = 8 << 20;
+/// It is [shared](Shares) among principals.
 const MAX_WAITING_PER_STREAM: usize = 1 << 14;
 
 pub(crate) type ReadKey = (Stream, ConnectionId, u64);
@@ -31,10 +33,37 @@ struct Queue {
     /// The stream's tip when they were last tried, or none if one of them has more to be sent.
     tried_at: Option<Index>,
     reads: BTreeMap<(ConnectionId, u64), Waiting>,
+    /// How many of `reads` each principal has.
+    shares: Shares,
+}
+
+impl Queue {
+    fn insert(&mut self, key: (ConnectionId, u64), waiting: Waiting) {
+        self.shares.add(waiting.principal, 1);
+        assert!(self.reads.insert(key, waiting).is_none(), "a cursor has one read of a stream");
+    }
+
+    fn remove(&mut self, key: (ConnectionId, u64)) -> Option<Waiting> {
+        self.reads.remove(&key).inspect(|waiting| self.shares.remove(waiting.principal, 1))
+    }
+
+    fn retain(&mut self, mut keep: impl FnMut(&mut Waiting) -> bool) {
+        for (_, waiting) in self.reads.extract_if(.., |_, waiting| !keep(waiting)) {
+            self.shares.remove(waiting.principal, 1);
+        }
+    }
+}
+
+/// A read's next page is not in memory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DiskRead {
+    Queued(Turn),
+    Running(Ticket),
 }
 
 struct Waiting {
     from: ConnectionId,
+    principal: Principal,
     /// Its seek moves on as records are sent, or are found to have nothing for it.
     read: Read,
     /// What the next page follows on from.
@@ -44,12 +73,19 @@ struct Waiting {
     renewed: Time,
     /// It has been sent a page since then.
     is_answered: bool,
-    reading: Option<Ticket>,
+    reading: Option<DiskRead>,
 }
 
 impl Replay {
     /// `is_serving` says whether this node is an up-to-date replica of the lane.
-    pub fn read(&mut self, host: &mut Host, from: ConnectionId, read: Read, is_serving: bool) {
+    pub fn read(
+        &mut self,
+        host: &mut Host,
+        from: ConnectionId,
+        principal: Principal,
+        read: Read,
+        is_serving: bool,
+    ) {
         let (stream, key) = (read.stream, (from, read.id.cursor));
         if !is_serving || host.cluster.region(stream.origin).is_none() {
             return answer(host, from, read.id, ReadAnswer::Elsewhere);
@@ -61,26 +97,30 @@ impl Replay {
         if queue.reads.get(&key).is_some_and(|newer| newer.read.id.serial > read.id.serial) {
             return;
         }
-        let mut waiting = match queue.reads.remove(&key) {
+        let mut waiting = match queue.remove(key) {
             Some(old) if old.read.id == read.id && read.seek.from <= old.next => old.renew(host.now, &read),
-            _ => Waiting::new(host.now, from, read),
+            _ => Waiting::new(host.now, from, principal, read),
         };
-        if queue.reads.len() >= MAX_WAITING_PER_STREAM {
+        if !queue.shares.admits(principal, MAX_WAITING_PER_STREAM) {
             answer(host, from, waiting.read.id, ReadAnswer::Elsewhere);
         } else if !waiting.is_free() || waiting.attempt(host) {
             queue.tried_at.take_if(|_| waiting.has_more(host));
-            queue.reads.insert(key, waiting);
+            queue.insert(key, waiting);
         }
     }
 
     pub fn cancel(&mut self, from: ConnectionId, lane: Lane, cursor: u64) {
         for (_, queue) in self.queues.iter_mut().filter(|(stream, _)| stream.lane == lane) {
-            queue.reads.remove(&(from, cursor));
+            queue.remove((from, cursor));
         }
     }
 
     pub fn disconnect(&mut self, connection: ConnectionId) {
-        self.queues.values_mut().for_each(|queue| queue.reads.retain(|(from, _), _| *from != connection));
+        for queue in self.queues.values_mut() {
+            while let Some((&key, _)) = queue.reads.range((connection, 0)..=(connection, u64::MAX)).next() {
+                queue.remove(key);
+            }
+        }
     }
 
     pub fn hear_answer(
@@ -90,26 +130,45 @@ impl Replay {
         ticket: Ticket,
         answer: Answer,
     ) {
+        host.read_slots.release(ticket);
         let Some(queue) = self.queues.get_mut(&stream) else { return };
         let Some(waiting) = queue.reads.get_mut(&(from, cursor)) else { return };
-        if waiting.reading.take_if(|reading| *reading == ticket).is_none() {
+        if waiting.reading.take_if(|reading| *reading == DiskRead::Running(ticket)).is_none() {
             return;
         }
         if waiting.consider(host, answer) {
             queue.tried_at = None;
         } else {
-            queue.reads.remove(&(from, cursor));
+            queue.remove((from, cursor));
         }
     }
 
     /// Gives each read one page at most, so that a reader who is behind cannot hold up the round.
     pub fn advance(&mut self, host: &mut Host) {
         self.has_more = false;
-        for (stream, Queue { tried_at, reads }) in &mut self.queues {
+        self.start_queued(host);
+        for (stream, queue) in &mut self.queues {
             let tip = host.store.tip(*stream).position.index;
-            if tried_at.replace(tip) != Some(tip) {
-                reads.retain(|_, waiting| !waiting.has_more(host) || waiting.attempt(host));
-                self.has_more |= tried_at.take_if(|_| reads.values().any(|it| it.has_more(host))).is_some();
+            if queue.tried_at.replace(tip) != Some(tip) {
+                queue.retain(|waiting| !waiting.has_more(host) || waiting.attempt(host));
+                self.has_more |=
+                    queue.tried_at.take_if(|_| queue.reads.values().any(|it| it.has_more(host))).is_some();
+            }
+        }
+    }
+
+    /// Gives the disk's free read slots to the reads that have waited for them.
+    fn start_queued(&mut self, host: &mut Host) {
+        while let Some((turn, (stream, from, cursor))) = host.read_slots.dequeue() {
+            let Some(queue) = self.queues.get_mut(&stream) else { continue };
+            let Some(waiting) = queue.reads.get_mut(&(from, cursor)) else { continue };
+            if waiting.reading.take_if(|reading| *reading == DiskRead::Queued(turn)).is_none() {
+                continue;
+            }
+            if !waiting.attempt_with(host, true) {
+                queue.remove((from, cursor));
+            } else if waiting.has_more(host) {
+                queue.tried_at = None;
             }
         }
     }
@@ -120,8 +179,13 @@ impl Replay {
     }
 
     pub fn tick(&mut self, host: &mut Host, is_serving: impl Fn(Lane) -> bool) {
+        // Otherwise a client could grow the queue for ever, by asking and cancelling.
+        host.read_slots.retain_queued(|turn, (stream, from, cursor)| {
+            let waiting = self.queues.get(&stream).and_then(|queue| queue.reads.get(&(from, cursor)));
+            waiting.is_some_and(|waiting| waiting.reading == Some(DiskRead::Queued(turn)))
+        });
         for (stream, queue) in &mut self.queues {
-            queue.reads.retain(|_, waiting| {
+            queue.retain(|waiting| {
                 if !is_serving(stream.lane) {
                     answer(host, waiting.from, waiting.read.id, ReadAnswer::Elsewhere);
                     return false;
@@ -135,9 +199,9 @@ impl Replay {
 }
 
 impl Waiting {
-    fn new(now: Time, from: ConnectionId, read: Read) -> Self {
+    fn new(now: Time, from: ConnectionId, principal: Principal, read: Read) -> Self {
         let (next, unconfirmed) = (read.seek.from, VecDeque::new());
-        Self { from, read, next, unconfirmed, renewed: now, is_answered: false, reading: None }
+        Self { from, principal, read, next, unconfirmed, renewed: now, is_answered: false, reading: None }
     }
 
     fn renew(mut self, now: Time, renewal: &Read) -> Self {
@@ -160,14 +224,23 @@ impl Waiting {
 
     /// Returns whether the read goes on.
     fn attempt(&mut self, host: &mut Host) -> bool {
+        self.attempt_with(host, host.read_slots.is_free_for(self.principal))
+    }
+
+    fn attempt_with(&mut self, host: &mut Host, has_slot: bool) -> bool {
         let Read { id, stream, seek, .. } = self.read;
         let (want, max_bytes) =
             (Want::Runs(self.read.selection.clone()), self.read.max_bytes.min(MAX_PAGE_BYTES));
-        let asker = Asker::Reader((stream, self.from, id.cursor));
-        match host.find(Query { stream, seek, want, max_bytes }, asker) {
+        let (query, key) = (Query { stream, seek, want, max_bytes }, (stream, self.from, id.cursor));
+        if !has_slot && host.store.needs_disk(&query) {
+            self.reading = Some(DiskRead::Queued(host.read_slots.enqueue(self.principal, key)));
+            return true;
+        }
+        match host.find(query, Asker::Reader(key)) {
             Ok(answer) => self.consider(host, answer),
             Err(ticket) => {
-                self.reading = Some(ticket);
+                host.read_slots.acquire(self.principal, ticket);
+                self.reading = Some(DiskRead::Running(ticket));
                 true
             }
         }

@@ -4,12 +4,12 @@
 //! commit. Whoever reads a socket holds permits for its bytes until the engine has seen them, so an
 //! engine that falls behind stops the reading, and TCP tells the senders.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sennit_protocol::Input;
-use sennit_wire::Report;
+use sennit_wire::{Principal, Report};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 
 /// The most that all clients together may have waiting.
@@ -36,8 +36,8 @@ pub struct Tray {
     paid_bytes: usize,
 }
 
-/// Room in the inbox, from a connection's own allowance and from the one that all clients share.
-pub struct Payment([OwnedSemaphorePermit; 2]);
+/// Room in the inbox, from the allowances of a connection, of its principal, and of all clients.
+pub struct Payment([OwnedSemaphorePermit; 3]);
 
 impl Tray {
     pub fn pay(&mut self, Payment(permits): Payment) {
@@ -51,6 +51,7 @@ impl Tray {
 }
 
 /// A limit on bytes waiting. Those who wait for room are served in turn.
+#[derive(Clone)]
 pub struct Allowance {
     bytes: u32,
     free: Arc<Semaphore>,
@@ -71,6 +72,7 @@ impl Allowance {
 pub struct Inbox {
     queues: Mutex<Queues>,
     clients: Allowance,
+    principals: Mutex<BTreeMap<Principal, Allowance>>,
     engine: Notify,
 }
 
@@ -82,7 +84,12 @@ struct Queues {
 
 impl Default for Inbox {
     fn default() -> Self {
-        Self { queues: Mutex::default(), clients: Allowance::new(CLIENT_BYTES), engine: Notify::new() }
+        Self {
+            queues: Mutex::default(),
+            clients: Allowance::new(CLIENT_BYTES),
+            principals: Mutex::default(),
+            engine: Notify::new(),
+        }
     }
 }
 
@@ -106,11 +113,18 @@ impl Inbox {
         self.push(Delivery::Inputs { inputs, _permit: Some(permit) });
     }
 
+    /// It is as large as the inbox, so a principal that is alone loses nothing. But the rest of its
+    /// connections wait here, and not in front of other principals' in the queue that all share.
+    pub fn allowance_of(&self, principal: Principal) -> Allowance {
+        self.principals.lock().entry(principal).or_insert_with(|| Allowance::new(CLIENT_BYTES)).clone()
+    }
+
     /// Waits until there is room for so many bytes of the client whose allowance is `own`.
-    pub async fn charge(&self, own: &Allowance, bytes: usize) -> Payment {
+    pub async fn charge(&self, own: &Allowance, principal: &Allowance, bytes: usize) -> Payment {
         let own = own.take(bytes).await;
+        let principal = principal.take(own.num_permits()).await;
         let shared = self.clients.take(own.num_permits()).await;
-        Payment([own, shared])
+        Payment([own, principal, shared])
     }
 
     /// Empties the tray. The caller must see to it that the engine is woken.
@@ -170,7 +184,11 @@ mod tests {
         let inbox = Inbox::default();
         let push = || {
             let mut tray = Tray { inputs: vec![Input::Connected(ConnectionId(1))], ..Tray::default() };
-            tray.pay(inbox.charge(&Allowance::new(1 << 20), 1 << 20).now_or_never()?);
+            tray.pay(
+                inbox
+                    .charge(&Allowance::new(1 << 20), &inbox.allowance_of(Principal(0)), 1 << 20)
+                    .now_or_never()?,
+            );
             inbox.push_from_clients(&mut tray);
             Some(())
         };

@@ -8,6 +8,7 @@ use axum::extract::FromRequestParts;
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
+use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use sennit::{Client, ClientOptions, Refusal, Session, Shard};
 use sennit_wire::ShardRanges;
@@ -16,6 +17,7 @@ use tokio::sync::OnceCell;
 use super::Gateway;
 use super::problem::Problem;
 use crate::host::Host;
+use crate::net::pool::Holder;
 use crate::security::pass::{Fingerprint, Pass};
 
 /// Shorter than the patience of most proxies, so that the caller hears our answer and not theirs.
@@ -41,16 +43,23 @@ impl Sdk {
 pub struct Caller {
     pub gateway: Arc<Gateway>,
     pub pass: Pass,
+    pub holder: Holder,
     token: Option<String>,
 }
 
 impl Caller {
-    pub fn identify(gateway: &Arc<Gateway>, headers: &HeaderMap) -> Result<Self, Problem> {
+    /// `abort` closes the request's connection.
+    pub fn identify(
+        gateway: &Arc<Gateway>,
+        headers: &HeaderMap,
+        abort: &AbortHandle,
+    ) -> Result<Self, Problem> {
         let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let bearer = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
         let token = bearer.map(|(_, token)| token.trim()).filter(|_| gateway.host.tokens.are_required());
         let pass = gateway.host.tokens.admit(token).ok_or_else(Problem::unauthenticated)?;
-        Ok(Self { gateway: gateway.clone(), pass, token: token.map(Into::into) })
+        let holder = Holder { principal: pass.principal(), abort: abort.clone() };
+        Ok(Self { gateway: gateway.clone(), pass, holder, token: token.map(Into::into) })
     }
 
     pub async fn client(&self) -> Result<Client, Problem> {

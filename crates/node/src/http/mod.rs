@@ -18,12 +18,12 @@ use axum::http::header::{CONNECTION, CONTENT_TYPE};
 use axum::http::{HeaderValue, Request, StatusCode};
 use axum::routing::{get, post};
 use futures::TryFutureExt;
+use futures::future::{AbortHandle, Abortable};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use self::caller::{Caller, Sdk};
@@ -31,6 +31,7 @@ use self::health::Health;
 use self::problem::Problem;
 use crate::host::Host;
 use crate::net::lobby::{self, Place};
+use crate::net::pool::{Permit, Pool};
 use crate::net::socket::Socket;
 use crate::process;
 use crate::security::tokens::RELOAD_INTERVAL;
@@ -44,21 +45,27 @@ const MAX_CONNECTIONS: u64 = 2048;
 /// Each read, and each follower, has a reader's buffers.
 const MAX_READERS: usize = 256;
 
+/// For the bodies of large appends, and for pages that have yet to be sent.
+const MAX_BODY_BYTES: usize = 256 << 20;
+
 struct Gateway {
     host: Arc<Host>,
     sdk: Sdk,
     health: Health,
-    seats: Arc<Semaphore>,
-    readers: Arc<Semaphore>,
+    connections: Arc<Pool>,
+    readers: Arc<Pool>,
+    bodies: Arc<Pool>,
 }
 
 pub async fn serve(host: Arc<Host>, listener: TcpListener) {
+    let max_connections = MAX_CONNECTIONS.min(process::file_limit() / 16) as usize;
     let gateway = Arc::new(Gateway {
-        host,
         sdk: Sdk::default(),
         health: Health::default(),
-        seats: Arc::new(Semaphore::new(MAX_CONNECTIONS.min(process::file_limit() / 16) as usize)),
-        readers: Arc::new(Semaphore::new(MAX_READERS)),
+        connections: Pool::new(max_connections, host.metrics.pool("http_connections")),
+        readers: Pool::new(MAX_READERS, host.metrics.pool("http_readers")),
+        bodies: Pool::new(MAX_BODY_BYTES, host.metrics.pool("http_body_bytes")),
+        host,
     });
     let router = routes().with_state(gateway.clone());
     let callers = lobby::run(listener, |tcp, _, place| converse(gateway.clone(), router.clone(), tcp, place));
@@ -92,19 +99,24 @@ fn routes() -> Router<Arc<Gateway>> {
 async fn converse(gateway: Arc<Gateway>, router: Router, tcp: TcpStream, place: Place) {
     let acceptor = gateway.host.tls.as_ref().map(|tls| &tls.http_acceptor);
     let Ok(Ok(socket)) = timeout(CALLER_TIMEOUT, Socket::accept(tcp, acceptor)).await else { return };
-    let (router, place, seat) =
-        (TowerToHyperService::new(router), RefCell::new(Some(place)), RefCell::new(None));
+    let (router, place) = (TowerToHyperService::new(router), RefCell::new(Some(place)));
+    let (abort, eviction) = AbortHandle::new_pair();
+    // A proxy may send several tokens' requests on one connection. It counts against the first.
+    let seat = RefCell::new(None::<Permit>);
     let service = service_fn(|mut request: Request<_>| {
-        let caller = Caller::identify(&gateway, request.headers()).and_then(|caller| {
+        let caller = Caller::identify(&gateway, request.headers(), &abort).and_then(|caller| {
             if seat.borrow().is_none() {
-                seat.replace(Some(
-                    gateway.seats.clone().try_acquire_owned().map_err(|_| Problem::crowded())?,
-                ));
+                seat.replace(gateway.connections.try_acquire(&caller.holder, 1));
+            }
+            if seat.borrow().is_some() {
                 place.take();
+            } else if request.uri().path() != "/metrics" {
+                // A scrape is answered from the lobby, even for the token that has filled the node.
+                return Err(Problem::crowded());
             }
             Ok(caller)
         });
-        let is_stranger = caller.is_err();
+        let is_stranger = caller.is_err() || seat.borrow().is_none();
         request.extensions_mut().insert(caller);
         router.call(request).map_ok(move |mut response| {
             if is_stranger {
@@ -115,5 +127,7 @@ async fn converse(gateway: Arc<Gateway>, router: Router, tcp: TcpStream, place: 
     });
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(CALLER_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
-    server.serve_connection(TokioIo::new(socket), service).await.ok();
+    // A page must not be copied out of the buffer that holds its permits.
+    server.writev(true);
+    Abortable::new(server.serve_connection(TokioIo::new(socket), service), eviction).await.ok();
 }

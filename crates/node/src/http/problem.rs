@@ -52,7 +52,7 @@ impl Problem {
         Self::new(
             StatusCode::TOO_MANY_REQUESTS,
             "crowded",
-            "this node has too many HTTP callers; try another",
+            "this node is full, and this token already has its share of it; wait, or try another node",
         )
     }
 

@@ -1,9 +1,10 @@
 //! `GET /v1/read`, a page at a time, and `GET /v1/follow`, as server-sent events.
 
-use axum::Json;
+use axum::body::Bytes;
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use base64::Engine;
@@ -12,11 +13,11 @@ use futures::{StreamExt, stream};
 use sennit::{Entry, Reader, Refusal, Session, Start, Until};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use super::caller::Caller;
 use super::problem::Problem;
+use crate::net::pool::Permit;
 use crate::security::tokens::RELOAD_INTERVAL;
 
 const USUAL_PAGE_ENTRIES: usize = 1000;
@@ -47,31 +48,53 @@ struct Reading {
     caller: Caller,
     session: Session,
     reader: Reader,
-    _permit: OwnedSemaphorePermit,
+    permit: Permit,
+}
+
+/// A page's JSON. It holds its permits until it has been sent, since the caller need not take it.
+struct PageBody {
+    json: Vec<u8>,
+    _permits: [Permit; 2],
+}
+
+impl AsRef<[u8]> for PageBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.json
+    }
 }
 
 pub async fn read(
     caller: Caller,
     parameters: Result<Query<Parameters>, QueryRejection>,
-) -> Result<Json<Value>, Problem> {
+) -> Result<impl IntoResponse, Problem> {
     let Query(parameters) = parameters?;
     let limit = parameters.limit.unwrap_or(USUAL_PAGE_ENTRIES);
     if !(1..=MAX_PAGE_ENTRIES).contains(&limit) {
         return Err(Problem::bad_request(format!("limit must be from 1 to {MAX_PAGE_ENTRIES}")));
     }
     let mut reading = Reading::open(caller, parameters, Until::End).await?;
-    let (mut entries, mut bytes, mut at_end) = (Vec::new(), 0, false);
-    while !at_end && entries.len() < limit && bytes < PAGE_BYTES {
+    let mut memory = reading.caller.gateway.bodies.acquire_nothing(&reading.caller.holder);
+    let mut json = br#"{"entries":["#.to_vec();
+    let (mut entries, mut bytes, mut at_end, mut has_room) = (0, 0, false, true);
+    // When memory is short a page ends early, and the caller goes on from its bookmark.
+    while !at_end && entries < limit && bytes < PAGE_BYTES && has_room {
         match reading.reader.next().await.transpose()? {
             Some(entry) => {
-                bytes += entry.data.len();
-                entries.push(reading.describe(&entry));
+                let before = json.len();
+                json.extend((entries > 0).then_some(b','));
+                serde_json::to_writer(&mut json, &reading.describe(&entry)).expect("a value is valid JSON");
+                (entries, bytes) = (entries + 1, bytes + entry.data.len());
+                has_room = memory.grow(json.len() - before);
             }
             None => at_end = true,
         }
     }
     let (bookmark, context) = (reading.reader.bookmark().to_string(), reading.session.context().to_string());
-    Ok(Json(json!({ "entries": entries, "bookmark": bookmark, "context": context, "at_end": at_end })))
+    // Both are made of letters, digits and punctuation that JSON does not escape.
+    json.extend(format!(r#"],"bookmark":"{bookmark}","context":"{context}","at_end":{at_end}}}"#).bytes());
+    json.shrink_to_fit();
+    let body = Bytes::from_owner(PageBody { json, _permits: [reading.permit, memory] });
+    Ok(([(CONTENT_TYPE, "application/json")], body))
 }
 
 pub async fn follow(
@@ -113,10 +136,10 @@ impl Reading {
             (None, Some(Edge::Oldest)) => Start::Oldest,
             (None, Some(Edge::Beginning) | None) => Start::Beginning,
         };
-        let permit = caller.gateway.readers.clone().try_acquire_owned().map_err(|_| Problem::crowded())?;
+        let permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
         let session = caller.session(parameters.context.as_deref()).await?;
         let reader = session.read(shards, start, until).await?;
-        Ok(Self { caller, session, reader, _permit: permit })
+        Ok(Self { caller, session, reader, permit })
     }
 
     async fn next_event(&mut self) -> Result<Option<Event>, Problem> {

@@ -4,6 +4,7 @@
 //! that it has heard in one tray, and writes a round's responses without waking their tasks.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::rc::Rc;
@@ -11,17 +12,20 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{AbortRegistration, Abortable};
 use rustc_hash::FxHashMap;
-use sennit_protocol::{ConnectionId, Input};
-use sennit_wire::{MAX_BATCH_BYTES, Malformed, Request, Response, Wire};
+use sennit_protocol::{ConnectionId, Input, Shares};
+use sennit_wire::{MAX_BATCH_BYTES, Malformed, Principal, Request, Response, Wire};
+use smallvec::SmallVec;
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::timeout;
 use tracing::{debug, warn};
 
 use super::connection::{Broken, Connection};
 use super::outbox::Outbox;
+use super::pool::{Holder, Permit};
 use super::receiver::Receiver;
-use super::switchboard::Arrival;
+use super::switchboard::ClientArrival;
 use super::worker::{Frame, Worker};
 use crate::engine::inbox::Allowance;
 use crate::metrics::Stopwatches;
@@ -40,6 +44,16 @@ const CREDIT_BYTES: usize = 8 << 10;
 /// What a request is charged on top of its size, for the memory that it takes once decoded.
 const REQUEST_BYTES: usize = size_of::<Input>();
 
+/// What a request for a report is charged instead. It is a few bytes long, and as much work for the
+/// engine as this many bytes of appends.
+const REPORT_BYTES: usize = 64 << 10;
+
+/// The most that all clients together may have in large requests that have only partly arrived.
+pub const MAX_PARTIAL_REQUEST_BYTES: usize = 256 << 20;
+
+/// A request no longer than this is received without a permit.
+const SMALL_REQUEST_BYTES: usize = 8 << 10;
+
 /// How much is read from one client before the others get a turn, and how much when the engine is behind.
 const TURN_BYTES: usize = 256 << 10;
 const CROWDED_TURN_BYTES: usize = 8 << 10;
@@ -47,7 +61,7 @@ const CROWDED_TURN_BYTES: usize = 8 << 10;
 /// A client with this much unsent is not listened to until it has taken some.
 const UNSENT_BYTES: usize = 16 << 20;
 
-/// Above this much unsent on one thread, the client that is furthest behind is closed.
+/// Above this much unsent on one thread, the principal with the most loses its slowest connection.
 const THREAD_UNSENT_BYTES: usize = 256 << 20;
 
 /// Enough are closed to get down to this, so that the search for them is rare.
@@ -68,9 +82,11 @@ pub struct Clients {
 struct Client {
     id: ConnectionId,
     pass: Pass,
+    holder: Holder,
     connection: Connection,
     outbox: Outbox,
     allowance: Allowance,
+    principal_allowance: Allowance,
     owed_bytes: Cell<usize>,
     stopwatches: RefCell<Stopwatches>,
 }
@@ -85,8 +101,8 @@ impl Clients {
         })
     }
 
-    pub fn serve(self: &Rc<Self>, id: ConnectionId, arrival: Arrival<Pass>) {
-        let Arrival { mut socket, caller: pass, seat } = arrival;
+    pub fn serve(self: &Rc<Self>, id: ConnectionId, arrival: ClientArrival) {
+        let ClientArrival { mut socket, pass, holder, eviction, permit } = arrival;
         // The token may have been revoked since the door saw it.
         if !self.worker.host.tokens.honours(&pass.fingerprint) || socket.move_here().is_err() {
             return;
@@ -97,14 +113,16 @@ impl Clients {
             connection: Connection::new(socket),
             outbox: Outbox::default(),
             allowance: Allowance::new(WAITING_BYTES),
+            principal_allowance: self.worker.host.inbox.allowance_of(holder.principal),
+            holder,
             owed_bytes: Cell::new(0),
             stopwatches: RefCell::default(),
         });
         self.open.borrow_mut().insert(id, client.clone());
         let clients = self.clone();
         spawn_local(async move {
-            clients.converse(client).await;
-            drop(seat);
+            clients.converse(client, eviction).await;
+            drop(permit);
         });
     }
 
@@ -144,27 +162,36 @@ impl Clients {
     /// Closes clients until the thread is well within its bound, and returns the room that is left.
     fn shed_slowest(&self) -> usize {
         let open = self.open.borrow();
-        let outboxes = || open.values().map(|client| &client.outbox);
-        let mut unsent: usize = outboxes().map(Outbox::bytes).sum();
-        while unsent > SHED_TO_BYTES
-            && let Some(slowest) = outboxes().max_by_key(|outbox| outbox.bytes())
+        let (mut unsent, mut outboxes) = (Shares::default(), BTreeMap::<Principal, Vec<&Outbox>>::new());
+        for client in open.values().filter(|client| client.outbox.bytes() > 0) {
+            unsent.add(client.holder.principal, client.outbox.bytes());
+            outboxes.entry(client.holder.principal).or_default().push(&client.outbox);
+        }
+        outboxes.values_mut().for_each(|outboxes| outboxes.sort_by_key(|outbox| outbox.bytes()));
+        while unsent.total() > SHED_TO_BYTES
+            && let Some(principal) = unsent.largest()
+            && let Some(slowest) = outboxes.get_mut(&principal).and_then(Vec::pop)
         {
-            unsent -= slowest.bytes();
+            unsent.remove(principal, slowest.bytes());
             slowest.close("it is too far behind in taking its responses");
         }
-        THREAD_UNSENT_BYTES - unsent
+        THREAD_UNSENT_BYTES - unsent.total()
     }
 
-    async fn converse(&self, client: Rc<Client>) {
+    async fn converse(&self, client: Rc<Client>, eviction: AbortRegistration) {
         let metrics = &self.worker.host.metrics;
         metrics.clients.inc();
         self.announce(Input::Connected(client.id));
         // Sending comes first, since listening may be waiting for it to make room.
-        let Err(broken) = tokio::select! {
-            biased;
-            ended = client.send() => ended,
-            ended = self.listen(&client) => ended,
+        let conversation = async {
+            tokio::select! {
+                biased;
+                ended = client.send() => ended,
+                ended = self.listen(&client) => ended,
+            }
         };
+        let evicted = Err(Broken::Dropped("the node is full, and its token holds the most"));
+        let Err(broken) = Abortable::new(conversation, eviction).await.unwrap_or(evicted);
         match broken {
             Broken::Closed | Broken::Io(_) => debug!(client = client.id.0, %broken, "a client left"),
             _ => warn!(client = client.id.0, reason = %broken, "closed a client's connection"),
@@ -185,37 +212,56 @@ impl Clients {
         let host = &self.worker.host;
         let largest = MAX_BATCH_BYTES.max(host.cluster.max_entry_bytes as usize);
         let mut receiver = Receiver::new(largest + FRAME_SLACK_BYTES);
+        let mut partial: Option<Permit> = None;
         loop {
-            let mut turn_bytes = 0;
+            let (mut turn_bytes, mut messages) = (0, SmallVec::<[Bytes; 4]>::new());
             let read_bytes = poll_fn(|cx| {
                 if client.outbox.bytes() > UNSENT_BYTES {
                     return Poll::Pending;
                 }
-                turn_bytes = if host.inbox.is_crowded() { CROWDED_TURN_BYTES } else { TURN_BYTES };
-                let socket = &mut *client.connection.socket();
-                receiver.poll_receive(cx, socket, turn_bytes, |message| self.screen(client, message))
+                // What is read in a turn is held until it has been paid for, so then turns are short.
+                let is_crowded = host.inbox.is_crowded() || host.partial_requests.is_exhausted();
+                turn_bytes = if is_crowded { CROWDED_TURN_BYTES } else { TURN_BYTES };
+                receiver.poll_receive(cx, &mut *client.connection.socket(), turn_bytes, |message| {
+                    messages.push(message);
+                    Ok(())
+                })
             })
             .await?;
+            let has_finished_one = !messages.is_empty();
+            for message in messages {
+                self.screen(client, message).await?;
+            }
             self.worker.ring();
-            self.collect(client, CREDIT_BYTES).await;
+            partial.take_if(|_| has_finished_one);
+            if partial.is_none() && receiver.unfinished_bytes() > SMALL_REQUEST_BYTES {
+                partial =
+                    Some(host.partial_requests.acquire(&client.holder, receiver.unfinished_bytes()).await);
+            }
             if read_bytes >= turn_bytes {
                 yield_now().await;
             }
         }
     }
 
-    /// Puts a request on the tray, or answers it here if the client's token does not grant it.
-    fn screen(&self, client: &Client, message: Bytes) -> Result<(), Malformed> {
-        let (host, charge) = (&self.worker.host, message.len() + REQUEST_BYTES);
+    /// Charges for a request, and then puts it on the tray, or answers it here if the client's token
+    /// does not grant it. The charge comes first, or many connections could each send a turn for free.
+    async fn screen(&self, client: &Client, message: Bytes) -> Result<(), Malformed> {
+        let (host, message_bytes) = (&self.worker.host, message.len());
         let request = Request::from_bytes(message)?;
+        let charge = match request {
+            Request::Report { .. } => REPORT_BYTES,
+            _ => message_bytes + REQUEST_BYTES,
+        };
+        client.owed_bytes.set(client.owed_bytes.get() + charge);
+        self.collect(client, CREDIT_BYTES).await;
         if let Some(refusal) = client.pass.refusal(&request, host.cluster.layout()) {
             host.metrics.forbidden.inc();
             self.queue(client, &refusal, Outbox::push);
             return Ok(());
         }
         client.stopwatches.borrow_mut().start(&request);
-        client.owed_bytes.set(client.owed_bytes.get() + charge);
-        let input = Input::Request { from: client.id, principal: client.pass.principal(), request };
+        let input = Input::Request { from: client.id, principal: client.holder.principal, request };
         self.worker.tray.borrow_mut().inputs.push(input);
         Ok(())
     }
@@ -224,13 +270,14 @@ impl Clients {
     async fn collect(&self, client: &Client, credit_bytes: usize) {
         if client.owed_bytes.get() > credit_bytes {
             let inbox = &self.worker.host.inbox;
-            let payment = inbox.charge(&client.allowance, client.owed_bytes.get()).await;
+            let payment =
+                inbox.charge(&client.allowance, &client.principal_allowance, client.owed_bytes.get()).await;
             client.owed_bytes.set(0);
             let mut tray = self.worker.tray.borrow_mut();
-            tray.pay(payment);
             if tray.is_full() {
                 inbox.push_from_clients(&mut tray);
             }
+            tray.pay(payment);
             self.worker.ring();
         }
     }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{AbortHandle, AbortRegistration};
 use sennit_protocol::Channel;
 use sennit_wire::{
     Caller, Cluster, Description, Greeting, Hello, NodeId, PROTOCOL_VERSION, Rejection, Wire, take_number,
@@ -20,8 +21,9 @@ use tracing::{debug, warn};
 use super::connection::{Broken, Connection};
 use super::lobby;
 use super::outbox::send_one;
+use super::pool::{Holder, Permit, Pool};
 use super::socket::Socket;
-use super::switchboard::Arrival;
+use super::switchboard::{Arrival, ClientArrival};
 use crate::host::Host;
 use crate::peer::Opening;
 use crate::security::pass::Pass;
@@ -39,21 +41,20 @@ const WARNING_INTERVAL: Duration = Duration::from_millis(250);
 
 struct Door {
     host: Arc<Host>,
-    max_clients: usize,
-    client_seats: Arc<Semaphore>,
+    client_seats: Arc<Pool>,
     peer_seats: Arc<Semaphore>,
     clients_so_far: Cell<u64>,
     next_warning: Cell<Instant>,
 }
 
 enum Guest {
-    Client(Pass),
-    Peer(NodeId),
+    Client { pass: Pass, holder: Holder, eviction: AbortRegistration, permit: Permit },
+    Peer { node: NodeId, seat: OwnedSemaphorePermit },
 }
 
 enum Admission {
-    /// The connection stays open, and holds the permit until it closes.
-    Serve(Guest, OwnedSemaphorePermit),
+    /// The connection stays open, and holds the guest's permit until it closes.
+    Serve(Guest),
     /// The caller gets the cluster file, and nothing more.
     Describe,
 }
@@ -61,8 +62,7 @@ enum Admission {
 pub async fn serve(host: Arc<Host>, listener: TcpListener, max_clients: usize) {
     let door = Rc::new(Door {
         host: host.clone(),
-        max_clients,
-        client_seats: Arc::new(Semaphore::new(max_clients)),
+        client_seats: Pool::new(max_clients, host.metrics.pool("connections")),
         peer_seats: Arc::new(Semaphore::new(MAX_PEER_CONNECTIONS)),
         clients_so_far: Cell::new(0),
         next_warning: Cell::new(Instant::now()),
@@ -110,8 +110,8 @@ impl Door {
             Err(Broken::Malformed(_)) => Err(Rejection::Malformed),
             Err(broken) => return Err(broken),
         };
-        let (guest, seat) = match judgement {
-            Ok(Admission::Serve(guest, seat)) => (guest, seat),
+        let guest = match judgement {
+            Ok(Admission::Serve(guest)) => guest,
             Ok(Admission::Describe) => {
                 send_one(&connection, &Greeting::Described(self.describe())).await?;
                 timeout(FAREWELL_TIMEOUT, connection.see_off()).await.ok();
@@ -126,13 +126,14 @@ impl Door {
         send_one(&connection, &Greeting::Welcome).await?;
         let switchboard = &self.host.switchboard;
         match guest {
-            Guest::Client(caller) => {
-                let open = self.max_clients - self.client_seats.available_permits();
+            Guest::Client { pass, holder, eviction, permit } => {
+                let open = self.client_seats.used();
                 let serial = self.clients_so_far.replace(self.clients_so_far.get() + 1);
-                let arrival = Arrival { socket: connection.into_socket(), caller, seat };
+                let arrival =
+                    ClientArrival { socket: connection.into_socket(), pass, holder, eviction, permit };
                 switchboard.hand_over_client(switchboard.number_client(serial, open), arrival).await;
             }
-            Guest::Peer(node) => {
+            Guest::Peer { node, seat } => {
                 let caller = Opening::from_bytes(connection.receive_one().await?)?;
                 let arrival = Arrival { socket: connection.into_socket(), caller, seat };
                 switchboard.hand_over_peer(node, arrival).await;
@@ -152,28 +153,37 @@ impl Door {
         if hello.cluster != host.cluster.id && !matches!(hello.caller, Caller::Discovery { .. }) {
             return Err(Rejection::OtherCluster);
         }
-        let (guest, seats) = match hello.caller {
-            Caller::Client { token } => {
+        // Nothing more is said to a caller, and no permit is taken, until it has shown who it is.
+        let check_callee = || {
+            if hello.layout != host.cluster.layout() {
+                Err(Rejection::OtherLayout)
+            } else if hello.callee != host.me.id {
+                Err(Rejection::OtherNode(host.me.id))
+            } else {
+                Ok(())
+            }
+        };
+        match hello.caller {
+            Caller::Client { ref token } => {
                 let pass = host.tokens.admit(token.as_deref()).ok_or(Rejection::Unauthenticated)?;
-                (Guest::Client(pass), &self.client_seats)
+                check_callee()?;
+                let (abort, eviction) = AbortHandle::new_pair();
+                let holder = Holder { principal: pass.principal(), abort };
+                let permit = self.client_seats.try_acquire(&holder, 1).ok_or(Rejection::Crowded)?;
+                Ok(Admission::Serve(Guest::Client { pass, holder, eviction, permit }))
             }
             // The cluster file need not list it: a node that was added later is not in this copy.
             Caller::Node(node) if host.tls.is_none() || tls::is_node(socket.certificate(), node) => {
-                (Guest::Peer(node), &self.peer_seats)
+                check_callee()?;
+                let seat = self.peer_seats.clone().try_acquire_owned().map_err(|_| Rejection::Crowded)?;
+                Ok(Admission::Serve(Guest::Peer { node, seat }))
             }
-            Caller::Node(_) => return Err(Rejection::Unauthenticated),
-            Caller::Discovery { token } => {
+            Caller::Node(_) => Err(Rejection::Unauthenticated),
+            Caller::Discovery { ref token } => {
                 host.tokens.admit(token.as_deref()).ok_or(Rejection::Unauthenticated)?;
-                return Ok(Admission::Describe);
+                Ok(Admission::Describe)
             }
-        };
-        if hello.layout != host.cluster.layout() {
-            return Err(Rejection::OtherLayout);
         }
-        if hello.callee != host.me.id {
-            return Err(Rejection::OtherNode(host.me.id));
-        }
-        Ok(Admission::Serve(guest, seats.clone().try_acquire_owned().map_err(|_| Rejection::Crowded)?))
     }
 
     fn describe(&self) -> Description {

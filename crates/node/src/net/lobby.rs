@@ -1,14 +1,15 @@
 //! Where callers wait until they have shown who they are.
 //!
 //! It holds a limited number, so strangers cannot use up the node's memory or files. When it is
-//! full, the one who has waited longest is put out, so they cannot keep others out by idling either.
+//! full, the source address that has the most loses its oldest, so idlers cannot keep others out either.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
 
+use sennit_protocol::Shares;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep};
@@ -20,26 +21,40 @@ const MAX_STRANGERS: u64 = 1024;
 /// Strangers may hold one in this many of the files that the process may open.
 const FILES_PER_STRANGER: u64 = 16;
 
-/// No one is put out sooner than this. It is time for a handshake from another continent, and yet
-/// lets a caller through a full backlog of idlers before it gives up.
+/// No one is put out sooner than this, except for an address that has fewer. It is time for a handshake
+/// from another continent, and yet lets a caller through a full backlog of idlers before it gives up.
 const GRACE: Duration = Duration::from_millis(400);
+
+/// Waiting for room holds up the whole listen queue. So if another address has called within this
+/// time, a newcomer from the address that fills the lobby is closed instead.
+const CONTENDED_FOR: Duration = Duration::from_secs(60);
 
 /// How often a lobby that cannot take anyone looks again.
 const RETRY: Duration = Duration::from_millis(5);
 /// The rest after `accept` has failed, as it does when the process is out of files.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-type Strangers = Rc<RefCell<BTreeMap<u64, (Instant, AbortHandle)>>>;
+#[derive(Default)]
+struct Strangers {
+    shares: Shares<IpAddr>,
+    /// By source, and then in order of arrival.
+    waiting: BTreeMap<(IpAddr, u64), Stranger>,
+}
+
+struct Stranger {
+    arrived: Instant,
+    task: AbortHandle,
+}
 
 /// A caller's place in the lobby. Its task may be aborted for as long as it holds this.
 pub struct Place {
-    number: u64,
-    strangers: Strangers,
+    key: (IpAddr, u64),
+    strangers: Rc<RefCell<Strangers>>,
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.strangers.borrow_mut().remove(&self.number);
+        self.strangers.borrow_mut().remove(self.key);
     }
 }
 
@@ -50,8 +65,9 @@ pub async fn run<F: Future<Output = ()> + 'static>(
 ) {
     let listener = TcpListener::from_std(listener).expect("a starting node can watch its listener");
     let capacity = MAX_STRANGERS.min(process::file_limit() / FILES_PER_STRANGER) as usize;
-    let strangers = Strangers::default();
-    for number in 0.. {
+    let strangers = Rc::<RefCell<Strangers>>::default();
+    let (mut last_source, mut contended_until) = (None, Instant::now());
+    'accept: for number in 0.. {
         let (tcp, address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -60,21 +76,49 @@ pub async fn run<F: Future<Output = ()> + 'static>(
                 continue;
             }
         };
-        while !make_room(&strangers, capacity) {
+        let source = source_of(address);
+        if last_source.replace(source).is_some_and(|last| last != source) {
+            contended_until = Instant::now() + CONTENDED_FOR;
+        }
+        while !strangers.borrow_mut().make_room(source, capacity) {
+            // If the lobby is spread over many addresses, this is a crowd and not one flood.
+            if Instant::now() < contended_until && strangers.borrow().shares.held(source) > capacity / 16 {
+                continue 'accept;
+            }
             sleep(RETRY).await;
         }
-        let task = spawn_local(receive(tcp, address, Place { number, strangers: strangers.clone() }));
-        strangers.borrow_mut().insert(number, (Instant::now(), task.abort_handle()));
+        let key = (source, number);
+        let task = spawn_local(receive(tcp, address, Place { key, strangers: strangers.clone() }));
+        let mut strangers = strangers.borrow_mut();
+        strangers.shares.add(source, 1);
+        strangers.waiting.insert(key, Stranger { arrived: Instant::now(), task: task.abort_handle() });
     }
 }
 
-fn make_room(strangers: &Strangers, capacity: usize) -> bool {
-    let mut strangers = strangers.borrow_mut();
-    if strangers.len() >= capacity
-        && let Some(oldest) = strangers.first_entry()
-        && oldest.get().0.elapsed() >= GRACE
-    {
-        oldest.remove().1.abort();
+/// One host usually has a whole /64 of IPv6 addresses.
+fn source_of(address: SocketAddr) -> IpAddr {
+    match address.ip().to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
     }
-    strangers.len() < capacity
+}
+
+impl Strangers {
+    fn make_room(&mut self, source: IpAddr, capacity: usize) -> bool {
+        if self.shares.total() >= capacity
+            && let Some(largest) = self.shares.largest()
+            && let Some((&key, oldest)) = self.waiting.range((largest, 0)..).next()
+            && (self.shares.victim(source, 1).is_some() || oldest.arrived.elapsed() >= GRACE)
+        {
+            oldest.task.abort();
+            self.remove(key);
+        }
+        self.shares.total() < capacity
+    }
+
+    fn remove(&mut self, key: (IpAddr, u64)) {
+        if self.waiting.remove(&key).is_some() {
+            self.shares.remove(key.0, 1);
+        }
+    }
 }

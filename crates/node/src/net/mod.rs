@@ -6,6 +6,7 @@ pub mod dispatch;
 pub mod door;
 pub mod lobby;
 pub mod outbox;
+pub mod pool;
 pub mod receiver;
 pub mod socket;
 pub mod switchboard;

@@ -38,6 +38,11 @@ impl Receiver {
         Self { max_frame_bytes, prefix: SmallVec::new(), unfinished: None, broken: None }
     }
 
+    /// The whole length of the message that has partly arrived, if one has.
+    pub fn unfinished_bytes(&self) -> usize {
+        self.unfinished.as_ref().map_or(0, |(prefix, _)| prefix.length)
+    }
+
     /// Reads all that has arrived, up to `limit_bytes`, and returns how much that was.
     pub fn poll_receive(
         &mut self,

@@ -9,10 +9,12 @@
 
 use std::ops::Range;
 
+use futures::future::AbortRegistration;
 use sennit_protocol::{Channel, ConnectionId, PeerMessage};
 use sennit_wire::{NodeId, Response};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
+use super::pool::{Holder, Permit};
 use super::socket::Socket;
 use crate::peer::Opening;
 use crate::security::pass::Pass;
@@ -24,7 +26,7 @@ const QUEUED_ROUNDS: usize = 4096;
 pub enum Errand {
     Respond(ConnectionId, Response),
     Send(NodeId, PeerMessage),
-    ServeClient(ConnectionId, Box<Arrival<Pass>>),
+    ServeClient(ConnectionId, Box<ClientArrival>),
     ServePeer(NodeId, Box<Arrival<Opening>>),
     /// If the link is down it should dial now, even if it has had nothing to send.
     Redial(NodeId, Channel),
@@ -34,7 +36,18 @@ pub enum Errand {
 
 pub type Errands = mpsc::Receiver<Vec<Errand>>;
 
-/// A connection that the door has let in.
+/// A client's connection that the door has let in.
+pub struct ClientArrival {
+    pub socket: Socket,
+    pub pass: Pass,
+    pub holder: Holder,
+    /// It fires when a pool evicts `holder`.
+    pub eviction: AbortRegistration,
+    /// Its place among the connections that the node will hold.
+    pub permit: Permit,
+}
+
+/// A peer's connection that the door has let in.
 pub struct Arrival<Caller> {
     pub socket: Socket,
     pub caller: Caller,
@@ -91,7 +104,7 @@ impl Switchboard {
         ConnectionId(serial * self.threads.len() as u64 + thread as u64)
     }
 
-    pub async fn hand_over_client(&self, id: ConnectionId, arrival: Arrival<Pass>) {
+    pub async fn hand_over_client(&self, id: ConnectionId, arrival: ClientArrival) {
         let thread = &self.threads[self.thread_for_client(id)];
         thread.send(vec![Errand::ServeClient(id, Box::new(arrival))]).await.ok();
     }

@@ -10,14 +10,14 @@ use serde_json::{Value, json};
 use crate::fixture::{Fixture, eventually, patiently};
 
 /// One node's port, and a token for it.
-struct Port {
+pub struct Port {
     client: reqwest::Client,
     url: String,
     token: String,
 }
 
 impl Port {
-    fn of(fixture: &Fixture, name: &str, token: &str) -> Self {
+    pub fn of(fixture: &Fixture, name: &str, token: &str) -> Self {
         let authority = Certificate::from_pem(&fs::read(fixture.path("authority.pem")).unwrap()).unwrap();
         let client = reqwest::Client::builder().no_proxy().add_root_certificate(authority).build().unwrap();
         let scheme = if fixture.cluster.authority.is_some() { "https" } else { "http" };
@@ -28,7 +28,7 @@ impl Port {
         }
     }
 
-    async fn ready(fixture: &Fixture, name: &str) -> Self {
+    pub async fn ready(fixture: &Fixture, name: &str) -> Self {
         let port = Self::of(fixture, name, &fixture.admin);
         eventually(async || answer(port.get("/readyz")).await.0 == 200).await;
         port
@@ -38,11 +38,11 @@ impl Port {
         self.client.request(method, format!("{}{path}", self.url)).bearer_auth(&self.token)
     }
 
-    fn get(&self, path: &str) -> RequestBuilder {
+    pub fn get(&self, path: &str) -> RequestBuilder {
         self.request(Method::GET, path)
     }
 
-    fn append(&self, query: &str, data: impl Into<Vec<u8>>) -> RequestBuilder {
+    pub fn append(&self, query: &str, data: impl Into<Vec<u8>>) -> RequestBuilder {
         self.request(Method::POST, &format!("/v1/append?{query}")).body(data.into())
     }
 }
@@ -52,7 +52,7 @@ async fn answer(request: RequestBuilder) -> (u16, Value) {
     (response.status().as_u16(), response.json().await.unwrap_or_default())
 }
 
-async fn success(request: RequestBuilder) -> Value {
+pub async fn success(request: RequestBuilder) -> Value {
     let (status, body) = answer(request).await;
     assert_eq!(status, 200, "{body}");
     body

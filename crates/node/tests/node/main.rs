@@ -3,6 +3,7 @@
 mod config;
 mod discovery;
 mod door;
+mod fairness;
 mod fixture;
 mod http;
 mod links;

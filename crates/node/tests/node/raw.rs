@@ -33,11 +33,33 @@ pub fn hello(fixture: &Fixture, caller: Caller) -> Hello {
 impl Raw {
     pub async fn plain(fixture: &Fixture) -> Self {
         let tcp = TcpStream::connect(&fixture.node(CALLEE).address).await.unwrap();
+        tcp.set_nodelay(true).unwrap();
         Self { stream: Box::new(tcp), received: BytesMut::new() }
     }
 
     /// With the certificate of a node of some cluster, or with none.
     pub async fn tls(fixture: &Fixture, identity: Option<(&Fixture, &str)>) -> Self {
+        Self::plain(fixture).await.secured(fixture, identity).await
+    }
+
+    /// A request to the HTTP port, with a body of `body_bytes` that has yet to be sent.
+    pub async fn http(fixture: &Fixture, token: &str, request: &str, body_bytes: usize) -> Self {
+        let tcp = TcpStream::connect(fixture.node(CALLEE).http.as_ref().unwrap()).await.unwrap();
+        tcp.set_nodelay(true).unwrap();
+        let mut raw = Self { stream: Box::new(tcp), received: BytesMut::new() }.secured(fixture, None).await;
+        let headers = format!("Host: node\r\nAuthorization: Bearer {token}\r\nContent-Length: {body_bytes}");
+        raw.write(format!("{request} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).await;
+        raw
+    }
+
+    /// Reads no further than an HTTP answer's status.
+    pub async fn status(&mut self) -> u16 {
+        let mut start = *b"HTTP/1.1 200";
+        patiently(self.stream.read_exact(&mut start)).await.unwrap();
+        str::from_utf8(&start[9..]).unwrap().parse().unwrap()
+    }
+
+    async fn secured(self, fixture: &Fixture, identity: Option<(&Fixture, &str)>) -> Self {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_file(fixture.path("authority.pem")).unwrap()).unwrap();
         #[allow(deprecated, reason = "the only provider here is ring")]
@@ -51,7 +73,7 @@ impl Raw {
             }
         };
         let handshake = TlsConnector::from(Arc::new(config));
-        let stream = handshake.connect(CALLEE.try_into().unwrap(), Self::plain(fixture).await.stream);
+        let stream = handshake.connect(CALLEE.try_into().unwrap(), self.stream);
         Self { stream: Box::new(stream.await.unwrap()), received: BytesMut::new() }
     }
 

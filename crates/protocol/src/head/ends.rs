@@ -5,23 +5,28 @@
 
 use std::time::Duration;
 
-use sennit_wire::{Response, Selection, Stamp, Time};
+use sennit_wire::{Principal, Response, Selection, Stamp, Time};
 
-use crate::ConnectionId;
 use crate::host::Host;
 use crate::lane::Log;
+use crate::{ConnectionId, Shares};
 
+/// It is [shared](Shares) among principals.
 const MAX_WAITING: usize = 1 << 14;
 
 /// After this the request is dropped. The client will have asked again.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
-pub(super) struct Ends(Vec<End>);
+pub(super) struct Ends {
+    waiting: Vec<End>,
+    shares: Shares,
+}
 
 #[derive(Debug)]
 struct End {
     from: ConnectionId,
+    principal: Principal,
     id: u64,
     selection: Selection,
     arrived: Time,
@@ -31,14 +36,31 @@ struct End {
 }
 
 impl Ends {
-    pub fn add(&mut self, host: &Host, from: ConnectionId, id: u64, selection: Selection, barrier: u64) {
-        if self.0.len() < MAX_WAITING {
-            self.0.push(End { from, id, selection, arrived: host.now, barrier, slots_through: None });
+    pub fn add(
+        &mut self,
+        host: &Host,
+        from: ConnectionId,
+        principal: Principal,
+        id: u64,
+        selection: Selection,
+        barrier: u64,
+    ) {
+        if self.shares.admits(principal, MAX_WAITING) {
+            self.shares.add(principal, 1);
+            self.waiting.push(End {
+                from,
+                principal,
+                id,
+                selection,
+                arrived: host.now,
+                barrier,
+                slots_through: None,
+            });
         }
     }
 
     pub fn advance(&mut self, host: &mut Host, log: &Log, passed_barrier: u64) {
-        self.0.retain_mut(|end| {
+        self.waiting.retain_mut(|end| {
             if end.barrier > passed_barrier {
                 return true;
             }
@@ -47,6 +69,7 @@ impl Ends {
             let held =
                 log.state.holds().any(|hold| hold.slot <= through && end.selection.contains(hold.shard));
             if !held {
+                self.shares.remove(end.principal, 1);
                 host.respond(end.from, Response::End { id: end.id, summary: Box::new(tip) });
             }
             held
@@ -54,6 +77,8 @@ impl Ends {
     }
 
     pub fn tick(&mut self, host: &Host) {
-        self.0.retain(|end| host.now - end.arrived < PATIENCE);
+        for end in self.waiting.extract_if(.., |end| host.now - end.arrived >= PATIENCE) {
+            self.shares.remove(end.principal, 1);
+        }
     }
 }

@@ -1,13 +1,13 @@
 //! Where appends wait until they can be written.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use sennit_wire::{Response, Sequence, Stamp, Time};
 
 use super::Submission;
-use crate::ConnectionId;
 use crate::host::Host;
+use crate::{ConnectionId, Shares};
 
 /// How long an append may wait. Then it is dropped, so that a dead client's cannot appear late.
 pub(super) const PATIENCE: Duration = Duration::from_secs(1);
@@ -19,6 +19,7 @@ const CROWDED_WAIT: Duration = Duration::from_millis(5);
 /// How far back the lobby looks to tell which kind of append is crowding it.
 const CROWD_MEMORY_BYTES: i64 = 1 << 20;
 
+/// Both are [shared](Shares) among principals.
 const MAX_WAITING: usize = 1 << 15;
 const MAX_WAITING_BYTES: usize = 32 << 20;
 
@@ -59,8 +60,9 @@ pub(super) struct Waiting {
 pub(super) struct Lobby {
     /// One for each need.
     queues: [VecDeque<Waiting>; 4],
-    bytes: usize,
-    bytes_each: BTreeMap<ConnectionId, usize>,
+    counts: Shares,
+    bytes: Shares,
+    bytes_each: Shares<ConnectionId>,
     /// Of those that lately waited for room, how many more bytes were batches than atomic appends.
     batch_lead_bytes: i64,
     /// For each need, whether something has happened that may meet it.
@@ -99,11 +101,11 @@ impl Lobby {
 
     /// Lets a newcomer in, or tells it to try again.
     pub fn admit(&mut self, host: &mut Host, need: Need, submission: Submission) {
-        let count: usize = self.queues.iter().map(VecDeque::len).sum();
-        let own = self.bytes_each.get(&submission.from).copied().unwrap_or(0);
+        let own = self.bytes_each.held(submission.from);
         // Those that wait for another lane leave half of the lobby to this one's.
         let weight = if need == Need::Lane { 2 } else { 1 };
-        let is_full = count * weight >= MAX_WAITING || self.bytes * weight >= MAX_WAITING_BYTES;
+        let is_full = !self.counts.admits(submission.principal, MAX_WAITING / weight)
+            || !self.bytes.admits(submission.principal, MAX_WAITING_BYTES / weight);
         if is_full || own * weight >= MAX_WAITING_BYTES_EACH {
             reached!("a head had no room for an append");
             return host.respond(submission.from, Response::Retry { lane: submission.append.lane });
@@ -112,8 +114,10 @@ impl Lobby {
     }
 
     pub fn put(&mut self, need: Need, waiting: Waiting) {
-        self.bytes += waiting.submission.weight();
-        *self.bytes_each.entry(waiting.submission.from).or_default() += waiting.submission.weight();
+        let Submission { from, principal, .. } = waiting.submission;
+        self.counts.add(principal, 1);
+        self.bytes.add(principal, waiting.submission.weight());
+        self.bytes_each.add(from, waiting.submission.weight());
         // Each queue is in order of arrival, which keeps a writer's batches in order.
         let queue = &mut self.queues[need as usize];
         let arrived = waiting.submission.arrived;
@@ -137,11 +141,10 @@ impl Lobby {
     pub fn take(&mut self, need: Need, is_open: bool) -> Option<Waiting> {
         self.stirred[need as usize] |= !is_open;
         let waiting = self.queues[need as usize].pop_front_if(|_| is_open)?;
-        let (from, weight) = (waiting.submission.from, waiting.submission.weight());
-        self.bytes -= weight;
-        if let Some(own) = self.bytes_each.remove(&from).filter(|own| *own > weight) {
-            self.bytes_each.insert(from, own - weight);
-        }
+        let Submission { from, principal, .. } = waiting.submission;
+        self.counts.remove(principal, 1);
+        self.bytes.remove(principal, waiting.submission.weight());
+        self.bytes_each.remove(from, waiting.submission.weight());
         Some(waiting)
     }
 

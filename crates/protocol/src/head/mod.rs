@@ -134,7 +134,7 @@ impl Head {
                 host.respond(from, Response::Refused { id, refusal: Refusal::Malformed })
             }
             Request::End { id, selection, .. } => {
-                self.ends.add(host, from, id, selection, self.pipeline.next_barrier())
+                self.ends.add(host, from, principal, id, selection, self.pipeline.next_barrier())
             }
             _ => {}
         }

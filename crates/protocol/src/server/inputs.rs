@@ -110,7 +110,7 @@ impl Server {
             Request::Read(read) => {
                 let is_serving =
                     self.replicas.get(usize::from(read.stream.lane.0)).is_some_and(Replica::serves_reads);
-                self.replay.read(host, from, *read, is_serving);
+                self.replay.read(host, from, principal, *read, is_serving);
             }
             Request::Cancel { cursor, lane } => self.replay.cancel(from, lane, cursor),
             Request::Report { id } => {

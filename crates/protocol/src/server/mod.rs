@@ -93,6 +93,7 @@ impl Server {
             totals: Totals::default(),
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
+            read_slots: Default::default(),
             askers: BTreeMap::new(),
         };
         let lanes = host.layout.all_lanes();

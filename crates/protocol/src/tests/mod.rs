@@ -4,6 +4,7 @@
 mod atomic;
 mod bad_input;
 mod control;
+mod fairness;
 mod model;
 pub mod process;
 mod region;

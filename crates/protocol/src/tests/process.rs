@@ -134,6 +134,12 @@ impl Process {
         effects
     }
 
+    /// Hands the server a request without ending the round.
+    pub fn request_as(&mut self, principal: u64, connection: u64, request: Request) {
+        let (from, principal) = (ConnectionId(connection), Principal(principal));
+        self.server.handle(self.now, Input::Request { from, principal, request });
+    }
+
     pub fn has_jobs(&self) -> bool {
         !self.jobs.is_empty()
     }

@@ -50,6 +50,11 @@ impl Store {
         self.begin(ticket, query).map_or(Found::Later(ticket), Found::Now)
     }
 
+    /// Whether [`Self::find`] would make a job of this query.
+    pub fn needs_disk(&self, query: &Query) -> bool {
+        !matches!(self.plan(query), Plan::Answer(_))
+    }
+
     fn begin(&mut self, ticket: Ticket, query: Query) -> Option<Answer> {
         let is_busy = self.reads.count >= MAX_READS;
         let (spans, after_gap, cached) = match self.plan(&query) {

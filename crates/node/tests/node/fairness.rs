@@ -1,0 +1,191 @@
+//! One token, or a stranger, takes all that it can of something. Another token is still served.
+
+use std::io::ErrorKind;
+
+use futures::future::join_all;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sennit_wire::frame::Framer;
+use sennit_wire::{Request, Response};
+use tokio::net::TcpSocket;
+
+use crate::fixture::{Fixture, eventually, patiently};
+use crate::http::{Port, success};
+use crate::raw::Raw;
+
+const MIB: usize = 1 << 20;
+
+/// A node, and a token with these grants that is about to misbehave.
+async fn node_and_hog(append: &str, read: &str) -> (Fixture, String) {
+    let maximum = getrlimit(Resource::Nofile).maximum.map_or(10_000, |maximum| maximum.min(20_000));
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(maximum), ..limit }).unwrap();
+    let fixture = Fixture::secure(&[("east", 1)]);
+    fixture.configure("east-1", |config| config.max_clients = Some(400));
+    let hog = fixture.add_token("hog", append, read);
+    let fixture = fixture.started();
+    Port::ready(&fixture, "east-1").await;
+    (fixture, hog)
+}
+
+/// On new connections, and over HTTP, which uses the native port too.
+async fn assert_others_are_served(fixture: &Fixture) {
+    let port = || Port::of(fixture, "east-1", &fixture.admin);
+    success(port().append("shards=7", vec![b'a'; MIB])).await;
+    assert!(success(port().get("/v1/read?shards=7&limit=1")).await["entries"][0]["data"].is_string());
+    success(port().get("/healthz")).await;
+}
+
+async fn metric(fixture: &Fixture, name: &str, pool: &str) -> usize {
+    let answer = Port::of(fixture, "east-1", &fixture.admin).get("/metrics").send().await.unwrap();
+    let page = answer.error_for_status().unwrap().text().await.unwrap();
+    let line = page.lines().find(|line| line.starts_with(name) && line.contains(&format!("\"{pool}\"")));
+    line.unwrap().rsplit(' ').next().unwrap().parse().unwrap()
+}
+
+async fn until_full(fixture: &Fixture, pool: &str) {
+    eventually(async || metric(fixture, "sennit_pool_used", pool).await >= 254 * MIB).await;
+}
+
+async fn hold_until_refused(fixture: &Fixture, token: &str, request: &str) -> Vec<Raw> {
+    let open = async || {
+        let mut raw = Raw::http(fixture, token, request, 0).await;
+        let status = raw.status().await;
+        assert!([200, 429].contains(&status), "{request} got {status}");
+        (status == 200).then_some(raw)
+    };
+    // Many at a time, since the node closes those that have idled for 15 s.
+    patiently(async {
+        let mut held = Vec::new();
+        loop {
+            let before = held.len();
+            held.extend(join_all((0..50).map(|_| open())).await.into_iter().flatten());
+            if held.len() < before + 50 {
+                return held;
+            }
+        }
+    })
+    .await
+}
+
+#[tokio::test]
+async fn idle_http_connections_give_way_and_metrics_stay_reachable() {
+    let (fixture, hog) = node_and_hog("none", "none").await;
+    let _held = hold_until_refused(&fixture, &hog, "POST /v1/keys").await;
+    assert_eq!(Raw::http(&fixture, &hog, "GET /metrics", 0).await.status().await, 200);
+    assert_others_are_served(&fixture).await;
+}
+
+#[tokio::test]
+async fn followers_may_have_every_read_slot_until_another_token_wants_one() {
+    let (fixture, hog) = node_and_hog("none", "all").await;
+    let held = hold_until_refused(&fixture, &hog, "GET /v1/follow?shards=0").await;
+    assert_eq!(held.len(), 256);
+    assert_others_are_served(&fixture).await;
+}
+
+#[tokio::test]
+async fn grants_are_checked_before_a_body_is_read() {
+    let (fixture, hog) = node_and_hog("1", "all").await;
+    assert_eq!(Raw::http(&fixture, &hog, "POST /v1/append?shards=0-1", MIB).await.status().await, 403);
+}
+
+#[tokio::test]
+async fn slow_bodies_are_bounded_and_give_way() {
+    let (fixture, hog) = node_and_hog("all", "none").await;
+    let mut held = Vec::new();
+    for _ in 0..300 {
+        held.push(Raw::http(&fixture, &hog, "POST /v1/append?shards=0", MIB).await);
+    }
+    until_full(&fixture, "http_body_bytes").await;
+    assert_eq!(metric(&fixture, "sennit_pool_used", "http_body_bytes").await, 256 * MIB);
+    assert_others_are_served(&fixture).await;
+    assert!(metric(&fixture, "sennit_pool_evictions", "http_body_bytes").await > 0);
+}
+
+#[tokio::test]
+async fn pages_that_are_never_taken_are_counted_and_give_way() {
+    let (fixture, hog) = node_and_hog("none", "all").await;
+    // JSON spells each of these bytes with six, so the kernel cannot take a whole page.
+    for _ in 0..4 {
+        success(Port::of(&fixture, "east-1", &fixture.admin).append("shards=0", vec![1; MIB])).await;
+    }
+    let mut held = Vec::new();
+    for _ in 0..12 {
+        held.push(Raw::http(&fixture, &hog, "GET /v1/read?shards=0", 0).await);
+        assert_eq!(held.last_mut().unwrap().status().await, 200);
+    }
+    let used = metric(&fixture, "sennit_pool_used", "http_body_bytes").await;
+    assert!((256 * MIB..270 * MIB).contains(&used), "{used} bytes are counted");
+    assert_others_are_served(&fixture).await;
+}
+
+#[tokio::test]
+async fn native_connections_give_way() {
+    let (fixture, hog) = node_and_hog("none", "none").await;
+    let mut held = Vec::new();
+    while let Some(client) = Raw::client(&fixture, Some(&hog)).await {
+        held.push(client);
+    }
+    assert_eq!(held.len(), 400);
+    assert_others_are_served(&fixture).await;
+    held.pop().unwrap().until_closed().await;
+}
+
+#[tokio::test]
+async fn unfinished_requests_are_bounded_and_give_way() {
+    let (fixture, hog) = node_and_hog("none", "none").await;
+    let mut held = Vec::new();
+    for _ in 0..300 {
+        let mut client = Raw::client(&fixture, Some(&hog)).await.unwrap();
+        client.write(&[(MIB as u32).to_le_bytes(), [0; 4]].concat()).await;
+        held.push(client);
+    }
+    until_full(&fixture, "partial_request_bytes").await;
+    assert_others_are_served(&fixture).await;
+    assert!(metric(&fixture, "sennit_pool_used", "partial_request_bytes").await <= 256 * MIB);
+    assert!(metric(&fixture, "sennit_pool_evictions", "partial_request_bytes").await > 0);
+}
+
+#[tokio::test]
+async fn a_flood_of_report_requests_takes_turns_with_other_tokens() {
+    const FLOOD: u64 = 20_000;
+    let (fixture, hog) = node_and_hog("none", "none").await;
+    let session = fixture.client("east", &fixture.admin).await.session();
+    session.append(0, "before").await.unwrap();
+    let (mut client, mut requests) = (Raw::client(&fixture, Some(&hog)).await.unwrap(), Framer::default());
+    (0..FLOOD).for_each(|id| _ = requests.push(&Request::Report { id }));
+    client.write(&requests.drain().collect::<Vec<_>>().concat()).await;
+
+    // The reports themselves say whether the append had been made when they were.
+    session.append(0, "meanwhile").await.unwrap();
+    loop {
+        let Some(Response::Report { id, report }) = client.answer().await else { panic!("no report") };
+        if report.totals.entries == 2 {
+            break;
+        }
+        assert!(id < FLOOD - 1, "the append waited for every report");
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn strangers_from_one_address_are_closed_and_do_not_hold_up_the_listen_queue() {
+    let (fixture, _) = node_and_hog("none", "none").await;
+    let port = fixture.node("east-1").http.as_ref().unwrap().parse().unwrap();
+    let mut first = TcpSocket::new_v4().unwrap().connect(port).await.unwrap();
+    let mut idlers = Vec::new();
+    for _ in 0..1500 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        idlers.push(patiently(socket.connect(port)).await.unwrap());
+    }
+    assert_others_are_served(&fixture).await;
+    // The oldest stranger of all is from another address, and has kept its place.
+    let mut byte = [0];
+    let peeked = futures::poll!(std::pin::pin!(tokio::io::AsyncReadExt::read(&mut first, &mut byte)));
+    assert!(peeked.is_pending(), "{peeked:?}");
+    let is_open = |idler: &&tokio::net::TcpStream| {
+        idler.try_read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    };
+    assert!(idlers.iter().filter(is_open).count() <= 1024);
+}

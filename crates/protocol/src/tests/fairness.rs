@@ -1,0 +1,89 @@
+//! One principal fills a table that all clients share, and another is still served.
+
+use std::time::Duration;
+
+use sennit_wire::{Lane, Read, ReadAnswer, ReadId, Request, Response, Selection, Stamp};
+
+use super::process::Event;
+use super::region::Region;
+use super::requests::{batch, read};
+
+const HOG: u64 = 1;
+const OTHER: u64 = 2;
+/// The connection or cursor of the other principal's request.
+const MARKED: u64 = u64::MAX;
+
+fn end_round(region: &mut Region) {
+    region.happen(0, Event::Wait(Duration::ZERO));
+    region.run();
+}
+
+fn read_as(cursor: u64, need: Stamp) -> Request {
+    let Request::Read(read) = read(0, Selection::All) else { unreachable!() };
+    Request::Read(Box::new(Read { id: ReadId { cursor, serial: 1 }, need, ..*read }))
+}
+
+/// The cursors that were sent pages, in order.
+fn paged(region: &Region) -> Vec<u64> {
+    let cursor = |response: &Response| match response {
+        Response::Read { id, answer: ReadAnswer::Page(_) } => Some(id.cursor),
+        _ => None,
+    };
+    region.responses.iter().filter_map(cursor).collect()
+}
+
+#[test]
+fn waiting_reads() {
+    let mut region = Region::new(&[&[0, 1]]);
+    (0..20_000).for_each(|cursor| region.nodes[0].request_as(HOG, HOG, read_as(cursor, Stamp::MAX)));
+    region.nodes[0].request_as(OTHER, OTHER, read_as(MARKED, Stamp::MAX));
+    region.stamp(&batch(0, 0));
+    assert!(paged(&region).contains(&MARKED));
+    assert_eq!(paged(&region).len(), (1 << 14) + 1);
+}
+
+#[test]
+fn requests_for_the_end() {
+    let mut region = Region::new(&[&[0, 1]]);
+    let end = || Request::End { id: 0, lane: Lane(0), selection: Selection::All };
+    (0..20_000).for_each(|_| region.nodes[0].request_as(HOG, HOG, end()));
+    region.nodes[0].request_as(OTHER, OTHER, end());
+    end_round(&mut region);
+    let ends = region.responses.iter().filter(|response| matches!(response, Response::End { .. }));
+    assert_eq!(ends.count(), (1 << 14) + 1);
+}
+
+#[test]
+fn the_wait_queue_of_a_head() {
+    let mut region = Region::new(&[&[0, 1]]);
+    let retries = |region: &mut Region| {
+        end_round(region);
+        region.responses.drain(..).filter(|response| matches!(response, Response::Retry { .. })).count()
+    };
+    // A writer's second batch waits for its first, which never comes.
+    let early = || Request::Append(batch(0, 1));
+    (0..40_000).for_each(|connection| region.nodes[0].request_as(HOG, connection, early()));
+    assert_eq!(retries(&mut region), 40_000 - (1 << 15));
+    region.nodes[0].request_as(OTHER, MARKED, early());
+    assert_eq!(retries(&mut region), 0);
+}
+
+#[test]
+fn disk_reads() {
+    let mut region = Region::new(&[&[0, 1]]);
+    region.stamp(&batch(0, 0));
+    // The second restart finds the entry behind a checkpoint, so it is not in memory.
+    for _ in 0..2 {
+        region.wait(Duration::from_secs(1));
+        region.restart(0);
+        region.place(0, &[0, 1]);
+    }
+    region.wait(Duration::from_secs(1));
+    (0..2000).for_each(|cursor| region.nodes[0].request_as(HOG, HOG, read_as(cursor, Stamp::ZERO)));
+    region.nodes[0].request_as(OTHER, OTHER, read_as(MARKED, Stamp::ZERO));
+    region.happen(0, Event::Wait(Duration::ZERO));
+    assert_eq!(paged(&region), [0; 0], "the reads were answered from memory");
+    region.run();
+    assert!(paged(&region)[..65].contains(&MARKED));
+    assert_eq!(paged(&region).len(), 2001);
+}
