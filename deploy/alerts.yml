@@ -23,6 +23,12 @@ groups:
         annotations:
           summary: "{{ $labels.region }} cannot fail over. `sennit status` names the nodes that it awaits."
 
+      - alert: SennitRegionRolledBack
+        expr: max by (region) (sennit_rolled_back) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.region }} has lost entries that another region holds, and has stopped. See docs/OPERATIONS.md."
+
       - alert: SennitUnderReplicated
         expr: max by (region) (sennit_under_replicated_lanes) > 0
         for: 2m

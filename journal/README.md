@@ -43,3 +43,5 @@ Sennit differs from it, the entry says so.
 | 68 | [The late heals were a dear curve](68-the-dear-curve.md) |
 | 83 | [A URL means its first node's region, and never holds a token](83-urls-mean-the-first-nodes-region.md) |
 | 84 | [Keep `raft` unchanged, and replace three of its dependencies](84-raft-without-protobuf.md) |
+| 86 | [Going on without a node, and what cannot be done safely](86-going-on-without-a-node.md) |
+| 87 | [Regions that start on empty disks, or on old ones](87-restored-regions.md) |

@@ -219,3 +219,11 @@ What was wrong, how it was found, and how it was fixed.
   until its timeout. Nothing was lost or wrong. Found by chaos, once, and not by 700 replays of the disks that it kept; seeking
   every epoch on those disks then failed at just the one where the reader had stopped. The store now reads on. Its random
   tests had asked only that a page reach the seek's *index*, and found this at once when they asked for the whole seek.
+- **F4 (loses data): a region that started on empty folders served as a new, empty log.** A region is now
+  [founded by a command](87-restored-regions.md). Test: `a_region_whose_disks_are_all_empty_waits_for_them`.
+- **F5 (wrong answer): a region that was restored from snapshots delivered an effect without its cause.** It now
+  [finds out, and stops](87-restored-regions.md). Tests: `sim/tests/restored_regions.rs`.
+- **F10 (outage): one missing node stopped a whole region, reads included.** History stays readable, and the node
+  [can be excluded](86-going-on-without-a-node.md). Tests: `sim/tests/missing_nodes.rs`, and the model checker.
+- **F10a (could lose data): `admin forget` took a node that was serving, and `admin enlist` claimed to undo it.** Both are now
+  refused, the first by the controller too. Test: `enlisting_undoes_an_exclusion_and_a_running_node_is_never_struck_out`.

@@ -21,6 +21,7 @@ def test_a_token_allows_what_it_grants_and_no_more(tmp_path, monkeypatch):
     token = cluster.run("token", "add", "billing", "--append", "0-9", "--read", "3")
     config.write_text(f'http_listen = "127.0.0.1:0"\n{config.read_text()}\n[tuning]\nreplicas = 1\nmin_replicas = 1\n')
     with running("node", "--config", config):
+        cluster.run("admin", "found", "--token", (tmp_path / "admin.token").read_text().strip())
         session = cluster.connect(token=token, connect_timeout=60).session()
         session.append(3, "granted")
         with pytest.raises(sennit.Refused, match="token"):

@@ -1,5 +1,7 @@
 //! `sennit admin`: an operator's orders. Each returns once it has taken effect.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, bail};
 use clap::{Args, Subcommand};
 use sennit::{Client, Cluster, Lane, NodeId, Order, Origin, Status};
@@ -8,6 +10,9 @@ use crate::exit::Exit;
 use crate::progress::{Progress, describe_rebuild};
 use crate::status::POLL_EVERY;
 use crate::target::{Target, origin_named};
+
+/// How long a command waits for nodes to start, or for lanes to open.
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 pub struct Admin {
@@ -20,9 +25,13 @@ pub struct Admin {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a new, empty log in each new region, or only in --region. Run it once, when all nodes are up
+    Found,
+    /// Go on without a node that is down, until it returns or is enlisted
+    Exclude { node: String },
     /// Move every replica off a node, without ever having fewer copies
     Drain { node: String },
-    /// Let a drained node hold replicas again
+    /// Let a drained node hold replicas again, or wait again for an excluded one
     Enlist { node: String },
     /// Declare a node and its disk gone for good, so that nothing waits for it
     Forget { node: String },
@@ -40,25 +49,46 @@ impl Admin {
         let cluster = target.cluster()?;
         let connect = async |origin| anyhow::Ok(Client::connect(target.options(origin)?).await?);
         match &self.order {
+            Command::Found => found(target).await?,
+            Command::Exclude { node } => {
+                let (origin, id) = node_named(&cluster, node)?;
+                let client = connect(origin).await?;
+                client
+                    .check_order(Order::Exclude(id))
+                    .await
+                    .with_context(|| format!("cannot exclude {node}"))?;
+                self.confirm(format!(
+                    "{} will go on without waiting for {node}. This assumes that, for every lane, some other \
+                     replica that is up still has its own disk: not an empty one, nor a copy from a backup. \
+                     If that is so, nothing is lost. If not, entries that only {node} holds are lost. \
+                     {node} rejoins by itself when it returns, and `sennit admin enlist {node}` undoes this",
+                    client.region_name(origin)
+                ))?;
+                client.order(Order::Exclude(id)).await?;
+                wait_until_serving(client).await?;
+                eprintln!("{node} is excluded, and every lane is serving");
+            }
             Command::Drain { node } => {
                 let (origin, id) = node_named(&cluster, node)?;
                 let client = connect(origin).await?;
-                client.order(Order::Drain(id)).await?;
+                client.order(Order::Drain(id)).await.with_context(|| format!("cannot drain {node}"))?;
                 wait_until_drained(client, node).await?;
                 eprintln!("{node} holds no replica, and may be stopped");
             }
             Command::Enlist { node } => {
                 let (origin, id) = node_named(&cluster, node)?;
-                connect(origin).await?.order(Order::Enlist(id)).await?;
-                eprintln!("{node} may hold replicas again");
+                let enlisted = connect(origin).await?.order(Order::Enlist(id)).await;
+                enlisted.with_context(|| format!("cannot enlist {node}"))?;
+                eprintln!("{node} may hold replicas again, and is waited for like any other");
             }
             Command::Forget { node } => {
                 let (origin, id) = node_named(&cluster, node)?;
                 self.confirm(format!(
                     "nothing will wait for {node} again, so whatever only its disk still holds is lost. \
-                     Forget a node only if that disk will never return"
+                     Forget a node only if that disk will never return; otherwise use `sennit admin exclude`"
                 ))?;
-                connect(origin).await?.order(Order::Forget(id)).await?;
+                let forgotten = connect(origin).await?.order(Order::Forget(id)).await;
+                forgotten.with_context(|| format!("cannot forget {node}"))?;
                 eprintln!("{node} is forgotten");
             }
             Command::Overrule { lane } => {
@@ -101,6 +131,70 @@ fn node_named(cluster: &Cluster, name: &str) -> anyhow::Result<(Origin, NodeId)>
         let known: Vec<&str> = cluster.nodes().map(|(_, node)| node.name.as_str()).collect();
         Exit::usage(format!("there is no node {name}; the nodes are {}", known.join(", ")))
     })
+}
+
+/// Founds the regions whose nodes all have empty disks, unless another region knows better.
+async fn found(target: &Target) -> anyhow::Result<()> {
+    let only = target.region.as_deref().map(|name| origin_named(&target.cluster()?, name)).transpose()?;
+    let clients = target.start_all()?;
+    let is_wanted = |client: &&Client| only.is_none_or(|only| only == client.origin());
+    let deadline = Instant::now() + target.timeout.unwrap_or(ADMIN_TIMEOUT);
+    loop {
+        let reports = futures::future::join_all(clients.iter().map(Client::reports)).await;
+        let answers = |client: &Client| {
+            reports[usize::from(client.origin().0)].iter().filter_map(|(_, report)| report.as_ref())
+        };
+        let views_of = |origin| {
+            clients.iter().flat_map(answers).flat_map(|it| &it.regions).filter(move |it| it.origin == origin)
+        };
+        let (mut new, mut silent) = (Vec::new(), Vec::new());
+        for client in clients.iter().filter(is_wanted) {
+            let (origin, name) = (client.origin(), client.region_name(client.origin()));
+            if answers(client).any(|it| it.controller.founded) || views_of(origin).any(|it| it.retired) {
+                continue;
+            }
+            if !views_of(origin).any(|view| view.met) {
+                let nodes = reports[usize::from(origin.0)].iter();
+                silent.extend(nodes.filter(|(_, it)| it.is_none()).map(|(node, _)| node.name.clone()));
+                new.push(client);
+            } else if answers(client).next().is_some() || only.is_some() {
+                bail!(
+                    "{name} was founded before, and other regions know it. Mount its disks; or if they are \
+                     lost, retire it and create it anew under another name"
+                );
+            }
+        }
+        if new.is_empty() {
+            eprintln!("there is nothing to found");
+            return Ok(());
+        } else if silent.is_empty() {
+            let orders = new.into_iter().map(async |client| {
+                client.order(Order::Found).await?;
+                eprintln!("{} is founded", client.region_name(client.origin()));
+                Ok(())
+            });
+            return futures::future::join_all(orders).await.into_iter().collect();
+        } else if Instant::now() >= deadline {
+            bail!("a region is founded only while all of its nodes are up; start {}", silent.join(", "));
+        }
+        tokio::time::sleep(POLL_EVERY).await;
+    }
+}
+
+/// Fails with the reason of a lane that still waits.
+async fn wait_until_serving(client: Client) -> anyhow::Result<()> {
+    let deadline = Instant::now() + ADMIN_TIMEOUT;
+    loop {
+        let status = Status::gather(std::slice::from_ref(&client)).await;
+        let mut lanes = status.lanes.iter().chain(&status.epoch_lanes);
+        match lanes.find_map(|lane| Some((lane.lane, lane.waiting.as_ref()?))) {
+            None => return Ok(()),
+            Some((lane, reason)) if Instant::now() >= deadline => {
+                bail!("the node is excluded, but lane {lane} still waits: {reason}; see `sennit status`")
+            }
+            Some(_) => tokio::time::sleep(POLL_EVERY).await,
+        }
+    }
 }
 
 /// It takes as long as copying the node's history does, so there is no timeout.

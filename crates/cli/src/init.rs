@@ -49,6 +49,7 @@ impl Init {
         eprintln!(
             "\nThen:\n  export SENNIT_CLUSTER={dir}/{CLUSTER_FILE} SENNIT_TOKEN=$(cat {dir}/{ADMIN_TOKEN_FILE})"
         );
+        eprintln!("  sennit admin found    # once, when every node is up");
         eprintln!("  sennit status");
         Ok(())
     }

@@ -47,6 +47,7 @@ impl Site {
         let mut shell = Command::new("sh");
         self.node =
             Some(shell.args(["-c", &script, SENNIT]).current_dir(&self.folder).stderr(log).spawn().unwrap());
+        self.succeed(&self.admin, "admin found --region east");
         eventually(|| self.run(&self.admin, "status").status.success().then_some(()));
     }
 

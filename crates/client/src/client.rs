@@ -113,7 +113,16 @@ impl Client {
 
     /// Gives the region's controller an order, and waits until a report shows that it was taken.
     pub async fn order(&self, order: Order) -> Result<(), OrderError> {
+        self.check_order(order).await?;
         self.shared().run(GiveOrder::new(order)).await
+    }
+
+    /// Says whether the order makes sense, without giving it.
+    pub async fn check_order(&self, order: Order) -> Result<(), OrderError> {
+        match order {
+            Order::Found | Order::Overrule(_) | Order::Retire(_) => Ok(()),
+            _ => GiveOrder::check(order, &self.reports().await),
+        }
     }
 
     pub fn cluster(&self) -> &Cluster {

@@ -183,6 +183,10 @@ pub enum ReadError {
     MadeAnew,
     #[error("lane {0} did not answer in time; see `sennit status`")]
     Unavailable(Lane),
+    #[error(
+        "lane {0} is not serving, so there may be entries after those that were delivered; see `sennit status`"
+    )]
+    EndUnknown(Lane),
     #[error("a node sent a page that cannot be right: {0}")]
     Corrupt(#[from] Malformed),
     #[error("a node sent an entry from behind its stream's watermark; please report this: {0}")]
@@ -216,6 +220,10 @@ pub enum WriterError {
 pub enum OrderError {
     #[error("the order has not been seen to take effect, though it still may; see `sennit status`")]
     Unconfirmed,
+    #[error("the node is running; drain it and stop it first")]
+    NodeIsRunning,
+    #[error("the node has been forgotten, which is for good; add the machine again under a new name")]
+    NodeIsForgotten,
     #[error(transparent)]
     Refused(Refusal),
 }

@@ -33,6 +33,7 @@ fn status(change: impl FnOnce(&mut Reports)) -> Status {
             controller: ControllerReport {
                 leader: Some(NodeId(1)),
                 replicas_wanted: 2,
+                founded: true,
                 ..Default::default()
             },
             replicas: cluster.layout().all_lanes().map(replica).collect(),

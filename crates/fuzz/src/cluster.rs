@@ -80,7 +80,10 @@ impl Rig {
             let (store, recovered) = open(node, &disk).expect("an empty disk opens");
             let config = Config { cluster: file(), node: NodeId(node), tuning };
             let server = Server::new(config, RunId(u64::from(node) + 1), store, recovered, now);
-            rig.nodes.push((server.expect("an empty disk has no state"), disk));
+            let mut server = server.expect("an empty disk has no state");
+            let request = Request::Order { id: 0, order: sennit_wire::Order::Found };
+            server.handle(now, Input::Request { from: ConnectionId(0), principal: Principal(0), request });
+            rig.nodes.push((server, disk));
         }
         rig.replace_users(seed);
         rig.await_acknowledgements(tap);

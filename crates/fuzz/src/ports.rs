@@ -13,6 +13,7 @@ use fastrand::Rng;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use sennit::ClientOptions;
 use sennit_node::provision::{self, ADMIN_TOKEN_FILE, Site};
 use sennit_node::{Node, NodeConfig};
 use sennit_wire::frame::Framer;
@@ -138,7 +139,7 @@ impl Victim {
         let [address, http] = leases.each_ref().map(|lease| lease.local_addr().unwrap().to_string());
         let site = Site { address, http: Some(http), zone: String::new() };
         let cluster = provision::init(folder.path(), 4, 2, &[("east".into(), vec![site])]).unwrap();
-        let token = fs::read_to_string(folder.path().join(ADMIN_TOKEN_FILE)).unwrap().trim().into();
+        let token: String = fs::read_to_string(folder.path().join(ADMIN_TOKEN_FILE)).unwrap().trim().into();
 
         let path = folder.path().join("east-1/node.toml");
         let mut config: NodeConfig = toml::from_str(&fs::read_to_string(&path).unwrap()).unwrap();
@@ -151,6 +152,8 @@ impl Victim {
         #[allow(deprecated, reason = "the only provider here is ring")]
         let trust = Arc::new(ClientConfig::builder().with_root_certificates(roots).with_no_client_auth());
         let node = Node::start(&path, false).unwrap();
+        let options = ClientOptions::from_file(folder.path().join(provision::CLUSTER_FILE)).unwrap();
+        provision::found(options.token(&token)).unwrap();
         let victim = Self { _node: node, cluster, token, trust, _folder: folder, _leases: leases };
         victim.assert_unharmed();
         victim

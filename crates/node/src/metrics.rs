@@ -118,7 +118,7 @@ impl Scrape {
         ]
     }
 
-    fn gauges(&self) -> [(&str, &str, f64); 14] {
+    fn gauges(&self) -> [(&str, &str, f64); 17] {
         let Report { disk, replicas, routes, controller, peak_rss_bytes, .. } = &self.report;
         let wanted = usize::from(controller.replicas_wanted);
         let short = routes.lanes.iter().filter(|route| route.replicas.len() < wanted).count();
@@ -148,6 +148,21 @@ impl Scrape {
                 "controller_has_leader",
                 "Whether a controller is in charge",
                 controller.leader.is_some().into(),
+            ),
+            (
+                "founded",
+                "Whether it knows of its region, which a node with an empty disk may not",
+                controller.founded.into(),
+            ),
+            (
+                "rolled_back",
+                "Whether its region has stopped, having lost entries that another holds",
+                (!controller.rollback_witnesses.is_empty()).into(),
+            ),
+            (
+                "excluded_nodes",
+                "The region's nodes that are down and are not waited for",
+                (controller.excluded.len() + controller.timed_out.len()) as f64,
             ),
             (
                 "oldest_slot_seconds",

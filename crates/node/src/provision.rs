@@ -7,6 +7,7 @@
 //! authority.key  admin.token    for the operator alone
 //! ```
 
+use std::error::Error;
 use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -18,6 +19,7 @@ use rcgen::{
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use rustls::pki_types::DnsName;
+use sennit::{Client, ClientOptions, Order};
 use sennit_wire::{Cluster, ClusterId, DEFAULT_PORT, Grants, NodeId, NodeInfo, Region};
 
 use crate::config::read_cluster;
@@ -204,4 +206,12 @@ pub(crate) fn write_file(path: &Path, text: &str, secrecy: Secrecy) -> Result<()
         fs::rename(&draft, path)
     };
     write().map_err(|cause| NodeError::Unwritable { path: path.into(), cause })
+}
+
+/// Founds a region whose nodes are all running, as `sennit admin found` does, and blocks until that is
+/// on their disks. It is for programs that start nodes themselves, and may be called from any thread.
+pub fn found(options: ClientOptions) -> Result<(), Box<dyn Error + Send + Sync>> {
+    let order = async { Ok(Client::start(options)?.order(Order::Found).await?) };
+    let run = || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(order);
+    std::thread::scope(|scope| scope.spawn(run).join().expect("the client does not panic"))
 }

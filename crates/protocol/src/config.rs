@@ -44,6 +44,10 @@ pub struct Tuning {
     /// How long a node may be silent, or hold up a record, before it is replaced.
     #[serde(with = "humantime_serde")]
     pub failure_timeout: Duration,
+    /// If set, a node that has been silent for this long is no longer waited for, by lanes that can
+    /// hear from two of their own disks. docs/PROMISES.md says what that assumes.
+    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub exclude_after: Option<Duration>,
     /// How many writers each lane remembers at the least.
     pub remembered: u32,
     /// How long an idempotency key is remembered at the least.
@@ -68,6 +72,7 @@ impl Default for Tuning {
             epoch: Duration::from_millis(10),
             round: Duration::from_micros(400),
             failure_timeout: Duration::from_millis(400),
+            exclude_after: None,
             remembered: 1 << 16,
             key_window: Duration::from_secs(600),
             max_keys: 12_000_000,
@@ -94,6 +99,14 @@ impl Tuning {
             "key_window must be from 1s to 30days",
         )?;
         require(self.max_keys > 0, "max_keys must be at least 1")?;
+        require(
+            self.exclude_after.is_none_or(|delay| delay >= self.failure_timeout),
+            "exclude_after must be at least failure_timeout",
+        )?;
+        require(
+            self.exclude_after.is_none() || self.min_replicas >= 2,
+            "exclude_after needs a min_replicas of at least 2",
+        )?;
         require(self.remembered > 0, "remembered must be at least 1")?;
         require(self.unsynced_copy_bytes > 0, "unsynced_copy_bytes must be at least 1")
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_storage::{Answer, Found, Query, Space, Store, Ticket};
-use sennit_wire::{Cluster, Lane, Layout, NodeId, Origin, Response, Stream, Summary, Time, Totals};
+use sennit_wire::{Cluster, Lane, Layout, NodeId, Origin, Position, Response, Stream, Summary, Time, Totals};
 
 use crate::addresses::AddressBook;
 use crate::control::{Map, Member};
@@ -14,6 +14,7 @@ use crate::lane::ReplicaMessage;
 use crate::message::Message;
 use crate::read_slots::ReadSlots;
 use crate::replay::ReadKey;
+use crate::rollback::RemoteCopies;
 use crate::shipping::{Backlog, FeedKey, Neighbours, Ration, Strain};
 use crate::{ConnectionId, Output, PeerMessage, Tuning};
 
@@ -31,6 +32,7 @@ pub(crate) struct Host {
     pub map: Arc<Map>,
     pub neighbours: Neighbours,
     pub addresses: AddressBook,
+    pub remote_copies: RemoteCopies,
     pub store: Store,
     /// What this node's heads had in flight at the end of the last round.
     pub uncommitted_bytes: usize,
@@ -81,6 +83,26 @@ impl Host {
     /// The random number that names this life of the region, or zero until a map or a log has given it.
     pub fn birth(&self) -> u64 {
         self.map.births.0[self.origin]
+    }
+
+    /// The regions that hold records which this one has lost. One that is retired no longer counts.
+    pub fn rollback_witnesses(&self) -> impl Iterator<Item = Origin> {
+        let witnesses = self.map.rollback_witnesses.union(&self.remote_copies.witnesses).copied();
+        witnesses.filter(|region| !self.map.retired.contains(region))
+    }
+
+    pub fn is_rolled_back(&self) -> bool {
+        self.rollback_witnesses().next().is_some()
+    }
+
+    /// Whether records may be sent to the region, and taken from it.
+    pub fn may_exchange_with(&self, region: Origin) -> bool {
+        region == self.origin || (self.map.verified_regions.contains(&region) && !self.is_rolled_back())
+    }
+
+    /// Where this node's copy of a region's stream ends.
+    pub fn copy_end(&self, lane: Lane, origin: Origin) -> Position {
+        self.store.tip(Stream { lane, origin }).position
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {

@@ -11,6 +11,7 @@
 //! | `atomic` | How do several lanes agree on one stamp? |
 //! | `epoch` | When does a region admit another's entries? |
 //! | `shipping` | How do committed records reach those who lack them? |
+//! | `rollback` | Has this region lost records that another holds? |
 //! | `replay` | When is a reader answered? |
 //! | `server` | Which of these gets each input, and in what order do they take their turns? |
 
@@ -35,6 +36,7 @@ mod message;
 mod pace;
 mod read_slots;
 mod replay;
+mod rollback;
 mod server;
 mod shares;
 mod shipping;

@@ -77,7 +77,7 @@ struct Waiting {
 }
 
 impl Replay {
-    /// `is_serving` says whether this node is an up-to-date replica of the lane.
+    /// `is_serving` says whether this node may answer for the lane.
     pub fn read(
         &mut self,
         host: &mut Host,
@@ -186,7 +186,9 @@ impl Replay {
         });
         for (stream, queue) in &mut self.queues {
             queue.retain(|waiting| {
-                if !is_serving(stream.lane) {
+                // A replica that is not up to date finishes what it has, and then sends the reader on.
+                let is_at_end = waiting.read.seek.from > host.store.tip(*stream).position.index;
+                if !is_serving(stream.lane) && is_at_end && waiting.reading.is_none() {
                     answer(host, waiting.from, waiting.read.id, ReadAnswer::Elsewhere);
                     return false;
                 }

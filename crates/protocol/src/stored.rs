@@ -8,7 +8,7 @@ use sennit_storage::RecoveredLane;
 use sennit_wire::{Cluster, Decoder, Schema, Wire};
 
 use crate::Tuning;
-use crate::control::Note;
+use crate::control::HardState;
 use crate::lane::{Change, State};
 
 pub fn state(bytes: &Bytes) -> bool {
@@ -33,12 +33,12 @@ pub fn has_all_keys(recovered: &RecoveredLane) -> bool {
 }
 
 pub fn map(bytes: &Bytes, cluster: &Cluster) -> bool {
-    Note::from_bytes(bytes.clone()).map(|note| black_box(note.map.routes(cluster))).is_ok()
+    HardState::load(bytes.clone()).map(|note| black_box(note.map.routes(cluster))).is_ok()
 }
 
 /// Lists what a server keeps on disk, for the test that holds a released format still.
 pub fn describe(schema: &mut Schema) {
     State::describe(schema);
     Change::describe(schema);
-    Note::describe(schema);
+    HardState::describe(schema);
 }

@@ -32,6 +32,11 @@ pub fn demand(world: &mut World, faults: &Faults, rest: Duration) {
 /// An operator and a supervisor stand by: a failing sync may still be lying in wait.
 fn attend(world: &mut World, faults: &Faults) {
     world.all_nodes().for_each(|node| world.start(node));
+    for region in world.regions() {
+        if !world.checks.commits.has_any(region) {
+            world.order(region, sennit_wire::Order::Found);
+        }
+    }
     faults.repeat_orders(world);
 }
 
@@ -124,7 +129,9 @@ fn read_everything(world: &mut World, faults: &Faults) {
         for reading in readers.into_iter().map(|reader| world.reading(reader)) {
             match reading.ending.as_ref().expect("every operation is finished") {
                 Ok(()) => {}
-                Err(ReadError::Trimmed { .. } | ReadError::Unavailable(_)) if tries < TRIES => {
+                Err(ReadError::Trimmed { .. } | ReadError::Unavailable(_) | ReadError::EndUnknown(_))
+                    if tries < TRIES =>
+                {
                     sessions.push(reading.session)
                 }
                 Err(error) => panic!("a healthy cluster cannot be read: {:?}: {error}", reading.session),

@@ -28,6 +28,15 @@ pub struct ControllerReport {
     pub awaited: Vec<NodeId>,
     pub draining: Vec<NodeId>,
     pub forgotten: Vec<NodeId>,
+    /// Nodes that are down and are not waited for: on an operator's word, and after `exclude_after`.
+    pub excluded: Vec<NodeId>,
+    pub timed_out: Vec<NodeId>,
+    /// Whether this node knows the region to have been founded. One with an empty disk does not,
+    /// until it hears from one that does.
+    pub founded: bool,
+    /// The regions that hold entries of this one which it has lost. While there are any, it serves
+    /// no appends.
+    pub rollback_witnesses: Vec<Origin>,
     /// How many replicas each lane should have.
     pub replicas_wanted: u8,
 }
@@ -91,6 +100,10 @@ pub struct RegionReport {
     pub retired: bool,
     /// It answers, but it or we have been created anew since we first met.
     pub impostor: bool,
+    /// This region has met it, and will accept no other under its name.
+    pub met: bool,
+    /// It has admitted another history of this origin than we have, so its entries are not admitted.
+    pub disagrees_about: Option<Origin>,
 }
 
 /// Counts since this process started.

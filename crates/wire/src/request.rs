@@ -105,7 +105,7 @@ pub enum Response {
 pub enum Order {
     /// Moves every replica off the node, without ever having fewer copies.
     Drain(NodeId),
-    /// Undoes a drain.
+    /// Undoes a drain or an exclusion.
     Enlist(NodeId),
     /// Declares the node and its disk gone for good, so that nothing waits to hear from it again.
     Forget(NodeId),
@@ -113,6 +113,10 @@ pub enum Order {
     Overrule(Lane),
     /// Declares another region destroyed, so that retention no longer waits for it.
     Retire(Origin),
+    /// Starts a new, empty region on nodes whose disks are all empty. Any other region ignores it.
+    Found,
+    /// Lets the region go on without a node that is down, until it returns or is enlisted.
+    Exclude(NodeId),
 }
 
 /// Where a region's lanes are.

@@ -60,8 +60,22 @@ impl Drop for Operator {
 #[test]
 #[ignore = "needs Linux, and runs up to 13 nodes for a minute"]
 fn every_recipe_works_as_it_is_written() {
-    let [deploy, add, drain, restart, replace, relocate, free, reform, overrule, retire, recreate, introduce] =
-        snippets("docs/OPERATIONS.md", "sh");
+    let [
+        deploy,
+        add,
+        drain,
+        restart,
+        replace,
+        relocate,
+        free,
+        exclude,
+        forget,
+        overrule,
+        retire,
+        recreate,
+        introduce,
+        abandon,
+    ] = snippets("docs/OPERATIONS.md", "sh");
     let mut operator = Operator::new();
     operator
         .terminal
@@ -83,8 +97,9 @@ fn every_recipe_works_as_it_is_written() {
 
     operator.suffer("crash", "far-{1..3}");
     operator.suffer("destroy", "far-4");
-    operator.follow(&reform);
+    operator.follow(&exclude);
     operator.assert_nothing_is_lost("far");
+    operator.follow(&forget);
 
     // This lane is not waiting. `processes/operations.rs` overrules one that is.
     operator.follow(&overrule);
@@ -95,4 +110,14 @@ fn every_recipe_works_as_it_is_written() {
     }
     operator.assert_nothing_is_lost("east");
     operator.assert_nothing_is_lost("south");
+
+    operator.suffer("back_up", "south-{1..4}");
+    operator.suffer("systemctl start sennit", "south-{1..4}");
+    operator.terminal.run("sennit append --region south --shard 3 deposit --context deposit");
+    operator.terminal.run("sennit append --region east --shard 3 spend --context deposit");
+    operator.suffer("restore", "south-{1..4}");
+    operator.suffer("systemctl start sennit", "south-{1..4}");
+    operator.assert_status_says("south has stopped");
+    operator.follow(&abandon);
+    operator.assert_nothing_is_lost("east");
 }

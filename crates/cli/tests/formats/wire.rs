@@ -111,6 +111,7 @@ fn requests(samples: &mut Samples) {
 
     use Order::*;
     let orders = [Drain(NodeId(9)), Enlist(NodeId(9)), Forget(NodeId(9)), Overrule(LANE), Retire(Origin(2))];
+    let orders = orders.into_iter().chain([Found, Exclude(NodeId(9))]);
     samples.frames("order", orders.map(|order| Request::Order { id: 1, order }));
 }
 

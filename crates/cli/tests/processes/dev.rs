@@ -150,3 +150,48 @@ async fn a_slow_disk_a_full_disk_and_isolation_take_effect_and_heal() {
     shell.run("status --wait 60").await.succeeds();
     assert_eq!(until_read(shell, "east", 2).await, ["slow", "without-east-2"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks() {
+    let (_turn, scratch) = (turn().await, Scratch::new());
+    let shell = &scratch.shell();
+    let _running = dev(shell, "dev --regions east,far --nodes 3 --lanes 2 --rtt 20ms").await;
+    let nodes = ["east-1", "east-2", "east-3"];
+    let with_east_down = async |script: &str| {
+        for node in nodes {
+            shell.run(&format!("fault kill {node}")).await.succeeds();
+        }
+        for node in nodes {
+            let mut command = std::process::Command::new("sh");
+            command.args(["-c", script]).current_dir(shell.path(".sennit").join(node));
+            assert!(command.status().unwrap().success());
+        }
+        for node in nodes {
+            shell.run(&format!("fault restart {node}")).await.succeeds();
+        }
+    };
+    shell.run("append --shard 3 open").await.succeeds();
+    until_read(shell, "far", 1).await;
+
+    with_east_down("mv data unmounted").await;
+    shell.run("append --shard 3 vanishing --timeout 2s").await.fails(1, "");
+    assert!(shell.run("status").await.stdout.contains("empty data folder"));
+    shell.run("admin found").await.fails(1, "founded before");
+
+    with_east_down("rm -r data && cp -r unmounted data").await;
+    shell.run("append --shard 3 deposit --context seen").await.succeeds();
+    shell.run("append --shard 3 spend --context seen --region far").await.succeeds();
+    shell.run("fault split east far").await.succeeds();
+    with_east_down("rm -r data && cp -r unmounted data").await;
+    shell.run("append --shard 3 unshipped").await.succeeds();
+    shell.run("fault heal").await.succeeds();
+    until("east to stop", async || status(shell).await["regions"][0]["rolled_back"] == true).await;
+    assert!(shell.run("status").await.stdout.contains("east has stopped"));
+    shell.run("append --shard 3 late --timeout 2s").await.fails(3, "");
+
+    let read = shell.run("read --shard 3 --json --timeout 3s").await;
+    read.fails(1, "there may be entries after");
+    let data = |line| serde_json::from_str::<Value>(line).unwrap()["data"].clone();
+    assert_eq!(read.stdout.lines().map(data).collect::<Vec<_>>(), ["open", "unshipped"]);
+    assert_eq!(until_read(shell, "far", 3).await, ["open", "deposit", "spend"]);
+}

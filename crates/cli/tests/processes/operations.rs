@@ -146,3 +146,37 @@ async fn regions_keep_in_touch_when_every_node_is_replaced_and_old_cluster_files
     flow_both_ways().await;
     rig.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_power_cut_history_is_readable_and_a_missing_node_can_be_excluded() {
+    let rig = Rig::one_region(|_| {}).await.loaded().await;
+    rig.shell.run("admin forget east-4 --yes").await.fails(1, "running");
+    rig.shell.run("admin exclude east-4 --yes").await.fails(1, "running");
+    rig.cluster.stop();
+    ["east-1", "east-2", "east-3"].into_iter().for_each(|node| rig.restart(node));
+    let read = rig.shell.run("read --shard 0 --timeout 3s").await;
+    read.fails(1, "there may be entries after");
+    assert!(!read.stdout.is_empty());
+
+    rig.shell.run("admin exclude east-4").await.fails(2, "assumes");
+    rig.shell.run("admin exclude east-4 --yes").await.succeeds();
+    rig.progress().await;
+    assert!(rig.shell.run("status").await.stdout.contains("goes on without it"));
+    rig.restart("east-4");
+    rig.shell.run("status --wait 50").await.succeeds();
+
+    rig.kill("east-3");
+    rig.shell.run("admin forget east-3 --yes").await.succeeds();
+    rig.shell.run("admin enlist east-3").await.fails(1, "forgotten");
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_power_cut_a_region_goes_on_by_itself_if_it_is_set_to() {
+    let rig = Rig::one_region(|plan| plan.set("tuning", "exclude_after", "2s")).await.loaded().await;
+    rig.cluster.stop();
+    ["east-2", "east-3", "east-4"].into_iter().for_each(|node| rig.restart(node));
+    rig.progress().await;
+    rig.restart("east-1");
+    rig.finish().await;
+}

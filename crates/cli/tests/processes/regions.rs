@@ -185,6 +185,8 @@ async fn a_region_made_anew_under_its_old_name_is_refused_as_an_impostor() {
     everything_flows(&rig, &[EAST, CENTRAL, FAR]).await;
     rig.destroy(FAR);
     rig.nodes(FAR).iter().for_each(|node| rig.restart(node));
+    // The command line would refuse this, unless it could not reach the others either.
+    sennit::Client::start(rig.options(FAR)).unwrap().order(sennit::Order::Found).await.unwrap();
     // Nobody recorded these, so the checker will object if either survivor is ever given one.
     rig.shell.feed("append --region far --shard 0,1", &b"forged\n".repeat(2000)).await;
     let unmasked =

@@ -62,11 +62,35 @@ impl GiveOrder {
         Self { order, asked: BTreeMap::new(), repeat_at: Time::default() }
     }
 
+    /// Refuses an order that the nodes would ignore, going by their reports.
+    pub fn check(order: Order, reports: &[(NodeInfo, Option<Report>)]) -> Result<(), OrderError> {
+        let reports = || reports.iter().filter_map(|(_, report)| report.as_ref());
+        let is_forgotten = |node| reports().any(|report| report.controller.forgotten.contains(&node));
+        match order {
+            Order::Drain(node) | Order::Enlist(node) | Order::Exclude(node) if is_forgotten(node) => {
+                Err(OrderError::NodeIsForgotten)
+            }
+            Order::Forget(node) | Order::Exclude(node)
+                if !is_forgotten(node) && reports().any(|report| report.node == node) =>
+            {
+                Err(OrderError::NodeIsRunning)
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn is_shown_by(&self, report: &Report) -> bool {
         let controller = &report.controller;
         match self.order {
             Order::Drain(node) => controller.draining.contains(&node),
-            Order::Enlist(node) => controller.leader.is_some() && !controller.draining.contains(&node),
+            Order::Enlist(node) => {
+                controller.leader.is_some()
+                    && !controller.draining.contains(&node)
+                    && !controller.excluded.contains(&node)
+            }
+            Order::Exclude(node) => controller.excluded.contains(&node),
+            // Until a lane has committed a record, a power cut could undo the founding.
+            Order::Found => report.replicas.iter().any(|replica| replica.tip.position.index > 0),
             Order::Forget(node) => controller.forgotten.contains(&node),
             Order::Retire(origin) => {
                 report.regions.iter().any(|region| region.origin == origin && region.retired)

@@ -42,7 +42,9 @@ impl Status {
         let entries: u64 = lanes().map(|lane| lane.entries).sum();
         write!(f, "{}: {serving} of {} lanes serving, {entries} entries, ", region.name, lanes().count())?;
         match &region.leader {
+            _ if region.rolled_back => writeln!(f, "STOPPED: it has lost entries")?,
             Some(leader) => writeln!(f, "controller led by {leader}")?,
+            None if !region.founded => writeln!(f, "not founded")?,
             None => writeln!(f, "no controller")?,
         }
         let width = self.nodes.iter().map(|node| node.name.len()).max().unwrap_or_default();
@@ -55,7 +57,8 @@ impl Status {
 
 fn condition(node: &NodeStatus) -> String {
     if !node.up {
-        return if node.forgotten { "forgotten" } else { "DOWN" }.into();
+        let down = if node.excluded { "DOWN, excluded" } else { "DOWN" };
+        return if node.forgotten { "forgotten" } else { down }.into();
     }
     let (used_mib, free_mib) = (node.disk_used_bytes >> 20, node.disk_free_bytes >> 20);
     let notes =

@@ -37,10 +37,14 @@ pub struct Status {
 pub struct RegionStatus {
     pub name: String,
     pub retired: bool,
+    /// False if every node that answers has an empty data folder.
+    pub founded: bool,
+    /// It has stopped, because another region holds entries of its own that it has lost.
+    pub rolled_back: bool,
     /// The controller's leader.
     pub leader: Option<String>,
     pub controller: Vec<String>,
-    /// The nodes that must return, or be forgotten, before there can be a leader again.
+    /// The nodes that must return, or be excluded, before there can be a leader again.
     pub awaited: Vec<String>,
 }
 
@@ -54,6 +58,8 @@ pub struct NodeStatus {
     pub http: Option<String>,
     pub draining: bool,
     pub forgotten: bool,
+    /// It is down, and its region does not wait for it.
+    pub excluded: bool,
     /// How many lanes it is the head of, and how many it is a replica of.
     pub heads: usize,
     pub replicas: usize,

@@ -1,5 +1,7 @@
 //! One region's reports, and what they say about its nodes, its controller and its lanes.
 
+use std::collections::BTreeSet;
+
 use sennit_wire::{
     Cluster, ControllerReport, Lane, NodeId, NodeInfo, Origin, RegionReport, ReplicaReport, Report, Route,
 };
@@ -96,10 +98,13 @@ impl<'a> Region<'a> {
         let leader = controller.leader.filter(|leader| self.report(*leader).is_some());
         let awaited = self.node_names(&controller.awaited);
         let mut problems = Vec::new();
+        let rolled_back = self.describe_histories(&mut problems);
+        let founded = self.reports().next().is_none() || self.reports().any(|it| it.controller.founded);
         for (info, report) in self.nodes {
             let node = self.describe_node(info, report.as_ref(), &controller);
             if !node.up && !node.forgotten {
-                problems.push(format!("{} is down", node.name));
+                let aside = if node.excluded { ", and its region goes on without it" } else { "" };
+                problems.push(format!("{} is down{aside}", node.name));
             }
             if node.disk_full && node.replicas > 0 {
                 problems.push(format!("{}{REFUSING}", node.name));
@@ -108,14 +113,16 @@ impl<'a> Region<'a> {
             }
             status.nodes.push(node);
         }
-        if leader.is_none() {
-            let waits = format!(", and waits for {} to return or be forgotten", awaited.join(", "));
+        if !founded {
+            problems.push(self.why_unfounded());
+        } else if leader.is_none() {
+            let waits = format!(", and waits for {} to return or be excluded", awaited.join(", "));
             let waits = if awaited.is_empty() { "" } else { &waits };
             problems.push(format!("{}'s controller has no leader{waits}", self.name));
         }
         if self.newest.is_some_and(|report| !report.routes.lanes.is_empty()) {
             self.describe_lanes(&controller, &mut problems, status);
-        } else {
+        } else if founded {
             problems.push(format!("{}'s lanes have not been placed, or no node can say where", self.name));
         }
         if !retired {
@@ -124,10 +131,48 @@ impl<'a> Region<'a> {
         status.regions.push(RegionStatus {
             name: self.name.clone(),
             retired,
+            founded,
+            rolled_back,
             leader: leader.map(|leader| self.node_name(leader)),
             controller: self.node_names(&controller.members),
             awaited,
         });
+    }
+
+    fn why_unfounded(&self) -> String {
+        format!(
+            "every node of {0} that answers has an empty data folder; mount their disks, or if {0} is new, \
+             run `sennit admin found`",
+            self.name
+        )
+    }
+
+    /// Says where this region's history conflicts with another's. Returns whether it has lost its own.
+    fn describe_histories(&self, problems: &mut Vec<String>) -> bool {
+        let name = |origin| region_name(self.cluster, origin);
+        let witnesses: BTreeSet<_> =
+            self.reports().flat_map(|it| &it.controller.rollback_witnesses).collect();
+        for witness in &witnesses {
+            problems.push(format!(
+                "{} has stopped, because {} holds entries of its own that it has lost, as after a restore \
+                 from a backup; see \"A restored region\" in docs/OPERATIONS.md",
+                self.name,
+                name(**witness)
+            ));
+        }
+        let views = self.reports().flat_map(|report| &report.regions).filter(|view| !view.retired);
+        let disagreements: BTreeSet<_> =
+            views.filter_map(|view| Some((view.origin, view.disagrees_about?))).collect();
+        for (other, about) in disagreements {
+            problems.push(format!(
+                "{} admits nothing from {}, because they hold different histories of {}; \
+                 see \"A restored region\" in docs/OPERATIONS.md",
+                self.name,
+                name(other),
+                name(about)
+            ));
+        }
+        !witnesses.is_empty()
     }
 
     fn describe_node(
@@ -147,6 +192,7 @@ impl<'a> Region<'a> {
             http: info.http.clone(),
             draining: controller.draining.contains(&info.id),
             forgotten: controller.forgotten.contains(&info.id),
+            excluded: controller.excluded.contains(&info.id) || controller.timed_out.contains(&info.id),
             heads: replicas.iter().filter(|replica| replica.head).count(),
             replicas: replicas.len(),
             disk_full: disk.full,

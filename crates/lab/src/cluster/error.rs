@@ -21,6 +21,8 @@ pub enum ClusterError {
     DidNotStart { node: String, log: PathBuf, last_lines: String },
     #[error("{0} did not shut down when asked, and was killed")]
     DidNotStop(String),
+    #[error("{0} could not be founded: {1}")]
+    NotFounded(String, Box<dyn std::error::Error + Send + Sync>),
     #[error("there is no node {name}; the nodes are {known}")]
     UnknownNode { name: String, known: String },
     #[error("there is no region {name}; the regions are {known}")]

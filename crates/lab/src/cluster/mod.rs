@@ -3,6 +3,7 @@
 //! ```text
 //! DIR/cluster.toml        what clients read
 //! DIR/shape.toml          what the folder was made for
+//! DIR/east.unfounded      only until east has been founded
 //! DIR/east-1/node.toml    written afresh each time that the node starts
 //! DIR/east-1/node.log
 //! DIR/east-1/disk-faults.json
@@ -34,7 +35,8 @@ pub use node::NodeState;
 pub use plan::{MAX_PROXIED_NODES, Plan};
 use ports::Ports;
 use process::Watchdog;
-use roster::{Roster, node_name, socket_address};
+use roster::{Roster, node_name, socket_address, unfounded_marker};
+use sennit::ClientOptions;
 use sennit_node::provision::{self, ADMIN_TOKEN_FILE, TOKENS_FILE};
 use sennit_wire::{Cluster, NodeInfo, Origin};
 use toml::Table;
@@ -63,7 +65,7 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Returns once every node is listening. The lanes are placed a moment later.
+    /// Returns once every node is listening, and new regions have been founded. All lanes serve a moment later.
     pub fn start(mut plan: Plan) -> Result<Self, ClusterError> {
         plan.check()?;
         fs::create_dir_all(&plan.dir).at(&plan.dir)?;
@@ -88,7 +90,8 @@ impl LocalCluster {
         for region in &cluster.at_start.regions {
             nodes.extend(cluster.enrol(&region.name, &region.nodes)?);
         }
-        cluster.launch(&nodes).map(|()| cluster)
+        cluster.launch(&nodes)?;
+        cluster.found_new_regions().map(|()| cluster)
     }
 
     pub fn plan(&self) -> &Plan {
@@ -157,10 +160,33 @@ impl LocalCluster {
 
     fn add_region(&self, region: &str) -> Result<(), ClusterError> {
         let mut roster = self.roster.lock().unwrap();
-        let nodes = roster.add_region(region, self.plan.nodes)?;
+        let nodes = roster.add_region(&self.plan, region)?;
         roster.save(&self.plan.dir)?;
         drop(roster);
-        self.launch(&self.enrol(region, &nodes)?)
+        self.launch(&self.enrol(region, &nodes)?)?;
+        self.found_new_regions()
+    }
+
+    /// Founds each region once. If its disks are later all empty, it waits, as it would in production.
+    fn found_new_regions(&self) -> Result<(), ClusterError> {
+        let found = |region: &str| {
+            let marker = unfounded_marker(&self.plan.dir, region);
+            if !marker.exists() {
+                return Ok(());
+            }
+            let options = ClientOptions::from_file(self.cluster_file()).map_err(Into::into);
+            let options =
+                options.map(|it| self.token().into_iter().fold(it.region(region), ClientOptions::token));
+            options
+                .and_then(provision::found)
+                .map_err(|cause| ClusterError::NotFounded(region.into(), cause))?;
+            fs::remove_file(&marker).at(&marker)
+        };
+        let regions = self.cluster().regions;
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = regions.iter().map(|region| scope.spawn(|| found(&region.name))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("founding does not panic"))
+        })
     }
 
     fn enrol(&self, region: &str, nodes: &[NodeInfo]) -> Result<Vec<Arc<Node>>, ClusterError> {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use sennit_node::provision::{self, HTTP_PORT_OFFSET};
 use sennit_wire::{Cluster, ClusterId, DEFAULT_PORT, NodeId, NodeInfo, Origin, Region};
@@ -43,7 +43,7 @@ impl Roster {
         let prefers_usual_ports = plan.prefer_usual_ports && plan.port.is_none();
         let mut roster = Self { cluster, ports: Ports::counting_from(plan.port), prefers_usual_ports };
         for region in &plan.regions {
-            roster.add_region(region, plan.nodes)?;
+            roster.add_region(plan, region)?;
         }
         plan.mark_folder(socket_address(&roster.cluster.regions[0].nodes[0].address)?.port())?;
         roster.save(&plan.dir).map(|()| roster)
@@ -64,7 +64,7 @@ impl Roster {
         replace_file(&dir.join(CLUSTER_FILE), &self.cluster.to_toml())
     }
 
-    pub fn add_region(&mut self, name: &str, nodes: usize) -> Result<Vec<NodeInfo>, ClusterError> {
+    pub fn add_region(&mut self, plan: &Plan, name: &str) -> Result<Vec<NodeInfo>, ClusterError> {
         check_region_name(name)?;
         self.cluster.regions.push(Region { name: name.into(), nodes: Vec::new() });
         if let Err(mistake) = self.cluster.check() {
@@ -72,7 +72,9 @@ impl Roster {
             return Err(ClusterError::BadPlan(mistake.0));
         }
         let origin = Origin(self.cluster.regions.len() as u8 - 1);
-        (0..nodes).map(|_| self.add_node(origin)).collect()
+        let marker = unfounded_marker(&plan.dir, name);
+        std::fs::write(&marker, "").at(&marker)?;
+        (0..plan.nodes).map(|_| self.add_node(origin)).collect()
     }
 
     pub fn add_node(&mut self, origin: Origin) -> Result<NodeInfo, ClusterError> {
@@ -95,6 +97,11 @@ impl Roster {
         region.nodes.push(node.clone());
         Ok(node)
     }
+}
+
+/// The file that exists from when a region is listed until it has been founded.
+pub(super) fn unfounded_marker(dir: &Path, region: &str) -> PathBuf {
+    dir.join(format!("{region}.unfounded"))
 }
 
 pub(super) fn node_name(region: &str, number: usize) -> String {

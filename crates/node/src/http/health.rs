@@ -62,6 +62,13 @@ pub async fn ready(State(gateway): State<Arc<Gateway>>) -> Result<&'static str, 
     let report = report(&gateway).await?;
     if gateway.host.leaving.load(Ordering::Relaxed) {
         Err(Problem::unavailable("the node is shutting down"))
+    } else if !report.controller.founded {
+        Err(Problem::unavailable(
+            "the data folder is empty, and no other node has answered with the region's data; \
+             mount the disks, or if the region is new, run `sennit admin found`",
+        ))
+    } else if !report.controller.rollback_witnesses.is_empty() {
+        Err(Problem::unavailable("the region has stopped, because it has lost entries that another holds"))
     } else if report.routes.lanes.is_empty()
         || report.controller.leader.is_none() && report.replicas.is_empty()
     {

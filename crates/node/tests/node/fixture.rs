@@ -1,6 +1,6 @@
 //! A small cluster in a temporary folder.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::net::{TcpListener, UdpSocket};
 use std::path::PathBuf;
@@ -19,6 +19,7 @@ pub const SHARDS: u32 = 8;
 
 pub struct Fixture {
     nodes: BTreeMap<String, Node>,
+    founded: BTreeSet<String>,
     pub cluster: Cluster,
     pub admin: String,
     folder: TempDir,
@@ -35,7 +36,8 @@ impl Fixture {
         let cluster = provision::init(folder.path(), SHARDS, 2, &regions).unwrap();
         let admin =
             fs::read_to_string(folder.path().join(provision::ADMIN_TOKEN_FILE)).unwrap().trim().into();
-        let fixture = Self { nodes: BTreeMap::new(), cluster, admin, folder, leases };
+        let fixture =
+            Self { nodes: BTreeMap::new(), founded: BTreeSet::new(), cluster, admin, folder, leases };
         fixture.names().iter().for_each(|name| fixture.shrink(name));
         fixture
     }
@@ -56,8 +58,17 @@ impl Fixture {
         self
     }
 
+    /// Founds the node's region too, the first time that all of its nodes are running.
     pub fn start(&mut self, name: &str) {
         self.nodes.insert(name.into(), Node::start(&self.config_file(name), false).unwrap());
+        for region in &self.cluster.regions {
+            if region.nodes.iter().all(|node| self.nodes.contains_key(&node.name))
+                && self.founded.insert(region.name.clone())
+            {
+                let options = ClientOptions::from_file(self.path(provision::CLUSTER_FILE)).unwrap();
+                provision::found(options.region(&region.name).token(&self.admin)).unwrap();
+            }
+        }
     }
 
     /// Dropping the node stops it.

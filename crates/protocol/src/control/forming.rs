@@ -5,6 +5,12 @@
 //! that committed something, or be the last member of the old controller. So nothing that the old
 //! controller decided and anyone acted on is forgotten, and nothing more that it decides is followed.
 //!
+//! Nodes whose disks are all empty cannot tell a new region from one whose disks are not mounted.
+//! They form a controller only once an operator has told them to found the region.
+//!
+//! A node that an operator has excluded is not asked. Nor, if `exclude_after` is set, is one that has
+//! been silent for that long. Both rest on an assumption, which docs/PROMISES.md states.
+//!
 //! A promise is on disk before it is given. So whichever one disk survives, the next incarnation is
 //! higher than any that a client, another region or an old copy of a disk has heard of.
 //!
@@ -14,11 +20,12 @@
 
 use std::collections::BTreeSet;
 
-use sennit_wire::NodeId;
+use sennit_wire::{NodeId, Order};
 
 use super::consensus::Consensus;
-use super::map::{Incarnation, Map, Member, Service, Version};
+use super::map::{Exclusion, Incarnation, Map, Member, Service, Version};
 use super::{Control, ControlMessage, send};
+use crate::Tuning;
 use crate::host::Host;
 
 pub(super) struct Forming {
@@ -34,15 +41,71 @@ impl Forming {
     }
 }
 
+/// Commands that an operator has given while there is no controller to take them.
+#[derive(Default)]
+pub(super) struct PendingCommands {
+    found: bool,
+    forgotten: BTreeSet<NodeId>,
+    excluded: BTreeSet<NodeId>,
+}
+
+impl PendingCommands {
+    pub fn add(&mut self, order: Order) {
+        match order {
+            Order::Found => self.found = true,
+            Order::Forget(node) => _ = self.forgotten.insert(node),
+            Order::Exclude(node) => _ = self.excluded.insert(node),
+            Order::Enlist(node) => _ = self.excluded.remove(&node),
+            Order::Drain(_) | Order::Overrule(_) | Order::Retire(_) => {}
+        }
+    }
+
+    /// The node is running after all.
+    pub fn cancel(&mut self, node: NodeId) {
+        self.forgotten.remove(&node);
+        self.excluded.remove(&node);
+    }
+}
+
+/// Whether a controller may be formed without so many of a region's nodes, with no operator to say
+/// that they are down. They may only be cut off, so they must be too few to commit a record or to
+/// form a controller by themselves.
+pub(crate) fn may_exclude_automatically(tuning: &Tuning, missing: usize, nodes: usize) -> bool {
+    missing < usize::from(tuning.min_replicas) && 2 * missing < nodes
+}
+
 impl Control {
+    /// The nodes that must promise before there can be a new controller.
+    pub(super) fn required(&self, host: &Host, map: &Map) -> BTreeSet<NodeId> {
+        let mut nodes = Self::everyone(host, map);
+        nodes.retain(|node| !self.pending.forgotten.contains(node));
+        let count = nodes.len();
+        // An excluded node that has come back may know more than the others.
+        nodes.retain(|node| {
+            (map.is_required(*node) && !self.pending.excluded.contains(node))
+                || self.roll.alive(host, *node).is_some()
+        });
+        let mut answering = nodes.clone();
+        answering.retain(|node| !self.roll.is_overdue(host, *node, self.roll.began));
+        if may_exclude_automatically(&host.tuning, count - answering.len(), count) {
+            answering
+        } else {
+            nodes
+        }
+    }
+
     /// The node with the lowest id asks, once every node has said that it knows of no leader.
     pub(super) fn consider_forming(&mut self, host: &mut Host) {
         if self.leader(host).is_some() || self.consensus.as_ref().is_some_and(Consensus::is_leader) {
             self.forming = None;
             return;
         }
+        let is_founded = self.roll.all_alive(host).any(|(_, heartbeat)| heartbeat.founded);
+        if !is_founded && !self.pending.found {
+            return;
+        }
         let everyone =
-            self.everyone(host, self.forming.as_ref().map_or(&host.map, |forming| &forming.newest));
+            self.required(host, self.forming.as_ref().map_or(&host.map, |forming| &forming.newest));
         let is_orphan =
             |node: &NodeId| self.roll.alive(host, *node).is_some_and(|heartbeat| heartbeat.orphan);
         if everyone.first() != Some(&host.me.node)
@@ -80,16 +143,25 @@ impl Control {
             std::mem::swap(&mut forming.newest, &mut map);
         }
         forming.newest.births.fill_from(&map.births);
-        if !self.everyone(host, &forming.newest).is_subset(&forming.nodes()) {
+        if !self.required(host, &forming.newest).is_subset(&forming.nodes()) {
             self.forming = Some(forming);
         } else if forming.promised_by.is_subset(&forming.promised_before) {
-            self.found(host, forming.newest);
+            let nodes = forming.nodes();
+            self.form(host, forming.newest, &nodes);
         } else {
             self.begin_round(host, forming.promised_by, forming.newest);
         }
     }
 
-    fn found(&mut self, host: &mut Host, mut map: Map) {
+    fn form(&mut self, host: &mut Host, mut map: Map, promised_by: &BTreeSet<NodeId>) {
+        if !map.births.is_known(host.origin) {
+            // The one node that knew the region may have lost its disk since its heartbeat.
+            if !self.pending.found {
+                return;
+            }
+            tracing::info!("founding the region");
+            map.births.0[host.origin] = host.random.u64(1..);
+        }
         tracing::info!(incarnation = ?self.promised, "forming the controller");
         if map.has_history() {
             reached!("the controller was formed again");
@@ -99,12 +171,20 @@ impl Control {
         for (_, info) in host.cluster.nodes().filter(|(origin, _)| *origin == host.origin) {
             map.nodes.entry(info.id).or_insert_with(|| (info.clone(), Service::Serving));
         }
-        for (_, (_, service)) in map.nodes.iter_mut().filter(|(node, _)| self.forgotten.contains(node)) {
-            *service = Service::Forgotten;
+        for (node, (info, service)) in map.nodes.iter_mut().filter(|(node, _)| !promised_by.contains(node)) {
+            if self.pending.forgotten.contains(node) {
+                *service = Service::Forgotten;
+            } else if *service != Service::Forgotten {
+                reached!("a controller was formed without a node");
+                tracing::warn!(node = info.name, "going on without a node");
+                let exclusion = map.excluded.entry(*node).or_insert(Exclusion::Automatic);
+                if self.pending.excluded.contains(node) {
+                    *exclusion = Exclusion::Manual;
+                }
+            }
         }
-        if !map.births.is_known(host.origin) {
-            map.births.0[host.origin] = host.random.u64(1..);
-        }
+        // The disks may have been restored from a backup, which only the other regions can tell.
+        map.verified_regions.clear();
         self.consensus = Some(Consensus::found(host.me.run, host.tuning.failure_timeout, map));
         self.roll.stir();
     }

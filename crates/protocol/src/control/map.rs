@@ -187,6 +187,33 @@ pub(crate) struct Map {
     pub lanes: Vec<Placement>,
     pub births: Births,
     pub retired: BTreeSet<Origin>,
+    /// Nodes that are down, and are not waited for. A node leaves this list when it returns.
+    pub excluded: BTreeMap<NodeId, Exclusion>,
+    /// The regions whose copies of our streams have been compared with our logs since this
+    /// controller was formed, and are prefixes of them. See [`crate::rollback`].
+    pub verified_regions: BTreeSet<Origin>,
+    /// The regions that hold records of ours which we have lost.
+    pub rollback_witnesses: BTreeSet<Origin>,
+}
+
+/// Who decided to go on without a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub(crate) enum Exclusion {
+    /// An operator, with `sennit admin exclude`.
+    Manual,
+    /// The controller, after `exclude_after`.
+    Automatic,
+}
+
+impl Exclusion {
+    /// How many of a lane's own disks must answer before it goes on without the node. With nobody
+    /// to vouch for the disks, there must be a second in case one is an old copy.
+    pub fn min_disks(self) -> usize {
+        match self {
+            Self::Manual => 1,
+            Self::Automatic => 2,
+        }
+    }
 }
 
 impl Map {
@@ -217,6 +244,15 @@ impl Map {
 
     pub fn is_forgotten(&self, node: NodeId) -> bool {
         self.service(node) == Some(Service::Forgotten)
+    }
+
+    pub fn excluded_by(&self, how: Exclusion) -> impl Iterator<Item = NodeId> {
+        self.excluded.iter().filter(move |(_, theirs)| **theirs == how).map(|(node, _)| *node)
+    }
+
+    /// Whether a new controller must hear from the node, unless it has been silent for `exclude_after`.
+    pub fn is_required(&self, node: NodeId) -> bool {
+        !self.is_forgotten(node) && self.excluded.get(&node) != Some(&Exclusion::Manual)
     }
 
     pub fn name_of(&self, node: NodeId) -> String {

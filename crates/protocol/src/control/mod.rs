@@ -6,6 +6,7 @@
 mod balance;
 mod consensus;
 mod forming;
+mod hard_state;
 mod lateness;
 mod load;
 mod map;
@@ -19,19 +20,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_storage::Mark;
-use sennit_wire::{Added, ControllerReport, Lane, NodeId, NodeInfo, Order, Position, RunId, Time, Wire};
+use sennit_wire::{ControllerReport, Lane, NodeId, NodeInfo, Order, Origin, Position, RunId, Time, Wire};
 
 use self::consensus::{Consensus, RaftMessage};
-use self::forming::Forming;
-pub(crate) use self::map::{Births, Map, Member, Placement, Roster};
-use self::map::{Incarnation, Service, Version};
+#[cfg(test)]
+pub(crate) use self::forming::may_exclude_automatically;
+use self::forming::{Forming, PendingCommands};
+pub(crate) use self::hard_state::HardState;
+pub(crate) use self::map::{Births, Exclusion, Incarnation, Map, Member, Placement, Roster};
+use self::map::{Service, Version};
 use self::planner::Planner;
 use self::roll::Roll;
-use crate::addresses::LearnedAddresses;
+
 use crate::config::TICK;
 use crate::host::Host;
 use crate::message::Message;
-use crate::shipping::Baseline;
+use crate::rollback::Comparison;
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(100);
 
@@ -60,6 +64,8 @@ pub(crate) struct Heartbeat {
     version: Version,
     promised: Incarnation,
     orphan: bool,
+    /// It has a map or a log of the region, so the region has been founded.
+    founded: bool,
     health: Health,
     births: Births,
 }
@@ -88,30 +94,14 @@ pub(crate) struct LaneNews {
     pub laggards: Vec<NodeId>,
     /// From a head: how long each follower has lately taken over a record.
     pub delays_us: Vec<(NodeId, u64)>,
-}
-
-/// What a node keeps on its disk for the controller.
-#[derive(Default, Wire)]
-pub(crate) struct Note {
-    pub promised: Incarnation,
-    pub map: Map,
-    /// Not the controller's, but the store keeps only one note.
-    pub baseline: Added<Baseline>,
-    pub addresses: Added<LearnedAddresses>,
-}
-
-impl Note {
-    fn keep(host: &mut Host, promised: Incarnation, map: Map) {
-        let (baseline, addresses) = (Added(host.backlog.baseline), Added(host.addresses.learned.clone()));
-        host.store.set_note(Self { promised, map, baseline, addresses }.to_bytes());
-        host.addresses.is_unsaved = false;
-    }
+    /// From a serving member: how each other region's copy of the lane compares with its log.
+    pub remote_copies: Vec<(Origin, Comparison)>,
 }
 
 pub(crate) struct Control {
     info: NodeInfo,
     /// Maps of earlier incarnations are no longer followed.
-    promised: Incarnation,
+    pub promised: Incarnation,
     /// When that will be on disk.
     promise_mark: Mark,
     leader: Option<(NodeId, Time)>,
@@ -120,8 +110,7 @@ pub(crate) struct Control {
     consensus: Option<Consensus>,
     planner: Option<Planner>,
     forming: Option<Forming>,
-    /// Nodes that an operator has struck out since this process started.
-    forgotten: BTreeSet<NodeId>,
+    pending: PendingCommands,
 }
 
 impl Control {
@@ -137,7 +126,7 @@ impl Control {
             consensus: None,
             planner: None,
             forming: None,
-            forgotten: BTreeSet::new(),
+            pending: PendingCommands::default(),
         }
     }
 
@@ -148,11 +137,11 @@ impl Control {
     }
 
     /// Every node of the region that the cluster file or the map knows of, less the forgotten.
-    fn everyone(&self, host: &Host, map: &Map) -> BTreeSet<NodeId> {
+    fn everyone(host: &Host, map: &Map) -> BTreeSet<NodeId> {
         let listed =
             host.cluster.nodes().filter(|(origin, _)| *origin == host.origin).map(|(_, node)| node.id);
         let known = listed.chain(map.nodes.keys().copied());
-        known.filter(|node| !map.is_forgotten(*node) && !self.forgotten.contains(node)).collect()
+        known.filter(|node| !map.is_forgotten(*node)).collect()
     }
 
     pub fn is_heartbeat_due(&self, now: Time) -> bool {
@@ -181,11 +170,12 @@ impl Control {
             version: host.map.version,
             promised: self.promised,
             orphan: leader.is_none(),
+            founded: host.birth() != 0,
             health,
             births: host.neighbours.births,
         };
         let members = host.map.controllers.iter().map(|member| member.node).chain(leader);
-        for node in if leader.is_some() { members.collect() } else { self.everyone(host, &host.map) } {
+        for node in if leader.is_some() { members.collect() } else { Self::everyone(host, &host.map) } {
             send(host, node, ControlMessage::Heartbeat(Box::new(heartbeat.clone())));
         }
     }
@@ -195,7 +185,8 @@ impl Control {
             ControlMessage::Heartbeat(heartbeat) => self.hear_heartbeat(host, from, *heartbeat),
             ControlMessage::Map(map) => self.adopt(host, *map),
             ControlMessage::Leading(incarnation) if incarnation >= self.promised => {
-                self.leader = Some((from, host.now))
+                self.leader = Some((from, host.now));
+                self.pending = PendingCommands::default();
             }
             ControlMessage::Raft(incarnation, message)
                 if incarnation >= self.promised && message.is_for(host.me.run) =>
@@ -221,7 +212,7 @@ impl Control {
 
     fn promise(&mut self, host: &mut Host, incarnation: Incarnation) {
         if incarnation > self.promised {
-            Note::keep(host, incarnation, Map::clone(&host.map));
+            HardState::save(host, incarnation, Map::clone(&host.map));
             (self.promised, self.promise_mark) = (incarnation, host.store.written());
             (self.consensus, self.planner, self.leader, self.forming) = (None, None, None, None);
         }
@@ -231,6 +222,7 @@ impl Control {
         if host.map.is_forgotten(from) {
             return;
         }
+        self.pending.cancel(from);
         host.learn_address(host.origin, &heartbeat.info);
         // A node that has promised can follow no older controller, so all must move on with it.
         self.promise(host, heartbeat.promised);
@@ -251,7 +243,7 @@ impl Control {
     fn adopt(&mut self, host: &mut Host, map: Map) {
         if map.version > host.map.version && map.version.incarnation >= self.promised {
             self.promise(host, map.version.incarnation);
-            Note::keep(host, self.promised, map.clone());
+            HardState::save(host, self.promised, map.clone());
             if map.controllers != host.map.controllers {
                 self.hurry(host.now);
             }
@@ -266,9 +258,14 @@ impl Control {
         }
     }
 
-    pub fn order(&mut self, order: Order) {
-        if let Order::Forget(node) = order {
-            self.forgotten.insert(node);
+    pub fn order(&mut self, host: &Host, order: Order) {
+        if let Order::Forget(node) | Order::Exclude(node) = order
+            && (node == host.me.node || self.roll.alive(host, node).is_some())
+        {
+            return;
+        }
+        if self.leader(host).is_none() {
+            self.pending.add(order);
         }
         if let Some(planner) = &mut self.planner {
             planner.order(order);
@@ -286,7 +283,7 @@ impl Control {
         }
         self.consider_forming(host);
         if host.addresses.is_unsaved {
-            Note::keep(host, self.promised, Map::clone(&host.map));
+            HardState::save(host, self.promised, Map::clone(&host.map));
         }
         if host.is_beat(SEEK_SILENT_NODES_EVERY) {
             self.send_map_to_silent_nodes(host);
@@ -344,9 +341,13 @@ impl Control {
         ControllerReport {
             leader,
             members: host.map.controllers.iter().map(|member| member.node).collect(),
-            awaited: self.everyone(host, &host.map).into_iter().filter(is_awaited).collect(),
+            awaited: self.required(host, &host.map).into_iter().filter(is_awaited).collect(),
             draining: host.map.nodes_in(Service::Draining).collect(),
             forgotten: host.map.nodes_in(Service::Forgotten).collect(),
+            excluded: host.map.excluded_by(Exclusion::Manual).collect(),
+            timed_out: host.map.excluded_by(Exclusion::Automatic).collect(),
+            founded: host.birth() != 0,
+            rollback_witnesses: host.rollback_witnesses().collect(),
             replicas_wanted: host.tuning.replicas.min(host.map.present_nodes().count().max(1) as u8),
         }
     }

@@ -10,10 +10,11 @@ use sennit_wire::{Generation, Lane, NodeId, Order, Position, Time};
 
 use super::Heartbeat;
 use super::balance::Balance;
-use super::map::{Map, Member, Placement, Service};
+use super::map::{Exclusion, Map, Member, Placement, Service};
 use super::roll::Roll;
 use super::scene::{Scene, fewest};
 use crate::host::Host;
+use crate::rollback::Comparison;
 use crate::shipping::Neighbours;
 
 /// The controller has the larger number of seats once the region has that many nodes.
@@ -80,7 +81,9 @@ impl Planner {
         }
         map.retired.extend(Neighbours::retired_elsewhere(host));
         let overruled = self.obey(host, &mut map);
+        self.update_exclusions(host, roll, &mut map);
         let scene = self.scene(host, roll, &map);
+        Self::compare_with_other_regions(&scene, &mut map);
         self.balance.loads.weigh(&scene, &map);
         if map.lanes.is_empty() {
             self.balance.place_all(&scene, &mut map);
@@ -117,23 +120,71 @@ impl Planner {
     fn obey(&mut self, host: &Host, map: &mut Map) -> Vec<Lane> {
         let mut overruled = Vec::new();
         for order in self.orders.drain(..) {
+            let nodes = &mut map.nodes;
             let mut set = |node, service| {
-                map.nodes
+                nodes
                     .entry(node)
                     .and_modify(|(_, it)| *it = if *it == Service::Forgotten { *it } else { service });
             };
             match order {
                 Order::Drain(node) => set(node, Service::Draining),
-                Order::Enlist(node) => set(node, Service::Serving),
+                Order::Enlist(node) => {
+                    set(node, Service::Serving);
+                    map.excluded.remove(&node);
+                }
+                Order::Exclude(node) => _ = map.excluded.insert(node, Exclusion::Manual),
                 Order::Forget(node) if node != host.me.node => set(node, Service::Forgotten),
                 Order::Overrule(lane) => overruled.push(lane),
                 Order::Retire(origin) if host.remote_origins().any(|it| it == origin) => {
                     map.retired.insert(origin);
                 }
-                Order::Forget(_) | Order::Retire(_) => {}
+                Order::Forget(_) | Order::Retire(_) | Order::Found => {}
             }
         }
         overruled
+    }
+
+    /// Excludes the nodes that have been silent for `exclude_after`, and takes back any that has returned.
+    fn update_exclusions(&self, host: &Host, roll: &Roll, map: &mut Map) {
+        let present: BTreeSet<_> = map.present_nodes().collect();
+        map.excluded.retain(|node, _| present.contains(node));
+        for node in present {
+            let name = &map.nodes[&node].0.name;
+            if roll.alive(host, node).is_some() {
+                if map.excluded.remove(&node).is_some() {
+                    tracing::info!(node = name, "an excluded node has returned");
+                }
+            } else if roll.is_overdue(host, node, self.began) && !map.excluded.contains_key(&node) {
+                tracing::warn!(node = name, "going on without a node");
+                map.excluded.insert(node, Exclusion::Automatic);
+            }
+        }
+    }
+
+    /// Records which regions hold a prefix of every lane's log, and which hold what a lane has lost.
+    fn compare_with_other_regions(scene: &Scene, map: &mut Map) {
+        for region in scene.host.remote_origins().filter(|region| !map.retired.contains(region)) {
+            let (mut prefixes, mut is_lost) = (0, false);
+            for (lane, placement) in (0..).map(Lane).zip(&map.lanes) {
+                let reports = placement.nodes().filter_map(|node| scene.news(lane, placement, node));
+                let comparisons = reports.flat_map(|news| &news.remote_copies).filter(|it| it.0 == region);
+                let mut is_prefix = false;
+                for (_, comparison) in comparisons {
+                    match comparison {
+                        Comparison::Prefix => is_prefix = true,
+                        // A leader that has been replaced could be wrong here, but it can commit no map.
+                        Comparison::Newer(generation) => is_lost |= *generation > placement.generation(),
+                        Comparison::Diverged => is_lost = true,
+                    }
+                }
+                prefixes += usize::from(is_prefix);
+            }
+            if is_lost {
+                map.rollback_witnesses.insert(region);
+            } else if prefixes == scene.host.layout.all_lanes().count() {
+                map.verified_regions.insert(region);
+            }
+        }
     }
 
     fn scene<'a>(&self, host: &'a Host, roll: &'a Roll, map: &Map) -> Scene<'a> {

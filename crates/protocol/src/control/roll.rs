@@ -17,6 +17,7 @@ const STIR_EVERY: Duration = Duration::from_millis(40);
 
 pub(super) struct Roll {
     nodes: BTreeMap<NodeId, Entry>,
+    pub began: Time,
     ticked: Time,
     /// Whether there may be something new to plan for.
     stirred: bool,
@@ -33,7 +34,7 @@ struct Entry {
 
 impl Roll {
     pub fn new(now: Time) -> Self {
-        Self { nodes: BTreeMap::new(), ticked: now, stirred: false, stir_at: now }
+        Self { nodes: BTreeMap::new(), began: now, ticked: now, stirred: false, stir_at: now }
     }
 
     pub fn hear(&mut self, now: Time, node: NodeId, heartbeat: Heartbeat) {
@@ -87,6 +88,12 @@ impl Roll {
 
     pub fn last_heard(&self, node: NodeId) -> Option<Time> {
         self.nodes.get(&node).map(|entry| entry.heard)
+    }
+
+    /// Whether the node has been silent for `exclude_after`, counting from `since` at the earliest.
+    pub fn is_overdue(&self, host: &Host, node: NodeId, since: Time) -> bool {
+        let silence = host.now - self.last_heard(node).map_or(since, |heard| heard.max(since));
+        node != host.me.node && host.tuning.exclude_after.is_some_and(|delay| silence >= delay)
     }
 
     /// Since when the node has heard from no leader.

@@ -57,7 +57,9 @@ impl Scene<'_> {
     /// Whether a head could account for the generation with the nodes that are running.
     pub fn can_account_for(&self, map: &Map, roster: &Roster) -> bool {
         roster.members.iter().any(|member| self.is_running(*member))
-            || roster.nodes().all(|node| self.alive.contains_key(&node) || map.is_forgotten(node))
+            || roster.nodes().all(|node| {
+                self.alive.contains_key(&node) || map.is_forgotten(node) || map.excluded.contains_key(&node)
+            })
     }
 }
 

@@ -4,9 +4,11 @@
 use std::collections::VecDeque;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
-use sennit_wire::{Epoch, Index, Links, Origin, Page, Seek, Selection, Shard, Stamp, Stream, Wire, runs};
+use sennit_wire::{
+    Epoch, Index, Links, Origin, Page, Seek, Selection, Shard, Stamp, Stream, Trailing, Wire, runs,
+};
 
-use super::Admission;
+use super::{Admission, Sources};
 use crate::host::{Asker, Host};
 
 /// How far ahead to read a remote region's admissions. It also bounds one step of a catch-up.
@@ -19,6 +21,8 @@ const PAGE_BYTES: u32 = 32 << 10;
 pub(super) struct Remote {
     origin: Origin,
     admissions: VecDeque<Admission>,
+    /// The sources of those admissions, by epoch.
+    sources: VecDeque<(Epoch, Sources)>,
     /// All of its admissions up to this epoch have been read.
     known_through: Epoch,
     next: Index,
@@ -27,12 +31,14 @@ pub(super) struct Remote {
 
 impl Remote {
     pub fn new(origin: Origin) -> Self {
-        Self { origin, admissions: VecDeque::new(), known_through: Epoch(0), next: 1, reading: None }
+        let (admissions, sources) = Default::default();
+        Self { origin, admissions, sources, known_through: Epoch(0), next: 1, reading: None }
     }
 
     pub fn read_on(&mut self, host: &mut Host, admitted: &Links) {
         let (origin, admitted) = (self.origin, admitted[self.origin]);
         self.admissions.retain(|admission| admission.epoch > admitted);
+        self.sources.retain(|(epoch, _)| *epoch > admitted);
         let stream = Stream { lane: host.layout.epoch_lane(), origin };
         if self.reading.is_none()
             && self.admissions.len() < WINDOW
@@ -55,7 +61,10 @@ impl Remote {
 
     fn take(&mut self, answer: Answer) {
         let Answer::Page(page) = answer else { return };
-        let mut found: Vec<_> = admissions_in(&page).collect();
+        let mut logged: Vec<_> = admissions_in(&page).collect();
+        logged.sort_by_key(|(admission, _)| admission.epoch);
+        self.sources.extend(logged.iter().map(|(admission, sources)| (admission.epoch, *sources)));
+        let mut found: Vec<_> = logged.into_iter().map(|(admission, _)| admission).collect();
         // What retention took is stood in for by the last of it, which links to no less.
         found.extend(page.trimmed_links.map(|links| Admission { epoch: Epoch(0), links }));
         found.sort_by_key(|admission| admission.epoch);
@@ -70,21 +79,26 @@ impl Remote {
         self.known_through = self.known_through.max(admitted[self.origin]);
     }
 
+    pub fn sources(&self) -> impl Iterator<Item = &(Epoch, Sources)> {
+        self.sources.iter()
+    }
+
     pub fn origin(&self) -> Origin {
         self.origin
     }
 }
 
-fn admissions_in(page: &Page) -> impl Iterator<Item = Admission> {
+fn admissions_in(page: &Page) -> impl Iterator<Item = (Admission, Sources)> {
     let runs = page
         .chunks
         .iter()
         .flat_map(|chunk| runs(chunk))
         .flatten()
         .filter(|run| run.shard == Shard::ADMISSIONS);
-    runs.flat_map(|run| run.entries()).flatten().map(|entry| Admission {
-        epoch: entry.stamp.epoch(),
-        links: Links::from_bytes(entry.data.to_vec().into()).expect("an admission holds links"),
+    runs.flat_map(|run| run.entries()).flatten().map(|entry| {
+        let (links, Trailing(sources)) =
+            Wire::from_bytes(entry.data.to_vec().into()).expect("an admission holds links");
+        (Admission { epoch: entry.stamp.epoch(), links }, sources)
     })
 }
 

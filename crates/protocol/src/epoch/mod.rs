@@ -10,12 +10,14 @@
 
 mod cut;
 mod opener;
+mod provenance;
 
 use std::collections::VecDeque;
 
 use sennit_wire::{Epoch, Links, Stamp, Stream, Wire};
 
 pub(crate) use self::opener::Opener;
+pub(crate) use self::provenance::Sources;
 use crate::host::Host;
 use crate::lane::Log;
 

@@ -10,7 +10,8 @@ use sennit_storage::{Answer, Ticket};
 use sennit_wire::{Epoch, Lane, Links, Origin, Time};
 
 use super::cut::{Remote, widest};
-use super::{Admission, KEPT_ADMISSIONS, Progress};
+use super::provenance::{Provenance, sources};
+use super::{Admission, KEPT_ADMISSIONS, Progress, Sources};
 use crate::head::{HeadMessage, Pen};
 use crate::host::Host;
 
@@ -27,6 +28,7 @@ const TELL_NEIGHBOURS_EVERY: Duration = Duration::from_millis(40);
 pub(crate) struct Opener {
     lanes: Vec<Progress>,
     remotes: Vec<Remote>,
+    provenance: Provenance,
     /// For each neighbour and origin, how far it has copied, and when that last rose.
     neighbours: BTreeMap<(Origin, Origin), (Epoch, Time)>,
     told_neighbours: (Links, Time),
@@ -41,6 +43,7 @@ impl Opener {
         Self {
             lanes: host.layout.all_lanes().map(|_| Progress::default()).collect(),
             remotes: host.remote_origins().map(Remote::new).collect(),
+            provenance: Provenance::default(),
             neighbours: BTreeMap::new(),
             told_neighbours: (Links::default(), host.now),
             earliest: host.now,
@@ -67,11 +70,12 @@ impl Opener {
         self.stirred = true;
     }
 
-    pub fn hear_answer(&mut self, origin: Origin, ticket: Ticket, answer: Answer) {
+    pub fn hear_answer(&mut self, host: &mut Host, origin: Origin, ticket: Ticket, answer: Answer) {
+        self.provenance.handle_answer(host, ticket, &answer);
         if let Some(remote) = self.remotes.iter_mut().find(|remote| remote.origin() == origin) {
             remote.hear_answer(ticket, answer);
-            self.stirred = true;
         }
+        self.stirred = true;
     }
 
     pub fn wake_at(&self) -> Time {
@@ -94,18 +98,24 @@ impl Opener {
         let copied = self.lanes.iter().fold(self.lanes[0].copied, |all, lane| all.lowest(&lane.copied));
         self.tell_neighbours(host, &copied);
 
-        let links = widest(&self.remotes, host.origin, &admitted, &self.paced(host, copied));
+        let mut admissible = self.paced(host, copied);
+        for remote in &self.remotes {
+            admissible[remote.origin()] =
+                admissible[remote.origin()].min(self.provenance.limit(host, remote));
+        }
+        let links = widest(&self.remotes, host.origin, &admitted, &admissible);
         // Admitting epochs without entries would have two idle regions answer each other for ever.
         let brings_entries =
             links.iter().any(|(origin, epoch)| epoch.min(newest_entries[origin]) > admitted[origin]);
         let count = pen.state.admissions.count();
-        let admits =
-            brings_entries && self.lanes.iter().all(|lane| count < lane.admissions + KEPT_ADMISSIONS);
+        let admits = brings_entries
+            && !host.is_rolled_back()
+            && self.lanes.iter().all(|lane| count < lane.admissions + KEPT_ADMISSIONS);
         if admits {
             let epoch = Epoch(links.iter().map(|(_, epoch)| epoch).fold(present, Epoch::max).0 + 1);
-            pen.enter(host, epoch, &[Admission { epoch, links }]);
+            pen.enter(host, epoch, &[Admission { epoch, links }], sources(host, &links));
         } else if newest_entries[host.origin] >= present {
-            pen.enter(host, Epoch(present.0 + 1), &[]);
+            pen.enter(host, Epoch(present.0 + 1), &[], Sources::default());
         } else {
             return false;
         }

@@ -264,9 +264,9 @@ impl Head {
         self.pipeline.hear_copied(host, from, closed);
     }
 
-    pub fn hear_answer(&mut self, origin: Origin, ticket: Ticket, answer: Answer) {
+    pub fn hear_answer(&mut self, host: &mut Host, origin: Origin, ticket: Ticket, answer: Answer) {
         if let Some(opener) = &mut self.opener {
-            opener.hear_answer(origin, ticket, answer);
+            opener.hear_answer(host, origin, ticket, answer);
         }
     }
 

@@ -5,13 +5,13 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use sennit_wire::{
     Encoder, Epoch, Generation, Header, Hold, Lane, Links, Position, Record, Response, RunsBuilder, Shard,
-    Shards, Spread, Stamp, Stream, Summary, Wire, watermark,
+    Shards, Spread, Stamp, Stream, Summary, Trailing, Wire, watermark,
 };
 
 use super::clock::Clock;
 use crate::ConnectionId;
 use crate::atomic::{Attempt, Step};
-use crate::epoch::{Admission, News};
+use crate::epoch::{Admission, News, Sources};
 use crate::host::Host;
 use crate::lane::{Change, Log, State};
 
@@ -164,13 +164,14 @@ impl Pen {
     pub fn adopt(&mut self, host: &Host, news: &News) -> bool {
         if news.clock.epoch() > self.clock.epoch() {
             let Some(missed) = news.admissions_after(self.state.admissions.count()) else { return false };
-            self.enter(host, news.clock.epoch(), missed);
+            self.enter(host, news.clock.epoch(), missed, Sources::default());
         }
         self.clock.hear(host.now, news.clock);
         true
     }
 
-    pub fn enter(&mut self, host: &Host, epoch: Epoch, admissions: &[Admission]) {
+    /// Only the epoch lane has `sources`, which it logs after the links of its one admission.
+    pub fn enter(&mut self, host: &Host, epoch: Epoch, admissions: &[Admission], sources: Sources) {
         // A record's links are those of all the entries stamped in it.
         if self.has_entries && !admissions.is_empty() {
             self.seal(host);
@@ -180,7 +181,7 @@ impl Pen {
                 Shard::ADMISSIONS,
                 self.clock.start_of(admission.epoch),
                 None,
-                admission.links.to_bytes(),
+                (admission.links, Trailing(sources)).to_bytes(),
             );
             self.summary.links = admission.links;
             self.change(host, Change::Admit(Box::new(*admission)));

@@ -19,7 +19,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sennit_storage::{OpenError, RecoveredLane};
-use sennit_wire::{Generation, Index, Lane, Links, NodeId, Position, Record, ReplicaReport, Stream, Wire};
+use sennit_wire::{
+    Generation, Index, Lane, Links, NodeId, Origin, Position, Record, ReplicaReport, Stream, Wire,
+};
 
 use self::follower::Follower;
 use self::keys::RunName;
@@ -30,8 +32,10 @@ use self::recovery::Recovery;
 pub(crate) use self::state::{Change, State};
 pub(crate) use self::writers::{Known, Name, Settlement};
 use crate::control::LaneNews;
+use crate::control::Placement;
 use crate::head::Head;
 use crate::host::Host;
+use crate::rollback::Comparison;
 
 /// How often a former member asks what became of its tail.
 const ASK_FATE_EVERY: Duration = Duration::from_millis(500);
@@ -133,6 +137,14 @@ impl Replica {
 
     pub fn serves_reads(&self) -> bool {
         self.caught_up
+    }
+
+    /// Whether its disk has the lane's history up to the last known generation. It may then give readers
+    /// what it knows to be committed, even while the lane is not serving.
+    pub fn has_history(&self, host: &Host) -> bool {
+        let (lane, tip) = (self.log.lane, host.tip(self.log.lane).position);
+        let is_own = |it: &Placement| it.has_node(host.me.node) && tip.generation >= it.active;
+        tip.index > 0 && !self.log.has_diverged() && host.map.placement(lane).is_some_and(is_own)
     }
 
     pub fn take_deposed(&mut self) -> bool {
@@ -277,7 +289,15 @@ impl Replica {
         };
         let entries = host.cluster.origins().map(|origin| host.store.tip(Stream { lane, origin }).entries);
         let delays_us = self.as_head().map_or_else(Vec::new, Head::delays_us);
-        LaneNews { lane, tip: host.tip(lane).position, entries: entries.sum(), whole, laggards, delays_us }
+        let (tip, remote_copies) = (host.tip(lane).position, self.compare_remote_copies(host).collect());
+        LaneNews { lane, tip, entries: entries.sum(), whole, laggards, delays_us, remote_copies }
+    }
+
+    /// Only a serving member compares. Another's log may be one that the lane went on without.
+    pub fn compare_remote_copies(&self, host: &Host) -> impl Iterator<Item = (Origin, Comparison)> {
+        let (lineage, tip) = (&self.log.state.lineage, host.tip(self.log.lane).position);
+        let ends = host.remote_copies.of_lane(self.log.lane).filter(|_| self.is_active(host));
+        ends.map(move |(region, end)| (region, Comparison::of(end, lineage, tip)))
     }
 
     /// Names the other members, since an operator must know whom to bring back.

@@ -4,6 +4,9 @@
 //! has not restarted since is a **witness**: it has whatever was committed, and once it is sealed
 //! that generation commits no more. A member that has restarted proves nothing, because an old
 //! copy of a disk looks whole. Without a witness, the head must hear from every member.
+//!
+//! The one exception is a member that has been *excluded*, by an operator or after `exclude_after`.
+//! The head then trusts the disks of the other members, provided that enough of them hold the lane.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -118,15 +121,28 @@ impl Recovery {
         let accounted_for = |node| {
             host.map.is_forgotten(node) || no_further(node).is_some_and(|it| it.commit_seen <= last.index)
         };
-        roster.members.iter().any(witnessed) || roster.nodes().all(accounted_for)
+        // An empty disk, or a copy from before the lane's last known generation, is not the lane's own.
+        let is_own_disk = |it: &&Sealed| it.last.index > 0 && it.last.generation >= self.placement.active;
+        let own_disks = roster.nodes().filter_map(no_further).filter(is_own_disk).count();
+        let is_excused = |node| {
+            !self.answers.contains_key(&node)
+                && host.map.excluded.get(&node).is_some_and(|exclusion| own_disks >= exclusion.min_disks())
+        };
+        roster.members.iter().any(witnessed)
+            || roster.nodes().all(|node| accounted_for(node) || is_excused(node))
     }
 
     /// Why the lane is waiting, in words for an operator.
     pub fn obstacle(&self, host: &Host, log: &Log) -> String {
         let best = self.best().1.max(host.store.last(log.lane));
         let unvouched = self.in_doubt(best).filter(|roster| !self.vouches(host, roster, best));
-        let silent = unvouched.flat_map(Roster::nodes).find(|node| !self.answers.contains_key(node));
+        let silent = unvouched.flat_map(Roster::nodes).filter(|node| !self.answers.contains_key(node));
+        let silent = silent.filter(|node| !host.map.is_forgotten(*node));
+        let silent = silent.min_by_key(|node| host.map.excluded.contains_key(node));
         match silent {
+            Some(node) if host.map.excluded.contains_key(&node) => {
+                format!("too few of its own disks answer for it to go on without {}", host.map.name_of(node))
+            }
             Some(node) => {
                 format!("{} may hold committed records that no one else does", host.map.name_of(node))
             }

@@ -79,17 +79,20 @@ impl Server {
                 {
                     replica.settle(host, lineage, *committed);
                 }
+                if pull.region != host.origin && pull.births.is_same(&host.map.births, host.origin) {
+                    host.remote_copies.record(stream.lane, pull.region, pull.holds);
+                }
                 self.feeds.pull(host, from, &pull, replica.serves_reads());
             }
             ShippingMessage::Records { subject, token, from: index, serial, births, records } => {
                 self.copies.hear_traffic(host, from, serial);
-                self.copies.hear_records(host, (subject, token, index), &births, records);
+                self.copies.hear_records(host, from, (subject, token, index), &births, records);
             }
             ShippingMessage::Sent { subject, token, next, bytes, serial } => {
                 self.copies.hear_sent(host, (subject, token, next), bytes, serial)
             }
-            ShippingMessage::Status { subject, token, status } => {
-                self.copies.hear_status(host, from, subject, token, *status)
+            ShippingMessage::Status { subject, token, status, holds } => {
+                self.copies.hear_status(host, from, (subject, token), *status, holds)
             }
         }
     }
@@ -103,13 +106,20 @@ impl Server {
             | Request::Floor { lane, .. }
             | Request::End { lane, .. } => {
                 match self.replicas.get_mut(usize::from(lane.0)).and_then(Replica::head) {
-                    Some((head, _)) => head.request(host, from, principal, request),
-                    None => host.respond(from, Response::Retry { lane }),
+                    // A region that has lost entries can promise nothing, but its readers may finish.
+                    Some((head, _)) if !host.is_rolled_back() || matches!(request, Request::Floor { .. }) => {
+                        head.request(host, from, principal, request)
+                    }
+                    _ => host.respond(from, Response::Retry { lane }),
                 }
             }
             Request::Read(read) => {
-                let is_serving =
-                    self.replicas.get(usize::from(read.stream.lane.0)).is_some_and(Replica::serves_reads);
+                // A replica that is not up to date answers only if it need not wait to.
+                let can_answer_now =
+                    read.need == Stamp::ZERO || read.seek.from <= host.store.tip(read.stream).position.index;
+                let is_serving = self.replicas.get(usize::from(read.stream.lane.0)).is_some_and(|replica| {
+                    replica.serves_reads() || (can_answer_now && replica.has_history(host))
+                });
                 self.replay.read(host, from, principal, *read, is_serving);
             }
             Request::Cancel { cursor, lane } => self.replay.cancel(from, lane, cursor),
@@ -118,7 +128,7 @@ impl Server {
                 self.host.respond(from, Response::Report { id, report });
             }
             Request::Order { id, order } => {
-                self.control.order(order);
+                self.control.order(host, order);
                 host.respond(from, Response::Heard { id });
             }
         }
@@ -151,7 +161,7 @@ impl Server {
             Some(Asker::Packer(lane)) => self.copies.hear_packed(host, lane, ticket, answer),
             Some(Asker::Opener(origin)) => {
                 if let Some((head, _)) = self.replicas.last_mut().and_then(Replica::head) {
-                    head.hear_answer(origin, ticket, answer);
+                    head.hear_answer(host, origin, ticket, answer);
                 }
             }
             None => {}

@@ -12,16 +12,20 @@ use sennit_wire::{Lane, Links, Response, RunId, Time, Totals, Wire};
 
 use crate::addresses::AddressBook;
 use crate::config::TICK;
-use crate::control::{Control, Map, Member, Note, Placement};
+use crate::control::{Control, HardState, Map, Member, Placement};
 use crate::head::Head;
 use crate::host::Host;
 use crate::lane::Replica;
 use crate::pace::Pace;
 use crate::replay::Replay;
+use crate::rollback::{Comparison, RemoteCopies};
 use crate::shipping::{Backlog, Copies, Feeds, Neighbours, Ration, Strain};
 use crate::{Config, ConnectionId, Now, Output};
 
 const MAINTAIN_EVERY: Duration = Duration::from_millis(100);
+/// A store that is given nothing for this long writes down what is committed.
+const RECORD_COMMITS_EVERY: Duration = Duration::from_millis(250);
+
 /// The controller hears of an opened generation this soon. Lanes that open together share a heartbeat.
 const GATHER_OPENINGS_FOR: Duration = Duration::from_millis(2);
 
@@ -46,6 +50,9 @@ pub struct Server {
     maintain_at: Time,
     pace: Pace,
     writing_since: Option<Time>,
+    /// What the store had been given when commits were last due to be recorded.
+    given_bytes: u64,
+    was_rolled_back: bool,
     life: Life,
 }
 
@@ -70,8 +77,8 @@ impl Server {
         let (origin, info) =
             cluster.nodes().find(|(_, info)| info.id == node).expect("the node is in the cluster");
         let info = info.clone();
-        let Note { promised, map, baseline, addresses } =
-            recovered.note.and_then(|note| Note::from_bytes(note).ok()).unwrap_or_default();
+        let HardState { promised, map, baseline, addresses } =
+            recovered.note.and_then(|note| HardState::load(note).ok()).unwrap_or_default();
         let mut host = Host {
             now: now.time,
             wall_ms: now.wall_ms,
@@ -79,12 +86,13 @@ impl Server {
             me: Member { node, run },
             origin,
             layout: cluster.layout(),
-            backlog: Backlog::new(baseline.0, cluster.regions.len() as u8),
+            backlog: Backlog::new(baseline, cluster.regions.len() as u8),
             cluster,
             tuning,
             map: Arc::new(map),
             neighbours: Neighbours::default(),
             addresses: AddressBook::default(),
+            remote_copies: RemoteCopies::default(),
             store,
             uncommitted_bytes: 0,
             strain: Strain::default(),
@@ -114,10 +122,18 @@ impl Server {
             maintain_at: now.time,
             pace: Pace::new(now.time),
             writing_since: None,
+            given_bytes: 0,
+            was_rolled_back: false,
             life: Life::Serving,
         };
-        server.host.restore_addresses(addresses.0);
+        server.host.restore_addresses(addresses);
         server.recall_birth();
+        if server.host.birth() == 0 {
+            tracing::warn!(
+                "the data folder is empty, so this node waits for another that has the region's data, \
+                 or for `sennit admin found` if the region is new"
+            );
+        }
         server.checkpoint();
         server.follow_map();
         Ok(server)
@@ -190,7 +206,34 @@ impl Server {
         self.write();
     }
 
+    /// Stops this node as soon as one of its replicas finds that its log has been rolled back.
+    fn detect_rollback(&mut self) {
+        let host = &mut self.host;
+        let comparisons = self.replicas.iter().flat_map(|replica| replica.compare_remote_copies(host));
+        let diverged = comparisons.filter(|(_, comparison)| *comparison == Comparison::Diverged);
+        host.remote_copies.witnesses = diverged.map(|(region, _)| region).collect();
+
+        if std::mem::replace(&mut self.was_rolled_back, host.is_rolled_back()) != self.was_rolled_back {
+            self.control.hurry(host.now);
+            match host.rollback_witnesses().next().and_then(|region| host.cluster.region(region)) {
+                Some(witness) => {
+                    reached!("a region found that it had been rolled back");
+                    tracing::error!(
+                        witness = witness.name,
+                        "another region holds entries that this one has lost, so it has stopped serving; \
+                         see \"A restored region\" in docs/OPERATIONS.md"
+                    );
+                }
+                None => tracing::warn!("no region holds lost entries any more, so this one serves again"),
+            }
+        }
+    }
+
     fn advance_parts(&mut self) {
+        if self.host.remote_copies.take_news() {
+            self.detect_rollback();
+            self.control.hurry(self.host.now + GATHER_OPENINGS_FOR);
+        }
         if self.control.is_heartbeat_due(self.host.now) {
             let health = self.health();
             self.control.send_heartbeat(&mut self.host, health);
@@ -198,6 +241,7 @@ impl Server {
         self.control.advance(&mut self.host);
         self.follow_map();
         self.copies.advance(&mut self.host, &self.replicas);
+        let mut has_opened = false;
         for (lane, replica) in (0..).map(Lane).zip(&mut self.replicas) {
             // A client that heard of the new generation elsewhere has already sent again, to no avail.
             if replica.take_deposed() {
@@ -205,9 +249,11 @@ impl Server {
             }
             let was_active = replica.is_active(&self.host);
             replica.advance(&mut self.host, self.copies.closed(lane).unwrap_or(&Links::default()));
-            if !was_active && replica.is_active(&self.host) {
-                self.control.hurry(self.host.now + GATHER_OPENINGS_FOR);
-            }
+            has_opened |= !was_active && replica.is_active(&self.host);
+        }
+        if has_opened {
+            self.detect_rollback();
+            self.control.hurry(self.host.now + GATHER_OPENINGS_FOR);
         }
     }
 
@@ -232,6 +278,7 @@ impl Server {
     }
 
     fn tick(&mut self) {
+        self.detect_rollback();
         let host = &mut self.host;
         // Ticks fall on multiples of the wall clock, so nodes whose clocks agree tick together.
         let steady = Duration::from_millis(self.began.wall_ms) + (host.now - self.began.time);
@@ -243,6 +290,13 @@ impl Server {
         self.replicas.iter_mut().for_each(|replica| replica.tick(host));
         self.copies.tick(host, &self.replicas);
         self.replay.tick(host, |lane| self.replicas[usize::from(lane.0)].serves_reads());
+        // Each record says that those before it are committed. After a power cut nothing would say so
+        // of the last, and readers could not have it until every node was back.
+        if host.is_beat(RECORD_COMMITS_EVERY)
+            && std::mem::replace(&mut self.given_bytes, host.store.given_bytes()) == self.given_bytes
+        {
+            host.store.record_commits();
+        }
         if host.now >= self.maintain_at {
             self.maintain_at = host.now + MAINTAIN_EVERY;
             let shipped = Neighbours::shipped(host);
@@ -279,6 +333,11 @@ impl Server {
         let epoch =
             self.replicas.last().and_then(Replica::as_head).map_or(Time::NEVER, |head| head.wake_at());
         self.tick_at.min(epoch).min(self.control.heartbeat_at())
+    }
+
+    #[cfg(test)]
+    pub(crate) fn promised(&self) -> crate::control::Incarnation {
+        self.control.promised
     }
 
     #[cfg(test)]

@@ -143,7 +143,7 @@ impl Copy {
                 .succeeding(earlier.as_ref());
             puller.extend_credit(host);
             if let Some(earlier) = earlier.filter(|earlier| earlier.source != source) {
-                pull_nothing(host, stream, earlier.source.1);
+                pull_nothing(host, stream, earlier.source);
             }
             puller
         });

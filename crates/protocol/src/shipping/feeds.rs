@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
-use sennit_wire::{Epoch, Index, NodeId, Record, Seek, Shard, Stream, Time};
+use sennit_wire::{Epoch, Index, NodeId, Origin, Record, Seek, Shard, Stream, Time};
 
 use super::speed::Unsent;
 use super::throttle::Throttle;
@@ -37,6 +37,8 @@ pub(crate) type FeedKey = (NodeId, Subject);
 pub(crate) struct Feeds(BTreeMap<FeedKey, Feed>);
 
 struct Feed {
+    /// The puller's.
+    region: Origin,
     token: u64,
     seek: Seek,
     until: Index,
@@ -112,7 +114,7 @@ impl Feeds {
             && host.store.tip(pull.subject.stream).position.index < pull.from
         {
             self.0.remove(&key);
-            return tell(host, key, token, Status::Missing);
+            return tell(host, key, pull.region, token, Status::Missing);
         }
         if self.0.get(&key).is_none_or(|feed| feed.token != token) {
             self.0.insert(key, Feed::new(host, pull));
@@ -124,8 +126,12 @@ impl Feeds {
             if pull.from > feed.seek.from {
                 (feed.seek.from, feed.sent, feed.reading) = (pull.from, feed.sent.max(pull.received), None);
             }
+            // Silence has the puller try other sources, and keeps it ready for this one.
+            if !host.may_exchange_with(pull.region) {
+                return;
+            }
             let (tip, has_backlog) = (*host.store.tip(pull.subject.stream), feed.has_backlog);
-            tell(host, key, token, Status::Feeding { tip, has_backlog });
+            tell(host, key, pull.region, token, Status::Feeding { tip, has_backlog });
             if pull.from < feed.seek.from {
                 let (next, bytes, serial) = (feed.seek.from, feed.sent, host.totals.shipped_bytes);
                 let sent = ShippingMessage::Sent { subject: pull.subject, token, next, bytes, serial };
@@ -151,6 +157,7 @@ impl Feeds {
 impl Feed {
     fn new(host: &Host, pull: &Pull) -> Self {
         Self {
+            region: pull.region,
             token: pull.token,
             seek: Seek { from: pull.from, after: pull.after, ..Seek::default() },
             until: pull.until,
@@ -180,6 +187,7 @@ impl Feed {
         let (_, Subject { stream, history }) = key;
         let present = Drained::new(host, stream);
         if self.reading.is_some()
+            || !host.may_exchange_with(self.region)
             || self.drained.as_ref().is_some_and(|drained| !drained.is_outgrown_by(&present))
         {
             return true;
@@ -249,7 +257,7 @@ impl Feed {
         let kept_from = host.store.trim(subject.stream).through.position.index + 1;
         let goes_on = matches!(status, Status::Trimmed(_)) && !subject.history && kept_from > self.seek.from;
         self.seek.from = self.seek.from.max(kept_from);
-        tell(host, key, self.token, status);
+        tell(host, key, self.region, self.token, status);
         goes_on
     }
 
@@ -292,6 +300,7 @@ pub(super) fn weight(records: &[Record]) -> u64 {
     records.iter().map(|record| record.bytes().len() as u64 + RECORD_OVERHEAD_BYTES).sum()
 }
 
-fn tell(host: &mut Host, (node, subject): FeedKey, token: u64, status: Status) {
-    host.send(node, Message::Shipping(ShippingMessage::Status { subject, token, status: Box::new(status) }));
+fn tell(host: &mut Host, (node, subject): FeedKey, region: Origin, token: u64, status: Status) {
+    let (status, holds) = (Box::new(status), host.copy_end(subject.stream.lane, region));
+    host.send(node, Message::Shipping(ShippingMessage::Status { subject, token, status, holds }));
 }

@@ -30,7 +30,7 @@ mod window;
 use std::collections::BTreeSet;
 
 use sennit_storage::Trim;
-use sennit_wire::{Index, Links, NodeInfo, Origin, Record, Routes, Stamp, Stream, Summary, Wire};
+use sennit_wire::{Index, Links, NodeInfo, Origin, Position, Record, Routes, Stamp, Stream, Summary, Wire};
 
 pub(crate) use self::backlog::{Backlog, Baseline};
 pub(crate) use self::copies::Copies;
@@ -69,6 +69,8 @@ pub enum ShippingMessage {
         subject: Subject,
         token: u64,
         status: Box<Status>,
+        /// Where the sender's copy of the receiver's own stream ends, in this lane.
+        holds: Position,
     },
 }
 
@@ -128,8 +130,10 @@ pub struct Pull {
     /// Whether it wants a backlog more slowly.
     is_strained: bool,
     /// The puller's region, and the regions that it takes the origins to be.
-    region: Origin,
-    births: Births,
+    pub region: Origin,
+    pub births: Births,
+    /// Where the puller's copy of the source's own stream ends, in this lane.
+    pub holds: Position,
     /// With a pull of local history: what is committed, in case the source does not know.
     pub committed: Option<(Lineage, Index)>,
 }

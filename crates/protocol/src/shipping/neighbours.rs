@@ -46,6 +46,8 @@ struct Neighbour {
     returned: Time,
     missed_hails: u32,
     impostor: bool,
+    /// An origin of which it has admitted another history than this region has.
+    disagrees_about: Option<Origin>,
     /// If it is retired: the epoch of it that every survivor has admitted, and since when.
     agreed: Option<(Epoch, Time)>,
     /// The regions that it has retired.
@@ -86,6 +88,16 @@ impl Neighbours {
         host.remote_origins().filter(|origin| {
             !host.map.retired.contains(origin) && !host.neighbours.is_reachable(host.now, *origin)
         })
+    }
+
+    /// The other region whose routes name the node, if any does.
+    pub fn region_of(&self, node: NodeId) -> Option<Origin> {
+        let has_node = |it: &Neighbour| it.routes.nodes.iter().any(|listed| listed.id == node);
+        self.regions.iter().find(|(_, neighbour)| has_node(neighbour)).map(|(origin, _)| *origin)
+    }
+
+    pub fn record_disagreement(&mut self, region: Origin, about: Origin) {
+        self.regions.entry(region).or_default().disagrees_about = Some(about);
     }
 
     /// The lane's replicas in that region, the head first.
@@ -294,6 +306,8 @@ impl Neighbours {
             reachable: host.neighbours.is_reachable(host.now, origin),
             retired: host.map.retired.contains(&origin),
             impostor: host.neighbours.regions.get(&origin).is_some_and(|neighbour| neighbour.impostor),
+            met: host.map.births.is_known(origin),
+            disagrees_about: host.neighbours.regions.get(&origin).and_then(|it| it.disagrees_about),
         };
         host.remote_origins().map(report).collect()
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit_storage::Trim;
-use sennit_wire::{Index, NodeId, Origin, Record, Stamp, Summary, Time};
+use sennit_wire::{Index, NodeId, Origin, Position, Record, Stamp, Summary, Time};
 
 use super::feeds::weight;
 use super::loss::Loss;
@@ -138,6 +138,7 @@ impl Puller {
             is_strained: self.was_strained || (self.is_ready() && self.arrived_bytes > CROWDED_BYTES),
             region: host.origin,
             births: host.map.births,
+            holds: host.copy_end(self.subject.stream.lane, self.source.0),
             committed: self.committed.clone(),
         };
         host.send(self.source.1, Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
@@ -167,9 +168,12 @@ impl Puller {
         self.taken += repeated;
     }
 
-    pub fn hear_status(&mut self, host: &mut Host, token: u64, status: Status) {
+    pub fn hear_status(&mut self, host: &mut Host, token: u64, status: Status, holds: Position) {
         if token != self.token {
             return;
+        }
+        if self.source.0 != host.origin {
+            host.remote_copies.record(self.subject.stream.lane, self.source.0, holds);
         }
         self.loss.note_silence(self.silence(host.now));
         self.heard = Some(host.now);

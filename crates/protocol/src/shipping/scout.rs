@@ -30,7 +30,7 @@ impl Scout {
             return;
         }
         self.ask_at = host.now + ASK_EVERY;
-        sources.for_each(|(_, node)| pull_nothing(host, stream, node));
+        sources.for_each(|source| pull_nothing(host, stream, source));
     }
 
     pub fn hear(&mut self, host: &Host, stream: Stream, (from, token): (NodeId, u64), status: &Status) {
@@ -66,7 +66,7 @@ impl Scout {
 }
 
 /// A pull without credit is answered with a status and no records. It ends any feed that the node had for this one.
-pub(super) fn pull_nothing(host: &mut Host, stream: Stream, node: NodeId) {
+pub(super) fn pull_nothing(host: &mut Host, stream: Stream, (region, node): Source) {
     let pull = Pull {
         subject: Subject { stream, history: false },
         token: TOKEN,
@@ -78,6 +78,7 @@ pub(super) fn pull_nothing(host: &mut Host, stream: Stream, node: NodeId) {
         is_strained: false,
         region: host.origin,
         births: host.map.births,
+        holds: host.copy_end(stream.lane, region),
         committed: None,
     };
     host.send(node, Message::Shipping(ShippingMessage::Pull(Box::new(pull))));

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use sennit_wire::{Lane, NodeId};
+use sennit_wire::{Lane, NodeId, Order, Request};
 
 use super::process::{Effect, Event, Process, announcement, cluster, member, place};
 use super::region::Region;
@@ -33,6 +33,7 @@ fn a_new_controller_hears_again_from_a_node_that_restarted_after_its_promise() {
     let mut nodes: Vec<_> = (0..3).map(|node| start(node, 0)).collect();
     let (mut queue, mut promises, mut late) = (VecDeque::new(), 0, Map::default());
     place(&mut late, Lane(0), vec![member(1, 1)]);
+    nodes[0].step(Event::Request(Request::Order { id: 0, order: Order::Found }));
     for _ in 0..50 {
         queue.extend((0..3).flat_map(|node| [(node, Event::Sync), (node, Event::Wait(TICK))]));
         while let Some((node, event)) = queue.pop_front() {

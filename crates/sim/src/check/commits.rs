@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Generation, Index, NodeId, Position, Record, Stream, Summary};
+use sennit_wire::{Generation, Index, NodeId, Origin, Position, Record, Stream, Summary};
 
 #[derive(Default)]
 pub struct Commits(BTreeMap<Stream, Log>);
@@ -53,6 +53,11 @@ impl Commits {
 
     pub fn tip(&self, stream: Stream) -> Summary {
         self.records(stream).last().map_or_else(Summary::default, |record| *record.summary())
+    }
+
+    /// Whether any of the region's lanes has committed a record.
+    pub fn has_any(&self, region: Origin) -> bool {
+        self.0.iter().any(|(stream, log)| stream.origin == region && !log.committed.is_empty())
     }
 
     /// The newest generation that has written anything, committed or not.

@@ -144,6 +144,19 @@ impl World {
         self.fill_disk(node, None);
     }
 
+    /// A copy of each of the region's disks.
+    pub fn back_up_region(&self, region: Origin) -> Vec<(NodeId, MemoryDisk)> {
+        self.nodes_of(region).into_iter().map(|node| (node, self.disk(node).clone())).collect()
+    }
+
+    /// Restarts nodes on old copies of their disks, though that loses committed records. Their region
+    /// then has two histories, so the usual checks stop, and the script must make its own.
+    pub fn roll_back(&mut self, backups: &[(NodeId, MemoryDisk)]) {
+        self.is_checked = false;
+        backups.iter().for_each(|(node, backup)| self.restore(*node, backup));
+        backups.iter().for_each(|(node, _)| self.start(*node));
+    }
+
     pub fn flip_bit(&mut self, id: NodeId) {
         let node = &mut self.nodes[usize::from(id.0)];
         let flipped = node.disk.flip_bit(self.random.u64(..));
@@ -190,10 +203,12 @@ impl World {
     /// Gives the order once to each of the region's nodes. An operator repeats it until it shows.
     pub fn order(&mut self, region: Origin, order: Order) {
         trace!("region {region} is ordered to {order:?}");
-        for node in self.nodes_of(region) {
-            let request = Request::Order { id: 0, order };
-            self.give(node, Input::Request { from: OPERATOR, principal: Principal::default(), request });
-        }
+        self.nodes_of(region).into_iter().for_each(|node| self.give_order(node, order));
+    }
+
+    pub(super) fn give_order(&mut self, node: NodeId, order: Order) {
+        let request = Request::Order { id: 0, order };
+        self.give(node, Input::Request { from: OPERATOR, principal: Principal::default(), request });
     }
 
     /// Holds the region to the timed promises from now on.

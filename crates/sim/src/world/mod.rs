@@ -60,6 +60,8 @@ pub struct World {
     pub(crate) checks: Checks,
     pub(crate) history: Checker,
     pub(crate) steps: u64,
+    /// False once a region has a second history, which the checks cannot follow.
+    is_checked: bool,
     now: Time,
     random: Rng,
     agenda: Agenda<Event>,
@@ -134,6 +136,7 @@ impl World {
             cluster,
             nodes,
             steps: 0,
+            is_checked: true,
             now: Time(0),
             random,
             agenda: Agenda::default(),
@@ -204,7 +207,9 @@ impl World {
 
     fn record(&mut self, event: sennit_history::Event) {
         trace!("history: {event:?}");
-        self.history.record(self.now.0, &event);
+        if self.is_checked {
+            self.history.record(self.now.0, &event);
+        }
     }
 
     /// Does the next thing that happens by `limit`. If there is none, moves the clock there and

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit_protocol::{Config, ConnectionId, Input, Now, Output, Server};
 use sennit_storage::{Done, Identity, Job, MemoryDisk, Store};
-use sennit_wire::{Cluster, NodeId, NodeInfo, Origin, RunId, Time};
+use sennit_wire::{Cluster, NodeId, NodeInfo, Order, Origin, RunId, Time};
 
 use super::{ClientId, Death, Message, Notice, Party, Trigger, World};
 use crate::dice::{Dice, ms};
@@ -138,6 +138,10 @@ impl World {
         self.alarms[usize::from(id.0)] = self.now;
         self.checks.note_started(id);
         self.all_nodes().filter(|other| *other != id).for_each(|other| self.give(other, Input::PeerUp(id)));
+        // An operator repeats the order until a lane has committed a record, and never after that.
+        if self.node(id).standing == Standing::Impostor || !self.checks.commits.has_any(self.region_of(id)) {
+            self.give_order(id, Order::Found);
+        }
         self.notify(Notice::Recovering { node: id, moments: 1 });
     }
 
@@ -203,7 +207,7 @@ impl World {
         server.advance(now);
         self.alarms[usize::from(id.0)] =
             self.now + (server.wake_at() - now.time).max(Duration::from_micros(1));
-        if node.standing == Standing::Member {
+        if node.standing == Standing::Member && self.is_checked {
             self.checks.observe(id, node.region, server);
         }
         if let moments @ 1.. = transcript::take_moments() {
@@ -237,7 +241,9 @@ impl World {
             }
             Output::Response { to, response } => {
                 if let Some(&client) = process.connections.get(&to) {
-                    self.checks.ends.judge(&self.checks.commits, to, &response);
+                    if self.is_checked {
+                        self.checks.ends.judge(&self.checks.commits, to, &response);
+                    }
                     self.transmit(Party::Node(id), Party::Client(client), Message::Response(to, response));
                 }
             }

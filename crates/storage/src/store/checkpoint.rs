@@ -10,6 +10,7 @@ use super::Store;
 use crate::catalog::Segment;
 use crate::format::item::{Fact, Kind};
 use crate::format::names::SegmentId;
+use crate::{Identity, Space};
 
 /// Each record of the open segment costs memory, and more at start-up, however small it is.
 const FULL_SEGMENT_ITEMS: u64 = 1 << 17;
@@ -125,6 +126,14 @@ impl Store {
         let segment = self.catalog.segment(number);
         segment.log_bytes = self.writer.segment_bytes();
         segment.sealed = Some((self.wall_ms, self.writer.written));
+    }
+
+    /// Writes down how far each lane is committed, so that start-up finds no committed record in a tail.
+    pub fn record_commits(&mut self) {
+        let Identity { layout, origin, .. } = self.identity;
+        if self.space() == Space::Plenty {
+            layout.all_lanes().for_each(|lane| self.prove_commits(Stream { lane, origin }));
+        }
     }
 
     /// Writes a commit mark for a local stream, unless its records already say as much.

@@ -8,6 +8,7 @@ mod admissions;
 mod asking;
 mod buffer;
 mod cursor;
+mod end;
 mod entry;
 mod frontier;
 mod links;
@@ -20,6 +21,7 @@ use std::task::Poll;
 use sennit_wire::{Bookmark, Lane, Links, Origin, PerOrigin, ReadAnswer, Selection, Stamp, Summary, Time};
 
 use self::admissions::admitted;
+use self::end::EndSearch;
 pub use self::entry::Entry;
 pub use self::links::FindLinks;
 use self::merge::{Merge, Stop};
@@ -39,6 +41,8 @@ pub struct Reader {
     bookmark: Bookmark,
     /// It wants the oldest entries that are left and has merged none, so it may still move its start.
     is_seeking: bool,
+    /// It has an end, but began before that could be found.
+    end_search: Option<Box<EndSearch>>,
     /// The merge has stopped, and the next exchange is to say why.
     stop: Option<Stop>,
     /// How it ended. An error is taken out when it is reported.
@@ -151,6 +155,13 @@ impl Reader {
             self.bookmark.began = start;
             self.begin_again(desk, start);
         }
+        if let Some(search) = &mut self.end_search
+            && search.poll(desk, &self.lanes)?
+        {
+            keep_newer(&mut self.merge.newest, &search.end);
+            (self.merge.end, self.end_search, self.stalled_since) = (Some(search.end.clock), None, None);
+            has_news = true;
+        }
         let newest = self.merge.newest.clock;
         self.merge.cursors().for_each(|cursor| cursor.ask(desk, newest));
         self.merge.admissions.ask(desk, newest);
@@ -209,18 +220,22 @@ impl Reader {
 
     fn begin_again(&mut self, desk: &mut Desk, start: PerOrigin<Stamp>) {
         desk.cancel_all();
+        self.end_search.iter_mut().for_each(|search| **search = search.restarted(&self.lanes));
         let old = std::mem::replace(&mut self.merge, Merge::new(desk, &self.lanes, start));
         (self.merge.newest, self.merge.end) = (old.newest, old.end);
     }
 
     /// A reader that follows waits for ever, but one with an end gives up on a lane that is stuck.
     fn check_progress(&mut self, desk: &mut Desk) -> Result<(), ReadError> {
-        if self.merge.end.is_none() || !self.ready.is_empty() {
+        if (self.merge.end.is_none() && self.end_search.is_none()) || !self.ready.is_empty() {
             return Ok(());
         }
         let deadline = *self.stalled_since.get_or_insert(desk.now) + desk.view.tuning.timeout;
         if !desk.has_come(deadline) {
             return Ok(());
+        }
+        if let Some(search) = &self.end_search {
+            return Err(ReadError::EndUnknown(search.awaited(desk)));
         }
         let stuck = self.merge.cursors().find(|cursor| cursor.is_in_the_way() || !cursor.has_answered);
         let lane = stuck.map(|cursor| cursor.stream.lane);

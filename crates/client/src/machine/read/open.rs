@@ -2,18 +2,20 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use std::time::Duration;
+
 use sennit_wire::{
-    Bookmark, Context, Lane, Layout, PerOrigin, Selection, Shard, Stamp, Summary, Time, shard_ranges,
+    Bookmark, Context, Lane, Layout, PerOrigin, Selection, Shard, Summary, Time, shard_ranges,
 };
 
-use super::frontier::Frontier;
+use super::end::EndSearch;
 use super::merge::Merge;
-use super::{Reader, keep_newer, skip_admitted};
+use super::{Reader, skip_admitted};
 use crate::ReadError;
-use crate::machine::calls::CallId;
-use crate::machine::follow::admits;
-use crate::machine::view::SHORT_WAIT;
 use crate::machine::{Desk, Errand, Follow, Session};
+
+/// After this long, a reader begins without knowing its end, and goes on looking for it.
+const END_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Where a reader begins.
 #[derive(Clone, Debug)]
@@ -37,7 +39,9 @@ pub enum Start {
 /// Where a reader stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Until {
-    /// After everything that was acknowledged or delivered in the region before it began.
+    /// After everything that was acknowledged or delivered in the region before it began. If a lane is not
+    /// serving, the reader gives the entries that are known to be committed, and then fails with
+    /// [`ReadError::EndUnknown`].
     End,
     Forever,
 }
@@ -50,19 +54,9 @@ pub struct OpenReader {
     /// Empty until the first poll.
     lanes: Vec<(Lane, Selection)>,
     follow: Option<Follow>,
-    /// What the session had seen when the search for the end began.
-    seen: PerOrigin<Stamp>,
-    /// The lanes that have yet to give a good enough answer, and the call to each that is out.
-    unanswered: BTreeMap<Lane, Option<CallId>>,
-    /// Each lane's clock, as it last answered.
-    clocks: BTreeMap<Lane, Stamp>,
-    /// Present while an end is wanted and the region's newest admission is not yet known.
-    frontier: Option<Frontier>,
-    end: Summary,
-    /// The end is found, and it remains to bring every lane up to it.
-    is_end_fixed: bool,
-    rounds: u32,
-    ask_at: Time,
+    /// Present while an end is wanted, and once it is found.
+    search: Option<EndSearch>,
+    began: Time,
 }
 
 /// Groups ascending shards by lane.
@@ -88,14 +82,8 @@ impl OpenReader {
             until,
             lanes: Vec::new(),
             follow: None,
-            seen: PerOrigin::default(),
-            unanswered: BTreeMap::new(),
-            clocks: BTreeMap::new(),
-            frontier: None,
-            end: Summary::default(),
-            is_end_fixed: false,
-            rounds: 0,
-            ask_at: Time::default(),
+            search: None,
+            began: Time::default(),
         }
     }
 
@@ -103,74 +91,24 @@ impl OpenReader {
         let highest = *self.shards.last().ok_or(ReadError::NoShards)?;
         layout.check_entry(highest, &[])?;
         self.lanes = select(layout, &self.shards);
-        self.seen = self.session.context().seen;
+        let mut seen = self.session.context().seen;
         if let Start::Bookmark(bookmark) = &self.start {
             if bookmark.shards != shard_ranges(&self.shards) {
                 return Err(ReadError::OtherShards);
             }
             let context = Context { cluster: bookmark.cluster, seen: bookmark.delivered };
             self.follow = Some(Follow::new(&self.session, context));
-            self.seen.merge(&bookmark.delivered);
+            seen.merge(&bookmark.delivered);
         }
-        if self.until == Until::End || matches!(self.start, Start::End) {
-            self.unanswered = self.lanes.iter().map(|(lane, _)| (*lane, None)).collect();
-            self.frontier = Some(Frontier::default());
-        }
+        let is_start = matches!(self.start, Start::End);
+        self.search =
+            (is_start || self.until == Until::End).then(|| EndSearch::new(&self.lanes, seen, is_start));
         Ok(())
-    }
-
-    /// Returns whether every lane that is being asked has answered.
-    fn ask_ends(&mut self, desk: &mut Desk) -> Result<bool, ReadError> {
-        for (lane, selection) in &self.lanes {
-            let Some(call) = self.unanswered.get_mut(lane) else { continue };
-            let call = *call.get_or_insert_with(|| desk.ask_end(*lane, selection.clone()));
-            let Some(summary) = desk.take_end(call).transpose()? else { continue };
-            self.unanswered.remove(lane);
-            self.clocks.insert(*lane, summary.clock);
-            if !self.is_end_fixed {
-                keep_newer(&mut self.end, &summary);
-            }
-        }
-        if let Some(frontier) = &mut self.frontier {
-            // A client learns how many regions there are from the routes, and so before any lane answers.
-            if frontier.poll(desk, &mut self.end)? && self.unanswered.is_empty() {
-                self.frontier = None;
-            }
-        }
-        Ok(self.unanswered.is_empty() && self.frontier.is_none())
-    }
-
-    /// Returns whether the end is settled. If a round of answers will not do, it floors the lanes
-    /// that lag and asks them again.
-    fn find_end(&mut self, desk: &mut Desk) -> Result<bool, ReadError> {
-        if !desk.has_come(self.ask_at) || !self.ask_ends(desk)? {
-            return Ok(false);
-        }
-        // The session may know of an admission that none of these lanes has adopted yet.
-        let here = desk.view.origin;
-        self.is_end_fixed =
-            self.seen.iter().all(|(origin, stamp)| origin == here || admits(&self.end.links, stamp));
-        let floor = match self.start {
-            _ if !self.is_end_fixed => desk.view.after,
-            // A lane left behind the start could stamp a later append before it.
-            Start::End => self.end.clock,
-            _ => Stamp::ZERO,
-        };
-        for (lane, _) in self.clocks.iter().filter(|(_, clock)| **clock < floor) {
-            desk.view.floor(desk.now, *lane, floor, floor);
-            self.unanswered.insert(*lane, None);
-        }
-        if self.unanswered.is_empty() {
-            return Ok(true);
-        }
-        self.ask_at = desk.now + desk.view.backoff(SHORT_WAIT / 4, self.rounds.min(6));
-        self.rounds += 1;
-        desk.wake_at(self.ask_at);
-        Ok(false)
     }
 
     fn step(&mut self, desk: &mut Desk) -> Result<Option<Reader>, ReadError> {
         if self.lanes.is_empty() {
+            self.began = desk.now;
             self.prepare(desk.view.layout)?;
         }
         if let Some(follow) = &mut self.follow {
@@ -179,16 +117,33 @@ impl OpenReader {
             self.follow = None;
             desk.cancel_all();
         }
-        Ok(self.find_end(desk)?.then(|| self.build(desk)))
+        let Some(search) = &mut self.search else { return Ok(Some(self.build(desk, Summary::default()))) };
+        if search.poll(desk, &self.lanes)? {
+            let end = search.end;
+            let mut reader = self.build(desk, end);
+            reader.merge.end = (self.until == Until::End).then_some(end.clock);
+            return Ok(Some(reader));
+        }
+        // Only a head can say where the end is, but any replica can give the history before it.
+        let wait = END_TIMEOUT.min(desk.view.tuning.timeout / 2);
+        if matches!(self.start, Start::End) || !desk.has_come(self.began + wait) {
+            return Ok(None);
+        }
+        let end_search = Some(Box::new(search.restarted(&self.lanes)));
+        Ok(Some(Reader {
+            end_search,
+            stalled_since: Some(self.began),
+            ..self.build(desk, Summary::default())
+        }))
     }
 
-    fn build(&mut self, desk: &mut Desk) -> Reader {
+    fn build(&mut self, desk: &mut Desk, end: Summary) -> Reader {
         let (mut began, mut delivered) = (PerOrigin::default(), PerOrigin::default());
         match &self.start {
             Start::Beginning | Start::Oldest => {}
             Start::End => {
-                skip_admitted(&mut began, &self.end.links);
-                began[desk.view.origin] = self.end.clock;
+                skip_admitted(&mut began, &end.links);
+                began[desk.view.origin] = end.clock;
             }
             Start::Bookmark(bookmark) => (began, delivered) = (bookmark.began, bookmark.delivered),
         }
@@ -196,7 +151,7 @@ impl OpenReader {
         start.merge(&delivered);
         let desk = &mut desk.with_new_mailbox();
         let mut merge = Merge::new(desk, &self.lanes, start);
-        (merge.newest, merge.end) = (self.end, (self.until == Until::End).then_some(self.end.clock));
+        merge.newest = end;
         Reader {
             mailbox: desk.mailbox,
             session: self.session.clone(),
@@ -210,6 +165,7 @@ impl OpenReader {
                 began,
             },
             is_seeking: matches!(self.start, Start::Oldest),
+            end_search: None,
             stop: None,
             ending: None,
             stalled_since: None,
@@ -228,7 +184,7 @@ impl Errand for OpenReader {
         if let Some(follow) = &mut self.follow {
             follow.give_up(desk).map_err(ReadError::Bookmark)?;
         }
-        let silent = self.unanswered.keys().next().copied();
-        Err(ReadError::Unavailable(silent.unwrap_or(desk.view.layout.epoch_lane())))
+        let awaited = self.search.as_ref().map(|search| search.awaited(desk));
+        Err(ReadError::Unavailable(awaited.unwrap_or(desk.view.layout.epoch_lane())))
     }
 }

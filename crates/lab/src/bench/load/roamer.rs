@@ -179,6 +179,7 @@ impl<'run> Roamer<'run> {
             Ok(Err(ReadError::Trimmed { .. })) if run.may_trim => self.bookmark = Departure::END,
             Ok(Err(
                 ReadError::Unavailable(_)
+                | ReadError::EndUnknown(_)
                 | ReadError::Bookmark(ContextError::NotYetHere { .. } | ContextError::Unavailable),
             )) => {}
             Ok(Err(error)) => run.violation(format!("a read to the end in {region} failed: {error}")),

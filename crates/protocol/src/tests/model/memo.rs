@@ -5,12 +5,13 @@
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use sennit_storage::MemoryDisk;
 use sennit_wire::{Cluster, Generation, Lane, NodeId, Wire};
 
-use crate::control::{ControlMessage, Member};
+use crate::control::{ControlMessage, Map, Member};
 use crate::message::Message;
 use crate::tests::process::{Effect, Event, Process, open};
 use crate::tests::truth::Truth;
@@ -63,7 +64,7 @@ pub struct Local {
     pub has_jobs: bool,
     /// For each lane, its generation and whether it takes itself for the head.
     pub lanes: Vec<(Generation, bool)>,
-    map_number: u64,
+    pub map: Arc<Map>,
     /// The state and event that first led here. Without one, it has just started on this disk.
     cause: Result<(Id, Id), Id>,
 }
@@ -157,15 +158,16 @@ impl Memo {
         disk: Id,
         cause: Result<(Id, Id), Id>,
     ) -> Rc<Outcome> {
+        let promised = process.server.promised().to_bytes();
         let (has_jobs, (host, replicas)) = (process.has_jobs(), process.server.parts());
         let (me, replicas) = (host.me, &replicas[..replicas.len() - 1]);
         let logs = (0..replicas.len() as u16)
             .map(|lane| (*host.tip(Lane(lane)), host.store.tail(Lane(lane)).cloned().collect()));
         let logs: Vec<(_, Vec<_>)> = logs.collect();
         let memory = without_marks(&format!("{replicas:?}"), &format!("{:?}", host.store.durable()));
-        let key = (me.run, host.now, host.map.to_bytes(), logs.to_bytes(), memory, disk, has_jobs);
+        let key = (me.run, host.now, promised, host.map.to_bytes(), logs.to_bytes(), memory, disk, has_jobs);
         let lanes = replicas.iter().map(|it| (it.report(host).generation, it.as_head().is_some())).collect();
-        let local = Local { me, disk, has_jobs, lanes, map_number: host.map.version.number, cause };
+        let local = Local { me, disk, has_jobs, lanes, map: host.map.clone(), cause };
         let mut outcome = Outcome { local: self.locals.id(key, local), sends: Vec::new(), facts: Vec::new() };
         for effect in effects {
             match &effect {
@@ -185,12 +187,12 @@ impl Memo {
 
     /// Whether the event is from the server's past, and is ignored, as it will be until a restart.
     pub fn is_obsolete(&mut self, local: Id, event: Id) -> bool {
-        let Local { lanes, map_number, .. } = &self.locals[local];
+        let Local { lanes, map: known, .. } = &self.locals[local];
         let is_old = match &self.events[event] {
             Event::Peer(_, Message::Replica(lane, message)) => {
                 message.generation < lanes[usize::from(lane.0)].0
             }
-            Event::Peer(_, Message::Control(ControlMessage::Map(map))) => map.version.number <= *map_number,
+            Event::Peer(_, Message::Control(ControlMessage::Map(map))) => map.version <= known.version,
             _ => false,
         };
         is_old && self.changes_nothing(local, event)

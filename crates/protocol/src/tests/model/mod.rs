@@ -14,6 +14,8 @@ use self::memo::fingerprint;
 use self::world::{Action, Model, World};
 use super::requests::{WRITER, atomic, batch, keyed};
 use super::truth::Verdict;
+use crate::Tuning;
+use crate::control::{Exclusion, may_exclude_automatically};
 
 #[derive(Clone, Debug)]
 pub struct Bounds {
@@ -27,6 +29,21 @@ pub struct Bounds {
     /// they come in the order that they were caused, but for delays and pauses.
     any_order: bool,
     faults: Faults,
+    exclusions: Option<Exclusions>,
+}
+
+/// How the region may go on without some nodes, once in a schedule. They keep running, cut off from
+/// the others, until the region is healed.
+#[derive(Clone, Debug)]
+pub struct Exclusions {
+    how: Exclusion,
+    /// The sets of nodes that may be missing.
+    missing: Vec<Vec<u16>>,
+    /// Whether the controller is formed again, and so knows only the maps of the nodes that answer.
+    forms_controller: bool,
+    /// Whether every replica set keeps the disk of a member that is not excluded. If not, the disk
+    /// that it keeps may be an excluded node's.
+    spares_a_disk: bool,
 }
 
 /// How many of each a schedule may have, at any moments.
@@ -55,7 +72,7 @@ impl Faults {
 
     fn spend(&mut self, action: Action) {
         *match action {
-            Action::Happen(_) | Action::Resume => return,
+            Action::Happen(_) | Action::Resume | Action::Exclude { .. } => return,
             Action::Delay(_) => &mut self.delays,
             Action::Repeat(_) => &mut self.repeats,
             Action::Pause(_) => &mut self.pauses,
@@ -134,19 +151,43 @@ fn check(bounds: Bounds) {
 /// One lane on two of three nodes, and an append.
 fn lane(faults: Faults) -> Bounds {
     let (lanes, appends) = (vec![vec![0, 1]], vec![batch(0, 0)]);
-    Bounds { nodes: 3, lanes, rosters: vec![rosters(3, 2..=2)], appends, any_order: false, faults }
+    Bounds {
+        nodes: 3,
+        lanes,
+        rosters: vec![rosters(3, 2..=2)],
+        appends,
+        any_order: false,
+        faults,
+        exclusions: None,
+    }
 }
 
 /// One lane on three of four nodes, and two pipelined appends.
 fn wide_lane(faults: Faults) -> Bounds {
     let (lanes, appends) = (vec![vec![0, 1, 2]], vec![batch(0, 0), batch(0, 1)]);
-    Bounds { nodes: 4, lanes, rosters: vec![rosters(4, 2..=3)], appends, any_order: false, faults }
+    Bounds {
+        nodes: 4,
+        lanes,
+        rosters: vec![rosters(4, 2..=3)],
+        appends,
+        any_order: false,
+        faults,
+        exclusions: None,
+    }
 }
 
 /// Two lanes on two of three nodes each, and an append to both.
 fn two_lanes(faults: Faults) -> Bounds {
     let (lanes, appends) = (vec![vec![0, 1], vec![2, 1]], vec![atomic(WRITER, 0, &[0, 1])]);
-    Bounds { nodes: 3, lanes, rosters: vec![rosters(3, 2..=2); 2], appends, any_order: false, faults }
+    Bounds {
+        nodes: 3,
+        lanes,
+        rosters: vec![rosters(3, 2..=2); 2],
+        appends,
+        any_order: false,
+        faults,
+        exclusions: None,
+    }
 }
 
 /// The same with one replica to a lane, which leaves only the agreement between lanes.
@@ -234,8 +275,96 @@ fn two_entries_race_for_a_key_around_a_new_generation_in_any_order() {
     check(in_any_order(Bounds { appends, ..two_bare_lanes(Faults { generations: 1, ..Faults::NO_OTHERS }) }));
 }
 
+/// An operator excludes any one node, and what the command says that it assumes is true.
+fn by_command(bounds: Bounds) -> Bounds {
+    let (how, missing) = (Exclusion::Manual, rosters(bounds.nodes, 1..=1));
+    Bounds {
+        exclusions: Some(Exclusions { how, missing, forms_controller: true, spares_a_disk: true }),
+        ..bounds
+    }
+}
+
+/// `exclude_after` excludes as many nodes as the server would let it.
+fn by_setting(bounds: Bounds) -> Bounds {
+    let mut missing = rosters(bounds.nodes, 1..=usize::from(bounds.nodes) - 1);
+    missing.retain(|it| {
+        it.is_sorted() && may_exclude_automatically(&Tuning::default(), it.len(), bounds.nodes.into())
+    });
+    let exclusions =
+        Exclusions { how: Exclusion::Automatic, missing, forms_controller: true, spares_a_disk: false };
+    Bounds { exclusions: Some(exclusions), ..bounds }
+}
+
+fn with_exclusions(mut bounds: Bounds, change: impl FnOnce(&mut Exclusions)) -> Bounds {
+    change(bounds.exclusions.as_mut().expect("the bounds have exclusions"));
+    bounds
+}
+
+/// One lane on three of five nodes. It may move to the other two, and those that it left need not hear.
+fn roaming_lane(faults: Faults) -> Bounds {
+    let rosters = vec![vec![vec![3, 4], vec![2, 3], vec![0, 1], vec![1, 4]]];
+    Bounds { nodes: 5, rosters, appends: vec![batch(0, 0)], ..wide_lane(faults) }
+}
+
+#[test]
+fn a_lane_goes_on_without_an_excluded_node_after_two_restarts() {
+    check(by_command(lane(Faults { restarts: 2, ..Faults::NO_OTHERS })));
+}
+
+#[test]
+#[should_panic(expected = "committed")]
+fn the_command_loses_entries_if_its_assumption_is_false() {
+    let bounds = by_command(lane(Faults { restarts: 1, ..Faults::NO_OTHERS }));
+    check(with_exclusions(bounds, |it| it.spares_a_disk = false));
+}
+
+/// The same schedules as lose entries above.
+#[test]
+fn the_setting_survives_one_old_or_empty_disk_of_a_known_replica_set() {
+    for bounds in [lane, wide_lane].map(|lane| by_setting(lane(Faults { restarts: 1, ..Faults::NO_OTHERS })))
+    {
+        check(bounds);
+    }
+}
+
+#[test]
+fn the_setting_survives_a_generation_that_some_nodes_never_heard_of() {
+    check(by_setting(roaming_lane(Faults { generations: 1, ..Faults::NO_OTHERS })));
+}
+
+#[test]
+#[should_panic(expected = "committed")]
+fn the_setting_would_lose_entries_if_it_excluded_two_nodes() {
+    let bounds = by_setting(roaming_lane(Faults { generations: 1, ..Faults::NO_OTHERS }));
+    check(with_exclusions(bounds, |it| it.missing = vec![vec![3, 4]]));
+}
+
 mod large {
     use super::*;
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn the_command_survives_two_restarts_and_a_new_generation() {
+        check(by_command(lane(Faults { restarts: 2, generations: 1, ..Faults::NO_OTHERS })));
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn the_setting_survives_two_restarts_and_a_new_generation() {
+        let bounds = by_setting(roaming_lane(Faults { restarts: 2, generations: 1, ..Faults::NO_OTHERS }));
+        check(with_exclusions(bounds, |it| it.spares_a_disk = true));
+    }
+
+    /// A controller that is running knows every replica set, so it may exclude any number of nodes.
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_running_controller_may_exclude_two_nodes() {
+        let bounds = by_setting(roaming_lane(Faults { restarts: 1, generations: 1, ..Faults::NO_OTHERS }));
+        check(with_exclusions(bounds, |it| {
+            (it.missing, it.forms_controller) = (rosters(5, 1..=2), false);
+            it.missing.retain(|nodes| nodes.is_sorted());
+        }));
+    }
 
     #[test]
     #[ignore = "takes minutes"]

@@ -8,8 +8,9 @@ use sennit_wire::{Generation, Lane, NodeId, Receipt, Refusal, Request, RunId, Wi
 use smallvec::SmallVec;
 
 use super::memo::{Id, Memo, Outcome, Table};
-use super::{Bounds, Faults};
-use crate::control::{Map, Member, Placement};
+use super::{Bounds, Exclusions, Faults};
+use crate::control::{ControlMessage, Map, Member, Placement};
+use crate::message::Message;
 use crate::tests::process::{Event, announcement, cluster, member, place};
 use crate::tests::truth::{Truth, Verdict};
 
@@ -37,6 +38,8 @@ pub struct World {
     truth: Id,
     /// A bit for each node that has ever lost its disk.
     lost: u8,
+    /// A bit for each node that is excluded, and cut off from the others.
+    missing: u8,
     left: Faults,
 }
 
@@ -63,6 +66,11 @@ pub enum Action {
         lane: u16,
         roster: usize,
         informed: bool,
+    },
+    /// The region goes on without a set of nodes, and gives lane 0 a roster of the others.
+    Exclude {
+        missing: usize,
+        roster: usize,
     },
     Retry(Pending),
     AskEnd {
@@ -135,6 +143,7 @@ impl Model {
         let is_at_rest = if self.bounds.any_order { ready.is_empty() } else { next.is_none() };
         let mut actions: Vec<_> = next.iter().chain(&ready).copied().map(Action::Happen).collect();
         actions.extend(world.paused.map(|_| Action::Resume));
+        actions.extend(self.exclusions(world));
         if left.in_all == 0 {
             return (actions, is_at_rest);
         }
@@ -148,8 +157,7 @@ impl Model {
             }
             if left.restarts > 0 {
                 // The promise is for a generation that keeps one member's disk.
-                let may_lose =
-                    self.maps[world.map].2.iter().all(|roster| roster & !(world.lost | 1 << node) != 0);
+                let may_lose = self.keeps_a_disk(world, world.lost | 1 << node, world.missing);
                 let disks =
                     if may_lose { &[Disk::Whole, Disk::Old, Disk::Empty][..] } else { &[Disk::Whole] };
                 actions.extend(disks.iter().map(|disk| Action::Restart(node, *disk)));
@@ -168,7 +176,8 @@ impl Model {
             }
         }
         for (lane, rosters) in (0..).zip(&self.bounds.rosters).filter(|_| left.generations > 0) {
-            for (roster, _) in rosters.iter().enumerate().filter(|(_, nodes)| bits(nodes) & !world.lost != 0)
+            for (roster, _) in
+                rosters.iter().enumerate().filter(|(_, nodes)| Self::may_place(world, nodes, world.missing))
             {
                 let is_news = self.maps[world.map].0.lanes[usize::from(lane)].active
                     < self.memo.truths[world.truth].active(Lane(lane));
@@ -177,6 +186,65 @@ impl Model {
             }
         }
         (actions, is_at_rest)
+    }
+
+    /// Whether every replica set so far keeps one member's disk, as the promises assume.
+    fn keeps_a_disk(&self, world: &World, lost: u8, missing: u8) -> bool {
+        let spares_a_disk = self.bounds.exclusions.as_ref().is_some_and(|it| it.spares_a_disk);
+        let unavailable = if spares_a_disk { lost | missing } else { lost };
+        self.maps[world.map].2.iter().all(|roster| roster & !unavailable != 0)
+    }
+
+    fn may_place(world: &World, nodes: &[u16], missing: u8) -> bool {
+        bits(nodes) & !world.lost != 0 && bits(nodes) & missing == 0
+    }
+
+    fn exclusions(&self, world: &World) -> Vec<Action> {
+        let mut actions = Vec::new();
+        let exclusions =
+            self.bounds.exclusions.iter().filter(|_| world.missing == 0 && world.paused.is_none());
+        for (missing, nodes) in exclusions.flat_map(|it| it.missing.iter().enumerate()) {
+            if self.keeps_a_disk(world, world.lost, bits(nodes))
+                && self.newest_map(world, bits(nodes)).is_some()
+            {
+                let rosters = self.bounds.rosters[0].iter().enumerate();
+                let rosters = rosters.filter(|(_, members)| Self::may_place(world, members, bits(nodes)));
+                actions.extend(rosters.map(|(roster, _)| Action::Exclude { missing, roster }));
+            }
+        }
+        actions
+    }
+
+    /// The newest map of the nodes that answer. If none has one, they would wait to be founded.
+    fn newest_map(&self, world: &World, missing: u8) -> Option<&Map> {
+        let answering = (0..).zip(&world.locals).filter(|(node, _)| missing & 1 << node == 0);
+        let maps = answering.map(|(_, local)| &*self.memo.locals[*local].map);
+        maps.filter(|map| !map.lanes.is_empty()).max_by_key(|map| map.version)
+    }
+
+    /// Forming a controller takes one step here, since its two rounds make it as good as instant.
+    fn exclude(&mut self, world: &mut World, missing: usize, roster: usize) -> Verdict {
+        let Exclusions { how, forms_controller, missing: sets, .. } =
+            self.bounds.exclusions.clone().expect("the bounds have exclusions");
+        let (mut map, _, rosters) = self.maps[world.map].clone();
+        world.missing = bits(&sets[missing]);
+        if forms_controller {
+            let incarnation = map.version.incarnation.next(0);
+            let form =
+                self.memo.event(Event::Peer(NodeId(0), Message::Control(ControlMessage::Form(incarnation))));
+            for node in (0..self.bounds.nodes).filter(|node| !sets[missing].contains(node)) {
+                [form, self.sync].into_iter().try_for_each(|event| self.happen(world, (node, event)))?;
+            }
+            map = self.newest_map(world, world.missing).expect("some node has a map").clone();
+            map.version.incarnation = incarnation;
+        }
+        map.excluded = sets[missing].iter().map(|node| (NodeId(*node), how)).collect();
+        let event = self.memo.event(announcement(&map));
+        world.map = self.maps.id((map.to_bytes(), rosters.clone()), (map, event, rosters));
+        self.place(world, 0, &self.bounds.rosters[0][roster].clone(), false);
+        // A client that had no answer tries the new head.
+        self.submit(world);
+        Ok(())
     }
 
     pub fn act(&mut self, world: &mut World, action: Action) -> Verdict {
@@ -210,6 +278,7 @@ impl Model {
             Action::Place { lane, roster, informed } => {
                 self.place(world, lane, &self.bounds.rosters[usize::from(lane)][roster].clone(), informed)
             }
+            Action::Exclude { missing, roster } => self.exclude(world, missing, roster)?,
             Action::AskEnd { node, lane } => {
                 let request =
                     self.memo.event(Event::Request(self.memo.truths[world.truth].ask_end(Lane(lane))));
@@ -240,7 +309,9 @@ impl Model {
 
     fn follow(&mut self, world: &mut World, node: u16, outcome: &Outcome) -> Verdict {
         world.locals[usize::from(node)] = outcome.local;
-        world.queue.extend_from_slice(&outcome.sends);
+        let side = |node: u16| world.missing >> node & 1;
+        let sends = outcome.sends.iter().filter(|(to, _)| side(*to) == side(node));
+        world.queue.extend(sends.copied().collect::<SmallVec<[Pending; 8]>>());
         let sync = (node, self.sync);
         if self.memo.locals[outcome.local].has_jobs
             && !world.queue.contains(&sync)

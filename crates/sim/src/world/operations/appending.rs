@@ -217,7 +217,9 @@ impl World {
             };
             let outcome = match answer {
                 Answer::Plain(Ok(stamp)) | Answer::Keyed(Ok(stamp)) => {
-                    self.checks.entries.expect_committed(id, stamp, &append.shards, "acknowledged");
+                    if self.is_checked {
+                        self.checks.entries.expect_committed(id, stamp, &append.shards, "acknowledged");
+                    }
                     self.notify(Notice::Learned(session));
                     Outcome::Acknowledged(opaque(stamp))
                 }

@@ -138,7 +138,9 @@ impl World {
                 }
             };
             let append = AppendId::in_payload(&entry.data);
-            self.checks.entries.expect_decided(append, entry.stamp, "delivered");
+            if self.is_checked {
+                self.checks.entries.expect_decided(append, entry.stamp, "delivered");
+            }
             self.record(Mark::Delivered {
                 reader: id.0 as u64,
                 id: append.0,
@@ -159,7 +161,7 @@ impl World {
         let ending = match &result {
             Ok(()) => Ending::ReachedEnd,
             Err(ReadError::Trimmed { .. }) => Ending::Trimmed,
-            Err(ReadError::Unavailable(_)) => Ending::Failed,
+            Err(ReadError::Unavailable(_) | ReadError::EndUnknown(_)) => Ending::Failed,
             Err(ReadError::Bookmark(error)) => {
                 judge_context_error(error);
                 Ending::Failed

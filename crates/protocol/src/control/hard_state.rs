@@ -1,0 +1,59 @@
+//! What a node keeps on its disk for the controller.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use sennit_wire::{Malformed, NodeId, NodeInfo, Origin, Trailing, Wire};
+
+use super::map::{Births, Incarnation, Map, Member, Placement, Service, Version};
+use crate::addresses::LearnedAddresses;
+use crate::host::Host;
+use crate::shipping::Baseline;
+
+/// The first byte on disk. Version 0.2 began with an [`Incarnation`], which is never 1.
+const FORMAT: u8 = 1;
+
+#[derive(Default, Wire)]
+pub(crate) struct HardState {
+    pub promised: Incarnation,
+    pub map: Map,
+    /// These two are not the controller's, but the store keeps only one note.
+    pub baseline: Baseline,
+    pub addresses: LearnedAddresses,
+}
+
+impl HardState {
+    pub(super) fn save(host: &mut Host, promised: Incarnation, map: Map) {
+        let (baseline, addresses) = (host.backlog.baseline, host.addresses.learned.clone());
+        host.store.set_note((FORMAT, Self { promised, map, baseline, addresses }).to_bytes());
+        host.addresses.is_unsaved = false;
+    }
+
+    pub fn load(bytes: Bytes) -> Result<Self, Malformed> {
+        match bytes.first() {
+            Some(&FORMAT) => Self::from_bytes(bytes.slice(1..)),
+            _ => HardStateV1::from_bytes(bytes).map(Self::from),
+        }
+    }
+}
+
+/// The same as version 0.2 wrote it.
+#[derive(Wire)]
+struct HardStateV1 {
+    promised: Incarnation,
+    version: Version,
+    controllers: Vec<Member>,
+    nodes: BTreeMap<NodeId, (NodeInfo, Service)>,
+    lanes: Vec<Placement>,
+    births: Births,
+    retired: BTreeSet<Origin>,
+    baseline: Trailing<Baseline>,
+}
+
+impl From<HardStateV1> for HardState {
+    fn from(old: HardStateV1) -> Self {
+        let HardStateV1 { promised, version, controllers, nodes, lanes, births, retired, baseline } = old;
+        let map = Map { version, controllers, nodes, lanes, births, retired, ..Map::default() };
+        Self { promised, map, baseline: baseline.0, addresses: LearnedAddresses::default() }
+    }
+}

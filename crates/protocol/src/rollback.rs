@@ -1,0 +1,101 @@
+//! Detecting that this region has lost records which another region holds.
+//!
+//! That happens if all of a lane's disks are restored from a backup. The region would then issue
+//! epochs and stamps a second time, for other entries, and a remote entry that depends on a lost
+//! one would seem to have its cause. Nothing on a disk shows that it is an old copy, so the only
+//! evidence is in the other regions:
+//!
+//! 1. Every pull, and every answer to one, says where the sender's copy of the receiver's stream ends.
+//! 2. Each serving replica compares that position with its own log, and tells the controller.
+//! 3. A newly formed controller lets no records pass to or from a region until all lanes have found
+//!    that region's copies to be prefixes of their logs.
+//! 4. If some copy is not a prefix, the region stops acknowledging, admitting and shipping.
+//!
+//! Appends never wait for this comparison, because no local wait may depend on a remote link.
+//! Entries that come by way of a third region are checked as they are admitted: see
+//! [`crate::epoch`]. The reasons are in journal/87.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sennit_wire::{Generation, Lane, Origin, Position, Wire};
+
+use crate::lane::Lineage;
+
+/// How the end of another region's copy relates to a replica's committed log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub(crate) enum Comparison {
+    Prefix,
+    /// It was written in a later generation than the replica knows of. Only the controller can say
+    /// whether the replica is out of date, or the whole region is.
+    Newer(Generation),
+    Diverged,
+}
+
+impl Comparison {
+    /// Compares a copy that ends at `theirs` with a log that is committed up to `tip`.
+    pub fn of(theirs: Position, lineage: &Lineage, tip: Position) -> Self {
+        if theirs.generation == tip.generation {
+            Self::Prefix
+        } else if theirs.index <= tip.index {
+            if lineage.contradicts(theirs) { Self::Diverged } else { Self::Prefix }
+        } else if theirs.generation > tip.generation {
+            Self::Newer(theirs.generation)
+        } else {
+            Self::Diverged
+        }
+    }
+}
+
+/// What this process has heard of the other regions' copies of its region's streams.
+#[derive(Default)]
+pub(crate) struct RemoteCopies {
+    /// The furthest that any replica in each region has said it holds of each lane.
+    ends: BTreeMap<(Lane, Origin), Position>,
+    /// A lane has heard from a region for the first time since [`Self::take_news`].
+    has_news: bool,
+    /// The regions that this node's own replicas contradict. They stop it before the map can.
+    pub witnesses: BTreeSet<Origin>,
+}
+
+impl RemoteCopies {
+    pub fn record(&mut self, lane: Lane, region: Origin, end: Position) {
+        self.has_news |= !self.ends.contains_key(&(lane, region));
+        let known = self.ends.entry((lane, region)).or_insert(end);
+        if end.index > known.index {
+            *known = end;
+        }
+    }
+
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    pub fn of_lane(&self, lane: Lane) -> impl Iterator<Item = (Origin, Position)> {
+        let ends = self.ends.range((lane, Origin(0))..=(lane, Origin(u8::MAX)));
+        ends.map(|((_, region), end)| (*region, *end))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(generation: u64, index: u64) -> Position {
+        Position { generation: Generation(generation), index }
+    }
+
+    #[test]
+    fn a_copy_diverges_exactly_when_the_log_can_never_contain_its_end() {
+        let mut lineage = Lineage::default();
+        [at(1, 1), at(5, 11)].into_iter().for_each(|first| lineage.extend(first));
+        let compare = |theirs| Comparison::of(theirs, &lineage, at(5, 20));
+
+        for prefix in [Position::default(), at(1, 10), at(5, 11), at(5, 99)] {
+            assert_eq!(compare(prefix), Comparison::Prefix, "{prefix:?}");
+        }
+        for lost in [at(1, 11), at(1, 99), at(3, 15), at(7, 20)] {
+            assert_eq!(compare(lost), Comparison::Diverged, "{lost:?}");
+        }
+        assert_eq!(compare(at(7, 21)), Comparison::Newer(Generation(7)));
+    }
+}

@@ -1,0 +1,213 @@
+//! What a region can do while it waits for a node, and how it goes on without one.
+
+use std::time::Duration;
+
+use sennit::ReadError;
+use sennit::machine::{Start, Until};
+use sennit_sim::{AppendId, Death, Party, SessionId, Shape, World};
+use sennit_wire::{Lane, NodeId, Order, Origin};
+
+const EAST: Origin = Origin(0);
+const CENTRAL: Origin = Origin(1);
+const SHARDS: [u32; 4] = [0, 1, 2, 3];
+const AMPLE: Duration = Duration::from_secs(5);
+const EXCLUDE_AFTER: Duration = Duration::from_secs(10);
+
+/// One append to each shard. Those of one session replay in the order that they were made.
+fn append_everywhere(world: &mut World, session: SessionId) -> Vec<AppendId> {
+    let append = |shard| {
+        let append = world.append(session, &[shard]);
+        world.await_append(append).unwrap();
+        append
+    };
+    SHARDS.map(append).into()
+}
+
+fn cut_power(world: &mut World, missing: &[NodeId]) {
+    let nodes = world.nodes_of(EAST);
+    nodes.iter().for_each(|node| world.kill(*node, Death::PowerLoss));
+    nodes.iter().filter(|node| !missing.contains(node)).for_each(|node| world.start(*node));
+}
+
+fn is_serving(world: &World, lane: Lane) -> bool {
+    let reports = world.nodes_of(EAST).into_iter().filter_map(|node| Some(world.server(node)?.report()));
+    reports.flat_map(|it| it.replicas).any(|it| it.lane == lane && it.head && it.waiting.is_none())
+}
+
+fn give(world: &mut World, order: Order) {
+    for _ in 0..25 {
+        world.order(EAST, order);
+        world.run_for(AMPLE / 25);
+    }
+}
+
+fn impatient(nodes: u16) -> World {
+    let mut shape = Shape::of(&[nodes], 4, 4);
+    shape.tuning.exclude_after = Some(EXCLUDE_AFTER);
+    World::healthy(shape)
+}
+
+#[test]
+fn history_stays_readable_while_a_region_waits_after_a_power_cut() {
+    for missing in (0..4).map(NodeId) {
+        let mut world = World::healthy(Shape::of(&[4, 3], 4, 4));
+        let [session, remote] = [EAST, CENTRAL].map(|region| world.new_session(region));
+        let mut history = append_everywhere(&mut world, remote);
+        world.await_health();
+        history.extend(append_everywhere(&mut world, session));
+        world.run_for(Duration::from_secs(2));
+        cut_power(&mut world, &[missing]);
+        world.run_for(AMPLE);
+        assert_eq!(world.leader(EAST), None);
+
+        let session = world.new_session(EAST);
+        let reader = world.read(session, &SHARDS, Start::Beginning, Until::End);
+        world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+        assert_eq!(world.reading(reader).delivered, history);
+        assert!(matches!(world.reading(reader).ending, Some(Err(ReadError::EndUnknown(_)))));
+
+        // A read that began without its end finds it once the region is back.
+        let reader = world.read(session, &SHARDS, Start::Beginning, Until::End);
+        world.run_until("the history", |world| world.reading(reader).delivered == history);
+        world.start(missing);
+        world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+        assert_eq!(world.reading(reader).ending, Some(Ok(())));
+        world.finish();
+    }
+}
+
+#[test]
+fn a_lane_whose_members_are_intact_goes_on_without_a_controller() {
+    let mut world = World::healthy(Shape::of(&[7], 4, 4));
+    let intact = world.replicas(EAST, Lane(0));
+    let mut others = world.nodes_of(EAST);
+    others.retain(|node| !intact.contains(node));
+    others.iter().for_each(|node| world.crash(*node));
+    // It takes a majority of the controller's seats to stop it.
+    let seats = world.server(intact[0]).unwrap().report().controller.members;
+    assert!(2 * seats.iter().filter(|node| others.contains(node)).count() > seats.len(), "{seats:?}");
+    others[1..].iter().for_each(|node| world.start(*node));
+    world.run_for(AMPLE);
+    assert_eq!(world.leader(EAST), None);
+
+    let session = world.new_session(EAST);
+    let append = world.append(session, &[0]);
+    world.await_append(append).unwrap();
+    assert_eq!(world.replay(EAST, &[0]), [append]);
+    world.finish();
+}
+
+#[test]
+fn a_region_goes_on_without_an_excluded_node_until_it_returns() {
+    for missing in (0..4).map(NodeId) {
+        let mut world = World::healthy(Shape::of(&[4], 4, 4));
+        let session = world.new_session(EAST);
+        let mut history = append_everywhere(&mut world, session);
+        cut_power(&mut world, &[missing]);
+        give(&mut world, Order::Exclude(missing));
+        history.extend(append_everywhere(&mut world, session));
+
+        // The exclusion outlasts another power cut.
+        cut_power(&mut world, &[missing]);
+        history.extend(append_everywhere(&mut world, session));
+        world.start(missing);
+        world.await_health();
+        assert_eq!(world.replay(EAST, &SHARDS), history);
+
+        // Once it has returned, it is waited for again.
+        cut_power(&mut world, &[missing]);
+        world.run_for(AMPLE);
+        assert_eq!(world.leader(EAST), None);
+        world.finish();
+    }
+}
+
+#[test]
+fn enlisting_undoes_an_exclusion_and_a_running_node_is_never_struck_out() {
+    let (mut world, node) = (World::healthy(Shape::of(&[4], 4, 4)), NodeId(2));
+    give(&mut world, Order::Forget(node));
+    give(&mut world, Order::Exclude(node));
+    cut_power(&mut world, &[node]);
+    world.run_for(AMPLE);
+    assert_eq!(world.leader(EAST), None);
+
+    give(&mut world, Order::Exclude(node));
+    assert!(world.leader(EAST).is_some());
+    give(&mut world, Order::Enlist(node));
+    cut_power(&mut world, &[node]);
+    world.run_for(AMPLE);
+    assert_eq!(world.leader(EAST), None);
+    world.finish();
+}
+
+#[test]
+fn a_lane_waits_for_an_excluded_node_if_its_other_disks_are_empty() {
+    let mut world = World::healthy(Shape::of(&[4], 4, 4));
+    let session = world.new_session(EAST);
+    let history = append_everywhere(&mut world, session);
+    let members = world.replicas(EAST, Lane(0));
+    members[1..].iter().for_each(|node| world.wipe(*node));
+    cut_power(&mut world, &members[..1]);
+    give(&mut world, Order::Exclude(members[0]));
+    assert!(world.leader(EAST).is_some() && !is_serving(&world, Lane(0)));
+
+    world.start(members[0]);
+    world.await_health();
+    assert_eq!(world.replay(EAST, &SHARDS), history);
+    world.finish();
+}
+
+#[test]
+fn the_setting_excludes_a_node_after_its_delay() {
+    for missing in (0..4).map(NodeId) {
+        let mut world = impatient(4);
+        let session = world.new_session(EAST);
+        let mut history = append_everywhere(&mut world, session);
+        cut_power(&mut world, &[missing]);
+        world.run_for(EXCLUDE_AFTER - Duration::from_secs(1));
+        assert_eq!(world.leader(EAST), None);
+        history.extend(append_everywhere(&mut world, session));
+        world.start(missing);
+        world.await_health();
+        assert_eq!(world.replay(EAST, &SHARDS), history);
+        world.finish();
+    }
+}
+
+#[test]
+fn the_setting_does_not_trust_a_single_disk() {
+    let mut world = impatient(4);
+    let members = world.replicas(EAST, Lane(0));
+    let backup = world.disk(members[1]).clone();
+    let session = world.new_session(EAST);
+    let history = append_everywhere(&mut world, session);
+    world.restore(members[1], &backup);
+    world.wipe(members[2]);
+    cut_power(&mut world, &members[..1]);
+    world.run_for(3 * EXCLUDE_AFTER);
+    assert!(world.leader(EAST).is_some() && !is_serving(&world, Lane(0)));
+
+    world.start(members[0]);
+    world.await_health();
+    assert_eq!(world.replay(EAST, &SHARDS), history);
+    world.finish();
+}
+
+#[test]
+fn the_setting_never_lets_both_halves_of_a_region_go_on() {
+    let mut world = impatient(5);
+    let nodes = world.nodes_of(EAST);
+    let (some, others) = nodes.split_at(3);
+    for (one, other) in some.iter().flat_map(|one| others.iter().map(move |other| (*one, *other))) {
+        world.cut(Party::Node(one), Party::Node(other));
+        world.cut(Party::Node(other), Party::Node(one));
+    }
+    // The other two may hold a lane between them, and be serving it.
+    for node in some {
+        world.crash(*node);
+        world.start(*node);
+    }
+    world.run_for(3 * EXCLUDE_AFTER);
+    assert_eq!(world.leader(EAST), None);
+    world.finish();
+}

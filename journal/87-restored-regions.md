@@ -1,0 +1,57 @@
+# Regions that start on empty disks, or on old ones
+
+2027-01-01. Current. Concerns `protocol/src/rollback.rs`, `epoch/provenance.rs` and `control/forming.rs`.
+Repeat with `cargo test -p sennit-sim --test restored_regions`.
+
+## The problem
+
+Outside testing of 0.2 found two ways to lose a whole region's disks while `status` said healthy.
+
+- A region that started with its disks unmounted formed a controller, and served as a new, empty log.
+- A region that was restored from snapshots issued its epochs a second time. Far's "spend" linked to east's epoch 100, which had held the
+  "deposit". East reached epoch 100 again without it, and delivered the spend.
+
+## Empty disks: founding is a command
+
+Kafka and TigerBeetle format each disk. We tell the running nodes instead, as CockroachDB does, for two reasons. A replaced node needs no
+ceremony, since it learns from its peers that the region exists. And the command can first ask the other regions, and refuse if they know the
+name. A flag on `sennit node` would have been simpler, but it would have ended up in a unit file.
+
+## Old disks: options
+
+These were compared by argument. Only another region can know, and promise 8 forbids waiting for one.
+
+1. **Hold appends after every cold start until the other regions answer.** It breaks promise 8 for every power cut in a split.
+2. **Ship nothing after a cold start until all regions have agreed.** One dead region would then stop the flow between the other two.
+3. **Compare a link with our own epoch.** It catches the rollback only until the new history outgrows the old, which takes seconds.
+4. **Jump epochs by the wall clock, or by a random amount,** so that no number is used twice. Links are bounds and not names, so a lost epoch
+   still looks like a past one. We would also need a list of the gaps.
+5. **Put a history's id in every record.** It is exact, but changes the header, the index and every checkpoint for an event that should
+   never happen.
+6. **Compare positions, one pair of regions at a time.** A record's generation names the controller that issued it, and a restored region always
+   forms a new one, with random bits in its number. So `(generation, index)` already tells two histories apart.
+
+We chose 6. Each pull carries the end of the puller's copy, which costs about ten bytes.
+
+## Two holes in the first version of it
+
+Comparing each lane by itself is not enough. If far's copies straddle the snapshot, one lane takes the new history while another holds the old,
+and far admits a mixture. We tried rules for the receiver, such as admitting only when all lanes are in one incarnation. Each left the survivors
+stuck for good if a region died just after an ordinary power cut. So the sender waits: a new controller opens the exchange with a region
+only when **all** lanes have matched. That costs one heartbeat after a cold start.
+
+Nor does it cover three regions. Central, cut off before the snapshot, rightly takes east's new history. Then far's spend arrives, and central has
+an epoch 100. So the epoch lane now logs, with each admission, where its copy of each linked region's epoch lane ended. A region admits another's
+epoch only if those positions are in its own copies. If the incarnation is the same, that is one comparison; otherwise it is one read. This also tells east
+of its loss when it can reach far only through central.
+
+## The way on
+
+We considered letting the restored region fetch its lost records back. It would have to cut committed records from its logs, and to rebuild each lane's
+state from copies that end at different epochs, with atomic appends half present. Retiring it and creating it anew is a path that already exists and is tested, and
+the new region copies everything anyway. The entries that it acknowledged before it found out can be saved first.
+
+## What is left
+
+If nothing after the snapshot had been shipped, nobody can know. If only some lanes are rolled back while the controller keeps running, the region stops at the
+next pull, but may have admitted an entry in that fraction of a second. docs/PROMISES.md says both.
