@@ -61,6 +61,7 @@ impl Host {
     pub fn learn_address(&mut self, origin: Origin, info: &NodeInfo) {
         if self.address_of(info.id) == Some(info)
             || info.id == self.me.node
+            || self.map.is_forgotten(info.id)
             || self.cluster.region(origin).is_none()
         {
             return;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sennit_wire::{Generation, Lane, NodeId, Order, Position, Time};
+use sennit_wire::{Generation, Lane, NodeId, NodeInfo, Order, Position, Time};
 
 use super::Heartbeat;
 use super::balance::Balance;
@@ -79,6 +79,7 @@ impl Planner {
             info.clone_from(&heartbeat.info);
             map.births.fill_from(&heartbeat.births);
         }
+        self.add_nodes_to_forget(host, &mut map);
         map.retired.extend(Neighbours::retired_elsewhere(host));
         let overruled = self.obey(host, &mut map);
         self.update_exclusions(host, roll, &mut map);
@@ -114,6 +115,18 @@ impl Planner {
             map.version.number += 1;
             map
         })
+    }
+
+    /// A node that is in a cluster file may have died before it joined. It needs a place in the map to be
+    /// forgotten in, or `status` would call it down for ever.
+    fn add_nodes_to_forget(&self, host: &Host, map: &mut Map) {
+        for order in &self.orders {
+            if let Order::Forget(id) = *order {
+                let unknown = NodeInfo { id, name: format!("node-{id}"), ..NodeInfo::default() };
+                let info = host.address_of(id).cloned().unwrap_or(unknown);
+                map.nodes.entry(id).or_insert((info, Service::Serving));
+            }
+        }
     }
 
     /// Carries out the operator's orders, and returns the lanes that are to be overruled.
