@@ -58,11 +58,11 @@ groups:
           summary: "{{ $labels.region }} cannot reach {{ $labels.from }}. Disks may fill until it can."
 
       - alert: SennitRegionLagging
-        expr: max by (region, from) (sennit_lag_seconds) > 10
+        expr: max by (from, to) (sennit_lag_seconds) > 10
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.region }} is {{ $value | humanizeDuration }} behind {{ $labels.from }}."
+          summary: "{{ $labels.to }} is {{ $value | humanizeDuration }} behind {{ $labels.from }}."
 
       - alert: SennitSlowAppends
         expr: histogram_quantile(0.99, sum by (region, le) (rate(sennit_append_seconds_bucket[5m]))) > 0.05

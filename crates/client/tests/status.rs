@@ -27,6 +27,7 @@ fn status(change: impl FnOnce(&mut Reports)) -> Status {
         Report {
             node,
             routes: Routes {
+                nodes: cluster.regions[0].nodes.clone(),
                 lanes: vec![Route { generation, replicas: vec![NodeId(1), NodeId(2)] }; 2],
                 ..Routes::default()
             },
@@ -76,6 +77,7 @@ fn each_kind_of_trouble_is_named() {
         status(|reports| reports[1].1 = None).problems[..2],
         ["east-2 is down", "east's lane 0 is waiting: east-2 is down"]
     );
+    assert_eq!(first(with_each(|report| report.routes.nodes.truncate(1))), "east-2 has not joined east yet");
     assert_eq!(first(with_each(|report| report.controller.leader = None)), "east's controller has no leader");
     assert_eq!(
         first(with_each(|report| report.controller.replicas_wanted = 3)),
@@ -106,10 +108,12 @@ fn lag_and_old_slots_name_their_lane() {
         let at = |index, wall_ms| Summary {
             position: Position { index, ..Position::default() },
             entries: 10 * index,
+            newest_entry: Epoch(index),
             wall_ms,
             ..Summary::default()
         };
         (report.replicas[0].copies[0].tip, report.replicas[0].copies[0].offered) = (at(1, 1000), at(5, 4000));
+        report.wall_ms = 4000;
         report.replicas[0].slots = vec![SlotReport { shard: Shard(1), decider: Lane(3), age_ms: 5000 }];
     });
     let lag = &status.lag[0];

@@ -15,7 +15,6 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use sennit_wire::{AppendId, Cluster, CopyReport, Lane, Origin, Receipt, Report, Request, Response};
 
-use crate::clock::wall_ms;
 use crate::net::pool::PoolMetrics;
 
 /// A connection times an append at most this often, and times at most so many at once.
@@ -58,7 +57,7 @@ impl Metrics {
 
     /// The page that Prometheus scrapes.
     pub fn render(&self, cluster: &Cluster, origin: Origin, report: Report) -> String {
-        let scrape = Scrape { cluster: cluster.clone(), report };
+        let scrape = Scrape { cluster: cluster.clone(), origin, report };
         let labels = [("region".into(), scrape.region_name(origin).into())];
         let mut registry = Registry::with_prefix_and_labels("sennit", labels.into_iter());
         registry.register("clients", "Clients connected", self.clients.clone());
@@ -96,6 +95,7 @@ type RegionGauge = fn(&Report, Origin) -> f64;
 #[derive(Debug)]
 struct Scrape {
     cluster: Cluster,
+    origin: Origin,
     report: Report,
 }
 
@@ -178,13 +178,10 @@ impl Scrape {
     }
 
     /// These have a value for each other region, under the label `from`.
-    fn region_gauges(&self) -> [(&str, &str, RegionGauge); 3] {
+    fn region_gauges(&self) -> [(&str, &str, RegionGauge); 2] {
         [
             ("region_reachable", "Whether the other region answers", |report, from| {
                 report.regions.iter().any(|region| region.origin == from && region.reachable).into()
-            }),
-            ("lag_seconds", "How far this node's worst lane is behind the other region", |report, from| {
-                seconds(copies(report, from).map(lag_ms).max().unwrap_or(0))
             }),
             ("lag_entries", "Entries known to exist there that this node's heads lack", |report, from| {
                 copies(report, from)
@@ -219,6 +216,14 @@ impl Collector for Scrape {
                 ConstGauge::new(value(&self.report, region.origin)).encode(family.encode_family(&labels)?)?;
             }
         }
+        // The origin exports this, because in a split the other region cannot know what it misses.
+        let help = "The age of the oldest entry from here that the other region is not known to have";
+        let mut family = page.encode_descriptor("lag_seconds", help, None, MetricType::Gauge)?;
+        for region in self.report.regions.iter().filter(|region| !region.retired) {
+            let labels = [("from", self.region_name(self.origin)), ("to", self.region_name(region.origin))];
+            ConstGauge::new(seconds(self.report.lag_ms(region.origin)))
+                .encode(family.encode_family(&labels)?)?;
+        }
         Ok(())
     }
 }
@@ -226,12 +231,6 @@ impl Collector for Scrape {
 fn copies(report: &Report, from: Origin) -> impl Iterator<Item = &CopyReport> {
     let heads = report.replicas.iter().filter(|replica| replica.head);
     heads.flat_map(|head| &head.copies).filter(move |copy| copy.origin == from)
-}
-
-/// With no source answering, anything since the copy's last record may be missing.
-fn lag_ms(copy: &CopyReport) -> u64 {
-    let newest_ms = if copy.source.is_some() { copy.offered.wall_ms } else { wall_ms() };
-    if copy.tip.wall_ms == 0 { 0 } else { newest_ms.saturating_sub(copy.tip.wall_ms) }
 }
 
 fn seconds(milliseconds: u64) -> f64 {

@@ -1,10 +1,12 @@
 //! What a node says about itself, for `sennit status` and for metrics.
 
-use crate::{Generation, Lane, NodeId, Origin, Routes, Shard, Summary, Wire};
+use crate::{Epoch, Generation, Lane, NodeId, Origin, Routes, Shard, Summary, Wire};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Report {
     pub node: NodeId,
+    /// The node's wall clock.
+    pub wall_ms: u64,
     /// These three are filled in by the process around the protocol.
     pub pid: u32,
     pub cpu_ms: u64,
@@ -17,6 +19,15 @@ pub struct Report {
     /// The other regions.
     pub regions: Vec<RegionReport>,
     pub totals: Totals,
+}
+
+impl Report {
+    /// The age of the oldest entry on this node's lanes that another region is not known to have admitted.
+    pub fn lag_ms(&self, to: Origin) -> u64 {
+        let Some(region) = self.regions.iter().find(|region| region.origin == to) else { return 0 };
+        let missing = self.replicas.iter().filter_map(|replica| replica.oldest_after(region.admitted));
+        missing.map(|oldest| oldest.age_ms).max().unwrap_or(0)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -73,6 +84,25 @@ pub struct ReplicaReport {
     /// How many idempotency keys the lane remembers, and how many it has room for.
     pub keys: u64,
     pub key_capacity: u64,
+    /// The local entries that some other region is not known to have admitted, oldest first.
+    pub unshipped: Vec<UnshippedReport>,
+}
+
+impl ReplicaReport {
+    /// The oldest local entries that a region lacks, if it has admitted no more than this epoch.
+    pub fn oldest_after(&self, admitted: Epoch) -> Option<&UnshippedReport> {
+        self.unshipped.iter().find(|it| it.through > admitted)
+    }
+}
+
+/// A lane's entries in the epochs after those of the one before, up to and including `through`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub struct UnshippedReport {
+    pub through: Epoch,
+    /// How long ago the first of them was written.
+    pub age_ms: u64,
+    /// How many entries the lane had before that one.
+    pub entries_before: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -97,6 +127,8 @@ pub struct CopyReport {
 pub struct RegionReport {
     pub origin: Origin,
     pub reachable: bool,
+    /// The newest of our epochs that it is known to have admitted.
+    pub admitted: Epoch,
     pub retired: bool,
     /// It answers, but it or we have been created anew since we first met.
     pub impostor: bool,

@@ -154,6 +154,7 @@ fn responses(samples: &mut Samples) {
     let replica = ReplicaReport {
         slots: vec![SlotReport::default()],
         copies: vec![CopyReport::default()],
+        unshipped: vec![sennit_wire::UnshippedReport::default()],
         ..ReplicaReport::default()
     };
     let report =

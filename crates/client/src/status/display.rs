@@ -15,7 +15,12 @@ impl fmt::Display for Status {
             let pairs: Vec<_> = self.lag.iter().map(|lag| format!("{} to {}", lag.from, lag.to)).collect();
             let width = pairs.iter().map(String::len).max().unwrap_or_default();
             for (pair, lag) in pairs.iter().zip(&self.lag) {
-                write!(f, "  {pair:width$}  {:>6} ms  {:>9} entries", lag.lag_ms, lag.entries)?;
+                let age = match (lag.estimated, lag.lag_ms) {
+                    (true, 0) => "unknown".into(),
+                    (true, lag_ms) => format!("~{lag_ms} ms"),
+                    (false, lag_ms) => format!("{lag_ms} ms"),
+                };
+                write!(f, "  {pair:width$}  {age:>9}  {:>9} entries", lag.entries)?;
                 lag.cause.iter().try_for_each(|cause| write!(f, "  {cause}"))?;
                 writeln!(f)?;
             }

@@ -13,8 +13,12 @@ const NOTABLE_MS: u64 = 1000;
 pub struct Lag {
     pub from: String,
     pub to: String,
-    /// The stretch of `from`'s history that `to` has yet to copy, by `from`'s clocks.
+    /// The age of the oldest entry of `from` that readers in `to` cannot get yet, or 0 if there is none. It is
+    /// by `from`'s clocks, and may be too large by a twentieth.
     pub lag_ms: u64,
+    /// A lane of `from`, or the epoch lane of `to`, did not answer or is not serving. So the figures here
+    /// are the best that the other nodes can give.
+    pub estimated: bool,
     /// How many entries `to` has yet to copy.
     pub entries: u64,
     /// Whether readers in `to` can get every entry that `from` is known to have.
@@ -29,29 +33,36 @@ struct LaneLag {
     lane: Lane,
     lag_ms: u64,
     entries: u64,
-    newest_entry: Epoch,
+    caught_up: bool,
     source: Option<Origin>,
 }
 
 impl LaneLag {
-    fn new(lane: Lane, origin: Origin, from: Option<&Region>, to: &Region) -> Self {
+    /// `admitted` is the newest epoch of `origin` that `to` has admitted.
+    fn new(lane: Lane, origin: Origin, from: Option<&Region>, to: &Region, admitted: Epoch) -> Self {
         let copies =
             || to.replicas(lane).flat_map(|replica| &replica.copies).filter(|copy| copy.origin == origin);
+        let originals = || from.into_iter().flat_map(|from| from.replicas(lane));
         let by_index = |summary: &Summary| summary.position.index;
-        let tips = from.into_iter().flat_map(|from| from.replicas(lane)).map(|replica| replica.tip);
-        let written = tips.chain(copies().flat_map(|copy| [copy.offered, copy.tip])).max_by_key(by_index);
-        let written = written.unwrap_or_default();
-        // An epoch is admitted only once every replica has it, so the slowest is the one that counts.
-        let copied = copies().map(|copy| copy.tip).min_by_key(by_index).unwrap_or_default();
-        let entries = written.entries.saturating_sub(copied.entries);
-        let has_dates = entries > 0 && copied.wall_ms > 0;
-        Self {
-            lane,
-            lag_ms: if has_dates { written.wall_ms.saturating_sub(copied.wall_ms) } else { 0 },
-            entries,
-            newest_entry: written.newest_entry,
-            source: copies().filter_map(|copy| copy.source).find(|source| *source != to.origin),
+        let known_to = || copies().flat_map(|copy| [copy.offered, copy.tip]);
+        let written =
+            originals().map(|replica| replica.tip).chain(known_to()).max_by_key(by_index).unwrap_or_default();
+        let source = copies().filter_map(|copy| copy.source).find(|source| *source != to.origin);
+        if written.newest_entry <= admitted {
+            return Self { lane, lag_ms: 0, entries: 0, caught_up: true, source };
         }
+        let oldest =
+            originals().filter_map(|replica| replica.oldest_after(admitted)).max_by_key(|it| it.age_ms);
+        // Without the origin's word, all that is known is that the entry is no newer than these records.
+        let least_ms = || {
+            let now_ms = to.reports().map(|report| report.wall_ms).max().unwrap_or_default();
+            let missing = known_to().filter(|summary| summary.newest_entry > admitted);
+            missing.map(|summary| now_ms.saturating_sub(summary.wall_ms)).max().unwrap_or_default()
+        };
+        // An epoch is admitted only once every replica has it, so the slowest is the one that counts.
+        let copied = copies().map(|copy| copy.tip.entries).min().unwrap_or_default();
+        let entries = written.entries.saturating_sub(copied.max(oldest.map_or(0, |it| it.entries_before)));
+        Self { lane, lag_ms: oldest.map_or_else(least_ms, |it| it.age_ms), entries, caught_up: false, source }
     }
 }
 
@@ -61,17 +72,20 @@ impl Lag {
         let region = |origin| asked.iter().find(|region| region.origin == origin);
         let from = region(origin);
         let layout = to.cluster.layout();
-        let lanes: Vec<_> =
-            (0..layout.lanes).map(|lane| LaneLag::new(Lane(lane), origin, from, to)).collect();
         let tips = layout.all_lanes().flat_map(|lane| to.replicas(lane));
-        let admitted = tips.map(|replica| replica.tip.links[origin]).max().unwrap_or_default();
+        let heard = from.into_iter().flat_map(|from| from.views_of(to.origin)).map(|view| view.admitted);
+        let admitted = tips.map(|replica| replica.tip.links[origin]).chain(heard).max().unwrap_or_default();
+        let lanes: Vec<_> =
+            (0..layout.lanes).map(|lane| LaneLag::new(Lane(lane), origin, from, to, admitted)).collect();
+        let is_serving = |from: &Region| (0..layout.lanes).all(|lane| from.waiting(Lane(lane)).is_none());
         let is_impostor = to.views_of(origin).any(|view| view.impostor);
         let mut lag = Self {
             from: region_name(to.cluster, origin),
             to: to.name.clone(),
             lag_ms: lanes.iter().map(|lane| lane.lag_ms).max().unwrap_or_default(),
+            estimated: !from.is_some_and(is_serving) || to.waiting(layout.epoch_lane()).is_some(),
             entries: lanes.iter().map(|lane| lane.entries).sum(),
-            caught_up: lanes.iter().all(|lane| lane.newest_entry <= admitted),
+            caught_up: lanes.iter().all(|lane| lane.caught_up),
             reachable: !is_impostor && to.views_of(origin).any(|view| view.reachable),
             cause: None,
         };

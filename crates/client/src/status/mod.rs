@@ -4,6 +4,8 @@ mod display;
 mod lag;
 mod region;
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use sennit_wire::{Cluster, NodeInfo, Origin, Report};
 use serde::Serialize;
@@ -15,11 +17,14 @@ use crate::Client;
 /// Follows a node's name, among the problems.
 const REFUSING: &str = "'s disk is full, so appends to its lanes are refused";
 
+/// Follows a region's name, among the problems.
+const LAGGING: &str = " lacks entries that ";
+
 /// What `sennit status` prints. Regions and nodes go by their names.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
     /// Every node is up, a controller leads, every lane is whole, serving and has room, and regions
-    /// can reach each other. Retired regions and forgotten nodes do not count.
+    /// can reach each other and lag by no more than [`Self::MAX_HEALTHY_LAG`]. Retired regions and forgotten nodes do not count.
     pub healthy: bool,
     /// Why it is not healthy.
     pub problems: Vec<String>,
@@ -100,6 +105,9 @@ pub struct HeldShard {
 pub type Reports = Vec<(NodeInfo, Option<Report>)>;
 
 impl Status {
+    /// A cluster is not healthy while some region lacks an entry that is older than this.
+    pub const MAX_HEALTHY_LAG: Duration = Duration::from_secs(5);
+
     /// Asks the regions of these clients, one client to a region. Make them with
     /// [`Client::start`], so that a region that is down is reported and not an error.
     pub async fn gather(clients: &[Client]) -> Self {
@@ -122,6 +130,9 @@ impl Status {
                 if !lag.reachable && !is_retired(from) && to.reports().next().is_some() {
                     let cause = lag.cause.as_deref().unwrap_or_default();
                     status.problems.push(format!("{} cannot reach {}: {cause}", lag.to, lag.from));
+                } else if Duration::from_millis(lag.lag_ms) > Self::MAX_HEALTHY_LAG && !is_retired(from) {
+                    let Lag { from, to, lag_ms, .. } = &lag;
+                    status.problems.push(format!("{to}{LAGGING}{from} wrote {} s ago", lag_ms / 1000));
                 }
                 if is_retired(from) && !to.has_retired(from) && to.reports().next().is_some() {
                     let Lag { from, to, .. } = &lag;
@@ -134,9 +145,12 @@ impl Status {
         status
     }
 
-    /// Counts full disks only as warnings, for a rolling restart that is meant to make room.
+    /// Counts full disks, and the lag that they cause, only as warnings, for a rolling restart that is meant to make room.
     pub fn excuse_full_disks(&mut self) {
-        self.warnings.extend(self.problems.extract_if(.., |problem| problem.ends_with(REFUSING)));
+        if self.problems.iter().any(|problem| problem.ends_with(REFUSING)) {
+            let is_excused = |problem: &mut String| problem.ends_with(REFUSING) || problem.contains(LAGGING);
+            self.warnings.extend(self.problems.extract_if(.., is_excused));
+        }
         self.judge();
     }
 

@@ -50,6 +50,12 @@ impl<'a> Region<'a> {
         self.views_of(origin).any(|view| view.retired)
     }
 
+    /// Until lanes are placed there is nothing to join.
+    fn has_joined(&self, node: NodeId) -> bool {
+        let routes = self.newest.map(|report| &report.routes).filter(|routes| !routes.lanes.is_empty());
+        routes.is_none_or(|routes| routes.nodes.iter().any(|listed| listed.id == node))
+    }
+
     fn node_name(&self, node: NodeId) -> String {
         let listed = self.nodes.iter().find(|(info, _)| info.id == node);
         listed.map_or_else(|| format!("node-{node}"), |(info, _)| info.name.clone())
@@ -105,6 +111,8 @@ impl<'a> Region<'a> {
             if !node.up && !node.forgotten {
                 let aside = if node.excluded { ", and its region goes on without it" } else { "" };
                 problems.push(format!("{} is down{aside}", node.name));
+            } else if !node.forgotten && !self.has_joined(info.id) {
+                problems.push(format!("{} has not joined {} yet", node.name, self.name));
             }
             if node.disk_full && node.replicas > 0 {
                 problems.push(format!("{}{REFUSING}", node.name));

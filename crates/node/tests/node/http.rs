@@ -354,7 +354,7 @@ async fn metrics_count_appends_and_include_all_that_the_alerts_use() {
     eventually(async || scrape().await.contains("sennit_entries_total{region=\"east\"} 1")).await;
     let page = scrape().await;
     assert!(page.contains("sennit_append_seconds_count{region=\"east\"} 1"), "{page}");
-    assert!(page.contains("sennit_lag_seconds{region=\"east\",from=\"far\"}"), "{page}");
+    assert!(page.contains("sennit_lag_seconds{region=\"east\",from=\"east\",to=\"far\"}"), "{page}");
     let words = include_str!("../../../../deploy/alerts.yml")
         .split(|letter: char| !letter.is_alphanumeric() && letter != '_');
     for name in words.filter(|word| word.starts_with("sennit_")) {

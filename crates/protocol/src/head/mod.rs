@@ -392,6 +392,10 @@ impl Head {
         self.pipeline.laggards(host)
     }
 
+    pub fn stall(&self, host: &Host) -> Option<String> {
+        self.pipeline.stall(host)
+    }
+
     pub fn delays_us(&self) -> Vec<(NodeId, u64)> {
         self.pipeline.delays_us()
     }

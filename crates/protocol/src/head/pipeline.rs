@@ -28,6 +28,9 @@ const ASSURED_BYTES: usize = 512 << 10;
 const NUDGE_AFTER: Duration = Duration::from_millis(60);
 const KEEP_ALIVE: Duration = Duration::from_millis(500);
 
+/// A lane is reported as not serving once a record, or a follower's answer to keep-alives, is this late.
+const STALL_TIMEOUT: Duration = KEEP_ALIVE.saturating_mul(3);
+
 /// Refusals are records too. On a full disk they are written seldom, to make the reserve last.
 const FULL_DISK_ROUND: Duration = Duration::from_millis(100);
 
@@ -72,6 +75,7 @@ struct InFlight {
 struct Peer {
     node: NodeId,
     synced: Synced,
+    heard: Time,
     /// From sending it a record to hearing that it is synced, smoothed.
     delay: Duration,
     /// What it had synced at the last tick, and how long it may stay there before a nudge.
@@ -90,6 +94,7 @@ impl Pipeline {
         let peer = |node| Peer {
             node,
             synced: Synced::default(),
+            heard: host.now,
             delay: Duration::ZERO,
             stood_at: 0,
             nudge_at: host.now + NUDGE_AFTER,
@@ -118,6 +123,17 @@ impl Pipeline {
     /// Whether the opening record is committed, and with it everything inherited.
     pub fn is_active(&self, host: &Host) -> bool {
         host.tip(self.lane).position.generation == self.generation
+    }
+
+    /// Why an append would not be committed now, though the generation is open. It is only for reports: the
+    /// controller may have nobody to put in a laggard's place, or may be down.
+    pub fn stall(&self, host: &Host) -> Option<String> {
+        if let Some(silent) = self.followers.iter().find(|peer| host.now - peer.heard >= STALL_TIMEOUT) {
+            return Some(format!("its head does not hear from {}", host.map.name_of(silent.node)));
+        }
+        let oldest = self.in_flight.front().filter(|oldest| host.now - oldest.began >= STALL_TIMEOUT)?;
+        let awaited: Vec<_> = self.awaited(host, oldest).map(|node| host.map.name_of(node)).collect();
+        Some(format!("a record has yet to be synced by {}", awaited.join(", ")))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -197,7 +213,8 @@ impl Pipeline {
     pub fn hear_synced(&mut self, host: &Host, from: NodeId, synced: Synced) {
         let began =
             self.in_flight.iter().find(|record| record.index == synced.index).map(|record| record.began);
-        if let Some(Peer { synced: known, delay, .. }) = self.peer(from) {
+        if let Some(Peer { synced: known, heard, delay, .. }) = self.peer(from) {
+            *heard = host.now;
             if let Some(began) = began.filter(|_| synced.index > known.index) {
                 *delay = (*delay * (DELAY_MEMORY - 1) + (host.now - began)) / DELAY_MEMORY;
             }

@@ -7,6 +7,7 @@
 //!    └─────────────────▶ Follower             any role ── sealed ──▶ Idle
 //! ```
 
+mod entry_times;
 mod follower;
 mod keys;
 mod lineage;
@@ -316,7 +317,7 @@ impl Replica {
 
     pub fn report(&self, host: &Host) -> ReplicaReport {
         let waiting = match &self.role {
-            _ if self.is_active(host) => None,
+            _ if self.is_active(host) => self.as_head().and_then(|head| head.stall(host)),
             _ if self.log.has_diverged() => {
                 Some("its disk holds records that the lane was overruled to go on without; wipe it".into())
             }

@@ -4,6 +4,8 @@ use rustc_hash::FxHashMap;
 use sennit_wire::{Added, Append, Decoder, Hold, Lane, Malformed, Principal, Receipt, Record, Stamp, Wire};
 
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
+
+use super::entry_times::EntryTimes;
 use super::writers::{Name, Writers};
 use super::{Known, Lineage, Settlement};
 use crate::Tuning;
@@ -24,6 +26,7 @@ pub(crate) struct State {
     /// The region's. It is in the map too, but the last disk left may have lost that.
     pub birth: Added<u64>,
     pub keys: Added<KeyTable>,
+    pub entry_times: Added<EntryTimes>,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -54,6 +57,7 @@ impl Change {
 impl State {
     pub fn apply_record(&mut self, record: &Record, tuning: &Tuning) -> Result<(), Malformed> {
         self.lineage.extend(record.position());
+        self.entry_times.0.record(record.summary());
         for change in Change::all_in(record) {
             self.apply(change?, tuning);
         }

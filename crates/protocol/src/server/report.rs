@@ -1,7 +1,7 @@
 //! What a server says of itself: to the controller, to an operator, and to a simulator.
 
 use sennit_storage::{Space, Store};
-use sennit_wire::{DiskReport, ReplicaReport, Report};
+use sennit_wire::{DiskReport, Epoch, ReplicaReport, Report};
 
 use super::{Life, Server};
 use crate::control::Health;
@@ -37,13 +37,18 @@ impl Server {
         let is_placed = |replica: &&Replica| {
             host.map.placement(replica.log().lane).is_some_and(|placement| placement.has_node(host.me.node))
         };
+        let regions = Neighbours::reports(host);
+        let admitted = regions.iter().filter(|region| !region.retired).map(|region| region.admitted);
+        let admitted_by_all = admitted.min().unwrap_or(Epoch(u64::MAX));
         let describe = |replica: &Replica| ReplicaReport {
             learner: !Copies::is_whole(host, replica.log()),
             copies: self.copies.reports(host, replica.log().lane),
+            unshipped: replica.log().state.entry_times.0.report(admitted_by_all, host.wall_ms),
             ..replica.report(host)
         };
         Report {
             node: host.me.node,
+            wall_ms: host.wall_ms,
             routes: host.map.routes(&host.cluster),
             controller: self.control.report(host),
             disk: DiskReport {
@@ -52,7 +57,7 @@ impl Server {
                 ..host.store.report()
             },
             replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
-            regions: Neighbours::reports(host),
+            regions,
             totals: host.totals.clone(),
             ..Report::default()
         }

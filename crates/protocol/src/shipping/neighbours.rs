@@ -304,6 +304,7 @@ impl Neighbours {
         let report = |origin| RegionReport {
             origin,
             reachable: host.neighbours.is_reachable(host.now, origin),
+            admitted: Self::known_admitted(host, origin)[host.origin],
             retired: host.map.retired.contains(&origin),
             impostor: host.neighbours.regions.get(&origin).is_some_and(|neighbour| neighbour.impostor),
             met: host.map.births.is_known(origin),
