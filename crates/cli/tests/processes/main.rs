@@ -3,6 +3,7 @@
 //!
 //! A test that fails leaves its nodes' logs and its history behind, and says where.
 
+mod alerts;
 mod atomics;
 mod bad_input;
 mod command_line;
