@@ -227,3 +227,30 @@ What was wrong, how it was found, and how it was fixed.
   [can be excluded](86-going-on-without-a-node.md). Tests: `sim/tests/missing_nodes.rs`, and the model checker.
 - **F10a (could lose data): `admin forget` took a node that was serving, and `admin enlist` claimed to undo it.** Both are now
   refused, the first by the controller too. Test: `enlisting_undoes_an_exclusion_and_a_running_node_is_never_struck_out`.
+- **F7, wrong answer: lag was wrong on quiet lanes.** It was the difference of two records' times, so a 3 s split showed 26 s,
+  and the metric stayed 0 while an entry was stuck. [The origin now measures it](77-the-origin-measures-lag.md). Tests:
+  `crates/sim/tests/status.rs`, every simulator seed, and `every_alert_fires_when_its_trouble_is_real`.
+- **F8, outage: regions lost each other once one's nodes had all been replaced** and the other restarted.
+  [Addresses are now saved and passed on](76-nodes-save-and-pass-on-addresses.md). Tests: `crates/sim/tests/addresses.rs`, and
+  `regions_keep_in_touch_when_every_node_is_replaced_and_old_cluster_files_stay` on real processes.
+- **F9, outage: a region that was replaced before another had heard from it was never found** (seeds 5022816 and 5042821 of
+  0.2). It looked like F8, but no restart was needed, and saving addresses would not have helped. The new node's hails arrived,
+  and the callee had no address to answer them at. A hail now carries one. Test:
+  `a_region_that_was_replaced_before_it_was_ever_heard_from_is_found`.
+- **F9, late heal: a burst that was lost in a short cut flowed 1.2 s after the heal** (seed 5047101). Noticing the loss took
+  0.6 s. The new pull had 1 MiB of credit, which grows once a round trip, and the first epoch held 10 MB. Nothing is admitted
+  until an epoch is whole, so that cost two more round trips. A feed to another region now finishes its first epoch without
+  waiting for credit, up to 32 MiB. A larger first window for every lane was rejected, since [thin links](66-full-links.md) need
+  it small. Test: `a_burst_that_was_lost_in_a_short_split_flows_within_a_second_of_the_heal`, which took 1.11 s before.
+- **F9, slow read: a reader with a small buffer crossed its stream again for each open reservation** (seed 5064525). The first
+  guess was that the test's two minutes were unfair to a one-byte buffer. But the reader had asked 8,800 times for 730 records.
+  A look ahead's least room was 2 KiB, which one entry can fill, and entries that earlier ones had found counted against it.
+  Each now adds at least 16 entries. In `a_reader_with_a_small_buffer_does_not_cross_a_stream_again_for_each_large_atomic_entry`,
+  11,215 reads became 5,039 with room for 16 in all, and 740 with 16 more each time. No test's limit was changed.
+- **Wrong answer: `status` was healthy while a lane could commit nothing,** if the controller had no better replicas to give it.
+  Found by [the check of `status`](78-status-is-checked.md). A head now reports a stall of 1.5 s, which also fires
+  `SennitLaneWaiting`. Test: `a_lane_that_cannot_commit_and_cannot_fail_over_is_not_healthy`.
+- **Wrong answer: `status` was healthy while a new node answered but had not joined,** and lanes were short of the replica that it
+  would hold. Found by the same check. It is now a problem. Test: `each_kind_of_trouble_is_named`.
+- **Minor: a node that died before it joined could not be forgotten,** so `status` called it down for ever. Found by the same
+  check. The order now gives it a place in the map. Test: `a_node_that_died_before_it_joined_can_be_forgotten`.

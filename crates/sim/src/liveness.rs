@@ -161,7 +161,9 @@ fn demand_rest(world: &mut World, faults: &Faults, rest: Duration) {
         }
         match world.now() - since < rest {
             true => Some(format!("an idle cluster keeps writing: node {writer:?}")),
-            false => health::obstacle(world),
+            false => health::obstacle(world).or_else(|| {
+                world.status().problems.first().map(|problem| format!("status is not healthy: {problem}"))
+            }),
         }
     });
 }

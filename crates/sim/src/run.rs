@@ -44,6 +44,9 @@ pub struct Tally {
     faults: BTreeMap<Fault, u64>,
     /// How often each recipe ran to completion.
     recipes: BTreeMap<Recipe, u64>,
+    /// How many times `status` said healthy, and showed a lag, and was held to it.
+    healthy_statuses: u64,
+    lags: u64,
     /// The chances that each promise had to be seen broken.
     evidence: BTreeMap<(Promise, &'static str), u64>,
 }
@@ -85,6 +88,7 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
 
     let mut world = World::new(shape, random.u64(..));
     world.allow_unfired_faults();
+    world.watch_status();
     // Some clusters meet their faults while they are still being born.
     if is_gentle || !random.one_in(6) {
         world.await_health();
@@ -110,6 +114,8 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
 
     (tally.simulated, tally.steps, tally.faults) =
         (Duration::from_nanos(world.now().0), world.steps, faults.counts);
+    let status_check = world.status_check.take().unwrap_or_default();
+    (tally.healthy_statuses, tally.lags) = (status_check.healthy_looks, status_check.lags_judged);
     tally.evidence = world.finish().evidence.iter().map(|it| ((it.promise, it.what), it.count)).collect();
     tally.evidence.insert((Promise::Splits, "admissions awaited during a cut"), flow.waits_judged);
 }
@@ -190,6 +196,8 @@ impl Tally {
         }
         self.simulated += other.simulated;
         self.steps += other.steps;
+        self.healthy_statuses += other.healthy_statuses;
+        self.lags += other.lags;
         add_counts(&mut self.marks, &other.marks);
         add_counts(&mut self.faults, &other.faults);
         add_counts(&mut self.recipes, &other.recipes);
@@ -218,6 +226,8 @@ impl fmt::Display for Tally {
         for ((promise, what), count) in &self.evidence {
             writeln!(f, "{count:>12}  {}: {what}", promise.title())?;
         }
+        writeln!(f, "{:>12}  Status: verdicts of healthy", self.healthy_statuses)?;
+        writeln!(f, "{:>12}  Status: lags with an entry missing", self.lags)?;
         writeln!(f, "Rare branches reached:")?;
         self.marks.iter().try_for_each(|(mark, count)| writeln!(f, "{count:>12}  {mark}"))?;
         self.unreached().try_for_each(|mark| writeln!(f, "{:>12}  {mark}", "never"))?;

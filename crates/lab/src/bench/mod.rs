@@ -22,6 +22,7 @@ mod results;
 mod run;
 mod settings;
 mod site;
+mod status_check;
 pub mod workload;
 
 use std::io;
@@ -30,7 +31,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use faults::Saboteur;
-use futures::future::{join_all, join3, try_join_all};
+use futures::future::{join_all, join3, join4, try_join_all};
 use monitor::Monitor;
 use results::Count;
 pub use results::{Figures, Percentiles, Replay, ReplayCost, Results, Wait};
@@ -39,6 +40,7 @@ use sennit::Client;
 use sennit_history::Event;
 pub use settings::{Part, Settings};
 use site::Site;
+use status_check::StatusCheck;
 pub use workload::{BadWorkload, Workload};
 
 use crate::cluster::ClusterError;
@@ -105,6 +107,10 @@ pub async fn run(settings: Settings) -> Result<Results, BenchError> {
 async fn conduct(run: &Arc<Run>, site: &Site, start_at: Option<SystemTime>) -> Result<(), BenchError> {
     let monitors = try_join_all(run.origins.iter().map(|origin| Monitor::connect(run, *origin))).await?;
     let clients = try_join_all(run.origins.iter().map(|origin| run.connect(*origin))).await?;
+    let status_check = match site.local.clone().filter(|_| run.workload.chaos.is_some()) {
+        Some(cluster) => Some(StatusCheck::connect(run, cluster).await?),
+        None => None,
+    };
     let (gate, mut keeper) = Gate::new();
     let (writers, causes) = load::start(run, &gate);
     let mut readers = readers::start_tails(run, &gate, causes);
@@ -127,7 +133,7 @@ async fn conduct(run: &Arc<Run>, site: &Site, start_at: Option<SystemTime>) -> R
         join_all(monitors.iter().map(|monitor| monitor.watch(run))),
     );
     tokio::select! {
-        () = play(run, &saboteur, &clients, writers, readers) => Ok(()),
+        () = play(run, &saboteur, status_check, &clients, writers, readers) => Ok(()),
         _ = watching => unreachable!("watching never ends"),
     }
 }
@@ -136,19 +142,24 @@ async fn conduct(run: &Arc<Run>, site: &Site, start_at: Option<SystemTime>) -> R
 async fn play(
     run: &Arc<Run>,
     saboteur: &Saboteur<'_>,
+    mut status_check: Option<StatusCheck>,
     clients: &[Client],
     writers: Vec<Worker>,
     readers: Vec<Worker>,
 ) {
     // The servers are asked once more as the last second ends.
     let last_look = run.sleep_until(run.workload.end_us() + 100_000);
-    join3(saboteur.work(), join_all(writers), last_look).await;
+    let watch_status = join_all(status_check.iter_mut().map(|check| check.watch(run)));
+    join4(saboteur.work(), join_all(writers), last_look, watch_status).await;
     let unknown = run.series.lock().unwrap().0.iter().any(|second| second.count(Count::Unknown) > 0);
     if unknown {
         tokio::time::sleep(SETTLING_TIME).await;
     }
     join_all(clients.iter().map(|client| load::append_last_entries(run, client))).await;
     join_all(readers).await;
+    if let Some(check) = &mut status_check {
+        check.demand_health(run).await;
+    }
 
     if run.recorder.is_some() {
         // Only tails of every shard in every region can show that the regions have caught up.

@@ -12,6 +12,7 @@
 //! retention    nothing is trimmed that some region has yet to admit
 //! flow         entries find their way round a cut, and cross soon after a heal
 //! health       what a healed cluster must come to
+//! status       what `sennit status` would say is true
 //! ```
 //!
 //! What clients saw is judged apart from all this, by `sennit-history`.
@@ -26,6 +27,7 @@ mod fencing;
 pub mod flow;
 pub mod health;
 mod retention;
+pub mod status;
 
 use std::collections::BTreeSet;
 

@@ -191,6 +191,8 @@ impl World {
     }
 
     pub fn jump_wall_clock(&mut self, node: NodeId, by_ms: i64) {
+        let region = self.region_of(node);
+        self.status_check.iter_mut().for_each(|check| _ = check.jumped.insert(region));
         let lead_ms = &mut self.node_mut(node).wall_lead_ms;
         *lead_ms = lead_ms.saturating_add_signed(by_ms);
     }

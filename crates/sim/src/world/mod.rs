@@ -11,6 +11,7 @@ mod network;
 mod node;
 mod operations;
 mod script;
+mod status;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -31,10 +32,11 @@ use self::filter::{Script, Trigger};
 pub use self::harm::Death;
 use self::network::Network;
 pub use self::network::{Envelope, Message, Party, Scope, Weather};
-pub(crate) use self::node::{Node, Standing};
+pub(crate) use self::node::{DAWN_MS, MAX_WALL_LEAD_MS, Node, Standing};
 use self::operations::Book;
 pub use self::operations::{AppendId, Keepsake, ReaderId, Reading, SessionId, WriterId};
 use crate::check::Checks;
+use crate::check::status::StatusCheck;
 use crate::{Shape, transcript};
 
 /// No healthy run comes near this, so a world that passes it is spinning.
@@ -59,6 +61,7 @@ pub struct World {
     pub(crate) nodes: Vec<Node>,
     pub(crate) checks: Checks,
     pub(crate) history: Checker,
+    pub(crate) status_check: Option<StatusCheck>,
     pub(crate) steps: u64,
     /// False once a region has a second history, which the checks cannot follow.
     is_checked: bool,
@@ -135,6 +138,7 @@ impl World {
             shape,
             cluster,
             nodes,
+            status_check: None,
             steps: 0,
             is_checked: true,
             now: Time(0),
@@ -221,6 +225,7 @@ impl World {
         // No two steps share a time, so that the history's order is never in doubt.
         self.now = next.min(limit).max(Time(self.now.0 + 1));
         transcript::set_time(self.now);
+        self.judge_status_if_due();
         if next > limit {
             return false;
         }

@@ -90,6 +90,10 @@ impl World {
         *self.network.cuts.entry((from, to)).or_default() += 1;
     }
 
+    pub(crate) fn is_cut(&self, from: Party, to: Party) -> bool {
+        self.network.is_cut(from, to)
+    }
+
     pub fn mend(&mut self, from: Party, to: Party) {
         if let Some(cuts @ 2..) = self.network.cuts.remove(&(from, to)) {
             self.network.cuts.insert((from, to), cuts - 1);

@@ -13,7 +13,9 @@ use crate::dice::{Dice, ms};
 use crate::transcript;
 
 /// The wall clock as a world begins.
-const DAWN_MS: u64 = 1_800_000_000_000;
+pub const DAWN_MS: u64 = 1_800_000_000_000;
+/// Each machine's wall clock begins up to this far ahead.
+pub const MAX_WALL_LEAD_MS: u64 = 100;
 
 /// How a [`MemoryDisk`] words the failure that it was told to have.
 const INJECTED_SYNC_FAILURE: &str = "the sync failed";
@@ -78,7 +80,7 @@ impl Node {
 
             written_bytes: 0,
             clock_lead: Duration::ZERO,
-            wall_lead_ms: DAWN_MS + random.u64(..100),
+            wall_lead_ms: DAWN_MS + random.u64(..MAX_WALL_LEAD_MS),
         }
     }
 

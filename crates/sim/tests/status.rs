@@ -1,0 +1,172 @@
+//! What `status` and the metrics say of lag. The world holds every status to the truth, ten times a second.
+
+use std::time::Duration;
+
+use sennit::status::Lag;
+use sennit_sim::{Death, Party, Shape, World};
+use sennit_wire::{Lane, Order, Origin};
+
+const EAST: Origin = Origin(0);
+const CENTRAL: Origin = Origin(1);
+const FAR: Origin = Origin(2);
+
+fn watched(shape: Shape) -> World {
+    let mut world = World::healthy(shape);
+    world.watch_status();
+    world
+}
+
+fn append(world: &mut World, shard: u32) {
+    let session = world.new_session(EAST);
+    let append = world.append(session, &[shard]);
+    world.await_append(append).unwrap();
+}
+
+fn lag_to(world: &World, to: &str) -> Lag {
+    world.status().lag.into_iter().find(|lag| lag.from == "east" && lag.to == to).unwrap()
+}
+
+/// What east's nodes export as `sennit_lag_seconds`, at its highest.
+fn exported_lag_ms(world: &World, to: Origin) -> u64 {
+    let reports = world.nodes_of(EAST).into_iter().filter_map(|node| Some(world.server(node)?.report()));
+    reports.map(|report| report.lag_ms(to)).max().unwrap()
+}
+
+#[track_caller]
+fn assert_lag_to_central(world: &World, expected: Duration) {
+    let (lag, expected_ms) = (lag_to(world, "central"), expected.as_millis() as u64);
+    let allowed = expected_ms - 150..=expected_ms * 21 / 20 + 150;
+    assert!(!lag.estimated && allowed.contains(&lag.lag_ms), "{lag:?} is not {expected:?}");
+    assert!(allowed.contains(&exported_lag_ms(world, CENTRAL)), "{}", exported_lag_ms(world, CENTRAL));
+}
+
+#[track_caller]
+fn assert_lag_ends(mut world: World) {
+    world.mend_all();
+    world.await_health();
+    world.run_for(Duration::from_secs(1));
+    assert!(world.status().healthy, "{}", world.status());
+    assert_eq!((lag_to(&world, "central").lag_ms, exported_lag_ms(&world, CENTRAL)), (0, 0));
+    world.finish();
+}
+
+#[test]
+fn on_a_quiet_lane_lag_is_the_age_of_the_one_missing_entry() {
+    let mut world = watched(Shape::plain(2));
+    append(&mut world, 0);
+    world.run_for(Duration::from_secs(20));
+    world.isolate(CENTRAL);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!((lag_to(&world, "central").lag_ms, exported_lag_ms(&world, CENTRAL)), (0, 0));
+
+    append(&mut world, 0);
+    world.run_for(Duration::from_secs(3));
+    assert_lag_to_central(&world, Duration::from_secs(3));
+    world.run_for(Duration::from_secs(27));
+    assert_lag_to_central(&world, Duration::from_secs(30));
+    assert_eq!(lag_to(&world, "central").entries, 1);
+    assert_lag_ends(world);
+}
+
+#[test]
+fn on_a_busy_lane_lag_outlasts_failovers_wipes_and_a_power_cut() {
+    let mut world = watched(Shape::of(&[4, 3], 2, 2));
+    append(&mut world, 0);
+    world.run_for(Duration::from_secs(2));
+    world.isolate(CENTRAL);
+    let (began, session) = (world.now(), world.new_session(EAST));
+    for _ in 0..500 {
+        world.append(session, &[0]);
+        world.run_for(Duration::from_millis(20));
+    }
+    for node in world.replicas(EAST, Lane(0)) {
+        world.wipe(node);
+        world.start(node);
+        world.run_for(Duration::from_secs(3));
+        assert_lag_to_central(&world, world.now() - began);
+    }
+    let nodes = world.nodes_of(EAST);
+    nodes.iter().for_each(|node| world.kill(*node, Death::PowerLoss));
+    nodes.iter().for_each(|node| world.start(*node));
+    world.run_for(Duration::from_secs(3));
+    assert_lag_to_central(&world, world.now() - began);
+    assert_lag_ends(world);
+}
+
+#[test]
+fn entries_that_went_through_a_relay_are_not_lag() {
+    let mut world = watched(Shape::plain(3));
+    for (east, far) in world
+        .nodes_of(EAST)
+        .into_iter()
+        .flat_map(|east| {
+            world.nodes_of(FAR).into_iter().map(move |far| (Party::Node(east), Party::Node(far)))
+        })
+        .collect::<Vec<_>>()
+    {
+        [(east, far), (far, east)].into_iter().for_each(|(from, to)| world.cut(from, to));
+    }
+    world.run_for(Duration::from_secs(2));
+    append(&mut world, 0);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!((lag_to(&world, "far").lag_ms, exported_lag_ms(&world, FAR)), (0, 0));
+    assert_lag_ends(world);
+}
+
+#[test]
+fn a_region_that_answers_and_gets_no_entries_is_not_healthy() {
+    let mut world = watched(Shape::plain(2));
+    let central = Vec::from_iter(world.nodes_of(CENTRAL).into_iter().map(Party::Node));
+    world.drop_messages(move |it| it.shipment().is_some() && central.contains(&it.to));
+    append(&mut world, 0);
+    world.run_for(Duration::from_secs(8));
+    assert_lag_to_central(&world, Duration::from_secs(8));
+    assert!(
+        world.status().problems.iter().any(|it| it.contains("central lacks entries")),
+        "{}",
+        world.status()
+    );
+    world.clear_filter();
+    assert_lag_ends(world);
+}
+
+#[test]
+fn lag_from_a_region_that_gives_no_report_is_shown_as_unknown() {
+    let mut world = watched(Shape::plain(2));
+    world.nodes_of(EAST).into_iter().for_each(|node| world.crash(node));
+    world.run_for(Duration::from_secs(3));
+    assert!(lag_to(&world, "central").estimated && world.status().to_string().contains("unknown"));
+    world.finish();
+}
+
+#[test]
+fn a_node_that_died_before_it_joined_can_be_forgotten() {
+    let mut world = watched(Shape::plain(1));
+    let node = world.add_node(EAST).unwrap();
+    world.destroy(node);
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(world.status().problems, ["east-spare is down"]);
+    world.order(EAST, Order::Forget(node));
+    world.run_for(Duration::from_secs(1));
+    assert!(world.status().healthy, "{}", world.status());
+    world.finish();
+}
+
+#[test]
+fn a_lane_that_cannot_commit_and_cannot_fail_over_is_not_healthy() {
+    let mut shape = Shape::plain(1);
+    shape.tuning.min_replicas = 3;
+    let mut world = watched(shape);
+    world.drop_messages(|it| it.replication().is_some_and(|(lane, _)| lane == Lane(0)));
+    world.run_for(Duration::from_secs(5));
+    assert!(world.status().problems[0].starts_with("east's lane 0 is waiting"), "{}", world.status());
+    world.clear_filter();
+    world.await_health();
+
+    world.nodes_of(EAST).into_iter().for_each(|node| world.slow_disk(node, Duration::from_secs(60)));
+    let session = world.new_session(EAST);
+    world.append(session, &[0]);
+    world.run_for(Duration::from_secs(3));
+    assert!(world.status().to_string().contains("has yet to be synced"), "{}", world.status());
+    world.finish();
+}

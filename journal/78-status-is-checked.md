@@ -1,0 +1,32 @@
+# `status` is checked against facts that no report gives
+
+2027-01-01. Status: adopted. Code: `crates/sim/src/check/status.rs`, `crates/lab/src/bench/status_check.rs`.
+Repeat with `sennit-sim --seeds 3000` and `sennit bench workloads/chaos.toml --rate 600`.
+
+## The problem
+
+Operators wait for `healthy` before they empty the next disk, and several defects in 0.2 did their harm while it said so. The
+tests read the same reports as `status` did, and never ran its code under faults.
+
+## The checks
+
+Both call the code that `sennit status` calls.
+
+| Claim | The simulator's truth | The chaos run's truth |
+|---|---|---|
+| Every node is up | Its processes | The operating system's |
+| Lanes have their replicas, with their history | Each store's tips and gaps, against the one true log | Only that the replicas are running processes |
+| Lanes accept appends | Room on disks, and no cut link or uncommitted record for 2 s | Every lane gave a reader new entries within 3 s |
+| Lag | The true log and admissions, to 0.1 s and a twentieth | Reads to the end in every region, to 0.5 s and a twentieth |
+| It becomes healthy | After every seed | After the run |
+
+The chaos run could have used its tails. But a tail may be late for reasons of its own, so it cannot show that an entry was
+missing. A read to the end can, by promise 5.
+
+Lag that `status` marks as estimated is not judged, nor is the lag of a region whose wall clock has jumped.
+
+## What they found
+
+The first 4,500 seeds made about 150,000 verdicts of healthy, and 7 seeds failed, for three reasons. All were faults of the
+system, and [the list of bugs](bugs.md) has them: a stalled lane was healthy (2 seeds), so was a node that had not joined (4),
+and a node that never joined could not be forgotten (1). `healthy` also had no bound on lag, and now has one of 5 s.
