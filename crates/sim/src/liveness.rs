@@ -108,7 +108,7 @@ fn straggler(world: &World, probes: &[(u32, AppendId)], unstarted: &[ReaderId]) 
 }
 
 fn precedes(world: &World, one: AppendId, other: AppendId) -> bool {
-    let stamp = |append| world.result(append).and_then(|result| result.as_ref().ok().copied());
+    let stamp = |append| world.acknowledged_stamp(append);
     stamp(one).zip(stamp(other)).is_some_and(|(one, other)| one.origin() == other.origin() && one < other)
 }
 

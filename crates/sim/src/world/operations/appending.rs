@@ -147,6 +147,14 @@ impl World {
         }
     }
 
+    /// The stamp that the append's latest attempt was given, with a key or without.
+    pub fn acknowledged_stamp(&self, append: AppendId) -> Option<Stamp> {
+        match self.book.appends[append.0 as usize].answer? {
+            Answer::Plain(result) => result.ok(),
+            Answer::Keyed(result) => result.ok(),
+        }
+    }
+
     /// Whether the append is in a committed record of any lane, whatever its client has heard.
     pub fn is_committed(&self, append: AppendId) -> bool {
         self.checks.entries.stamp_of(append).is_some()
