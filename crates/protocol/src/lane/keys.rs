@@ -208,6 +208,10 @@ impl KeyTable {
         lacking.is_some_and(|run| run.supply(body))
     }
 
+    pub fn drop_bodies(&mut self) {
+        self.runs.iter_mut().for_each(Run::drop_body);
+    }
+
     /// Uses the bodies of another table of the same lane, in place of missing ones or of equal copies.
     pub fn share_bodies(&mut self, other: &Self) {
         for theirs in &other.runs {

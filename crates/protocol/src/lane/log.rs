@@ -102,7 +102,14 @@ impl Log {
         self.fetcher.is_done(&self.state.keys)
     }
 
-    pub fn fetch_key_runs(&mut self, host: &mut Host, generation: Generation) {
+    /// Fetches the runs of keys that a member lacks, and frees those that a former member has outlived.
+    pub fn tick_keys(&mut self, host: &mut Host, generation: Generation) {
+        if self.fetcher.is_obsolete(host, self.lane) && self.state.keys.bodies().next().is_some() {
+            reached!("a former member let go of its keys");
+            tracing::info!(lane = %self.lane, "dropped the idempotency keys of a lane that has moved");
+            self.state.keys.drop_bodies();
+            self.store_key_runs(host);
+        }
         if let Some((node, name)) = self.fetcher.tick(host, self.lane, &self.state.keys) {
             self.tell(host, node, generation, Kind::KeyRunRequest(name));
         }

@@ -251,7 +251,7 @@ impl Replica {
     }
 
     pub fn tick(&mut self, host: &mut Host) {
-        self.log.fetch_key_runs(host, self.generation);
+        self.log.tick_keys(host, self.generation);
         match &mut self.role {
             Role::Idle => self.ask_fate(host),
             Role::Follower(_) => {}

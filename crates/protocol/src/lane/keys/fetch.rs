@@ -2,6 +2,9 @@
 //!
 //! It asks for one run at a time, and for the next once that is on disk. Until it has them all, the
 //! replica is a learner. It replicates as usual, but as a head it can take no new key.
+//!
+//! A former member's state stands still, so its runs never expire. It keeps them for its successors to
+//! fetch, and lets them go once the lane has long gone on without it.
 
 use std::time::Duration;
 
@@ -21,12 +24,24 @@ pub(crate) struct RunFetcher {
     deadline: Option<Time>,
     /// A run has been fetched, and may not be on disk yet.
     is_writing: bool,
+    /// Since when this node has been no member of any generation that still matters.
+    outside_since: Option<Time>,
 }
 
 impl RunFetcher {
     /// Whether every run is here, and would be after a power cut.
     pub fn is_done(&self, keys: &KeyTable) -> bool {
         !self.is_writing && keys.missing_runs().next().is_none()
+    }
+
+    /// Whether this node has been out of the lane for so long that all of its keys must have expired there.
+    pub fn is_obsolete(&mut self, host: &Host, lane: Lane) -> bool {
+        let is_outside = host.map.placement(lane).is_some_and(|placement| {
+            let mut rosters = placement.earlier.iter().chain([&placement.roster]);
+            rosters.all(|roster| roster.nodes().all(|node| node != host.me.node))
+        });
+        self.outside_since = is_outside.then(|| self.outside_since.unwrap_or(host.now));
+        self.outside_since.is_some_and(|since| host.now - since > 2 * host.tuning.key_window)
     }
 
     /// Whom to ask for which run, if it is time to.

@@ -143,6 +143,10 @@ impl Run {
         is_intact
     }
 
+    pub fn drop_body(&mut self) {
+        self.body = Body(None);
+    }
+
     pub fn share_body(&mut self, other: &Self) {
         let address = |run: &Self| run.body().map(|body| body.as_ptr());
         if self.name == other.name && other.body().is_some() && address(self) != address(other) {
