@@ -42,6 +42,12 @@ fill the pool and wait for one another.
 
 Unauthenticated callers have no token, so their shares go by source address.
 
+## Result
+
+The other token's appends, reads and scrapes are now served in every row. Peak memory, in the table's order, is 39, 75, 43, 587,
+58 and 1,234 MiB. Our first version still reached 3,274 MiB in the last row, since each of 256 readers encoded one entry before
+it asked for room. A large entry now waits for room first. What remains is mostly the readers' own buffers.
+
 ## Not done
 
 Processor time is shared only as far as the charge for a request reflects it. Thousands of waiting reads are each tried when

@@ -15,6 +15,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+use super::CALLER_TIMEOUT;
 use super::caller::Caller;
 use super::problem::Problem;
 use crate::net::pool::Permit;
@@ -25,6 +26,12 @@ const MAX_PAGE_ENTRIES: usize = 10_000;
 
 /// A page ends with the entry that takes it to this size.
 const PAGE_BYTES: usize = 4 << 20;
+
+/// JSON spells a control byte with six.
+const MAX_JSON_EXPANSION: usize = 6;
+
+/// An entry no longer than this is encoded without waiting for room. The limit on readers bounds those.
+const SMALL_ENTRY_BYTES: usize = 32 << 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,6 +56,8 @@ struct Reading {
     session: Session,
     reader: Reader,
     permit: Permit,
+    /// For a follower's last event, until the connection has room for another.
+    event_memory: Option<Permit>,
 }
 
 /// A page's JSON. It holds its permits until it has been sent, since the caller need not take it.
@@ -80,10 +89,13 @@ pub async fn read(
     while !at_end && entries < limit && bytes < PAGE_BYTES && has_room {
         match reading.reader.next().await.transpose()? {
             Some(entry) => {
+                // A page has at least one entry, so only the first has to wait for room.
+                let reserved = if entries == 0 { reserve(&reading.caller, &entry).await? } else { None };
                 let before = json.len();
                 json.extend((entries > 0).then_some(b','));
                 serde_json::to_writer(&mut json, &reading.describe(&entry)).expect("a value is valid JSON");
                 (entries, bytes) = (entries + 1, bytes + entry.data.len());
+                drop(reserved);
                 has_room = memory.grow(json.len() - before);
             }
             None => at_end = true,
@@ -123,6 +135,15 @@ pub async fn follow(
     Ok(Sse::new(events).keep_alive(KeepAlive::default()))
 }
 
+/// Waits for room for a large entry's JSON.
+async fn reserve(caller: &Caller, entry: &Entry) -> Result<Option<Permit>, Problem> {
+    if entry.data.len() <= SMALL_ENTRY_BYTES {
+        return Ok(None);
+    }
+    let permit = caller.gateway.bodies.acquire(&caller.holder, entry.data.len() * MAX_JSON_EXPANSION);
+    timeout(CALLER_TIMEOUT, permit).await.map(Some).map_err(|_| Problem::crowded())
+}
+
 impl Reading {
     async fn open(caller: Caller, parameters: Parameters, until: Until) -> Result<Self, Problem> {
         let shards = caller.shards(&parameters.shards)?;
@@ -139,10 +160,11 @@ impl Reading {
         let permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
         let session = caller.session(parameters.context.as_deref()).await?;
         let reader = session.read(shards, start, until).await?;
-        Ok(Self { caller, session, reader, permit })
+        Ok(Self { caller, session, reader, permit, event_memory: None })
     }
 
     async fn next_event(&mut self) -> Result<Option<Event>, Problem> {
+        self.event_memory = None;
         let next = loop {
             let next = timeout(RELOAD_INTERVAL, self.reader.next()).await;
             if !self.caller.gateway.host.tokens.honours(&self.caller.pass.fingerprint) {
@@ -152,6 +174,9 @@ impl Reading {
                 break next.transpose()?;
             }
         };
+        if let Some(entry) = &next {
+            self.event_memory = reserve(&self.caller, entry).await?;
+        }
         Ok(next.map(|entry| {
             let mut described = self.describe(&entry);
             described["context"] = self.session.context().to_string().into();

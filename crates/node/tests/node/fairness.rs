@@ -110,7 +110,8 @@ async fn pages_that_are_never_taken_are_counted_and_give_way() {
         success(Port::of(&fixture, "east-1", &fixture.admin).append("shards=0", vec![1; MIB])).await;
     }
     let mut held = Vec::new();
-    for _ in 0..12 {
+    // Ten pages fit, and the next is cut short.
+    for _ in 0..11 {
         held.push(Raw::http(&fixture, &hog, "GET /v1/read?shards=0", 0).await);
         assert_eq!(held.last_mut().unwrap().status().await, 200);
     }
