@@ -41,6 +41,9 @@ pub struct Append {
     /// Append after all that this file has seen, and keep it up to date
     #[arg(long, value_name = "FILE")]
     context: Option<PathBuf>,
+    /// Fail if the --context file does not exist, instead of creating it
+    #[arg(long)]
+    no_create: bool,
     /// Append as this named writer, and fence whoever had the name before
     #[arg(long, value_name = "NAME")]
     writer: Option<String>,
@@ -75,7 +78,7 @@ impl Append {
         // Opening a writer fences another, which a mistyped shard should not do.
         client.cluster().layout().check_atomic(shards, &[])?;
         let session = client.session();
-        let seen = Seen::follow(self.context, &session).await?;
+        let seen = Seen::follow(self.context, self.no_create, &session).await?;
         let writer = match &self.writer {
             Some(name) => Some(client.writer(name).await.context("cannot open the writer")?),
             None => None,
@@ -101,7 +104,8 @@ impl Append {
         let interrupted = exit::interruption(Duration::from_secs(5), exit::UNKNOWN)?;
         let append = async {
             let session = target.connect().await?.session();
-            let mut receipts = Receipts::new(Seen::follow(self.context, &session).await?, self.json);
+            let mut receipts =
+                Receipts::new(Seen::follow(self.context, self.no_create, &session).await?, self.json);
             let data = self.data.expect("a key requires DATA").into_vec();
             receipts.note(Ok(session.append_keyed(&key, self.shard.0, data).await?));
             receipts.finish()

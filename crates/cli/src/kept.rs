@@ -14,6 +14,15 @@ use sennit_wire::{Context, Stamp};
 pub struct Kept(pub Option<PathBuf>);
 
 impl Kept {
+    /// A missing file may be a first use or a typing mistake, and only the user knows which.
+    pub fn check_exists(&self, flag: &str, consequence: &str, must_exist: bool) -> anyhow::Result<()> {
+        if let Some(path) = self.0.as_ref().filter(|path| !path.exists()) {
+            anyhow::ensure!(!must_exist, "the {flag} file {} does not exist", path.display());
+            eprintln!("note: creating the {flag} file {}, so {consequence}", path.display());
+        }
+        Ok(())
+    }
+
     /// A missing or empty file holds nothing yet.
     pub fn load<T: FromStr<Err: Display>>(&self) -> anyhow::Result<Option<T>> {
         let Some(path) = &self.0 else { return Ok(None) };
@@ -47,8 +56,9 @@ pub struct Seen {
 
 impl Seen {
     /// Has `session` take on the context in the file, if there is one.
-    pub async fn follow(path: Option<PathBuf>, session: &Session) -> anyhow::Result<Self> {
+    pub async fn follow(path: Option<PathBuf>, must_exist: bool, session: &Session) -> anyhow::Result<Self> {
         let file = Kept(path);
+        file.check_exists("--context", "nothing is waited for", must_exist)?;
         let context = match file.load()? {
             Some(context) => {
                 session.follow(&context).await.map(|()| context).context("cannot use the context")?

@@ -2,6 +2,9 @@
 //!
 //! Data goes to stdout, and progress and errors to stderr. [`exit`] has the exit statuses.
 
+#[macro_use]
+mod print;
+
 mod admin;
 mod append;
 mod bench;

@@ -52,6 +52,9 @@ pub struct Tail {
     /// Wait for all that this file has seen, and keep it up to date
     #[arg(long, value_name = "FILE")]
     context: Option<PathBuf>,
+    /// Fail if a --context or --bookmark file does not exist, instead of creating it
+    #[arg(long)]
+    no_create: bool,
     /// Show each entry's cross-links: the newest epoch of each other region that comes before it
     #[arg(long)]
     links: bool,
@@ -63,6 +66,7 @@ pub struct Tail {
 impl Read {
     pub async fn run(self, target: &Target) -> anyhow::Result<()> {
         let bookmark = Kept(self.bookmark);
+        bookmark.check_exists("--bookmark", "nothing is resumed", self.reading.no_create)?;
         let start = match (bookmark.load()?, self.from) {
             (Some(place), _) => Start::Bookmark(place),
             (None, Edge::Beginning) => Start::Beginning,
@@ -81,7 +85,7 @@ impl Tail {
     async fn replay(self, target: &Target, start: Start, follow: bool, bookmark: Kept) -> anyhow::Result<()> {
         let client = target.connect().await?;
         let (session, is_tail) = (client.session(), follow && matches!(start, Start::End));
-        let mut seen = Seen::follow(self.context, &session).await?;
+        let mut seen = Seen::follow(self.context, self.no_create, &session).await?;
         let mut reader =
             session.read(self.shard.0, start, if follow { Until::Forever } else { Until::End }).await?;
         bookmark.save(&reader.bookmark())?;

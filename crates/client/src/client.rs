@@ -37,14 +37,22 @@ impl Drop for Handle {
 impl Client {
     /// Waits until some node of the region has accepted the client.
     pub async fn connect(options: ClientOptions) -> Result<Self, ConnectError> {
-        let timeout = options.connect_timeout;
+        let (timeout, refused_timeout) = (options.connect_timeout, options.refused_timeout);
         let client = Self::start(options.discover().await?)?;
+        let began = tokio::time::Instant::now();
+        // Every failed dial wakes this, so it needs no timer of its own for refusals.
         let settled = poll_fn(|context| {
             let mut state = client.shared().state.lock();
             state.connecting = Some(context.waker().clone());
             let all_failed = state.lines.values().all(|line| line.failure.is_some());
+            let is_down = began.elapsed() >= refused_timeout
+                && !state.lines.is_empty()
+                && state
+                    .lines
+                    .values()
+                    .all(|line| line.failure.as_ref().is_some_and(crate::shared::Failure::is_refusal));
             let is_settled =
-                state.machine.has_met_region() || all_failed && lasting_failure(&state).is_some();
+                state.machine.has_met_region() || is_down || all_failed && lasting_failure(&state).is_some();
             if is_settled { Poll::Ready(()) } else { Poll::Pending }
         });
         tokio::time::timeout(timeout, settled).await.ok();

@@ -59,10 +59,11 @@ impl ClusterUrl {
         token: Option<&str>,
         needs_home: bool,
         timeout: Duration,
+        refused_timeout: Duration,
     ) -> Result<Discovered, ConnectError> {
         let tls = self.authority.as_deref().map(connection::trust).transpose()?;
         let (first, deadline) = (&self.seeds[0], Instant::now() + timeout.min(Duration::from_secs(1 << 30)));
-        let ask = async |seed| (seed, Seed::ask(seed, tls.as_ref(), token, deadline).await);
+        let ask = async |seed| (seed, Seed::ask(seed, tls.as_ref(), token, deadline, refused_timeout).await);
         let mut answers: FuturesUnordered<_> = self.seeds.iter().map(ask).collect();
         let (mut failures, mut was_answered) = (Vec::new(), false);
         while let Some((seed, answer)) = answers.next().await {
@@ -107,7 +108,9 @@ impl Seed {
         tls: Option<&TlsConnector>,
         token: Option<&str>,
         deadline: Instant,
+        refused_timeout: Duration,
     ) -> Result<Discovered, Failure> {
+        let began = Instant::now();
         let (address, mut last) = (self.to_string(), Failure::Silent);
         let attempts = async {
             loop {
@@ -119,6 +122,9 @@ impl Seed {
                         return Ok(Discovered { cluster, home: Some(description.origin) });
                     }
                     Err(failure) if failure.lasting_error(&address).is_some() => return Err(failure),
+                    Err(failure) if failure.is_refusal() && began.elapsed() >= refused_timeout => {
+                        return Err(failure);
+                    }
                     Err(failure) => last = failure,
                 }
                 sleep(RETRY_INTERVAL).await;

@@ -18,6 +18,8 @@ pub struct ClientOptions {
     token: Option<String>,
     pub(crate) dial: BTreeMap<String, String>,
     pub(crate) connect_timeout: Duration,
+    /// How long to go on dialling nodes whose hosts say that nothing is listening.
+    pub(crate) refused_timeout: Duration,
     pub(crate) tuning: Tuning,
 }
 
@@ -34,6 +36,7 @@ impl ClientOptions {
             token: None,
             dial: BTreeMap::new(),
             connect_timeout: Duration::from_secs(5),
+            refused_timeout: Duration::from_millis(200),
             tuning: Tuning::default(),
         }
     }
@@ -65,8 +68,14 @@ impl ClientOptions {
     /// does this by itself.
     pub async fn discover(mut self) -> Result<Self, ConnectError> {
         if let (None, Some(url)) = (&self.cluster, &self.url) {
-            let Discovered { cluster, home } =
-                url.discover(self.token_to_send(), self.region.is_none(), self.connect_timeout).await?;
+            let Discovered { cluster, home } = url
+                .discover(
+                    self.token_to_send(),
+                    self.region.is_none(),
+                    self.connect_timeout,
+                    self.refused_timeout,
+                )
+                .await?;
             self.region = self.region.or_else(|| Some(cluster.region(home?)?.name.clone()));
             self.cluster = Some(cluster);
         }
@@ -94,9 +103,10 @@ impl ClientOptions {
         self
     }
 
-    /// How long to wait for the first node to answer. The default is 5 seconds.
+    /// How long to wait for the first node to answer. The default is 5 seconds, but only a moment if
+    /// every node refuses the connection. Set it to wait for a cluster that is still starting.
     pub fn connect_timeout(self, connect_timeout: Duration) -> Self {
-        Self { connect_timeout, ..self }
+        Self { connect_timeout, refused_timeout: connect_timeout, ..self }
     }
 
     /// Reaches the node of this name at another address than its listed one.

@@ -36,6 +36,11 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// Whether the host answered that nothing listens on the port.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
     /// The error to report, if trying again will not help.
     pub fn lasting_error(&self, node: &str) -> Option<ConnectError> {
         let node = node.into();

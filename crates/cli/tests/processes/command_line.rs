@@ -153,3 +153,35 @@ async fn check_passes_a_good_history_and_fails_a_bad_one() {
     assert!(bad.stdout.contains("is broken"));
     shell.run("check missing").await.fails(1, "missing");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_missing_context_or_bookmark_is_noted_or_refused() {
+    let rig = Rig::one_region(|_| {}).await;
+    rig.shell.run("append --shard 3 --context typo --no-create x").await.fails(1, "typo does not exist");
+    rig.shell.run("read --shard 3 --bookmark typo --no-create").await.fails(1, "typo does not exist");
+    assert!(!rig.shell.path("typo").exists());
+    rig.shell.run("append --shard 3 --context seen x").await.fails(0, "creating the --context file seen");
+    let again = rig.shell.run("read --shard 3 --context seen --no-create").await;
+    assert_eq!((again.stderr.as_str(), again.stdout.lines().count()), ("", 1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_command_panics_on_closed_pipes() {
+    let rig = Rig::one_region(|_| {}).await;
+    for (words, status) in [
+        ("status", 0),
+        ("status --region nowhere", 2),
+        ("append --shard 3 --context new x", 1),
+        ("read --shard 3", 0),
+        ("init --dir real east=10.0.0.1,10.0.0.2,10.0.0.3", 0),
+        ("add-node --cluster real/cluster.toml east 10.0.0.4", 0),
+        ("token add ops --cluster real/cluster.toml", 0),
+        ("token list --cluster real/cluster.toml", 0),
+        ("check absent", 1),
+    ] {
+        let (_, closed) = std::io::pipe().unwrap();
+        let mut command = rig.shell.command(words);
+        command.stdout(closed.try_clone().unwrap()).stderr(closed);
+        assert_eq!(command.status().await.unwrap().code(), Some(status), "{words}");
+    }
+}

@@ -12,6 +12,7 @@
 //!
 //! Every call here blocks. From async code, use `spawn_blocking`.
 
+mod config;
 mod disk;
 mod error;
 mod fault;
@@ -215,7 +216,7 @@ impl LocalCluster {
     fn launch(&self, nodes: &[Arc<Node>]) -> Result<(), ClusterError> {
         let binary = &self.plan.binary;
         for node in nodes {
-            fs::write(node.config(), self.config_of(node)?.to_string()).at(&node.config())?;
+            config::update(&node.config(), &self.config_of(node)?.to_string())?;
             let log = File::options().create(true).append(true).open(node.log()).at(&node.log())?;
             node.process().start(binary, node, log, &self.watchdog).at(binary)?;
         }
