@@ -98,6 +98,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no room, so appends are refused. Free space, or shorten retention."
 
+      - alert: SennitDiskReadErrors
+        expr: increase(sennit_disk_read_errors_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }}'s disk is failing reads. Drain the node, and replace the disk."
+
+      - alert: SennitRecordsLost
+        expr: sennit_damaged_lanes > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} lacks records that no region has intact. `sennit status` names them."
+
       - alert: SennitDiskDamaged
         expr: increase(sennit_disk_damage_total[1h]) > 0
         labels: { severity: warning }

@@ -254,3 +254,16 @@ What was wrong, how it was found, and how it was fixed.
   would hold. Found by the same check. It is now a problem. Test: `each_kind_of_trouble_is_named`.
 - **Minor: a node that died before it joined could not be forgotten,** so `status` called it down for ever. Found by the same
   check. The order now gives it a place in the map. Test: `a_node_that_died_before_it_joined_can_be_forgotten`.
+- **F18 (outage): one token could take a node's connections, read slots or memory.** They are now
+  [shared fairly](74-fair-shares-not-quotas.md). Tests: `fairness`, in `node/tests` and in `protocol/src/tests`.
+- **F18a (outage): HTTP pages that were never taken were not counted,** and 400 of them took a node to 14 GiB. A page now
+  holds permits until it is sent. Test: `pages_that_are_never_taken_are_counted_and_give_way`.
+- **D1 (outage): release 0.1 panicked on 0.2's folders,** since the format's version had not risen. It is now 2, and each release
+  keeps its format's schema. Test: `the_version_has_risen_if_the_format_is_not_what_a_release_wrote`.
+- **D2 (misleading): read errors left no log line, and `status` healthy.** Test: `a_failed_read_is_counted_and_reported`.
+- **D3 (outage): a record that was damaged on every replica made all of its lane's replays time out.** Its readers are
+  [now told](75-when-a-record-is-lost.md), and others go on. Tests: `cli/tests/processes/damage.rs`.
+- **D4 (wrong answer): a mistyped `--context` file silently dropped the causal wait.** It is now noted, or refused. Test:
+  `a_missing_context_or_bookmark_is_noted_or_refused`.
+- **D5 (minor): commands panicked on a closed pipe, and `dev` overwrote `node.toml`.** Tests: `no_command_panics_on_closed_pipes`
+  and `edits_and_comments_outlive_a_change_of_what_is_generated`.

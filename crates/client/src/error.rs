@@ -170,6 +170,11 @@ pub enum ReadError {
          state built from the entries that are left would be incomplete, so restore it from a snapshot"
     )]
     Trimmed { region: String },
+    #[error(
+        "records {first} to {last} of lane {lane} from {region} are damaged on every replica, and no region \
+         has a copy; start after them, and see `sennit status`"
+    )]
+    Damaged { region: String, lane: Lane, first: u64, last: u64 },
     #[error("this region has no entry stamped {0}")]
     UnknownStamp(Stamp),
     #[error("the token does not grant reading these shards")]

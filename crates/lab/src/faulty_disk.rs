@@ -95,6 +95,10 @@ impl FaultyDisk {
 }
 
 impl Disk for FaultyDisk {
+    fn read_errors(&self) -> u64 {
+        self.disk.read_errors()
+    }
+
     fn allocate(&self, name: &str, length: u64) -> io::Result<()> {
         self.check_room(name, length)?;
         self.disk.allocate(name, length)

@@ -100,7 +100,7 @@ struct Scrape {
 }
 
 impl Scrape {
-    fn counters(&self) -> [(&str, &str, f64); 12] {
+    fn counters(&self) -> [(&str, &str, f64); 13] {
         let Report { totals, disk, cpu_ms, .. } = &self.report;
         [
             ("entries", "Entries stamped by this node's heads", totals.entries as f64),
@@ -114,11 +114,12 @@ impl Scrape {
             ("disk_written_bytes", "Bytes written to disk", disk.written_bytes as f64),
             ("disk_syncs", "Syncs of the disk", disk.syncs as f64),
             ("disk_damage", "Places found damaged", disk.damage_found as f64),
+            ("disk_read_errors", "Reads that the disk failed", disk.read_errors as f64),
             ("cpu_seconds", "Processor time used", seconds(*cpu_ms)),
         ]
     }
 
-    fn gauges(&self) -> [(&str, &str, f64); 17] {
+    fn gauges(&self) -> [(&str, &str, f64); 18] {
         let Report { disk, replicas, routes, controller, peak_rss_bytes, .. } = &self.report;
         let wanted = usize::from(controller.replicas_wanted);
         let short = routes.lanes.iter().filter(|route| route.replicas.len() < wanted).count();
@@ -141,6 +142,11 @@ impl Scrape {
                 "key_capacity_ratio",
                 "How full the fullest of their key tables is",
                 replicas.iter().map(|it| it.keys as f64 / it.key_capacity as f64).fold(0.0, f64::max),
+            ),
+            (
+                "damaged_lanes",
+                "Its lanes with records that no region has intact",
+                replicas.iter().filter(|replica| !replica.damaged.is_empty()).count() as f64,
             ),
             ("waiting_replicas", "Its lanes that are not serving", waiting as f64),
             ("under_replicated_lanes", "The region's lanes with too few replicas", short as f64),

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_storage::{Answer, Found, Query, Space, Store, Ticket};
-use sennit_wire::{Cluster, Lane, Layout, NodeId, Origin, Position, Response, Stream, Summary, Time, Totals};
+use sennit_wire::{
+    Cluster, Damage, Lane, Layout, NodeId, Origin, Position, Response, Stream, Summary, Time, Totals,
+};
 
 use crate::addresses::AddressBook;
 use crate::control::{Map, Member};
@@ -44,6 +46,8 @@ pub(crate) struct Host {
     pub outputs: VecDeque<Output>,
     /// Messages from this node to itself.
     pub loopback: VecDeque<Message>,
+    /// For this node's lanes, the records that no region has.
+    pub damaged: BTreeMap<Lane, Vec<Damage>>,
     pub read_slots: ReadSlots,
     pub askers: BTreeMap<Ticket, Asker>,
 }

@@ -9,6 +9,7 @@ use sennit_wire::{Index, Lane, Page, Principal, Read, ReadAnswer, ReadId, Respon
 
 use crate::host::{Asker, Host};
 use crate::read_slots::Turn;
+use crate::shipping::damage_ahead;
 use crate::{ConnectionId, Shares};
 
 /// A read lasts this long. If it has had no page by then, an empty one says that the server is there.
@@ -262,6 +263,8 @@ impl Waiting {
                 return true;
             }
             Answer::Trimmed => ReadAnswer::Trimmed(Box::new(host.store.trim(stream).through)),
+            Answer::Missing => damage_ahead(host, stream, self.read.seek.from)
+                .map_or(ReadAnswer::Elsewhere, ReadAnswer::Damaged),
             _ => ReadAnswer::Elsewhere,
         };
         answer(host, self.from, self.read.id, last_word);

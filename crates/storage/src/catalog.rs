@@ -21,6 +21,8 @@ pub struct StreamLog {
     pub trim: Arc<Trim>,
     /// After damage this can go beyond the tip. That part counts only once the tip gets there.
     pub history: History,
+    /// What was carved from `history` for damage. Other shards' runs in it may still be intact.
+    pub damaged: Vec<Piece>,
     pub tip: Tip,
     pub tail: Tail,
     pub cache: Cache,

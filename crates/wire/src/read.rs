@@ -125,4 +125,14 @@ pub enum ReadAnswer {
     Elsewhere,
     /// The token does not grant these shards, or the selection does not [fit](Selection::fits).
     Forbidden,
+    /// The read needs records of which no region has an intact copy.
+    Damaged(Damage),
+}
+
+/// Consecutive records that every node which might hold them has said that it lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct Damage {
+    pub stream: Stream,
+    pub first: Index,
+    pub last: Index,
 }

@@ -1,6 +1,6 @@
 //! What a node says about itself, for `sennit status` and for metrics.
 
-use crate::{Epoch, Generation, Lane, NodeId, Origin, Routes, Shard, Summary, Wire};
+use crate::{Damage, Epoch, Generation, Lane, NodeId, Origin, Routes, Shard, Summary, Wire};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Report {
@@ -61,6 +61,10 @@ pub struct DiskReport {
     pub syncs: u64,
     /// Places found damaged since this process started.
     pub damage_found: u64,
+    /// Reads that the operating system has failed since this process started.
+    pub read_errors: u64,
+    /// One of them was within the last minute.
+    pub is_failing_reads: bool,
     /// Appends are being refused for want of space.
     pub full: bool,
     /// How long the write in progress has taken so far.
@@ -76,6 +80,8 @@ pub struct ReplicaReport {
     pub waiting: Option<String>,
     /// It has history still to fill in.
     pub learner: bool,
+    /// The part of that history which nobody has.
+    pub damaged: Vec<Damage>,
     /// The newest committed local record.
     pub tip: Summary,
     /// At the head: for each shard with an open slot, the oldest.

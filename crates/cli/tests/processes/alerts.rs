@@ -220,6 +220,7 @@ async fn bad_disk() -> Prometheus {
     .await;
     prometheus.scrape_for(&rig, 5).await;
     prometheus.assert_firing(&rig, "SennitDiskDamaged", "");
+    prometheus.assert_firing(&rig, "SennitRecordsLost", "");
     prometheus.scrape_for(&rig, 65).await;
     prometheus.assert_firing(&rig, "SennitSlowRepair", "");
 

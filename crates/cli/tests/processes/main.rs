@@ -7,6 +7,7 @@ mod alerts;
 mod atomics;
 mod bad_input;
 mod command_line;
+mod damage;
 mod dev;
 mod disks;
 mod failover;

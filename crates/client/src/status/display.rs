@@ -42,10 +42,17 @@ impl Status {
         if region.retired {
             return writeln!(f, "{}: retired\n", region.name);
         }
-        let lanes = || self.lanes.iter().filter(|lane| lane.region == region.name);
+        let lanes = || self.lanes.iter().chain(&self.epoch_lanes).filter(|lane| lane.region == region.name);
         let serving = lanes().filter(|lane| lane.waiting.is_none()).count();
-        let entries: u64 = lanes().map(|lane| lane.entries).sum();
-        write!(f, "{}: {serving} of {} lanes serving, {entries} entries, ", region.name, lanes().count())?;
+        let data_lanes = || lanes().filter(|lane| !lane.shards.is_empty());
+        let local: u64 = data_lanes().map(|lane| lane.entries).sum();
+        let entries = local + data_lanes().map(|lane| lane.remote_entries).sum::<u64>();
+        write!(
+            f,
+            "{}: {serving} of {} lanes serving, {entries} entries ({local} appended here), ",
+            region.name,
+            lanes().count()
+        )?;
         match &region.leader {
             _ if region.rolled_back => writeln!(f, "STOPPED: it has lost entries")?,
             Some(leader) => writeln!(f, "controller led by {leader}")?,

@@ -69,6 +69,8 @@ pub struct NodeStatus {
     pub heads: usize,
     pub replicas: usize,
     pub disk_full: bool,
+    /// Since its process started.
+    pub disk_read_errors: u64,
     pub disk_used_bytes: u64,
     pub disk_free_bytes: u64,
 }
@@ -89,6 +91,8 @@ pub struct LaneStatus {
     pub waiting: Option<String>,
     /// How many entries the region has appended to it.
     pub entries: u64,
+    /// How many it has received from the other regions.
+    pub remote_entries: u64,
 }
 
 /// A shard whose readers wait for an atomic append that is slow to be decided.

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use sennit_wire::{
-    Cluster, ControllerReport, Lane, NodeId, NodeInfo, Origin, RegionReport, ReplicaReport, Report, Route,
+    Cluster, ControllerReport, Damage, Lane, NodeId, NodeInfo, Origin, RegionReport, ReplicaReport, Report,
+    Route,
 };
 
 use super::{HeldShard, LaneStatus, NodeStatus, REFUSING, RegionStatus, Reports, Status};
@@ -119,6 +120,14 @@ impl<'a> Region<'a> {
             } else if node.disk_full {
                 status.warnings.push(format!("{}'s disk is full, so it is given no lanes", node.name));
             }
+            let (name, errors) = (&node.name, node.disk_read_errors);
+            if report.as_ref().is_some_and(|report| report.disk.is_failing_reads) {
+                problems.push(format!("{name}'s disk is failing reads ({errors} so far); replace it"));
+            } else if errors > 0 {
+                status
+                    .warnings
+                    .push(format!("{name}'s disk has failed {errors} reads since the node started"));
+            }
             status.nodes.push(node);
         }
         if !founded {
@@ -204,6 +213,7 @@ impl<'a> Region<'a> {
             heads: replicas.iter().filter(|replica| replica.head).count(),
             replicas: replicas.len(),
             disk_full: disk.full,
+            disk_read_errors: disk.read_errors,
             disk_used_bytes: disk.used_bytes,
             disk_free_bytes: disk.free_bytes,
         }
@@ -213,12 +223,21 @@ impl<'a> Region<'a> {
         let layout = self.cluster.layout();
         for lane in layout.all_lanes() {
             let (described, name) = (self.describe_lane(lane, controller), self.lane_name(lane));
+            let mut damaged: Vec<_> = self.replicas(lane).flat_map(|replica| &replica.damaged).collect();
+            damaged.sort_by_key(|damage| (damage.stream, damage.first, damage.last));
+            damaged.dedup();
+            for Damage { stream, first, last } in &damaged {
+                let origin = region_name(self.cluster, stream.origin);
+                problems.push(format!(
+                    "{name} has lost records {first} to {last} from {origin}: they are damaged on every replica, and no region has a copy"
+                ));
+            }
             if let Some(reason) = &described.waiting {
                 problems.push(format!("{name} is waiting: {reason}"));
             } else if described.under_replicated {
                 let (has, wanted) = (described.replicas.len(), controller.replicas_wanted);
                 problems.push(format!("{name} has {has} of {wanted} replicas"));
-            } else if !described.learners.is_empty() {
+            } else if !described.learners.is_empty() && damaged.is_empty() {
                 problems.push(format!("{name} is filling in history on {}", described.learners.join(", ")));
             }
             let list = if lane == layout.epoch_lane() { &mut status.epoch_lanes } else { &mut status.lanes };
@@ -249,6 +268,11 @@ impl<'a> Region<'a> {
             learners: self.node_names(&learners),
             under_replicated: self.replicas(lane).count() < controller.replicas_wanted.into(),
             waiting: self.waiting(lane),
+            remote_entries: self
+                .replicas(lane)
+                .map(|replica| replica.copies.iter().map(|copy| copy.tip.entries).sum())
+                .max()
+                .unwrap_or_default(),
             entries: self.replicas(lane).map(|replica| replica.tip.entries).max().unwrap_or_default(),
         }
     }

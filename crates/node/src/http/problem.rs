@@ -150,6 +150,7 @@ impl From<ReadError> for Problem {
             ReadError::UnknownShard(_) => (StatusCode::BAD_REQUEST, "unknown_shard"),
             ReadError::NoShards | ReadError::UnknownStamp(_) => (StatusCode::BAD_REQUEST, "bad_request"),
             ReadError::Trimmed { .. } => (StatusCode::GONE, "trimmed"),
+            ReadError::Damaged { .. } => (StatusCode::BAD_GATEWAY, "damaged"),
             ReadError::Corrupt(_) | ReadError::OutOfOrder(_) => (StatusCode::BAD_GATEWAY, "corrupt"),
             ReadError::Bookmark(ContextError::NotYetHere { .. }) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "not_yet_here")

@@ -101,6 +101,7 @@ impl Server {
             totals: Totals::default(),
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
+            damaged: BTreeMap::new(),
             read_slots: Default::default(),
             askers: BTreeMap::new(),
         };

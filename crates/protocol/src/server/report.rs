@@ -42,6 +42,7 @@ impl Server {
         let admitted_by_all = admitted.min().unwrap_or(Epoch(u64::MAX));
         let describe = |replica: &Replica| ReplicaReport {
             learner: !Copies::is_whole(host, replica.log()),
+            damaged: host.damaged.get(&replica.log().lane).cloned().unwrap_or_default(),
             copies: self.copies.reports(host, replica.log().lane),
             unshipped: replica.log().state.entry_times.0.report(admitted_by_all, host.wall_ms),
             ..replica.report(host)

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sennit_wire::{Index, Record, Stamp, Stream, Time};
 
+use super::damage::DamageDetector;
 use super::puller::{Fault, Puller, Source};
 use super::{Neighbours, Subject};
 use crate::control::Placement;
@@ -22,6 +23,7 @@ pub(super) struct Backfill {
     resume_at: Time,
     /// Whether it has had its one go at the part that exists in no other region.
     tried_unshipped: bool,
+    damage: DamageDetector,
 }
 
 /// Every gap in the lane, local ones first, and newer before older.
@@ -57,17 +59,20 @@ impl Backfill {
             reached!("a gap turned out to have been trimmed");
             host.store.adopt_trim(puller.subject.stream, trim);
         }
+        self.damage.handle_failure(puller);
         self.turn += 1;
         self.resume_at = host.now + PAUSE;
     }
 
     fn begin(&mut self, host: &mut Host, log: &Log, placement: &Placement) {
-        let gaps = gaps(host, log);
+        let mut gaps = gaps(host, log);
         if gaps.is_empty() {
+            self.damage.judge(host, log.lane, &[], &mut gaps);
             self.turn = usize::from(host.me.node.0) % 2;
             return;
         }
         let sources = sources(host, log, placement);
+        self.damage.judge(host, log.lane, &sources, &mut gaps);
         if sources.is_empty() {
             return;
         }

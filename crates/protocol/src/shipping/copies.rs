@@ -42,6 +42,7 @@ impl Copies {
                 self.lanes.entry(lane).or_insert_with(|| LaneCopies::new(host, lane));
             } else {
                 self.lanes.remove(&lane);
+                host.damaged.remove(&lane);
             }
         }
     }

@@ -251,6 +251,7 @@ impl Feed {
                 return true;
             }
             Answer::Trimmed => Status::Trimmed(host.store.trim(subject.stream).clone()),
+            _ if subject.history => describe_missing(host, subject.stream, self.seek.from),
             _ => Status::Missing,
         };
         // A feed goes on beyond the trim unasked, because in a round trip that may have moved again.
@@ -293,6 +294,12 @@ impl Feed {
         let message = ShippingMessage::Records { subject, token: self.token, from, serial, births, records };
         host.send(node, Message::Shipping(message));
     }
+}
+
+fn describe_missing(host: &Host, stream: Stream, first: Index) -> Status {
+    let beyond_tip = host.store.tip(stream).position.index + 1..=Index::MAX;
+    let gap = host.store.gaps(stream).chain([beyond_tip]).find(|gap| gap.contains(&first));
+    gap.map_or(Status::Missing, |gap| Status::Lacks { first, last: *gap.end() })
 }
 
 /// What records cost in credit. Tiny ones are charged for their keep in memory.

@@ -15,6 +15,7 @@ mod backfill;
 mod backlog;
 mod copies;
 mod copy;
+mod damage;
 mod feeds;
 mod loss;
 mod neighbours;
@@ -34,6 +35,7 @@ use sennit_wire::{Index, Links, NodeInfo, Origin, Position, Record, Routes, Stam
 
 pub(crate) use self::backlog::{Backlog, Baseline};
 pub(crate) use self::copies::Copies;
+pub(crate) use self::damage::damage_ahead;
 pub(crate) use self::feeds::{FeedKey, Feeds};
 pub(crate) use self::neighbours::Neighbours;
 pub(crate) use self::ration::Ration;
@@ -140,7 +142,15 @@ pub struct Pull {
 
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum Status {
-    Feeding { tip: Summary, has_backlog: bool },
+    Feeding {
+        tip: Summary,
+        has_backlog: bool,
+    },
     Missing,
+    /// For history: the source has none of these records, as opposed to being unable to send them now.
+    Lacks {
+        first: Index,
+        last: Index,
+    },
     Trimmed(Trim),
 }

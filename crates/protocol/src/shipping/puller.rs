@@ -1,6 +1,7 @@
 //! The receiving side of one feed: it grants credit, puts messages back in order, and notices loss.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sennit_storage::Trim;
@@ -43,6 +44,8 @@ pub(super) struct Puller {
     /// When records were last taken, or else when the pull began.
     pub advanced: Time,
     pub fault: Option<Fault>,
+    /// The records that the source has said that it does not have.
+    pub lacks: Option<RangeInclusive<Index>>,
     after: Stamp,
     committed: Option<(Lineage, Index)>,
     /// Messages that have arrived and not been taken, by the index that they follow on from.
@@ -79,6 +82,7 @@ impl Puller {
             offered: Summary::default(),
             advanced: host.now,
             fault: None,
+            lacks: None,
             after,
             committed: None,
             arrived: BTreeMap::new(),
@@ -185,6 +189,9 @@ impl Puller {
                 self.offered = tip;
             }
             Status::Missing => self.fault = Some(Fault::Missing),
+            Status::Lacks { first, last } => {
+                (self.fault, self.lacks) = (Some(Fault::Missing), Some(first..=last))
+            }
             Status::Trimmed(trim) => self.fault = Some(Fault::Trimmed(Box::new(trim))),
         }
     }

@@ -8,9 +8,10 @@ use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, ThreadId};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::{Capacity, Disk};
 use crate::format::names::{LOG_SUFFIX, SPARE};
@@ -19,6 +20,7 @@ const SHRINK_STEP_BYTES: u64 = 4 << 20;
 
 #[derive(Debug)]
 pub struct FileDisk {
+    read_errors: ReadErrors,
     path: PathBuf,
     folder: File,
     // Three sets, so that the log's writer never waits while another thread opens a file.
@@ -45,7 +47,7 @@ impl FileDisk {
             ),
         })?;
         let (readers, log_writers, other_writers) = Default::default();
-        Ok(Self { path, folder, readers, log_writers, other_writers })
+        Ok(Self { read_errors: ReadErrors::default(), path, folder, readers, log_writers, other_writers })
     }
 
     fn close(&self, name: &str) {
@@ -67,6 +69,47 @@ impl FileDisk {
             self.log_writers.get(name, owner, || open().inspect(|file| platform::set_direct(file, true)))
         } else {
             self.other_writers.get(name, None, open)
+        }
+    }
+}
+
+impl FileDisk {
+    fn fill(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let file = self.reader(name)?;
+        let mut filled = 0;
+        while filled < buffer.len() {
+            match file.read_at(&mut buffer[filled..], offset + filled as u64) {
+                Ok(0) => break,
+                Ok(length) => filled += length,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(filled)
+    }
+}
+
+/// Failed reads are otherwise invisible, since the store takes them for damage and repairs that.
+#[derive(Debug, Default)]
+struct ReadErrors {
+    count: AtomicU64,
+    logged: std::sync::Mutex<Option<Instant>>,
+}
+
+impl ReadErrors {
+    const LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+    fn record(&self, file: &str, offset: u64, error: &io::Error) {
+        // A segment may be deleted while a read of it is under way.
+        if error.kind() == io::ErrorKind::NotFound {
+            return;
+        }
+        let so_far = self.count.fetch_add(1, Ordering::Relaxed) + 1;
+        if let Ok(mut logged) = self.logged.try_lock()
+            && logged.is_none_or(|at| at.elapsed() >= Self::LOG_INTERVAL)
+        {
+            *logged = Some(Instant::now());
+            tracing::error!(file, offset, %error, so_far, "the disk failed a read");
         }
     }
 }
@@ -124,18 +167,12 @@ impl Disk for FileDisk {
         self.writer(name)?.sync_data()
     }
 
+    fn read_errors(&self) -> u64 {
+        self.read_errors.count.load(Ordering::Relaxed)
+    }
+
     fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        let file = self.reader(name)?;
-        let mut filled = 0;
-        while filled < buffer.len() {
-            match file.read_at(&mut buffer[filled..], offset + filled as u64) {
-                Ok(0) => break,
-                Ok(length) => filled += length,
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(filled)
+        self.fill(name, offset, buffer).inspect_err(|error| self.read_errors.record(name, offset, error))
     }
 
     fn prefetch(&self, name: &str, offset: u64, length: u64) {

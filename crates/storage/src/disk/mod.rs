@@ -43,6 +43,11 @@ pub trait Disk: Send + Sync {
     /// Fills `buffer`, or as much of it as the file has, and returns that length.
     fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
 
+    /// How many reads have failed, other than for want of the file.
+    fn read_errors(&self) -> u64 {
+        0
+    }
+
     /// A hint that these bytes will soon be read.
     fn prefetch(&self, _name: &str, _offset: u64, _length: u64) {}
 

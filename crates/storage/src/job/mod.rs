@@ -40,7 +40,11 @@ pub(crate) enum Work {
 
 /// What came of a job, for [`Store::handle_done`](crate::Store::handle_done).
 #[must_use = "the store waits for every job that it hands out"]
-pub struct Done(pub(crate) Box<Outcome>);
+pub struct Done {
+    pub(crate) outcome: Box<Outcome>,
+    /// The disk's count when the job ended.
+    pub(crate) read_errors: u64,
+}
 
 pub(crate) enum Outcome {
     Write(Batch, Result<Written, Failure>),
@@ -73,14 +77,14 @@ impl Job {
         if scratch.0.len() > KEPT_SCRATCH_BYTES {
             *scratch = Scratch::default();
         }
-        Done(Box::new(outcome))
+        Done { outcome: Box::new(outcome), read_errors: disk.read_errors() }
     }
 }
 
 impl Done {
     /// The queue that the job came from.
     pub fn queue(&self) -> Queue {
-        match *self.0 {
+        match *self.outcome {
             Outcome::Write(..) => Queue::Log,
             Outcome::Chore(..) => Queue::Background,
             Outcome::Read { .. } => Queue::Read,

@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 
-use sennit_wire::{Index, LARGE_RECORD_BYTES, MAX_BUNDLED_RECORDS, Record, Seek};
+use sennit_wire::{Index, LARGE_RECORD_BYTES, MAX_BUNDLED_RECORDS, Record, Seek, Selection};
 
 use super::Store;
 use crate::catalog::StreamLog;
+use crate::history::Piece;
 use crate::job::read::{Basis, Read};
 use crate::query::page_through;
 use crate::span::{Fault, Span};
@@ -105,6 +106,9 @@ impl Store {
             _ => match log.cache.seek(&seek) {
                 Ok(records) => plan_from_cache(query, records),
                 Err(uncached) => {
+                    if let Some(plan) = self.plan_salvage(log, &query.want, seek.from) {
+                        return plan;
+                    }
                     let Some(piece) = log.history.seek(&seek) else { return Plan::Answer(Answer::Missing) };
                     let after_gap =
                         seek.from < piece.first && log.history.piece_at(piece.first - 1).is_none();
@@ -121,6 +125,19 @@ impl Store {
                 Want::Runs(_) if query.stream.lane == self.identity.layout.epoch_lane() => false,
                 Want::Runs(selection) => log.trim.dropped_above(selection, query.seek.after),
             }
+    }
+
+    /// Each run has its own checksum, so a damaged record can still serve readers of its other shards.
+    fn plan_salvage(&self, log: &StreamLog, want: &Want, from: Index) -> Option<Plan> {
+        let piece = log.damaged.iter().find(|piece| (piece.first..=piece.last).contains(&from))?;
+        let is_usable = matches!(want, Want::Runs(Selection::Only(_)))
+            && log.history.piece_at(from).is_none()
+            && piece.last <= log.tip.index()
+            && self.catalog.segments.contains_key(&piece.extent.segment);
+        is_usable.then(|| Plan::Read {
+            spans: vec![self.catalog.span(piece, &(from..=piece.last))],
+            after_gap: false,
+        })
     }
 
     /// Plans to read from `first` up to `last` or the next gap.
@@ -196,8 +213,17 @@ impl Store {
                 {
                     let is_bundle = self.catalog.segments[&extent.segment].extents[extent.number].is_bundle;
                     let lost = if is_bundle { piece.first..=piece.last } else { index..=index };
-                    self.catalog.stream(stream).history.carve(lost);
+                    let piece = Piece { first: *lost.start(), last: *lost.end(), ..piece.clone() };
+                    let StreamLog { history, damaged, trim, .. } = self.catalog.stream(stream);
+                    damaged.retain(|old| old.last > trim.index() && history.piece_at(old.first).is_none());
+                    damaged.push(piece);
+                    history.carve(lost);
                     self.totals.damage_found += 1;
+                    // A failing disk can have millions.
+                    if self.totals.damage_found.is_power_of_two() {
+                        let (lane, origin, so_far) = (stream.lane, stream.origin, self.totals.damage_found);
+                        tracing::warn!(%lane, %origin, index, so_far, "a record is damaged, and will be fetched again");
+                    }
                 }
             }
             Fault::Table(extent) => {

@@ -40,6 +40,9 @@ use crate::{Answer, Disk, Done, Failure, Identity, Job, Mark, OpenError, Options
 const BACKLOG_FRACTION: u64 = 64;
 const EVICTION_FRACTION: u64 = 1024;
 
+/// How long a disk is reported as failing after a read error.
+const RECENT_ERROR_MS: u64 = 60_000;
+
 #[derive(Debug)]
 pub struct Store {
     identity: Identity,
@@ -60,6 +63,8 @@ pub struct Store {
     scrubber: Scrubber,
     upkeep: Upkeep,
     totals: DiskReport,
+    /// When a read last failed.
+    read_error_ms: Option<u64>,
 }
 
 impl Store {
@@ -89,6 +94,7 @@ impl Store {
             retention: Retention::new(trims_files),
             scrubber: Scrubber::default(),
             upkeep: Upkeep::default(),
+            read_error_ms: None,
             totals: DiskReport { damage_found: replay.damage, ..DiskReport::default() },
         };
         store.count_sealed_bytes();
@@ -309,7 +315,10 @@ impl Store {
 
     /// Takes back a finished job. After a failure the store must not be used again.
     pub fn handle_done(&mut self, done: Done) -> Result<Option<(Ticket, Answer)>, Failure> {
-        match *done.0 {
+        if done.read_errors > self.totals.read_errors {
+            (self.totals.read_errors, self.read_error_ms) = (done.read_errors, Some(self.wall_ms));
+        }
+        match *done.outcome {
             Outcome::Write(batch, written) => self.handle_written(batch, written?),
             Outcome::Chore(finished, capacity) => self.handle_chore(finished?, capacity),
             Outcome::Read { ticket, query, basis, result } => {
@@ -325,6 +334,9 @@ impl Store {
             used_bytes: self.used_bytes(),
             free_bytes: self.free_bytes(),
             full: self.space() != Space::Plenty,
+            is_failing_reads: self
+                .read_error_ms
+                .is_some_and(|ms| self.wall_ms.abs_diff(ms) < RECENT_ERROR_MS),
             ..self.totals.clone()
         }
     }

@@ -115,6 +115,8 @@ impl Store {
             Finished::Rescanned(segment) => {
                 self.catalog.remove(segment.id.number);
                 self.catalog.underlay(segment);
+                // They name extents by numbers that may have changed.
+                self.catalog.streams.values_mut().for_each(|log| log.damaged.clear());
                 self.reads.rebuilds += 1;
             }
             Finished::Surveyed(number, trims) => self.condemn(number, trims),

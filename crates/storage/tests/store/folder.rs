@@ -58,3 +58,15 @@ fn a_later_format_is_refused() {
     disk.write_at("identity", 0, &[&checksum(&label).to_le_bytes()[..], &label].concat()).unwrap();
     assert!(matches!(refusal(&disk, IDENTITY), OpenError::Version(99)));
 }
+
+#[test]
+fn a_failed_read_is_counted_and_reported() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut rig = Rig::open(FileDisk::open(folder.path()).unwrap(), small(), 0);
+    std::fs::create_dir(folder.path().join("unreadable")).unwrap();
+    rig.disk.read_at("absent", 0, &mut [0]).unwrap_err();
+    rig.disk.read_at("unreadable", 0, &mut [0]).unwrap_err();
+    rig.fill(LOCAL, 1..=1);
+    let report = rig.store.report();
+    assert_eq!((report.read_errors, report.is_failing_reads), (1, true));
+}

@@ -61,6 +61,7 @@ impl Errand for FindLinks {
                 return None;
             }
             ReadAnswer::Trimmed(_) => Err(trimmed(desk, stamp.origin())),
+            ReadAnswer::Damaged(damage) => Err(super::damaged(desk, damage)),
             ReadAnswer::Forbidden | ReadAnswer::Elsewhere => Err(forbidden(desk)),
         })
     }

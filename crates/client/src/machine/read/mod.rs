@@ -18,7 +18,9 @@ mod open;
 use std::collections::VecDeque;
 use std::task::Poll;
 
-use sennit_wire::{Bookmark, Lane, Links, Origin, PerOrigin, ReadAnswer, Selection, Stamp, Summary, Time};
+use sennit_wire::{
+    Bookmark, Damage, Lane, Links, Origin, PerOrigin, ReadAnswer, Selection, Stamp, Summary, Time,
+};
 
 use self::admissions::admitted;
 use self::end::EndSearch;
@@ -199,6 +201,7 @@ impl Reader {
                         }
                     }
                     ReadAnswer::Trimmed(_) => return Err(trimmed(desk, origin)),
+                    ReadAnswer::Damaged(damage) => return Err(damaged(desk, damage)),
                     ReadAnswer::Forbidden | ReadAnswer::Elsewhere => return Err(forbidden(desk)),
                 }
             }
@@ -213,6 +216,7 @@ impl Reader {
                 admissions.accept(*page);
             }
             Some(ReadAnswer::Trimmed(_)) => return Err(trimmed(desk, here)),
+            Some(ReadAnswer::Damaged(damage)) => return Err(damaged(desk, damage)),
             Some(ReadAnswer::Forbidden | ReadAnswer::Elsewhere) => return Err(forbidden(desk)),
         }
         Ok(true)
@@ -245,6 +249,10 @@ impl Reader {
 
 fn trimmed(desk: &Desk, origin: Origin) -> ReadError {
     ReadError::Trimmed { region: desk.view.region_name(origin) }
+}
+
+fn damaged(desk: &Desk, Damage { stream, first, last }: Damage) -> ReadError {
+    ReadError::Damaged { region: desk.view.region_name(stream.origin), lane: stream.lane, first, last }
 }
 
 fn forbidden(desk: &Desk) -> ReadError {

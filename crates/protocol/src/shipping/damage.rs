@@ -1,0 +1,73 @@
+//! Telling a gap that nobody can fill from one that is only slow to be filled.
+//!
+//! Records count as lost only once every node that might hold them, in every living region, has
+//! said that it lacks them. Silence says nothing, so a node that is down or cut off delays the
+//! verdict and never causes one. Repair goes on trying, and the verdict ends with the gap.
+//! See journal/75.
+
+use std::collections::BTreeMap;
+
+use sennit_wire::{Damage, Index, Lane, Stream};
+
+use super::puller::{Puller, Source};
+use crate::host::Host;
+
+/// A stream, and the first and last of some records.
+pub(super) type Gap = (Stream, (Index, Index));
+
+#[derive(Default)]
+pub(super) struct DamageDetector {
+    /// By a gap's stream and first record: through which record each source lacks it.
+    lacking: BTreeMap<(Stream, Index), BTreeMap<Source, Index>>,
+}
+
+impl DamageDetector {
+    /// Takes in the end of a pull that failed.
+    pub fn handle_failure(&mut self, puller: &Puller) {
+        let lacking = self.lacking.entry((puller.subject.stream, puller.next)).or_default();
+        match puller.lacks.as_ref().filter(|lacks| lacks.contains(&puller.next)) {
+            Some(lacks) => lacking.insert(puller.source, *lacks.end()),
+            None => lacking.remove(&puller.source),
+        };
+    }
+
+    /// Publishes the lane's verdicts. What follows lost records is added to `gaps` as a gap of its
+    /// own, since a pull stops at the first record that its source lacks.
+    pub fn judge(&mut self, host: &mut Host, lane: Lane, sources: &[Source], gaps: &mut Vec<Gap>) {
+        let mut living = host.remote_origins().filter(|origin| !host.map.retired.contains(origin));
+        let has_all_sources = living.all(|origin| sources.iter().any(|source| source.0 == origin));
+        let (mut damaged, mut earlier) = (Vec::new(), std::mem::take(&mut self.lacking));
+        let mut place = 0;
+        while let Some(&(stream, (first, gap_last))) = gaps.get(place) {
+            place += 1;
+            let lacking = earlier.remove(&(stream, first)).unwrap_or_default();
+            let last =
+                sources.iter().try_fold(gap_last, |last, source| Some(last.min(*lacking.get(source)?)));
+            self.lacking.insert((stream, first), lacking);
+            if let Some(last) = last.filter(|_| has_all_sources) {
+                damaged.push(Damage { stream, first, last });
+                gaps.extend((last < gap_last).then_some((stream, (last + 1, gap_last))));
+            }
+        }
+        let before = host.damaged.remove(&lane).unwrap_or_default();
+        for Damage { stream, first, last } in damaged.iter().filter(|damage| !before.contains(damage)) {
+            tracing::error!(%lane, origin = %stream.origin, first, last, "no region has an intact copy of these records");
+        }
+        if !damaged.is_empty() {
+            host.damaged.insert(lane, damaged);
+        }
+    }
+}
+
+/// The lost records that a read from `from` has met, if the store could not answer it. While the
+/// stream has other gaps ahead, one of those may have been the cause, and there is no telling.
+pub(crate) fn damage_ahead(host: &Host, stream: Stream, from: Index) -> Option<Damage> {
+    let damaged = host.damaged.get(&stream.lane)?.iter().filter(|it| it.stream == stream && it.last >= from);
+    if let Some(damage) = damaged.clone().find(|damage| damage.first <= from) {
+        return Some(*damage);
+    }
+    let lost: u64 = damaged.clone().map(|damage| damage.last - damage.first + 1).sum();
+    let gaps = host.store.gaps(stream).filter(|gap| *gap.end() >= from);
+    let missing: u64 = gaps.map(|gap| gap.end() - gap.start() + 1).sum();
+    damaged.min_by_key(|damage| damage.first).copied().filter(|_| lost == missing)
+}
