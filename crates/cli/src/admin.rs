@@ -188,11 +188,14 @@ async fn wait_until_serving(client: Client) -> anyhow::Result<()> {
         let status = Status::gather(std::slice::from_ref(&client)).await;
         let mut lanes = status.lanes.iter().chain(&status.epoch_lanes);
         match lanes.find_map(|lane| Some((lane.lane, lane.waiting.as_ref()?))) {
-            None => return Ok(()),
+            None if !status.lanes.is_empty() => return Ok(()),
+            None if Instant::now() >= deadline => {
+                bail!("the node is excluded, but no node says where the lanes are; see `sennit status`")
+            }
             Some((lane, reason)) if Instant::now() >= deadline => {
                 bail!("the node is excluded, but lane {lane} still waits: {reason}; see `sennit status`")
             }
-            Some(_) => tokio::time::sleep(POLL_EVERY).await,
+            _ => tokio::time::sleep(POLL_EVERY).await,
         }
     }
 }
@@ -204,7 +207,7 @@ async fn wait_until_drained(client: Client, node: &String) -> anyhow::Result<()>
         let status = Status::gather(std::slice::from_ref(&client)).await;
         let lanes = || status.lanes.iter().chain(&status.epoch_lanes);
         let left = lanes().filter(|lane| lane.replicas.contains(node)).count();
-        if left == 0 && lanes().count() > 0 && lanes().all(|lane| lane.learners.is_empty()) {
+        if status.is_drained(node) {
             return Ok(());
         }
         let mut others = status.nodes.iter().filter(|other| !other.draining && !other.forgotten);

@@ -148,3 +148,23 @@ fn a_region_is_called_a_relay_only_while_it_reaches_the_origin() {
         assert_eq!(lag.cause.as_deref(), Some(cause));
     }
 }
+
+/// East-2 has been ordered to drain, and the map has moved its lanes.
+fn is_drained(change: fn(&mut Report)) -> bool {
+    let status = with_each(|report| {
+        report.routes.lanes.iter_mut().for_each(|route| route.replicas = vec![NodeId(1)]);
+        report.controller.draining.push(NodeId(2));
+        change(report);
+    });
+    status.is_drained("east-2")
+}
+
+#[test]
+fn a_drain_is_complete_only_once_the_lanes_serve_without_the_node() {
+    assert!(is_drained(|_| {}));
+    assert!(!is_drained(|it| it.replicas[0].waiting = Some("it is recovering".into())));
+    assert!(!is_drained(|it| it.routes.lanes[0].generation = Generation(2)));
+    assert!(!is_drained(|it| it.replicas[0].learner = true));
+    assert!(!is_drained(|it| it.controller.draining.clear()), "the map is from before the order");
+    assert!(!is_drained(|it| it.controller.leader = None), "the map may be from an earlier drain");
+}

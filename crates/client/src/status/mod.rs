@@ -149,6 +149,23 @@ impl Status {
         status
     }
 
+    /// Whether a drain of the node is complete: it is a replica of no lane, and those that took over have
+    /// all of the history. Only a map with a leader behind it counts, since an old one may predate the
+    /// node's lanes.
+    pub fn is_drained(&self, name: &str) -> bool {
+        let Some(node) = self.nodes.iter().find(|node| node.name == name) else { return false };
+        let mut lanes =
+            self.lanes.iter().chain(&self.epoch_lanes).filter(|it| it.region == node.region).peekable();
+        // Until a lane has opened, its new members may have nothing, and the node the only copy.
+        let has_moved = |lane: &LaneStatus| {
+            !lane.replicas.contains(&node.name) && lane.waiting.is_none() && lane.learners.is_empty()
+        };
+        node.draining
+            && self.regions.iter().any(|region| region.name == node.region && region.leader.is_some())
+            && lanes.peek().is_some()
+            && lanes.all(has_moved)
+    }
+
     /// Counts full disks, and the lag that they cause, only as warnings, for a rolling restart that is meant to make room.
     pub fn excuse_full_disks(&mut self) {
         if self.problems.iter().any(|problem| problem.ends_with(REFUSING)) {
