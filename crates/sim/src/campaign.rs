@@ -8,7 +8,7 @@ use std::thread;
 use crate::{Outcome, Recipe, Tally, run_seed};
 
 /// A shorter campaign may miss a recipe by chance.
-const MIN_SEEDS_FOR_EVERY_RECIPE: u64 = 500;
+const MIN_SEEDS_FOR_EVERY_RECIPE: u64 = 1000;
 
 /// What came of many seeds. It does not depend on how they were shared out.
 #[derive(Debug, Default)]

@@ -77,9 +77,8 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
         length = length.max(ms(5000));
     }
     let has_operator = Operator::is_in(seed);
-    if has_operator {
-        Operator::prepare(&mut shape, &mut mix, &mut random);
-    }
+    let mut operator = has_operator.then(|| Operator::new(random.fork(), seed));
+    operator.iter_mut().for_each(|operator| operator.prepare(&mut shape, &mut mix));
     if surge.is_some() || has_operator {
         // More clients than a lane remembers would rightly be told "too old" for ever.
         shape.tuning.remembered = shape.tuning.remembered.max(64);
@@ -98,7 +97,6 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     let mut faults = Faults::new(&world, random.fork(), mix, length);
     let surge = surge.map(|kind| Surge::new(&mut world, random.fork(), kind, length));
     let mut flow = Flow::default();
-    let mut operator = has_operator.then(|| Operator::new(&world, random.fork(), seed));
     torment(&mut world, &mut workload, surge, operator.as_mut(), &mut faults, &mut flow, length);
     faults.heal(&mut world);
     if let Some(mut operator) = operator {

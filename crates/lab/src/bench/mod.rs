@@ -150,13 +150,16 @@ async fn play(
     // The servers are asked once more as the last second ends.
     let last_look = run.sleep_until(run.workload.end_us() + 100_000);
     let watch_status = join_all(status_check.iter_mut().map(|check| check.watch(run)));
-    join4(saboteur.work(), join_all(writers), last_look, watch_status).await;
+    let (operator, ..) = join4(saboteur.work(), join_all(writers), last_look, watch_status).await;
     let unknown = run.series.lock().unwrap().0.iter().any(|second| second.count(Count::Unknown) > 0);
     if unknown {
         tokio::time::sleep(SETTLING_TIME).await;
     }
     join_all(clients.iter().map(|client| load::append_last_entries(run, client))).await;
     join_all(readers).await;
+    if let Some(operator) = operator {
+        operator.finish().await;
+    }
     if let Some(check) = &mut status_check {
         check.demand_health(run).await;
     }

@@ -24,6 +24,11 @@ pub(super) fn copy(from: &Path, to: &Path) -> io::Result<()> {
     })
 }
 
+/// Moves `from` to `to`, in place of whatever was there.
+pub(super) fn replace(from: &Path, to: &Path) -> io::Result<()> {
+    wipe(to).and_then(|()| fs::rename(from, to))
+}
+
 /// Inverts so many bytes, anywhere among those written. Returns whether there were any.
 pub(super) fn corrupt(folder: &Path, bytes: u32, seed: u64) -> io::Result<bool> {
     let files = written_files(folder)?;

@@ -47,6 +47,14 @@ pub enum Fault {
     RestoreDisk {
         node: String,
     },
+    /// Kills the process, and sets its disk aside. The node is left with an empty folder.
+    Unmount {
+        node: String,
+    },
+    /// Kills the process, and puts back the disk that was set aside.
+    Mount {
+        node: String,
+    },
     /// Inverts bytes at random places on the disk, whether or not the process is running.
     Corrupt {
         node: String,
@@ -150,6 +158,19 @@ impl LocalCluster {
                 node.process().kill();
                 disk::copy(&node.saved_data(), &node.data()).at(&node.data())?;
             }
+            Fault::Unmount { node } => {
+                let node = self.node(node)?;
+                node.process().kill();
+                disk::replace(&node.data(), &node.unmounted_data()).at(&node.data())?;
+            }
+            Fault::Mount { node: name } => {
+                let node = self.node(name)?;
+                if !node.unmounted_data().exists() {
+                    return Err(ClusterError::NothingSaved(name.clone()));
+                }
+                node.process().kill();
+                disk::replace(&node.unmounted_data(), &node.data()).at(&node.data())?;
+            }
             Fault::Corrupt { node, bytes, seed } => {
                 let data = self.node(node)?.data();
                 if !disk::corrupt(&data, *bytes, *seed).at(&data)? {
@@ -226,6 +247,8 @@ impl fmt::Display for Fault {
             Self::Wipe { node } => write!(f, "wipe {node}"),
             Self::SaveDisk { node } => write!(f, "save {node}'s disk"),
             Self::RestoreDisk { node } => write!(f, "restore {node}'s old disk"),
+            Self::Unmount { node } => write!(f, "unmount {node}'s disk"),
+            Self::Mount { node } => write!(f, "mount {node}'s disk"),
             Self::Corrupt { node, bytes, .. } => write!(f, "corrupt {bytes} bytes of {node}'s disk"),
             Self::Tear { node, bytes } => write!(f, "tear {bytes} bytes from {node}'s log"),
             Self::Split { from, to, one_way: false } => write!(f, "split {from} from {to}"),

@@ -76,6 +76,10 @@ impl Node {
         fs::write(&draft, json).and_then(|()| fs::rename(&draft, &file)).at(&file)
     }
 
+    pub fn unmounted_data(&self) -> PathBuf {
+        self.folder.join("unmounted")
+    }
+
     pub fn state(&self) -> NodeState {
         let mut process = self.process();
         NodeState {

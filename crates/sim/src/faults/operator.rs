@@ -4,23 +4,27 @@
 //! whether a disk can be spared. The recipes begin among the seed's other faults, and must be completed
 //! once those are over.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use fastrand::Rng;
 use sennit::Status;
+use sennit_protocol::Server;
 use sennit_storage::MemoryDisk;
-use sennit_wire::{NodeId, Order, Origin, Time};
+use sennit_wire::{Epoch, NodeId, Order, Origin, Stream, Time};
 
 use super::recipes::{Recipe, Step};
 use super::{Fault, Faults};
 use crate::dice::{Dice, ms};
-use crate::{SessionId, Shape, World};
+use crate::world::Standing;
+use crate::{Death, SessionId, Shape, World};
 
 const POLL_INTERVAL: Duration = ms(40);
 const STOP_TIMEOUT: Duration = ms(3000);
 /// Longer than the controller ever passes over a node that held up a lane.
 const STEP_TIMEOUT: Duration = ms(120_000);
+/// Longer than any fault that could keep a lane from opening.
+const OPEN_TIMEOUT: Duration = ms(20_000);
 /// For each step, so that one that waits for long is still cheap to simulate.
 const MAX_APPENDS: u32 = 40;
 const MAX_ENTRY_BYTES: usize = 6000;
@@ -31,6 +35,10 @@ pub struct Operator {
     planned: VecDeque<Recipe>,
     task: Option<Task>,
     backups: BTreeMap<NodeId, MemoryDisk>,
+    /// The newest epoch of any record in the newest backups.
+    backup_epoch: Epoch,
+    /// The nodes that a recipe has stopped, and will start.
+    stopped: BTreeSet<NodeId>,
     /// One for each region, whose appends give retention something to do.
     sessions: BTreeMap<Origin, SessionId>,
     appends_left: u32,
@@ -53,32 +61,37 @@ impl Operator {
         seed % 8 == 3
     }
 
-    /// Turns retention on, and leaves out the faults that would break a recipe's premise: a second
-    /// operator, and damage that `status` cannot know of.
-    pub fn prepare(shape: &mut Shape, mix: &mut Vec<Fault>, random: &mut Rng) {
-        use Fault::*;
-        mix.retain(|fault| !matches!(fault, Drain | NodeAdded | NodeDestroyed | RegionDestroyed | BitFlip));
-        mix.extend(mix.is_empty().then_some(Crash));
-        if !shape.may_trim() && random.bool() {
-            shape.storage.retain_bytes = Some(random.pick(&[128 << 10, 512 << 10]));
-        } else if !shape.may_trim() {
-            shape.storage.retain_age = Some(ms(random.pick(&[400, 2000])));
-        }
-    }
-
     /// The first recipe goes round with the seed, so that a short campaign tries them all.
-    pub fn new(world: &World, mut random: Rng, seed: u64) -> Self {
+    pub fn new(mut random: Rng, seed: u64) -> Self {
         let first = Recipe::ALL[(seed / 8) as usize % Recipe::ALL.len()];
         let others = (0..random.u8(1..=2)).map(|_| random.pick(&Recipe::ALL));
         Self {
             planned: [first].into_iter().chain(others).collect(),
             task: None,
             backups: BTreeMap::new(),
+            backup_epoch: Epoch(0),
+            stopped: BTreeSet::new(),
             sessions: BTreeMap::new(),
             appends_left: MAX_APPENDS,
-            next_at: world.now(),
+            next_at: Time(0),
             completed: BTreeMap::new(),
             random,
+        }
+    }
+
+    /// Turns retention on, and leaves out the faults that would break a recipe's premise: a second
+    /// operator, damage that `status` cannot know of, and lost disks while a node is excluded.
+    pub fn prepare(&mut self, shape: &mut Shape, mix: &mut Vec<Fault>) {
+        use Fault::*;
+        mix.retain(|fault| !matches!(fault, Drain | NodeAdded | NodeDestroyed | RegionDestroyed | BitFlip));
+        if self.planned.contains(&Recipe::ExcludeNode) {
+            mix.retain(|fault| !matches!(fault, Wipe | Rollback | Massacre));
+        }
+        mix.extend(mix.is_empty().then_some(Crash));
+        if !shape.may_trim() && self.random.bool() {
+            shape.storage.retain_bytes = Some(self.random.pick(&[128 << 10, 512 << 10]));
+        } else if !shape.may_trim() {
+            shape.storage.retain_age = Some(ms(self.random.pick(&[400, 2000])));
         }
     }
 
@@ -102,6 +115,11 @@ impl Operator {
                 return;
             }
             trace!("operator: {:?} has done {step:?}", task.recipe);
+            match step {
+                Step::Leave(node) | Step::CutPower(node) | Step::Wipe(node) => _ = self.stopped.insert(node),
+                Step::Start(node) => _ = self.stopped.remove(&node),
+                _ => {}
+            }
             task.steps.pop_front();
             (task.since, self.appends_left) = (world.now(), MAX_APPENDS);
         }
@@ -152,10 +170,11 @@ impl Operator {
             Step::Wait(_) => {}
             Step::Give(order) => {
                 // Orders are repeated for good, since a controller that is formed again can lose them.
-                if let Order::Drain(node) | Order::Enlist(node) | Order::Forget(node) = order {
-                    faults
-                        .orders
-                        .retain(|(_, earlier)| ![Order::Drain(node), Order::Enlist(node)].contains(earlier));
+                if let Order::Drain(node) | Order::Enlist(node) | Order::Forget(node) | Order::Exclude(node) =
+                    order
+                {
+                    let superseded = [Order::Drain(node), Order::Enlist(node), Order::Exclude(node)];
+                    faults.orders.retain(|(_, earlier)| !superseded.contains(earlier));
                 }
                 faults.orders.push((region, order));
                 world.order(region, order);
@@ -169,7 +188,42 @@ impl Operator {
             Step::Start(node) => world.start(node),
             Step::Wipe(node) => world.wipe(node),
             Step::Destroy(node) => world.destroy(node),
-            Step::BackUp(node) => _ = self.backups.insert(node, world.disk(node).clone()),
+            Step::CutPower(node) => world.kill(node, Death::PowerLoss),
+            Step::BackUp(node) => {
+                self.backups.insert(node, world.disk(node).clone());
+                // A record that is not yet committed may be of the next epoch.
+                let tip = world
+                    .checks
+                    .commits
+                    .tip(Stream { lane: world.cluster.layout().epoch_lane(), origin: region });
+                self.backup_epoch = Epoch(tip.clock.epoch().0 + 1);
+            }
+            Step::AwaitServing => {
+                let status = operator_status(world, &[region]);
+                status.lanes.first().ok_or("no node says where the lanes are")?;
+                let mut lanes = status.lanes.iter().chain(&status.epoch_lanes);
+                return lanes.find_map(|lane| lane.waiting.clone()).map_or(Ok(()), Err);
+            }
+            Step::AwaitShipped => {
+                let has_newer =
+                    |other| world.checks.admissions.admitted_by(other)[region] > self.backup_epoch;
+                if !world.regions().into_iter().all(|other| other == region || has_newer(other)) {
+                    self.appends_left = MAX_APPENDS;
+                    return Err("some region has nothing that the backups lack".into());
+                }
+            }
+            Step::RollBackRegion => {
+                let nodes = world.nodes_of(region);
+                world.destroy_region(region);
+                nodes.into_iter().for_each(|node| world.start_unwatched(node, &self.backups[&node]));
+            }
+            Step::AwaitStopped => return check_stopped(world, region, waited),
+            Step::RetireRegion => {
+                unwatched(world, region).into_iter().for_each(|node| world.destroy(node));
+                faults
+                    .orders
+                    .extend(world.regions().into_iter().map(|survivor| (survivor, Order::Retire(region))));
+            }
             Step::Restore(node) => world.restore(node, &self.backups[&node]),
         }
         Ok(())
@@ -177,12 +231,27 @@ impl Operator {
 
     /// Once the other faults are over, restarts what exits, as systemd does, unless a recipe has stopped it.
     pub fn supervise(&self, world: &mut World) {
-        let is_stopped = |node| {
-            let mut steps = self.task.iter().flat_map(|task| task.steps.iter().take(2));
-            steps.any(|step| matches!(*step, Step::AwaitExit(it) | Step::Start(it) if it == node))
-        };
-        world.all_nodes().filter(|node| !is_stopped(*node)).for_each(|node| world.start(node));
+        world.all_nodes().filter(|node| !self.stopped.contains(node)).for_each(|node| world.start(node));
     }
+}
+
+/// Only a lane that opens can find out. If a late message has told the controller of a generation that no
+/// restored disk has, none opens, which is as safe.
+fn check_stopped(world: &World, region: Origin, waited: Duration) -> Result<(), String> {
+    let report = |node| world.server(node).map(Server::report).ok_or_else(|| format!("n{node} is down"));
+    let reports = unwatched(world, region).into_iter().map(report).collect::<Result<Vec<_>, _>>()?;
+    let has_noticed = reports.iter().all(|report| !report.controller.rollback_witnesses.is_empty());
+    let is_serving = reports.iter().flat_map(|it| &it.replicas).any(|it| it.head && it.waiting.is_none());
+    if has_noticed || (!is_serving && waited > OPEN_TIMEOUT) {
+        Ok(())
+    } else {
+        Err("it has not noticed".into())
+    }
+}
+
+fn unwatched(world: &World, region: Origin) -> Vec<NodeId> {
+    let is_unwatched = |node: &NodeId| world.node(*node).standing == Standing::Impostor;
+    world.all_nodes().filter(|node| world.region_of(*node) == region).filter(is_unwatched).collect()
 }
 
 /// What `sennit status` would print for these regions.
@@ -202,13 +271,5 @@ fn check_drained(world: &World, node: NodeId) -> Result<(), String> {
     let region = world.region_of(node);
     let (file, status) = (world.cluster_file(region), operator_status(world, &[region]));
     let (_, info) = file.nodes().find(|(_, info)| info.id == node).expect("its region lists it");
-    let mut lanes = status.lanes.iter().chain(&status.epoch_lanes);
-    match lanes
-        .find(|it| it.replicas.is_empty() || it.replicas.contains(&info.name) || !it.learners.is_empty())
-    {
-        Some(lane) => {
-            Err(format!("lane {} is on {:?}, with learners {:?}", lane.lane, lane.replicas, lane.learners))
-        }
-        None => Ok(()),
-    }
+    if status.is_drained(&info.name) { Ok(()) } else { Err(format!("the lanes are {:?}", status.lanes)) }
 }

@@ -23,6 +23,12 @@ pub enum Recipe {
     ReplaceEveryDisk,
     /// A node is restored from an old copy of its disk.
     RestoreNode,
+    /// A region starts with none of its disks mounted, and later with all of them.
+    UnmountDisks,
+    /// After a power cut one node stays down, and is excluded until it returns.
+    ExcludeNode,
+    /// A whole region is restored from snapshots. It must stop, and is then retired.
+    RestoreRegion,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,10 +49,20 @@ pub enum Step {
     Destroy(NodeId),
     BackUp(NodeId),
     Restore(NodeId),
+    CutPower(NodeId),
+    /// The wait with which `sennit admin exclude` ends.
+    AwaitServing,
+    /// Until the other regions have admitted entries of every lane that are in no backup.
+    AwaitShipped,
+    /// Restarts the whole region on its backups. No check watches it from then on, nor has it any clients.
+    RollBackRegion,
+    /// Until every node says that the region has lost entries.
+    AwaitStopped,
+    RetireRegion,
 }
 
 impl Recipe {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 11] = [
         Self::AddNode,
         Self::DrainAndForget,
         Self::DrainAndEnlist,
@@ -55,6 +71,9 @@ impl Recipe {
         Self::ReplaceNode,
         Self::ReplaceEveryDisk,
         Self::RestoreNode,
+        Self::UnmountDisks,
+        Self::ExcludeNode,
+        Self::RestoreRegion,
     ];
 
     /// `None` if the region has too few nodes or replicas for the recipe, or no machine to add.
@@ -68,6 +87,7 @@ impl Recipe {
         let can_drain = nodes.len() > replicas;
         let can_lose_a_disk = nodes.len().min(replicas) > 1;
 
+        let each = |step: fn(NodeId) -> Step| nodes.iter().copied().map(step);
         let restart = |node| [Leave(node), AwaitExit(node), Start(node)];
         let drain = [Give(Order::Drain(node)), AwaitDrained(node)];
         let (enlist, forget) = (Give(Order::Enlist(node)), Give(Order::Forget(node)));
@@ -91,6 +111,19 @@ impl Recipe {
             }
             Self::RestoreNode if can_lose_a_disk => {
                 vec![BackUp(node), Wait(random.up_to(ms(3000))), AwaitHealth, Restore(node), Start(node)]
+            }
+            Self::UnmountDisks => {
+                let unmount = each(CutPower).chain(each(BackUp)).chain(each(Wipe)).chain(each(Start));
+                let mount = each(Restore).chain(each(Start));
+                unmount.chain([Wait(random.up_to(ms(3000)))]).chain(mount).collect()
+            }
+            Self::ExcludeNode if can_lose_a_disk && nodes.len() > min_replicas => {
+                let exclude = [Wait(random.any_scale(ms(2000))), Give(Order::Exclude(node)), AwaitServing];
+                let take_back = [Wait(random.up_to(ms(1000))), Start(node), enlist];
+                each(CutPower).chain(each(Start).skip(1)).chain(exclude).chain(take_back).collect()
+            }
+            Self::RestoreRegion if world.regions().len() > 1 => {
+                each(BackUp).chain([AwaitShipped, RollBackRegion, AwaitStopped, RetireRegion]).collect()
             }
             _ => return None,
         };

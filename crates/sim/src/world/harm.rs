@@ -118,11 +118,16 @@ impl World {
     pub fn impersonate(&mut self, region: Origin) {
         for node in self.all_nodes() {
             if self.region_of(node) == region && self.node(node).standing == Standing::Destroyed {
-                self.wipe(node);
-                self.node_mut(node).standing = Standing::Impostor;
-                self.start(node);
+                self.start_unwatched(node, &MemoryDisk::new());
             }
         }
+    }
+
+    /// Starts a machine of a destroyed region on a copy of this disk. The checks watch only the other regions.
+    pub(crate) fn start_unwatched(&mut self, node: NodeId, disk: &MemoryDisk) {
+        self.restore(node, disk);
+        self.node_mut(node).standing = Standing::Impostor;
+        self.start(node);
     }
 
     /// Clone it for a backup.

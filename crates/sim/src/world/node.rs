@@ -46,7 +46,8 @@ pub enum Standing {
     /// It has yet to be added to its region.
     Spare,
     Destroyed,
-    /// It belongs to a region that was made anew under a destroyed one's name. No check watches it.
+    /// It belongs to a region that was made anew under a destroyed one's name, or restored from
+    /// snapshots. No check watches it.
     Impostor,
 }
 

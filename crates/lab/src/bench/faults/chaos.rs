@@ -16,8 +16,8 @@ use super::recipes::Operator;
 use crate::bench::load::VICTIM_LEAD_US;
 use crate::bench::workload::{Chaos, Harm, Mishap, Target};
 
-impl Saboteur<'_> {
-    pub(super) async fn wreak(&self, chaos: &Chaos) {
+impl<'run> Saboteur<'run> {
+    pub(super) async fn wreak(&self, chaos: &Chaos) -> Operator<'_, 'run> {
         let (run, end_us) = (self.run, self.run.workload.end_us());
         let mut random = run.random("chaos");
         run.sleep_until(run.workload.time_us(Duration::ZERO).saturating_sub(VICTIM_LEAD_US)).await;
@@ -38,7 +38,7 @@ impl Saboteur<'_> {
                 break;
             }
         }
-        operator.finish();
+        operator
     }
 
     /// Returns whether every region recovered.

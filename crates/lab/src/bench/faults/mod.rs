@@ -13,6 +13,7 @@ use futures::future::join_all;
 use sennit_history::Event;
 use sennit_wire::{Cluster, Origin};
 
+use self::recipes::Operator;
 use super::load::{VICTIM_LEAD_US, start_victim};
 use super::monitor::Monitor;
 use super::results::Incident;
@@ -52,11 +53,11 @@ impl<'run> Saboteur<'run> {
         self.members().regions[usize::from(origin.0)].nodes.iter().map(|node| node.name.clone()).collect()
     }
 
-    /// Returns once every fault has been undone.
-    pub async fn work(&self) {
+    /// Returns once every fault has been undone. A chaos run's operator has yet to [finish](Operator::finish).
+    pub async fn work(&self) -> Option<Operator<'_, 'run>> {
         let workload = &self.run.workload;
         match (&workload.chaos, &self.cluster) {
-            (Some(chaos), Some(_)) => self.wreak(chaos).await,
+            (Some(chaos), Some(_)) => return Some(self.wreak(chaos).await),
             (Some(_), None) => {
                 self.run.warn("no random faults were caused, since the cluster is not ours".into())
             }
@@ -67,6 +68,7 @@ impl<'run> Saboteur<'run> {
             stretches_us.into_iter().map(|during_us| self.inflict(mishap, during_us))
         });
         join_all(timeline).await;
+        None
     }
 
     async fn inflict(&self, mishap: &Mishap, during_us: Range<u64>) {

@@ -13,16 +13,22 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::future::{join, join_all};
+use sennit::Client;
 use sennit_history::Event;
-use sennit_wire::Origin;
+use sennit_wire::{Origin, Report, Shard};
 use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
 use super::Saboteur;
 use crate::bench::readers::RetentionProbe;
 use crate::bench::workload::Recipe;
 use crate::cluster::{ClusterError, Fault, LocalCluster, eventually};
 
-pub(super) struct Operator<'a, 'run> {
+/// How long a region is left on the wrong disks, or without a node.
+const MISTAKE_LASTS: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(in crate::bench) struct Operator<'a, 'run> {
     saboteur: &'a Saboteur<'run>,
     cluster: Arc<LocalCluster>,
     random: Rng,
@@ -33,7 +39,7 @@ pub(super) struct Operator<'a, 'run> {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Task {
+pub(in crate::bench) struct Task {
     recipe: Recipe,
     pub origin: Origin,
 }
@@ -44,6 +50,10 @@ enum RecipeError {
     Cluster(#[from] ClusterError),
     #[error("`sennit {command}` failed:\n{output}")]
     Command { command: String, output: String },
+    #[error("an entry from after the snapshots did not reach every region")]
+    NotShipped,
+    #[error("the restored region did not stop")]
+    NotStopped,
 }
 
 impl<'a, 'run> Operator<'a, 'run> {
@@ -80,6 +90,8 @@ impl<'a, 'run> Operator<'a, 'run> {
             Recipe::DrainAndForget => self.saboteur.members_of(origin).len() > self.cluster.plan().nodes,
             Recipe::DrainAndEnlist => self.saboteur.members_of(origin).len() > 3,
             Recipe::RestoreNode => self.backup_in(origin).is_some(),
+            // It waits for `finish`.
+            Recipe::RestoreRegion => false,
             _ => true,
         }
     }
@@ -148,8 +160,77 @@ impl<'a, 'run> Operator<'a, 'run> {
                 self.apply(&node, |node| Fault::RestoreDisk { node }).await?;
                 self.apply(&node, |node| Fault::Restart { node, wipe: false }).await?;
             }
+            Recipe::UnmountDisks => {
+                self.apply_to_each(&nodes, |node| Fault::Unmount { node }).await?;
+                self.start_each(&nodes).await?;
+                sleep(MISTAKE_LASTS).await;
+                self.mount_each(&nodes).await?;
+            }
+            Recipe::ExcludeNode => {
+                self.apply_to_each(&nodes, |node| Fault::Kill { node }).await?;
+                self.start_each(&nodes[1..]).await?;
+                self.sennit(&["admin", "exclude", node, "--yes"]).await?;
+                sleep(MISTAKE_LASTS).await;
+                self.start_each(&nodes[..1]).await?;
+            }
+            Recipe::RestoreRegion => {
+                self.apply_to_each(&nodes, |node| Fault::SaveDisk { node }).await?;
+                self.await_newer_entries_abroad(origin).await?;
+                self.apply_to_each(&nodes, |node| Fault::Unmount { node }).await?;
+                self.apply_to_each(&nodes, |node| Fault::RestoreDisk { node }).await?;
+                self.start_each(&nodes).await?;
+                self.await_stop(origin).await?;
+                self.mount_each(&nodes).await?;
+            }
         }
         self.await_health().await
+    }
+
+    /// Appends an entry, and waits until every other region has it.
+    async fn await_newer_entries_abroad(&self, origin: Origin) -> Result<(), RecipeError> {
+        let run = self.saboteur.run;
+        let wait = async {
+            let session = run.connect(origin).await.ok()?.session();
+            session.append(Shard(0), "after the snapshots").await.ok()?;
+            for other in run.cluster.origins() {
+                let abroad = run.connect(other).await.ok()?.session();
+                while abroad.follow(&session.context()).await.is_err() {
+                    sleep(POLL_INTERVAL).await;
+                }
+            }
+            Some(())
+        };
+        timeout(run.workload.patience, wait).await.ok().flatten().ok_or(RecipeError::NotShipped)
+    }
+
+    /// Waits until every node says that the region has lost entries, and then sees an append fail.
+    async fn await_stop(&self, origin: Origin) -> Result<(), RecipeError> {
+        let run = self.saboteur.run;
+        let wait = async {
+            let options = run.options.clone().region(run.name_of(origin)).timeout(MISTAKE_LASTS);
+            let (client, members) = (Client::connect(options).await.ok()?, self.saboteur.members_of(origin));
+            let has_stopped = |it: &&Report| !it.controller.rollback_witnesses.is_empty();
+            while client.reports().await.iter().filter_map(|(_, it)| it.as_ref()).filter(has_stopped).count()
+                < members.len()
+            {
+                sleep(POLL_INTERVAL).await;
+            }
+            client.session().append(Shard(0), "into a restored region").await.err()
+        };
+        timeout(run.workload.patience, wait).await.ok().flatten().map(drop).ok_or(RecipeError::NotStopped)
+    }
+
+    async fn apply_to_each(&self, nodes: &[String], fault: fn(String) -> Fault) -> Result<(), RecipeError> {
+        join_all(nodes.iter().map(|node| self.apply(node, fault))).await.into_iter().collect()
+    }
+
+    async fn start_each(&self, nodes: &[String]) -> Result<(), RecipeError> {
+        self.apply_to_each(nodes, |node| Fault::Restart { node, wipe: false }).await
+    }
+
+    async fn mount_each(&self, nodes: &[String]) -> Result<(), RecipeError> {
+        self.apply_to_each(nodes, |node| Fault::Mount { node }).await?;
+        self.start_each(nodes).await
     }
 
     async fn apply(&self, node: &str, fault: fn(String) -> Fault) -> Result<(), RecipeError> {
@@ -174,19 +255,26 @@ impl<'a, 'run> Operator<'a, 'run> {
 
     async fn sennit(&self, arguments: &[&str]) -> Result<(), RecipeError> {
         // Some commands wait for ever. This is longer than any wait that the operator asks for.
-        let timeout = 2 * self.saboteur.run.workload.patience;
+        let limit = 2 * self.saboteur.run.workload.patience;
         let mut command = Command::new(&self.cluster.plan().binary);
         command.args(arguments).arg("--cluster").arg(self.cluster.cluster_file());
         command.envs(self.cluster.token().map(|token| ("SENNIT_TOKEN", token)));
         let log = self.cluster.plan().dir.join("operator.log");
-        let outcome = spawn_blocking(move || run_command(command, &log, timeout)).await;
+        let outcome = spawn_blocking(move || run_command(command, &log, limit)).await;
         let failure = |output| RecipeError::Command { command: arguments.join(" "), output };
         outcome.expect("a command does not panic").map_err(failure)
     }
 
-    /// A recipe that was never completed was not tested, so the run fails.
-    pub fn finish(self) {
+    /// To be called once every client has stopped. A recipe that was never completed was not tested, so
+    /// the run fails.
+    pub async fn finish(mut self) {
         let run = self.saboteur.run;
+        // Until it has heard from another region, a restored one acknowledges appends that are then lost,
+        // as the recipe warns. So this one recipe is followed without load.
+        if self.completed.contains_key(&Recipe::RestoreRegion) {
+            let origin = Origin(self.random.u8(..run.cluster.regions.len() as u8));
+            self.perform(Task { recipe: Recipe::RestoreRegion, origin }, async { true }).await;
+        }
         for (recipe, _) in self.completed.iter().filter(|(_, count)| **count == 0) {
             run.violation(format!("the recipe to {recipe} never ran to completion"));
         }
@@ -221,6 +309,9 @@ impl fmt::Display for Recipe {
             Self::ReplaceNode => "replace a machine at another address",
             Self::ReplaceEveryDisk => "replace every disk in turn",
             Self::RestoreNode => "restore a node from an old copy",
+            Self::UnmountDisks => "start a region without its disks",
+            Self::ExcludeNode => "go on without a missing node",
+            Self::RestoreRegion => "restore a region from snapshots",
         })
     }
 }

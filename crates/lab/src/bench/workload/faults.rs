@@ -104,6 +104,12 @@ pub enum Recipe {
     ReplaceEveryDisk,
     /// A node is restored from a copy of its disk that was made as the run began.
     RestoreNode,
+    /// A region starts with none of its disks mounted, and later with all of them.
+    UnmountDisks,
+    /// After a power cut one node stays down, and is excluded until it returns.
+    ExcludeNode,
+    /// A whole region is restored from snapshots. It must stop, and then gets its newer disks back.
+    RestoreRegion,
 }
 
 impl Harm {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit_wire::{Cluster, MAX_ATOMIC_SHARDS};
 
-use super::{BadWorkload, Harm, Manner, Target, Workload};
+use super::{BadWorkload, Harm, Manner, Recipe, Target, Workload};
 use crate::bench::check::MIN_PAYLOAD_BYTES;
 
 fn require(holds: bool, rule: &str) -> Result<(), BadWorkload> {
@@ -120,6 +120,11 @@ impl Workload {
         require(
             chaos.recipes.is_empty() || !rots,
             "chaos cannot keep within the promises with recipes and `corrupt`",
+        )?;
+        let has_witness = self.cluster.regions.len() > 1;
+        require(
+            has_witness || !chaos.recipes.contains(&Recipe::RestoreRegion),
+            "restore_region needs two regions",
         )?;
         require(!chaos.faults.is_empty(), "chaos.faults must list some")
     }
