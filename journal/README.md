@@ -46,6 +46,8 @@ Sennit differs from it, the entry says so.
 | 76 | [Nodes save and pass on the addresses that they learn](76-nodes-save-and-pass-on-addresses.md) |
 | 77 | [The origin measures lag, from times in its lanes' state](77-the-origin-measures-lag.md) |
 | 78 | [`status` is checked against facts that no report gives](78-status-is-checked.md) |
+| 79 | [Scripts select messages by type, and fail if their fault never fired](79-scripts-prove-their-faults.md) |
+| 80 | [The operator's recipes run as faults, and a history says what must be kept](80-recipes-are-faults.md) |
 | 83 | [A URL means its first node's region, and never holds a token](83-urls-mean-the-first-nodes-region.md) |
 | 84 | [Keep `raft` unchanged, and replace three of its dependencies](84-raft-without-protobuf.md) |
 | 86 | [Going on without a node, and what cannot be done safely](86-going-on-without-a-node.md) |

@@ -267,3 +267,7 @@ What was wrong, how it was found, and how it was fixed.
   `a_missing_context_or_bookmark_is_noted_or_refused`.
 - **D5 (minor): commands panicked on a closed pipe, and `dev` overwrote `node.toml`.** Tests: `no_command_panics_on_closed_pipes`
   and `edits_and_comments_outlive_a_change_of_what_is_generated`.
+- **D1 (could lose data): `admin drain` could return while the node held a lane's only copy.** It believed any map that named
+  other members, even before the lane had opened on them, and the runbook then forgets the node. Found by
+  [the recipes](80-recipes-are-faults.md) in the simulator. A drain now ends only once every lane serves without the node, under
+  a controller that has a leader. Test: `a_drain_is_complete_only_once_the_lanes_serve_without_the_node`.
