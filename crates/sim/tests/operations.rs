@@ -215,3 +215,36 @@ fn a_writer_opens_though_every_answer_is_slower_than_its_resends() {
     world.run_until("the writer to open", |world| world.is_open(writer));
     world.finish();
 }
+
+#[test]
+fn a_drain_does_not_end_while_the_node_has_the_only_copy() {
+    let mut shape = Shape::of(&[3], 1, 1);
+    shape.tuning.replicas = 2;
+    let mut world = World::healthy(shape);
+    let (session, drained) = (world.new_session(EAST), world.replicas(EAST, Lane(0))[0]);
+    let append = world.append(session, &[0]);
+    world.await_append(append).unwrap();
+    let name = world.shape().cluster.regions[0].nodes[usize::from(drained.0)].name.clone();
+
+    // The lane's new members are named at once, and are slow to fetch its log.
+    world.delay_messages(Duration::from_millis(200), |it| it.replication().is_some());
+    let others: Vec<_> = world.replicas(EAST, Lane(0))[1..].to_vec();
+    world.order(EAST, Order::Drain(drained));
+    world.run_until("the order", |world| !report(world, drained).controller.draining.is_empty());
+    others.iter().for_each(|node| world.wipe(*node));
+    world.nodes_of(EAST).into_iter().for_each(|node| world.crash(node));
+    world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+    world.outwait(|world| {
+        world.order(EAST, Order::Drain(drained));
+        (!world.status().is_drained(&name)).then(|| "the drain goes on".into())
+    });
+
+    world.destroy(drained);
+    world.clear_filter();
+    world.outwait(|world| {
+        world.order(EAST, Order::Forget(drained));
+        world.status().problems.pop()
+    });
+    assert_eq!(world.replay(EAST, &[0]), [append]);
+    world.finish();
+}

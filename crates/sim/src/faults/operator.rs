@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use fastrand::Rng;
-use sennit::Status;
 use sennit_protocol::Server;
 use sennit_storage::MemoryDisk;
 use sennit_wire::{Epoch, NodeId, Order, Origin, Stream, Time};
@@ -162,7 +161,7 @@ impl Operator {
         let (region, waited) = (task.region, world.now() - task.since);
         match step {
             Step::AwaitHealth => {
-                let status = operator_status(world, &world.regions());
+                let status = world.status();
                 return if status.healthy { Ok(()) } else { Err(status.problems.join("; ")) };
             }
             Step::AwaitDrained(node) => return check_drained(world, node),
@@ -198,12 +197,7 @@ impl Operator {
                     .tip(Stream { lane: world.cluster.layout().epoch_lane(), origin: region });
                 self.backup_epoch = Epoch(tip.clock.epoch().0 + 1);
             }
-            Step::AwaitServing => {
-                let status = operator_status(world, &[region]);
-                status.lanes.first().ok_or("no node says where the lanes are")?;
-                let mut lanes = status.lanes.iter().chain(&status.epoch_lanes);
-                return lanes.find_map(|lane| lane.waiting.clone()).map_or(Ok(()), Err);
-            }
+            Step::AwaitServing => return check_serving(world, region),
             Step::AwaitShipped => {
                 let has_newer =
                     |other| world.checks.admissions.admitted_by(other)[region] > self.backup_epoch;
@@ -254,22 +248,16 @@ fn unwatched(world: &World, region: Origin) -> Vec<NodeId> {
     world.all_nodes().filter(|node| world.region_of(*node) == region).filter(is_unwatched).collect()
 }
 
-/// What `sennit status` would print for these regions.
-fn operator_status(world: &World, regions: &[Origin]) -> Status {
-    let report = |node: NodeId| {
-        let process = world.node(node).process.as_ref().filter(|it| it.paused_until <= world.now())?;
-        Some(process.server.report())
-    };
-    let reports = |region: &Origin| {
-        let nodes = world.cluster_file(*region).regions.swap_remove(region.0.into()).nodes;
-        (*region, nodes.into_iter().map(|info| (info.clone(), report(info.id))).collect())
-    };
-    Status::from_reports(&world.cluster, &regions.iter().map(reports).collect::<Vec<_>>())
+fn check_serving(world: &World, region: Origin) -> Result<(), String> {
+    let (status, name) = (world.status(), &world.cluster.regions[usize::from(region.0)].name);
+    let mut lanes = status.lanes.iter().chain(&status.epoch_lanes).filter(|it| it.region == *name).peekable();
+    lanes.peek().ok_or("no node says where the lanes are")?;
+    lanes.find_map(|lane| lane.waiting.clone()).map_or(Ok(()), Err)
 }
 
 fn check_drained(world: &World, node: NodeId) -> Result<(), String> {
     let region = world.region_of(node);
-    let (file, status) = (world.cluster_file(region), operator_status(world, &[region]));
+    let (file, status) = (world.cluster_file(region), world.status());
     let (_, info) = file.nodes().find(|(_, info)| info.id == node).expect("its region lists it");
     if status.is_drained(&info.name) { Ok(()) } else { Err(format!("the lanes are {:?}", status.lanes)) }
 }
