@@ -37,6 +37,6 @@ Both ends of the subtraction are the origin's wall clocks. If one of those jumps
 
 ## The alerts
 
-`crates/cli/tests/processes/alerts.rs` scrapes real nodes through five kinds of trouble, and has `promtool` evaluate the
+`crates/cli/tests/processes/alerts.rs` scrapes real nodes through each kind of trouble, and has `promtool` evaluate the
 shipped rules against the samples. It fails unless every rule in the file was seen to fire, and none on a healthy cluster. The
 samples are real and the clock is not: scrapes are said to be a minute apart, since one rule waits for an hour.

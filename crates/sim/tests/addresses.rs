@@ -50,6 +50,8 @@ fn assert_entries_flow(world: &mut World) {
 
 fn power_cycle(world: &mut World, nodes: &[NodeId]) {
     nodes.iter().for_each(|node| world.kill(*node, Death::PowerLoss));
+    // A hail that was still on its way would introduce its sender.
+    world.run_for(Duration::from_secs(1));
     nodes.iter().for_each(|node| world.start(*node));
 }
 

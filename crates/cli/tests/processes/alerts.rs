@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sennit::{Client, Start, Until};
+use sennit::{Client, Start, Status, Until};
 use sennit_lab::cluster::Fault;
 use sennit_wire::Lane;
 use serde_json::{Value, json};
@@ -101,6 +101,7 @@ async fn start(regions: usize, nodes: usize, replicas: i64) -> (Rig, Prometheus)
         (plan.nodes, plan.lanes) = (nodes, Some(if nodes > 3 { 24 } else { 2 }));
         plan.set("tuning", "replicas", replicas);
         plan.set("tuning", "min_replicas", replicas.min(2));
+        plan.set("tuning", "max_keys", 200);
         plan.set("storage", "segment_bytes", "1MiB");
         plan.set("storage", "cache_bytes", "64KiB");
         plan.set("storage", "reserve_bytes", "4MiB");
@@ -131,6 +132,36 @@ async fn split() -> Prometheus {
     rig.shell.run("status --wait 50").await.succeeds();
     prometheus.scrape_for(&rig, 20).await;
     prometheus.assert_quiet(&rig, r#", alertname=~"SennitRegion.*""#);
+    prometheus
+}
+
+/// A region comes back from snapshots that are older than what another has copied.
+async fn restored_region() -> Prometheus {
+    let (rig, mut prometheus) = start(2, 1, 1).await;
+    rig.apply(Fault::SaveDisk { node: "east-1".into() });
+    rig.probe(EAST, &[0]).await;
+    until("the entry to be shipped", async || {
+        Status::gather(&[EAST, CENTRAL].map(|it| rig.client(it).clone()))
+            .await
+            .lag
+            .iter()
+            .all(|lag| lag.caught_up)
+    })
+    .await;
+    rig.apply(Fault::RestoreDisk { node: "east-1".into() });
+    rig.restart("east-1");
+    until("east to stop", async || rig.shell.run("status").await.stdout.contains("STOPPED")).await;
+    prometheus.scrape_for(&rig, 5).await;
+    prometheus.assert_firing(&rig, "SennitRegionRolledBack", r#", region="east""#);
+    prometheus
+}
+
+async fn many_keys() -> Prometheus {
+    let (rig, mut prometheus) = start(1, 1, 1).await;
+    let session = rig.client(EAST).session();
+    while session.append_keyed(&rig.client(EAST).new_key(), [0], "paid").await.is_ok() {}
+    prometheus.scrape_for(&rig, 10).await;
+    prometheus.assert_firing(&rig, "SennitKeysFilling", "");
     prometheus
 }
 
@@ -235,6 +266,8 @@ async fn bad_disk() -> Prometheus {
 async fn every_alert_fires_when_its_trouble_is_real() {
     let runs = [
         split().await,
+        restored_region().await,
+        many_keys().await,
         lost_nodes().await,
         slow_follower().await,
         undecided_append().await,
