@@ -41,6 +41,8 @@ Sennit differs from it, the entry says so.
 | 66 | [Catching up through a full link](66-full-links.md) |
 | 67 | [A slow lane is not a dead one](67-slow-is-not-dead.md) |
 | 68 | [The late heals were a dear curve](68-the-dear-curve.md) |
+| 72 | [Idempotency keys live in one lane each, in immutable runs beside its state](72-keys-in-immutable-runs.md) |
+| 73 | [A keyed append is never told "not appended"](73-a-keyed-append-is-never-refused.md) |
 | 74 | [Tokens get max-min fair shares of a node, not quotas](74-fair-shares-not-quotas.md) |
 | 75 | [A record is lost only when every possible holder says that it lacks it](75-when-a-record-is-lost.md) |
 | 76 | [Nodes save and pass on the addresses that they learn](76-nodes-save-and-pass-on-addresses.md) |

@@ -227,6 +227,13 @@ What was wrong, how it was found, and how it was fixed.
   [can be excluded](86-going-on-without-a-node.md). Tests: `sim/tests/missing_nodes.rs`, and the model checker.
 - **F10a (could lose data): `admin forget` took a node that was serving, and `admin enlist` claimed to undo it.** Both are now
   refused, the first by the controller too. Test: `enlisting_undoes_an_exclusion_and_a_running_node_is_never_struck_out`.
+- **F6, lost data: an idempotency key vouched for any entry.** With other shards or another body it was acknowledged and dropped, or
+  appended again in another lane. [A key now has one lane and a fingerprint](72-keys-in-immutable-runs.md). Tests:
+  `a_key_is_refused_to_other_shards_and_to_other_data`, `crates/sim/tests/keys.rs`, and the model checker.
+- **F6, duplicate: a key was forgotten after 65,536 others,** which took seconds. It now lasts ten minutes, and a full table pushes back.
+  Tests: `a_key_lasts_ten_minutes_while_clocks_leap_and_every_disk_is_replaced_and_then_expires`, and one simulator seed in eight.
+- **F6, wrong answer: a retry of a committed keyed append was told "not appended".** [It never is now](73-a-keyed-append-is-never-refused.md).
+  Tests: `a_keyed_append_that_is_refused_or_never_sent_is_unknown_and_holds_up_no_other` and `no_failure_of_a_keyed_request_is_called_refused`.
 - **F7, wrong answer: lag was wrong on quiet lanes.** It was the difference of two records' times, so a 3 s split showed 26 s,
   and the metric stayed 0 while an entry was stuck. [The origin now measures it](77-the-origin-measures-lag.md). Tests:
   `crates/sim/tests/status.rs`, every simulator seed, and `every_alert_fires_when_its_trouble_is_real`.
