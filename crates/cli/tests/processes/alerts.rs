@@ -261,6 +261,14 @@ async fn bad_disk() -> Prometheus {
     prometheus
 }
 
+async fn unreadable_disk() -> Prometheus {
+    let (rig, mut prometheus) = start(1, 1, 1).await;
+    crate::damage::fail_reads(&rig, "east-1").await;
+    prometheus.scrape_for(&rig, 5).await;
+    prometheus.assert_firing(&rig, "SennitDiskReadErrors", "");
+    prometheus
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "it needs promtool, and takes a minute; .ci/run runs it"]
 async fn every_alert_fires_when_its_trouble_is_real() {
@@ -272,6 +280,7 @@ async fn every_alert_fires_when_its_trouble_is_real() {
         slow_follower().await,
         undecided_append().await,
         bad_disk().await,
+        unreadable_disk().await,
     ];
     let rules = std::fs::read_to_string(RULES).unwrap();
     let shipped = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).map(String::from);

@@ -1,4 +1,4 @@
-//! An entry is damaged on every replica of its region.
+//! A disk fails reads, or an entry is damaged on every replica of its region.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -8,7 +8,7 @@ use sennit_lab::cluster::{LocalCluster, Plan};
 use sennit_wire::Lane;
 use tempfile::TempDir;
 
-use crate::rig::{patiently, until};
+use crate::rig::{EAST, Rig, patiently, until};
 
 const DOOMED: &str = "the entry that is to be damaged";
 
@@ -60,7 +60,7 @@ async fn damaged_cluster(folder: &TempDir, regions: &[&str]) -> LocalCluster {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn it_is_repaired_from_another_region() {
+async fn a_damaged_entry_is_repaired_from_another_region() {
     let folder = TempDir::new().unwrap();
     let cluster = damaged_cluster(&folder, &["east", "far"]).await;
     let clients = [connect(&cluster, "east").await, connect(&cluster, "far").await];
@@ -87,4 +87,48 @@ async fn with_no_copy_left_its_readers_and_status_are_told_and_other_readers_go_
     let mut tail = east.session().read([0], Start::End, Until::Forever).await.unwrap();
     east.session().append(0, "later").await.unwrap();
     assert_eq!(patiently("the tail", tail.next()).await.unwrap().unwrap().data, "later");
+}
+
+/// Has the operating system fail some of a lone node's reads. Its segments must be of 1 MiB.
+pub async fn fail_reads(rig: &Rig, node: &str) {
+    let (client, data) = (rig.client(EAST), rig.cluster.state_of(node).unwrap().data);
+    let indexes = || {
+        let paths = fs::read_dir(&data).unwrap().map(|file| file.unwrap().path());
+        let mut indexes: Vec<_> =
+            paths.filter(|path| path.extension().is_some_and(|it| it == "index")).collect();
+        indexes.sort();
+        indexes
+    };
+    while indexes().len() < 3 {
+        client.session().append(0, vec![7; 256 << 10]).await.unwrap();
+    }
+    // These are finished, and the node has yet to open them for reading. A folder cannot be read.
+    for index in &indexes()[..2] {
+        fs::remove_file(index).unwrap();
+        fs::create_dir(index).unwrap();
+    }
+    let has_failed = async || rig.view(EAST).await.report(node).is_some_and(|it| it.disk.read_errors > 0);
+    let reading = async { (replay(client, 0).await, std::future::pending::<()>().await) };
+    tokio::select! {
+        _ = reading => {}
+        () = until("a read to fail", has_failed) => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn read_errors_are_logged_and_status_names_the_node() {
+    let rig = Rig::one_region(|plan| {
+        plan.nodes = 1;
+        plan.set("storage", "segment_bytes", "1MiB");
+        plan.set("storage", "cache_bytes", "64KiB");
+    })
+    .await;
+    fail_reads(&rig, "east-1").await;
+    let status = rig.shell.run("status").await;
+    assert!(
+        status.status == Some(1) && status.stdout.contains("east-1's disk is failing reads"),
+        "{status:?}"
+    );
+    let log = rig.cluster.state_of("east-1").unwrap().log;
+    until("a log line", async || fs::read_to_string(&log).unwrap().contains("the disk failed a read")).await;
 }
