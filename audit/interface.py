@@ -211,7 +211,7 @@ def a_trimmed_bookmark_is_an_error(cluster):
         expect(small, 0, "read", "--shard", 3, "--bookmark", bookmark)
         session.append(3, "unread")
         deadline = time.monotonic() + 60
-        while b"unread" in small.run("read", "--shard", 3).stdout:
+        while b"unread" in small.run("read", "--shard", 3, "--from", "oldest").stdout:
             assert time.monotonic() < deadline, "retention dropped nothing in a minute"
             session.append(3, "filler")
             time.sleep(0.2)

@@ -41,6 +41,8 @@ Sennit differs from it, the entry says so.
 | 66 | [Catching up through a full link](66-full-links.md) |
 | 67 | [A slow lane is not a dead one](67-slow-is-not-dead.md) |
 | 68 | [The late heals were a dear curve](68-the-dear-curve.md) |
+| 70 | [A lane commits its trim, and disks only follow it](70-a-lane-commits-its-trim.md) |
+| 71 | [Compaction keeps a disk near the size of its log](71-compaction-keeps-disks-near-the-log.md) |
 | 72 | [Idempotency keys live in one lane each, in immutable runs beside its state](72-keys-in-immutable-runs.md) |
 | 73 | [A keyed append is never told "not appended"](73-a-keyed-append-is-never-refused.md) |
 | 74 | [Tokens get max-min fair shares of a node, not quotas](74-fair-shares-not-quotas.md) |

@@ -278,3 +278,13 @@ What was wrong, how it was found, and how it was fixed.
   other members, even before the lane had opened on them, and the runbook then forgets the node. Found by
   [the recipes](80-recipes-are-faults.md) in the simulator. A drain now ends only once every lane serves without the node, under
   a controller that has a leader. Test: `a_drain_is_complete_only_once_the_lanes_serve_without_the_node`.
+- **F1, critical: replacing disks deleted retained history.** A rebuilt node's oldest segment held the newest entries. Deleting it
+  trimmed all before them, and peers adopted that trim. Now [only a lane's log moves a trim](70-a-lane-commits-its-trim.md).
+  Test: `replacing_every_disk_in_turn_keeps_the_retained_history`, and the simulator's `kept` check.
+- **F2, critical: one replica's trim spoke for all.** After a node was added and another drained, the new node trimmed most of the
+  window and told readers so. The same fix; a replica that lacks untrimmed records says "elsewhere".
+  Test: `a_new_node_trims_no_more_than_the_others_and_a_drained_one_frees_its_disk`.
+- **F3, high: a replay from the start did not say that the start was gone,** and the error for a trimmed bookmark advised such a replay.
+  Reads now start at the beginning, and fail. Test: `a_read_from_the_beginning_fails_only_if_its_own_shards_lost_entries`.
+- **Related to F2, medium: a read of what is left skipped entries that were still there.** It moved its start in every lane to the clock of
+  one lane's last trimmed record. It now moves to the newest entry that its shards lost. Test: the simulator's `kept` check.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use fastrand::Rng;
-use sennit_storage::{Disk, MemoryDisk, Query, Scratch, Want};
+use sennit_storage::{Disk, MemoryDisk, Query, Scratch, TrimLimit, Want};
 use sennit_wire::{Epoch, Lane, Links, Origin, Seek, Selection, Shard, Stream, checksum, take_u32};
 
 use crate::{Samples, Tally, Target, cluster, mutate};
@@ -72,6 +72,9 @@ fn exercise(disk: &MemoryDisk, random: &mut Rng) -> Option<()> {
         ] {
             let stream = Stream { lane: Lane(random.u16(..3)), origin: Origin(random.u8(..2)) };
             let seek = Seek { from: random.u64(..=store.tip(stream).position.index), ..Seek::default() };
+            store.take_survey(stream).inspect(|trim| store.apply_trim(stream, trim));
+            let stamp = sennit_wire::Stamp::end_of(Epoch(random.u64(..100)));
+            store.request_survey(stream, TrimLimit { stamp, links: None, crosses_gaps: true });
             std::hint::black_box((
                 store.gaps(stream).count(),
                 store.find(Query { stream, seek, want, max_bytes: 4000 }),

@@ -13,6 +13,7 @@
 //! | `shipping` | How do committed records reach those who lack them? |
 //! | `rollback` | Has this region lost records that another holds? |
 //! | `replay` | When is a reader answered? |
+//! | `retention` | What may a lane drop? |
 //! | `server` | Which of these gets each input, and in what order do they take their turns? |
 
 #![allow(private_interfaces, reason = "`messages` exports the kinds of message, but not all that they carry")]
@@ -36,6 +37,7 @@ mod message;
 mod pace;
 mod read_slots;
 mod replay;
+mod retention;
 mod rollback;
 mod server;
 mod shares;

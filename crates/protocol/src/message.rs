@@ -11,7 +11,7 @@ use crate::shipping::ShippingMessage;
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
     pub time: Time,
-    /// Used only for retention by age, for reporting lag, and at the start to phase the ticks. It may jump.
+    /// Used only to time upkeep, for reporting lag, and at the start to phase the ticks. It may jump.
     pub wall_ms: u64,
 }
 

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
-use sennit_wire::{Index, Lane, Page, Principal, Read, ReadAnswer, ReadId, Response, Stamp, Stream, Time};
+use sennit_wire::{
+    Index, Lane, Page, Principal, Read, ReadAnswer, ReadId, Response, Stamp, Stream, Summary, Time,
+};
 
 use crate::host::{Asker, Host};
 use crate::read_slots::Turn;
@@ -262,7 +264,11 @@ impl Waiting {
                 self.read.seek.from = page.next_after(self.read.seek.from);
                 return true;
             }
-            Answer::Trimmed => ReadAnswer::Trimmed(Box::new(host.store.trim(stream).through)),
+            Answer::Trimmed => {
+                let trim = host.store.trim(stream);
+                let clock = trim.newest_dropped(&self.read.selection);
+                ReadAnswer::Trimmed(Box::new(Summary { clock, ..trim.through }))
+            }
             Answer::Missing => damage_ahead(host, stream, self.read.seek.from)
                 .map_or(ReadAnswer::Elsewhere, ReadAnswer::Damaged),
             _ => ReadAnswer::Elsewhere,

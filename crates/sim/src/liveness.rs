@@ -6,7 +6,7 @@ use std::time::Duration;
 use sennit::{ReadError, Start, Until};
 use sennit_wire::{Origin, Stream};
 
-use crate::check::health;
+use crate::check::{health, kept};
 use crate::dice::ms;
 use crate::faults::Faults;
 use crate::{AppendId, ReaderId, SessionId, World};
@@ -27,6 +27,7 @@ pub fn demand(world: &mut World, faults: &Faults, rest: Duration) {
     world.declare_settled();
     read_everything(world, faults);
     demand_rest(world, faults, rest);
+    read_from_the_beginning(world, faults);
 }
 
 /// An operator and a supervisor stand by: a failing sync may still be lying in wait.
@@ -43,7 +44,7 @@ fn attend(world: &mut World, faults: &Faults) {
 fn converge(world: &mut World, faults: &Faults) {
     world.outwait(|world| {
         attend(world, faults);
-        health::obstacle(world).or_else(|| world.unfinished_operation())
+        health::obstacle(world).or_else(|| kept::obstacle(world)).or_else(|| world.unfinished_operation())
     });
 }
 
@@ -126,9 +127,9 @@ fn read_everything(world: &mut World, faults: &Faults) {
         let readers: Vec<_> =
             sessions.drain(..).map(|it| world.read(it, &shards, Start::Oldest, Until::End)).collect();
         converge(world, faults);
-        for reading in readers.into_iter().map(|reader| world.reading(reader)) {
+        for (reader, reading) in readers.into_iter().map(|reader| (reader, world.reading(reader))) {
             match reading.ending.as_ref().expect("every operation is finished") {
-                Ok(()) => {}
+                Ok(()) => kept::judge_read(world, reader),
                 Err(ReadError::Trimmed { .. } | ReadError::Unavailable(_) | ReadError::EndUnknown(_))
                     if tries < TRIES =>
                 {
@@ -142,6 +143,19 @@ fn read_everything(world: &mut World, faults: &Faults) {
         }
         // Retention may be overtaking a slow reader, and needs time to finish.
         world.run_for(RETRY_AFTER);
+    }
+}
+
+/// Each shard is read alone, since one that has lost nothing must be read whole whatever the others have lost.
+fn read_from_the_beginning(world: &mut World, faults: &Faults) {
+    let mut readers = Vec::new();
+    for region in world.regions().into_iter().filter(|_| world.shape.may_trim()).collect::<Vec<_>>() {
+        let (session, shards) = (world.new_session(region), 0..world.cluster.shards);
+        readers.extend(shards.map(|shard| world.read(session, &[shard], Start::Beginning, Until::End)));
+    }
+    converge(world, faults);
+    for reader in readers.into_iter().filter(|reader| world.reading(*reader).ending == Some(Ok(()))) {
+        kept::judge_read(world, reader);
     }
 }
 

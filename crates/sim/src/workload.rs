@@ -201,11 +201,11 @@ impl Workload {
             }
             Work::Tail | Work::Replay | Work::ResumeBookmark if readers.len() >= MAX_READERS => {}
             Work::Tail => {
-                let start = if self.random.bool() { Start::Oldest } else { Start::End };
+                let start = if self.random.bool() { early_start(readers.len()) } else { Start::End };
                 world.read(session, &self.some_shards(world), start, Until::Forever);
             }
             Work::Replay => {
-                let start = if self.random.one_in(6) { Start::End } else { Start::Oldest };
+                let start = if self.random.one_in(6) { Start::End } else { early_start(readers.len()) };
                 world.read(session, &self.some_shards(world), start, Until::End);
             }
             Work::KeepBookmark => {
@@ -264,4 +264,9 @@ impl Workload {
         let count = self.random.pick(&[1, 2, 3, usize::MAX]);
         self.shards(world, count)
     }
+}
+
+/// Readers take turns to ask for all of the history and for what is left of it.
+fn early_start(readers: usize) -> Start {
+    if readers.is_multiple_of(2) { Start::Beginning } else { Start::Oldest }
 }

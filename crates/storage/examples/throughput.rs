@@ -76,6 +76,7 @@ fn write(disk: &FileDisk, mut store: Store, rate: f64) -> Result<(), Box<dyn Err
             if maintained.elapsed() > Duration::from_millis(100) {
                 maintained = round;
                 store.maintain(began.elapsed().as_millis() as u64, &shipped);
+                trim(&mut store);
             }
             let jobs: Vec<_> = std::iter::from_fn(|| store.poll_job()).collect();
             rounds.push(round.elapsed());
@@ -97,6 +98,23 @@ fn write(disk: &FileDisk, mut store: Store, rate: f64) -> Result<(), Box<dyn Err
     Ok(())
 }
 
+/// Keeps about 2 GiB, as the lanes would.
+fn trim(store: &mut Store) {
+    let kept_records = (2 << 30) / (ENTRIES_PER_RECORD * ENTRY.len() as u64 * u64::from(LAYOUT.lanes));
+    for stream in LAYOUT.all_lanes().map(|lane| Stream { lane, origin: Origin(0) }) {
+        store.take_survey(stream).inspect(|trim| store.apply_trim(stream, trim));
+        let index = store.tip(stream).position.index.saturating_sub(kept_records);
+        store.request_survey(
+            stream,
+            sennit_storage::TrimLimit {
+                stamp: Stamp::end_of(Epoch(index)),
+                links: None,
+                crosses_gaps: false,
+            },
+        );
+    }
+}
+
 fn record(number: u64, runs: &mut RunsBuilder) -> Record {
     let (lane, index) =
         (Lane((number % u64::from(LAYOUT.lanes)) as u16), number / u64::from(LAYOUT.lanes) + 1);
@@ -107,8 +125,12 @@ fn record(number: u64, runs: &mut RunsBuilder) -> Record {
         clock = clock.plus(1);
         runs.add(shard, clock, None, Bytes::from_static(&ENTRY));
     }
-    let summary =
-        Summary { position: Position { index, ..Position::default() }, clock, ..Summary::default() };
+    let summary = Summary {
+        position: Position { index, ..Position::default() },
+        clock,
+        newest_entry: Epoch(index),
+        ..Summary::default()
+    };
     let stream = Stream { lane, origin: Origin(0) };
     Record::build(Header { stream, summary, committed: index - 1, ..Header::default() }, &[], runs)
 }

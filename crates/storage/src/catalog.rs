@@ -14,7 +14,7 @@ use crate::history::{Bound, ExtentId, History, Piece};
 use crate::span::Span;
 use crate::tail::{Placed, Tail};
 use crate::tip::Tip;
-use crate::{Mark, Trim};
+use crate::{Mark, Options, Trim};
 
 #[derive(Debug, Default)]
 pub struct StreamLog {
@@ -64,13 +64,20 @@ pub struct Segment {
     /// For each origin, the newest epoch with an entry here.
     pub newest_entry: Links,
     pub index_is_damaged: bool,
-    /// Its records have been written again to save space, or were found not to be worth it.
-    pub was_squeezed: bool,
+    /// A burst can stretch a segment without bound. Its extents stop at this size, since a trim ends where one does.
+    pub max_extent_bytes: Option<u64>,
+    /// The size of the records that are still read from it. It is counted once the segment is sealed, and
+    /// again whenever it may have fallen.
+    pub live_bytes: Option<u64>,
 }
 
 impl Segment {
     pub fn sealed(id: SegmentId, log_bytes: u64, sealed_ms: u64) -> Self {
         Self { id, log_bytes, sealed: Some((sealed_ms, Mark::default())), ..Self::default() }
+    }
+
+    pub fn with_extents_for(self, options: &Options) -> Self {
+        Self { max_extent_bytes: options.retain_bytes.map(|bytes| bytes / 16), ..self }
     }
 
     fn note_entries(&mut self, stream: Stream, last: &Summary) {
@@ -97,9 +104,11 @@ impl Catalog {
     pub fn index(&mut self, placed: Placed) -> Record {
         let Placed { record, segment: number, row, .. } = placed;
         let (stream, index, summary) = (record.header().stream, record.index(), record.summary());
+        let bytes = record.bytes().len() as u64;
         let StreamLog { history, trim, .. } = self.streams.entry(stream).or_default();
         let segment = self.segments.get_mut(&number).expect("a segment outlives its tails");
         segment.note_entries(stream, summary);
+        segment.live_bytes = None;
 
         // It lengthens the extent before it if it can, and otherwise begins one.
         let before = history.piece_at(index - 1).filter(|piece| piece.extent.segment == number);
@@ -108,19 +117,21 @@ impl Catalog {
             && !(extent.is_bundle || record.is_bundle())
             && let Table::Draft(draft) = &mut extent.table
             && draft.rows.len() < MAX_EXTENT_ROWS
+            && segment.max_extent_bytes.is_none_or(|max| extent.bytes + bytes <= max)
             && draft.rows.last().is_some_and(|last| last.spot.offset < row.spot.offset)
         {
             let draft = Arc::make_mut(draft);
             draft.rows.push(row);
             (draft.last, extent.last) = (*summary, index);
-            history.extend(summary);
+            extent.bytes += bytes;
+            history.extend(summary, bytes);
         } else {
             let extent = ExtentId { segment: number, number: segment.extents.len() };
             let table = Table::Draft(Arc::new(Draft { rows: vec![row], last: *summary }));
             let (first, is_bundle) = (record.first_index(), record.is_bundle());
-            segment.extents.push(Extent { stream, first, last: index, is_bundle, table });
-            let first = first.max(trim.index() + 1).min(index);
-            history.insert(Piece { first, last: index, extent, bound: Bound::new(summary) });
+            segment.extents.push(Extent { stream, first, last: index, is_bundle, bytes, table });
+            let piece = Piece { first, last: index, extent, bound: Bound::new(summary), bytes };
+            history.insert(piece.part(first.max(trim.index() + 1).min(index), index));
         }
         record
     }
@@ -131,11 +142,11 @@ impl Catalog {
         segment.index_bytes = Some(index_bytes);
         segment.extents = directory.extents();
         for (number, listing) in directory.listings.iter().enumerate() {
-            let Extent { stream, first, last, .. } = segment.extents[number];
+            let Extent { stream, first, last, bytes, .. } = segment.extents[number];
             let extent = ExtentId { segment: id.number, number };
             segment.note_entries(stream, &listing.last);
             let bound = Bound::new(&listing.last);
-            self.stream(stream).history.insert(Piece { first, last, extent, bound });
+            self.stream(stream).history.insert(Piece { first, last, extent, bound, bytes });
         }
         self.segments.insert(id.number, segment);
     }
@@ -148,10 +159,10 @@ impl Catalog {
             let log = self.stream(extent.stream);
             let gaps: Vec<_> =
                 log.history.gaps(extent.first.max(log.trim.index() + 1)..=extent.last).collect();
-            for (first, last) in gaps.into_iter().map(RangeInclusive::into_inner) {
-                let extent = ExtentId { segment: segment.id.number, number };
-                log.history.insert(Piece { first, last, extent, bound: Bound::new(&draft.last) });
-            }
+            let (&Extent { first, last, bytes, .. }, bound) = (extent, Bound::new(&draft.last));
+            let whole =
+                Piece { first, last, extent: ExtentId { segment: segment.id.number, number }, bound, bytes };
+            gaps.into_iter().for_each(|gap| log.history.insert(whole.part(*gap.start(), *gap.end())));
         }
         self.segments.insert(segment.id.number, segment);
     }
@@ -163,6 +174,36 @@ impl Catalog {
             let pieces = self.streams[&extent.stream].history.overlapping(extent.first..=extent.last);
             pieces.filter(move |piece| piece.extent == id).map(|piece| (extent.stream, piece))
         })
+    }
+
+    /// A bundle counts only if all of it is trimmed, since it can be written again only as a whole.
+    pub fn has_trimmed_records(&self, segment: &Segment) -> bool {
+        segment.extents.iter().any(|extent| {
+            let first = if extent.is_bundle { extent.last } else { extent.first };
+            first <= self.streams[&extent.stream].trim.index()
+        })
+    }
+
+    /// To be called before these records are trimmed, replaced or lost.
+    pub fn invalidate_live_bytes(&mut self, stream: Stream, range: RangeInclusive<Index>) {
+        for piece in self.streams.entry(stream).or_default().history.overlapping(range) {
+            self.segments.entry(piece.extent.segment).and_modify(|segment| segment.live_bytes = None);
+        }
+    }
+
+    pub fn count_live_bytes(&mut self) {
+        let uncounted = self.segments.values().filter(|it| it.sealed.is_some() && it.live_bytes.is_none());
+        let count = |segment: &Segment| {
+            // A bundle can be written again only as a whole.
+            let bytes = self.pieces_in(segment.id.number).map(|(_, piece)| {
+                let extent = &segment.extents[piece.extent.number];
+                if extent.is_bundle { extent.bytes } else { piece.bytes }.max(1)
+            });
+            (segment.id.number, bytes.sum())
+        };
+        for (number, bytes) in uncounted.map(count).collect::<Vec<_>>() {
+            self.segment(number).live_bytes = Some(bytes);
+        }
     }
 
     /// Forgets a segment. What was read from it becomes gaps.

@@ -23,6 +23,22 @@ pub struct Piece {
     pub extent: ExtentId,
     /// The *extent's* last record, which lies beyond a piece whose end was carved away.
     pub bound: Bound,
+    /// The size of its records. Of an extent that was carved, it is in proportion to their number.
+    pub bytes: u64,
+}
+
+impl Piece {
+    /// Whether its extent goes on beyond it.
+    pub fn is_cut_short(&self) -> bool {
+        self.last != self.bound.position.index
+    }
+
+    /// The part of it from `first` to `last`.
+    pub fn part(&self, first: Index, last: Index) -> Self {
+        let bytes =
+            u128::from(self.bytes) * u128::from(last - first + 1) / u128::from(self.last - self.first + 1);
+        Self { first, last, bytes: bytes as u64, ..self.clone() }
+    }
 }
 
 /// A summary in half the space, since memory holds one for every stream in every segment.
@@ -30,7 +46,7 @@ pub struct Piece {
 pub struct Bound {
     position: Position,
     clock: Stamp,
-    closed: Epoch,
+    pub closed: Epoch,
     links: SmallVec<[Epoch; 3]>,
     entries: u64,
     newest_entry: Epoch,
@@ -59,6 +75,7 @@ pub struct History {
     pieces: VecDeque<Piece>,
     /// How many records they cover.
     held: u64,
+    bytes: u64,
 }
 
 impl History {
@@ -69,6 +86,10 @@ impl History {
             Some((first, _)) if index >= first => self.pieces.len() - 1,
             _ => self.pieces.partition_point(|piece| piece.last < index),
         }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
     }
 
     pub fn last(&self) -> Index {
@@ -111,34 +132,35 @@ impl History {
     pub fn insert(&mut self, piece: Piece) {
         self.carve(piece.first..=piece.last);
         self.held += piece.last - piece.first + 1;
+        self.bytes += piece.bytes;
         self.pieces.insert(self.slot(piece.first), piece);
     }
 
     /// Lengthens the piece that ends just before this record.
-    pub fn extend(&mut self, summary: &Summary) {
+    pub fn extend(&mut self, summary: &Summary, bytes: u64) {
         let index = summary.position.index;
         self.carve(index..=index);
         let slot = self.slot(index - 1);
         (self.pieces[slot].last, self.pieces[slot].bound) = (index, Bound::new(summary));
+        self.pieces[slot].bytes += bytes;
         self.held += 1;
+        self.bytes += bytes;
     }
 
     /// Makes a gap.
     pub fn carve(&mut self, range: RangeInclusive<Index>) {
         let (first, last) = range.into_inner();
         let mut slot = self.slot(first);
-        while let Some(piece) = self.pieces.get_mut(slot).filter(|piece| piece.first <= last) {
+        while self.pieces.get(slot).is_some_and(|piece| piece.first <= last) {
+            let piece = self.pieces.remove(slot).expect("it was just looked at");
             self.held -= piece.last.min(last) - piece.first.max(first) + 1;
-            match (piece.first < first, piece.last > last) {
-                (true, true) => {
-                    let after = Piece { first: last + 1, ..piece.clone() };
-                    piece.last = first - 1;
-                    self.pieces.insert(slot + 1, after);
-                    return;
-                }
-                (true, false) => (piece.last, slot) = (first - 1, slot + 1),
-                (false, true) => piece.first = last + 1,
-                (false, false) => drop(self.pieces.remove(slot)),
+            self.bytes -= piece.bytes;
+            let before = (piece.first < first).then(|| piece.part(piece.first, first - 1));
+            let after = (piece.last > last).then(|| piece.part(last + 1, piece.last));
+            for part in before.into_iter().chain(after) {
+                self.bytes += part.bytes;
+                self.pieces.insert(slot, part);
+                slot += 1;
             }
         }
     }

@@ -17,9 +17,9 @@ pub struct Options {
     pub reserve_bytes: u64,
     /// A quota: the store reports on its space as if the disk were this size.
     pub max_bytes: Option<u64>,
-    /// The oldest segments are deleted while the store is larger than this.
+    /// The region keeps at least this much of its newest log, counting each record once and no padding.
     pub retain_bytes: Option<u64>,
-    /// Records are deleted when they have been here this long, or up to a quarter longer.
+    /// The region keeps each entry for at least this long after it is appended or admitted there.
     pub retain_age: Option<Duration>,
 }
 
@@ -48,6 +48,10 @@ impl Options {
         } else {
             self.reserve_bytes
         }
+    }
+
+    pub(crate) fn has_retention(&self) -> bool {
+        self.retain_bytes.is_some() || self.retain_age.is_some()
     }
 
     pub(crate) fn retain_ms(&self) -> Option<u64> {

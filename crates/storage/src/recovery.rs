@@ -15,7 +15,7 @@ use crate::format::scan::Scanner;
 use crate::format::{MAX_NUMBER, VERSION, blob};
 use crate::replay::Replay;
 use crate::rescan::{rescan, witnesses_opening};
-use crate::{Disk, Identity, OpenError, Trim};
+use crate::{Disk, Identity, OpenError, Options, Trim};
 
 /// What the protocol needs to take up where it left off.
 #[derive(Clone, Debug, Default)]
@@ -57,7 +57,12 @@ enum Opening {
     Damaged,
 }
 
-pub fn recover(disk: &dyn Disk, identity: &Identity, wall_ms: u64) -> Result<Recovery, OpenError> {
+pub fn recover(
+    disk: &dyn Disk,
+    identity: &Identity,
+    options: &Options,
+    wall_ms: u64,
+) -> Result<Recovery, OpenError> {
     let files: BTreeMap<String, u64> = disk.list()?.into_iter().collect();
     let logs = files.iter().filter_map(|(name, bytes)| Some((SegmentId::parse(name, LOG_SUFFIX)?, *bytes)));
     let mut logs: Vec<_> = logs.collect();
@@ -98,15 +103,16 @@ pub fn recover(disk: &dyn Disk, identity: &Identity, wall_ms: u64) -> Result<Rec
             disk.remove(name)?;
         }
     }
+    let sealed = |id, log_bytes| Segment::sealed(id, log_bytes, wall_ms).with_extents_for(options);
     let mut replay = Replay::new(identity.origin, Catalog::default());
     for (&(id, log_bytes), &next) in older.iter().zip(logs.iter().skip(1)) {
         let index_bytes = files.get(&id.index_name()).copied();
-        load(disk, &mut replay, identity.origin, Segment::sealed(id, log_bytes, wall_ms), index_bytes, next)?;
+        load(disk, &mut replay, identity.origin, sealed(id, log_bytes), index_bytes, next)?;
     }
     for &(id, log_bytes) in replayed {
         // The last run may have died between a write and its sync.
         disk.sync(&id.log_name())?;
-        replay.scan(disk, Segment::sealed(id, log_bytes, wall_ms))?;
+        replay.scan(disk, sealed(id, log_bytes))?;
     }
     let trims_files: Vec<_> = files.keys().filter_map(|name| names::trims_number(name)).collect();
     for name in trims_files.iter().copied().map(names::trims_name) {

@@ -16,23 +16,29 @@ pub struct Trim {
     /// Records went unexamined, so any shard may have lost entries up to here.
     blanket: Stamp,
     /// The holds of `through`, unless it could not be read. A stream that ends there, here or on a
-    /// peer that adopts the trim, has no other copy of them.
+    /// peer that applies the trim, has no other copy of them.
     pub(crate) holds: Option<Vec<Hold>>,
 }
 
 impl Trim {
-    pub(crate) fn index(&self) -> Index {
+    /// The last record dropped, or zero.
+    pub fn index(&self) -> Index {
         self.through.position.index
     }
 
     /// Whether an entry on a selected real shard, stamped above `after`, may have been dropped.
     pub fn dropped_above(&self, selection: &Selection, after: Stamp) -> bool {
+        self.newest_dropped(selection) > after
+    }
+
+    /// The newest entry on a selected real shard that may have been dropped, or zero.
+    pub fn newest_dropped(&self, selection: &Selection) -> Stamp {
         match selection {
-            Selection::All => self.blanket > after || self.newest.values().any(|newest| *newest > after),
+            Selection::All => self.newest.values().copied().fold(self.blanket, Stamp::max),
             Selection::Only(shards) => {
-                shards.iter().filter(|shard| **shard != Shard::ADMISSIONS).any(|shard| {
-                    self.blanket > after || self.newest.get(shard).is_some_and(|newest| *newest > after)
-                })
+                let real = shards.iter().filter(|shard| **shard != Shard::ADMISSIONS);
+                let newest = |shard| self.newest.get(shard).map_or(self.blanket, |it| self.blanket.max(*it));
+                real.map(newest).max().unwrap_or_default()
             }
         }
     }

@@ -119,7 +119,7 @@ impl Page {
 pub enum ReadAnswer {
     Page(Box<Page>),
     /// Retention dropped an entry on a selected real shard, stamped above `seek.after`. This is the
-    /// last record dropped.
+    /// last record dropped, with the stamp of the newest such entry in place of its clock.
     Trimmed(Box<Summary>),
     /// This node does not have those records, or not yet. Ask another replica.
     Elsewhere,

@@ -90,6 +90,8 @@ pub struct ReplicaReport {
     /// How many idempotency keys the lane remembers, and how many it has room for.
     pub keys: u64,
     pub key_capacity: u64,
+    /// For each origin that the lane has trimmed, the last record dropped.
+    pub trimmed: Vec<(Origin, Summary)>,
     /// The local entries that some other region is not known to have admitted, oldest first.
     pub unshipped: Vec<UnshippedReport>,
 }

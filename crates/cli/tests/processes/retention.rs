@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use sennit::{AppendError, ReadError};
 use sennit_lab::cluster::{Fault, Plan};
-use sennit_wire::{Origin, Stamp};
+use sennit_wire::{Lane, Origin, Stamp};
 
-use crate::rig::{Begin, CENTRAL, EAST, Rig, all_shards, patiently, until};
+use crate::rig::{Begin, CENTRAL, EAST, Rig, View, all_shards, patiently, until};
 
 const MIB: u64 = 1 << 20;
 
@@ -118,4 +118,116 @@ async fn retention_waits_for_a_region_that_is_cut_off_until_it_is_retired() {
     rig.shell.run("admin retire central --yes").await.succeeds();
     until("the disks to shrink", async || largest_disk_bytes(&rig) <= 8 * MIB).await;
     rig.finish().await;
+}
+
+/// Appends so many lines of 1,000 bytes to shard 0.
+async fn fill(rig: &Rig, lines: usize) {
+    for _ in 0..lines / 500 {
+        rig.shell.feed("append --shard 0", format!("{:0999}\n", 0).repeat(500).as_bytes()).await.succeeds();
+    }
+}
+
+async fn count_left(rig: &Rig) -> usize {
+    let mut count = None;
+    // A trim that is still under way can overtake a read.
+    until("a read of what is left", async || {
+        let read = rig.shell.run("read --shard 0 --from oldest").await;
+        count = (read.status == Some(0)).then(|| read.stdout.lines().count());
+        count.is_some()
+    })
+    .await;
+    count.unwrap()
+}
+
+/// 16 MiB holds more lines than this, however they were batched.
+const KEPT_LINES: usize = 15_000;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replacing_every_disk_in_turn_keeps_the_retained_history() {
+    let rig = Rig::one_region(|plan| {
+        plan.nodes = 3;
+        plan.set("storage", "retain_bytes", "16MiB");
+    })
+    .await;
+    fill(&rig, 40_000).await;
+    until("a trim", async || count_left(&rig).await < 25_000).await;
+    for node in rig.nodes(EAST) {
+        rig.apply(Fault::Restart { node: node.clone(), wipe: true });
+        let is_back = |view: &View| {
+            view.is_whole() && view.report(&node).is_some_and(|it| it.disk.used_bytes > 8 * MIB)
+        };
+        rig.until(EAST, "the node to be rebuilt", is_back).await;
+    }
+    for _ in 0..8 {
+        fill(&rig, 2500).await;
+        let count = count_left(&rig).await;
+        assert!(count >= KEPT_LINES, "only {count} entries are left");
+    }
+    until("the disks to shrink", async || largest_disk_bytes(&rig) <= 28 * MIB).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_node_trims_no_more_than_the_others_and_a_drained_one_frees_its_disk() {
+    let rig = Rig::one_region(|plan| plan.set("storage", "retain_bytes", "16MiB")).await;
+    fill(&rig, 40_000).await;
+    let drained = rig.view(EAST).await.replicas(Lane(0)).remove(0);
+    rig.cluster.add_node("east").unwrap();
+    rig.shell.run(&format!("admin drain {drained}")).await.succeeds();
+    rig.until_whole_without(EAST, &drained).await;
+    for _ in 0..10 {
+        fill(&rig, 2500).await;
+        let count = count_left(&rig).await;
+        assert!(count >= KEPT_LINES, "only {count} entries are left");
+    }
+    rig.until(EAST, "the replicas to agree on what is gone", |view| {
+        let replicas = view.reports().flat_map(|report| &report.replicas).filter(|it| it.lane == Lane(0));
+        let trims: Vec<_> = replicas.map(|replica| &replica.trimmed).collect();
+        trims.len() == 3 && trims.iter().all(|it| !it.is_empty() && *it == trims[0])
+    })
+    .await;
+    let is_freed = |view: &View| view.report(&drained).is_some_and(|it| it.disk.used_bytes <= 4 * MIB);
+    rig.until(EAST, "the drained node to free its disk", is_freed).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_from_the_beginning_fails_only_if_its_own_shards_lost_entries() {
+    let rig = Rig::one_region(keep_by_size).await;
+    fill(&rig, 10_000).await;
+    until("a trim", async || count_left(&rig).await < 10_000).await;
+    // Shard 6 is in the same lane.
+    rig.shell.run("append --shard 6 kept").await.succeeds();
+    for words in ["read --shard 0", "read --shard 0,6 --from beginning"] {
+        let read = rig.shell.run(words).await;
+        read.fails(1, "retention has dropped entries from east");
+        assert_eq!(read.stdout, "");
+    }
+    assert_eq!(rig.shell.run("read --shard 6").await.succeeds().lines().count(), 1);
+    assert_eq!(rig.shell.run("read --shard 6 --from end").await.succeeds(), "");
+    assert!(rig.shell.run("status").await.stdout.contains("trimmed: the oldest"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_region_commits_and_tells_what_was_trimmed_before_it_joined() {
+    let mut rig = Rig::one_region(|plan| {
+        plan.nodes = 3;
+        keep_by_size(plan);
+    })
+    .await;
+    fill(&rig, 10_000).await;
+    until("a trim", async || count_left(&rig).await < 7000).await;
+    rig.shell.run("append --shard 6 kept --context seen").await.succeeds();
+    rig.apply(Fault::AddRegion { region: "late".into() });
+    for node in rig.nodes(EAST) {
+        rig.restart(&node);
+        rig.until_whole(EAST).await;
+    }
+    rig.join(CENTRAL).await;
+    let whole = rig.shell.run("read --region late --shard 6 --context seen").await;
+    assert_eq!(whole.succeeds().lines().count(), 1);
+    rig.shell.run("read --region late --shard 0").await.fails(1, "retention has dropped entries from east");
+    let left = rig.shell.run("read --region late --shard 0 --from oldest").await.succeeds();
+    assert!(left.lines().count() >= 3500);
+    let status = rig.shell.run("status --json --wait 50").await.succeeds();
+    let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+    assert!(status["regions"][1]["trimmed"]["east"].as_u64() >= Some(3000), "{status}");
 }

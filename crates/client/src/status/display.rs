@@ -59,6 +59,14 @@ impl Status {
             None if !region.founded => writeln!(f, "not founded")?,
             None => writeln!(f, "no controller")?,
         }
+        if !region.trimmed.is_empty() {
+            let parts: Vec<_> = region
+                .trimmed
+                .iter()
+                .map(|(from, entries)| format!("{entries} entries from {from}"))
+                .collect();
+            writeln!(f, "  trimmed: the oldest {}", parts.join(", "))?;
+        }
         let width = self.nodes.iter().map(|node| node.name.len()).max().unwrap_or_default();
         for node in self.nodes.iter().filter(|node| node.region == region.name) {
             writeln!(f, "  {:width$}  {}  {}", node.name, node.address, condition(node))?;

@@ -4,6 +4,7 @@ mod display;
 mod lag;
 mod region;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -51,6 +52,8 @@ pub struct RegionStatus {
     pub controller: Vec<String>,
     /// The nodes that must return, or be excluded, before there can be a leader again.
     pub awaited: Vec<String>,
+    /// How many of each region's entries retention has dropped here. A region that has lost none is left out.
+    pub trimmed: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -1,5 +1,6 @@
 //! One region's reports, and what they say about its nodes, its controller and its lanes.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 
 use sennit_wire::{
@@ -153,6 +154,7 @@ impl<'a> Region<'a> {
             leader: leader.map(|leader| self.node_name(leader)),
             controller: self.node_names(&controller.members),
             awaited,
+            trimmed: self.trimmed(),
         });
     }
 
@@ -190,6 +192,17 @@ impl<'a> Region<'a> {
             ));
         }
         !witnesses.is_empty()
+    }
+
+    fn trimmed(&self) -> BTreeMap<String, u64> {
+        let in_lane = |lane, origin| {
+            let trims = self.replicas(lane).flat_map(|replica| &replica.trimmed);
+            trims.filter(|(of, _)| *of == origin).map(|(_, last)| last.entries).max().unwrap_or_default()
+        };
+        let entries = |origin| self.cluster.layout().all_lanes().map(|lane| in_lane(lane, origin)).sum();
+        let trimmed =
+            self.cluster.origins().map(|origin| (region_name(self.cluster, origin), entries(origin)));
+        trimmed.filter(|(_, entries)| *entries > 0).collect()
     }
 
     fn describe_node(

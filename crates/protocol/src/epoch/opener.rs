@@ -22,6 +22,10 @@ const LEAD_EPOCHS: u64 = 200;
 /// A neighbour whose copy stands still for this long is not waited for.
 const NEIGHBOUR_PATIENCE: Duration = Duration::from_secs(1);
 
+/// A region may trim only what the others have admitted, even if it has no entries. Such epochs are admitted
+/// this often, and only along with local entries, so that idle regions come to rest.
+const EMPTY_ADMISSION_INTERVAL: Duration = Duration::from_millis(500);
+
 const TELL_NEIGHBOURS_EVERY: Duration = Duration::from_millis(40);
 
 #[derive(Debug)]
@@ -34,6 +38,7 @@ pub(crate) struct Opener {
     told_neighbours: (Links, Time),
     /// No epoch is opened before this.
     earliest: Time,
+    admitted_at: Time,
     /// Something has been heard since it last looked.
     stirred: bool,
 }
@@ -47,6 +52,7 @@ impl Opener {
             neighbours: BTreeMap::new(),
             told_neighbours: (Links::default(), host.now),
             earliest: host.now,
+            admitted_at: host.now,
             stirred: false,
         }
     }
@@ -108,13 +114,17 @@ impl Opener {
         let brings_entries =
             links.iter().any(|(origin, epoch)| epoch.min(newest_entries[origin]) > admitted[origin]);
         let count = pen.state.admissions.count();
-        let admits = brings_entries
+        let has_entries = newest_entries[host.origin] >= present;
+        let is_due =
+            has_entries && links != admitted && host.now - self.admitted_at >= EMPTY_ADMISSION_INTERVAL;
+        let admits = (brings_entries || is_due)
             && !host.is_rolled_back()
             && self.lanes.iter().all(|lane| count < lane.admissions + KEPT_ADMISSIONS);
         if admits {
+            self.admitted_at = host.now;
             let epoch = Epoch(links.iter().map(|(_, epoch)| epoch).fold(present, Epoch::max).0 + 1);
             pen.enter(host, epoch, &[Admission { epoch, links }], sources(host, &links));
-        } else if newest_entries[host.origin] >= present {
+        } else if has_entries {
             pen.enter(host, Epoch(present.0 + 1), &[], Sources::default());
         } else {
             return false;

@@ -37,6 +37,7 @@ use crate::control::Placement;
 use crate::epoch::{News, Opener, Progress};
 use crate::host::Host;
 use crate::lane::{Change, KeyClaim, Log, Sealed, Synced};
+use crate::retention::{Holding, Horizons, TrimPoint, Trimmer, Usage};
 
 /// How often a head repeats its progress to the epoch lane when nothing has changed.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
@@ -63,6 +64,10 @@ pub enum HeadMessage {
     Progress(Lane, Box<Progress>),
     /// To the epoch lane, from another region's: what that region has copied.
     Copied(Origin, Box<Links>),
+    /// To the epoch lane, if there is retention.
+    Usage(Lane, Box<Usage>),
+    /// From the epoch lane: what retention lets go of.
+    Horizons(Box<Horizons>),
 }
 
 #[derive(Debug)]
@@ -77,6 +82,7 @@ pub(crate) struct Head {
     decider: Decider,
     participant: Participant,
     post: Post,
+    trimmer: Trimmer,
     /// Only the epoch lane has one.
     opener: Option<Opener>,
     /// A stamp that a reader needs the clock to pass, but that the head cannot yet place.
@@ -114,6 +120,7 @@ impl Head {
             openings: Openings::default(),
             key_clock: KeyClock::new(host.now),
             post: Post::default(),
+            trimmer: Trimmer::new(host, log.lane),
             opener: (log.lane == host.layout.epoch_lane()).then(|| Opener::new(host)),
             floor: None,
             inquire_again: host.now,
@@ -202,6 +209,8 @@ impl Head {
                     self.tell_news(host, log, lane, progress.admissions);
                 }
             }
+            HeadMessage::Usage(lane, usage) => self.trimmer.handle_usage(host, lane, *usage),
+            HeadMessage::Horizons(horizons) => self.trimmer.handle_horizons(&horizons),
             HeadMessage::Copied(region, copied) => {
                 self.opener.iter_mut().for_each(|opener| opener.hear_neighbour(host, region, &copied));
             }
@@ -385,6 +394,21 @@ impl Head {
         if was_lacking && self.pen.state.keys.missing_runs().next().is_none() {
             self.lobby.stir(Need::Lane);
         }
+    }
+
+    pub fn tick_retention(&mut self, host: &mut Host, log: &Log) {
+        // A head that cannot commit must not pile up records.
+        if self.pipeline.is_active(host) && !self.pipeline.is_choked() {
+            self.trimmer.tick(host, log, &mut self.pen);
+        }
+    }
+
+    pub fn handle_missed(&mut self, host: &Host, origin: Origin, point: TrimPoint) {
+        self.trimmer.handle_missed(host, &mut self.pen, origin, point);
+    }
+
+    pub fn handle_holdings(&mut self, from: NodeId, holdings: Vec<Holding>) {
+        self.trimmer.handle_holdings(from, holdings);
     }
 
     /// The members, perhaps the head itself, that have kept the lane waiting for too long.

@@ -7,6 +7,7 @@ use sennit_wire::{Generation, Index, Lane, Malformed, NodeId, Position, Record, 
 use super::keys::{RunFetcher, RunName};
 use super::{Change, Kind, Lineage, ReplicaMessage, State};
 use crate::host::Host;
+use crate::retention::apply_trims;
 
 #[derive(Debug)]
 pub(crate) struct Log {
@@ -84,6 +85,7 @@ impl Log {
         let key_clock_ms = self.state.keys.clock_ms();
         while let Some(record) = host.store.commit_next(self.lane, through) {
             self.state.apply_record(&record, &host.tuning).expect("a head writes only valid changes");
+            self.apply_trims(host);
         }
         // Runs come and go only as the key clock advances.
         if self.state.keys.clock_ms() != key_clock_ms {
@@ -130,6 +132,10 @@ impl Log {
                 tracing::info!(lane = %self.lane, keys = self.state.keys.len(), "fetched all idempotency keys");
             }
         }
+    }
+
+    pub fn apply_trims(&self, host: &mut Host) {
+        apply_trims(host, self.lane, &self.state.retention.0.trims);
     }
 
     /// Commits as much of the tail as another replica's committed lineage confirms.
@@ -197,6 +203,7 @@ impl Log {
             self.state = decoded;
             self.store_key_runs(host);
             host.store.install(self.lane, tip, state);
+            self.apply_trims(host);
         }
         for record in tail {
             host.store.stage(record);

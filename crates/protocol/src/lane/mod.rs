@@ -36,6 +36,7 @@ use crate::control::LaneNews;
 use crate::control::Placement;
 use crate::head::Head;
 use crate::host::Host;
+use crate::retention::{self, RESEND_INTERVAL, RetentionMessage};
 use crate::rollback::Comparison;
 
 /// How often a former member asks what became of its tail.
@@ -78,6 +79,7 @@ pub enum Kind {
         /// None if the sender lacks it too.
         body: Option<Bytes>,
     },
+    Retention(RetentionMessage),
 }
 
 /// It travels behind what it asks about, so a follower that is only slow lacks nothing by then.
@@ -222,7 +224,48 @@ impl Replica {
             (Kind::Fate(lineage, tip), Role::Idle) => log.end_tail(host, &lineage, tip),
             (Kind::KeyRunRequest(name), _) => log.send_key_run(host, from, generation, name),
             (Kind::KeyRun { name, body }, _) => log.handle_key_run(host, name, body),
+            (Kind::Retention(message), _) => self.handle_retention(host, from, message),
             _ => {}
+        }
+    }
+
+    fn handle_retention(&mut self, host: &mut Host, from: NodeId, message: RetentionMessage) {
+        let (log, generation) = (&self.log, self.generation);
+        let reply = match (message, &mut self.role) {
+            (RetentionMessage::QueryTrims, _) => RetentionMessage::Trims(log.state.retention.0.trims.clone()),
+            (RetentionMessage::QueryHoldings, _) => {
+                RetentionMessage::Holdings(retention::holdings(host, log.lane))
+            }
+            (RetentionMessage::Trims(trims), Role::Idle) => {
+                return retention::apply_trims(host, log.lane, &trims);
+            }
+            (RetentionMessage::Missed(origin, point), Role::Head(head)) => {
+                return head.handle_missed(host, origin, *point);
+            }
+            (RetentionMessage::Holdings(holdings), Role::Head(head)) => {
+                return head.handle_holdings(from, holdings);
+            }
+            _ => return,
+        };
+        log.tell(host, from, generation, Kind::Retention(reply));
+    }
+
+    /// A head decides trims, and a former member asks for them, since it has no other way to free its disk.
+    /// It drops only what the lane has, so whatever a learner still needs from it stays.
+    pub fn tick_retention(&mut self, host: &mut Host) {
+        let (lane, is_active) = (self.log.lane, self.is_active(host));
+        let is_undecided = is_active && retention::undo_uncommitted_trims(host, &self.log);
+        let has_records =
+            || host.cluster.origins().any(|origin| host.store.held_bytes(Stream { lane, origin }) > 0);
+        let message = match &mut self.role {
+            Role::Head(head) => return head.tick_retention(host, &self.log),
+            _ if !host.is_beat(RESEND_INTERVAL) => return,
+            Role::Follower(_) if is_undecided => RetentionMessage::Holdings(retention::holdings(host, lane)),
+            Role::Idle if has_records() => RetentionMessage::QueryTrims,
+            _ => return,
+        };
+        if let Some(head) = host.map.placement(lane).map(|placement| placement.head().node) {
+            self.log.tell(host, head, self.generation, Kind::Retention(message));
         }
     }
 
@@ -331,6 +374,7 @@ impl Replica {
             head: matches!(self.role, Role::Head(_) | Role::Recovering(_)),
             waiting,
             tip: *host.tip(self.log.lane),
+            trimmed: self.log.state.retention.0.trimmed(),
             slots: if let Role::Head(head) = &self.role { head.slot_reports(host) } else { Vec::new() },
             keys: self.log.state.keys.len(),
             key_capacity: host.key_capacity(),

@@ -11,6 +11,7 @@ use super::{Known, Lineage, Settlement};
 use crate::Tuning;
 use crate::atomic::{Attempt, Decision, Slot};
 use crate::epoch::{Admission, Admissions};
+use crate::retention::{RetentionChange, RetentionState};
 
 /// The same on every replica at the same record. Checkpoints and transfers carry all of it but the
 /// bodies of the key table's runs.
@@ -27,6 +28,7 @@ pub(crate) struct State {
     pub birth: Added<u64>,
     pub keys: Added<KeyTable>,
     pub entry_times: Added<EntryTimes>,
+    pub retention: Added<RetentionState>,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -41,6 +43,7 @@ pub(crate) enum Change {
     Born(u64),
     RememberKey(KeyClaim, Stamp),
     AgeKeys(Aging),
+    Retention(Box<RetentionChange>),
 }
 
 impl Change {
@@ -74,6 +77,7 @@ impl State {
             Change::Finish(attempt) => drop(self.decisions.remove(&attempt)),
             Change::Admit(admission) => self.admissions.push(*admission),
             Change::Born(birth) => self.birth = Added(birth),
+            Change::Retention(change) => self.retention.0.apply(*change),
             Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),
             Change::AgeKeys(aging) => {
                 self.keys.age(aging);

@@ -7,6 +7,7 @@ use super::{Life, Server};
 use crate::host::Asker;
 use crate::lane::Replica;
 use crate::message::Message;
+use crate::retention::has_uncommitted_trim;
 use crate::shipping::{Neighbours, ShippingMessage};
 use crate::{ConnectionId, Input, Now, Output};
 
@@ -82,7 +83,7 @@ impl Server {
                 if pull.region != host.origin && pull.births.is_same(&host.map.births, host.origin) {
                     host.remote_copies.record(stream.lane, pull.region, pull.holds);
                 }
-                self.feeds.pull(host, from, &pull, replica.serves_reads());
+                self.feeds.pull(host, from, &pull, replica);
             }
             ShippingMessage::Records { subject, token, from: index, serial, births, records } => {
                 self.copies.hear_traffic(host, from, serial);
@@ -118,7 +119,9 @@ impl Server {
                 let can_answer_now =
                     read.need == Stamp::ZERO || read.seek.from <= host.store.tip(read.stream).position.index;
                 let is_serving = self.replicas.get(usize::from(read.stream.lane.0)).is_some_and(|replica| {
-                    replica.serves_reads() || (can_answer_now && replica.has_history(host))
+                    // Only what the lane has committed may be called trimmed.
+                    (replica.serves_reads() || (can_answer_now && replica.has_history(host)))
+                        && !has_uncommitted_trim(host, replica.log(), read.stream.origin)
                 });
                 self.replay.read(host, from, principal, *read, is_serving);
             }

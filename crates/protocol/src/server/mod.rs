@@ -136,6 +136,7 @@ impl Server {
             );
         }
         server.checkpoint();
+        server.replicas.iter().for_each(|replica| replica.log().apply_trims(&mut server.host));
         server.follow_map();
         Ok(server)
     }
@@ -289,6 +290,7 @@ impl Server {
         self.control.tick(host);
         Neighbours::tick(host);
         self.replicas.iter_mut().for_each(|replica| replica.tick(host));
+        self.replicas.iter_mut().for_each(|replica| replica.tick_retention(host));
         self.copies.tick(host, &self.replicas);
         self.replay.tick(host, |lane| self.replicas[usize::from(lane.0)].serves_reads());
         // Each record says that those before it are committed. After a power cut nothing would say so

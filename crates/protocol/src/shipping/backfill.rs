@@ -43,25 +43,14 @@ impl Backfill {
             puller.tick(host);
         }
         if let Some(puller) = self.puller.take_if(|puller| puller.fault.is_some() && !puller.is_ready()) {
-            self.give_up(host, placement, &puller);
+            self.damage.handle_failure(&puller);
+            self.turn += 1;
+            self.resume_at = host.now + PAUSE;
         }
         self.puller.take_if(|puller| puller.next > puller.until);
         if self.puller.is_none() && host.now >= self.resume_at {
             self.begin(host, log, placement);
         }
-    }
-
-    fn give_up(&mut self, host: &mut Host, placement: &Placement, puller: &Puller) {
-        // A bystander may have trimmed what the members still hold, so they are all asked first.
-        if let Some(Fault::Trimmed(trim)) = &puller.fault
-            && (placement.has_node(puller.source.1) || self.turn >= 4 * host.map.nodes.len())
-        {
-            reached!("a gap turned out to have been trimmed");
-            host.store.adopt_trim(puller.subject.stream, trim);
-        }
-        self.damage.handle_failure(puller);
-        self.turn += 1;
-        self.resume_at = host.now + PAUSE;
     }
 
     fn begin(&mut self, host: &mut Host, log: &Log, placement: &Placement) {

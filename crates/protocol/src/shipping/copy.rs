@@ -14,6 +14,8 @@ use super::puller::{Fault, Puller, Source};
 use super::scout::{Scout, pull_nothing};
 use crate::control::Placement;
 use crate::host::Host;
+use crate::lane::{Kind, ReplicaMessage};
+use crate::retention::RetentionMessage;
 
 /// How long to stay with a second-best source that has nothing new.
 const STALE_AFTER: Duration = Duration::from_secs(1);
@@ -37,6 +39,8 @@ pub(super) struct Copy {
     pub unsynced: VecDeque<(Mark, Epoch)>,
     /// When a source last sent records that do not follow on from this copy's.
     diverged: Option<Time>,
+    /// The lane's trim at the last tick.
+    trimmed: Index,
 }
 
 impl Copy {
@@ -75,8 +79,21 @@ impl Copy {
         self.unsynced.push_back((host.store.written(), host.store.tip(stream).closed));
     }
 
+    /// A trim can pass a copy that is behind, which then goes on from beyond it.
+    fn follow_trim(&mut self, host: &Host, stream: Stream) {
+        let trimmed = host.store.trim(stream).index();
+        if std::mem::replace(&mut self.trimmed, trimmed) != trimmed {
+            self.note_stored(host, stream);
+            if self.puller.take_if(|puller| puller.next <= trimmed).is_some() {
+                reached!("a trim passed a copy that was behind");
+                (self.turn, self.is_best_lacking) = (0, false);
+            }
+        }
+    }
+
     /// Keeps the puller while its source serves, and otherwise replaces it.
     pub fn tick(&mut self, host: &mut Host, stream: Stream, placement: &Placement) {
+        self.follow_trim(host, stream);
         if self.diverged.is_some_and(|at| host.now - at < RECONSIDER_AFTER) {
             return;
         }
@@ -84,6 +101,11 @@ impl Copy {
         let best = sources.first().copied();
         if let Some(puller) = &mut self.puller {
             puller.tick(host);
+            if let Some(Fault::Trimmed(point)) = &puller.fault {
+                let kind = Kind::Retention(RetentionMessage::Missed(stream.origin, point.clone()));
+                let message = ReplicaMessage { generation: placement.generation(), kind };
+                host.tell_replica(placement.head().node, stream.lane, message);
+            }
             let is_settled =
                 Some(puller.source) == best && puller.source.0 == usual_region(host, stream, placement);
             // On a full link a source that has the records may be slow, and another would only add to the queue.
@@ -102,11 +124,6 @@ impl Copy {
                 return;
             } else if best != self.chosen.0 || (!is_settled && host.now - self.chosen.1 >= RECONSIDER_AFTER) {
                 (self.turn, self.is_best_lacking) = (0, false);
-            } else if let Some(Fault::Trimmed(trim)) = &puller.fault {
-                reached!("a copy began after its source's trim");
-                host.store.adopt_trim(stream, trim);
-                puller.leap_to(host, host.store.tip(stream).position.index + 1);
-                return self.note_stored(host, stream);
             } else if self.scout.take_return() {
                 reached!("the best source answered after it had been passed over");
                 self.turn = 0;

@@ -11,6 +11,7 @@ use super::speed::Unsent;
 use super::throttle::Throttle;
 use super::{Pull, ShippingMessage, Status, Subject, window};
 use crate::host::{Asker, Host};
+use crate::lane::Replica;
 use crate::message::Message;
 
 /// Larger ones would need sizes of memory that the node has no other use for, and fresh pages are slow.
@@ -103,13 +104,18 @@ impl Drained {
 }
 
 impl Feeds {
-    /// `is_member` says whether this node is keeping the stream up to date.
-    pub fn pull(&mut self, host: &mut Host, from: NodeId, pull: &Pull, is_member: bool) {
+    pub fn pull(&mut self, host: &mut Host, from: NodeId, pull: &Pull, replica: &Replica) {
         let (key, token) = ((from, pull.subject), pull.token);
         if pull.births.conflicts_with(&host.map.births) || host.map.retired.contains(&pull.region) {
             return;
         }
-        if !is_member
+        let missed =
+            replica.log().state.retention.0.missed_by(pull.region, pull.subject.stream.origin, pull.from);
+        if let Some(point) = missed.filter(|_| pull.region != host.origin && !pull.subject.history) {
+            self.0.remove(&key);
+            return tell(host, key, pull.region, token, Status::Trimmed(point.clone()));
+        }
+        if !replica.serves_reads()
             && !pull.subject.history
             && host.store.tip(pull.subject.stream).position.index < pull.from
         {
@@ -235,31 +241,32 @@ impl Feed {
     /// Returns whether the feed can go on.
     fn send(&mut self, host: &mut Host, key: FeedKey, answer: Answer) -> bool {
         let (_, subject) = key;
-        let status = match answer {
-            Answer::Records(records) if !records.is_empty() => {
-                self.account_for(host, subject, &records);
-                let (mut rest, mut bytes) = (records.into_iter().peekable(), 0);
-                let mut records = Vec::new();
-                while let Some(record) = rest.next() {
-                    bytes += record.bytes().len() as u64;
-                    records.push(record);
-                    if rest.peek().is_none_or(|next| bytes + next.bytes().len() as u64 > MESSAGE_BYTES) {
-                        self.send_message(host, key, std::mem::take(&mut records));
-                        bytes = 0;
-                    }
-                }
-                return true;
+        let records = match answer {
+            Answer::Records(records) if !records.is_empty() => records,
+            // What is trimmed here may be kept elsewhere, and the puller's own lane says whether it is still wanted.
+            _ => {
+                let (first, trimmed) = (self.seek.from, host.store.trim(subject.stream).index());
+                let status = match subject.history {
+                    true if first <= trimmed => Status::Lacks { first, last: trimmed },
+                    true => describe_missing(host, subject.stream, first),
+                    false => Status::Missing,
+                };
+                tell(host, key, self.region, self.token, status);
+                return false;
             }
-            Answer::Trimmed => Status::Trimmed(host.store.trim(subject.stream).clone()),
-            _ if subject.history => describe_missing(host, subject.stream, self.seek.from),
-            _ => Status::Missing,
         };
-        // A feed goes on beyond the trim unasked, because in a round trip that may have moved again.
-        let kept_from = host.store.trim(subject.stream).through.position.index + 1;
-        let goes_on = matches!(status, Status::Trimmed(_)) && !subject.history && kept_from > self.seek.from;
-        self.seek.from = self.seek.from.max(kept_from);
-        tell(host, key, self.region, self.token, status);
-        goes_on
+        self.account_for(host, subject, &records);
+        let (mut rest, mut bytes) = (records.into_iter().peekable(), 0);
+        let mut records = Vec::new();
+        while let Some(record) = rest.next() {
+            bytes += record.bytes().len() as u64;
+            records.push(record);
+            if rest.peek().is_none_or(|next| bytes + next.bytes().len() as u64 > MESSAGE_BYTES) {
+                self.send_message(host, key, std::mem::take(&mut records));
+                bytes = 0;
+            }
+        }
+        true
     }
 
     fn account_for(&mut self, host: &mut Host, subject: Subject, records: &[Record]) {

@@ -30,7 +30,6 @@ mod window;
 
 use std::collections::BTreeSet;
 
-use sennit_storage::Trim;
 use sennit_wire::{Index, Links, NodeInfo, Origin, Position, Record, Routes, Stamp, Stream, Summary, Wire};
 
 pub(crate) use self::backlog::{Backlog, Baseline};
@@ -42,6 +41,7 @@ pub(crate) use self::ration::Ration;
 pub(crate) use self::strain::Strain;
 use crate::control::Births;
 use crate::lane::Lineage;
+use crate::retention::TrimPoint;
 
 #[derive(Clone, Debug, Wire)]
 pub enum ShippingMessage {
@@ -152,5 +152,6 @@ pub(crate) enum Status {
         first: Index,
         last: Index,
     },
-    Trimmed(Trim),
+    /// The source's lane trimmed the records before the puller's region joined the cluster.
+    Trimmed(TrimPoint),
 }

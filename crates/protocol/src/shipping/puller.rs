@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use sennit_storage::Trim;
 use sennit_wire::{Index, NodeId, Origin, Position, Record, Stamp, Summary, Time};
 
 use super::feeds::weight;
@@ -14,6 +13,7 @@ use super::{Pull, ShippingMessage, Status, Subject};
 use crate::host::Host;
 use crate::lane::Lineage;
 use crate::message::Message;
+use crate::retention::TrimPoint;
 
 const BUSY_KEEP_ALIVE: Duration = Duration::from_millis(100);
 /// Only the answer to a pull shows that records were lost, so this is part of the time to heal.
@@ -30,7 +30,7 @@ pub(super) type Source = (Origin, NodeId);
 pub(super) enum Fault {
     Silent,
     Missing,
-    Trimmed(Box<Trim>),
+    Trimmed(Box<TrimPoint>),
 }
 
 pub(super) struct Puller {
@@ -194,11 +194,6 @@ impl Puller {
             }
             Status::Trimmed(trim) => self.fault = Some(Fault::Trimmed(Box::new(trim))),
         }
-    }
-
-    /// Goes on from beyond the source's trim, as its feed does.
-    pub fn leap_to(&mut self, host: &Host, next: Index) {
-        (self.next, self.advanced, self.fault) = (self.next.max(next), host.now, None);
     }
 
     pub fn hear_sent(&mut self, now: Time, token: u64, next: Index, bytes: u64, serial: u64) {

@@ -10,6 +10,7 @@
 //! copies       a copy counts only once it is on disk
 //! admissions   an epoch is admitted only when it is copied, and what it links to is admitted
 //! retention    nothing is trimmed that some region has yet to admit
+//! kept         nothing is trimmed, called trimmed or lost that the settings say to keep
 //! flow         entries find their way round a cut, and cross soon after a heal
 //! health       what a healed cluster must come to
 //! status       what `sennit status` would say is true
@@ -26,13 +27,14 @@ mod entries;
 mod fencing;
 pub mod flow;
 pub mod health;
+pub mod kept;
 mod retention;
 pub mod status;
 
 use std::collections::BTreeSet;
 
 use sennit_protocol::Server;
-use sennit_wire::{Layout, NodeId, Origin, Position, Record, Region, Stream};
+use sennit_wire::{Layout, NodeId, Origin, Position, Record, Region, Stream, Time};
 
 use self::admissions::Admissions;
 use self::commits::Commits;
@@ -41,6 +43,7 @@ use self::durability::Durability;
 use self::ends::Ends;
 use self::entries::Entries;
 use self::fencing::Fencing;
+use self::kept::Kept;
 use crate::Shape;
 
 pub struct Checks {
@@ -49,6 +52,7 @@ pub struct Checks {
     pub ends: Ends,
     pub fencing: Fencing,
     pub admissions: Admissions,
+    pub kept: Kept,
     durability: Durability,
     /// For each node.
     unsynced: Vec<Unsynced>,
@@ -67,7 +71,7 @@ struct Seen {
 }
 
 impl Checks {
-    pub fn new(Shape { cluster, tuning, .. }: &Shape, nodes: usize) -> Self {
+    pub fn new(Shape { cluster, tuning, storage, .. }: &Shape, nodes: usize) -> Self {
         // A region with fewer nodes than `min_replicas` makes do with those that it has.
         let fewest = |region: &Region| region.nodes.len().min(tuning.min_replicas.into());
         let fewest: Vec<_> = cluster.regions.iter().map(fewest).collect();
@@ -77,6 +81,7 @@ impl Checks {
             entries: Entries::default(),
             ends: Ends::default(),
             admissions: Admissions::new(cluster.layout(), fewest.clone()),
+            kept: Kept::new(cluster.layout(), storage),
             durability: Durability::new(fewest),
             fencing: Fencing::default(),
             unsynced: vec![Unsynced::default(); nodes],
@@ -87,7 +92,7 @@ impl Checks {
         }
     }
 
-    pub fn observe(&mut self, node: NodeId, region: Origin, server: &Server) {
+    pub fn observe(&mut self, now: Time, node: NodeId, region: Origin, server: &Server) {
         let (store, origins) = (server.store(), self.origins);
         let streams = self
             .layout
@@ -104,14 +109,16 @@ impl Checks {
                     self.durability.judge(node, server, &record, tip.position.generation);
                     self.entries.judge(&self.commits, &record);
                     self.admissions.judge(&self.commits, &record);
+                    self.kept.note_committed(now, &record);
                 }
                 if !is_local {
                     self.unsynced[usize::from(node.0)].note_stored(stream, tip.closed);
                 }
             }
-            let trim = &store.trim(stream).through;
+            let (trim, before) = (&store.trim(stream).through, seen.trimmed.index);
             if has_moved(&mut seen.trimmed, trim.position) {
                 retention::judge(node, region, stream, trim, &self.living, &self.admissions);
+                self.kept.judge_trim(now, (node, region), stream, before, trim.position.index);
             }
         }
         for (stream, closed) in self.unsynced[usize::from(node.0)].take_synced(store) {

@@ -205,6 +205,7 @@ impl World {
     /// Moves the node's monotonic clock on, though no time has passed for anyone else.
     pub fn leap_clock(&mut self, node: NodeId, by: Duration) {
         self.node_mut(node).clock_lead += by;
+        self.checks.kept.note_leap(self.region_of(node), by);
     }
 
     /// Gives the order once to each of the region's nodes. An operator repeats it until it shows.

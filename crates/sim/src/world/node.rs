@@ -211,7 +211,7 @@ impl World {
         self.alarms[usize::from(id.0)] =
             self.now + (server.wake_at() - now.time).max(Duration::from_micros(1));
         if node.standing == Standing::Member && self.is_checked {
-            self.checks.observe(id, node.region, server);
+            self.checks.observe(self.now, id, node.region, server);
         }
         if let moments @ 1.. = transcript::take_moments() {
             self.notify(Notice::Recovering { node: id, moments });

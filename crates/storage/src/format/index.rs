@@ -31,7 +31,7 @@ use super::{MAX_NUMBER, blob};
 use crate::disk::{Disk, is_full};
 
 /// An index can always be made again from its segment, and one of another version is.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 /// Bounds the work that one read does on a table, and the cost of copying a draft that is in use.
 pub const MAX_EXTENT_ROWS: usize = 2048;
@@ -126,6 +126,8 @@ pub struct Extent {
     pub first: Index,
     pub last: Index,
     pub is_bundle: bool,
+    /// The size of its records.
+    pub bytes: u64,
     pub table: Table,
 }
 
@@ -150,8 +152,16 @@ pub struct Directory {
     version: u32,
     pub sealed_ms: u64,
     pub listings: Vec<Listing>,
+    details: Trailing<Details>,
+}
+
+/// What earlier versions of the index lack.
+#[derive(Debug, Default, PartialEq, Wire)]
+struct Details {
     /// Which of the listings are bundles, ascending.
-    bundles: Trailing<Vec<u32>>,
+    bundles: Vec<u32>,
+    /// The size of each listing's records.
+    bytes: Trailing<Vec<u32>>,
 }
 
 #[derive(Debug, Wire)]
@@ -181,8 +191,9 @@ impl Directory {
 
     pub fn extents(&self) -> Vec<Extent> {
         let extent = |(&Listing { stream, first, last, table }, number): (&Listing, u32)| {
-            let is_bundle = self.bundles.0.binary_search(&number).is_ok();
-            Extent { stream, first, last: last.position.index, is_bundle, table: Table::Filed(table) }
+            let is_bundle = self.details.0.bundles.binary_search(&number).is_ok();
+            let bytes = self.details.0.bytes.0.get(number as usize).map_or(0, |bytes| u64::from(*bytes));
+            Extent { stream, first, last: last.position.index, is_bundle, bytes, table: Table::Filed(table) }
         };
         self.listings.iter().zip(0..).map(extent).collect()
     }
@@ -215,8 +226,9 @@ impl Directory {
         });
         let bundles =
             extents.iter().zip(0..).filter_map(|(extent, number)| extent.is_bundle.then_some(number));
-        let (listings, bundles) = (listings.collect(), Trailing(bundles.collect()));
-        let directory = Self { version: VERSION, sealed_ms, listings, bundles };
+        let bytes = extents.iter().map(|extent| u32::try_from(extent.bytes).unwrap_or(u32::MAX));
+        let details = Trailing(Details { bundles: bundles.collect(), bytes: Trailing(bytes.collect()) });
+        let directory = Self { version: VERSION, sealed_ms, listings: listings.collect(), details };
         let tables_at = u64::from(blob::put(&mut front, &directory.to_bytes()));
 
         // The directory goes last, so that a power cut cannot leave it pointing at torn tables.

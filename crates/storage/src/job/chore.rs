@@ -4,9 +4,10 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sennit_wire::{Encoder, Hold, Index, Origin, Record, Stream, Wire};
+use sennit_wire::{Encoder, Index, Origin, Record, Stream, Wire};
 
 use super::squeeze::Squeeze;
+use super::survey::Survey;
 use crate::catalog::Segment;
 use crate::disk::is_full;
 use crate::format::index::{Directory, Extent};
@@ -29,8 +30,7 @@ pub enum Chore {
         extents: Vec<Extent>,
     },
     Rescan(Origin, Segment, Vec<Witness>),
-    /// Finds out what deleting a segment would lose.
-    Survey(u64, Vec<Survey>),
+    Survey(Box<Survey>),
     Delete(Deletion),
     Squeeze(Squeeze),
     Scrub(Span),
@@ -50,24 +50,15 @@ pub enum Finished {
         extents: Vec<Extent>,
         index_bytes: u64,
     },
-    Rescanned(Segment),
-    Surveyed(u64, Vec<(Stream, Trim)>),
+    Rescanned(Box<Segment>),
+    Surveyed(Stream, Result<Box<Trim>, Fault>),
     Deleted,
-    Squeezed(u64, Result<Vec<Record>, Fault>),
+    Squeezed(Result<Vec<Record>, Fault>),
     Scrubbed {
         through: Index,
         bytes: u64,
         fault: Option<Fault>,
     },
-}
-
-/// A stream's next trim, and the records that it has yet to account for.
-pub struct Survey {
-    pub stream: Stream,
-    pub trim: Trim,
-    pub spans: Vec<Span>,
-    /// The trim's last record as the doomed segment has it. Elsewhere it may be inside a bundle.
-    pub end: Span,
 }
 
 /// The trims go to a file of their own, and not to the log, so that a log which is stuck for want
@@ -106,16 +97,14 @@ impl Chore {
                     index_bytes,
                 })
             }
-            Self::Rescan(origin, segment, known) => {
-                rescan(disk, origin, segment, &known).map_or(Finished::Postponed, Finished::Rescanned)
-            }
-            Self::Survey(number, surveys) => {
-                Finished::Surveyed(number, surveys.into_iter().map(|survey| survey.run(disk)).collect())
-            }
+            Self::Rescan(origin, segment, known) => rescan(disk, origin, segment, &known)
+                .map(Box::new)
+                .map_or(Finished::Postponed, Finished::Rescanned),
+            Self::Survey(survey) => Finished::Surveyed(survey.stream, survey.run(disk).map(Box::new)),
             Self::Delete(deletion) => {
                 deletion.run(disk).map_err(|error| Failure::new("deleting a segment", &error))?
             }
-            Self::Squeeze(squeeze) => Finished::Squeezed(squeeze.number, squeeze.run(disk, scratch)),
+            Self::Squeeze(squeeze) => Finished::Squeezed(squeeze.run(disk, scratch)),
             Self::Scrub(span) => scrub(&span, disk, scratch),
             Self::WriteAttachment(id, body) => match blob::write_file(disk, &id.file_name(), &body) {
                 Ok(true) => Finished::AttachmentWritten(id, (blob::PREFIX_BYTES + body.len()) as u64),
@@ -127,28 +116,6 @@ impl Chore {
                 removed.map_err(|error| Failure::new("deleting an attachment", &error))?;
                 Finished::Nothing
             }
-        })
-    }
-}
-
-impl Survey {
-    fn run(mut self, disk: &dyn Disk) -> (Stream, Trim) {
-        for span in &self.spans {
-            if span.newest_stamps(disk, |shard, stamp| self.trim.account_for(shard, stamp)).is_err() {
-                self.trim.assume_the_worst();
-            }
-        }
-        if self.trim.holds.is_none() {
-            self.trim.holds = self.last_holds(disk);
-        }
-        (self.stream, self.trim)
-    }
-
-    fn last_holds(&self, disk: &dyn Disk) -> Option<Vec<Hold>> {
-        let last = self.trim.index();
-        self.spans.last().into_iter().chain([&self.end]).filter(|span| span.last == last).find_map(|span| {
-            let header = span.header(disk, last, span.spots(disk).ok()?[span.row(last)]).ok()?;
-            (header.summary.position.index == last).then_some(header.holds)
         })
     }
 }

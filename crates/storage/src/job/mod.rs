@@ -3,6 +3,7 @@
 pub mod chore;
 pub mod read;
 pub mod squeeze;
+pub mod survey;
 pub mod write;
 
 use std::fmt;

@@ -24,8 +24,10 @@ pub struct Checkpoints {
     /// The one before that, which a start-up would go back to if it found damage.
     pub fallback: u64,
     /// The size of the open segment's checkpoint, less the records in it.
-    bytes: u64,
-    /// When the open segment was first seen to hold a committed record.
+    pub bytes: u64,
+    /// Whether the open segment has had a new record or a trim, and when that was first seen. Records that were
+    /// only written again do not count, or an idle store would go on sealing and squeezing them.
+    pub is_occupied: bool,
     pub occupied_ms: Option<u64>,
     strays: Vec<Record>,
 }
@@ -38,6 +40,7 @@ impl Checkpoints {
             durable,
             fallback: 0,
             bytes: 0,
+            is_occupied: false,
             occupied_ms: None,
             strays,
         }
@@ -74,7 +77,9 @@ impl Store {
         self.seal();
         self.checkpoints.newest += 1;
         let id = SegmentId { number: self.checkpoints.newest, salt: self.checkpoints.salts.u64(..) };
-        self.catalog.segments.insert(id.number, Segment { id, ..Segment::default() });
+        self.catalog
+            .segments
+            .insert(id.number, Segment { id, ..Segment::default() }.with_extents_for(&self.options));
         self.writer.begin_checkpoint(id);
 
         self.writer.put_fact(&Fact::Opening(self.identity.label()));
@@ -114,6 +119,7 @@ impl Store {
 
         self.writer.end_checkpoint();
         (self.checkpoints.bytes, self.checkpoints.occupied_ms) = (bytes, None);
+        self.checkpoints.is_occupied = false;
         self.count_sealed_bytes();
     }
 

@@ -214,6 +214,7 @@ impl Store {
                     let is_bundle = self.catalog.segments[&extent.segment].extents[extent.number].is_bundle;
                     let lost = if is_bundle { piece.first..=piece.last } else { index..=index };
                     let piece = Piece { first: *lost.start(), last: *lost.end(), ..piece.clone() };
+                    self.catalog.invalidate_live_bytes(stream, lost.clone());
                     let StreamLog { history, damaged, trim, .. } = self.catalog.stream(stream);
                     damaged.retain(|old| old.last > trim.index() && history.piece_at(old.first).is_none());
                     damaged.push(piece);

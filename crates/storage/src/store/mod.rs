@@ -23,6 +23,7 @@ use self::attachments::Attachments;
 use self::checkpoint::Checkpoints;
 use self::find::Reads;
 use self::retention::Retention;
+pub use self::retention::{SizeSample, TrimLimit};
 use self::scrub::Scrubber;
 use self::space::Room;
 pub use self::space::Space;
@@ -77,7 +78,7 @@ impl Store {
         wall_ms: u64,
     ) -> Result<(Self, Recovered), OpenError> {
         let Recovery { replay, checkpointed, newest, trims_files, attachment_files } =
-            recover(disk, &identity, wall_ms)?;
+            recover(disk, &identity, &options, wall_ms)?;
         let mut store = Self {
             room: Room::new(disk, &options)?,
             identity,
@@ -179,6 +180,7 @@ impl Store {
         if record.is_bundle() && record.first_index() <= log.tip.index() {
             reached!("a bundle filled a gap, or began behind the tip");
         }
+        self.checkpoints.is_occupied = true;
         let placed = self.writer.put_record(Kind::History, record);
         if placed.record.is_bundle() {
             self.note_replaced(&placed);
@@ -207,6 +209,7 @@ impl Store {
     /// Makes a record its stream's tip.
     fn advance(&mut self, placed: Placed) -> Record {
         let mark = placed.mark;
+        self.checkpoints.is_occupied = true;
         let record = self.catalog.index(placed);
         let log = self.catalog.stream(record.header().stream);
         log.grown_bytes += record.bytes().len() as u64;
@@ -262,18 +265,13 @@ impl Store {
         &self.log(stream).trim
     }
 
-    /// Takes on a peer's trim, if it goes further. It can raise a remote tip, but is ignored if it
-    /// is above a local one.
-    pub fn adopt_trim(&mut self, stream: Stream, trim: &Trim) {
-        let (log, local) = (self.log(stream), stream.origin == self.identity.origin);
-        if trim.index() <= log.trim.index() || (local && trim.index() > log.tip.index()) {
-            return;
-        }
-        if local {
-            self.prove_commits(stream);
-        }
-        self.writer.put_fact(&Fact::Trim(stream, trim.clone()));
-        self.catalog.stream(stream).raise_trim(trim.clone());
+    /// The oldest record of the stream that is here.
+    pub fn first_held(&self, stream: Stream) -> Option<Index> {
+        self.log(stream).history.overlapping(0..=Index::MAX).next().map(|piece| piece.first)
+    }
+
+    pub fn options(&self) -> &Options {
+        &self.options
     }
 
     /// Replaces the one opaque value that the store keeps for its caller.

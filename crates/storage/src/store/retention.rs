@@ -1,36 +1,62 @@
-//! Retention deletes whole segments, oldest first. One that nothing is read from may go out of turn.
+//! The store's part in retention. It never moves a trim itself: a lane commits one in its log.
 //!
 //! ```text
-//! survey what each shard would lose ──▶ raise the trims ──▶ make them durable, then delete
+//! survey: what would a trim drop? ──▶ the lane commits it ──▶ apply_trim ──▶ delete unused segments
 //! ```
+//!
+//! A segment is deleted once nothing is read from it, in whatever order that comes about. Repair
+//! puts old records in new segments, so a segment's place says nothing about the age of its records.
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Links, Stream, Summary};
+use sennit_wire::{Epoch, Index, Lane, Links, Origin, Stamp, Stream};
 
 use super::{Space, Store};
 use crate::catalog::Segment;
+use crate::format::item::Fact;
 use crate::format::names::SegmentId;
-use crate::history::Piece;
-use crate::job::chore::{Chore, Deletion, Survey};
-use crate::span::Span;
+use crate::job::chore::{Chore, Deletion};
+use crate::job::survey::Survey;
 use crate::tail::Placed;
 use crate::{Mark, Trim};
+
+/// Bounds the time that one survey or one measurement takes from the protocol's thread.
+const MAX_PIECES: usize = 4096;
 
 #[derive(Debug, Default)]
 pub struct Retention {
     /// For each origin, the newest epoch that no other region still needs from here.
     pub shipped: Links,
+    requested: BTreeMap<Stream, TrimLimit>,
+    surveyed: BTreeMap<Stream, Trim>,
     /// A segment that is out of the catalog, and still on disk, with its size.
     doomed: Option<(SegmentId, u64)>,
     pub deleting: bool,
     trims_files: Vec<u64>,
-    /// What has been written again from sealed segments. It is the only copy until the mark is durable.
-    replaced: Vec<(Mark, Holding)>,
+    /// Sealed segments whose records have been written again. Each has the only copy until the mark is durable.
+    replaced: Vec<(Mark, u64)>,
 }
 
-/// Some records that a segment holds, and the last of their extent.
-type Holding = (Span, Summary);
+/// How far a stream's next trim may go. It stops short where going on would split an extent's entries.
+#[derive(Clone, Copy, Debug)]
+pub struct TrimLimit {
+    /// No later entry is dropped, and no record after the first that closes this stamp's epoch. A region that
+    /// has admitted the epoch has all of those.
+    pub stamp: Stamp,
+    /// No record that admits more than this is dropped, since readers need it to place remote entries.
+    pub links: Option<Links>,
+    /// Whether to go on over a gap, and so to tell every shard's readers that they lost entries.
+    pub crosses_gaps: bool,
+}
+
+/// A record of a lane's local stream, as a place in the region's order.
+#[derive(Clone, Copy, Debug)]
+pub struct SizeSample {
+    pub clock: Stamp,
+    pub links: Links,
+    /// The lane has at least this much from the record on: local records, and remote ones yet to be admitted.
+    pub bytes: u64,
+}
 
 impl Retention {
     pub fn new(trims_files: Vec<u64>) -> Self {
@@ -47,10 +73,143 @@ impl Retention {
 }
 
 impl Store {
+    /// Drops the front of a stream, as its lane has committed. This can raise a remote tip. A local
+    /// tip cannot move without its state, so there the trim goes no further than the tip.
+    pub fn apply_trim(&mut self, stream: Stream, trim: &Trim) {
+        let (log, is_local) = (self.log(stream), stream.origin == self.identity.origin);
+        let index = if is_local { trim.index().min(log.tip.index()) } else { trim.index() };
+        if index <= log.trim.index() {
+            return;
+        }
+        let mut trim = trim.clone();
+        if index < trim.index() {
+            (trim.through, trim.holds) = (log.tip.summary, log.tip.holds.clone());
+        }
+        if is_local {
+            self.prove_commits(stream);
+        }
+        self.writer.put_fact(&Fact::Trim(stream, trim.clone()));
+        self.catalog.invalidate_live_bytes(stream, 0..=index);
+        self.catalog.stream(stream).raise_trim(trim);
+        (self.upkeep.due, self.checkpoints.is_occupied) = (true, true);
+    }
+
+    /// Takes back a trim that goes beyond the lane's, as version 0.2 left them. The rest becomes a gap.
+    pub fn lower_trim(&mut self, stream: Stream, trim: &Trim) {
+        let log = self.catalog.stream(stream);
+        assert!(trim.index() < log.trim.index(), "only a trim that is beyond the lane's is lowered");
+        log.trim = trim.clone().into();
+        self.retention.surveyed.remove(&stream);
+    }
+
+    /// Asks what the furthest trim within `limit` would be. This drops nothing.
+    pub fn request_survey(&mut self, stream: Stream, limit: TrimLimit) {
+        self.retention.requested.insert(stream, limit);
+        self.upkeep.due = true;
+    }
+
+    /// The answer to [`Self::request_survey`], once there is one that goes beyond the present trim.
+    pub fn take_survey(&mut self, stream: Stream) -> Option<Trim> {
+        self.retention.surveyed.remove(&stream)
+    }
+
+    /// The size of the stream's records that are here, without padding.
+    pub fn held_bytes(&self, stream: Stream) -> u64 {
+        self.log(stream).history.bytes()
+    }
+
+    /// Samples the oldest part of a lane, oldest first, counting its copies of `remotes`.
+    pub fn sample_sizes(&self, lane: Lane, remotes: &[Origin]) -> Vec<SizeSample> {
+        let local = self.log(self.local(lane));
+        let histories = || remotes.iter().map(|&origin| (origin, &self.log(Stream { lane, origin }).history));
+        let mut newer_bytes = local.history.bytes() + histories().map(|(_, it)| it.bytes()).sum::<u64>();
+        let mut copies: Vec<_> =
+            histories().map(|(origin, it)| (origin, it.overlapping(0..=Index::MAX), Epoch(0))).collect();
+        let (mut samples, mut visited) = (Vec::new(), 0);
+        for piece in local.history.overlapping(0..=local.tip.index()) {
+            let summary = piece.bound.summary();
+            newer_bytes -= piece.bytes;
+            for (origin, pieces, closed) in &mut copies {
+                while *closed < summary.links[*origin]
+                    && let Some(piece) = pieces.next()
+                {
+                    newer_bytes -= piece.bytes;
+                    *closed = if piece.is_cut_short() { *closed } else { piece.bound.closed };
+                    visited += 1;
+                }
+            }
+            if !piece.is_cut_short() {
+                // Counting a lone record lets it go even if it is larger than all that is to be kept.
+                let bytes = newer_bytes + if piece.first == piece.last { piece.bytes } else { 0 };
+                samples.push(SizeSample { clock: summary.clock, links: summary.links, bytes });
+            }
+            visited += 1;
+            if visited >= MAX_PIECES && !samples.is_empty() {
+                break;
+            }
+        }
+        samples
+    }
+
+    pub(super) fn plan_survey(&mut self) -> Option<Chore> {
+        while let Some((stream, limit)) = self.retention.requested.pop_first() {
+            if let Some(survey) = self.survey_within(stream, limit) {
+                return Some(Chore::Survey(Box::new(survey)));
+            }
+        }
+        None
+    }
+
+    fn survey_within(&self, stream: Stream, limit: TrimLimit) -> Option<Survey> {
+        let (log, epoch) = (self.log(stream), limit.stamp.epoch());
+        let range = log.trim.index() + 1..=log.tip.index();
+        let (mut spans, mut end, mut first_gap) = (Vec::new(), None, None);
+        // The last record of the spans' extents, and what the record before the next piece had closed.
+        let (mut next, mut reach, mut closed) = (*range.start(), 0, log.trim.through.closed);
+        for piece in log.history.overlapping(range.clone()).take(MAX_PIECES) {
+            let (span, bound) = (self.catalog.span(piece, &range), piece.bound.summary());
+            if piece.first > next {
+                first_gap.get_or_insert(spans.len());
+            }
+            if (first_gap.is_some() && !limit.crosses_gaps)
+                || bound.clock.min(Stamp::end_of(bound.newest_entry)) > limit.stamp
+                || !span.ends_before(self.writer.durable_place)
+            {
+                break;
+            }
+            let is_within = limit.links.is_none_or(|it| it.covers(&bound.links)) && bound.closed < epoch;
+            if !is_within {
+                // An idle stream's last extent ends in records that no other region has admitted.
+                if closed < epoch && epoch <= bound.closed && !span.extent.is_bundle {
+                    spans.push(span);
+                    end = Some((spans.len(), Some(epoch)));
+                }
+                break;
+            }
+            (next, reach) = (span.last + 1, reach.max(bound.position.index));
+            spans.push(span);
+            // An index gives each shard's newest stamp only for a whole extent.
+            if reach < next {
+                (end, closed) = (Some((spans.len(), None)), bound.closed);
+            }
+        }
+        let (count, closing) = end?;
+        spans.truncate(count);
+        let has_gap = first_gap.is_some_and(|before| before < count);
+        Some(Survey { stream, trim: Trim::clone(&log.trim), spans, closing, links: limit.links, has_gap })
+    }
+
+    pub(super) fn handle_surveyed(&mut self, stream: Stream, trim: Trim) {
+        if trim.index() > self.log(stream).trim.index() {
+            self.retention.surveyed.insert(stream, trim);
+        }
+    }
+
     /// How much retention, if there is any, may not drop because some region has yet to admit it or it
     /// is not yet committed. One segment's worth is left out, since there is that even when all is well.
     pub fn held_back_bytes(&self) -> Option<u64> {
-        let held = self.held_back()?;
+        let segments = self.options.has_retention().then(|| self.catalog.segments.values())?;
+        let held = segments.filter(|segment| !self.retention.shipped.covers(&segment.newest_entry));
         let bytes = |segment: &Segment| match segment.sealed {
             Some(_) => segment.log_bytes + segment.index_bytes.unwrap_or(0),
             None => self.writer.segment_bytes(),
@@ -59,48 +218,36 @@ impl Store {
         Some(held_bytes.saturating_sub(self.options.full_segment_bytes()) + self.tail_bytes())
     }
 
-    /// The segments from the first that has unshipped entries on, if there is any retention.
-    pub(super) fn held_back(&self) -> Option<impl Iterator<Item = &Segment>> {
-        let has_retention = self.options.retain_bytes.is_some() || self.options.retain_age.is_some();
-        let segments = has_retention.then(|| self.catalog.segments.values())?;
-        Some(segments.skip_while(|segment| self.retention.shipped.covers(&segment.newest_entry)))
-    }
-
     /// To be called before the record is indexed.
     pub(super) fn note_replaced(&mut self, placed: &Placed) {
         let header = placed.record.header();
-        let history = &self.log(header.stream).history;
-        let sealed = history.overlapping(header.indexes()).filter(|it| it.extent.segment != placed.segment);
-        let replaced: Vec<_> = sealed.map(|piece| (placed.mark, self.holding(piece))).collect();
+        let segments =
+            self.log(header.stream).history.overlapping(header.indexes()).map(|it| it.extent.segment);
+        let mut replaced: Vec<_> =
+            segments.filter(|number| *number != placed.segment).map(|number| (placed.mark, number)).collect();
+        replaced.dedup();
         self.retention.replaced.extend(replaced);
+        self.catalog.invalidate_live_bytes(header.stream, header.indexes());
     }
 
-    fn holding(&self, piece: &Piece) -> Holding {
-        (self.catalog.span(piece, &(piece.first..=piece.last)), piece.bound.summary())
+    /// The sealed segments that may be deleted once nothing is read from them. The one that start-up
+    /// would fall back on is among them only if it has trimmed records.
+    pub(super) fn deletable_segments(&self) -> impl Iterator<Item = &Segment> {
+        let sealed = self.catalog.segments.range(..self.checkpoints.durable).map(|(_, segment)| segment);
+        sealed.filter(|it| it.id.number < self.checkpoints.fallback || self.catalog.has_trimmed_records(it))
     }
 
-    /// What would be lost with the segment, if the power failed too.
-    fn holdings(&self, number: u64) -> impl Iterator<Item = Holding> {
-        let replaced = self.retention.replaced.iter().map(|(_, holding)| holding);
-        let replaced = replaced.filter(move |(span, _)| span.segment.number == number).cloned();
-        self.catalog.pieces_in(number).map(|(_, piece)| self.holding(piece)).chain(replaced)
-    }
-
-    pub(super) fn plan_retention(&mut self) -> Option<Chore> {
+    pub(super) fn plan_deletion(&mut self) -> Option<Chore> {
         self.retention.replaced.retain(|(mark, _)| *mark > self.writer.durable);
+        self.catalog.count_live_bytes();
         if self.retention.doomed.is_none() {
-            let checkpoints = &self.checkpoints;
-            let (&number, oldest) = self.catalog.segments.range(..checkpoints.durable).next()?;
-            if self.has_expired(oldest) && self.retention.shipped.covers(&oldest.newest_entry) {
-                return Some(Chore::Survey(number, self.plan_surveys(number)));
-            }
-            // A segment that nothing is read from need not wait. Each restart can leave one.
-            let mut behind = self.catalog.segments.range(..checkpoints.fallback);
-            let unused = behind.find(|(other, segment)| {
-                let may_be_unused = **other == number || segment.was_squeezed;
-                segment.extents.is_empty() || (may_be_unused && self.holdings(**other).next().is_none())
-            });
-            self.condemn(*unused?.0, Vec::new());
+            let is_replaced = |number| self.retention.replaced.iter().any(|(_, other)| *other == number);
+            let unused =
+                self.deletable_segments().find(|it| it.live_bytes == Some(0) && !is_replaced(it.id.number));
+            let number = unused?.id.number;
+            assert!(self.catalog.pieces_in(number).next().is_none(), "only an unused segment is deleted");
+            let segment = self.catalog.remove(number);
+            self.retention.doomed = Some((segment.id, segment.log_bytes));
         }
         if self.writer.is_stuck() && self.writer.is_writing() {
             return None;
@@ -119,49 +266,6 @@ impl Store {
             new_trims_file: self.retention.next_trims_file(),
             old_trims_files: self.retention.trims_files.clone(),
         }))
-    }
-
-    fn has_expired(&self, segment: &Segment) -> bool {
-        let age_ms = segment.sealed.map_or(0, |(sealed_ms, _)| self.wall_ms.saturating_sub(sealed_ms));
-        self.options.retain_bytes.is_some_and(|bytes| self.used_bytes() > bytes)
-            || self.options.retain_ms().is_some_and(|retain_ms| age_ms >= retain_ms)
-    }
-
-    /// A trim has no holes, so it takes in whatever comes before the segment's records: gaps, and
-    /// older records that repair has put in newer segments.
-    fn plan_surveys(&self, number: u64) -> Vec<Survey> {
-        let mut ends: BTreeMap<Stream, Holding> = BTreeMap::new();
-        for (span, bound) in self.holdings(number) {
-            let (stream, tip) = (span.extent.stream, self.tip(span.extent.stream));
-            let last = std::cmp::min_by_key(bound, *tip, |summary| summary.position.index);
-            let is_further = |(_, end): &Holding| end.position.index <= last.position.index;
-            if span.first <= tip.position.index && ends.get(&stream).is_none_or(is_further) {
-                ends.insert(stream, (span, last));
-            }
-        }
-        let surveys = ends.into_iter().map(|(stream, (mut end, through))| {
-            let log = self.log(stream);
-            let range = log.trim.index() + 1..=through.position.index;
-            let mut trim = Trim::clone(&log.trim);
-            trim.through = through;
-            trim.holds = log.tip.holds.clone().filter(|_| trim.index() == log.tip.index());
-            if log.history.gaps(range.clone()).next().is_some() {
-                trim.assume_the_worst();
-            }
-            let spans = log.history.overlapping(range.clone()).map(|piece| self.catalog.span(piece, &range));
-            end.last = end.extent.last;
-            Survey { stream, trim, spans: spans.collect(), end }
-        });
-        surveys.collect()
-    }
-
-    /// Takes a segment out of use, so that no read begins on it.
-    pub(super) fn condemn(&mut self, number: u64, trims: Vec<(Stream, Trim)>) {
-        for (stream, trim) in trims {
-            self.catalog.stream(stream).raise_trim(trim);
-        }
-        let segment = self.catalog.remove(number);
-        self.retention.doomed = Some((segment.id, segment.log_bytes));
     }
 
     pub(super) fn handle_deleted(&mut self) {

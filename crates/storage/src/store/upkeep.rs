@@ -25,7 +25,7 @@ pub struct Upkeep {
 }
 
 impl Store {
-    /// Call about ten times a second. Retention keeps every entry of an epoch above `shipped`.
+    /// Call about ten times a second. Entries of epochs above `shipped` count as held back.
     pub fn maintain(&mut self, wall_ms: u64, shipped: &Links) {
         // A clock that has jumped back must not stop the timers, so count that as one usual step.
         let elapsed_ms = wall_ms.checked_sub(self.wall_ms).unwrap_or(USUAL_STEP_MS);
@@ -37,8 +37,10 @@ impl Store {
         };
         (self.upkeep.due, self.room.may_retry) = (true, true);
 
-        let Some(open) = self.writer.open_segment() else { return };
-        if !self.catalog.segment(open).extents.is_empty() {
+        if self.writer.open_segment().is_none() {
+            return;
+        }
+        if self.checkpoints.is_occupied {
             self.checkpoints.occupied_ms = Some(self.checkpoints.occupied_ms.unwrap_or(wall_ms).min(wall_ms));
         }
         // A busy lane's commits are proven by its next records. A quiet one needs a mark.
@@ -56,8 +58,8 @@ impl Store {
         if self.upkeep.in_flight || !std::mem::take(&mut self.upkeep.due) {
             return None;
         }
-        let chore = self.plan_retention().or_else(|| self.plan_index()).or_else(|| self.plan_squeeze());
-        let chore = chore.or_else(|| self.plan_attachments());
+        let chore = self.plan_deletion().or_else(|| self.plan_index()).or_else(|| self.plan_survey());
+        let chore = chore.or_else(|| self.plan_attachments()).or_else(|| self.plan_squeeze());
         let chore = chore.or_else(|| self.plan_measure()).or_else(|| self.plan_scrub())?;
         self.upkeep.in_flight = true;
         Some(Work::Chore(chore, std::mem::take(&mut self.upkeep.filed)))
@@ -74,7 +76,7 @@ impl Store {
                 let known = local.map(|(stream, piece)| (stream.lane, piece.bound.summary().position));
                 Some(Chore::Rescan(
                     origin,
-                    Segment::sealed(id, segment.log_bytes, sealed_ms),
+                    Segment::sealed(id, segment.log_bytes, sealed_ms).with_extents_for(&self.options),
                     known.collect(),
                 ))
             } else {
@@ -114,19 +116,19 @@ impl Store {
             }
             Finished::Rescanned(segment) => {
                 self.catalog.remove(segment.id.number);
-                self.catalog.underlay(segment);
+                self.catalog.underlay(*segment);
                 // They name extents by numbers that may have changed.
                 self.catalog.streams.values_mut().for_each(|log| log.damaged.clear());
                 self.reads.rebuilds += 1;
             }
-            Finished::Surveyed(number, trims) => self.condemn(number, trims),
+            Finished::Surveyed(stream, Ok(trim)) => self.handle_surveyed(stream, *trim),
             Finished::Deleted => {
                 self.handle_deleted();
                 self.count_sealed_bytes();
             }
-            Finished::Squeezed(number, Ok(records)) => self.handle_squeezed(number, records),
+            Finished::Squeezed(Ok(records)) => self.handle_squeezed(records),
             // It is tried again at the next maintenance, without whatever was damaged.
-            Finished::Squeezed(_, Err(fault)) => {
+            Finished::Squeezed(Err(fault)) | Finished::Surveyed(_, Err(fault)) => {
                 self.upkeep.due = false;
                 self.handle_fault(fault);
             }

@@ -106,16 +106,13 @@ fn a_damaged_bundle_is_a_gap_that_its_records_can_fill() {
 
 #[test]
 fn a_trim_that_falls_inside_a_bundle_has_the_holds_of_its_own_last_record() {
-    let mut rig =
-        Rig::new(Options { retain_age: Some(std::time::Duration::from_secs(100)), ..Options::default() });
-    rig.fill(LOCAL, 1..=10);
-    rig.roll();
-    rig.pass(99_000);
-    rig.fill(LOCAL, 11..=21);
-    rig.store.repack(bundle_of(LOCAL, 5..=20));
-    (0..3).for_each(|_| rig.pass(1000));
-    let trim = rig.store.trim(LOCAL).clone();
-    assert_eq!(trim.through.position.index, 10);
-    rig.store.adopt_trim(REMOTE, &trim);
-    assert_eq!(rig.store.tip_holds(REMOTE), Some(&header(LOCAL, 10).holds[..]));
+    let (mut head, mut rig) = (Rig::new(small()), Rig::new(small()));
+    head.fill(REMOTE, 1..=10);
+    let trim = head.survey(REMOTE, through(10)).unwrap();
+    rig.store.add(bundle_of(REMOTE, 5..=20));
+    rig.store.apply_trim(REMOTE, &trim);
+    assert_eq!(entries(&mut rig, REMOTE, 11, &only(0), 1), Vec::from_iter(11..=20));
+    let mut rig = Rig::new(small());
+    rig.store.apply_trim(REMOTE, &trim);
+    assert_eq!(rig.store.tip_holds(REMOTE), Some(&header(REMOTE, 10).holds[..]));
 }

@@ -15,10 +15,10 @@ fn refusal(disk: &MemoryDisk, identity: Identity) -> OpenError {
 #[test]
 fn a_real_folder_rolls_expires_and_recovers() {
     let folder = tempfile::tempdir().unwrap();
-    let (path, options) =
-        (folder.path().join("new/data"), Options { retain_bytes: Some(256 << 10), ..small() });
+    let (path, options) = (folder.path().join("new/data"), small());
     let mut rig = Rig::open(FileDisk::open(&path).unwrap(), options.clone(), 0);
     rig.fill(LOCAL, 1..=100);
+    rig.trim(LOCAL, 50);
     assert!(FileDisk::open(&path).unwrap_err().to_string().contains("in use"));
     drop(rig);
     let mut rig = Rig::open(FileDisk::open(&path).unwrap(), options, 1);

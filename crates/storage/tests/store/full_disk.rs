@@ -50,6 +50,7 @@ fn a_store_opens_and_serves_on_a_full_disk_and_retention_gets_it_out() {
     let mut rig = rig.restart().restart();
     assert_eq!(rig.store.space(), Space::Exhausted);
     assert_eq!(rig.read(REMOTE, 1)[..durable as usize], records(REMOTE, 1..=durable));
+    rig.trim(REMOTE, durable);
     (0..3).for_each(|_| rig.pass(10_000));
     assert_eq!((rig.store.space(), rig.store.durable()), (Space::Plenty, rig.store.written()));
 }

@@ -70,6 +70,8 @@ fn a_forged_folder_never_causes_a_panic_or_a_hang() {
         whole.fill(LOCAL, index..=index + 2);
         whole.fill(REMOTE, index / 3 + 1..=index / 3 + 1);
     }
+    whole.trim(LOCAL, 60);
+    whole.trim(REMOTE, 20);
     whole.store.install(LANE, *record(LOCAL, 99).summary(), "state".into());
     whole.fill(LOCAL, 100..=101);
     let files: Vec<_> = whole.files("").into_iter().map(|name| (whole.contents(&name), name)).collect();
@@ -99,6 +101,8 @@ fn a_forged_folder_never_causes_a_panic_or_a_hang() {
                     rig.ask(stream, seek, want, 1 << 20);
                 }
                 rig.gaps(stream);
+                rig.store.sample_sizes(LANE, &[REMOTE.origin]);
+                rig.trim(stream, elapsed_ms);
             }
             rig.pass(elapsed_ms);
         }

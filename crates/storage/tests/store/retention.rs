@@ -1,4 +1,5 @@
-//! Retention frees space, and never lets a reader skip an entry unawares.
+//! A store drops what it is told to and nothing else, frees the space, and never lets a reader skip an
+//! entry unawares.
 
 use std::time::Duration;
 
@@ -21,9 +22,20 @@ fn is_trimmed(rig: &mut Rig, stream: Stream, shard: u32, after: Index) -> bool {
 }
 
 #[test]
-fn a_bookmark_is_refused_exactly_when_its_shard_lost_a_later_entry() {
-    let mut rig = Rig::new(by_size());
+fn a_store_never_trims_by_itself() {
+    let mut rig = Rig::new(Options { retain_bytes: Some(64 << 10), ..by_age() });
     rig.fill(LOCAL, 1..=300);
+    (0..10).for_each(|_| rig.pass(10_000));
+    assert!(rig.survey(LOCAL, through(200)).is_some());
+    let kept = rig.crash().read(LOCAL, 1);
+    assert_eq!(kept.iter().flat_map(Record::runs).flat_map(|run| run.entries()).count(), 330);
+}
+
+#[test]
+fn a_bookmark_is_refused_exactly_when_its_shard_lost_a_later_entry() {
+    let mut rig = Rig::new(small());
+    rig.fill(LOCAL, 1..=300);
+    rig.trim(LOCAL, 260);
     assert!(rig.disk.used_bytes() < 320 << 10);
     let mut rig = rig.crash();
     let trim = rig.store.trim(LOCAL).through;
@@ -41,27 +53,36 @@ fn a_segment_that_a_burst_stretched_gives_its_space_back() {
     rig.settle();
     for index in 2..=600 {
         rig.fill(REMOTE, index..=index);
+        rig.trim(REMOTE, index.saturating_sub(40));
         assert!(index < 300 || rig.disk.used_bytes() < 320 << 10);
     }
 }
 
 #[test]
-fn nothing_is_dropped_until_it_has_been_shipped() {
-    let mut rig = Rig::new(by_size());
-    rig.shipped[Origin(0)] = Epoch(50);
-    rig.pass(100);
+fn a_survey_stops_at_its_limit() {
+    let mut rig = Rig::new(small());
     rig.fill(LOCAL, 1..=300);
-    assert!((40..=50).contains(&rig.store.trim(LOCAL).through.position.index));
+    let trim = rig.survey(LOCAL, through(50)).unwrap();
+    assert!((40..=50).contains(&trim.index()));
 }
 
 #[test]
-fn an_idle_store_expires_its_last_entries_and_then_writes_nothing() {
+fn padding_is_squeezed_out_of_a_store_that_is_over_its_size() {
+    let mut rig = Rig::new(by_size());
+    // At a block each, these would take six times the size.
+    rig.fill(LOCAL, 1..=400);
+    assert!(rig.disk.used_bytes() < 450 << 10, "{}", rig.disk.used_bytes());
+    assert_eq!((rig.store.trim(LOCAL).index(), rig.gaps(LOCAL)), (0, vec![]));
+}
+
+#[test]
+fn an_idle_store_frees_its_last_entries_and_then_writes_nothing() {
     let mut rig = Rig::new(by_age());
     rig.fill(LOCAL, 1..=3);
-    (0..79).for_each(|_| rig.pass(100));
-    assert_eq!(rig.read(LOCAL, 1).len(), 3);
+    rig.trim(LOCAL, 3);
     (0..25).for_each(|_| rig.pass(100));
     assert!(is_trimmed(&mut rig, LOCAL, 0, 2));
+    assert_eq!(rig.files(".log").len(), 1);
     let files = rig.disk.list().unwrap();
     (0..100).for_each(|_| rig.pass(10_000));
     assert_eq!(rig.disk.list().unwrap(), files);
@@ -70,34 +91,37 @@ fn an_idle_store_expires_its_last_entries_and_then_writes_nothing() {
 }
 
 #[test]
-fn a_trim_over_a_gap_assumes_that_every_shard_lost_entries() {
-    let mut rig = Rig::new(by_size());
+fn a_survey_crosses_a_gap_only_if_told_to_and_then_assumes_that_every_shard_lost_entries() {
+    let mut rig = Rig::new(small());
     rig.fill(REMOTE, 50..=200);
-    assert!(is_trimmed(&mut rig, REMOTE, 4, 20));
+    assert_eq!(rig.survey(REMOTE, through(100)), None);
+    let trim = rig.survey(REMOTE, TrimLimit { crosses_gaps: true, ..through(100) }).unwrap();
+    assert!(trim.dropped_above(&only(4), clock(REMOTE, 20)));
 }
 
 #[test]
-fn a_trim_accounts_for_older_records_in_newer_segments() {
-    let mut rig = Rig::new(by_size());
+fn a_trim_takes_older_records_from_newer_segments_and_leaves_newer_ones_in_older() {
+    let mut rig = Rig::new(small());
     rig.fill(REMOTE, 11..=19);
     rig.fill(REMOTE, 1..=10);
     rig.fill(LOCAL, 1..=100);
+    rig.trim(REMOTE, 10);
     assert!(is_trimmed(&mut rig, REMOTE, 2, 9) && !is_trimmed(&mut rig, REMOTE, 2, 10));
+    assert_eq!(rig.read(REMOTE, 11), records(REMOTE, 11..=19));
 }
 
 #[test]
-fn a_peers_trim_closes_gaps_and_raises_only_a_remote_tip() {
-    let mut peer = Rig::new(by_age());
-    peer.fill(LOCAL, 1..=10);
-    peer.fill(REMOTE, 1..=10);
-    (0..4).for_each(|_| peer.pass(10_000));
+fn a_lanes_trim_closes_gaps_and_raises_only_a_remote_tip() {
+    let mut peer = Rig::new(small());
     let mut rig = Rig::new(small());
     for stream in [LOCAL, REMOTE] {
-        rig.store.adopt_trim(stream, &Trim::from_bytes(peer.store.trim(stream).to_bytes()).unwrap());
+        peer.fill(stream, 1..=10);
+        peer.trim(stream, 10);
+        rig.store.apply_trim(stream, &Trim::from_bytes(peer.store.trim(stream).to_bytes()).unwrap());
     }
     assert_eq!((rig.tip(LOCAL), rig.tip(REMOTE)), (0, 10));
     rig.store.install(LANE, *peer.store.tip(LOCAL), "ten".into());
-    rig.store.adopt_trim(LOCAL, peer.store.trim(LOCAL));
+    rig.store.apply_trim(LOCAL, peer.store.trim(LOCAL));
     rig.settle();
     let mut rig = rig.crash();
     for stream in [LOCAL, REMOTE] {
@@ -107,12 +131,23 @@ fn a_peers_trim_closes_gaps_and_raises_only_a_remote_tip() {
 }
 
 #[test]
+fn a_lowered_trim_leaves_a_gap_that_can_be_filled() {
+    let mut rig = Rig::new(small());
+    rig.fill(REMOTE, 1..=10);
+    rig.trim(REMOTE, 10);
+    rig.store.lower_trim(REMOTE, &Trim::default());
+    assert_eq!(rig.ask(REMOTE, from(1), Want::Runs(only(0)), 1), Answer::Missing);
+    rig.fill(REMOTE, 1..=10);
+    assert_eq!(rig.read(REMOTE, 1), records(REMOTE, 1..=10));
+}
+
+#[test]
 fn a_read_that_races_with_a_deletion_is_not_damage() {
-    let mut rig = Rig::new(by_age());
+    let mut rig = Rig::new(small());
     rig.fill(LOCAL, 1..=20);
     rig.store.find(Query { stream: LOCAL, seek: from(1), want: Want::Runs(only(0)), max_bytes: 1 });
     let read = rig.store.poll_job().unwrap();
-    rig.pass(10_000);
+    rig.trim(LOCAL, 20);
     let answered = rig.store.handle_done(read.run(&rig.disk, &mut Scratch::default())).unwrap();
     assert_eq!((answered.unwrap().1, rig.store.report().damage_found), (Answer::Trimmed, 0));
 }

@@ -71,6 +71,11 @@ pub fn from(index: Index) -> Seek {
     Seek { from: index, ..Seek::default() }
 }
 
+/// Lets a trim go as far as this record.
+pub fn through(index: Index) -> TrimLimit {
+    TrimLimit { stamp: Stamp::end_of(Epoch(index)), links: None, crosses_gaps: false }
+}
+
 pub fn only(shard: u32) -> Selection {
     Selection::Only(vec![Shard(shard)])
 }
@@ -145,6 +150,20 @@ impl<D: Disk> Rig<D> {
             } else {
                 self.store.add(record);
             }
+            self.settle();
+        }
+    }
+
+    pub fn survey(&mut self, stream: Stream, limit: TrimLimit) -> Option<Trim> {
+        self.store.request_survey(stream, limit);
+        self.settle();
+        self.store.take_survey(stream)
+    }
+
+    /// Trims as a lane would, to the end of the last extent that goes no further than `index`.
+    pub fn trim(&mut self, stream: Stream, index: Index) {
+        if let Some(trim) = self.survey(stream, through(index)) {
+            self.store.apply_trim(stream, &trim);
             self.settle();
         }
     }

@@ -35,7 +35,7 @@ pub struct Keepsake {
 }
 
 impl World {
-    /// Begins a read from the oldest entry or from the end. For a bookmark, see [`Self::resume_reading`].
+    /// Begins a read from the beginning, the oldest entry or the end. For a bookmark, see [`Self::resume_reading`].
     pub fn read(&mut self, session: SessionId, shards: &[u32], start: Start, until: Until) -> ReaderId {
         let told = match start {
             Start::Beginning => history::Start::Beginning,
@@ -160,7 +160,14 @@ impl World {
         trace!("{id:?} ends: {result:?}");
         let ending = match &result {
             Ok(()) => Ending::ReachedEnd,
-            Err(ReadError::Trimmed { .. }) => Ending::Trimmed,
+            Err(ReadError::Trimmed { .. }) => {
+                let Reading { session, shards, bookmark, .. } = self.reading(id);
+                let Bookmark { mut began, delivered, .. } =
+                    bookmark.clone().expect("only an open reader is told");
+                began.merge(&delivered);
+                self.checks.kept.judge_told_trimmed(self.now, self.home_of(*session), shards, &began);
+                Ending::Trimmed
+            }
             Err(ReadError::Unavailable(_) | ReadError::EndUnknown(_)) => Ending::Failed,
             Err(ReadError::Bookmark(error)) => {
                 judge_context_error(error);

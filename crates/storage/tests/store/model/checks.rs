@@ -62,21 +62,19 @@ impl World {
         }
     }
 
-    /// A trim drops nothing unshipped, and owns up to every entry that it does drop.
+    /// A trim goes no further than the store was told, drops nothing unshipped, and owns up to every entry that it does drop.
     pub fn check_trims(&mut self) {
-        for truth in &mut self.truths {
+        for truth in &self.truths {
             let trim = self.store.trim(truth.stream);
-            if trim.through.position.index == 0 || *trim == truth.trim {
+            if trim.through.position.index == 0 {
                 continue;
             }
             assert_eq!(trim.through, truth.summary(trim.through.position.index));
+            assert!(trim.index() <= truth.trim.index());
             assert!(trim.through.newest_entry <= self.shipped[truth.stream.origin]);
             let dropped = truth.records[..trim.through.position.index as usize].iter().flat_map(Record::runs);
             for run in dropped.filter(|run| run.shard != Shard::ADMISSIONS) {
                 assert!(trim.dropped_above(&Selection::Only(vec![run.shard]), run.newest.just_before()));
-            }
-            if trim.through.position.index >= truth.trim.through.position.index {
-                truth.trim = trim.clone();
             }
         }
     }

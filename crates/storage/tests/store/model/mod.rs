@@ -14,7 +14,7 @@ use sennit_storage::*;
 use sennit_wire::*;
 
 use self::truth::Truth;
-use crate::rig::{IDENTITY, LOCAL, REMOTE, states};
+use crate::rig::{IDENTITY, LOCAL, REMOTE, states, through};
 
 const STEPS: usize = 600;
 
@@ -42,6 +42,7 @@ struct World {
     /// Reads in flight, and whether they have had a gap ahead of them at any time since they began.
     reads: BTreeMap<Ticket, (Query, bool)>,
     has_bundles: bool,
+    is_trimmed: bool,
     may_damage: bool,
     damaged: bool,
     scratch: Scratch,
@@ -60,9 +61,10 @@ fn nor_do_they_among_bundles() {
 #[test]
 fn nor_do_they_while_segments_are_squeezed() {
     for_many_seeds(|seed| {
-        let mut world = World { has_bundles: true, ..World::new(seed) };
+        let mut world = World::new(seed, true);
         // The store is always inside this reserve.
         (world.options.reserve_bytes, world.options.retain_bytes) = (1 << 40, Some(300 << 10));
+        world.is_trimmed = true;
         world.crash();
         (0..STEPS).for_each(|_| world.step_with_bundles());
         world.heal();
@@ -95,14 +97,14 @@ fn a_seed_leaves_the_same_files_every_time() {
 }
 
 fn run(seed: u64) -> Vec<(String, u64)> {
-    let mut world = World::new(seed);
+    let mut world = World::new(seed, false);
     (0..STEPS).for_each(|_| world.step());
     world.heal();
     world.disk.list().unwrap()
 }
 
 fn run_with_bundles(seed: u64) {
-    let mut world = World { has_bundles: true, ..World::new(seed) };
+    let mut world = World::new(seed, true);
     (0..STEPS).for_each(|_| world.step_with_bundles());
     world.heal();
 }
@@ -119,15 +121,20 @@ fn has_gap_ahead(store: &Store, truths: &[Truth], Query { stream, seek, want, ..
 }
 
 impl World {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_bundles: bool) -> Self {
         let mut random = Rng::with_seed(seed);
-        let options = Options {
+        let mut options = Options {
             segment_bytes: random.u64(8..64) << 10,
             cache_bytes: [0, 10_000, 1 << 20][random.usize(..3)],
             retain_bytes: (random.u8(..3) == 0).then(|| random.u64(60..300) << 10),
             retain_age: (random.u8(..4) == 0).then(|| Duration::from_millis(random.u64(300..4000))),
             ..Options::default()
         };
+        let is_trimmed = options.retain_bytes.is_some() || options.retain_age.is_some();
+        // A store with retention squeezes, which makes bundles.
+        if !has_bundles {
+            (options.retain_bytes, options.retain_age) = (None, None);
+        }
         let disk = MemoryDisk::new();
         let (mut store, _) = Store::open(&disk, IDENTITY, options.clone(), seed, 0).unwrap();
         store.checkpoint(states(&store));
@@ -145,7 +152,8 @@ impl World {
             jobs: Vec::new(),
             dones: Vec::new(),
             reads: BTreeMap::new(),
-            has_bundles: false,
+            has_bundles,
+            is_trimmed,
             damaged: false,
             scratch: Scratch::default(),
         }
@@ -159,7 +167,7 @@ impl World {
             330..400 => self.copy(),
             400..450 => self.refill(any),
             450..456 => self.install(local),
-            456..466 => self.adopt_trim(any),
+            456..466 => self.apply_trim(any),
             466..476 => {
                 self.notes += 1;
                 self.store.set_note(self.notes.to_bytes());
@@ -251,12 +259,13 @@ impl World {
         self.promise(Promise::Tip(stream, index));
     }
 
-    /// The furthest trim that the store ever had stands in for a peer's.
-    fn adopt_trim(&mut self, which: usize) {
+    /// The furthest trim that was ever surveyed stands in for the lane's.
+    fn apply_trim(&mut self, which: usize) {
         let (truth, written) = (&self.truths[which], self.store.written());
-        self.store.adopt_trim(truth.stream, &truth.trim);
+        self.store.apply_trim(truth.stream, &truth.trim);
         if self.store.written() > written {
-            self.promise(Promise::Trim(truth.stream, truth.trim.through.position.index));
+            let tip = self.store.tip(truth.stream).position.index;
+            self.promise(Promise::Trim(truth.stream, truth.trim.index().min(tip)));
         }
     }
 
@@ -265,6 +274,21 @@ impl World {
         let origin = Origin(self.random.u8(..2));
         self.shipped[origin].0 += self.random.u64(..10);
         self.store.maintain(self.wall_ms, &self.shipped);
+        for which in 0..3 {
+            let stream = self.truths[which].stream;
+            if let Some(trim) =
+                self.store.take_survey(stream).filter(|it| it.index() > self.truths[which].trim.index())
+            {
+                self.truths[which].trim = trim;
+                self.apply_trim(which);
+            }
+            if self.is_trimmed {
+                let epoch =
+                    self.shipped[stream.origin].min(Epoch(self.random.u64(..=self.truths[which].last())));
+                let crosses_gaps = self.random.bool();
+                self.store.request_survey(stream, TrimLimit { crosses_gaps, ..through(epoch.0) });
+            }
+        }
     }
 
     fn ask(&mut self, which: usize) {

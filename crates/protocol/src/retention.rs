@@ -1,0 +1,430 @@
+//! Retention: a lane commits one trim point in its log, and every disk follows it.
+//!
+//! ```text
+//! each head ──Usage──▶ the epoch lane's head ──Horizons──▶ each head ──▶ survey ──▶ commits the trim
+//! ```
+//!
+//! A horizon is a place in the region's order, so a remote entry is as old as its admission here.
+//! Nothing in it depends on a wall clock, on segments, or on which nodes hold the lane. A trim stops
+//! short of the horizon at the first record that some region may not have. See journal/70.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit_storage::{SizeSample, Trim, TrimLimit};
+use sennit_wire::{Epoch, Index, Lane, Links, NodeId, Origin, Stamp, Stream, Summary, Time, Wire};
+
+use crate::head::{HeadMessage, Pen};
+use crate::host::Host;
+use crate::lane::{Change, Kind, Log};
+use crate::shipping::{Neighbours, damage_ahead};
+
+/// How often a head measures its lane, and looks for something to trim.
+const TRIM_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How often whatever may have been lost is sent again.
+pub(crate) const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The region's order is sampled this many times in each `retain_age`, which bounds both the state and the delay.
+const SAMPLES_PER_AGE: u32 = 16;
+
+/// Age is committed at least this often, so a failover delays expiry by no more.
+const MAX_AGE_INTERVAL: Duration = Duration::from_secs(60);
+
+const MAX_REPORTED_SIZES: usize = 64;
+
+/// The part of a lane's replicated state that says what is gone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct RetentionState {
+    /// A stream has none until its first trim is committed.
+    pub trims: BTreeMap<Origin, TrimPoint>,
+    ages: Ages,
+}
+
+/// New reasons to trim, such as an application's order for some shards, are new variants.
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum RetentionChange {
+    Trim(Origin, TrimPoint),
+    Age(Ages),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct TrimPoint {
+    pub trim: Trim,
+    /// The first so many regions of the cluster file had all that it drops. A later one joined too late.
+    regions: u8,
+}
+
+/// A place in the region's order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+struct Horizon {
+    /// Local entries are before it up to this stamp.
+    stamp: Stamp,
+    /// Remote entries are before it if these admit them.
+    links: Links,
+}
+
+/// In the epoch lane: how old the region's entries are at the least. Only time that a head saw pass is counted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Ages {
+    expired: Horizon,
+    /// Oldest first.
+    samples: Vec<AgeSample>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+struct AgeSample {
+    horizon: Horizon,
+    age_ms: u64,
+}
+
+/// What a head tells the epoch lane.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Usage {
+    closed: Epoch,
+    newest_entry: Epoch,
+    /// Oldest first. There are none without `retain_bytes`.
+    sizes: Vec<SizeAfter>,
+}
+
+/// What the epoch lane tells each head. Both only rise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Horizons {
+    /// All before it is older than `retain_age`.
+    age: Horizon,
+    /// The region has `retain_bytes` from this stamp on.
+    size: Stamp,
+}
+
+/// A lane has at least `bytes` that come no earlier than `stamp` in the region's order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+struct SizeAfter {
+    stamp: Stamp,
+    bytes: u64,
+}
+
+/// Where one member's part of a stream begins, while the lane has committed no trim of it.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Holding {
+    origin: Origin,
+    first: Index,
+    /// What version 0.2 trimmed on this disk.
+    trim: Trim,
+}
+
+/// Between the replicas of a lane, and its former ones.
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum RetentionMessage {
+    /// From a former member that still has some of the lane's records.
+    QueryTrims,
+    Trims(BTreeMap<Origin, TrimPoint>),
+    /// To the head: another region trimmed this before ours joined the cluster.
+    Missed(Origin, Box<TrimPoint>),
+    QueryHoldings,
+    Holdings(Vec<Holding>),
+}
+
+impl RetentionState {
+    pub fn apply(&mut self, change: RetentionChange) {
+        match change {
+            RetentionChange::Trim(origin, point) => drop(self.trims.insert(origin, point)),
+            RetentionChange::Age(ages) => self.ages = ages,
+        }
+    }
+
+    /// For each origin, the last record dropped.
+    pub fn trimmed(&self) -> Vec<(Origin, Summary)> {
+        self.trims.iter().map(|(origin, point)| (*origin, point.trim.through)).collect()
+    }
+
+    pub fn trimmed_through(&self, origin: Origin) -> Index {
+        self.trims.get(&origin).map_or(0, |point| point.trim.index())
+    }
+
+    /// The trim, if it took the record at `index` without waiting for `region`.
+    pub fn missed_by(&self, region: Origin, origin: Origin, index: Index) -> Option<&TrimPoint> {
+        self.trims.get(&origin).filter(|point| region.0 >= point.regions && index <= point.trim.index())
+    }
+}
+
+/// Lets the store drop what a lane has committed to trimming.
+pub(crate) fn apply_trims(host: &mut Host, lane: Lane, trims: &BTreeMap<Origin, TrimPoint>) {
+    for (&origin, point) in trims {
+        host.store.apply_trim(Stream { lane, origin }, &point.trim);
+    }
+}
+
+/// Whether the disk lacks records that the lane has not trimmed, and takes them to be trimmed.
+pub(crate) fn has_uncommitted_trim(host: &Host, log: &Log, origin: Origin) -> bool {
+    host.store.trim(Stream { lane: log.lane, origin }).index() > log.state.retention.0.trimmed_through(origin)
+}
+
+/// For a member that is up to date: turns what only its own disk has trimmed into a gap to be refilled.
+/// Returns whether that must wait, since the lane has yet to commit any trim of the stream.
+pub(crate) fn undo_uncommitted_trims(host: &mut Host, log: &Log) -> bool {
+    let mut is_undecided = false;
+    for origin in host.cluster.origins() {
+        if has_uncommitted_trim(host, log, origin) {
+            let Some(point) = log.state.retention.0.trims.get(&origin) else {
+                is_undecided = true;
+                continue;
+            };
+            tracing::warn!(lane = %log.lane, %origin, "this disk trimmed more than its lane; refilling it");
+            host.store.lower_trim(Stream { lane: log.lane, origin }, &point.trim);
+        }
+    }
+    is_undecided
+}
+
+pub(crate) fn holdings(host: &Host, lane: Lane) -> Vec<Holding> {
+    let holding = |origin| {
+        let stream = Stream { lane, origin };
+        let first = host.store.first_held(stream).unwrap_or(Index::MAX);
+        Holding { origin, first, trim: host.store.trim(stream).clone() }
+    };
+    host.cluster.origins().map(holding).collect()
+}
+
+/// The head's part: it decides the lane's trims.
+#[derive(Debug)]
+pub(crate) struct Trimmer {
+    lane: Lane,
+    horizons: Horizons,
+    is_survey_due: bool,
+    reported: Usage,
+    /// At the epoch lane: what each lane last reported, and whether any of it is new.
+    usages: BTreeMap<Lane, Usage>,
+    has_new_usage: bool,
+    /// At the epoch lane: up to when the ages have been counted.
+    aged_at: Time,
+    holdings: BTreeMap<NodeId, Vec<Holding>>,
+}
+
+impl Trimmer {
+    pub fn new(host: &Host, lane: Lane) -> Self {
+        Self {
+            lane,
+            aged_at: host.now,
+            horizons: Horizons::default(),
+            is_survey_due: false,
+            reported: Usage::default(),
+            usages: BTreeMap::new(),
+            has_new_usage: false,
+            holdings: BTreeMap::new(),
+        }
+    }
+
+    pub fn tick(&mut self, host: &mut Host, log: &Log, pen: &mut Pen) {
+        self.decide_first_trims(host, log, pen);
+        let (retain_age, retain_bytes) = (host.store.options().retain_age, host.store.options().retain_bytes);
+        if retain_age.is_none() && retain_bytes.is_none() {
+            return;
+        }
+        for origin in host.cluster.origins() {
+            if let Some(trim) = host.store.take_survey(Stream { lane: self.lane, origin }) {
+                let regions = host.cluster.regions.len() as u8;
+                self.commit_trim(host, pen, origin, TrimPoint { trim, regions });
+            }
+        }
+        if self.lane == host.layout.epoch_lane() {
+            retain_age.inspect(|age| self.count_age(host, pen, *age));
+            self.send_horizons(host, log, retain_bytes);
+        }
+        if !std::mem::take(&mut self.is_survey_due) && !host.is_beat(TRIM_INTERVAL) {
+            return;
+        }
+        // What a destroyed region sent in part is never admitted, and must not push out the rest.
+        let living: Vec<_> = host.remote_origins().filter(|it| !host.map.retired.contains(it)).collect();
+        let samples = retain_bytes.map(|_| host.store.sample_sizes(self.lane, &living)).unwrap_or_default();
+        self.send_usage(host, &samples);
+
+        let mut horizon = retain_age.map(|_| self.horizons.age).unwrap_or_default();
+        if let Some(last) = samples.iter().rfind(|sample| sample.clock <= self.horizons.size) {
+            horizon.merge(&Horizon { stamp: last.clock, links: last.links });
+        }
+        self.request_surveys(host, log, horizon);
+    }
+
+    fn request_surveys(&self, host: &mut Host, log: &Log, mut horizon: Horizon) {
+        horizon.links.merge(&host.store.trim(host.local(self.lane)).through.links);
+        let shipped = Neighbours::shipped(host);
+        for origin in host.cluster.origins() {
+            let (stamp, links) = match origin == host.origin {
+                true => (horizon.stamp, Some(horizon.links)),
+                false => (Stamp::end_of(horizon.links[origin]), None),
+            };
+            let stamp = stamp.min(Stamp::end_of(shipped[origin]));
+            if stamp.epoch() > Epoch(0) && !has_uncommitted_trim(host, log, origin) {
+                // A gap that can be filled is waited for, so that the trim says exactly which shards lost entries.
+                let stream = Stream { lane: self.lane, origin };
+                let crosses_gaps = damage_ahead(host, stream, 0).is_some();
+                host.store.request_survey(stream, TrimLimit { stamp, links, crosses_gaps });
+            }
+        }
+    }
+
+    fn commit_trim(&self, host: &Host, pen: &mut Pen, origin: Origin, point: TrimPoint) {
+        let before = pen.state.retention.0.trims.get(&origin);
+        if before.is_none_or(|before| before.trim.index() < point.trim.index()) {
+            let Summary { position, clock, entries, .. } = point.trim.through;
+            tracing::debug!(lane = %self.lane, %origin, through = position.index, %clock, entries, "trimming");
+            pen.change(host, Change::Retention(Box::new(RetentionChange::Trim(origin, point))));
+        }
+    }
+
+    /// Samples the order if it has new entries, and ages the samples. An idle region stops once all have expired.
+    fn count_age(&mut self, host: &Host, pen: &mut Pen, retain_age: Duration) {
+        let (elapsed, spacing) = (host.now - self.aged_at, retain_age / SAMPLES_PER_AGE);
+        if elapsed < spacing.min(MAX_AGE_INTERVAL) {
+            return;
+        }
+        self.aged_at = host.now;
+        let mut ages = pen.state.retention.0.ages.clone();
+        ages.samples
+            .iter_mut()
+            .for_each(|it| it.age_ms = it.age_ms.saturating_add(elapsed.as_millis() as u64));
+        let is_as_old = |sample: &AgeSample, age: Duration| Duration::from_millis(sample.age_ms) >= age;
+        let expired = ages.samples.extract_if(.., |sample| is_as_old(sample, retain_age)).last();
+        ages.expired = expired.map_or(ages.expired, |sample| sample.horizon);
+
+        let closed = |lane| self.usages.get(&lane).map_or(Epoch(0), |usage| usage.closed);
+        let epoch = host.layout.all_lanes().map(closed).min().unwrap_or_default();
+        let newest_entry = self.usages.values().map(|usage| usage.newest_entry).max().unwrap_or_default();
+        let (links, last) =
+            (host.tip(self.lane).links, ages.samples.last().map_or(ages.expired, |it| it.horizon));
+        let has_news = newest_entry.min(epoch) > last.stamp.epoch() || links != last.links;
+        if has_news && ages.samples.last().is_none_or(|sample| is_as_old(sample, spacing)) {
+            let horizon = Horizon { stamp: Stamp::end_of(epoch).max(last.stamp), links };
+            ages.samples.push(AgeSample { horizon, age_ms: 0 });
+        }
+        if ages != pen.state.retention.0.ages {
+            pen.change(host, Change::Retention(Box::new(RetentionChange::Age(ages))));
+        }
+    }
+
+    fn send_usage(&mut self, host: &mut Host, samples: &[SizeSample]) {
+        let spaced = samples.chunks(samples.len().div_ceil(MAX_REPORTED_SIZES).max(1)).flat_map(<[_]>::last);
+        let sizes = spaced.map(|it| SizeAfter { stamp: it.clock, bytes: it.bytes }).collect();
+        let Summary { closed, newest_entry, .. } = *host.tip(self.lane);
+        let usage = Usage { closed, newest_entry, sizes };
+        if usage != self.reported || host.is_beat(RESEND_INTERVAL) {
+            host.tell_head(host.layout.epoch_lane(), HeadMessage::Usage(self.lane, Box::new(usage.clone())));
+            self.reported = usage;
+        }
+    }
+
+    pub fn handle_usage(&mut self, host: &Host, lane: Lane, usage: Usage) {
+        if self.lane == host.layout.epoch_lane() && lane <= self.lane {
+            self.usages.insert(lane, usage);
+            self.has_new_usage = true;
+        }
+    }
+
+    /// A lane that has not reported counts as empty, so a failure can only make the region keep more.
+    fn send_horizons(&mut self, host: &mut Host, log: &Log, retain_bytes: Option<u64>) {
+        let retain_bytes = retain_bytes.filter(|_| std::mem::take(&mut self.has_new_usage));
+        let size = retain_bytes.map_or(Stamp::ZERO, |bytes| newest_stamp_with(bytes, &self.usages));
+        let (before, age) = (self.horizons, log.state.retention.0.ages.expired);
+        self.handle_horizons(&Horizons { age, size: size.min(Stamp::end_of(host.tip(self.lane).closed)) });
+        if self.horizons != before || (host.is_beat(RESEND_INTERVAL) && before != Horizons::default()) {
+            for lane in (0..host.layout.lanes).map(Lane) {
+                host.tell_head(lane, HeadMessage::Horizons(Box::new(self.horizons)));
+            }
+        }
+    }
+
+    pub fn handle_horizons(&mut self, horizons: &Horizons) {
+        let before = self.horizons;
+        self.horizons.age.merge(&horizons.age);
+        self.horizons.size = before.size.max(horizons.size);
+        self.is_survey_due |= self.horizons != before;
+    }
+
+    /// A new region can never have what the others trimmed before it joined, so it commits that loss as its
+    /// own trim. What it has admitted is on its own replicas, and no source's word takes that.
+    pub fn handle_missed(&self, host: &Host, pen: &mut Pen, origin: Origin, point: TrimPoint) {
+        let (copied, missed) = (host.store.tip(Stream { lane: self.lane, origin }), &point.trim.through);
+        if origin != host.origin
+            && copied.position.index < missed.position.index
+            && copied.closed >= pen.links()[origin]
+        {
+            reached!("a copy began after its source's trim");
+            tracing::info!(lane = %self.lane, %origin, missed.entries, "entries were trimmed before this region joined");
+            self.commit_trim(host, pen, origin, point);
+        }
+    }
+
+    pub fn handle_holdings(&mut self, from: NodeId, holdings: Vec<Holding>) {
+        self.holdings.insert(from, holdings);
+    }
+
+    /// In version 0.2 each disk trimmed by itself. The lane's first trim is the furthest of those that drops
+    /// nothing that any member still has.
+    fn decide_first_trims(&mut self, host: &mut Host, log: &Log, pen: &mut Pen) {
+        let is_undecided = |pen: &Pen, origin| !pen.state.retention.0.trims.contains_key(&origin);
+        let is_open = |origin| is_undecided(pen, origin) && has_uncommitted_trim(host, log, origin);
+        if self.holdings.is_empty() && !host.cluster.origins().any(is_open) {
+            return;
+        }
+        self.holdings.insert(host.me.node, holdings(host, self.lane));
+        let members = host.map.placement(self.lane).into_iter().flat_map(|placement| placement.nodes());
+        let silent: Vec<_> = members.filter(|node| !self.holdings.contains_key(node)).collect();
+        if !silent.is_empty() {
+            for node in silent {
+                log.tell(host, node, pen.generation, Kind::Retention(RetentionMessage::QueryHoldings));
+            }
+            return;
+        }
+        let holdings = std::mem::take(&mut self.holdings);
+        for origin in host.cluster.origins() {
+            let of_origin = || holdings.values().flatten().filter(|holding| holding.origin == origin);
+            if is_undecided(pen, origin) && of_origin().any(|holding| holding.trim.index() > 0) {
+                let first = of_origin().map(|holding| holding.first).min().unwrap_or(0);
+                let lost = of_origin().map(|holding| &holding.trim).filter(|trim| trim.index() < first);
+                let trim = lost.max_by_key(|trim| trim.index()).cloned().unwrap_or_default();
+                // Version 0.2 dropped records without entries whether or not they had been copied.
+                self.commit_trim(host, pen, origin, TrimPoint { trim, regions: 0 });
+            }
+        }
+    }
+}
+
+impl Horizon {
+    fn merge(&mut self, other: &Self) {
+        self.stamp = self.stamp.max(other.stamp);
+        self.links.merge(&other.links);
+    }
+}
+
+/// The newest stamp from which on the lanes are known to have `bytes` between them, or else zero.
+fn newest_stamp_with(bytes: u64, lanes: &BTreeMap<Lane, Usage>) -> Stamp {
+    let lanes = || lanes.values().map(|usage| &usage.sizes);
+    let bytes_from = |stamp: Stamp| {
+        let sizes = lanes().filter_map(|sizes| sizes.get(sizes.partition_point(|it| it.stamp < stamp)));
+        sizes.fold(0u64, |sum, size| sum.saturating_add(size.bytes))
+    };
+    let mut stamps: Vec<_> = lanes().flatten().map(|size| size.stamp).collect();
+    stamps.sort_unstable();
+    let count = stamps.partition_point(|stamp| bytes_from(*stamp) >= bytes);
+    stamps[..count].last().copied().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_size_horizon_is_one_place_for_busy_and_quiet_lanes_alike() {
+        let lane = |sizes: &[(u64, u64)]| {
+            let sizes = sizes
+                .iter()
+                .map(|&(epoch, bytes)| SizeAfter { stamp: Stamp::start_of(Epoch(epoch)), bytes })
+                .collect();
+            Usage { sizes, ..Usage::default() }
+        };
+        let lanes =
+            [(Lane(0), lane(&[(10, 900), (20, 600), (30, 300)])), (Lane(1), lane(&[(5, 20), (25, 10)]))];
+        let horizon = |bytes| newest_stamp_with(bytes, &lanes.clone().into()).epoch().0;
+        assert_eq!([921, 920, 910, 610, 310, 300].map(horizon), [0, 5, 10, 20, 25, 30]);
+    }
+}

@@ -1,0 +1,181 @@
+//! Promise 10: what should be kept is kept.
+//!
+//! Whether an entry may go is worked out here from the true time, the true logs and the settings, and
+//! never from what a server has decided. Every trim on every disk is held to that as it happens, and so
+//! is every reader that is told "trimmed". Once the cluster has healed, every other entry must be on every
+//! replica, and be read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use sennit_storage::Options;
+use sennit_wire::{
+    Epoch, Layout, Links, NodeId, Origin, PerOrigin, Record, Shard, Stamp, Stream, Summary, Time,
+};
+
+use crate::{AppendId, ReaderId, World};
+
+pub struct Kept {
+    layout: Layout,
+    retain_age: Option<Duration>,
+    retain_bytes: Option<u64>,
+    streams: BTreeMap<Stream, Vec<Committed>>,
+    admissions: BTreeMap<Origin, Vec<Admission>>,
+    /// How far each region's monotonic clocks have been made to leap. Its servers cannot tell that from time.
+    leaps: BTreeMap<Origin, Duration>,
+}
+
+struct Committed {
+    at: Time,
+    /// The size of the stream before this record.
+    offset: u64,
+    record: Record,
+}
+
+struct Admission {
+    at: Time,
+    epoch: Epoch,
+    links: Links,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    id: AppendId,
+    shard: Shard,
+    stamp: Stamp,
+    committed_at: Time,
+}
+
+impl Committed {
+    fn entries(&self) -> impl Iterator<Item = Entry> {
+        self.record.runs().filter(|run| run.shard != Shard::ADMISSIONS).flat_map(move |run| {
+            run.entries().flatten().map(move |entry| Entry {
+                id: AppendId::in_payload(entry.data),
+                shard: run.shard,
+                stamp: entry.stamp,
+                committed_at: self.at,
+            })
+        })
+    }
+
+    fn end(&self) -> u64 {
+        self.offset + self.record.bytes().len() as u64
+    }
+}
+
+impl Kept {
+    pub fn new(layout: Layout, &Options { retain_age, retain_bytes, .. }: &Options) -> Self {
+        let (streams, admissions, leaps) = Default::default();
+        Self { layout, retain_age, retain_bytes, streams, admissions, leaps }
+    }
+
+    pub fn note_committed(&mut self, at: Time, record: &Record) {
+        let (stream, Summary { clock, links, .. }) = (record.header().stream, *record.summary());
+        let (log, epoch) = (self.streams.entry(stream).or_default(), clock.epoch());
+        log.push(Committed { at, offset: log.last().map_or(0, Committed::end), record: record.clone() });
+        let admissions = self.admissions.entry(stream.origin).or_default();
+        if stream.lane == self.layout.epoch_lane() && admissions.last().is_none_or(|last| last.links != links)
+        {
+            admissions.push(Admission { at, epoch, links });
+        }
+    }
+
+    pub fn note_leap(&mut self, region: Origin, by: Duration) {
+        *self.leaps.entry(region).or_default() += by;
+    }
+
+    /// Whether the entry is old enough in the region, or has enough of the region's log after it.
+    fn may_go(&self, now: Time, region: Origin, entry: &Entry) -> bool {
+        let (origin, admissions) =
+            (entry.stamp.origin(), self.admissions.get(&region).map_or(&[][..], |it| it));
+        let admitting = admissions.partition_point(|it| it.links[origin] < entry.stamp.epoch());
+        let (since, place) = match admissions.get(admitting) {
+            _ if origin == region => (entry.committed_at, entry.stamp),
+            Some(admission) => (admission.at, Stamp::start_of(admission.epoch)),
+            None => return false,
+        };
+        let age = now - since + self.leaps.get(&region).copied().unwrap_or_default();
+        let earlier = admissions[..admissions.partition_point(|it| it.epoch <= place.epoch())].last();
+        let bytes_after = |(stream, log): (&Stream, &Vec<Committed>)| {
+            let first = match stream.origin == region {
+                true => place,
+                false => Stamp::end_of(earlier.map_or(Epoch(0), |it| it.links[stream.origin])),
+            };
+            let first = log.get(log.partition_point(|it| it.record.summary().clock < first));
+            first.zip(log.last()).map_or(0, |(first, last)| last.end() - first.offset)
+        };
+        self.retain_age.is_some_and(|limit| age >= limit)
+            || self
+                .retain_bytes
+                .is_some_and(|limit| self.streams.iter().map(bytes_after).sum::<u64>() >= limit)
+    }
+
+    /// The node's trim of the stream has moved from `before` to `through`.
+    pub fn judge_trim(
+        &self,
+        now: Time,
+        (node, region): (NodeId, Origin),
+        stream: Stream,
+        before: u64,
+        through: u64,
+    ) {
+        let dropped = self.streams[&stream].get(before as usize..through as usize).unwrap_or_default();
+        if let Some(entry) =
+            dropped.iter().flat_map(Committed::entries).find(|it| !self.may_go(now, region, it))
+        {
+            panic!("an entry was trimmed that retention must keep: n{node} dropped {entry:?} of {stream:?}");
+        }
+    }
+
+    /// A reader of `shards`, with all that it wanted up to `place`, has been told that entries are gone.
+    pub fn judge_told_trimmed(&self, now: Time, region: Origin, shards: &[u32], place: &PerOrigin<Stamp>) {
+        let is_wanted = |it: &Entry| shards.contains(&it.shard.0) && it.stamp > place[it.stamp.origin()];
+        assert!(
+            self.entries().any(|entry| is_wanted(&entry) && self.may_go(now, region, &entry)),
+            "a reader was told \"trimmed\" of entries that retention must keep: shards {shards:?} after {place:?}"
+        );
+    }
+
+    fn entries(&self) -> impl Iterator<Item = Entry> {
+        self.streams.values().flatten().flat_map(Committed::entries)
+    }
+}
+
+/// A read of a settled cluster has reached its end. From the oldest entry it must have had all that may not
+/// go, and from the beginning everything.
+pub fn judge_read(world: &World, reader: ReaderId) {
+    let (reading, kept) = (world.reading(reader), &world.checks.kept);
+    let region = world.home_of(reading.session);
+    let (admitted, delivered) =
+        (world.checks.admissions.admitted_by(region), BTreeSet::from_iter(&reading.delivered));
+    let is_owed = |entry: &Entry| {
+        reading.shards.contains(&entry.shard.0)
+            && (entry.stamp.origin() == region || entry.stamp.epoch() <= admitted[entry.stamp.origin()])
+            && !(reading.from_oldest && kept.may_go(world.now(), region, entry))
+    };
+    if let Some(entry) = kept.entries().find(|entry| !delivered.contains(&entry.id) && is_owed(entry)) {
+        panic!("an entry that should be kept was not read: {reader:?} in region {region} lacks {entry:?}");
+    }
+}
+
+/// The first replica that lacks something beyond its trim, or that differs from its head about what is gone.
+/// With every trim judged as it moved, none means that each replica has each entry that must be kept.
+pub fn obstacle(world: &World) -> Option<String> {
+    world.regions().into_iter().find_map(|region| {
+        let admitted = world.checks.admissions.admitted_by(region);
+        let lanes = world.cluster.layout().all_lanes();
+        let mut streams =
+            lanes.flat_map(|lane| world.cluster.origins().map(move |origin| Stream { lane, origin }));
+        streams.find_map(|stream| {
+            let replicas = world.replicas(region, stream.lane);
+            let stores = || replicas.iter().filter_map(|node| Some((node, world.server(*node)?.store())));
+            let (_, head) = stores().next()?;
+            let (node, _) = stores().find(|(_, store)| {
+                store.trim(stream) != head.trim(stream)
+                    || store.gaps(stream).next().is_some()
+                    || store.tip(stream).closed < admitted[stream.origin]
+            })?;
+            Some(format!("a replica lacks entries that its lane keeps, or keeps more: n{node} of {stream:?}"))
+        })
+    })
+}
