@@ -55,3 +55,9 @@ the new region copies everything anyway. The entries that it acknowledged before
 
 If nothing after the snapshot had been shipped, nobody can know. If only some lanes are rolled back while the controller keeps running, the region stops at the
 next pull, but may have admitted an entry in that fraction of a second. docs/PROMISES.md says both.
+
+## A bug in the gate
+
+A region dropped the records of one that it had yet to verify, but still took its answers as a sign of life. If one lane's
+link between them stayed cut, it never finished verifying, and never tried a relay either. A simulator seed found it within the hour.
+Such a source now counts as silent.

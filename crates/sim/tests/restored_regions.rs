@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sennit::ReadError;
 use sennit::machine::{Start, Until};
+use sennit_protocol::messages::ShippingMessage;
 use sennit_sim::{AppendId, Party, SessionId, Shape, World};
 use sennit_wire::{Lane, NodeId, Order, Origin, Report};
 
@@ -209,4 +210,27 @@ fn a_restored_region_serves_again_on_its_newer_disks() {
     for region in [EAST, CENTRAL, FAR] {
         assert_eq!(visible(&mut world, region), [first, deposit, spend, last]);
     }
+}
+
+#[test]
+fn a_region_that_cannot_compare_all_of_its_lanes_with_another_goes_through_a_third() {
+    let (mut world, first) = three_regions();
+    // Far hears nothing of what east holds of lane 1, though east answers for the other lanes.
+    let [east, far] = [EAST, FAR].map(|it| Vec::from_iter(world.nodes_of(it).into_iter().map(Party::Node)));
+    world.drop_messages(move |it| {
+        let subject = match it.shipping() {
+            Some(ShippingMessage::Pull(pull)) => Some(pull.subject),
+            Some(ShippingMessage::Status { subject, .. }) => Some(*subject),
+            _ => None,
+        };
+        east.contains(&it.from) && far.contains(&it.to) && subject.is_some_and(|it| it.stream.lane == Lane(1))
+    });
+    world.run_for(Duration::from_millis(200));
+    world.nodes_of(FAR).into_iter().for_each(|node| world.crash(node));
+    world.nodes_of(FAR).into_iter().for_each(|node| world.start(node));
+    world.run_for(AMPLE);
+    let session = world.new_session(EAST);
+    let second = append(&mut world, session, 0);
+    assert_eq!(visible(&mut world, FAR), [first, second]);
+    world.finish();
 }

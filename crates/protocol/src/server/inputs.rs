@@ -69,7 +69,23 @@ impl Server {
 
     fn hear_shipping(&mut self, from: NodeId, message: ShippingMessage) {
         let host = &mut self.host;
+        let region = if host.map.nodes.contains_key(&from) {
+            Some(host.origin)
+        } else {
+            host.neighbours.region_of(from)
+        };
+        if let ShippingMessage::Status { subject, holds, .. } = &message
+            && let Some(region) = region.filter(|region| *region != host.origin)
+        {
+            host.remote_copies.record(subject.stream.lane, region, *holds);
+        }
         match message {
+            // A source whose records may not be taken yet counts as silent, so that another is tried. History
+            // lies behind what is here already, and so depends on nothing that this region has lost.
+            ShippingMessage::Records { subject, .. }
+            | ShippingMessage::Sent { subject, .. }
+            | ShippingMessage::Status { subject, .. }
+                if !subject.history && !region.is_some_and(|region| host.may_exchange_with(region)) => {}
             ShippingMessage::Hail(hail) => Neighbours::answer_hail(host, from, *hail),
             ShippingMessage::Answer(answer) => Neighbours::hear_answer(host, *answer),
             ShippingMessage::Pull(pull) => {
@@ -87,13 +103,13 @@ impl Server {
             }
             ShippingMessage::Records { subject, token, from: index, serial, births, records } => {
                 self.copies.hear_traffic(host, from, serial);
-                self.copies.hear_records(host, from, (subject, token, index), &births, records);
+                self.copies.hear_records(host, (subject, token, index), &births, records);
             }
             ShippingMessage::Sent { subject, token, next, bytes, serial } => {
                 self.copies.hear_sent(host, (subject, token, next), bytes, serial)
             }
-            ShippingMessage::Status { subject, token, status, holds } => {
-                self.copies.hear_status(host, from, (subject, token), *status, holds)
+            ShippingMessage::Status { subject, token, status, .. } => {
+                self.copies.hear_status(host, from, subject, token, *status)
             }
         }
     }

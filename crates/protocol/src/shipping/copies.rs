@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use sennit_storage::{Answer, Mark, Space, Ticket};
-use sennit_wire::{CopyReport, Index, Lane, Links, NodeId, Origin, Position, Record, Stream};
+use sennit_wire::{CopyReport, Index, Lane, Links, NodeId, Origin, Record, Stream};
 
 use super::backfill::{Backfill, gaps};
 use super::copy::Copy;
@@ -71,7 +71,6 @@ impl Copies {
     pub fn hear_records(
         &mut self,
         host: &Host,
-        from: NodeId,
         batch: (Subject, u64, Index),
         births: &Births,
         records: Vec<Record>,
@@ -80,11 +79,7 @@ impl Copies {
         // Records name other origins' epochs, so they mean something only if the origins are the same.
         let origins = records.last().map(|last| last.summary().links).unwrap_or_default();
         let is_pinned = |origin| host.map.births.is_same(births, origin);
-        let is_trusted = host.map.nodes.contains_key(&from)
-            || host.neighbours.region_of(from).is_some_and(|region| host.may_exchange_with(region));
-        // History lies behind what is here already, so it depends on nothing that this region has lost.
-        if (subject.history || is_trusted)
-            && is_pinned(subject.stream.origin)
+        if is_pinned(subject.stream.origin)
             && origins.iter().all(|(origin, _)| is_pinned(origin))
             && records.iter().all(|record| record.header().stream == subject.stream)
             && let Some(puller) = self.puller(subject)
@@ -104,9 +99,9 @@ impl Copies {
         &mut self,
         host: &mut Host,
         from: NodeId,
-        (subject, token): (Subject, u64),
+        subject: Subject,
+        token: u64,
         status: Status,
-        holds: Position,
     ) {
         let stream = subject.stream;
         let copy = self.lanes.get_mut(&stream.lane).and_then(|lane| lane.copies.get_mut(&stream.origin));
@@ -114,7 +109,7 @@ impl Copies {
             copy.scout.hear(host, stream, (from, token), &status);
         }
         if let Some(puller) = self.puller(subject).filter(|puller| puller.source.1 == from) {
-            puller.hear_status(host, token, status, holds);
+            puller.hear_status(host, token, status);
         }
     }
 

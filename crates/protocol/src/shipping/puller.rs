@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use sennit_wire::{Index, NodeId, Origin, Position, Record, Stamp, Summary, Time};
+use sennit_wire::{Index, NodeId, Origin, Record, Stamp, Summary, Time};
 
 use super::feeds::weight;
 use super::loss::Loss;
@@ -172,12 +172,9 @@ impl Puller {
         self.taken += repeated;
     }
 
-    pub fn hear_status(&mut self, host: &mut Host, token: u64, status: Status, holds: Position) {
+    pub fn hear_status(&mut self, host: &mut Host, token: u64, status: Status) {
         if token != self.token {
             return;
-        }
-        if self.source.0 != host.origin {
-            host.remote_copies.record(self.subject.stream.lane, self.source.0, holds);
         }
         self.loss.note_silence(self.silence(host.now));
         self.heard = Some(host.now);
