@@ -56,6 +56,17 @@ the new region copies everything anyway. The entries that it acknowledged before
 If nothing after the snapshot had been shipped, nobody can know. If only some lanes are rolled back while the controller keeps running, the region stops at the
 next pull, but may have admitted an entry in that fraction of a second. docs/PROMISES.md says both.
 
+A review found three more cases, with simulator scripts.
+
+- **A reader that outlived the restore** went on from its index, and so got ten lost entries and then the new history less its first
+  twelve. A read now carries the position of the last record that it was sent, and the lane compares that as it does a remote copy.
+- **Sessions, contexts and bookmarks hold only stamps.** A session that appended the deposit before the restore had its spend
+  acknowledged and delivered after it, even with no split, because it retried before the first pull came. Closing this needs the
+  incarnation beside each stamp. It is open.
+- **A third region can mix the histories.** Central was cut off before the snapshot. It took east's new history on all lanes but one,
+  lost that link, and took the old history of the last lane from far. Only the epoch lane's positions are compared, so it admitted both.
+  Closing this needs each lane to report the incarnation of what it has copied. It is open.
+
 ## A bug in the gate
 
 A region dropped the records of one that it had yet to verify, but still took its answers as a sign of life. If one lane's

@@ -288,3 +288,8 @@ What was wrong, how it was found, and how it was fixed.
   Reads now start at the beginning, and fail. Test: `a_read_from_the_beginning_fails_only_if_its_own_shards_lost_entries`.
 - **Related to F2, medium: a read of what is left skipped entries that were still there.** It moved its start in every lane to the clock of
   one lane's last trimmed record. It now moves to the newest entry that its shards lost. Test: the simulator's `kept` check.
+- **F5a (wrong answer): a reader that outlived a restore went on in the new history, and skipped some of it.** The lane now
+  [checks the last record that it was sent](87-restored-regions.md#what-is-left). Test:
+  `a_reader_that_outlives_a_restore_is_told_and_gets_nothing_of_the_new_history`.
+- **F10b (hang): a read to the end that could not find its end followed a busy shard for ever,** because each new entry counted
+  as progress. It now fails with `EndUnknown`. Test: `a_read_that_cannot_find_its_end_does_not_follow_a_busy_shard_for_ever`.

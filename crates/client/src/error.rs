@@ -186,6 +186,11 @@ pub enum ReadError {
          connect again, and discard its bookmarks and contexts"
     )]
     MadeAnew,
+    #[error(
+        "the region has lost entries that this reader may have delivered, as after a restore from a backup; \
+         discard its bookmarks and contexts, and see `sennit status`"
+    )]
+    RolledBack,
     #[error("lane {0} did not answer in time; see `sennit status`")]
     Unavailable(Lane),
     #[error(

@@ -168,3 +168,10 @@ fn a_drain_is_complete_only_once_the_lanes_serve_without_the_node() {
     assert!(!is_drained(|it| it.controller.draining.clear()), "the map is from before the order");
     assert!(!is_drained(|it| it.controller.leader = None), "the map may be from an earlier drain");
 }
+
+#[test]
+fn a_region_that_has_stopped_is_not_said_to_serve() {
+    let status = with_each(|report| report.controller.rollback_witnesses = vec![Origin(1)]).to_string();
+    assert!(status.starts_with("east: 0 of 2 lanes serving"), "{status}");
+    assert!(status.contains("east has stopped, because it has lost entries that far holds"), "{status}");
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use sennit::ReadError;
 use sennit::machine::{Start, Until};
 use sennit_sim::{AppendId, Death, Party, SessionId, Shape, World};
-use sennit_wire::{Lane, NodeId, Order, Origin};
+use sennit_wire::{Lane, NodeId, Order, Origin, Request};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -72,6 +72,23 @@ fn history_stays_readable_while_a_region_waits_after_a_power_cut() {
         world.start(missing);
         world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
         assert_eq!(world.reading(reader).ending, Some(Ok(())));
+        world.finish();
+    }
+}
+
+#[test]
+fn a_read_that_cannot_find_its_end_does_not_follow_a_busy_shard_for_ever() {
+    for writer in [EAST, CENTRAL] {
+        let mut world = World::healthy(Shape::of(&[4, 3], 4, 4));
+        world.drop_messages(|it| matches!(it.request(), Some(Request::End { lane, .. }) if *lane != Lane(0)));
+        let [writing, reading] = [writer, EAST].map(|region| world.new_session(region));
+        let reader = world.read(reading, &[0], Start::Beginning, Until::End);
+        for _ in 0..120 {
+            world.append(writing, &[0]);
+            world.run_for(Duration::from_millis(500));
+        }
+        assert!(!world.reading(reader).delivered.is_empty());
+        assert!(matches!(world.reading(reader).ending, Some(Err(ReadError::EndUnknown(_)))));
         world.finish();
     }
 }

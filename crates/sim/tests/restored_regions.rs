@@ -234,3 +234,20 @@ fn a_region_that_cannot_compare_all_of_its_lanes_with_another_goes_through_a_thi
     assert_eq!(visible(&mut world, FAR), [first, second]);
     world.finish();
 }
+
+#[test]
+fn a_reader_that_outlives_a_restore_is_told_and_gets_nothing_of_the_new_history() {
+    let (mut world, first) = three_regions();
+    let backups = world.back_up_region(EAST);
+    let session = world.new_session(EAST);
+    let reader = world.read(session, &SHARDS, Start::Beginning, Until::Forever);
+    let lost = outgrow(&mut world, EAST);
+    world.await_health();
+    [CENTRAL, FAR].into_iter().for_each(|other| cut(&mut world, EAST, other));
+    world.roll_back(&backups);
+    outgrow(&mut world, EAST);
+    outgrow(&mut world, EAST);
+    world.run_for(AMPLE);
+    assert_eq!(world.reading(reader).delivered, [&[first][..], &lost].concat());
+    assert_eq!(world.reading(reader).ending, Some(Err(ReadError::RolledBack)));
+}

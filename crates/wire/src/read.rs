@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Hold, Index, Layout, Links, Shard, Stamp, Stream, Summary, Wire, watermark};
+use crate::{Hold, Index, Layout, Links, Position, Shard, Stamp, Stream, Summary, Wire, watermark};
 
 /// Where in a stream to begin: at the first record that meets all three conditions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
@@ -69,6 +69,8 @@ pub struct Read {
     pub stream: Stream,
     pub selection: Selection,
     pub seek: Seek,
+    /// The furthest record of the stream that the reader has been sent, or zero.
+    pub seen: Position,
     /// Zero asks for an answer at once, and [`Stamp::MAX`] for entries only.
     pub need: Stamp,
     /// A page ends with the record that takes it to this size. Zero asks for one record or bundle.
@@ -125,6 +127,8 @@ pub enum ReadAnswer {
     Elsewhere,
     /// The token does not grant these shards, or the selection does not [fit](Selection::fits).
     Forbidden,
+    /// The lane has lost the record at [`Read::seen`], and has gone on without it.
+    RolledBack,
     /// The read needs records of which no region has an intact copy.
     Damaged(Damage),
 }

@@ -94,6 +94,7 @@ fn requests(samples: &mut Samples) {
         stream: STREAM,
         selection,
         seek,
+        seen: summary().position,
         need: Stamp::MAX,
         max_bytes: 1 << 19,
         window_bytes: 1 << 22,
@@ -136,7 +137,13 @@ fn responses(samples: &mut Samples) {
         at_end: true,
     };
     let trimmed = ReadAnswer::Trimmed(summary().into());
-    let answers = [ReadAnswer::Page(page.into()), trimmed, ReadAnswer::Elsewhere, ReadAnswer::Forbidden];
+    let answers = [
+        ReadAnswer::Page(page.into()),
+        trimmed,
+        ReadAnswer::Elsewhere,
+        ReadAnswer::Forbidden,
+        ReadAnswer::RolledBack,
+    ];
     samples.frames("read", answers.map(|answer| Response::Read { id: READ, answer }));
 
     let (name, address, zone) = ("east-1".into(), "host:7400".into(), "rack".into());

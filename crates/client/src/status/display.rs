@@ -43,7 +43,7 @@ impl Status {
             return writeln!(f, "{}: retired\n", region.name);
         }
         let lanes = || self.lanes.iter().chain(&self.epoch_lanes).filter(|lane| lane.region == region.name);
-        let serving = lanes().filter(|lane| lane.waiting.is_none()).count();
+        let serving = lanes().filter(|lane| lane.waiting.is_none() && !region.rolled_back).count();
         let data_lanes = || lanes().filter(|lane| !lane.shards.is_empty());
         let local: u64 = data_lanes().map(|lane| lane.entries).sum();
         let entries = local + data_lanes().map(|lane| lane.remote_entries).sum::<u64>();

@@ -173,7 +173,7 @@ impl<'a> Region<'a> {
             self.reports().flat_map(|it| &it.controller.rollback_witnesses).collect();
         for witness in &witnesses {
             problems.push(format!(
-                "{} has stopped, because {} holds entries of its own that it has lost, as after a restore \
+                "{} has stopped, because it has lost entries that {} holds, as after a restore \
                  from a backup; see \"A restored region\" in docs/OPERATIONS.md",
                 self.name,
                 name(**witness)

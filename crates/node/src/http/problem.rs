@@ -158,6 +158,7 @@ impl From<ReadError> for Problem {
             ReadError::Bookmark(ContextError::Unavailable)
             | ReadError::Unavailable(_)
             | ReadError::EndUnknown(_)
+            | ReadError::RolledBack
             | ReadError::MadeAnew => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             ReadError::Bookmark(_) | ReadError::OtherShards => (StatusCode::BAD_REQUEST, "bad_bookmark"),
         };

@@ -97,6 +97,7 @@ async fn a_client_that_asks_for_much_and_takes_nothing_is_closed() {
             stream: Stream::default(),
             selection: Selection::All,
             seek: Seek::default(),
+            seen: Default::default(),
             need: Stamp::ZERO,
             max_bytes: 1 << 20,
             window_bytes: 0,

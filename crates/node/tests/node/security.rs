@@ -39,6 +39,7 @@ fn read(selection: Selection) -> Request {
         stream,
         selection,
         seek: Seek::default(),
+        seen: Default::default(),
         need: Stamp::ZERO,
         max_bytes: 100,
         window_bytes: 0,

@@ -21,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use sennit_storage::{OpenError, RecoveredLane};
 use sennit_wire::{
-    Generation, Index, Lane, Links, NodeId, Origin, Position, Record, ReplicaReport, Stream, Wire,
+    Generation, Index, Lane, Links, NodeId, Origin, Position, ReadAnswer, Record, ReplicaReport, Stream, Wire,
 };
 
 use self::follower::Follower;
@@ -148,6 +148,17 @@ impl Replica {
         let (lane, tip) = (self.log.lane, host.tip(self.log.lane).position);
         let is_own = |it: &Placement| it.has_node(host.me.node) && tip.generation >= it.active;
         tip.index > 0 && !self.log.has_diverged() && host.map.placement(lane).is_some_and(is_own)
+    }
+
+    /// Turns a reader away unless the last record that it was sent is in this log, or is sure to be.
+    /// After a rollback it would otherwise go on from the same index in another history.
+    pub fn refuse_reader(&self, host: &Host, seen: Position) -> Option<ReadAnswer> {
+        let (tip, is_active) = (host.tip(self.log.lane).position, self.is_active(host));
+        match Comparison::of(seen, &self.log.state.lineage, tip) {
+            Comparison::Prefix if is_active || seen.index <= tip.index => None,
+            Comparison::Diverged if is_active => Some(ReadAnswer::RolledBack),
+            _ => Some(ReadAnswer::Elsewhere),
+        }
     }
 
     pub fn take_deposed(&mut self) -> bool {

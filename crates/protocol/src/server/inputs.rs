@@ -131,10 +131,15 @@ impl Server {
                 }
             }
             Request::Read(read) => {
+                let replica = self.replicas.get(usize::from(read.stream.lane.0));
+                let local = replica.filter(|_| read.stream.origin == host.origin);
+                if let Some(answer) = local.and_then(|replica| replica.refuse_reader(host, read.seen)) {
+                    return host.respond(from, Response::Read { id: read.id, answer });
+                }
                 // A replica that is not up to date answers only if it need not wait to.
                 let can_answer_now =
                     read.need == Stamp::ZERO || read.seek.from <= host.store.tip(read.stream).position.index;
-                let is_serving = self.replicas.get(usize::from(read.stream.lane.0)).is_some_and(|replica| {
+                let is_serving = replica.is_some_and(|replica| {
                     // Only what the lane has committed may be called trimmed.
                     (replica.serves_reads() || (can_answer_now && replica.has_history(host)))
                         && !has_uncommitted_trim(host, replica.log(), read.stream.origin)

@@ -60,6 +60,7 @@ pub fn read(lane: u16, selection: Selection) -> Request {
         stream,
         selection,
         seek: Seek::default(),
+        seen: Default::default(),
         need: Stamp::ZERO,
         max_bytes: 1 << 20,
         window_bytes: 0,

@@ -9,8 +9,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use sennit_wire::{
-    Epoch, Lane, Links, Malformed, Origin, Page, Read, Seek, Selection, Shard, Stamp, Stream, Summary, Wire,
-    runs,
+    Epoch, Lane, Links, Malformed, Origin, Page, Position, Read, Seek, Selection, Shard, Stamp, Stream,
+    Summary, Wire, runs,
 };
 
 use crate::machine::Desk;
@@ -124,7 +124,16 @@ impl Admissions {
         let fruitful = std::mem::take(&mut self.fruitful);
         let max_bytes = fruitful.saturating_add(1).saturating_mul(4 * ADMISSION_BYTES).min(MAX_PAGE_BYTES);
         let (stream, selection) = (self.stream, Selection::Only(vec![Shard::ADMISSIONS]));
-        desk.read(self.call, |id| Read { id, stream, selection, seek, need, max_bytes, window_bytes: 0 });
+        desk.read(self.call, |id| Read {
+            id,
+            stream,
+            selection,
+            seek,
+            seen: Position::default(),
+            need,
+            max_bytes,
+            window_bytes: 0,
+        });
         self.is_asking = true;
     }
 }

@@ -13,7 +13,9 @@
 //! So however slow the holds, a stream is fetched about twice, unless what ends them overflows the
 //! buffer too. An entry that both passes keep is dropped by the merge, like any repeated stamp.
 
-use sennit_wire::{Epoch, Index, NodeId, Page, Read, Seek, Selection, Stamp, Stream, Time, watermark};
+use sennit_wire::{
+    Epoch, Index, NodeId, Page, Position, Read, Seek, Selection, Stamp, Stream, Time, watermark,
+};
 
 use super::asking::Asking;
 use super::buffer::{Buffer, Provenance, Sieve};
@@ -50,7 +52,11 @@ pub struct Cursor {
     /// How far the merge needs the watermark to get, if it is waiting for that.
     pub need: Stamp,
     pub has_answered: bool,
+    /// Where the stream ended when a replica first had nothing further.
+    pub first_end: Option<Stamp>,
     start: Stamp,
+    /// The furthest record that a page has covered. The lane checks that it still has it.
+    seen: Position,
     /// The last record that was taken whole, and its clock.
     index: Index,
     clock: Stamp,
@@ -80,7 +86,9 @@ impl Cursor {
             watermark: start,
             need: Stamp::ZERO,
             has_answered: false,
+            first_end: None,
             start,
+            seen: Position::default(),
             index: 0,
             clock: Stamp::ZERO,
             search: None,
@@ -114,6 +122,8 @@ impl Cursor {
         if index < self.last_index() {
             return;
         }
+        self.seen = self.seen.max(page.through.position);
+        self.first_end = self.first_end.or(page.at_end.then_some(clock.max(self.start)));
         let Self { stream, start, found_through, watermark: before, gleaned, .. } = *self;
         let (from, taken) = (self.last_index().saturating_add(1), (self.index, self.clock));
         let provenance = Provenance { stream, node, from, through: (index, clock), taken, gleaned };
@@ -201,8 +211,8 @@ impl Cursor {
         };
         let narrow = |bytes| u32::try_from(bytes).unwrap_or(u32::MAX);
         let (max_bytes, window_bytes) = (narrow(max_bytes).max(1), narrow(window_bytes.min(limit_bytes / 2)));
-        let (stream, selection) = (self.stream, self.selection.clone());
-        desk.read(self.call, |id| Read { id, stream, selection, seek, need, max_bytes, window_bytes });
+        let (stream, selection, seen) = (self.stream, self.selection.clone(), self.seen);
+        desk.read(self.call, |id| Read { id, stream, selection, seek, seen, need, max_bytes, window_bytes });
         self.asking = Some(Asking::new(desk.now, need, window_bytes));
     }
 

@@ -2,7 +2,9 @@
 //! has become part of a bundle, they are in the admission before it.
 
 use bytes::Bytes;
-use sennit_wire::{Links, Page, Read, ReadAnswer, Seek, Selection, Shard, Stamp, Stream, Wire, runs};
+use sennit_wire::{
+    Links, Page, Position, Read, ReadAnswer, Seek, Selection, Shard, Stamp, Stream, Wire, runs,
+};
 
 use super::{forbidden, trimmed};
 use crate::ReadError;
@@ -26,7 +28,16 @@ impl FindLinks {
         let stream = Stream { lane: self.stamp.lane(), origin: self.stamp.origin() };
         let seek = Seek { after: self.stamp.just_before(), ..Seek::default() };
         let (selection, need) = (Selection::Only(vec![Shard::ADMISSIONS]), self.stamp);
-        desk.read(cursor, |id| Read { id, stream, selection, seek, need, max_bytes: 0, window_bytes: 0 });
+        desk.read(cursor, |id| Read {
+            id,
+            stream,
+            selection,
+            seek,
+            seen: Position::default(),
+            need,
+            max_bytes: 0,
+            window_bytes: 0,
+        });
     }
 }
 
@@ -62,6 +73,7 @@ impl Errand for FindLinks {
             }
             ReadAnswer::Trimmed(_) => Err(trimmed(desk, stamp.origin())),
             ReadAnswer::Damaged(damage) => Err(super::damaged(desk, damage)),
+            ReadAnswer::RolledBack => Err(ReadError::RolledBack),
             ReadAnswer::Forbidden | ReadAnswer::Elsewhere => Err(forbidden(desk)),
         })
     }

@@ -81,6 +81,13 @@ impl Merge {
         self.cursors().all(|cursor| cursor.has_answered)
     }
 
+    /// Whether it has merged an entry that came after the first end of each of its origin's streams.
+    pub fn is_following(&self) -> bool {
+        let remote = self.remote.chunk_by(|left, right| left.stream.origin == right.stream.origin);
+        let is_past_end = |it: &Cursor| it.first_end.is_some_and(|end| end < self.position[it.stream.origin]);
+        remote.chain([&self.local[..]]).any(|cursors| cursors.iter().all(is_past_end))
+    }
+
     /// Moves into `out` what can be delivered, and tells the cursors what it needs to go on.
     pub fn run(&mut self, out: &mut VecDeque<Entry>) -> Result<(), Stop> {
         for cursor in self.local.iter_mut().chain(&mut self.remote) {

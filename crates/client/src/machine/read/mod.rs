@@ -45,6 +45,8 @@ pub struct Reader {
     is_seeking: bool,
     /// It has an end, but began before that could be found.
     end_search: Option<Box<EndSearch>>,
+    /// Since when it has been delivering new entries while it looks for its end.
+    following_since: Option<Time>,
     /// The merge has stopped, and the next exchange is to say why.
     stop: Option<Stop>,
     /// How it ended. An error is taken out when it is reported.
@@ -164,6 +166,13 @@ impl Reader {
             (self.merge.end, self.end_search, self.stalled_since) = (Some(search.end.clock), None, None);
             has_news = true;
         }
+        // New entries are no progress towards the end. Otherwise a busy shard would be read for ever.
+        if let Some(search) = &self.end_search
+            && self.merge.is_following()
+            && desk.has_come(*self.following_since.get_or_insert(desk.now) + desk.view.tuning.timeout)
+        {
+            return Err(ReadError::EndUnknown(search.awaited(desk)));
+        }
         let newest = self.merge.newest.clock;
         self.merge.cursors().for_each(|cursor| cursor.ask(desk, newest));
         self.merge.admissions.ask(desk, newest);
@@ -202,6 +211,7 @@ impl Reader {
                     }
                     ReadAnswer::Trimmed(_) => return Err(trimmed(desk, origin)),
                     ReadAnswer::Damaged(damage) => return Err(damaged(desk, damage)),
+                    ReadAnswer::RolledBack => return Err(ReadError::RolledBack),
                     ReadAnswer::Forbidden | ReadAnswer::Elsewhere => return Err(forbidden(desk)),
                 }
             }
@@ -217,6 +227,7 @@ impl Reader {
             }
             Some(ReadAnswer::Trimmed(_)) => return Err(trimmed(desk, here)),
             Some(ReadAnswer::Damaged(damage)) => return Err(damaged(desk, damage)),
+            Some(ReadAnswer::RolledBack) => return Err(ReadError::RolledBack),
             Some(ReadAnswer::Forbidden | ReadAnswer::Elsewhere) => return Err(forbidden(desk)),
         }
         Ok(true)

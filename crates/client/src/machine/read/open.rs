@@ -166,6 +166,7 @@ impl OpenReader {
             },
             is_seeking: matches!(self.start, Start::Oldest),
             end_search: None,
+            following_since: None,
             stop: None,
             ending: None,
             stalled_since: None,

@@ -169,6 +169,7 @@ impl World {
                 Ending::Trimmed
             }
             Err(ReadError::Unavailable(_) | ReadError::EndUnknown(_)) => Ending::Failed,
+            Err(ReadError::RolledBack) if !self.is_checked => Ending::Failed,
             Err(ReadError::Bookmark(error)) => {
                 judge_context_error(error);
                 Ending::Failed
