@@ -52,6 +52,8 @@ Sennit differs from it, the entry says so.
 | 78 | [`status` is checked against facts that no report gives](78-status-is-checked.md) |
 | 79 | [Scripts select messages by type, and fail if their fault never fired](79-scripts-prove-their-faults.md) |
 | 80 | [The operator's recipes run as faults, and a history says what must be kept](80-recipes-are-faults.md) |
+| 81 | [Proxies and a disk layer reproduce full links and disks on one machine](81-limits-on-one-machine.md) |
+| 82 | [Version 0.2 on the model: the baseline for the new data path](82-version-0.2-on-the-model.md) |
 | 83 | [A URL means its first node's region, and never holds a token](83-urls-mean-the-first-nodes-region.md) |
 | 84 | [Keep `raft` unchanged, and replace three of its dependencies](84-raft-without-protobuf.md) |
 | 86 | [Going on without a node, and what cannot be done safely](86-going-on-without-a-node.md) |
