@@ -30,3 +30,12 @@ Lag that `status` marks as estimated is not judged, nor is the lag of a region w
 The first 4,500 seeds made about 150,000 verdicts of healthy, and 7 seeds failed, for three reasons. All were faults of the
 system, and [the list of bugs](bugs.md) has them: a stalled lane was healthy (2 seeds), so was a node that had not joined (4),
 and a node that never joined could not be forgotten (1). `healthy` also had no bound on lag, and now has one of 5 s.
+
+## Planted lies
+
+| Lie | What caught it |
+|---|---|
+| Lag is the newest missing entry's age (`planted/52`) | The simulator by seed 1, and 70 s of chaos |
+| A node that is down is no problem | The simulator by seed 1, and the same chaos run |
+| A learner is no problem; nor is a missing replica; nor a full disk | The simulator, by seeds 2, 2 and 3 |
+| A stalled lane is serving (`planted/53`); old lag is no problem | A script for each |
