@@ -42,10 +42,13 @@ only records, the bound is a little over half of what is kept.
 took any map that named other members as proof. After lost disks, those members are empty until the lane has opened and
 copied from the old one. Two of 1,200 seeds with an operator showed it.
 
-Three first failures were mistakes in the recipes, and not in Sennit:
+Four first failures were mistakes in the recipes, and not in Sennit:
 
 - A region of two nodes with `min_replicas = 3` serves only until it has listed a third. Replacing a machine there rightly stops it.
+- The simulator let a delayed map outlive a reboot of the whole region. It was the first map, without lanes, so the empty
+  disks took the region to be founded and new. A real reboot ends the connections, and now so does the recipe. A disk
+  that holds only that first map would do the same, if every other disk of its region were empty.
 - A restored region finds out only through a lane that opens. One whose lanes cannot open never says so, and serves nothing.
-- For the same reason, it cannot find out while one of its nodes is held down. So the chaos run cannot keep it from
+- For the same reason, a restored region cannot find out while one of its nodes is held down. So the chaos run cannot keep it from
   acknowledging appends that are then lost, and restores a region only once the load has ended. The simulator does it under
   load, and checks the other regions.

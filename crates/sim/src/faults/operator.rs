@@ -186,6 +186,10 @@ impl Operator {
             Step::AwaitExit(node) => world.crash(node),
             Step::Start(node) => world.start(node),
             Step::Wipe(node) => world.wipe(node),
+            Step::Unmount(node) => {
+                world.wipe(node);
+                world.discard_messages_to(node);
+            }
             Step::Destroy(node) => world.destroy(node),
             Step::CutPower(node) => world.kill(node, Death::PowerLoss),
             Step::BackUp(node) => {

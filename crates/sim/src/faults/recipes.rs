@@ -50,6 +50,8 @@ pub enum Step {
     BackUp(NodeId),
     Restore(NodeId),
     CutPower(NodeId),
+    /// Leaves a stopped node an empty disk, and nothing on its way to it.
+    Unmount(NodeId),
     /// The wait with which `sennit admin exclude` ends.
     AwaitServing,
     /// Until the other regions have admitted entries of every lane that are in no backup.
@@ -113,7 +115,7 @@ impl Recipe {
                 vec![BackUp(node), Wait(random.up_to(ms(3000))), AwaitHealth, Restore(node), Start(node)]
             }
             Self::UnmountDisks => {
-                let unmount = each(CutPower).chain(each(BackUp)).chain(each(Wipe)).chain(each(Start));
+                let unmount = each(CutPower).chain(each(BackUp)).chain(each(Unmount)).chain(each(Start));
                 let mount = each(Restore).chain(each(Start));
                 unmount.chain([Wait(random.up_to(ms(3000)))]).chain(mount).collect()
             }

@@ -30,6 +30,14 @@ impl<T> Agenda<T> {
         self.queue.push(Reverse((at, self.pushed, place)));
     }
 
+    pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
+        self.queue.retain(|Reverse((.., place))| {
+            let is_dropped = self.items[*place as usize].take_if(|item| !keep(item)).is_some();
+            self.free.extend(is_dropped.then_some(*place));
+            !is_dropped
+        });
+    }
+
     pub fn next_at(&self) -> Time {
         self.queue.peek().map_or(Time::NEVER, |Reverse((at, ..))| *at)
     }

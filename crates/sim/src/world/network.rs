@@ -118,6 +118,13 @@ impl World {
         pairs
     }
 
+    /// Loses what other nodes have sent to this one, as a reboot does by ending its connections. Otherwise a
+    /// delayed message can reach the next process, and give an empty disk a map from long ago.
+    pub(crate) fn discard_messages_to(&mut self, node: NodeId) {
+        let is_for_node = |it: &Envelope| it.to == Party::Node(node) && it.peer().is_some();
+        self.agenda.retain(|event| !matches!(event, Event::Arrival(envelope) if is_for_node(envelope)));
+    }
+
     pub fn mend_all(&mut self) {
         self.network.cuts.clear();
     }
