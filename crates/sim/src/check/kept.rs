@@ -146,8 +146,8 @@ impl Kept {
 pub fn judge_read(world: &World, reader: ReaderId) {
     let (reading, kept) = (world.reading(reader), &world.checks.kept);
     let region = world.home_of(reading.session);
-    let (admitted, delivered) =
-        (world.checks.admissions.admitted_by(region), BTreeSet::from_iter(&reading.delivered));
+    // A destroyed region's last records can arrive, and be admitted, after the read began.
+    let (admitted, delivered) = (reading.admitted, BTreeSet::from_iter(&reading.delivered));
     let is_owed = |entry: &Entry| {
         reading.shards.contains(&entry.shard.0)
             && (entry.stamp.origin() == region || entry.stamp.epoch() <= admitted[entry.stamp.origin()])

@@ -5,7 +5,7 @@ use std::task::Poll;
 use sennit::machine::{self, OpenReader};
 use sennit::{ContextError, ReadError, Start, Until};
 use sennit_history::{self as history, Ending, Event as Mark};
-use sennit_wire::{Bookmark, Shard, Stamp, checksum};
+use sennit_wire::{Bookmark, Links, Shard, Stamp, checksum};
 
 use super::{AppendId, Errand, SessionId};
 use crate::world::{ClientId, Notice, World};
@@ -19,6 +19,8 @@ pub struct Reading {
     pub shards: Vec<u32>,
     pub follows: bool,
     pub from_oldest: bool,
+    /// What its region had admitted when it began.
+    pub admitted: Links,
     pub delivered: Vec<AppendId>,
     /// How it ended. One that was abandoned ended well.
     pub ending: Option<Result<(), ReadError>>,
@@ -114,6 +116,7 @@ impl World {
             shards,
             follows,
             from_oldest,
+            admitted: self.checks.admissions.admitted_by(self.home_of(session)),
             delivered: Vec::new(),
             ending: None,
             bookmark: None,
