@@ -56,10 +56,12 @@ The simulator's check of promise 10 found each of these.
   that its own shards lost.
 - A trim could take any record without entries, and so took the record of the trim before it, for ever.
 - The size horizon was an epoch, and a trim ended only where an extent did. A burst of 6 MiB into a quota of 1 MiB was one extent,
-  so nothing could go and the disk stayed full (2 seeds of 2,500). The horizon is now a stamp, and extents stop at a sixteenth of `retain_bytes`.
+  so nothing could go and the disk stayed full (2 seeds of 2,500). The horizon is now a stamp, and extents stop at 1/256 of `retain_bytes`.
+- Only the head worked out trims. A rebuilt head with a full disk could neither fill its gap nor trim past it (1 seed of 20,000).
+  A head with a gap now asks its followers too.
 
 ## What is left
 
-A head surveys its own history to work out a trim, so one that is still filling in history waits. If no source can fill its gap,
-it trims across it and every shard of the lane counts as having lost entries there. Once history is kept apart from the replicas,
-the holder of a range should do the survey. What a destroyed region sent in part, and nobody admitted, is never trimmed.
+If no region can fill a gap, the head trims across it, and every shard of the lane counts as having lost entries there. Heads measure
+sizes from the history that they hold, so once history is kept apart from the replicas, the range map must carry them.
+What a destroyed region sent in part, and nobody admitted, is never trimmed.

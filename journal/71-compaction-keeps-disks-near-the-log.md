@@ -13,7 +13,8 @@ region would keep a few thousandths of what it was asked to. So a node writes th
 | A segment is squeezed | When |
 |---|---|
 | if it has trimmed records, and at most a quarter of it is in use | always |
-| if at most three quarters of it is in use, the emptiest first | while the store is three segments over `retain_bytes`, or short of space |
+| if at most three quarters of it is in use, the emptiest first | while the store is three segments over `retain_bytes` |
+| if that gains a sixteenth | while it is short of space, and so refuses appends |
 
 0.2 squeezed only when short of space, and only if the result was a quarter of the size and under 16 MiB. A segment of 256 MiB with
 five times its payload in padding never qualified. Now each segment's bytes in use are known from its index, and it is rewritten 2 MiB at a time.
@@ -21,7 +22,9 @@ five times its payload in padding never qualified. Now each segment's bytes in u
 ## Wrong guesses
 
 - Squeezing one segment at a time. With segments of 32 KiB, a checkpoint and a part-filled block ate the gain, and 400 records of 500
-  bytes took 536 KiB. A step now takes as many segments as it needs to gain a fifth, and they take under 450 KiB.
+  bytes took 536 KiB. A step now takes as many segments as it needs for the gain, and they take under 450 KiB.
 - Squeezing remnants only when over the limit. A drained node kept 20 MiB of trimmed entries, pinned by a few records of a quiet lane
   whose own trim had yet to move.
 - Counting a bundle that was trimmed in part as a remnant. It can be written only whole, so the storage model rewrote it for ever.
+- Asking for the same gain when short of space, with extents of a sixteenth of `retain_bytes`. Each stream keeps up to an extent more than
+  it must, and a node that kept 512 KiB in 768 KiB of room stayed full for good in 5 seeds of 5,600.

@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit_storage::{SizeSample, Trim, TrimLimit};
-use sennit_wire::{Epoch, Index, Lane, Links, NodeId, Origin, Stamp, Stream, Summary, Time, Wire};
+use sennit_wire::{
+    Epoch, Generation, Index, Lane, Links, NodeId, Origin, Stamp, Stream, Summary, Time, Wire,
+};
 
 use crate::head::{HeadMessage, Pen};
 use crate::host::Host;
@@ -92,8 +94,8 @@ pub(crate) struct Usage {
 pub(crate) struct Horizons {
     /// All before it is older than `retain_age`.
     age: Horizon,
-    /// The region has `retain_bytes` from this stamp on.
-    size: Stamp,
+    /// The region has `retain_bytes` from here on.
+    size: Horizon,
 }
 
 /// A lane has at least `bytes` that come no earlier than `stamp` in the region's order.
@@ -120,6 +122,9 @@ pub(crate) enum RetentionMessage {
     Trims(BTreeMap<Origin, TrimPoint>),
     /// To the head: another region trimmed this before ours joined the cluster.
     Missed(Origin, Box<TrimPoint>),
+    /// From a head that lacks some history, and so may be unable to work out the next trim itself.
+    Survey(Origin, Box<TrimLimit>),
+    Surveyed(Origin, Box<Trim>),
     QueryHoldings,
     Holdings(Vec<Holding>),
 }
@@ -222,8 +227,7 @@ impl Trimmer {
         }
         for origin in host.cluster.origins() {
             if let Some(trim) = host.store.take_survey(Stream { lane: self.lane, origin }) {
-                let regions = host.cluster.regions.len() as u8;
-                self.commit_trim(host, pen, origin, TrimPoint { trim, regions });
+                self.handle_surveyed(host, pen, origin, trim);
             }
         }
         if self.lane == host.layout.epoch_lane() {
@@ -239,13 +243,14 @@ impl Trimmer {
         self.send_usage(host, &samples);
 
         let mut horizon = retain_age.map(|_| self.horizons.age).unwrap_or_default();
-        if let Some(last) = samples.iter().rfind(|sample| sample.clock <= self.horizons.size) {
-            horizon.merge(&Horizon { stamp: last.clock, links: last.links });
+        if retain_bytes.is_some() {
+            horizon.merge(&self.horizons.size);
+            horizon.links.merge(&links_before(&samples, self.horizons.size.stamp));
         }
-        self.request_surveys(host, log, horizon);
+        self.request_surveys(host, log, pen.generation, horizon);
     }
 
-    fn request_surveys(&self, host: &mut Host, log: &Log, mut horizon: Horizon) {
+    fn request_surveys(&self, host: &mut Host, log: &Log, generation: Generation, mut horizon: Horizon) {
         horizon.links.merge(&host.store.trim(host.local(self.lane)).through.links);
         let shipped = Neighbours::shipped(host);
         for origin in host.cluster.origins() {
@@ -255,12 +260,24 @@ impl Trimmer {
             };
             let stamp = stamp.min(Stamp::end_of(shipped[origin]));
             if stamp.epoch() > Epoch(0) && !has_uncommitted_trim(host, log, origin) {
-                // A gap that can be filled is waited for, so that the trim says exactly which shards lost entries.
+                // Only lost records are passed over, so that the trim says exactly which shards lost entries.
                 let stream = Stream { lane: self.lane, origin };
-                let crosses_gaps = damage_ahead(host, stream, 0).is_some();
-                host.store.request_survey(stream, TrimLimit { stamp, links, crosses_gaps });
+                let limit = TrimLimit { stamp, links, crosses_gaps: damage_ahead(host, stream, 0).is_some() };
+                host.store.request_survey(stream, limit);
+                if !limit.crosses_gaps && host.store.gaps(stream).next().is_some() {
+                    let members =
+                        host.map.placement(self.lane).into_iter().flat_map(|placement| placement.nodes());
+                    for node in members.filter(|node| *node != host.me.node).collect::<Vec<_>>() {
+                        let message = RetentionMessage::Survey(origin, Box::new(limit));
+                        log.tell(host, node, generation, Kind::Retention(message));
+                    }
+                }
             }
         }
+    }
+
+    pub fn handle_surveyed(&self, host: &Host, pen: &mut Pen, origin: Origin, trim: Trim) {
+        self.commit_trim(host, pen, origin, TrimPoint { trim, regions: host.cluster.regions.len() as u8 });
     }
 
     fn commit_trim(&self, host: &Host, pen: &mut Pen, origin: Origin, point: TrimPoint) {
@@ -322,10 +339,15 @@ impl Trimmer {
 
     /// A lane that has not reported counts as empty, so a failure can only make the region keep more.
     fn send_horizons(&mut self, host: &mut Host, log: &Log, retain_bytes: Option<u64>) {
-        let retain_bytes = retain_bytes.filter(|_| std::mem::take(&mut self.has_new_usage));
-        let size = retain_bytes.map_or(Stamp::ZERO, |bytes| newest_stamp_with(bytes, &self.usages));
-        let (before, age) = (self.horizons, log.state.retention.0.ages.expired);
-        self.handle_horizons(&Horizons { age, size: size.min(Stamp::end_of(host.tip(self.lane).closed)) });
+        let (before, mut size) = (self.horizons, self.horizons.size);
+        if let Some(bytes) = retain_bytes.filter(|_| std::mem::take(&mut self.has_new_usage)) {
+            let stamp = newest_stamp_with(bytes, &self.usages).min(Stamp::end_of(host.tip(self.lane).closed));
+            if stamp > size.stamp {
+                size =
+                    Horizon { stamp, links: links_before(&host.store.sample_sizes(self.lane, &[]), stamp) };
+            }
+        }
+        self.handle_horizons(&Horizons { age: log.state.retention.0.ages.expired, size });
         if self.horizons != before || (host.is_beat(RESEND_INTERVAL) && before != Horizons::default()) {
             for lane in (0..host.layout.lanes).map(Lane) {
                 host.tell_head(lane, HeadMessage::Horizons(Box::new(self.horizons)));
@@ -336,7 +358,7 @@ impl Trimmer {
     pub fn handle_horizons(&mut self, horizons: &Horizons) {
         let before = self.horizons;
         self.horizons.age.merge(&horizons.age);
-        self.horizons.size = before.size.max(horizons.size);
+        self.horizons.size.merge(&horizons.size);
         self.is_survey_due |= self.horizons != before;
     }
 
@@ -394,6 +416,11 @@ impl Horizon {
         self.stamp = self.stamp.max(other.stamp);
         self.links.merge(&other.links);
     }
+}
+
+/// What the samples show to have been admitted before `stamp`.
+fn links_before(samples: &[SizeSample], stamp: Stamp) -> Links {
+    samples.iter().rfind(|sample| sample.clock <= stamp).map(|sample| sample.links).unwrap_or_default()
 }
 
 /// The newest stamp from which on the lanes are known to have `bytes` between them, or else zero.

@@ -16,6 +16,9 @@ use crate::tail::{Placed, Tail};
 use crate::tip::Tip;
 use crate::{Mark, Options, Trim};
 
+/// Each stream may keep up to an extent more than `retain_bytes` calls for, so extents must be a small part of it.
+const EXTENTS_IN_RETAINED_BYTES: u64 = 256;
+
 #[derive(Debug, Default)]
 pub struct StreamLog {
     pub trim: Arc<Trim>,
@@ -77,7 +80,7 @@ impl Segment {
     }
 
     pub fn with_extents_for(self, options: &Options) -> Self {
-        Self { max_extent_bytes: options.retain_bytes.map(|bytes| bytes / 16), ..self }
+        Self { max_extent_bytes: options.retain_bytes.map(|bytes| bytes / EXTENTS_IN_RETAINED_BYTES), ..self }
     }
 
     fn note_entries(&mut self, stream: Stream, last: &Summary) {

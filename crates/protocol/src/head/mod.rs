@@ -18,7 +18,7 @@ mod pipeline;
 
 use std::time::Duration;
 
-use sennit_storage::{Answer, Ticket};
+use sennit_storage::{Answer, Ticket, Trim};
 use sennit_wire::{
     Epoch, Generation, Lane, Links, NodeId, Origin, Principal, Refusal, Request, Response, SlotReport, Stamp,
     Time, Wire, WriterId,
@@ -405,6 +405,12 @@ impl Head {
 
     pub fn handle_missed(&mut self, host: &Host, origin: Origin, point: TrimPoint) {
         self.trimmer.handle_missed(host, &mut self.pen, origin, point);
+    }
+
+    pub fn handle_surveyed(&mut self, host: &Host, origin: Origin, trim: Trim) {
+        if !self.pipeline.is_choked() {
+            self.trimmer.handle_surveyed(host, &mut self.pen, origin, trim);
+        }
     }
 
     pub fn handle_holdings(&mut self, from: NodeId, holdings: Vec<Holding>) {

@@ -253,6 +253,19 @@ impl Replica {
             (RetentionMessage::Missed(origin, point), Role::Head(head)) => {
                 return head.handle_missed(host, origin, *point);
             }
+            // The head asks again and again, so each request is answered with the result of the one before.
+            (RetentionMessage::Survey(origin, limit), Role::Follower(_))
+                if !retention::has_uncommitted_trim(host, log, origin) =>
+            {
+                let stream = Stream { lane: log.lane, origin };
+                host.store.request_survey(stream, *limit);
+                let Some(trim) = host.store.take_survey(stream) else { return };
+                reached!("a follower worked out a trim for a head that lacked history");
+                RetentionMessage::Surveyed(origin, Box::new(trim))
+            }
+            (RetentionMessage::Surveyed(origin, trim), Role::Head(head)) => {
+                return head.handle_surveyed(host, origin, *trim);
+            }
             (RetentionMessage::Holdings(holdings), Role::Head(head)) => {
                 return head.handle_holdings(from, holdings);
             }

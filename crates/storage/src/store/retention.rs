@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Epoch, Index, Lane, Links, Origin, Stamp, Stream};
+use sennit_wire::{Epoch, Index, Lane, Links, Origin, Stamp, Stream, Wire};
 
 use super::{Space, Store};
 use crate::catalog::Segment;
@@ -38,7 +38,7 @@ pub struct Retention {
 }
 
 /// How far a stream's next trim may go. It stops short where going on would split an extent's entries.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Wire)]
 pub struct TrimLimit {
     /// No later entry is dropped, and no record after the first that closes this stamp's epoch. A region that
     /// has admitted the epoch has all of those.
@@ -231,10 +231,13 @@ impl Store {
     }
 
     /// The sealed segments that may be deleted once nothing is read from them. The one that start-up
-    /// would fall back on is among them only if it has trimmed records.
+    /// would fall back on is among them only if it has trimmed records, or space is short.
     pub(super) fn deletable_segments(&self) -> impl Iterator<Item = &Segment> {
         let sealed = self.catalog.segments.range(..self.checkpoints.durable).map(|(_, segment)| segment);
-        sealed.filter(|it| it.id.number < self.checkpoints.fallback || self.catalog.has_trimmed_records(it))
+        let is_short = self.space() != Space::Plenty;
+        sealed.filter(move |it| {
+            is_short || it.id.number < self.checkpoints.fallback || self.catalog.has_trimmed_records(it)
+        })
     }
 
     pub(super) fn plan_deletion(&mut self) -> Option<Chore> {

@@ -51,9 +51,11 @@ impl Store {
         if !is_short && !is_over {
             return Vec::new();
         }
+        // Appends are refused while space is short, so then a small gain is worth the writing.
+        let shrinks = |from: u64, to: u64| to <= from - from / if is_short { 16 } else { 4 };
         // The next trim is likely to take the rest of a segment that the last one cut into.
         let is_sparse = |it: &&Segment| {
-            live(it) <= it.log_bytes / 4 * 3 && (is_short || !self.catalog.has_trimmed_records(it))
+            shrinks(it.log_bytes, live(it)) && (is_short || !self.catalog.has_trimmed_records(it))
         };
         let mut sparse: Vec<_> = in_use().filter(is_sparse).collect();
         sparse.sort_by_key(|segment| live(segment) * 1024 / segment.log_bytes.max(1));
@@ -61,8 +63,8 @@ impl Store {
         let (mut live_bytes, mut log_bytes) = (0, 0);
         let enough = sparse.iter().position(|segment| {
             (live_bytes, log_bytes) = (live_bytes + live(segment), log_bytes + segment.log_bytes);
-            // They must shrink by a fifth even with a segment of their own, so that squeezing comes to an end.
-            live_bytes + overhead_bytes <= log_bytes / 5 * 4
+            // They must shrink even with a segment of their own, so that squeezing comes to an end.
+            shrinks(log_bytes, live_bytes + overhead_bytes)
         });
         sparse.truncate(enough.map_or(0, |last| last + 1));
         sparse
