@@ -19,7 +19,13 @@ tail. With the connection limit lifted, the same run keeps up.
 | 268 | 289,000 | 373,000 | 78 | 143 |
 
 That run was killed before its 300 s were over, to all appearances for lack of memory. I had trusted retention to bound the
-logs on tmpfs, but it may not drop what another region lacks. The files now set a quota as well.
+logs on tmpfs, but it may not drop what another region lacks. The files now set a quota as well. In a second run,
+of 110 s, that held the whole machine to 49 GB. Version 0.2 then failed appends from about 20 s on, and acknowledged between
+31,000 and 249,000 a second.
+
+`one-shard` acknowledged 18,000 to 20,000 a second, one connection's worth, for two seconds. Then it fell to almost nothing.
+An earlier run of 8 s had not ended 40 s later, and was by then making no progress. The cause is not yet known. A run on
+a busy machine changed heads 32 times, and ended with 120,000 outcomes unknown and no violation.
 
 The splits ran at 100,000 a second, a third of the files' rate, so that there was a steady state to compare with:
 
@@ -54,6 +60,8 @@ The splits ran at 100,000 a second, a third of the files' rate, so that there wa
 | File | Burst offered, a second | Best, a second | In the burst, a second | Changes of head | Afterwards |
 |---|---|---|---|---|---|
 | `overload-disks` (30 s) | 1,200,000 | 800,000 | 603,000 to 836,000 | 11 | Normal as soon as the queue had drained |
+| `overload-links` (from 100,000; cut short) | 600,000 | 449,000 for one second | 340,000 to 421,000 | not recorded | Remote delivery was 53 s behind after a minute |
 | `overload-cpu` (28 s, 8 cores) | 6,000,000 | 3,170,000 | 1,610,000 to 2,560,000 | 4 | Still draining when the load ended |
 
-The disks' burst was only 1.5 times the best rate. The file now has twice.
+The disks' burst was only 1.5 times the best rate. The file now has twice. In the links' burst, deliveries fell
+below a sixth of what was acknowledged for delivery, so its rate is not one that could last.
