@@ -293,3 +293,5 @@ What was wrong, how it was found, and how it was fixed.
   `a_reader_that_outlives_a_restore_is_told_and_gets_nothing_of_the_new_history`.
 - **F10b (hang): a read to the end that could not find its end followed a busy shard for ever,** because each new entry counted
   as progress. It now fails with `EndUnknown`. Test: `a_read_that_cannot_find_its_end_does_not_follow_a_busy_shard_for_ever`.
+- **Related to F2, medium: a reader could be told "trimmed" of an entry that it had already had,** when its read was sent again from an
+  earlier place. It now asks again from its watermark. Test: the simulator's `kept` check (seed 101778).

@@ -147,9 +147,14 @@ pub fn judge_read(world: &World, reader: ReaderId) {
     let (reading, kept) = (world.reading(reader), &world.checks.kept);
     let region = world.home_of(reading.session);
     // A destroyed region's last records can arrive, and be admitted, after the read began.
-    let (admitted, delivered) = (reading.admitted, BTreeSet::from_iter(&reading.delivered));
+    let delivered = BTreeSet::from_iter(&reading.delivered);
+    // An append whose outcome was unknown can still be committed while the read is under way.
+    let admissions = kept.admissions.get(&region).into_iter().flatten();
+    let admitted =
+        admissions.rev().find(|it| it.at < reading.began_at).map(|it| it.links).unwrap_or_default();
     let is_owed = |entry: &Entry| {
         reading.shards.contains(&entry.shard.0)
+            && entry.committed_at < reading.began_at
             && (entry.stamp.origin() == region || entry.stamp.epoch() <= admitted[entry.stamp.origin()])
             && !(reading.from_oldest && kept.may_go(world.now(), region, entry))
     };

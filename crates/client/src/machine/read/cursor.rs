@@ -163,6 +163,11 @@ impl Cursor {
         through
     }
 
+    /// Forgets the last read, so that the next begins at the present watermark.
+    pub fn ask_afresh(&mut self) {
+        self.asking = None;
+    }
+
     /// Asks for more if there is room for it, and presses for it if the merge is waiting.
     /// `newest` is the highest local clock that the reader has seen.
     pub fn ask(&mut self, desk: &mut Desk, newest: Stamp) {

@@ -203,7 +203,9 @@ impl Reader {
                             self.stalled_since = None;
                         }
                     }
-                    ReadAnswer::Trimmed(last) if self.is_seeking && last.clock > cursor.watermark => {
+                    // The read was sent again from an earlier place, and what is gone has been fetched already.
+                    ReadAnswer::Trimmed(last) if last.clock <= cursor.watermark => cursor.ask_afresh(),
+                    ReadAnswer::Trimmed(last) if self.is_seeking => {
                         start[origin] = start[origin].max(last.clock);
                         if origin == here {
                             skip_admitted(start, &last.links);

@@ -19,6 +19,7 @@ pub struct Reading {
     pub shards: Vec<u32>,
     pub follows: bool,
     pub from_oldest: bool,
+    pub began_at: sennit_wire::Time,
     /// What its region had admitted when it began.
     pub admitted: Links,
     pub delivered: Vec<AppendId>,
@@ -116,6 +117,7 @@ impl World {
             shards,
             follows,
             from_oldest,
+            began_at: self.now,
             admitted: self.checks.admissions.admitted_by(self.home_of(session)),
             delivered: Vec::new(),
             ending: None,
