@@ -34,13 +34,16 @@ The history's header gives that number and an age. From them the checker derives
 On the code of 0.2, with 128 MiB and 350 appends a second, a region kept about 8,000 entries. After its disks were replaced,
 it kept 3,500 or fewer. But `retain_bytes` then counted padding, so the sound bound was only 3,122, and the run caught the loss in
 one of three tries. It caught the replay that silently skipped the beginning at its first chance. Now that retention counts
-only records, the bound is a little over half of what is kept.
+only records, the bound is a little over half of what is kept. With that loss planted again (`planted/30`), a run of 100 s
+reports it, and likewise a replica that calls a gap trimmed (`planted/31`).
 
 ## What the recipes found
 
 `admin drain` could return while the drained node held the only copy of a lane, and the runbook then forgets the node. It
 took any map that named other members as proof. After lost disks, those members are empty until the lane has opened and
 copied from the old one. Two of 1,200 seeds with an operator showed it.
+
+The first version of the new retention could leave a small disk full for good. Two seeds with an operator showed that too.
 
 Four first failures were mistakes in the recipes, and not in Sennit:
 
