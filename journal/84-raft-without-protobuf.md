@@ -29,6 +29,7 @@ The first guess was that a fork would do. The best one broke the rule that Rust 
 ## How it was checked
 
 - The simulator's report for seeds 0 to 999 is the same before and after, and so is every line of the traces of seeds 1 to 6.
+- Seeds 0 to 9,999 pass with the replacements.
 - The 44 unit tests in `raft`'s own package pass against the replacements, given the few more accessors that they call. Its two
   files of data-driven tests do not compile with the published `datadriven`, and its integration tests are not in the package.
 

@@ -56,5 +56,6 @@ Sennit differs from it, the entry says so.
 | 82 | [Version 0.2 on the model: the baseline for the new data path](82-version-0.2-on-the-model.md) |
 | 83 | [A URL means its first node's region, and never holds a token](83-urls-mean-the-first-nodes-region.md) |
 | 84 | [Keep `raft` unchanged, and replace three of its dependencies](84-raft-without-protobuf.md) |
+| 85 | [Optimise only what runs hot, and move long tests to CI](85-shorter-first-builds.md) |
 | 86 | [Going on without a node, and what cannot be done safely](86-going-on-without-a-node.md) |
 | 87 | [Regions that start on empty disks, or on old ones](87-restored-regions.md) |

@@ -218,7 +218,7 @@ async fn wait_until_drained(client: Client, node: &String) -> anyhow::Result<()>
             );
         }
         let copying = describe_rebuild(&status).map(|rebuild| format!("; {rebuild}")).unwrap_or_default();
-        progress.report(format!("{node} is a replica of {left} lanes{copying}"));
+        progress.report(format!("lanes left on {node}: {left}{copying}"));
         tokio::time::sleep(POLL_EVERY).await;
     }
 }

@@ -44,6 +44,7 @@ fn figures(run: Child) -> Value {
 }
 
 #[test]
+#[ignore = "long; .ci/run runs it"]
 fn a_run_with_faults_is_measured_checked_and_plotted() {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("smoke.toml"), [PLAIN, TROUBLES].concat()).unwrap();
@@ -63,6 +64,7 @@ fn a_run_with_faults_is_measured_checked_and_plotted() {
 }
 
 #[test]
+#[ignore = "long; .ci/run runs it"]
 fn parts_on_a_used_cluster_merge_into_the_whole() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();

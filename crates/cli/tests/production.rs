@@ -143,6 +143,7 @@ fn sigterm_ends_a_node_cleanly_and_its_log_is_json() {
 }
 
 #[test]
+#[ignore = "long; .ci/run runs it"]
 fn a_failed_write_stops_the_node_with_a_reason() {
     let mut site = Site::new();
     site.start("trap '' XFSZ; ulimit -f 40000");
@@ -169,6 +170,7 @@ fn a_failed_write_stops_the_node_with_a_reason() {
 }
 
 #[test]
+#[ignore = "long; .ci/run runs it"]
 fn strangers_that_outnumber_the_nodes_files_do_not_stop_it() {
     let mut site = Site::new();
     site.start("ulimit -n 160");

@@ -93,6 +93,7 @@ async fn a_revoked_token_fails_everything_and_leaves_what_was_sent_unknown() {
 }
 
 #[tokio::test]
+#[ignore = "long; .ci/run runs it"]
 async fn a_closed_or_silent_connection_is_made_again_and_the_append_repeated() {
     let (listener, options) = listen().await;
     let (client, mut closing) = tokio::join!(Client::connect(options), Peer::welcome(&listener));

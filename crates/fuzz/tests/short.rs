@@ -3,6 +3,7 @@
 use sennit_fuzz::{Samples, Tally, targets};
 
 #[test]
+#[ignore = "long; .ci/run runs it"]
 fn no_hostile_input_causes_a_panic_or_a_large_allocation() {
     let samples = Samples::gather();
     for target in targets() {

@@ -3,6 +3,7 @@
 use std::process::Command;
 
 #[test]
+#[ignore = "long; .ci/run runs it"]
 fn the_books_are_equal_and_nothing_is_oversold_after_a_split() {
     let output = Command::new(env!("CARGO_BIN_EXE_marketplace")).output().unwrap();
     let (story, errors) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));

@@ -60,6 +60,7 @@ impl Doomed {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn clients_that_die_or_freeze_in_mid_append_block_nobody() {
     let rig = Rig::one_region(|_| {}).await.loaded().await;
     let mut frozen = Vec::new();
@@ -137,6 +138,7 @@ async fn with_one_lane_down_for_good_the_others_go_on() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn an_idle_cluster_writes_nothing_even_while_it_is_read() {
     let mut rig = Rig::three_regions(|plan| plan.nodes = 3).await.loaded().await;
     let regions: Vec<_> = rig.cluster.cluster().origins().collect();

@@ -108,6 +108,7 @@ async fn a_key_appends_once_and_a_reopened_writer_fences_the_old_one() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn an_append_that_is_never_answered_exits_with_three_and_one_never_sent_with_one() {
     let rig = Rig::one_region(|_| {}).await;
     let mut append = rig.shell.spawn("append --shard 3 --timeout 3s");

@@ -71,6 +71,7 @@ async fn a_damaged_entry_is_repaired_from_another_region() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn with_no_copy_left_its_readers_and_status_are_told_and_other_readers_go_on() {
     let folder = TempDir::new().unwrap();
     let cluster = damaged_cluster(&folder, &["east"]).await;
@@ -116,6 +117,7 @@ pub async fn fail_reads(rig: &Rig, node: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn read_errors_are_logged_and_status_names_the_node() {
     let rig = Rig::one_region(|plan| {
         plan.nodes = 1;

@@ -127,6 +127,7 @@ async fn a_mistaken_plan_is_refused_with_the_reason() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_slow_disk_a_full_disk_and_isolation_take_effect_and_heal() {
     let (_turn, scratch) = (turn().await, Scratch::new());
     let shell = &scratch.shell();
@@ -152,6 +153,7 @@ async fn a_slow_disk_a_full_disk_and_isolation_take_effect_and_heal() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks() {
     let (_turn, scratch) = (turn().await, Scratch::new());
     let shell = &scratch.shell();

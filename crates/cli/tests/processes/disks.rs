@@ -35,6 +35,7 @@ async fn finish_by_relying_on(rig: Rig, node: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn any_one_replica_is_enough_to_rebuild_the_others() {
     let rig = three_nodes().await;
     for place in 0..3 {
@@ -73,6 +74,7 @@ async fn a_reader_that_outlives_every_disk_is_told_and_gets_nothing_of_the_next_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn an_old_copy_of_a_disk_is_brought_up_to_date() {
     let rig = three_nodes().await;
     let head = rig.until_whole(EAST).await.replicas(Lane(0)).remove(0);
@@ -104,6 +106,7 @@ async fn an_old_disk_and_an_empty_one_wait_for_the_disk_that_knows_better() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_torn_tail_is_filled_in_again() {
     let rig = three_nodes().await;
     for bytes in [1, 700, 30_000] {
@@ -116,6 +119,7 @@ async fn a_torn_tail_is_filled_in_again() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_disk_that_rotted_while_its_node_was_down_is_repaired() {
     // The whole log fits in the one segment that a node reads as it starts, so all damage is found.
     let rig = Rig::one_region(|plan| plan.nodes = 3).await.loaded().await;

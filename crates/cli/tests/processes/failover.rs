@@ -25,21 +25,25 @@ async fn a_killed_head_is_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_killed_middle_replica_is_replaced() {
     survives_the_death_of(Lane(0), 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_killed_tail_is_replaced() {
     survives_the_death_of(Lane(0), 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_killed_head_of_the_epoch_lane_is_replaced() {
     survives_the_death_of(EPOCH_LANE, 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_paused_head_is_replaced_and_does_no_harm_when_it_wakes() {
     let rig = Rig::one_region(|_| {}).await.loaded().await;
     for lane in [Lane(0), Lane(1)] {
@@ -54,6 +58,7 @@ async fn a_paused_head_is_replaced_and_does_no_harm_when_it_wakes() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_head_that_restarts_before_anyone_notices_is_not_trusted() {
     let rig = Rig::one_region(|_| {}).await.loaded().await;
     for lane in [Lane(0), Lane(1), Lane(2)] {
@@ -75,6 +80,7 @@ async fn killing_every_node_at_once_loses_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn the_controllers_leader_is_replaced_again_and_again() {
     let rig = Rig::one_region(|plan| plan.nodes = 5).await.loaded().await;
     for _ in 0..3 {
@@ -88,6 +94,7 @@ async fn the_controllers_leader_is_replaced_again_and_again() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn appends_whose_replies_were_lost_are_retried_across_a_failover_and_appear_once() {
     let mut rig = Rig::one_region(|_| {}).await;
     let network = Network::new(Duration::ZERO, Vec::new(), Bandwidth::default()).unwrap();

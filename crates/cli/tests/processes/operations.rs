@@ -7,6 +7,7 @@ use sennit_wire::{Lane, Origin};
 use crate::rig::{CENTRAL, EAST, Rig, until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_new_node_takes_over_from_one_that_is_drained() {
     let rig = Rig::three_regions(|plan| {
         plan.regions.truncate(2);
@@ -30,6 +31,7 @@ async fn a_new_node_takes_over_from_one_that_is_drained() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_rolling_restart_is_clean() {
     let rig = Rig::one_region(|_| {}).await.loaded().await;
     for node in rig.nodes(EAST) {
@@ -43,6 +45,7 @@ async fn a_rolling_restart_is_clean() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn after_a_power_cut_a_region_goes_on_once_its_lost_node_is_forgotten() {
     let rig = Rig::one_region(|_| {}).await.loaded().await;
     rig.cluster.stop();
@@ -58,6 +61,7 @@ async fn after_a_power_cut_a_region_goes_on_once_its_lost_node_is_forgotten() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_lane_that_cannot_be_sure_of_its_log_waits_until_it_is_overruled() {
     // Five nodes keep their controller when both replicas of a lane die.
     let rig = Rig::one_region(|plan| {
@@ -148,6 +152,7 @@ async fn regions_keep_in_touch_when_every_node_is_replaced_and_old_cluster_files
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn after_a_power_cut_history_is_readable_and_a_missing_node_can_be_excluded() {
     let rig = Rig::one_region(|_| {}).await.loaded().await;
     rig.shell.run("admin forget east-4 --yes").await.fails(1, "running");
@@ -172,6 +177,7 @@ async fn after_a_power_cut_history_is_readable_and_a_missing_node_can_be_exclude
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn after_a_power_cut_a_region_goes_on_by_itself_if_it_is_set_to() {
     let rig = Rig::one_region(|plan| plan.set("tuning", "exclude_after", "2s")).await.loaded().await;
     rig.cluster.stop();

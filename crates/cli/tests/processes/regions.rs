@@ -20,6 +20,7 @@ fn isolate_far(rig: &Rig) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_region_that_is_cut_off_goes_on_alone_fails_over_and_catches_up() {
     let rig = Rig::three_regions(|_| {}).await.loaded().await;
     everything_flows(&rig, &[EAST, CENTRAL, FAR]).await;
@@ -39,6 +40,7 @@ async fn a_region_that_is_cut_off_goes_on_alone_fails_over_and_catches_up() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn entries_go_round_a_link_that_is_cut_one_way_or_both() {
     let rig = Rig::three_regions(|plan| plan.nodes = 3).await.loaded().await;
     for one_way in [true, false] {
@@ -52,6 +54,7 @@ async fn entries_go_round_a_link_that_is_cut_one_way_or_both() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn catching_up_survives_a_death_at_each_end_of_a_narrow_link() {
     let rig = Rig::three_regions(|plan| {
         plan.regions.truncate(2);
@@ -76,6 +79,7 @@ async fn catching_up_survives_a_death_at_each_end_of_a_narrow_link() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn appends_and_tailing_go_on_with_the_epoch_lane_stopped() {
     // With one replica, a lane stops with its node.
     let rig = Rig::three_regions(|plan| {
@@ -110,6 +114,7 @@ async fn appends_and_tailing_go_on_with_the_epoch_lane_stopped() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_bookmark_and_a_context_travel_round_the_regions() {
     let rig = Rig::three_regions(|plan| plan.nodes = 3).await.loaded().await;
     let (mut begin, mut context) = (Begin::Oldest, rig.actor(EAST).hand_over());
@@ -129,6 +134,7 @@ async fn a_bookmark_and_a_context_travel_round_the_regions() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_context_or_bookmark_from_across_a_split_fails_clearly_and_works_after_the_heal() {
     let rig = Rig::three_regions(|plan| plan.nodes = 3).await;
     let shell = &rig.shell;
@@ -150,6 +156,7 @@ async fn a_context_or_bookmark_from_across_a_split_fails_clearly_and_works_after
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn the_survivors_of_a_retired_region_converge_and_a_new_region_takes_its_place() {
     let mut rig = Rig::three_regions(|plan| plan.nodes = 3).await.loaded().await;
     // Central gets more of far's entries than east does.
@@ -180,6 +187,7 @@ async fn the_survivors_of_a_retired_region_converge_and_a_new_region_takes_its_p
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_region_made_anew_under_its_old_name_is_refused_as_an_impostor() {
     let mut rig = Rig::three_regions(|plan| plan.nodes = 3).await.loaded().await;
     everything_flows(&rig, &[EAST, CENTRAL, FAR]).await;
@@ -198,6 +206,7 @@ async fn a_region_made_anew_under_its_old_name_is_refused_as_an_impostor() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn eight_regions_converge() {
     let mut rig = Rig::three_regions(|plan| {
         (plan.regions, plan.nodes) = ((1..=8).map(|number| format!("region{number}")).collect(), 2);

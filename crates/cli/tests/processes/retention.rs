@@ -29,6 +29,7 @@ fn largest_disk_bytes(rig: &Rig) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn retention_by_size_frees_disk_and_a_trimmed_bookmark_is_refused() {
     let rig = Rig::one_region(keep_by_size).await;
     let actor = rig.actor(EAST);
@@ -52,6 +53,7 @@ async fn retention_by_size_frees_disk_and_a_trimmed_bookmark_is_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn retention_by_age_empties_an_idle_cluster_which_then_goes_on() {
     let rig = Rig::one_region(|plan| plan.set("storage", "retain_age", "2s")).await;
     let actor = rig.actor(EAST);
@@ -69,6 +71,7 @@ async fn retention_by_age_empties_an_idle_cluster_which_then_goes_on() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_full_disk_refuses_appends_and_loses_nothing() {
     let rig = Rig::one_region(|plan| {
         plan.set("storage", "segment_bytes", "1MiB");
@@ -91,6 +94,7 @@ async fn a_full_disk_refuses_appends_and_loses_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn retention_waits_for_a_region_that_is_cut_off_until_it_is_retired() {
     let mut rig = Rig::three_regions(|plan| {
         plan.regions.truncate(2);
@@ -143,6 +147,7 @@ async fn count_left(rig: &Rig) -> usize {
 const KEPT_LINES: usize = 15_000;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn replacing_every_disk_in_turn_keeps_the_retained_history() {
     let rig = Rig::one_region(|plan| {
         plan.nodes = 3;
@@ -167,6 +172,7 @@ async fn replacing_every_disk_in_turn_keeps_the_retained_history() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_new_node_trims_no_more_than_the_others_and_a_drained_one_frees_its_disk() {
     let rig = Rig::one_region(|plan| plan.set("storage", "retain_bytes", "16MiB")).await;
     fill(&rig, 40_000).await;
@@ -207,6 +213,7 @@ async fn a_read_from_the_beginning_fails_only_if_its_own_shards_lost_entries() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_new_region_commits_and_tells_what_was_trimmed_before_it_joined() {
     let mut rig = Rig::one_region(|plan| {
         plan.nodes = 3;

@@ -26,6 +26,7 @@ async fn region_of(shell: &Shell, url: &str) -> Value {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn a_url_means_the_region_of_its_first_node_whichever_answers() {
     let (_turn, scratch, elsewhere) = (turn().await, Scratch::new(), Scratch::new());
     let (home, shell) = (&scratch.shell(), &elsewhere.shell());

@@ -65,7 +65,13 @@ async fn clients_beyond_the_limit_are_told_so_and_peers_still_get_in() {
     let fixture = Fixture::plain(&[("east", 1)]);
     fixture.configure("east-1", |config| config.max_clients = Some(1));
     let fixture = fixture.started();
-    let first = Raw::client(&fixture, None).await.unwrap();
+    // The client that founded the region has hung up, but the node may not have noticed yet.
+    let mut first = None;
+    eventually(async || {
+        first = Raw::client(&fixture, None).await;
+        first.is_some()
+    })
+    .await;
     let second = Raw::plain(&fixture).await.greet(&hello(&fixture, Caller::Client { token: None })).await;
     assert_eq!(second, Some(Greeting::Rejected(Rejection::Crowded)));
     let peer = Raw::plain(&fixture).await.greet(&hello(&fixture, Caller::Node(NodeId(99)))).await;
@@ -75,6 +81,7 @@ async fn clients_beyond_the_limit_are_told_so_and_peers_still_get_in() {
 }
 
 #[tokio::test]
+#[ignore = "long; .ci/run runs it"]
 async fn a_caller_that_says_nothing_is_closed() {
     let fixture = Fixture::plain(&[("east", 1)]).started();
     let idler = Raw::plain(&fixture).await;

@@ -103,6 +103,7 @@ async fn slow_bodies_are_bounded_and_give_way() {
 }
 
 #[tokio::test]
+#[ignore = "long; .ci/run runs it"]
 async fn pages_that_are_never_taken_are_counted_and_give_way() {
     let (fixture, hog) = node_and_hog("none", "all").await;
     // JSON spells each of these bytes with six, so the kernel cannot take a whole page.

@@ -200,6 +200,7 @@ async fn no_failure_of_a_keyed_request_is_called_refused() {
 }
 
 #[tokio::test]
+#[ignore = "long; .ci/run runs it"]
 async fn an_append_that_cannot_commit_is_never_called_refused_if_it_has_a_key() {
     let mut fixture = Fixture::plain(&[("east", 3)]).started();
     let port = Port::ready(&fixture, "east-1").await;

@@ -24,6 +24,7 @@ async fn holds_a_lane(client: &Client, node: NodeId) -> bool {
 }
 
 #[tokio::test]
+#[ignore = "long; .ci/run runs it"]
 async fn a_link_that_is_cut_either_way_is_dialled_afresh() {
     let (fixture, relay) = relayed_regions().await;
     let east = fixture.client("east", &fixture.admin).await.session();
