@@ -1,6 +1,6 @@
 //! A node's disk that can be made slow or full while the node runs.
 //!
-//! It wraps the real disk inside the node's process, and takes its [`DiskFaults`] from a file that the
+//! It wraps the real disk inside the node's process, and takes its `DiskFaults` from a file that the
 //! cluster's owner rewrites. The server's crates know nothing of it.
 
 use std::path::{Path, PathBuf};
