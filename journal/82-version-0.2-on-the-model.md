@@ -66,9 +66,8 @@ The splits ran at 100,000 a second, a third of the files' rate, so that there wa
 The disks' burst was only 1.5 times the best rate. The file now has twice. In the links' burst, deliveries fell
 below a sixth of what was acknowledged for delivery, so its rate is not one that could last.
 
-## An open defect
+## A defect, since fixed
 
-In the simulator, a burst of 2 MB on one shard behind 4 MB/s connections can cost a healthy head its lane, and then goes at
-2.6 MB/s. The burst lasts 500 ms, which is longer than `failure_timeout`; that is the likely cause, and perhaps `one-shard`'s too.
-The test passed when it was written, and failed after other changes of 0.3. It is kept unchanged, and ignored until the data path is
-rebuilt, as `a_burst_on_one_shard_goes_at_a_connections_rate`. The test of the ceiling now sends the same bytes in four waves.
+In the simulator, a burst of 2 MB on one shard behind 4 MB/s connections could cost a healthy head its lane, and then went at
+2.6 MB/s. The burst lasted 500 ms, which is longer than `failure_timeout`. [The scheduler's window](88-one-scheduler.md) fixed that,
+and `a_burst_on_one_shard_goes_at_a_connections_rate` passes unchanged. The test of the ceiling now sends the same bytes in four waves.

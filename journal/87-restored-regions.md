@@ -72,3 +72,4 @@ A review found three more cases, with simulator scripts.
 A region dropped the records of one that it had yet to verify, but still took its answers as a sign of life. If one lane's
 link between them stayed cut, it never finished verifying, and never tried a relay either. A simulator seed found it within the hour.
 Such a source now counts as silent.
+Its records are held until it is verified, since to drop them cost another seed a round trip of its heal.

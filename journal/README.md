@@ -59,3 +59,5 @@ Sennit differs from it, the entry says so.
 | 85 | [Optimise only what runs hot, and move long tests to CI](85-shorter-first-builds.md) |
 | 86 | [Going on without a node, and what cannot be done safely](86-going-on-without-a-node.md) |
 | 87 | [Regions that start on empty disks, or on old ones](87-restored-regions.md) |
+| 88 | [One delay-based scheduler replaces five feedback loops](88-one-scheduler.md) |
+| 89 | [A lane's replicas share its sending](89-replicas-share-the-sending.md) |

@@ -119,8 +119,8 @@ impl Scrape {
         ]
     }
 
-    fn gauges(&self) -> [(&str, &str, f64); 18] {
-        let Report { disk, replicas, routes, controller, peak_rss_bytes, .. } = &self.report;
+    fn gauges(&self) -> [(&str, &str, f64); 22] {
+        let Report { disk, replicas, routes, controller, scheduler, peak_rss_bytes, .. } = &self.report;
         let wanted = usize::from(controller.replicas_wanted);
         let short = routes.lanes.iter().filter(|route| route.replicas.len() < wanted).count();
         let slots = replicas.iter().flat_map(|replica| &replica.slots);
@@ -174,6 +174,26 @@ impl Scrape {
                 "oldest_slot_seconds",
                 "The age of the oldest tentative slot",
                 seconds(slots.map(|slot| slot.age_ms).max().unwrap_or(0)),
+            ),
+            (
+                "background_egress_bytes_per_second",
+                "What backlogs, repair and replays may send",
+                scheduler.egress_bytes_per_s as f64,
+            ),
+            (
+                "background_ingress_bytes_per_second",
+                "What other regions may send of their backlogs",
+                scheduler.ingress_bytes_per_s as f64,
+            ),
+            (
+                "background_egress_queue_seconds",
+                "The standing queue behind what it sends",
+                scheduler.egress_delay_us as f64 / 1e6,
+            ),
+            (
+                "background_ingress_queue_seconds",
+                "The standing queue before it, or at its disk",
+                scheduler.ingress_delay_us as f64 / 1e6,
             ),
             ("disk_used_bytes", "The size of the log", disk.used_bytes as f64),
             ("disk_free_bytes", "Room left for it", disk.free_bytes as f64),

@@ -16,16 +16,6 @@ pub struct Config {
     pub tuning: Tuning,
 }
 
-/// How a head's records reach its followers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Topology {
-    /// Each replica forwards to the next, so each sends one copy.
-    Chain,
-    /// The head sends to every follower, which saves a hop.
-    FanOut,
-}
-
 /// Settings with good defaults. Give all nodes of a region the same.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -34,7 +24,9 @@ pub struct Tuning {
     pub replicas: u8,
     /// With fewer than this many, a lane takes no appends.
     pub min_replicas: u8,
-    pub topology: Topology,
+    /// A lane that writes more than this sends each record to one follower, which passes it on. That
+    /// halves what its head sends, and adds a hop.
+    pub relay_above_bytes_per_s: u64,
     /// The least time between epochs.
     #[serde(with = "humantime_serde")]
     pub epoch: Duration,
@@ -59,8 +51,6 @@ pub struct Tuning {
     /// How many bytes of copied records a node may have waiting for its disk. A local append can
     /// queue behind this much, and behind the other regions' share of a disk that is overloaded.
     pub unsynced_copy_bytes: u64,
-    /// How much a catch-up may add to every commit before it slows down, as a share of a usual slow one.
-    pub catch_up_slowdown_percent: u16,
 }
 
 impl Default for Tuning {
@@ -68,7 +58,7 @@ impl Default for Tuning {
         Self {
             replicas: 3,
             min_replicas: 2,
-            topology: Topology::FanOut,
+            relay_above_bytes_per_s: 8 << 20,
             epoch: Duration::from_millis(10),
             round: Duration::from_micros(400),
             failure_timeout: Duration::from_millis(400),
@@ -77,7 +67,6 @@ impl Default for Tuning {
             key_window: Duration::from_secs(600),
             max_keys: 12_000_000,
             unsynced_copy_bytes: 2 << 20,
-            catch_up_slowdown_percent: 75,
         }
     }
 }

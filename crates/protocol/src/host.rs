@@ -17,8 +17,9 @@ use crate::message::Message;
 use crate::read_slots::ReadSlots;
 use crate::replay::ReadKey;
 use crate::rollback::RemoteCopies;
-use crate::shipping::{Backlog, FeedKey, Neighbours, Ration, Strain};
-use crate::{ConnectionId, Output, PeerMessage, Tuning};
+use crate::scheduler::{Scheduler, Timing};
+use crate::shipping::{Backlog, FeedKey, Neighbours};
+use crate::{Channel, ConnectionId, Output, PeerMessage, Tuning};
 
 pub(crate) struct Host {
     pub now: Time,
@@ -39,8 +40,7 @@ pub(crate) struct Host {
     /// What this node's heads had in flight at the end of the last round.
     pub uncommitted_bytes: usize,
     pub backlog: Backlog,
-    pub strain: Strain,
-    pub ration: Ration,
+    pub scheduler: Scheduler,
     pub random: fastrand::Rng,
     pub totals: Totals,
     pub outputs: VecDeque<Output>,
@@ -113,7 +113,11 @@ impl Host {
         if to == self.me.node {
             self.loopback.push_back(message);
         } else {
-            let message = PeerMessage { birth: self.birth(), message };
+            let timing = match self.map.nodes.contains_key(&to) {
+                true => self.scheduler.timing_for(self.now, to, message.channel() == Channel::Data),
+                false => Timing::default(),
+            };
+            let message = PeerMessage { birth: self.birth(), timing, message };
             self.outputs.push_back(Output::Peer { to, message });
         }
     }

@@ -14,6 +14,7 @@
 //! | `rollback` | Has this region lost records that another holds? |
 //! | `replay` | When is a reader answered? |
 //! | `retention` | What may a lane drop? |
+//! | `scheduler` | Who goes first when the network or the disk is short? |
 //! | `server` | Which of these gets each input, and in what order do they take their turns? |
 
 #![allow(private_interfaces, reason = "`messages` exports the kinds of message, but not all that they carry")]
@@ -39,6 +40,7 @@ mod read_slots;
 mod replay;
 mod retention;
 mod rollback;
+mod scheduler;
 mod server;
 mod shares;
 mod shipping;
@@ -47,7 +49,7 @@ pub mod stored;
 #[cfg(test)]
 mod tests;
 
-pub use config::{Config, Topology, Tuning};
+pub use config::{Config, Tuning};
 pub use message::{Channel, ConnectionId, Input, Now, Output, PeerMessage};
 pub use server::Server;
 pub use shares::Shares;

@@ -6,6 +6,7 @@ use sennit_wire::{Generation, Lane, NodeId, NodeInfo, Origin, Principal, Request
 use crate::control::ControlMessage;
 use crate::head::HeadMessage;
 use crate::lane::{Kind, ReplicaMessage};
+use crate::scheduler::Timing;
 use crate::shipping::ShippingMessage;
 
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +63,7 @@ pub enum Output {
 pub struct PeerMessage {
     /// Of the sender's region. One that is made anew has the same node ids, and counts generations afresh.
     pub(crate) birth: u64,
+    pub(crate) timing: Timing,
     pub(crate) message: Message,
 }
 
@@ -124,7 +126,13 @@ impl PeerMessage {
     }
 
     pub fn channel(&self) -> Channel {
-        match &self.message {
+        self.message.channel()
+    }
+}
+
+impl Message {
+    pub(crate) fn channel(&self) -> Channel {
+        match self {
             Message::Replica(_, ReplicaMessage { kind: Kind::KeyRun { .. }, .. }) => Channel::Bulk,
             Message::Replica(..) | Message::Head(..) => Channel::Data,
             Message::Shipping(ShippingMessage::Records { .. } | ShippingMessage::Sent { .. }) => {

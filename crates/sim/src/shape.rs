@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use fastrand::Rng;
-use sennit_protocol::{Topology, Tuning};
+use sennit_protocol::Tuning;
 use sennit_storage::Options;
 use sennit_wire::{Cluster, ClusterId, NodeId, NodeInfo, Region};
 
@@ -92,7 +92,7 @@ impl Shape {
         shape.tuning = Tuning {
             replicas,
             min_replicas,
-            topology: random.pick(&[Topology::Chain, Topology::FanOut]),
+            relay_above_bytes_per_s: random.pick(&[0, 20_000, 8 << 20]),
             epoch: ms(random.pick(&[2, 10, 10, 40, 100, 100])),
             round: Duration::from_micros(random.pick(&[0, 300, 300, 3000])),
             failure_timeout: ms(random.pick(&[100, 200, 400, 400])),

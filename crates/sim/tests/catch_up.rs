@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sennit_protocol::Channel;
 use sennit_sim::{Fate, Message, Party, Shape, World};
-use sennit_wire::{Lane, Origin, Record, Stream, Wire};
+use sennit_wire::{Lane, Layout, Origin, Record, Stream, Wire};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -118,11 +118,12 @@ fn a_thin_link_is_not_filled_with_repeats() {
 #[test]
 fn a_relay_is_left_as_soon_as_the_origin_answers() {
     let mut world = World::healthy(Shape::of(&[3, 3, 3], 1, 1));
-    let (session, head) = (world.new_session(EAST), Party::Node(world.replicas(EAST, Lane(0))[0]));
+    let usual = world.replicas(EAST, Lane(0))[Layout::gateway(EAST, FAR, 3)];
+    let (session, usual) = (world.new_session(EAST), Party::Node(usual));
     let far = Vec::from_iter(world.nodes_of(FAR).into_iter().map(Party::Node));
     let inside = far.clone();
     let relayed = world.count_messages(move |it| {
-        let is_relayed = inside.contains(&it.to) && !inside.contains(&it.from) && it.from != head;
+        let is_relayed = inside.contains(&it.to) && !inside.contains(&it.from) && it.from != usual;
         is_relayed && it.shipment().is_some_and(|it| it.stream == Stream { lane: Lane(0), origin: EAST })
     });
     let relayed_in_two_seconds = |world: &mut World| {
@@ -134,7 +135,7 @@ fn a_relay_is_left_as_soon_as_the_origin_answers() {
     };
 
     // The region stays in reach, so the best source is the same throughout.
-    far.iter().for_each(|node| world.cut(head, *node));
+    far.iter().for_each(|node| world.cut(usual, *node));
     relayed_in_two_seconds(&mut world);
     assert!(relayed_in_two_seconds(&mut world) > 0);
     world.mend_all();

@@ -61,7 +61,6 @@ fn known_limit_one_shard_is_held_to_one_connections_worth() {
 }
 
 #[test]
-#[ignore = "fails: a burst that fills a connection for longer than failure_timeout costs the head its lane"]
 fn a_burst_on_one_shard_goes_at_a_connections_rate() {
     for mb in [4, 8] {
         let connection_bytes_per_s = Some(mb * MB);
@@ -71,9 +70,25 @@ fn a_burst_on_one_shard_goes_at_a_connections_rate() {
 }
 
 #[test]
-fn known_limit_a_head_sends_every_byte_twice() {
+fn a_quiet_head_sends_every_byte_twice() {
     let world = assert_held_to(4.0, Limits { node_bytes_per_s: Some(8 * MB), ..Limits::default() });
     assert!(world.sent_bytes(world.replicas(EAST, Lane(0))[0]) > 4 * MB);
+    world.finish();
+}
+
+#[test]
+fn a_hot_shards_replicas_share_its_sending() {
+    let limits = Limits { node_bytes_per_s: Some(60 * MB), ..Limits::default() };
+    let mut world = World::healthy(Shape { limits, ..Shape::of(&[3, 3, 3], 1, 1) });
+    let session = world.new_session(EAST);
+    // 20 MB a second, of which 0.2 sent the head's four times.
+    for _ in 0..1500 {
+        world.append_sized(session, &[0], 20_000);
+        world.run_for(Duration::from_millis(1));
+    }
+    world.await_health();
+    let busiest = world.all_nodes().map(|node| world.sent_bytes(node)).max().unwrap();
+    assert!(busiest < 48 * MB, "a node sent {busiest} bytes for 30 MB of entries");
     world.finish();
 }
 

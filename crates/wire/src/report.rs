@@ -18,6 +18,7 @@ pub struct Report {
     pub replicas: Vec<ReplicaReport>,
     /// The other regions.
     pub regions: Vec<RegionReport>,
+    pub scheduler: SchedulerReport,
     pub totals: Totals,
 }
 
@@ -144,6 +145,15 @@ pub struct RegionReport {
     pub met: bool,
     /// It has admitted another history of this origin than we have, so its entries are not admitted.
     pub disagrees_about: Option<Origin>,
+}
+
+/// The rates that backlogs, repair and replays are held to, and the queues that set those rates.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct SchedulerReport {
+    pub egress_bytes_per_s: u64,
+    pub ingress_bytes_per_s: u64,
+    pub egress_delay_us: u64,
+    pub ingress_delay_us: u64,
 }
 
 /// Counts since this process started.

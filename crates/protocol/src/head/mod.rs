@@ -6,7 +6,6 @@
 //!
 //! Every answer waits for a committed record. A deposed head can commit nothing, so it says nothing.
 
-mod allowance;
 mod clock;
 mod ends;
 mod intake;
@@ -355,6 +354,7 @@ impl Head {
         }
         self.pipeline.send(host, &mut self.pen);
         self.pipeline.send_barrier(host);
+        self.pipeline.send_commit(host);
     }
 
     fn has_room(&self, host: &Host) -> bool {

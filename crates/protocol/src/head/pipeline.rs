@@ -4,21 +4,25 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use sennit_storage::Mark;
-use sennit_wire::{Generation, Index, Lane, Layout, Links, NodeId, Record, Time};
+use sennit_wire::{Generation, Index, Lane, Layout, Links, NodeId, Record, Summary, Time};
 
-use super::allowance::{Allowance, MOST_BYTES};
 use super::{Pen, Reply};
-use crate::Topology;
 use crate::control::Placement;
 use crate::host::Host;
 use crate::lane::{Kind, Log, Nudge, ReplicaMessage, Replicate, Sealed, Synced};
+use crate::scheduler::RateWindow;
 
 /// With this many records uncommitted, the draft grows instead of becoming another.
 const EAGER_RECORDS: usize = 16;
 const MAX_RECORDS: usize = 256;
 
-/// Steps of agreement are taken beyond the allowance, up to this.
-const CHOKED_BYTES: usize = 6 * MOST_BYTES;
+/// A lane keeps uncommitted about what it commits in this fraction of the failure timeout. Any fixed
+/// size would fill some slow link for so long that the follower behind it seemed to have failed.
+const WINDOW_FRACTION: u32 = 2;
+const MIN_WINDOW_BYTES: usize = 128 << 10;
+const MAX_WINDOW_BYTES: usize = 6 << 20;
+/// Steps of agreement are taken beyond the window, up to this.
+const CHOKED_BYTES: usize = 6 * MAX_WINDOW_BYTES;
 /// Once a node's heads have this much uncommitted between them, each keeps to its assured share.
 /// More would add to every commit's wait, and nothing to the rate.
 const MAX_NODE_BYTES: usize = 6 << 20;
@@ -48,12 +52,12 @@ pub(super) struct Pipeline {
     followers: Vec<Peer>,
     in_flight: VecDeque<InFlight>,
     bytes: usize,
-    allowance: Allowance,
+    window: RateWindow,
     /// When followers were last sent anything, and when a record.
     last_sent: Time,
     last_record: Time,
-    /// The commit index that followers were last told.
-    told_committed: Index,
+    /// The last record that followers were told is committed.
+    told: Summary,
     barrier: u64,
     barrier_sent: Time,
     barrier_wanted: bool,
@@ -109,10 +113,10 @@ impl Pipeline {
             followers: placement.nodes().skip(1).map(peer).collect(),
             in_flight: VecDeque::new(),
             bytes: 0,
-            allowance: Allowance::new(host.tuning.failure_timeout),
+            window: RateWindow::new(host.tuning.failure_timeout / WINDOW_FRACTION),
             last_sent: host.now,
             last_record: host.now,
-            told_committed: 0,
+            told: Summary::default(),
             barrier: 0,
             barrier_sent: host.now,
             barrier_wanted: false,
@@ -151,8 +155,12 @@ impl Pipeline {
     }
 
     pub fn has_room(&self, host: &Host, unsent_bytes: usize) -> bool {
-        let share = if host.uncommitted_bytes < MAX_NODE_BYTES { MOST_BYTES } else { ASSURED_BYTES };
-        self.bytes + unsent_bytes < share.min(self.allowance.bytes()) && !self.is_choked()
+        let share = if host.uncommitted_bytes < MAX_NODE_BYTES { MAX_WINDOW_BYTES } else { ASSURED_BYTES };
+        let window_bytes = (self.window.bytes() as usize).clamp(MIN_WINDOW_BYTES, share);
+        // A record that is larger than the window must not leave the link idle while it is synced.
+        let counted_bytes =
+            if self.in_flight.len() == 1 { self.bytes.min(window_bytes / 2) } else { self.bytes };
+        counted_bytes + unsent_bytes < window_bytes && !self.is_choked()
     }
 
     /// Whether it is too full even for what other lanes are waiting on.
@@ -184,14 +192,36 @@ impl Pipeline {
         }
     }
 
+    /// A busy lane stripes its records: the followers take turns to get one, and pass it round.
     fn replicate(&mut self, host: &mut Host, record: Option<Record>) {
-        let chained = record.is_some() && host.tuning.topology == Topology::Chain;
-        let committed = host.tip(self.lane).position.index;
-        let replicate = Replicate { record, committed, barrier: self.barrier };
-        for peer in self.followers.iter().take(if chained { 1 } else { usize::MAX }) {
+        let (committed, count) = (host.tip(self.lane).position, self.followers.len());
+        let first =
+            record.as_ref().filter(|_| count > 1 && self.is_busy(host)).map(|it| it.index() as usize % count);
+        let hops = if first.is_some() { count as u8 - 1 } else { 0 };
+        let replicate = Replicate { record, committed: committed.index, barrier: self.barrier, hops };
+        for (_, peer) in
+            self.followers.iter().enumerate().filter(|(place, _)| first.is_none_or(|it| it == *place))
+        {
             self.tell(host, peer.node, Kind::Replicate(replicate.clone()));
         }
-        (self.last_sent, self.told_committed) = (host.now, committed);
+        (self.last_sent, self.told) = (host.now, *host.tip(self.lane));
+    }
+
+    fn is_busy(&self, host: &Host) -> bool {
+        let period = host.tuning.failure_timeout / WINDOW_FRACTION;
+        self.is_active(host)
+            && self.window.bytes() as f64 >= host.tuning.relay_above_bytes_per_s as f64 * period.as_secs_f64()
+    }
+
+    /// Followers ship the lane's records, so they hear at once when an epoch is closed.
+    pub fn send_commit(&mut self, host: &mut Host) {
+        let tip = *host.tip(self.lane);
+        if tip.closed > self.told.closed && host.remote_origins().next().is_some() {
+            self.told = tip;
+            self.followers
+                .iter()
+                .for_each(|peer| self.tell(host, peer.node, Kind::Commit(tip.position.index)));
+        }
     }
 
     fn tell(&self, host: &mut Host, node: NodeId, kind: Kind) {
@@ -242,10 +272,10 @@ impl Pipeline {
     /// Commits the oldest record if every member has synced it, and returns what waited for that.
     pub fn commit_next(&mut self, host: &mut Host, log: &mut Log) -> Option<Vec<Reply>> {
         self.in_flight.front().filter(|oldest| self.awaited(host, oldest).next().is_none())?;
-        let InFlight { index, began, bytes, replies, .. } = self.in_flight.pop_front()?;
-        self.allowance.note_commit(host.now, began, bytes, self.bytes);
+        let InFlight { index, bytes, replies, .. } = self.in_flight.pop_front()?;
+        self.window.record(host.now, bytes as u64);
         self.bytes -= bytes;
-        host.strain.note_commit(host.now - began);
+
         log.commit(host, index);
         Some(replies)
     }
@@ -306,7 +336,7 @@ impl Pipeline {
             }
         }
         let quiet = host.now - self.last_sent;
-        let untold = self.is_empty() && self.told_committed < host.tip(self.lane).position.index;
+        let untold = self.is_empty() && self.told.position.index < host.tip(self.lane).position.index;
         let unanswered = self.passed_barrier() < self.barrier && host.now - self.barrier_sent >= NUDGE_AFTER;
         let uncopied = self.followers.iter().any(|peer| host.now - peer.copied_at >= KEEP_ALIVE);
         if (untold && !quiet.is_zero()) || unanswered || uncopied || host.is_beat(KEEP_ALIVE) {

@@ -1,21 +1,27 @@
 //! A follower stages the head's records, passes them on, and says when they are on disk.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use sennit_storage::Mark;
-use sennit_wire::{Generation, Index, Links, NodeId};
+use sennit_wire::{Generation, Index, Links, NodeId, Record};
 
 use super::{Kind, Log, Nudge, Replicate, Synced, Transfer};
-use crate::Topology;
+
 use crate::control::Placement;
 use crate::host::Host;
+
+/// A head has no more than this uncommitted.
+const MAX_EARLY_RECORDS: usize = 256;
 
 #[derive(Debug)]
 pub(super) struct Follower {
     generation: Generation,
     head: NodeId,
-    /// The replica after this one in the chain.
-    next: Option<NodeId>,
+    /// The follower that it passes striped records to. The followers form a ring.
+    next: NodeId,
+    /// Records that overtook an earlier one, by taking a shorter way.
+    pub early: BTreeMap<Index, Record>,
+
     unsynced: VecDeque<(Mark, Index)>,
     synced: Synced,
     /// What the head was last told. It is forgotten when the head may have missed it.
@@ -27,11 +33,14 @@ impl Follower {
     pub fn join(host: &mut Host, log: &Log, placement: &Placement) -> Self {
         let (generation, head) = (placement.generation(), placement.head().node);
         log.tell(host, head, generation, Kind::Lacking { log: log.sealed(host), transfers: 0 });
-        let next = placement.nodes().skip_while(|node| *node != host.me.node).nth(1);
+        let followers = || placement.nodes().skip(1);
+        let ring = followers().chain(followers());
+        let next = ring.skip_while(|node| *node != host.me.node).nth(1).expect("a follower is in its ring");
         Self {
             generation,
             head,
-            next: next.filter(|_| host.tuning.topology == Topology::Chain),
+            next,
+            early: BTreeMap::new(),
             unsynced: VecDeque::new(),
             synced: Synced::default(),
             told: None,
@@ -42,6 +51,7 @@ impl Follower {
     pub fn accept(&mut self, host: &mut Host, log: &mut Log, transfer: Transfer) {
         log.accept(host, transfer);
         self.told = None;
+        self.stage_early(host, log);
         self.note_staged(host, log);
     }
 
@@ -56,15 +66,34 @@ impl Follower {
         self.synced.barrier = self.synced.barrier.max(replicate.barrier);
         let committed = replicate.committed;
         if let Some(record) = replicate.record.clone() {
-            if let Some(next) = self.next {
-                log.tell(host, next, self.generation, Kind::Replicate(replicate));
+            if let Some(hops) = replicate.hops.checked_sub(1) {
+                log.tell(host, self.next, self.generation, Kind::Replicate(Replicate { hops, ..replicate }));
             }
-            host.store.stage(record);
+            if record.index() <= host.store.last(log.lane).index + 1 {
+                host.store.stage(record);
+                self.stage_early(host, log);
+            } else if self.early.len() < MAX_EARLY_RECORDS {
+                reached!("a record overtook an earlier one");
+                self.early.insert(record.index(), record);
+            }
         } else {
             (self.told, self.told_copied) = (None, Links::default());
         }
+        self.commit(host, log, committed);
+    }
+
+    pub fn commit(&mut self, host: &mut Host, log: &mut Log, through: Index) {
         if self.note_staged(host, log) {
-            log.commit(host, committed);
+            log.commit(host, through);
+        }
+    }
+
+    /// The store takes a record only if it follows on from the log, and so drops any that a transfer brought too.
+    fn stage_early(&mut self, host: &mut Host, log: &Log) {
+        while let Some(first) = self.early.first_entry()
+            && *first.key() <= host.store.last(log.lane).index + 1
+        {
+            host.store.stage(first.remove());
         }
     }
 

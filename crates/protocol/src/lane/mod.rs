@@ -65,6 +65,8 @@ pub enum Kind {
     },
     Transfer(Box<Transfer>),
     Replicate(Replicate),
+    /// From a head with no record to send: the log is committed through this index.
+    Commit(Index),
     Synced(Synced),
     /// To the head: the newest epoch of each origin that this follower has wholly on disk.
     Copied(Box<Links>),
@@ -97,6 +99,8 @@ pub(crate) struct Replicate {
     pub committed: Index,
     /// The head's newest barrier, to be echoed.
     pub barrier: u64,
+    /// How many more followers it is to be passed on to.
+    pub hops: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
@@ -136,6 +140,12 @@ impl Replica {
 
     pub fn log(&self) -> &Log {
         &self.log
+    }
+
+    /// The records that are waiting for an earlier one, whose contents `Debug` leaves out.
+    #[cfg(test)]
+    pub fn early_records(&self) -> Vec<Record> {
+        if let Role::Follower(it) = &self.role { it.early.values().cloned().collect() } else { Vec::new() }
     }
 
     pub fn serves_reads(&self) -> bool {
@@ -226,6 +236,7 @@ impl Replica {
             (Kind::Replicate(replicate), Role::Follower(follower)) => {
                 follower.replicate(host, log, replicate)
             }
+            (Kind::Commit(index), Role::Follower(follower)) => follower.commit(host, log, index),
             (Kind::Synced(synced), Role::Head(head)) => head.hear_synced(host, from, synced),
             (Kind::Copied(closed), Role::Head(head)) => head.hear_copied(host, from, &closed),
             (Kind::AskFate, _) => {

@@ -19,9 +19,15 @@ impl Server {
         (self.host.now, self.host.wall_ms) = (now.time, now.wall_ms);
         match input {
             Input::Peer { from, message } => {
+                if self.host.map.nodes.contains_key(&from) {
+                    self.host.scheduler.handle_timing(now.time, from, message.timing);
+                }
                 message.open(self.host.birth()).into_iter().for_each(|message| self.hear(from, message))
             }
-            Input::PeerUp(node) => self.host.neighbours.hear_up(self.host.now, node),
+            Input::PeerUp(node) => {
+                self.host.scheduler.forget(node);
+                self.host.neighbours.hear_up(self.host.now, node);
+            }
             Input::PeerDown(node) => {
                 self.control.hear_down(node);
                 self.copies.hear_down(node);
@@ -80,11 +86,8 @@ impl Server {
             host.remote_copies.record(subject.stream.lane, region, *holds);
         }
         match message {
-            // A source whose records may not be taken yet counts as silent, so that another is tried. History
-            // lies behind what is here already, and so depends on nothing that this region has lost.
-            ShippingMessage::Records { subject, .. }
-            | ShippingMessage::Sent { subject, .. }
-            | ShippingMessage::Status { subject, .. }
+            // A source whose records may not be stored yet counts as silent, so that another is tried.
+            ShippingMessage::Sent { subject, .. } | ShippingMessage::Status { subject, .. }
                 if !subject.history && !region.is_some_and(|region| host.may_exchange_with(region)) => {}
             ShippingMessage::Hail(hail) => Neighbours::answer_hail(host, from, *hail),
             ShippingMessage::Answer(answer) => Neighbours::hear_answer(host, *answer),
@@ -101,9 +104,9 @@ impl Server {
                 }
                 self.feeds.pull(host, from, &pull, replica);
             }
-            ShippingMessage::Records { subject, token, from: index, serial, births, records } => {
+            ShippingMessage::Records { subject, token, from: index, serial, births, records, pacing } => {
                 self.copies.hear_traffic(host, from, serial);
-                self.copies.hear_records(host, (subject, token, index), &births, records);
+                self.copies.hear_records(host, region, (subject, token, index), &births, records, pacing);
             }
             ShippingMessage::Sent { subject, token, next, bytes, serial } => {
                 self.copies.hear_sent(host, (subject, token, next), bytes, serial)
@@ -177,7 +180,10 @@ impl Server {
             host.outputs.push_back(Output::Halt(failure));
             None
         });
-        self.writing_since.take_if(|_| host.store.durable() > durable || !host.store.is_writing());
+        let has_synced = host.store.durable() > durable;
+        if let Some(since) = self.writing_since.take_if(|_| has_synced || !host.store.is_writing()) {
+            host.scheduler.record_sync(host.now - since);
+        }
         let Some((ticket, answer)) = answered else { return };
         match host.askers.remove(&ticket) {
             Some(Asker::Reader(key)) => self.replay.hear_answer(host, key, ticket, answer),

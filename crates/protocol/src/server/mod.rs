@@ -19,7 +19,8 @@ use crate::lane::Replica;
 use crate::pace::Pace;
 use crate::replay::Replay;
 use crate::rollback::{Comparison, RemoteCopies};
-use crate::shipping::{Backlog, Copies, Feeds, Neighbours, Ration, Strain};
+use crate::scheduler::Scheduler;
+use crate::shipping::{Backlog, Copies, Feeds, Neighbours};
 use crate::{Config, ConnectionId, Now, Output};
 
 const MAINTAIN_EVERY: Duration = Duration::from_millis(100);
@@ -95,8 +96,7 @@ impl Server {
             remote_copies: RemoteCopies::default(),
             store,
             uncommitted_bytes: 0,
-            strain: Strain::default(),
-            ration: Ration::default(),
+            scheduler: Scheduler::default(),
             random: fastrand::Rng::with_seed(run.0),
             totals: Totals::default(),
             outputs: VecDeque::new(),
@@ -184,6 +184,7 @@ impl Server {
             return;
         }
         (self.host.now, self.host.wall_ms) = (now.time, now.wall_ms);
+        self.host.scheduler.begin_round();
         if now.time >= self.tick_at {
             self.tick();
         }
@@ -287,6 +288,8 @@ impl Server {
         self.tick_at = host.now + (TICK - Duration::from_nanos((steady.as_nanos() % TICK.as_nanos()) as u64));
         host.ticked_ms = (host.ticked_ms.1, steady.as_millis() as u64);
         self.pace.tick(host.now, host.store.given_bytes());
+        host.scheduler.tick(host.now);
+        self.feeds.tick();
         self.control.tick(host);
         Neighbours::tick(host);
         self.replicas.iter_mut().for_each(|replica| replica.tick(host));
@@ -335,7 +338,7 @@ impl Server {
         }
         let epoch =
             self.replicas.last().and_then(Replica::as_head).map_or(Time::NEVER, |head| head.wake_at());
-        self.tick_at.min(epoch).min(self.control.heartbeat_at())
+        self.tick_at.min(epoch).min(self.control.heartbeat_at()).min(self.host.scheduler.wake_at())
     }
 
     #[cfg(test)]

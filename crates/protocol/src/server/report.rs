@@ -59,6 +59,7 @@ impl Server {
             },
             replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
             regions,
+            scheduler: host.scheduler.report(),
             totals: host.totals.clone(),
             ..Report::default()
         }

@@ -8,9 +8,10 @@ use sennit_wire::{CopyReport, Index, Lane, Links, NodeId, Origin, Record, Stream
 
 use super::backfill::{Backfill, gaps};
 use super::copy::Copy;
+use super::feeds::size;
 use super::packer::Packer;
 use super::puller::{Fault, Puller};
-use super::{Neighbours, Status, Subject};
+use super::{Neighbours, Pacing, Status, Subject};
 use crate::control::Births;
 use crate::host::Host;
 use crate::lane::{Log, Replica};
@@ -70,10 +71,12 @@ impl Copies {
 
     pub fn hear_records(
         &mut self,
-        host: &Host,
+        host: &mut Host,
+        region: Option<Origin>,
         batch: (Subject, u64, Index),
         births: &Births,
         records: Vec<Record>,
+        pacing: Pacing,
     ) {
         let (subject, token, index) = batch;
         // Records name other origins' epochs, so they mean something only if the origins are the same.
@@ -83,7 +86,10 @@ impl Copies {
             && origins.iter().all(|(origin, _)| is_pinned(origin))
             && records.iter().all(|record| record.header().stream == subject.stream)
             && let Some(puller) = self.puller(subject)
+            // Those of an earlier source cannot be held back, since the puller knows only its present one.
+            && region.is_some_and(|region| region == puller.source.0 || host.may_exchange_with(region))
         {
+            puller.handle_pacing(host, pacing, size(&records));
             puller.hear_records(host, token, index, records);
         }
     }
@@ -129,10 +135,14 @@ impl Copies {
     }
 
     fn pullers_of(&mut self, node: NodeId) -> impl Iterator<Item = &mut Puller> {
+        self.pullers().filter(move |puller| puller.source.1 == node)
+    }
+
+    fn pullers(&mut self) -> impl Iterator<Item = &mut Puller> {
         let pullers = self.lanes.values_mut().flat_map(|lane| {
             lane.copies.values_mut().map(|copy| &mut copy.puller).chain([&mut lane.backfill.puller])
         });
-        pullers.flatten().filter(move |puller| puller.source.1 == node)
+        pullers.flatten()
     }
 
     /// Stores what has arrived as far as the disk can take it: the oldest epochs first, so that the
@@ -153,13 +163,9 @@ impl Copies {
         for (lane, LaneCopies { backfill, .. }) in &mut self.lanes {
             if self.unsynced_bytes <= cap / 4
                 && cap > 0
-                && host.ration.may_store()
                 && backfill.puller.as_ref().is_some_and(Puller::is_ready)
             {
-                let bytes = backfill.store_next(host, replicas[usize::from(lane.0)].log());
-                host.ration.note_stored(bytes);
-                host.strain.note_backlog(host.now);
-                self.unsynced_bytes += bytes;
+                self.unsynced_bytes += backfill.store_next(host, replicas[usize::from(lane.0)].log());
             }
         }
         if self.unsynced_bytes > before {
@@ -190,9 +196,10 @@ impl Copies {
 
     pub fn tick(&mut self, host: &mut Host, replicas: &[Replica]) {
         let map = host.map.clone();
-        host.ration.tick(host.store.given_bytes(), host.strain.is_high);
+        host.scheduler.inbound_backlog_bytes =
+            self.pullers().map(|it| it.backlog_bytes).fold(0, u64::saturating_add);
         let is_split = Neighbours::is_split(host);
-        host.strain.tick(host.now, host.tuning.catch_up_slowdown_percent.into(), is_split);
+
         for (&lane, LaneCopies { copies, backfill, packer, .. }) in &mut self.lanes {
             packer.tick(host, is_split);
             let replica = &replicas[usize::from(lane.0)];
@@ -227,7 +234,8 @@ fn oldest_ready<'a>(
     let copies = lanes.iter_mut().flat_map(|(&lane, it)| {
         it.copies.iter_mut().map(move |(&origin, copy)| (Stream { lane, origin }, copy))
     });
-    let ready = copies.filter(|(_, copy)| copy.puller.as_ref().is_some_and(Puller::is_ready));
+    let ready = copies
+        .filter(|(_, copy)| copy.puller.as_ref().is_some_and(|it| it.is_ready() && it.is_trusted(host)));
     // A stream that is level with what is admitted comes before any that is ahead of it.
     ready.min_by_key(|(stream, _)| {
         host.store.tip(*stream).closed.0.saturating_sub(host.tip(stream.lane).links[stream.origin].0)

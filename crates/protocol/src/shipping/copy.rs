@@ -1,7 +1,7 @@
 //! One replica's copy of one remote stream, and the choice of where to pull it from.
 //!
 //! One replica of a lane, the stream's gateway, pulls from the origin or else from any region that
-//! answers. The others pull from it, so each byte crosses to a region once.
+//! answers. The others pass it round, so each byte crosses to a region once.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -120,7 +120,7 @@ impl Copy {
             } else if let Some(passed_over) = self.scout.passed_over() {
                 self.scout.ask(host, stream, [passed_over].into_iter());
             }
-            if puller.is_ready() {
+            if puller.is_ready() && puller.is_trusted(host) {
                 return;
             } else if best != self.chosen.0 || (!is_settled && host.now - self.chosen.1 >= RECONSIDER_AFTER) {
                 (self.turn, self.is_best_lacking) = (0, false);
@@ -187,6 +187,14 @@ fn gateway(host: &Host, stream: Stream, placement: &Placement) -> NodeId {
     members[Layout::gateway(host.origin, stream.origin, members.len().min(host.tuning.replicas.into()))].node
 }
 
+/// The member before this one, in a ring that begins at the gateway. So each passes a stream on once.
+/// A member that is only there for a move is not in the ring.
+fn upstream(host: &Host, placement: &Placement, gateway: NodeId) -> NodeId {
+    let ring = &placement.roster.members[..placement.roster.members.len().min(host.tuning.replicas.into())];
+    let place = ring.iter().position(|member| member.node == host.me.node);
+    place.map_or(gateway, |place| ring[(place + ring.len() - 1) % ring.len()].node)
+}
+
 /// Where a replica pulls from when all is well.
 fn usual_region(host: &Host, stream: Stream, placement: &Placement) -> Origin {
     if gateway(host, stream, placement) == host.me.node { stream.origin } else { host.origin }
@@ -198,22 +206,28 @@ fn sources(host: &Host, stream: Stream, placement: &Placement) -> Vec<Source> {
     let is_gateway = gateway == host.me.node;
     let mut sources: Vec<_> =
         placement.nodes().filter(|node| *node != host.me.node).map(|node| (host.origin, node)).collect();
-    sources.sort_by_key(|(_, node)| *node != gateway);
+    let upstream = upstream(host, placement, gateway);
+    sources.sort_by_key(|(_, node)| (*node != upstream, *node != gateway));
     // No local read may wait on a remote link, so what is admitted is fetched from local peers.
     if is_gateway && !lacks_admitted(host, stream) {
         sources.clear();
     }
     if is_gateway {
         let living = || host.remote_origins().filter(|origin| !host.map.retired.contains(origin));
-        // A heal waits a moment for the origin's head. Any other source would only send the same records too.
+        // A heal waits a moment for the origin's usual replica. Any other source would only send the same records too.
         let is_settled = |origin: &Origin| host.neighbours.is_settled(host.now, *origin);
         let is_origin_back =
             |origin: &Origin| *origin == stream.origin && host.neighbours.is_reachable(host.now, *origin);
         let mut regions: Vec<_> = living().filter(|it| is_settled(it) || is_origin_back(it)).collect();
         regions.sort_by_key(|origin| *origin != stream.origin);
-        let replicas =
-            |origin| host.neighbours.replicas(origin, stream.lane).iter().map(move |node| (origin, *node));
-        // Heads come first, so that a relay is tried before a cut-off origin's followers.
+        // Each region has its own follower to pull from. A head's link is kept for appends.
+        let replicas = |origin| {
+            let nodes = host.neighbours.replicas(origin, stream.lane);
+            let followers = nodes.len().min(host.tuning.replicas.into()).saturating_sub(1).max(1);
+            let first = 1 + (Layout::gateway(origin, host.origin, usize::MAX) - 1) % followers;
+            nodes.iter().cycle().skip(first).take(nodes.len()).map(move |node| (origin, *node))
+        };
+        // Those come first, so that a relay is tried before a cut-off origin's other replicas.
         sources.extend(regions.iter().flat_map(|origin| replicas(*origin).take(1)));
         sources
             .extend(regions.iter().copied().filter(is_settled).flat_map(|origin| replicas(origin).skip(1)));

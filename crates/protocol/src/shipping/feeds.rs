@@ -1,24 +1,26 @@
 //! The sending side: a feed pushes committed records, as far as its puller's credit allows.
-//! A backlog goes as bundles, and no faster than the feed's throttle.
+//!
+//! What its stream grows by is live traffic, and goes at once. Anything beyond that is backlog, which
+//! goes as bundles, oldest first, at the pace that the [scheduler](crate::scheduler) allows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{Epoch, Index, NodeId, Origin, Record, Seek, Shard, Stream, Time};
 
-use super::speed::Unsent;
-use super::throttle::Throttle;
-use super::{Pull, ShippingMessage, Status, Subject, window};
+use super::{Pacing, Pull, ShippingMessage, Status, Subject, window};
 use crate::host::{Asker, Host};
 use crate::lane::Replica;
 use crate::message::Message;
+use crate::scheduler::{Background, TokenBucket};
 
 /// Larger ones would need sizes of memory that the node has no other use for, and fresh pages are slow.
 const MESSAGE_BYTES: u64 = 60 << 10;
+const MIN_MESSAGE_BYTES: u64 = 16 << 10;
 
-/// A feed has one read under way, so its size sets the speed of a catch-up from a busy node.
-const READ_BYTES: u64 = 4 << 20;
+/// A feed has one read under way, of half this, so that sets the speed of a catch-up from a busy node.
+const READ_BYTES: u64 = 8 << 20;
 
 /// Records are of no use to the puller until their epoch is closed, so they wait for that and share
 /// one message, one write and one sync. They wait no longer than this, and no more of them than this.
@@ -41,16 +43,24 @@ struct Feed {
     /// The puller's.
     region: Origin,
     token: u64,
+    /// The next record to send, and the next to read.
+    next: Index,
     seek: Seek,
+    /// The records between those two.
+    fetched: VecDeque<Record>,
+    fetched_bytes: u64,
+    /// The mean size of the records that were last read, to judge the rest by.
+    record_bytes: u64,
     until: Index,
     sent: u64,
     allowed: u64,
     first_epoch: FirstEpoch,
-    throttle: Throttle,
-    is_puller_strained: bool,
-    has_backlog: bool,
-    /// The bytes and records that were sent since there were last none left, to judge the rest by.
-    sample: (u64, u64),
+    /// What it may send as live traffic, and the stream's [`live_growth`] when that was last topped up.
+    live_bytes: i64,
+    grown_bytes: u64,
+    /// Holds the backlog to the rate that the puller has granted.
+    granted: TokenBucket,
+    granted_bytes_per_s: u64,
     heard: Time,
     reading: Option<Ticket>,
     drained: Option<Drained>,
@@ -127,19 +137,20 @@ impl Feeds {
         }
         if let Some(feed) = self.0.get_mut(&key) {
             (feed.allowed, feed.heard) = (feed.allowed.max(pull.allowed), host.now);
-            feed.is_puller_strained = pull.is_strained;
+            feed.granted_bytes_per_s = pull.backlog_bytes_per_s;
             // Records that were given up for lost have arrived after all.
-            if pull.from > feed.seek.from {
-                (feed.seek.from, feed.sent, feed.reading) = (pull.from, feed.sent.max(pull.received), None);
+            if pull.from > feed.next {
+                feed.skip_to(pull.from);
+                feed.sent = feed.sent.max(pull.received);
             }
             // Silence has the puller try other sources, and keeps it ready for this one.
             if !host.may_exchange_with(pull.region) {
                 return;
             }
-            let (tip, has_backlog) = (*host.store.tip(pull.subject.stream), feed.has_backlog);
-            tell(host, key, pull.region, token, Status::Feeding { tip, has_backlog });
-            if pull.from < feed.seek.from {
-                let (next, bytes, serial) = (feed.seek.from, feed.sent, host.totals.shipped_bytes);
+            let tip = *host.store.tip(pull.subject.stream);
+            tell(host, key, pull.region, token, Status::Feeding { tip });
+            if pull.from < feed.next {
+                let (next, bytes, serial) = (feed.next, feed.sent, host.totals.shipped_bytes);
                 let sent = ShippingMessage::Sent { subject: pull.subject, token, next, bytes, serial };
                 host.send(from, Message::Shipping(sent));
             }
@@ -148,12 +159,44 @@ impl Feeds {
 
     pub fn advance(&mut self, host: &mut Host) {
         self.0.retain(|key, feed| host.now - feed.heard < FORGET_AFTER && feed.pump(host, *key));
+        while self.send_oldest(host, Background::CatchUp) {}
+        while self.send_oldest(host, Background::Repair) {}
+    }
+
+    /// Sends a message of the backlog that is furthest behind, since an epoch can be admitted only when
+    /// every lane has it. Returns whether there was one that could go.
+    fn send_oldest(&mut self, host: &mut Host, kind: Background) -> bool {
+        let mut oldest = None;
+        for (key, feed) in &mut self.0 {
+            if key.1.history == (kind == Background::Repair) && feed.is_ready(host) {
+                let ready_at = feed.granted.ready_at(host.now, feed.granted_bytes_per_s);
+                let age = (feed.fetched[0].summary().wall_ms, *key);
+                if host.scheduler.has_come(host.now, ready_at) && oldest.is_none_or(|oldest| age < oldest) {
+                    oldest = Some(age);
+                }
+            }
+        }
+        let Some((_, key)) = oldest.filter(|_| host.scheduler.may_send(host.now, kind)) else { return false };
+        let feed = self.0.get_mut(&key).expect("the key was just found");
+        let max_bytes = host.scheduler.quantum_bytes().clamp(MIN_MESSAGE_BYTES, MESSAGE_BYTES);
+        let bytes = feed.send_message(host, key, max_bytes, false);
+        feed.granted.spend(bytes);
+        host.scheduler.record_sent(kind, bytes);
+        if !feed.fetch(host, key) {
+            self.0.remove(&key);
+        }
+        true
+    }
+
+    /// A feed that was held up may not make up for it later, except as a backlog.
+    pub fn tick(&mut self) {
+        self.0.values_mut().for_each(|feed| feed.live_bytes -= feed.live_bytes.max(0) / 8);
     }
 
     pub fn hear_answer(&mut self, host: &mut Host, key: FeedKey, ticket: Ticket, answer: Answer) {
         if let Some(feed) = self.0.get_mut(&key)
             && feed.reading.take_if(|reading| *reading == ticket).is_some()
-            && !feed.send(host, key, answer)
+            && !feed.take(host, key, answer)
         {
             self.0.remove(&key);
         }
@@ -170,14 +213,14 @@ impl Feed {
             sent: pull.received,
             allowed: 0,
             first_epoch: if pull.region == host.origin { FirstEpoch::Closed } else { FirstEpoch::Unknown },
-            throttle: Throttle::new(
-                host.now,
-                host.layout.all_lanes().count(),
-                host.store.grown_bytes(pull.subject.stream),
-            ),
-            is_puller_strained: false,
-            has_backlog: false,
-            sample: (0, 0),
+            next: pull.from,
+            fetched: VecDeque::new(),
+            fetched_bytes: 0,
+            record_bytes: 0,
+            live_bytes: 0,
+            grown_bytes: live_growth(host, pull.subject),
+            granted: TokenBucket::default(),
+            granted_bytes_per_s: 0,
             heard: host.now,
             reading: None,
             drained: None,
@@ -188,61 +231,71 @@ impl Feed {
         matches!(self.first_epoch, FirstEpoch::Open(_)) && self.sent < window::MOST_BYTES
     }
 
-    /// Returns whether the feed can go on.
+    /// Reads ahead, and sends what is live. Returns whether the feed can go on.
     fn pump(&mut self, host: &mut Host, key: FeedKey) -> bool {
+        let grown_bytes = live_growth(host, key.1);
+        let growth = grown_bytes.wrapping_sub(std::mem::replace(&mut self.grown_bytes, grown_bytes));
+        self.live_bytes = self.live_bytes.saturating_add_unsigned(growth + growth / 4);
+        while self.fetch(host, key) {
+            if !(self.is_ready(host) && (self.live_bytes > 0 || self.is_finishing_first_epoch())) {
+                return true;
+            }
+            let bytes = self.send_message(host, key, MESSAGE_BYTES, true);
+            self.live_bytes = self.live_bytes.saturating_sub_unsigned(bytes).max(-(MESSAGE_BYTES as i64));
+        }
+        false
+    }
+
+    fn has_credit(&self) -> bool {
+        self.sent < self.allowed || self.is_finishing_first_epoch()
+    }
+
+    fn is_ready(&self, host: &Host) -> bool {
+        !self.fetched.is_empty() && self.has_credit() && host.may_exchange_with(self.region)
+    }
+
+    /// Reads the next records while the last are being sent. Returns whether the feed can go on.
+    fn fetch(&mut self, host: &mut Host, key: FeedKey) -> bool {
         let (_, Subject { stream, history }) = key;
         let present = Drained::new(host, stream);
+        let wanted_bytes = self.allowed.saturating_sub(self.sent).clamp(MESSAGE_BYTES, READ_BYTES);
         if self.reading.is_some()
-            || !host.may_exchange_with(self.region)
             || self.drained.as_ref().is_some_and(|drained| !drained.is_outgrown_by(&present))
+            || self.fetched_bytes >= wanted_bytes / 2
+            || self.seek.from > self.until
+            || !self.has_credit()
+            || !host.may_exchange_with(self.region)
         {
             return true;
         }
-        self.drained = None;
-        let is_strained = self.is_puller_strained || host.strain.is_mounting;
-        self.throttle.fill(host.now, present.grown_bytes, is_strained);
-        while self.reading.is_none()
-            && (self.sent < self.allowed || self.is_finishing_first_epoch())
-            && self.seek.from <= self.until
-            && self.drained.is_none()
-        {
-            let is_far_behind = !history && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
-            let want = if is_far_behind { Want::Bundles } else { Want::Records { until: self.until } };
-            let wanted_bytes = self.allowed.saturating_sub(self.sent).clamp(MESSAGE_BYTES, READ_BYTES);
-            if self.is_finishing_first_epoch() {
-                self.throttle.hurry(host.now);
+        let is_far_behind = !history && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
+        let want = if is_far_behind { Want::Bundles } else { Want::Records { until: self.until } };
+        let query = Query { stream, seek: self.seek, want, max_bytes: (wanted_bytes / 2) as u32 };
+        let (is_empty, goes_on) = match host.find(query, Asker::Feed(key)) {
+            Ok(Answer::Records(records)) if records.is_empty() && !history => (true, true),
+            Ok(answer) => (false, self.take(host, key, answer)),
+            Err(ticket) => {
+                self.reading = Some(ticket);
+                (false, true)
             }
-            let allowance = if history {
-                host.ration.allowance()
-            } else {
-                self.throttle.allowance(host.now, wanted_bytes)
-            };
-            let Some(allowance) = allowance else { break };
-            let max_bytes = wanted_bytes.min(allowance) as u32;
-            let query = Query { stream, seek: self.seek, want, max_bytes };
-            match host.find(query, Asker::Feed(key)) {
-                Ok(Answer::Records(records)) if records.is_empty() && !history => {
-                    self.drained = Some(present)
-                }
-                Ok(answer) => {
-                    if !self.send(host, key, answer) {
-                        return false;
-                    }
-                }
-                Err(ticket) => self.reading = Some(ticket),
-            }
-            if self.seek.from > present.index && !history {
-                self.drained = Some(present);
-            }
-        }
-        true
+        };
+        self.drained = (is_empty || (self.seek.from > present.index && !history)).then_some(present);
+        goes_on
     }
 
     /// Returns whether the feed can go on.
-    fn send(&mut self, host: &mut Host, key: FeedKey, answer: Answer) -> bool {
+    fn take(&mut self, host: &mut Host, key: FeedKey, answer: Answer) -> bool {
         let (_, subject) = key;
-        let records = match answer {
-            Answer::Records(records) if !records.is_empty() => records,
+        match answer {
+            Answer::Records(records) if !records.is_empty() => {
+                let (first, last) = (records[0].first_index(), records[records.len() - 1].index());
+                self.record_bytes = size(&records) / (last + 1 - first);
+                (self.seek.from, self.fetched_bytes) = (last + 1, self.fetched_bytes + size(&records));
+                self.fetched.extend(records);
+                true
+            }
+            // What was read before the fault is sent first, and the next read meets it again.
+            _ if !self.fetched.is_empty() => true,
             // What is trimmed here may be kept elsewhere, and the puller's own lane says whether it is still wanted.
             _ => {
                 let (first, trimmed) = (self.seek.from, host.store.trim(subject.stream).index());
@@ -252,54 +305,48 @@ impl Feed {
                     false => Status::Missing,
                 };
                 tell(host, key, self.region, self.token, status);
-                return false;
+                false
             }
-        };
-        self.account_for(host, subject, &records);
-        let (mut rest, mut bytes) = (records.into_iter().peekable(), 0);
-        let mut records = Vec::new();
-        while let Some(record) = rest.next() {
+        }
+    }
+
+    fn skip_to(&mut self, index: Index) {
+        (self.next, self.seek.from, self.reading, self.drained) = (index, index, None, None);
+        (self.fetched, self.fetched_bytes) = Default::default();
+    }
+
+    /// Sends one record, or as many as fit in `max_bytes`. Returns their size.
+    fn send_message(
+        &mut self,
+        host: &mut Host,
+        (node, subject): FeedKey,
+        max_bytes: u64,
+        is_live: bool,
+    ) -> u64 {
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        while let Some(record) =
+            self.fetched.pop_front_if(|next| bytes == 0 || bytes + next.bytes().len() as u64 <= max_bytes)
+        {
             bytes += record.bytes().len() as u64;
             records.push(record);
-            if rest.peek().is_none_or(|next| bytes + next.bytes().len() as u64 > MESSAGE_BYTES) {
-                self.send_message(host, key, std::mem::take(&mut records));
-                bytes = 0;
-            }
         }
-        true
-    }
-
-    fn account_for(&mut self, host: &mut Host, subject: Subject, records: &[Record]) {
-        let (first, last) = (records[0].first_index(), &records[records.len() - 1]);
-        let bytes: u64 = records.iter().map(|record| record.bytes().len() as u64).sum();
-        if subject.history {
-            host.ration.note_sent(bytes);
-        }
-        let tip = host.store.tip(subject.stream);
-        let unsent_records = tip.position.index.saturating_sub(last.index());
-        let sample = (self.sample.0 + bytes, self.sample.1 + (last.index() + 1 - first));
-        self.sample = if unsent_records == 0 { (0, 0) } else { sample };
-        let unsent = Unsent {
-            bytes: unsent_records.saturating_mul(sample.0 / sample.1),
-            span: Duration::from_millis(tip.wall_ms.saturating_sub(last.summary().wall_ms)),
+        self.fetched_bytes -= bytes;
+        let next = records.last().expect("the caller has seen a record").index() + 1;
+        let from = std::mem::replace(&mut self.next, next);
+        let end = self.until.min(host.store.tip(subject.stream).position.index);
+        let pacing = Pacing {
+            is_live,
+            backlog_bytes: (end + 1).saturating_sub(next).saturating_mul(self.record_bytes),
         };
-        self.throttle.spend(host.now, bytes, last.summary().closed, unsent);
-        self.has_backlog = unsent.bytes > 2 * GATHER_BYTES;
-        if self.has_backlog {
-            host.strain.note_backlog(host.now);
-        }
-    }
 
-    fn send_message(&mut self, host: &mut Host, (node, subject): FeedKey, records: Vec<Record>) {
-        let next = records.last().map_or(0, Record::index) + 1;
-        let (from, bytes) = (std::mem::replace(&mut self.seek.from, next), weight(&records));
-        self.sent += bytes;
+        self.sent += weight(&records);
         self.first_epoch = records.iter().fold(self.first_epoch, FirstEpoch::after_sending);
         let serial = host.totals.shipped_bytes;
-        host.totals.shipped_bytes += bytes;
-        let births = Box::new(host.map.births);
-        let message = ShippingMessage::Records { subject, token: self.token, from, serial, births, records };
+        host.totals.shipped_bytes += weight(&records);
+        let (token, births) = (self.token, Box::new(host.map.births));
+        let message = ShippingMessage::Records { subject, token, from, serial, births, records, pacing };
         host.send(node, Message::Shipping(message));
+        bytes
     }
 }
 
@@ -309,9 +356,22 @@ fn describe_missing(host: &Host, stream: Stream, first: Index) -> Status {
     gap.map_or(Status::Missing, |gap| Status::Lacks { first, last: *gap.end() })
 }
 
+/// How much of the stream has come to this node as live traffic. History never does.
+fn live_growth(host: &Host, Subject { stream, history }: Subject) -> u64 {
+    match (history, stream.origin == host.origin) {
+        (true, _) => 0,
+        (false, true) => host.store.grown_bytes(stream),
+        (false, false) => host.scheduler.live_bytes(stream),
+    }
+}
+
+pub(super) fn size(records: &[Record]) -> u64 {
+    records.iter().map(|record| record.bytes().len() as u64).sum()
+}
+
 /// What records cost in credit. Tiny ones are charged for their keep in memory.
 pub(super) fn weight(records: &[Record]) -> u64 {
-    records.iter().map(|record| record.bytes().len() as u64 + RECORD_OVERHEAD_BYTES).sum()
+    size(records) + RECORD_OVERHEAD_BYTES * records.len() as u64
 }
 
 fn tell(host: &mut Host, (node, subject): FeedKey, region: Origin, token: u64, status: Status) {

@@ -21,11 +21,7 @@ mod loss;
 mod neighbours;
 mod packer;
 mod puller;
-mod ration;
 mod scout;
-mod speed;
-mod strain;
-mod throttle;
 mod window;
 
 use std::collections::BTreeSet;
@@ -37,8 +33,6 @@ pub(crate) use self::copies::Copies;
 pub(crate) use self::damage::damage_ahead;
 pub(crate) use self::feeds::{FeedKey, Feeds};
 pub(crate) use self::neighbours::Neighbours;
-pub(crate) use self::ration::Ration;
-pub(crate) use self::strain::Strain;
 use crate::control::Births;
 use crate::lane::Lineage;
 use crate::retention::TrimPoint;
@@ -58,6 +52,7 @@ pub enum ShippingMessage {
         serial: u64,
         births: Box<Births>,
         records: Vec<Record>,
+        pacing: Pacing,
     },
     /// Everything before `next` has been sent, and it came to so many bytes.
     Sent {
@@ -129,8 +124,8 @@ pub struct Pull {
     /// Both count bytes since the token was new.
     received: u64,
     allowed: u64,
-    /// Whether it wants a backlog more slowly.
-    is_strained: bool,
+    /// How fast a source in another region may send what is not live.
+    backlog_bytes_per_s: u64,
     /// The puller's region, and the regions that it takes the origins to be.
     pub region: Origin,
     pub births: Births,
@@ -144,7 +139,6 @@ pub struct Pull {
 pub(crate) enum Status {
     Feeding {
         tip: Summary,
-        has_backlog: bool,
     },
     Missing,
     /// For history: the source has none of these records, as opposed to being unable to send them now.
@@ -154,4 +148,13 @@ pub(crate) enum Status {
     },
     /// The source's lane trimmed the records before the puller's region joined the cluster.
     Trimmed(TrimPoint),
+}
+
+/// What the receiver's [scheduler](crate::scheduler) needs to know of some records.
+#[derive(Clone, Copy, Debug, Wire)]
+pub(crate) struct Pacing {
+    /// Whether they were sent as class 3, and not as class 4.
+    is_live: bool,
+    /// Roughly how much the feed has yet to send after them.
+    backlog_bytes: u64,
 }

@@ -9,7 +9,7 @@ use sennit_wire::{Index, NodeId, Origin, Record, Stamp, Summary, Time};
 use super::feeds::weight;
 use super::loss::Loss;
 use super::window::{self, Window};
-use super::{Pull, ShippingMessage, Status, Subject};
+use super::{Pacing, Pull, ShippingMessage, Status, Subject};
 use crate::host::Host;
 use crate::lane::Lineage;
 use crate::message::Message;
@@ -19,9 +19,6 @@ const BUSY_KEEP_ALIVE: Duration = Duration::from_millis(100);
 /// Only the answer to a pull shows that records were lost, so this is part of the time to heal.
 const IDLE_KEEP_ALIVE: Duration = Duration::from_millis(250);
 const SILENT_AFTER: Duration = Duration::from_millis(1200);
-
-/// With this much waiting for the disk, more would only fill memory.
-const CROWDED_BYTES: u64 = 4 << 20;
 
 /// A node to pull from, and its region.
 pub(super) type Source = (Origin, NodeId);
@@ -59,8 +56,9 @@ pub(super) struct Puller {
     allowed: u64,
     window: Window,
     pulled: Time,
-    /// What the last pull said.
-    was_strained: bool,
+    /// What a source in another region has yet to send, and the rate that it was last granted for that.
+    pub backlog_bytes: u64,
+    granted_bytes_per_s: u64,
     heard: Option<Time>,
     pub loss: Loss,
 }
@@ -93,7 +91,8 @@ impl Puller {
             allowed: 0,
             window: Window::new(host, subject, source.0),
             pulled: host.now,
-            was_strained: false,
+            backlog_bytes: 0,
+            granted_bytes_per_s: 0,
             heard: None,
             loss: Loss::default(),
         }
@@ -128,9 +127,23 @@ impl Puller {
         }
     }
 
+    fn grant(&self, host: &Host) -> u64 {
+        if self.source.0 == host.origin { u64::MAX } else { host.scheduler.grant(self.backlog_bytes) }
+    }
+
+    pub fn handle_pacing(&mut self, host: &mut Host, Pacing { is_live, backlog_bytes }: Pacing, bytes: u64) {
+        if is_live {
+            host.scheduler.record_received_live(self.subject.stream, bytes);
+        }
+        if self.source.0 != host.origin {
+            host.scheduler.record_received_backlog(if is_live { 0 } else { bytes });
+            self.backlog_bytes = backlog_bytes;
+        }
+    }
+
     fn pull(&mut self, host: &mut Host) {
         (self.allowed, self.pulled) = (self.allowed.max(self.taken + self.window.bytes()), host.now);
-        self.was_strained = host.strain.is_mounting;
+        self.granted_bytes_per_s = self.grant(host);
         let pull = Pull {
             subject: self.subject,
             token: self.token,
@@ -139,7 +152,7 @@ impl Puller {
             until: self.until,
             received: self.taken,
             allowed: self.allowed,
-            is_strained: self.was_strained || (self.is_ready() && self.arrived_bytes > CROWDED_BYTES),
+            backlog_bytes_per_s: self.granted_bytes_per_s,
             region: host.origin,
             births: host.map.births,
             holds: host.copy_end(self.subject.stream.lane, self.source.0),
@@ -154,7 +167,7 @@ impl Puller {
             return;
         }
         // Records beyond a hole are no sign of a useful source: it may not be hearing the pulls.
-        if from <= self.next || self.is_ready() {
+        if (from <= self.next || self.is_ready()) && self.is_trusted(host) {
             self.heard = Some(host.now);
         }
         let end = |records: &[Record]| records.last().map_or(0, Record::index);
@@ -179,12 +192,7 @@ impl Puller {
         self.loss.note_silence(self.silence(host.now));
         self.heard = Some(host.now);
         match status {
-            Status::Feeding { tip, has_backlog } => {
-                if has_backlog {
-                    host.strain.note_backlog(host.now);
-                }
-                self.offered = tip;
-            }
+            Status::Feeding { tip } => self.offered = tip,
             Status::Missing => self.fault = Some(Fault::Missing),
             Status::Lacks { first, last } => {
                 (self.fault, self.lacks) = (Some(Fault::Missing), Some(first..=last))
@@ -209,13 +217,19 @@ impl Puller {
         self.arrived.first_key_value().is_some_and(|(from, _)| *from <= self.next)
     }
 
+    /// Whether its records may be stored yet: see [`crate::rollback`]. History lies behind what is here
+    /// already, and so depends on nothing that this region has lost.
+    pub fn is_trusted(&self, host: &Host) -> bool {
+        self.subject.history || host.may_exchange_with(self.source.0)
+    }
+
     /// The next records in order.
     pub fn take(&mut self, host: &Host) -> Option<Vec<Record>> {
         let (_, records) = self.is_ready().then(|| self.arrived.pop_first())??;
         let bytes = weight(&records);
         self.arrived_bytes -= bytes;
         self.taken += bytes;
-        self.window.note_taken(bytes);
+        self.window.note_taken(host.now, bytes);
         self.next = records.last().map_or(self.next, |last| self.next.max(last.index().saturating_add(1)));
         self.advanced = host.now;
         self.loss.hear_progress();
@@ -223,7 +237,6 @@ impl Puller {
     }
 
     pub fn tick(&mut self, host: &mut Host) {
-        self.window.tick(host.now);
         if self.silence(host.now) >= SILENT_AFTER {
             self.fault.get_or_insert(Fault::Silent);
         }
@@ -240,7 +253,9 @@ impl Puller {
         let is_idle = self.is_answered() && host.now - self.advanced >= SILENT_AFTER;
         let is_due =
             if is_idle { host.is_beat(IDLE_KEEP_ALIVE) } else { host.now - self.pulled >= BUSY_KEEP_ALIVE };
-        if is_due || (!is_idle && host.strain.is_mounting && !self.was_strained) {
+        let has_new_rate =
+            self.grant(host).abs_diff(self.granted_bytes_per_s) > self.granted_bytes_per_s / 16;
+        if is_due || (!is_idle && self.backlog_bytes > 0 && has_new_rate) {
             self.pull(host);
         }
     }

@@ -34,7 +34,7 @@ impl Scout {
     }
 
     pub fn hear(&mut self, host: &Host, stream: Stream, (from, token): (NodeId, u64), status: &Status) {
-        let Status::Feeding { tip, .. } = status else { return };
+        let Status::Feeding { tip } = status else { return };
         let here = host.store.tip(stream).position.index;
         if token == TOKEN && self.lead.is_none_or(|(_, newest)| newest <= here) {
             self.lead = Some((from, tip.position.index));
@@ -75,7 +75,7 @@ pub(super) fn pull_nothing(host: &mut Host, stream: Stream, (region, node): Sour
         until: 0,
         received: 0,
         allowed: 0,
-        is_strained: false,
+        backlog_bytes_per_s: 0,
         region: host.origin,
         births: host.map.births,
         holds: host.copy_end(stream.lane, region),

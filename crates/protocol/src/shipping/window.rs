@@ -10,6 +10,7 @@ use sennit_wire::{Origin, Time};
 
 use super::Subject;
 use crate::host::Host;
+use crate::scheduler::RateWindow;
 
 const PERIOD: Duration = Duration::from_millis(250);
 
@@ -26,13 +27,9 @@ const MOST_HISTORY_BYTES: u64 = 4 << 20;
 const CARRIED_BYTES: u64 = 8 << 20;
 
 pub(super) struct Window {
-    /// It changes only as records are taken, because a wait for lost ones says nothing of the link.
-    earned_bytes: u64,
+    taken: RateWindow,
     least_bytes: u64,
     most_bytes: u64,
-    /// Bytes taken in this period and in the one before.
-    recent_bytes: (u64, u64),
-    period_ends: Time,
 }
 
 impl Window {
@@ -44,11 +41,11 @@ impl Window {
             (share_bytes, MOST_BYTES)
         };
         let most_bytes = if subject.history { MOST_HISTORY_BYTES } else { most_bytes };
-        Self { earned_bytes: 0, least_bytes, most_bytes, recent_bytes: (0, 0), period_ends: host.now }
+        Self { taken: RateWindow::new(PERIOD), least_bytes, most_bytes }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.earned_bytes.clamp(self.least_bytes, self.most_bytes)
+        (2 * self.taken.bytes()).clamp(self.least_bytes, self.most_bytes)
     }
 
     /// Whether so much new credit is worth a message.
@@ -56,22 +53,15 @@ impl Window {
         bytes >= self.bytes().min(LEAST_NEARBY_BYTES) / 4
     }
 
-    pub fn note_taken(&mut self, bytes: u64) {
-        self.recent_bytes.0 += bytes;
-        self.earned_bytes = 2 * self.recent_bytes.0.max(self.recent_bytes.1);
+    pub fn note_taken(&mut self, now: Time, bytes: u64) {
+        self.taken.record(now, bytes);
     }
 
     pub fn carry_from(&mut self, earlier: &Self) {
-        self.earned_bytes = earlier.earned_bytes.min(CARRIED_BYTES);
+        self.taken.set(earlier.taken.bytes().min(CARRIED_BYTES / 2));
     }
 
     pub fn note_loss(&mut self) {
-        self.earned_bytes = self.earned_bytes.min(CARRIED_BYTES);
-    }
-
-    pub fn tick(&mut self, now: Time) {
-        if now >= self.period_ends {
-            (self.recent_bytes, self.period_ends) = ((0, self.recent_bytes.0), now + PERIOD);
-        }
+        self.taken.set(self.taken.bytes().min(CARRIED_BYTES / 2));
     }
 }

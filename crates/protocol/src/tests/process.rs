@@ -94,8 +94,17 @@ pub struct Process {
 
 impl Process {
     pub fn start(cluster: &Cluster, me: Member, disk: MemoryDisk) -> (Self, Vec<Effect>) {
+        Self::start_with(cluster, Tuning::default(), me, disk)
+    }
+
+    pub fn start_with(
+        cluster: &Cluster,
+        tuning: Tuning,
+        me: Member,
+        disk: MemoryDisk,
+    ) -> (Self, Vec<Effect>) {
         let (store, recovered) = open(cluster, me.node, &disk);
-        let tuning = Tuning { round: Duration::ZERO, ..Tuning::default() };
+        let tuning = Tuning { round: Duration::ZERO, ..tuning };
         let (config, now) =
             (Config { cluster: cluster.clone(), node: me.node, tuning }, Now { time: Time(0), wall_ms: 0 });
         let server = Server::new(config, me.run, store, recovered, now).expect("the state decodes");
@@ -106,9 +115,10 @@ impl Process {
 
     pub fn step(&mut self, event: Event) -> Vec<Effect> {
         match event {
-            Event::Peer(from, message) => {
-                self.server.handle(self.now, Input::Peer { from, message: PeerMessage { birth: 1, message } })
-            }
+            Event::Peer(from, message) => self.server.handle(
+                self.now,
+                Input::Peer { from, message: PeerMessage { birth: 1, timing: Default::default(), message } },
+            ),
             Event::Request(request) => self
                 .server
                 .handle(self.now, Input::Request { from: ConnectionId(1), principal: Principal(0), request }),

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use sennit_storage::MemoryDisk;
 use sennit_wire::{Cluster, Generation, Lane, NodeId, Wire};
 
+use crate::Tuning;
 use crate::control::{ControlMessage, Map, Member};
 use crate::message::Message;
 use crate::tests::process::{Effect, Event, Process, open};
@@ -78,6 +79,7 @@ pub struct Outcome {
 
 pub struct Memo {
     cluster: Cluster,
+    tuning: Tuning,
     pub locals: Table<Local>,
     pub events: Table<Event>,
     pub truths: Table<Truth>,
@@ -91,9 +93,9 @@ pub struct Memo {
 }
 
 impl Memo {
-    pub fn new(cluster: Cluster) -> Self {
+    pub fn new(cluster: Cluster, tuning: Tuning) -> Self {
         let (locals, events, truths, disks, facts, steps, starts, observations, warm) = Default::default();
-        Self { cluster, locals, events, truths, disks, facts, steps, starts, observations, warm }
+        Self { cluster, tuning, locals, events, truths, disks, facts, steps, starts, observations, warm }
     }
 
     pub fn event(&mut self, event: Event) -> Id {
@@ -117,7 +119,8 @@ impl Memo {
 
     pub fn start(&mut self, me: Member, disk: Id) -> Rc<Outcome> {
         if !self.starts.contains_key(&(me.run.0, disk)) {
-            let (process, effects) = Process::start(&self.cluster, me, self.disks[disk].clone());
+            let (process, effects) =
+                Process::start_with(&self.cluster, self.tuning.clone(), me, self.disks[disk].clone());
             let outcome = self.note(process, effects, disk, Err(disk));
             self.starts.insert((me.run.0, disk), outcome);
         }
@@ -142,7 +145,15 @@ impl Memo {
 
     fn replay(&self, local: Id) -> Process {
         match self.locals[local].cause {
-            Err(disk) => Process::start(&self.cluster, self.locals[local].me, self.disks[disk].clone()).0,
+            Err(disk) => {
+                Process::start_with(
+                    &self.cluster,
+                    self.tuning.clone(),
+                    self.locals[local].me,
+                    self.disks[disk].clone(),
+                )
+                .0
+            }
             Ok((before, event)) => {
                 let mut process = self.replay(before);
                 process.step(self.events[event].clone());
@@ -164,8 +175,10 @@ impl Memo {
         let logs = (0..replicas.len() as u16)
             .map(|lane| (*host.tip(Lane(lane)), host.store.tail(Lane(lane)).cloned().collect()));
         let logs: Vec<(_, Vec<_>)> = logs.collect();
+        let early = Vec::from_iter(replicas.iter().map(|it| it.early_records())).to_bytes();
         let memory = without_marks(&format!("{replicas:?}"), &format!("{:?}", host.store.durable()));
-        let key = (me.run, host.now, promised, host.map.to_bytes(), logs.to_bytes(), memory, disk, has_jobs);
+        let key =
+            (me.run, host.now, promised, host.map.to_bytes(), logs.to_bytes(), memory, early, disk, has_jobs);
         let lanes = replicas.iter().map(|it| (it.report(host).generation, it.as_head().is_some())).collect();
         let local = Local { me, disk, has_jobs, lanes, map: host.map.clone(), cause };
         let mut outcome = Outcome { local: self.locals.id(key, local), sends: Vec::new(), facts: Vec::new() };

@@ -30,6 +30,7 @@ pub struct Bounds {
     any_order: bool,
     faults: Faults,
     exclusions: Option<Exclusions>,
+    tuning: Tuning,
 }
 
 /// How the region may go on without some nodes, once in a schedule. They keep running, cut off from
@@ -159,6 +160,7 @@ fn lane(faults: Faults) -> Bounds {
         any_order: false,
         faults,
         exclusions: None,
+        tuning: Tuning::default(),
     }
 }
 
@@ -173,6 +175,7 @@ fn wide_lane(faults: Faults) -> Bounds {
         any_order: false,
         faults,
         exclusions: None,
+        tuning: Tuning::default(),
     }
 }
 
@@ -187,6 +190,7 @@ fn two_lanes(faults: Faults) -> Bounds {
         any_order: false,
         faults,
         exclusions: None,
+        tuning: Tuning::default(),
     }
 }
 
@@ -239,6 +243,17 @@ fn a_lane_moves_twice_among_four_nodes_around_a_pause() {
 #[test]
 fn a_wide_lane_survives_any_fault() {
     check(wide_lane(Faults::any(1)));
+}
+
+/// Its two records take different ways to each follower.
+fn striped(bounds: Bounds) -> Bounds {
+    Bounds { tuning: Tuning { relay_above_bytes_per_s: 0, ..bounds.tuning.clone() }, ..bounds }
+}
+
+#[test]
+fn a_striped_lane_survives_any_fault_and_any_order() {
+    check(striped(wide_lane(Faults::any(1))));
+    check(in_any_order(striped(wide_lane(Faults::NO_OTHERS))));
 }
 
 #[test]
@@ -400,6 +415,7 @@ mod large {
     #[ignore = "takes minutes"]
     fn a_wide_lane_survives_any_two_faults() {
         check(wide_lane(Faults::any(2)));
+        check(striped(wide_lane(Faults::any(2))));
     }
 
     #[test]

@@ -100,7 +100,7 @@ fn bits(nodes: &[u16]) -> u8 {
 impl Model {
     /// The first world has every lane open, and the appends on their way.
     pub fn new(bounds: Bounds) -> (Self, World) {
-        let mut memo = Memo::new(cluster(bounds.nodes, bounds.lanes.len() as u16));
+        let mut memo = Memo::new(cluster(bounds.nodes, bounds.lanes.len() as u16), bounds.tuning.clone());
         let (sync, timeouts) =
             (memo.event(Event::Sync), TIMEOUTS.map(|timeout| memo.event(Event::Wait(timeout))));
         let appends =

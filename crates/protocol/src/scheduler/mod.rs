@@ -1,0 +1,196 @@
+//! Who gets the network, the disk and the protocol thread when they are short.
+//!
+//! | Class | Traffic | What it may take |
+//! |---|---|---|
+//! | 1 | Heartbeats and acknowledgements | Whatever it needs, on a connection and a thread of its own |
+//! | 2 | Local appends and their replication | Whatever it needs, up to each lane's [`RateWindow`] |
+//! | 3 | Live shipping, and tailing readers | A quarter more than its stream grows by |
+//! | 4 | Backlogs, repair and replays | What is left, as the [`Pacer`]s find it |
+//!
+//! Only class 4 is paced. Its signal is the standing queue in front of class 2, wherever that is:
+//! on a link, at the disk, or waiting for this thread. docs/FLOW_CONTROL.md has the whole picture.
+
+mod delay;
+mod pacer;
+mod window;
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use sennit_wire::{NodeId, Stream, Time, Wire};
+
+use self::delay::DelayFilter;
+use self::pacer::Pacer;
+pub(crate) use self::pacer::TokenBucket;
+pub(crate) use self::window::RateWindow;
+
+/// A peer's word on its queues counts for this long.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// The kinds of class 4 work. Those that want more get equal shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Background {
+    CatchUp,
+    Repair,
+    #[expect(dead_code, reason = "replays are not paced yet")]
+    Replay,
+}
+
+/// What a message inside a region carries so that queues can be measured.
+#[derive(Clone, Copy, Debug, Default, Wire)]
+pub(crate) struct Timing {
+    /// By the sender's clock, or zero if the message is not on the path of an append.
+    sent_us: u64,
+    /// How long the receiver's class 2 messages queue on their way to the sender's disk.
+    echo_us: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Scheduler {
+    paths: FxHashMap<NodeId, Path>,
+    disk: DelayFilter,
+    /// Paces what this node sends.
+    egress: Pacer,
+    /// Paces what other regions send it. Nodes of its own region see its queues for themselves.
+    ingress: Pacer,
+    shares: [Share; 3],
+    /// When the first bucket that refused someone in this round will have tokens again.
+    wake_at: Option<Time>,
+    /// How much of each remote stream has arrived as class 3, and may be passed on as that.
+    live_bytes: FxHashMap<Stream, u64>,
+    /// What all of this node's copies have yet to receive from other regions.
+    pub inbound_backlog_bytes: u64,
+}
+
+/// The queues between this node and another of its region.
+#[derive(Default)]
+struct Path {
+    inbound: DelayFilter,
+    /// The peer's latest echo, and when it came.
+    outbound: (Duration, Time),
+}
+
+#[derive(Default)]
+struct Share {
+    bucket: TokenBucket,
+    /// Whether it was refused in this tick, and in the one before.
+    is_short: bool,
+    was_short: bool,
+}
+
+impl Scheduler {
+    pub fn timing_for(&self, now: Time, to: NodeId, is_append_path: bool) -> Timing {
+        let inbound = self.paths.get(&to).and_then(|path| path.inbound.standing(now));
+        let echo = inbound.map_or(self.ingress.delay, |delay| delay.max(self.disk_delay(now)));
+        Timing {
+            sent_us: if is_append_path { now.0 / 1000 + 1 } else { 0 },
+            echo_us: echo.as_micros().try_into().unwrap_or(u32::MAX),
+        }
+    }
+
+    pub fn handle_timing(&mut self, now: Time, from: NodeId, Timing { sent_us, echo_us }: Timing) {
+        let path = self.paths.entry(from).or_default();
+        path.outbound = (Duration::from_micros(echo_us.into()), now);
+        if sent_us != 0 {
+            path.inbound.record(((now.0 / 1000) as i64).saturating_sub_unsigned(sent_us));
+        }
+    }
+
+    /// A new process has a new clock.
+    pub fn forget(&mut self, node: NodeId) {
+        self.paths.remove(&node);
+    }
+
+    pub fn record_sync(&mut self, took: Duration) {
+        self.disk.record(took.as_micros() as i64);
+    }
+
+    /// A larger batch takes longer to write, which is no queue until it takes twice as long.
+    fn disk_delay(&self, now: Time) -> Duration {
+        self.disk.standing(now).unwrap_or_default().saturating_sub(self.disk.base())
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.disk.tick(now);
+        let (mut inbound, mut outbound) = (self.disk_delay(now), Duration::ZERO);
+        for path in self.paths.values_mut() {
+            path.inbound.tick(now);
+            inbound = inbound.max(path.inbound.standing(now).unwrap_or_default());
+            if now - path.outbound.1 < REPORT_TIMEOUT {
+                outbound = outbound.max(path.outbound.0);
+            }
+        }
+        self.ingress.tick(now, inbound);
+        self.egress.tick(now, outbound);
+        for share in &mut self.shares {
+            share.was_short = std::mem::take(&mut share.is_short);
+        }
+    }
+
+    /// Whether class 4 work of this kind may send now. If not, the server wakes when it may.
+    pub fn may_send(&mut self, now: Time, kind: Background) -> bool {
+        let rivals = self.shares.iter().enumerate();
+        let rivals = rivals.filter(|(other, it)| *other != kind as usize && (it.is_short || it.was_short));
+        let bytes_per_s = self.egress.bytes_per_s / (1 + rivals.count() as u64);
+        let share = &mut self.shares[kind as usize];
+        let ready_at = share.bucket.ready_at(now, bytes_per_s);
+        share.is_short |= ready_at > now;
+        self.has_come(now, ready_at)
+    }
+
+    /// Whether a bucket that is ready at this time is ready now. If not, the server wakes when it is.
+    pub fn has_come(&mut self, now: Time, ready_at: Time) -> bool {
+        if ready_at > now {
+            self.wake_at = Some(self.wake_at.map_or(ready_at, |earlier| earlier.min(ready_at)));
+        }
+        ready_at <= now
+    }
+
+    pub fn record_sent(&mut self, kind: Background, bytes: u64) {
+        self.shares[kind as usize].bucket.spend(bytes);
+        self.egress.record(bytes);
+    }
+
+    /// How much class 4 work should send at once: about a millisecond's worth.
+    pub fn quantum_bytes(&self) -> u64 {
+        self.egress.bytes_per_s / 1000
+    }
+
+    pub fn begin_round(&mut self) {
+        self.wake_at = None;
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.wake_at.unwrap_or(Time::NEVER)
+    }
+
+    pub fn record_received_backlog(&mut self, bytes: u64) {
+        self.ingress.record(bytes);
+    }
+
+    pub fn record_received_live(&mut self, stream: Stream, bytes: u64) {
+        let total = self.live_bytes.entry(stream).or_default();
+        *total = total.wrapping_add(bytes);
+    }
+
+    pub fn live_bytes(&self, stream: Stream) -> u64 {
+        self.live_bytes.get(&stream).copied().unwrap_or(0)
+    }
+
+    /// The rate to grant a source in another region that has so much still to send. Shares are in
+    /// proportion to backlogs, so that lanes go through the epochs together.
+    pub fn grant(&self, backlog_bytes: u64) -> u64 {
+        let own = u128::from(backlog_bytes) + 1;
+        let all = own.max(self.inbound_backlog_bytes.into());
+        (u128::from(self.ingress.bytes_per_s) * own / all) as u64
+    }
+
+    pub fn report(&self) -> sennit_wire::SchedulerReport {
+        sennit_wire::SchedulerReport {
+            egress_bytes_per_s: self.egress.bytes_per_s,
+            ingress_bytes_per_s: self.ingress.bytes_per_s,
+            egress_delay_us: self.egress.delay.as_micros() as u64,
+            ingress_delay_us: self.ingress.delay.as_micros() as u64,
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The delay-based controller that paces class 4, and the token bucket that holds a sender to its rate.
+//!
+//! Signal:   a standing queue of over 2 ms in front of class 2, which is growing.
+//! Decrease: to 4/5 of what class 4 was really using.
+//! Increase: to a margin above what it is using. The margin grows with the time since the last queue,
+//!           as in CUBIC, so the rate lingers near the last limit and then leaves it quickly.
+//! Why:      a rate that follows what is *used* cannot run away while a distant sender has yet to obey it.
+//! See:      journal/88, and the gauges `sennit_background_*`.
+
+use std::time::Duration;
+
+use sennit_wire::Time;
+
+const TARGET_DELAY: Duration = Duration::from_millis(2);
+/// Repair must end, however busy the node is.
+const MIN_BYTES_PER_S: u64 = 1 << 20;
+const FIRST_BYTES_PER_S: u64 = 32 << 20;
+/// The margin reaches its largest, a half, after this long with no queue.
+const RAMP: Duration = Duration::from_secs(2);
+/// About how far back the measured rate looks.
+const SMOOTHING: Duration = Duration::from_millis(60);
+
+/// A bucket holds enough for a timer to be this late, and for one message.
+const BURST: Duration = Duration::from_millis(3);
+const MIN_BURST_BYTES: f64 = 16384.0;
+/// However large a record is, the next waits no longer than this, since an epoch may be waiting for it.
+const MAX_DEBT: Duration = Duration::from_millis(100);
+
+pub(super) struct Pacer {
+    pub bytes_per_s: u64,
+    /// The signal at the last tick.
+    pub delay: Duration,
+    used_bytes_per_s: f64,
+    /// Since the last tick.
+    bytes: u64,
+    ticked: Time,
+    congested_at: Option<Time>,
+}
+
+impl Default for Pacer {
+    fn default() -> Self {
+        Self {
+            bytes_per_s: FIRST_BYTES_PER_S,
+            delay: Duration::ZERO,
+            used_bytes_per_s: 0.0,
+            bytes: 0,
+            ticked: Time::default(),
+            congested_at: None,
+        }
+    }
+}
+
+impl Pacer {
+    pub fn record(&mut self, bytes: u64) {
+        self.bytes = self.bytes.saturating_add(bytes);
+    }
+
+    pub fn tick(&mut self, now: Time, delay: Duration) {
+        let elapsed = (now - std::mem::replace(&mut self.ticked, now)).as_secs_f64();
+        let memory = SMOOTHING.as_secs_f64();
+        let bytes = self.used_bytes_per_s * memory + std::mem::take(&mut self.bytes) as f64;
+        self.used_bytes_per_s = bytes / (memory + elapsed);
+        // One reading may last for several ticks, and a queue that is shrinking needs no second cut.
+        let is_growing = delay > std::mem::replace(&mut self.delay, delay).max(TARGET_DELAY);
+
+        // A queue that class 4 had no part in says nothing of the rate that it could have.
+        if is_growing && self.used_bytes_per_s > MIN_BYTES_PER_S as f64 / 2.0 {
+            reached!("background work gave way to a queue");
+            self.bytes_per_s =
+                self.bytes_per_s.min((self.used_bytes_per_s * 0.8) as u64).max(MIN_BYTES_PER_S);
+            self.congested_at = Some(now);
+        } else if delay <= TARGET_DELAY {
+            let calm = self.congested_at.map_or(RAMP, |at| RAMP.min(now - at));
+            let margin = calm.div_duration_f64(RAMP) / 2.0;
+            self.bytes_per_s = self.bytes_per_s.max((self.used_bytes_per_s * (1.0 + margin)) as u64);
+        }
+    }
+}
+
+/// It may be overdrawn by one message, and is then empty until that is paid off.
+#[derive(Default)]
+pub(crate) struct TokenBucket {
+    bytes: f64,
+    filled: Time,
+}
+
+impl TokenBucket {
+    /// Fills the bucket at this rate, and returns when it will have tokens.
+    pub fn ready_at(&mut self, now: Time, bytes_per_s: u64) -> Time {
+        let rate = bytes_per_s.max(1) as f64;
+        let elapsed = now - std::mem::replace(&mut self.filled, now);
+        let capacity = MIN_BURST_BYTES.max(rate * BURST.as_secs_f64());
+        let balance = self.bytes.max(-rate * MAX_DEBT.as_secs_f64());
+        self.bytes = capacity.min(balance + rate * elapsed.as_secs_f64());
+        if self.bytes > 0.0 { now } else { now + Duration::from_secs_f64((-self.bytes / rate).max(1e-4)) }
+    }
+
+    pub fn spend(&mut self, bytes: u64) {
+        self.bytes -= bytes as f64;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// Runs a greedy sender through a FIFO link, with its rate obeyed so many ticks late. Returns the
+    /// share of the link that it used after the first two seconds, and the longest queue then.
+    fn fill_link(bytes_per_s: f64, lag_ticks: usize) -> (f64, Duration) {
+        const TICK_S: f64 = 0.02;
+        let (mut pacer, mut queue_bytes) = (Pacer::default(), 0.0);
+        let mut rates = VecDeque::from(vec![0; lag_ticks]);
+        let (mut carried_bytes, mut longest) = (0.0, Duration::ZERO);
+        for tick in 1..=600 {
+            rates.push_back(pacer.bytes_per_s);
+            queue_bytes += rates.pop_front().unwrap() as f64 * TICK_S;
+            let bytes = f64::min(queue_bytes, bytes_per_s * TICK_S);
+            queue_bytes -= bytes;
+            let delay = Duration::from_secs_f64(queue_bytes / bytes_per_s);
+            pacer.record(bytes as u64);
+            pacer.tick(Time(tick * 20_000_000), delay);
+            if tick > 100 {
+                (carried_bytes, longest) = (carried_bytes + bytes, longest.max(delay));
+            }
+        }
+        (carried_bytes / (500.0 * TICK_S * bytes_per_s), longest)
+    }
+
+    #[test]
+    fn the_pacer_fills_most_of_a_link_and_keeps_its_queue_short() {
+        for (bytes_per_s, lag_ticks, most_ms) in [(30e6, 0, 5), (1e9, 0, 5), (30e6, 8, 30), (200e6, 8, 30)] {
+            let (share, longest) = fill_link(bytes_per_s, lag_ticks);
+            assert!(
+                share > 0.8 && longest.as_millis() <= most_ms,
+                "{bytes_per_s}, {lag_ticks}: {share}, {longest:?}"
+            );
+        }
+    }
+}
