@@ -1,4 +1,5 @@
-//! One connection to one node: dialled, greeted, watched for silence, and dialled again.
+//! The connection to one node: dialled, greeted, watched for silence, and dialled again. A busy one
+//! is a [`Stream`] over several sockets.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -6,29 +7,30 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::path::Path;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use parking_lot::Mutex;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use sennit_wire::frame::{self, Framer, Front, MAX_FRAME_BYTES};
 use sennit_wire::{
-    Caller, Cluster, Description, Greeting, Hello, MAX_HELLO_BYTES, Malformed, NodeId, NodeInfo,
+    Caller, Cluster, Description, Greeting, Hello, JoinTicket, MAX_HELLO_BYTES, Malformed, NodeId, NodeInfo,
     PROTOCOL_VERSION, Rejection, Response, Wire,
 };
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
-use tokio_rustls::client::TlsStream;
 
 use crate::ConnectError;
 use crate::shared::{Failure, Shared};
+use crate::transport::{Socket, Stream};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const LONGEST_REDIAL: Duration = Duration::from_millis(500);
@@ -106,35 +108,30 @@ pub async fn maintain(shared: Arc<Shared>, dialer: Arc<Dialer>, node: NodeInfo) 
     }
 }
 
-async fn connect(shared: &Shared, dialer: &Dialer, node: &NodeInfo) -> Result<Infallible, Failure> {
-    let address = dialer.dial.get(&node.name).unwrap_or(&node.address);
-    let mut socket = dial(address).await?;
-    let Some(tls) = &dialer.tls else {
-        let (input, output) = socket.split();
-        return converse(shared, dialer, node.id, input, output).await;
-    };
-    let (input, output) = tokio::io::split(secure(socket, tls, &node.name).await?);
-    converse(shared, dialer, node.id, input, output).await
+impl Dialer {
+    async fn call(&self, node: &NodeInfo) -> Result<Socket, Failure> {
+        dial(self.dial.get(&node.name).unwrap_or(&node.address), &node.name, self.tls.as_ref()).await
+    }
+
+    fn hello(&self, callee: NodeId, caller: Caller) -> Hello {
+        let (cluster, layout) = (self.cluster.id, self.cluster.layout());
+        Hello { version: PROTOCOL_VERSION, cluster, layout, callee, caller }
+    }
+
+    /// Opens one more connection for the stream that was given `ticket`.
+    async fn join(self: Arc<Self>, node: NodeInfo, ticket: JoinTicket) -> Option<Socket> {
+        let hello = self.hello(node.id, Caller::JoiningClient { token: self.token.clone(), ticket });
+        timeout(SILENCE, self.call(&node).await.ok()?.join(hello)).await.ok()?
+    }
 }
 
-async fn dial(address: &str) -> Result<TcpStream, Failure> {
-    let socket = timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await.or(Err(Failure::Silent))??;
-    socket.set_nodelay(true)?;
-    Ok(socket)
-}
-
-/// Succeeds only if the other side has the authority's certificate for `name`.
-async fn secure(
-    socket: TcpStream,
-    tls: &TlsConnector,
-    name: &str,
-) -> Result<TlsStream<BufReader<TcpStream>>, Failure> {
-    let name =
-        ServerName::try_from(name.to_owned()).map_err(|error| Failure::Untrusted(error.to_string()))?;
-    // Left to itself, rustls would read its socket 4 KiB at a time.
-    let socket = BufReader::with_capacity(MAX_READ_BYTES, socket);
-    let stream = timeout(SILENCE, tls.connect(name, socket)).await.or(Err(Failure::Silent))?;
-    stream.map_err(|error| match error.kind() {
+/// With TLS, succeeds only if the other side has the authority's certificate for `name`.
+async fn dial(address: &str, name: &str, tls: Option<&TlsConnector>) -> Result<Socket, Failure> {
+    let tcp = timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await.or(Err(Failure::Silent))??;
+    let tls = tls.map(|tls| ServerName::try_from(name.to_owned()).map(|name| (tls, name))).transpose();
+    let tls = tls.map_err(|error| Failure::Untrusted(error.to_string()))?;
+    let socket = timeout(SILENCE, Socket::call(tcp, tls)).await.or(Err(Failure::Silent))?;
+    socket.map_err(|error| match error.kind() {
         io::ErrorKind::InvalidData => Failure::Untrusted(error.to_string()),
         _ => error.into(),
     })
@@ -147,22 +144,15 @@ pub async fn ask_for_cluster(
     tls: Option<&TlsConnector>,
     token: Option<&str>,
 ) -> Result<Description, Failure> {
-    let (socket, hello) = (dial(address).await?, Hello::discovery(token.map(Into::into)));
-    let greeting = match tls {
-        Some(tls) => timeout(SILENCE, exchange(secure(socket, tls, host).await?, hello)).await,
-        None => timeout(SILENCE, exchange(socket, hello)).await,
-    };
-    match greeting.or(Err(Failure::Silent))?? {
+    let (socket, hello) = (dial(address, host, tls).await?, Hello::discovery(token.map(Into::into)));
+    match timeout(SILENCE, exchange(socket, hello)).await.or(Err(Failure::Silent))?? {
         Greeting::Described(description) => Ok(description),
         Greeting::Rejected(rejection) => Err(Failure::Rejected(rejection)),
         Greeting::Welcome => Err(Malformed("it did not describe its cluster").into()),
     }
 }
 
-async fn exchange(
-    mut socket: impl AsyncRead + AsyncWrite + Unpin,
-    hello: Hello,
-) -> Result<Greeting, Failure> {
+async fn exchange(mut socket: Socket, hello: Hello) -> Result<Greeting, Failure> {
     let mut chunks = VecDeque::new();
     frame_all([hello], &mut chunks);
     socket.write_all(&chunks.make_contiguous().concat()).await?;
@@ -180,20 +170,10 @@ async fn exchange(
     }
 }
 
-async fn converse(
-    shared: &Shared,
-    dialer: &Dialer,
-    node: NodeId,
-    input: impl AsyncRead + Unpin,
-    output: impl AsyncWrite + Unpin,
-) -> Result<Infallible, Failure> {
-    let hello = Hello {
-        version: PROTOCOL_VERSION,
-        cluster: dialer.cluster.id,
-        layout: dialer.cluster.layout(),
-        callee: node,
-        caller: Caller::Client { token: dialer.token.clone() },
-    };
+async fn connect(shared: &Shared, dialer: &Arc<Dialer>, node: &NodeInfo) -> Result<Infallible, Failure> {
+    let stream = SharedStream(Mutex::new(Stream::new(dialer.call(node).await?)));
+    let hello = dialer.hello(node.id, Caller::Client { token: dialer.token.clone() });
+    let join = |ticket| dialer.clone().join(node.clone(), ticket);
     let heard = AtomicBool::new(false);
     let watch = async {
         loop {
@@ -203,12 +183,22 @@ async fn converse(
             }
         }
     };
-    let input = Input { socket: input, buffer: BytesMut::new(), read_bytes: MIN_READ_BYTES, heard: &heard };
+    let input = Input { socket: &stream, buffer: BytesMut::new(), read_bytes: MIN_READ_BYTES, heard: &heard };
     tokio::select! {
         biased;
-        failure = send(shared, node, hello, output) => failure,
-        failure = receive(shared, node, input) => failure,
+        failure = send(shared, node.id, hello, &stream) => failure,
+        failure = receive(shared, node.id, input) => failure,
+        error = poll_fn(|context| stream.0.lock().poll_as_caller(context, join)) => Err(error.into()),
         failure = watch => failure,
+    }
+}
+
+/// A stream that the parts of one task take turns with. The lock is never contended.
+struct SharedStream(Mutex<Stream>);
+
+impl AsyncRead for &SharedStream {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_read(context, into)
     }
 }
 
@@ -216,18 +206,19 @@ async fn send(
     shared: &Shared,
     node: NodeId,
     hello: Hello,
-    mut output: impl AsyncWrite + Unpin,
+    stream: &SharedStream,
 ) -> Result<Infallible, Failure> {
     let (mut requests, mut chunks) = (Vec::new(), VecDeque::<Bytes>::new());
     frame_all([hello], &mut chunks);
     loop {
         while !chunks.is_empty() {
-            let mut written = if chunks.len() == 1 {
-                output.write(&chunks[0]).await?
-            } else {
-                let slices = chunks.iter().take(MAX_WRITE_CHUNKS).map(|chunk| IoSlice::new(chunk));
-                output.write_vectored(&slices.collect::<Vec<_>>()).await?
+            let write = |context: &mut Context| {
+                let mut slices = [IoSlice::new(&[]); MAX_WRITE_CHUNKS];
+                slices.iter_mut().zip(&chunks).for_each(|(slice, chunk)| *slice = IoSlice::new(chunk));
+                let slices = &slices[..chunks.len().min(MAX_WRITE_CHUNKS)];
+                Pin::new(&mut *stream.0.lock()).poll_write_vectored(context, slices)
             };
+            let mut written = poll_fn(write).await?;
             if written == 0 {
                 return Err(Failure::Closed);
             }
@@ -240,7 +231,7 @@ async fn send(
                 chunks.pop_front();
             }
         }
-        output.flush().await?;
+        poll_fn(|context| Pin::new(&mut *stream.0.lock()).poll_flush(context)).await?;
         poll_fn(|context| {
             let mut state = shared.state.lock();
             let line = state.lines.entry(node).or_default();

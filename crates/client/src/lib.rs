@@ -34,6 +34,8 @@ mod reader;
 mod session;
 mod shared;
 pub mod status;
+#[doc(hidden)]
+pub mod transport;
 mod writer;
 
 pub use client::Client;

@@ -8,6 +8,7 @@ use tokio::sync::watch;
 
 use crate::engine::inbox::Inbox;
 use crate::metrics::Metrics;
+use crate::net::invitations::Invitations;
 use crate::net::pool::Pool;
 use crate::net::switchboard::Switchboard;
 use crate::pace::Pace;
@@ -24,6 +25,7 @@ pub struct Host {
     pub inbox: Inbox,
     /// The bytes of clients' large requests that have only partly arrived.
     pub partial_requests: Arc<Pool>,
+    pub invitations: Invitations,
     pub pace: Pace,
     /// The way to the network threads.
     pub switchboard: Switchboard,

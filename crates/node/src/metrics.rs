@@ -13,6 +13,8 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use sennit::transport::Stream;
+use sennit_protocol::Channel;
 use sennit_wire::{AppendId, Cluster, CopyReport, Lane, Origin, Receipt, Report, Request, Response};
 
 use crate::net::pool::PoolMetrics;
@@ -22,6 +24,7 @@ const TIMING_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_STOPWATCHES: usize = 16;
 
 type PoolLabel = [(&'static str, &'static str); 1];
+type LinkLabels = [(&'static str, String); 2];
 
 /// What the network threads count for themselves.
 pub struct Metrics {
@@ -32,6 +35,35 @@ pub struct Metrics {
     append_seconds: Histogram,
     pool_used: Family<PoolLabel, Gauge>,
     pool_evictions: Family<PoolLabel, Counter>,
+    link_connections: Family<LinkLabels, Gauge>,
+    link_connection_rate: Family<LinkLabels, Gauge>,
+    link_delivered_bytes: Family<LinkLabels, Counter>,
+}
+
+/// The metrics of a link from this node, for as long as it is up.
+pub struct LinkMetrics {
+    connections: Gauge,
+    /// Its part of `connections`, which its replacement may be adding to already.
+    own_connections: i64,
+    connection_rate: Gauge,
+    delivered_bytes: Counter,
+}
+
+impl LinkMetrics {
+    pub fn record(&mut self, stream: &Stream, delivered_bytes: u64) {
+        let connections = stream.connections() as i64;
+        self.connections.inc_by(connections - std::mem::replace(&mut self.own_connections, connections));
+        self.delivered_bytes.inc_by(delivered_bytes);
+        if let Some(bytes_per_s) = stream.congested_bytes_per_s() {
+            self.connection_rate.set(bytes_per_s as i64);
+        }
+    }
+}
+
+impl Drop for LinkMetrics {
+    fn drop(&mut self) {
+        self.connections.dec_by(self.own_connections);
+    }
 }
 
 impl Default for Metrics {
@@ -44,6 +76,9 @@ impl Default for Metrics {
             append_seconds: Histogram::new(exponential_buckets(0.000_156_25, 2.0, 16)),
             pool_used: Family::default(),
             pool_evictions: Family::default(),
+            link_connections: Family::default(),
+            link_connection_rate: Family::default(),
+            link_delivered_bytes: Family::default(),
         }
     }
 }
@@ -53,6 +88,14 @@ impl Metrics {
         let label = [("pool", name)];
         let used = self.pool_used.get_or_create(&label).clone();
         PoolMetrics { used, evictions: self.pool_evictions.get_or_create(&label).clone() }
+    }
+
+    pub fn link(&self, peer: String, channel: Channel) -> LinkMetrics {
+        let labels = [("peer", peer), ("channel", format!("{channel:?}").to_lowercase())];
+        let connections = self.link_connections.get_or_create(&labels).clone();
+        let connection_rate = self.link_connection_rate.get_or_create(&labels).clone();
+        let delivered_bytes = self.link_delivered_bytes.get_or_create(&labels).clone();
+        LinkMetrics { connections, own_connections: 0, connection_rate, delivered_bytes }
     }
 
     /// The page that Prometheus scrapes.
@@ -82,6 +125,21 @@ impl Metrics {
             "pool_evictions",
             "Connections closed to give another token its share",
             self.pool_evictions.clone(),
+        );
+        registry.register(
+            "link_connections",
+            "Connections that a link to a peer has",
+            self.link_connections.clone(),
+        );
+        registry.register(
+            "link_connection_bytes_per_second",
+            "What one of them carried when one was last the bottleneck, or 0 if none has been",
+            self.link_connection_rate.clone(),
+        );
+        registry.register(
+            "link_delivered_bytes",
+            "Bytes that the peer has read from it",
+            self.link_delivered_bytes.clone(),
         );
         registry.register_collector(Box::new(scrape));
         let mut page = String::new();

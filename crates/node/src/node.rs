@@ -91,6 +91,7 @@ impl Node {
             run,
             inbox: Default::default(),
             partial_requests: Pool::new(MAX_PARTIAL_REQUEST_BYTES, metrics.pool("partial_request_bytes")),
+            invitations: Default::default(),
             pace: Pace::default(),
             switchboard,
             tls,

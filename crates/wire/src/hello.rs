@@ -34,7 +34,21 @@ pub enum Caller {
     Discovery {
         token: Option<String>,
     },
+    /// One more connection for a client's [stream](crate::stripe), with the token that opened it.
+    JoiningClient {
+        token: Option<String>,
+        ticket: JoinTicket,
+    },
+    /// One more connection for a node's stream.
+    JoiningNode {
+        node: NodeId,
+        ticket: JoinTicket,
+    },
 }
+
+/// 128 random bits that name a stream at its callee, and that only its caller was told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Wire)]
+pub struct JoinTicket(pub u64, pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum Greeting {
@@ -82,4 +96,6 @@ pub enum Rejection {
     Crowded,
     #[error("the node could not understand the greeting")]
     Malformed,
+    #[error("the stream that this connection would join has ended, or belongs to another caller")]
+    UnknownTicket,
 }

@@ -20,6 +20,7 @@ mod request;
 mod run;
 mod schema;
 mod stamp;
+pub mod stripe;
 mod time;
 mod token;
 

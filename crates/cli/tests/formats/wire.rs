@@ -9,6 +9,7 @@ use std::str::FromStr;
 use bytes::{Bytes, BytesMut};
 use sennit::AppendKey;
 use sennit_wire::frame::{self, Framer, Front};
+use sennit_wire::stripe::Signal;
 use sennit_wire::*;
 
 use crate::{ADVICE, is_recording, recorded};
@@ -72,6 +73,12 @@ fn greetings(samples: &mut Samples) {
         "hello",
         [Caller::Client { token: Some("token".into()) }, Caller::Node(NodeId(9))].map(hello),
     );
+    let ticket = JoinTicket(7, u64::MAX);
+    let client = Caller::JoiningClient { token: Some("token".into()), ticket };
+    samples.frames("joining", [client, Caller::JoiningNode { node: NodeId(9), ticket }].map(hello));
+    samples.frames("unknown-ticket", [Greeting::Rejected(Rejection::UnknownTicket)]);
+    let congested = Signal::Congested { bytes_per_s: 4_000_000 };
+    samples.frames("signal", [congested, Signal::Invitation(ticket), Signal::Open, Signal::Close]);
     samples.frames("discovery", [Hello { version: 1, ..Hello::discovery(Some("token".into())) }]);
     let description = Description { origin: Origin(1), cluster_toml: "shards = 400".into() };
     samples.frames("description", [Greeting::Described(description)]);

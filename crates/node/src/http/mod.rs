@@ -23,6 +23,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use sennit::transport::Socket;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -32,7 +33,6 @@ use self::problem::Problem;
 use crate::host::Host;
 use crate::net::lobby::{self, Place};
 use crate::net::pool::{Permit, Pool};
-use crate::net::socket::Socket;
 use crate::process;
 use crate::security::tokens::RELOAD_INTERVAL;
 

@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{AbortRegistration, Abortable};
 use rustc_hash::FxHashMap;
+use sennit::transport::Stream;
 use sennit_protocol::{ConnectionId, Input, Shares};
 use sennit_wire::{MAX_BATCH_BYTES, Malformed, Principal, Request, Response, Wire};
 use smallvec::SmallVec;
@@ -22,6 +23,7 @@ use tokio::time::timeout;
 use tracing::{debug, warn};
 
 use super::connection::{Broken, Connection};
+use super::invitations::Invitee;
 use super::outbox::Outbox;
 use super::pool::{Holder, Permit};
 use super::receiver::Receiver;
@@ -110,7 +112,7 @@ impl Clients {
         let client = Rc::new(Client {
             id,
             pass,
-            connection: Connection::new(socket),
+            connection: Connection::new(Stream::new(socket)),
             outbox: Outbox::default(),
             allowance: Allowance::new(WAITING_BYTES),
             principal_allowance: self.worker.host.inbox.allowance_of(holder.principal),
@@ -182,12 +184,14 @@ impl Clients {
         let metrics = &self.worker.host.metrics;
         metrics.clients.inc();
         self.announce(Input::Connected(client.id));
+        let invitee = Invitee::Client { fingerprint: client.pass.fingerprint, holder: client.holder.clone() };
         // Sending comes first, since listening may be waiting for it to make room.
         let conversation = async {
             tokio::select! {
                 biased;
                 ended = client.send() => ended,
                 ended = self.listen(&client) => ended,
+                ended = self.worker.host.invitations.maintain(&client.connection, invitee) => ended,
             }
         };
         let evicted = Err(Broken::Dropped("the node is full, and its token holds the most"));

@@ -7,12 +7,11 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
+use sennit::transport::{Socket, Stream};
 use sennit_wire::frame::{PREFIX_BYTES, Prefix};
 use sennit_wire::{MAX_HELLO_BYTES, Malformed, Rejection};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::time::error::Elapsed;
-
-use super::socket::Socket;
 
 /// Why a connection is of no more use.
 #[derive(Debug, thiserror::Error)]
@@ -35,7 +34,7 @@ impl From<io::Error> for Broken {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe => Self::Closed,
-            _ => Self::Io(error),
+            _ => error.downcast().map_or_else(Self::Io, Self::Malformed),
         }
     }
 }
@@ -46,18 +45,19 @@ impl From<Elapsed> for Broken {
     }
 }
 
-pub struct Connection(RefCell<Socket>);
+/// It is a bare [`Socket`] at the door, and a [`Stream`] that can widen once it is inside.
+pub struct Connection<S = Stream>(RefCell<S>);
 
-impl Connection {
-    pub fn new(socket: Socket) -> Self {
+impl<S: AsyncRead + Unpin> Connection<S> {
+    pub fn new(socket: S) -> Self {
         Self(RefCell::new(socket))
     }
 
-    pub fn socket(&self) -> RefMut<'_, Socket> {
+    pub fn socket(&self) -> RefMut<'_, S> {
         self.0.borrow_mut()
     }
 
-    pub fn into_socket(self) -> Socket {
+    pub fn into_socket(self) -> S {
         self.0.into_inner()
     }
 
@@ -71,7 +71,9 @@ impl Connection {
         prefix.verify(&message)?;
         Ok(message.into())
     }
+}
 
+impl Connection<Socket> {
     /// Waits for the other side to close. Closing first, with its bytes unread, would reset the
     /// connection, and it might never see what it was last told.
     pub async fn see_off(mut self: &Self) -> io::Result<()> {
@@ -80,7 +82,7 @@ impl Connection {
     }
 }
 
-impl AsyncRead for &Connection {
+impl<S: AsyncRead + Unpin> AsyncRead for &Connection<S> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         Pin::new(&mut *self.socket()).poll_read(cx, into)
     }

@@ -9,20 +9,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{AbortHandle, AbortRegistration};
+use sennit::transport::Socket;
 use sennit_protocol::Channel;
 use sennit_wire::{
     Caller, Cluster, Description, Greeting, Hello, NodeId, PROTOCOL_VERSION, Rejection, Wire, take_number,
 };
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
 use super::connection::{Broken, Connection};
+use super::invitations::{AddedConnection, Invitation, Invitee};
 use super::lobby;
 use super::outbox::send_one;
 use super::pool::{Holder, Permit, Pool};
-use super::socket::Socket;
 use super::switchboard::{Arrival, ClientArrival};
 use crate::host::Host;
 use crate::peer::Opening;
@@ -48,8 +49,21 @@ struct Door {
 }
 
 enum Guest {
-    Client { pass: Pass, holder: Holder, eviction: AbortRegistration, permit: Permit },
-    Peer { node: NodeId, seat: OwnedSemaphorePermit },
+    Client {
+        pass: Pass,
+        holder: Holder,
+        eviction: AbortRegistration,
+        permit: Permit,
+    },
+    Peer {
+        node: NodeId,
+        seat: OwnedSemaphorePermit,
+    },
+    /// One more connection for a stream that is already inside.
+    Joining {
+        arrivals: mpsc::Sender<AddedConnection>,
+        permit: Box<dyn Send>,
+    },
 }
 
 enum Admission {
@@ -139,6 +153,10 @@ impl Door {
                 switchboard.hand_over_peer(node, arrival).await;
                 switchboard.redial(node, &[Channel::Control, Channel::Data, Channel::Bulk]);
             }
+            // If the stream has ended or has enough, the caller sees the connection close unopened.
+            Guest::Joining { arrivals, permit } => {
+                arrivals.try_send(AddedConnection { socket: connection.into_socket(), permit }).ok();
+            }
         }
         Ok(())
     }
@@ -163,6 +181,8 @@ impl Door {
                 Ok(())
             }
         };
+        let is_node = |node| host.tls.is_none() || tls::is_node(socket.certificate(), node);
+        let take_seat = || self.peer_seats.clone().try_acquire_owned().map_err(|_| Rejection::Crowded);
         match hello.caller {
             Caller::Client { ref token } => {
                 let pass = host.tokens.admit(token.as_deref()).ok_or(Rejection::Unauthenticated)?;
@@ -173,12 +193,30 @@ impl Door {
                 Ok(Admission::Serve(Guest::Client { pass, holder, eviction, permit }))
             }
             // The cluster file need not list it: a node that was added later is not in this copy.
-            Caller::Node(node) if host.tls.is_none() || tls::is_node(socket.certificate(), node) => {
+            Caller::Node(node) if is_node(node) => {
                 check_callee()?;
-                let seat = self.peer_seats.clone().try_acquire_owned().map_err(|_| Rejection::Crowded)?;
-                Ok(Admission::Serve(Guest::Peer { node, seat }))
+                Ok(Admission::Serve(Guest::Peer { node, seat: take_seat()? }))
             }
-            Caller::Node(_) => Err(Rejection::Unauthenticated),
+            Caller::JoiningClient { ref token, ticket } => {
+                let pass = host.tokens.admit(token.as_deref()).ok_or(Rejection::Unauthenticated)?;
+                match host.invitations.find(ticket) {
+                    Some(Invitation { invitee: Invitee::Client { fingerprint, holder }, arrivals })
+                        if fingerprint == pass.fingerprint =>
+                    {
+                        let permit =
+                            self.client_seats.try_acquire_spare(&holder).ok_or(Rejection::Crowded)?;
+                        Ok(Admission::Serve(Guest::Joining { arrivals, permit: Box::new(permit) }))
+                    }
+                    _ => Err(Rejection::UnknownTicket),
+                }
+            }
+            Caller::JoiningNode { node, ticket } if is_node(node) => match host.invitations.find(ticket) {
+                Some(Invitation { invitee: Invitee::Node(invited), arrivals }) if invited == node => {
+                    Ok(Admission::Serve(Guest::Joining { arrivals, permit: Box::new(take_seat()?) }))
+                }
+                _ => Err(Rejection::UnknownTicket),
+            },
+            Caller::Node(_) | Caller::JoiningNode { .. } => Err(Rejection::Unauthenticated),
             Caller::Discovery { ref token } => {
                 host.tokens.admit(token.as_deref()).ok_or(Rejection::Unauthenticated)?;
                 Ok(Admission::Describe)

@@ -11,10 +11,9 @@ use bytes::{Buf, Bytes};
 use sennit_wire::Wire;
 use sennit_wire::frame::Framer;
 use smallvec::SmallVec;
-use tokio::io::AsyncWrite;
+use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::connection::{Broken, Connection};
-use super::socket::Socket;
 
 /// The most slices that a system call takes.
 const MAX_SLICES: usize = 1024;
@@ -55,7 +54,7 @@ impl Outbox {
     pub fn flush(&self, connection: &Connection) {
         let cx = &mut Context::from_waker(Waker::noop());
         if self.bytes() > 0
-            && (self.poll_write(cx, &mut connection.socket()).is_pending() || self.bytes() > 0)
+            && (self.poll_write(cx, &mut *connection.socket()).is_pending() || self.bytes() > 0)
         {
             self.wake_writer();
         }
@@ -86,9 +85,12 @@ impl Outbox {
     }
 
     /// Writes as much as the socket will take. The outbox must be filled. It is safe to cancel.
-    pub async fn write_to(&self, connection: &Connection) -> Result<(), Broken> {
+    pub async fn write_to(
+        &self,
+        connection: &Connection<impl AsyncRead + AsyncWrite + Unpin>,
+    ) -> Result<(), Broken> {
         poll_fn(|cx| {
-            let polled = self.poll_write(cx, &mut connection.socket());
+            let polled = self.poll_write(cx, &mut *connection.socket());
             if polled.is_pending() {
                 self.writer.set(Some(cx.waker().clone()));
             }
@@ -97,7 +99,11 @@ impl Outbox {
         .await
     }
 
-    fn poll_write(&self, cx: &mut Context, socket: &mut Socket) -> Poll<Result<(), Broken>> {
+    fn poll_write(
+        &self,
+        cx: &mut Context,
+        socket: &mut (impl AsyncWrite + Unpin),
+    ) -> Poll<Result<(), Broken>> {
         if let Some(reason) = self.closed.get() {
             return Poll::Ready(Err(Broken::Dropped(reason)));
         }
@@ -137,7 +143,10 @@ impl Outbox {
 }
 
 /// Writes one message to a connection that has no outbox of its own, and waits until it has gone.
-pub async fn send_one(connection: &Connection, message: &impl Wire) -> Result<(), Broken> {
+pub async fn send_one(
+    connection: &Connection<impl AsyncRead + AsyncWrite + Unpin>,
+    message: &impl Wire,
+) -> Result<(), Broken> {
     let (outbox, mut framer) = (Outbox::default(), Framer::default());
     framer.push(message);
     outbox.push(framer.drain());

@@ -81,6 +81,12 @@ impl Pool {
         self.make_room(state, holder.principal, amount).then(|| self.grant(state, holder, amount))
     }
 
+    /// One unit that the holder can do without. It evicts nobody, and leaves half the pool to those who cannot.
+    pub fn try_acquire_spare(self: &Arc<Self>, holder: &Holder) -> Option<Permit> {
+        let state = &mut *self.state.lock();
+        (state.shares.total() < self.capacity / 2).then(|| self.grant(state, holder, 1))
+    }
+
     /// A permit for nothing yet, which can [grow](Permit::grow).
     pub fn acquire_nothing(self: &Arc<Self>, holder: &Holder) -> Permit {
         self.grant(&mut self.state.lock(), holder, 0)

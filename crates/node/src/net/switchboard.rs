@@ -10,12 +10,12 @@
 use std::ops::Range;
 
 use futures::future::AbortRegistration;
+use sennit::transport::Socket;
 use sennit_protocol::{Channel, ConnectionId, PeerMessage};
 use sennit_wire::{NodeId, Response};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::pool::{Holder, Permit};
-use super::socket::Socket;
 use crate::peer::Opening;
 use crate::security::pass::Pass;
 

@@ -9,10 +9,12 @@ use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::io::ErrorKind;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use sennit::transport::{Socket, Stream};
 use sennit_protocol::{Channel, Input};
-use sennit_wire::{Caller, Greeting, Hello, MAX_HELLO_BYTES, PROTOCOL_VERSION, Wire};
+use sennit_wire::{Caller, Greeting, Hello, JoinTicket, MAX_HELLO_BYTES, NodeId, PROTOCOL_VERSION, Wire};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -21,10 +23,10 @@ use tracing::{info, warn};
 
 use super::link::{Carrier, Link};
 use super::{PULSE_INTERVAL, Pulse};
+use crate::host::Host;
 use crate::net::connection::{Broken, Connection};
 use crate::net::outbox::send_one;
 use crate::net::receiver::Receiver;
-use crate::net::socket::Socket;
 use crate::security::tls;
 
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(125);
@@ -35,7 +37,7 @@ const REST: Duration = Duration::from_millis(10);
 /// For connecting, and again for the greeting.
 const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Enough for every attempt to run its course, with some to spare for widening.
+/// Enough for every attempt to run its course.
 const MAX_ATTEMPTS: usize = 48;
 
 /// A node that answers and says no is asked again only this often.
@@ -81,29 +83,54 @@ pub async fn keep_up(link: Rc<Link>) {
     let mut roused = Instant::now();
     loop {
         link.drop_stale_messages();
-        let (attempts, pause) = match link.shortfall() {
-            0 => {
-                link.stir.notified().await;
-                continue;
-            }
-            _ if dialler.rejected.get() => (1, REJECTED_INTERVAL),
-            _ if !link.is_up() => (usize::from(dialler.resumes.get() <= Instant::now()), ATTEMPT_INTERVAL),
-            shortfall => (shortfall, ATTEMPT_INTERVAL + 2 * dialler.setup.get()),
-        };
+        if !link.needs_connection() {
+            link.stir.notified().await;
+            continue;
+        }
         if roused.elapsed() > SILENCE {
             roused = Instant::now();
             dialler.rouse_other_channels();
         }
-        for _ in 0..attempts.min(MAX_ATTEMPTS - dialler.attempts.get()) {
-            dialler.attempts.set(dialler.attempts.get() + 1);
-            spawn_local(dialler.clone().run_connection());
+        if dialler.rejected.get() || dialler.resumes.get() <= Instant::now() {
+            dialler.spawn_attempt();
         }
+        let pause = if dialler.rejected.get() { REJECTED_INTERVAL } else { ATTEMPT_INTERVAL };
         sleep(REST).await;
         timeout(pause - REST, link.stir.notified()).await.ok();
     }
 }
 
+async fn open_socket(host: &Host, to: NodeId, address: &str) -> Result<Socket, Broken> {
+    let tls = host.tls.as_ref().map(|tls| (&tls.connector, tls::name_of_node(to)));
+    Ok(Socket::call(TcpStream::connect(address).await?, tls).await?)
+}
+
+fn hello(host: &Host, callee: NodeId, caller: Caller) -> Hello {
+    Hello {
+        version: PROTOCOL_VERSION,
+        cluster: host.cluster.id,
+        layout: host.cluster.layout(),
+        callee,
+        caller,
+    }
+}
+
+/// Opens one more connection for the stream that was given `ticket`.
+async fn join(host: Arc<Host>, to: NodeId, ticket: JoinTicket) -> Option<Socket> {
+    let (_, node) = host.directory.find(to)?;
+    let socket = timeout(STEP_TIMEOUT, open_socket(&host, to, &node.address)).await.ok()?.ok()?;
+    let hello = hello(&host, to, Caller::JoiningNode { node: host.me.id, ticket });
+    timeout(STEP_TIMEOUT, socket.join(hello)).await.ok()?
+}
+
 impl Dialler {
+    fn spawn_attempt(self: &Rc<Self>) {
+        if self.attempts.get() < MAX_ATTEMPTS {
+            self.attempts.set(self.attempts.get() + 1);
+            spawn_local(self.clone().run_connection());
+        }
+    }
+
     async fn run_connection(self: Rc<Self>) {
         let began = Instant::now();
         let attempt = self.attempt(began).await;
@@ -113,16 +140,14 @@ impl Dialler {
             Ok(None) => return,
             Err(broken) => return self.handle_failure(&broken),
         };
-        let was_up = self.link.is_up();
         if let Some(carrier) = self.link.carry(early) {
             self.setup.set(began.elapsed());
-            if !was_up {
-                self.handle_up();
-            }
+            self.handle_up();
             let Err(broken) = tokio::select! {
                 biased;
                 ended = self.send(&carrier, &connection) => ended,
                 ended = self.heed_pulses(&carrier, &connection) => ended,
+                ended = self.maintain(&connection) => ended,
             };
             self.link.lose(&carrier);
             self.handle_loss(&broken);
@@ -183,18 +208,9 @@ impl Dialler {
             self.is_remote.set(true);
             self.link.note_other_region();
         }
-        let hello = Hello {
-            version: PROTOCOL_VERSION,
-            cluster: host.cluster.id,
-            layout: host.cluster.layout(),
-            callee: to,
-            caller: Caller::Node(host.me.id),
-        };
         let call = async {
-            let tls = host.tls.as_ref().map(|tls| (&tls.connector, tls::name_of_node(to)));
-            let connection =
-                Connection::new(Socket::call(TcpStream::connect(&node.address).await?, tls).await?);
-            send_one(&connection, &hello).await.map(|()| connection)
+            let connection = Connection::new(Stream::new(open_socket(host, to, &node.address).await?));
+            send_one(&connection, &hello(host, to, Caller::Node(host.me.id))).await.map(|()| connection)
         };
         timeout(STEP_TIMEOUT, call).await?
     }
@@ -207,10 +223,16 @@ impl Dialler {
         }
     }
 
+    async fn maintain(&self, connection: &Connection) -> Result<Infallible, Broken> {
+        let join = |ticket| join(self.link.worker.host.clone(), self.link.to, ticket);
+        Err(poll_fn(|cx| connection.socket().poll_as_caller(cx, join)).await.into())
+    }
+
     async fn heed_pulses(&self, carrier: &Carrier, connection: &Connection) -> Result<Infallible, Broken> {
         let patience = SILENCE.max(2 * self.setup.get());
         let mut receiver = Receiver::new(MAX_HELLO_BYTES);
         let mut stalled_since = None;
+        let mut metrics = self.link.worker.host.metrics.link(self.peer_name(), self.link.channel);
         // The first pulse is still a round trip away.
         let mut moved = Instant::now() + self.setup.get() / 2;
         loop {
@@ -225,15 +247,13 @@ impl Dialler {
                 heard = timeout(patience, pulse) => heard??,
                 never = self.doubt_if_still(carrier, moved) => match never {},
             };
+            metrics.record(&connection.socket(), carrier.received_bytes.get().saturating_sub(before));
             // Pulses can still come through a link that is cut only in the other direction.
             if carrier.received_bytes.get() > before || carrier.backlog_bytes() == 0 {
                 (stalled_since, moved) = (None, Instant::now());
                 self.link.trust(carrier);
             } else if stalled_since.get_or_insert_with(Instant::now).elapsed() > patience - PULSE_INTERVAL {
                 return Err(Broken::Silent);
-            }
-            if self.link.can_spare(carrier) {
-                return Err(Broken::Dropped("the link has narrowed"));
             }
             if carrier.backlog_bytes() == 0 {
                 self.link.probe(carrier);

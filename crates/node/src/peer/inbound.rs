@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use sennit::transport::Stream;
 use sennit_protocol::{Channel, Input};
 use sennit_wire::NodeId;
 use sennit_wire::frame::MAX_FRAME_BYTES;
@@ -15,10 +16,11 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use super::parcel::Parcel;
-use super::{Opening, PULSE_BYTES, PULSE_INTERVAL, Probe, Pulse};
+use super::{Opening, PULSE_INTERVAL, Probe, Pulse};
 use crate::clock::wall_ms;
 use crate::engine::inbox::Allowance;
 use crate::net::connection::{Broken, Connection};
+use crate::net::invitations::Invitee;
 use crate::net::outbox::send_one;
 use crate::net::receiver::Receiver;
 use crate::net::switchboard::Arrival;
@@ -35,7 +37,7 @@ const PULSE_TIMEOUT: Duration = PULSE_INTERVAL.saturating_mul(10);
 /// The links that end on one network thread.
 pub struct Inbound {
     worker: Rc<Worker>,
-    /// For each channel that keeps order, the one connection that may deliver.
+    /// For each channel, the one connection that may deliver.
     newest: FxHashMap<(NodeId, Channel), (Opening, AbortHandle)>,
 }
 
@@ -59,16 +61,19 @@ impl Inbound {
             return;
         }
         let task = spawn_local(async move {
-            let Err(broken) = listen(&worker, from, channel, &Connection::new(socket)).await;
+            let connection = Connection::new(Stream::new(socket));
+            let Err(broken) = tokio::select! {
+                biased;
+                ended = listen(&worker, from, &connection) => ended,
+                ended = worker.host.invitations.maintain(&connection, Invitee::Node(from)) => ended,
+            };
             match broken {
                 Broken::Malformed(_) => warn!(peer = from.0, reason = %broken, "closed a peer's connection"),
                 _ => debug!(peer = from.0, ?channel, %broken, "a peer's connection ended"),
             }
             drop(seat);
         });
-        if channel != Channel::Bulk {
-            self.newest.insert((from, channel), (opening, task.abort_handle()));
-        }
+        self.newest.insert((from, channel), (opening, task.abort_handle()));
     }
 }
 
@@ -77,14 +82,9 @@ fn until_next_pulse() -> Duration {
     PULSE_INTERVAL - Duration::from_millis(wall_ms() % PULSE_INTERVAL.as_millis() as u64)
 }
 
-async fn listen(
-    worker: &Worker,
-    from: NodeId,
-    channel: Channel,
-    connection: &Connection,
-) -> Result<Infallible, Broken> {
+async fn listen(worker: &Worker, from: NodeId, connection: &Connection) -> Result<Infallible, Broken> {
     let (mut receiver, allowance) = (Receiver::new(MAX_FRAME_BYTES), Allowance::new(WAITING_BYTES));
-    let (mut received_bytes, mut reported_bytes) = (0, 0);
+    let mut received_bytes = 0;
     let mut pulse = pin!(sleep(Duration::ZERO));
     loop {
         let (mut inputs, mut held_bytes) = (Vec::new(), 0);
@@ -112,8 +112,7 @@ async fn listen(
             worker.ring();
         }
         received_bytes += read_bytes as u64;
-        if pulse_is_due || (channel == Channel::Bulk && received_bytes - reported_bytes >= PULSE_BYTES) {
-            reported_bytes = received_bytes;
+        if pulse_is_due {
             timeout(PULSE_TIMEOUT, send_one(connection, &Pulse { received_bytes })).await??;
         }
         if read_bytes >= TURN_BYTES {

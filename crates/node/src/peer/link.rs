@@ -1,8 +1,7 @@
-//! The sending end of a link: one queue, and the connections that take from it.
+//! The sending end of a link: a queue, and the connection that takes from it.
 //!
-//! A link has one connection, except for bulk to another region. There one connection is held to
-//! about 16 MB/s by its window, so a busy link widens. A message is given to a connection only when
-//! that is ready to write it, so a backlog spreads over connections that open after it was queued.
+//! A message is given to the connection only when that is ready to write it, so a backlog outlives a
+//! connection that is lost.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -16,12 +15,9 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::parcel::{Packer, Parcel};
-use super::{Opening, PULSE_BYTES, Probe};
+use super::{Opening, Probe};
 use crate::net::outbox::Outbox;
 use crate::net::worker::{Frame, Worker};
-
-/// The connections of a widened link.
-const WIDE: usize = 8;
 
 /// Messages beyond this are dropped. The protocol sends again what matters.
 const QUEUE_BYTES: usize = 128 << 20;
@@ -29,14 +25,11 @@ const QUEUE_BYTES: usize = 128 << 20;
 /// A message that has found no connection in this time is dropped.
 const KEEP_FOR: Duration = Duration::from_secs(1);
 
-/// A link is kept up, and kept wide, for this long after it was last needed.
+/// A link is kept up for this long after it was last needed.
 const WANTED_FOR: Duration = Duration::from_secs(30);
 
 /// A connection is given no more while it has this much still to write.
 const HANDFUL_BYTES: usize = 256 << 10;
-
-/// A connection with less than this on its way is as good as an idle one.
-const LIGHT_BYTES: u64 = 2 * PULSE_BYTES;
 
 pub struct Link {
     pub worker: Rc<Worker>,
@@ -50,10 +43,9 @@ pub struct Link {
 struct State {
     queue: VecDeque<(Instant, Frame)>,
     queued_bytes: usize,
-    carriers: Vec<Rc<Carrier>>,
+    carrier: Option<Rc<Carrier>>,
     openings: u64,
     wanted_until: Instant,
-    wide_until: Instant,
     /// Only bulk to another region has one.
     packer: Option<Packer>,
 }
@@ -99,10 +91,9 @@ impl Link {
         let state = RefCell::new(State {
             queue: VecDeque::new(),
             queued_bytes: 0,
-            carriers: Vec::new(),
+            carrier: None,
             openings: 0,
             wanted_until: now,
-            wide_until: now,
             packer: None,
         });
         Self { worker, to, channel, stir: Notify::new(), state }
@@ -133,31 +124,12 @@ impl Link {
         self.deal();
     }
 
-    /// Gives queued messages to the connections with the least on their way. While the first has
-    /// little, it gets them all, and they stay in order.
+    /// Gives the connection as many queued messages as it is ready for.
     pub fn deal(&self) {
         let mut state = self.state.borrow_mut();
-        while !state.queue.is_empty() {
-            let ready = state.carriers.iter().filter(|carrier| carrier.is_ready());
-            let Some(carrier) = ready.min_by_key(|carrier| carrier.backlog_bytes().max(LIGHT_BYTES)).cloned()
-            else {
-                break;
-            };
+        let Some(carrier) = state.carrier.clone() else { return };
+        while !state.queue.is_empty() && carrier.is_ready() {
             carrier.give(state.pop());
-        }
-        if state.packer.is_some()
-            && state.carriers.first().is_some_and(|first| first.backlog_bytes() > LIGHT_BYTES)
-        {
-            drop(state);
-            self.widen();
-        }
-    }
-
-    /// Has no effect unless this is bulk to another region.
-    fn widen(&self) {
-        let (mut state, now) = (self.state.borrow_mut(), Instant::now());
-        if state.packer.is_some() && std::mem::replace(&mut state.wide_until, now + WANTED_FOR) <= now {
-            self.stir.notify_one();
         }
     }
 
@@ -168,25 +140,16 @@ impl Link {
     }
 
     pub fn is_up(&self) -> bool {
-        self.state.borrow().greeted() > 0
+        self.state.borrow().standing() == Some(Standing::Greeted)
     }
 
-    /// How many more connections the link should have.
-    pub fn shortfall(&self) -> usize {
-        let state = self.state.borrow();
-        if state.wanted_until > Instant::now() { state.width().saturating_sub(state.greeted()) } else { 0 }
-    }
-
-    /// Whether the link has narrowed, and can close this connection with nothing lost.
-    pub fn can_spare(&self, carrier: &Carrier) -> bool {
-        let state = self.state.borrow();
-        state.greeted() > state.width() && carrier.backlog_bytes() == 0
+    pub fn needs_connection(&self) -> bool {
+        !self.is_up() && self.state.borrow().wanted_until > Instant::now()
     }
 
     pub fn drop_stale_messages(&self) {
         let mut state = self.state.borrow_mut();
-        while state.carriers.is_empty() && state.queue.front().is_some_and(|(at, _)| at.elapsed() > KEEP_FOR)
-        {
+        while state.carrier.is_none() && state.queue.front().is_some_and(|(at, _)| at.elapsed() > KEEP_FOR) {
             state.pop();
             self.worker.host.metrics.dropped.inc();
         }
@@ -194,21 +157,17 @@ impl Link {
 
     /// Chooses a connection before its greeting has come, if the link has no other.
     pub fn carry_early(&self) -> Option<Rc<Carrier>> {
-        let has_none = self.state.borrow().carriers.is_empty();
+        let has_none = self.state.borrow().carrier.is_none();
         has_none.then(|| self.add_carrier())
     }
 
-    /// Chooses a connection whose greeting has come, unless the link has enough.
+    /// Chooses a connection whose greeting has come, unless the link has one.
     pub fn carry(&self, early: Option<Rc<Carrier>>) -> Option<Rc<Carrier>> {
         let carrier = match early {
             Some(carrier) => carrier.outbox.is_open().then_some(carrier)?,
+            None if self.is_up() => return None,
             None => {
-                let mut state = self.state.borrow_mut();
-                if state.greeted() >= state.width() {
-                    return None;
-                }
-                state.close_overtaken(|standing| standing != Standing::Greeted);
-                drop(state);
+                self.state.borrow_mut().close_overtaken();
                 self.add_carrier()
             }
         };
@@ -218,7 +177,7 @@ impl Link {
 
     /// Has the link dialled as if this connection were lost, but keeps it in case it is only slow.
     pub fn doubt(&self, carrier: &Carrier) {
-        if carrier.standing.replace(Standing::Doubted) == Standing::Greeted && !self.is_up() {
+        if carrier.standing.replace(Standing::Doubted) == Standing::Greeted {
             self.stir.notify_one();
         }
     }
@@ -230,7 +189,10 @@ impl Link {
     }
 
     pub fn close_doubted(&self) {
-        self.state.borrow_mut().close_overtaken(|standing| standing == Standing::Doubted);
+        let mut state = self.state.borrow_mut();
+        if state.standing() == Some(Standing::Doubted) {
+            state.close_overtaken();
+        }
     }
 
     /// Gives an idle connection something to deliver. Otherwise a cut in only this direction
@@ -240,7 +202,7 @@ impl Link {
     }
 
     pub fn lose(&self, lost: &Rc<Carrier>) {
-        self.state.borrow_mut().carriers.retain(|carrier| !Rc::ptr_eq(carrier, lost));
+        self.state.borrow_mut().carrier.take_if(|carrier| Rc::ptr_eq(carrier, lost));
     }
 
     fn add_carrier(&self) -> Rc<Carrier> {
@@ -249,7 +211,7 @@ impl Link {
         state.openings += 1;
         let opening = Opening { channel: self.channel, run: self.worker.host.run, serial: state.openings };
         carrier.outbox.push(self.worker.frame(&opening));
-        state.carriers.push(carrier.clone());
+        state.carrier = Some(carrier.clone());
         drop(state);
         self.deal();
         carrier
@@ -257,16 +219,12 @@ impl Link {
 }
 
 impl State {
-    fn width(&self) -> usize {
-        if self.wide_until > Instant::now() { WIDE } else { 1 }
+    fn standing(&self) -> Option<Standing> {
+        self.carrier.as_ref().map(|carrier| carrier.standing.get())
     }
 
-    fn greeted(&self) -> usize {
-        self.carriers.iter().filter(|carrier| carrier.standing.get() == Standing::Greeted).count()
-    }
-
-    fn close_overtaken(&mut self, is_overtaken: impl Fn(Standing) -> bool) {
-        for overtaken in self.carriers.extract_if(.., |carrier| is_overtaken(carrier.standing.get())) {
+    fn close_overtaken(&mut self) {
+        if let Some(overtaken) = self.carrier.take() {
             overtaken.outbox.close("a later connection was quicker");
         }
     }

@@ -5,6 +5,7 @@
 //! caller ◀──     Greeting            Pulse            Pulse …
 //! ```
 //!
+//! A link is one [`Stream`](sennit::transport::Stream), which adds connections while one is too slow.
 //! The caller trusts the pulses and not TCP, which can take minutes to notice either a cut or a heal.
 
 mod dial;
@@ -21,9 +22,6 @@ use sennit_wire::{Decoder, Encoder, Malformed, RunId, Wire};
 
 /// The callee sends a pulse at least this often.
 const PULSE_INTERVAL: Duration = Duration::from_millis(300);
-
-/// On the bulk channel it also sends one for every so many bytes.
-const PULSE_BYTES: u64 = 256 << 10;
 
 /// Sent when the caller has chosen a connection to carry messages.
 pub struct Opening {

@@ -10,3 +10,4 @@ mod links;
 mod raw;
 mod relay;
 mod security;
+mod widening;

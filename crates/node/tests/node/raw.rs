@@ -113,6 +113,14 @@ impl Raw {
         }
     }
 
+    /// Whatever bytes come next, whether or not they are frames.
+    pub async fn read(&mut self) -> BytesMut {
+        if self.received.is_empty() {
+            assert!(patiently(self.stream.read_buf(&mut self.received)).await.unwrap() > 0, "it was closed");
+        }
+        self.received.split()
+    }
+
     /// The next response that was asked for.
     pub async fn answer(&mut self) -> Option<Response> {
         loop {

@@ -1,20 +1,35 @@
-//! A stretch of network in front of a node, which counts what crosses it and can be cut.
+//! A stretch of network in front of a node, which counts what crosses it and can be cut or slowed.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 
+/// A slow connection carries this much at a time, and then pauses: about 2 MB/s.
+const SLOW_TURN_BYTES: usize = 3000;
+const SLOW_PAUSE: Duration = Duration::from_micros(500);
+
+/// A connection is busy once it has carried this much one way.
+const BUSY_BYTES: usize = 100_000;
+
 #[derive(Default)]
 pub struct Relay {
     pub address: String,
     pub accepted: AtomicU64,
+    pub open: AtomicU64,
+    /// How many connections have ever been busy.
+    pub busy: AtomicU64,
+    pub busy_closed: AtomicU64,
     pub forwarded_bytes: AtomicU64,
     /// A connection that loses anything stays open, and never carries that way again.
     pub cut_forth: AtomicBool,
     pub cut_back: AtomicBool,
+    /// Cuts one busy connection, other than the first that was busy, and then clears itself.
+    pub cut_added: AtomicBool,
+    pub is_slow: AtomicBool,
 }
 
 impl Relay {
@@ -34,16 +49,37 @@ impl Relay {
     async fn carry(self: Arc<Self>, mut caller: TcpStream, callee: String) {
         let Ok(mut callee) = TcpStream::connect(callee).await else { return };
         let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
+        self.open.fetch_add(1, SeqCst);
+        let was_busy = AtomicBool::new(false);
         tokio::select! {
-            () = self.one_way(from_caller, to_callee, &self.cut_forth) => {}
-            () = self.one_way(from_callee, to_caller, &self.cut_back) => {}
+            () = self.one_way(from_caller, to_callee, &self.cut_forth, &was_busy) => {}
+            () = self.one_way(from_callee, to_caller, &self.cut_back, &was_busy) => {}
         }
+        self.busy_closed.fetch_add(was_busy.into_inner().into(), SeqCst);
+        self.open.fetch_sub(1, SeqCst);
     }
 
-    async fn one_way(&self, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, cut: &AtomicBool) {
-        let (mut buffer, mut lost) = (vec![0; 64 << 10], false);
+    async fn one_way(
+        &self,
+        mut from: ReadHalf<'_>,
+        mut to: WriteHalf<'_>,
+        cut: &AtomicBool,
+        was_busy: &AtomicBool,
+    ) {
+        let is_slow = self.is_slow.load(SeqCst);
+        let mut buffer = vec![0; if is_slow { SLOW_TURN_BYTES } else { 64 << 10 }];
+        let (mut lost, mut carried_bytes, mut is_added) = (false, 0, None);
         while let Ok(length @ 1..) = from.read(&mut buffer).await {
+            carried_bytes += length;
+            if carried_bytes >= BUSY_BYTES {
+                was_busy.store(true, SeqCst);
+                let is_added = *is_added.get_or_insert_with(|| self.busy.fetch_add(1, SeqCst) > 0);
+                lost |= is_added && self.cut_added.swap(false, SeqCst);
+            }
             lost |= cut.load(SeqCst);
+            if is_slow {
+                tokio::time::sleep(SLOW_PAUSE).await;
+            }
             if !lost {
                 self.forwarded_bytes.fetch_add(length as u64, SeqCst);
                 to.write_all(&buffer[..length]).await.ok();
