@@ -84,7 +84,7 @@ pub enum Channel {
     Control,
     /// The path of an append. Best kept in order.
     Data,
-    /// Copies of committed records, which may be spread over many connections.
+    /// Copies of committed records. Their order does not matter.
     Bulk,
 }
 

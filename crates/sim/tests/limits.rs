@@ -38,34 +38,36 @@ fn assert_held_to(mb_per_s: f64, limits: Limits) -> World {
 }
 
 #[test]
-fn known_limit_one_shard_is_held_to_one_connections_worth() {
-    const WAVE: usize = 125;
-    for mb in [4, 8] {
-        let connection_bytes_per_s = Some(mb * MB);
-        let limits = Limits { node_bytes_per_s: Some(60 * MB), connection_bytes_per_s, ..Limits::default() };
-        let mut world = world_with(&[3], 1, limits);
-        let sessions = [(); 4].map(|()| world.new_session(EAST));
-        world.run_for(Duration::from_millis(100));
-        let (began, replicas) = (world.now(), world.replicas(EAST, Lane(0)));
-        for _ in 0..4 {
-            let wave = Vec::from_iter(
-                (0..WAVE).map(|turn| world.append_sized(sessions[turn % 4], &[0], ENTRY_BYTES)),
-            );
-            wave.iter().for_each(|append| _ = world.await_append(*append).unwrap());
-        }
-        let share = (4 * WAVE * ENTRY_BYTES) as f64 / (world.now() - began).as_secs_f64() / (mb * MB) as f64;
-        assert!((0.7..=1.0).contains(&share), "{share} of a connection");
-        assert_eq!(world.replicas(EAST, Lane(0)), replicas);
-        world.finish();
+fn one_shard_outgrows_one_connection() {
+    let limits =
+        Limits { node_bytes_per_s: Some(60 * MB), connection_bytes_per_s: Some(4 * MB), ..Limits::default() };
+    let mut world = World::healthy(Shape { limits, ..Shape::of(&[3, 3], 1, 1) });
+    let (session, replicas) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
+    let reading = world.new_session(FAR);
+    let reader = world.read(reading, &[0], Start::Oldest, Until::Forever);
+    // 20 MB a second through one client, and to one reader in another region.
+    for _ in 0..6000 {
+        world.append_sized(session, &[0], 20_000);
+        world.run_for(Duration::from_millis(1));
     }
+    let behind = 6000 - world.reading(reader).delivered.len();
+    assert!(behind < 200, "the reader is {behind} ms behind");
+    assert_eq!(world.replicas(EAST, Lane(0)), replicas);
+    world.await_health();
+    world.finish();
 }
 
 #[test]
-fn a_burst_on_one_shard_goes_at_a_connections_rate() {
-    for mb in [4, 8] {
+fn a_burst_on_one_shard_widens_its_streams_and_costs_no_failover() {
+    for mb in [1, 4, 8] {
         let connection_bytes_per_s = Some(mb * MB);
         let limits = Limits { node_bytes_per_s: Some(60 * MB), connection_bytes_per_s, ..Limits::default() };
-        assert_held_to(mb as f64, limits).finish();
+        let mut world = world_with(&[3], 1, limits);
+        let replicas = world.replicas(EAST, Lane(0));
+        let connections = flat_out_mb_per_s(&mut world) / mb as f64;
+        assert!((1.5..=8.0).contains(&connections), "{connections} connections' worth of {mb} MB/s");
+        assert_eq!(world.replicas(EAST, Lane(0)), replicas);
+        world.finish();
     }
 }
 

@@ -1,14 +1,20 @@
-//! Bandwidth: a message waits in its connection's queue until its last byte has left, and only then
+//! Bandwidth: a message waits in its flow's queue until its last byte has left, and only then
 //! meets the [network](super::network)'s delays and faults.
 //!
 //! A connection sends one turn at a time, on its own limit, its sender's and its receiver's at once.
 //! Turns are served in order of arrival, so busy connections share a node's bandwidth equally, and a
 //! small message on an idle connection waits for at most one turn of each. `sennit bench` emulates
 //! its links in the same way.
+//!
+//! A flow has one connection until the real [`Detector`] finds that congested. A few round trips later
+//! it has as many as a real stream would. Its messages stay in order.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
 
 use sennit_protocol::Channel;
+use sennit_wire::stripe::{Detector, MAX_CONNECTIONS};
 use sennit_wire::{NodeId, Time, Wire};
 
 use super::{Event, Message, Party, World};
@@ -16,21 +22,26 @@ use crate::limits::transfer_time;
 
 const TURN_BYTES: u64 = 16 << 10;
 
-/// A node has one connection to a peer for each channel, but this many for bulk to another region.
-const REMOTE_BULK_CONNECTIONS: u8 = 8;
+/// A turn that fits in one packet arrives whole, so the receiver never waits in the middle of it.
+const PACKET_BYTES: u64 = 1448;
 
-/// One direction of one connection.
+/// For the invitation, TCP's handshake, TLS's, and the greeting.
+const WIDENING_ROUND_TRIPS: u32 = 4;
+
+/// About how long a real stream keeps its added connections after the last congestion.
+const WIDE_FOR: Duration = Duration::from_secs(30);
+
+/// One direction of one stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Flow {
     from: Party,
     to: Party,
-    channel: u8,
-    number: u8,
+    /// A client's stream has none.
+    channel: Option<Channel>,
 }
 
 #[derive(Default)]
 pub(super) struct Bandwidth {
-    /// Only flows with a turn under way are here.
     queues: BTreeMap<Flow, SendQueue>,
     cards: BTreeMap<NodeId, Card>,
 }
@@ -38,12 +49,19 @@ pub(super) struct Bandwidth {
 #[derive(Default)]
 struct SendQueue {
     messages: VecDeque<Queued>,
-    bytes: u64,
+    /// The bytes that no turn has taken yet.
+    waiting_bytes: u64,
+    /// The bytes of each turn that is under way, oldest first.
+    turns: VecDeque<u64>,
+    last_turn_ends: Time,
+    detector: Detector,
+    /// When it has its added connections.
+    wide: Range<Time>,
 }
 
 struct Queued {
     message: Message,
-    /// Not counting the turn that is under way.
+    /// Those in turns that are under way included.
     unsent_bytes: u64,
 }
 
@@ -75,50 +93,51 @@ impl World {
         if let Party::Node(node) = from {
             self.charge_cpu(node, limits.cpu.per_kib * bytes as u32 / 1024);
         }
-        let flow = self.choose_flow(from, to, &message);
-        let is_idle = !self.bandwidth.queues.contains_key(&flow);
+        let channel = if let Message::Peer(message) = &message { Some(message.channel()) } else { None };
+        let flow = Flow { from, to, channel };
         let queue = self.bandwidth.queues.entry(flow).or_default();
         queue.messages.push_back(Queued { message, unsent_bytes: bytes as u64 });
-        queue.bytes += bytes as u64;
-        if is_idle {
-            self.take_turn(flow);
-        }
+        queue.waiting_bytes += bytes as u64;
+        self.begin_turns(flow);
     }
 
-    fn choose_flow(&self, from: Party, to: Party, message: &Message) -> Flow {
-        let (Party::Node(sender), Party::Node(receiver), Message::Peer(message)) = (from, to, message) else {
-            return Flow { from, to, channel: 0, number: 0 };
-        };
-        let channel = message.channel();
-        let is_wide = channel == Channel::Bulk && self.region_of(sender) != self.region_of(receiver);
-        let numbers = 0..if is_wide { REMOTE_BULK_CONNECTIONS } else { 1 };
-        let flows = numbers.map(|number| Flow { from, to, channel: channel as u8, number });
-        let backlog = |flow: &Flow| self.bandwidth.queues.get(flow).map(|queue| queue.bytes);
-        flows.min_by_key(backlog).expect("there is at least one connection")
-    }
-
-    /// Sends on the messages that the flow's last turn finished, and begins its next turn.
-    pub(super) fn take_turn(&mut self, flow: Flow) {
-        let mut queue = self.bandwidth.queues.remove(&flow).expect("a flow with a turn has a queue");
-        while let Some(Queued { message, .. }) = queue.messages.pop_front_if(|it| it.unsent_bytes == 0) {
-            self.send(flow.from, flow.to, message);
-        }
-        if queue.messages.is_empty() {
-            return;
-        }
-        let bytes = queue.bytes.min(TURN_BYTES);
-        queue.bytes -= bytes;
-        let mut left = bytes;
-        for queued in &mut queue.messages {
-            let part = left.min(queued.unsent_bytes);
-            (queued.unsent_bytes, left) = (queued.unsent_bytes - part, left - part);
-            if left == 0 {
-                break;
+    /// Gives a turn to each of the flow's connections that has none, while there are bytes for it.
+    fn begin_turns(&mut self, flow: Flow) {
+        let mut queue = std::mem::take(self.bandwidth.queues.entry(flow).or_default());
+        let connections = if queue.wide.contains(&self.now) { MAX_CONNECTIONS } else { 1 };
+        while queue.waiting_bytes > 0 && queue.turns.len() < connections {
+            let bytes = queue.waiting_bytes.min(TURN_BYTES);
+            queue.waiting_bytes -= bytes;
+            queue.turns.push_back(bytes);
+            if bytes > PACKET_BYTES {
+                queue.detector.handle_wait(self.now);
             }
+            // The receiver restores the order, so no turn counts before those ahead of it.
+            queue.last_turn_ends = queue.last_turn_ends.max(self.reserve(flow, bytes));
+            self.agenda.push(queue.last_turn_ends, Event::Turn(flow));
         }
         self.bandwidth.queues.insert(flow, queue);
-        let ends = self.reserve(flow, bytes);
-        self.agenda.push(ends, Event::Turn(flow));
+    }
+
+    /// Sends on the messages that the flow's oldest turn has finished.
+    pub(super) fn end_turn(&mut self, flow: Flow) {
+        let mut queue = self.bandwidth.queues.remove(&flow).expect("a flow with a turn has a queue");
+        let (now, mut bytes) = (self.now, queue.turns.pop_front().expect("a turn ends once"));
+        if queue.detector.handle_bytes(bytes as usize, || now).is_some() {
+            if now >= queue.wide.end {
+                queue.wide.start = now + 2 * WIDENING_ROUND_TRIPS * self.hop(flow.from, flow.to);
+            }
+            queue.wide.end = now + WIDE_FOR;
+        }
+        while let Some(Queued { message, unsent_bytes }) =
+            queue.messages.pop_front_if(|first| first.unsent_bytes <= bytes)
+        {
+            bytes -= unsent_bytes;
+            self.send(flow.from, flow.to, message);
+        }
+        queue.messages.iter_mut().take(1).for_each(|first| first.unsent_bytes -= bytes);
+        self.bandwidth.queues.insert(flow, queue);
+        self.begin_turns(flow);
     }
 
     /// Returns when the slowest of the flow's limits has carried the bytes.
@@ -143,6 +162,10 @@ impl World {
     /// What a process had yet to send dies with it.
     pub(super) fn drop_unsent(&mut self, node: NodeId) {
         let queues = self.bandwidth.queues.iter_mut().filter(|(flow, _)| flow.from == Party::Node(node));
-        queues.for_each(|(_, queue)| *queue = SendQueue::default());
+        for (_, queue) in queues {
+            // Its turns still end, and finish nothing.
+            let (turns, last_turn_ends) = (vec![0; queue.turns.len()].into(), queue.last_turn_ends);
+            *queue = SendQueue { turns, last_turn_ends, ..SendQueue::default() };
+        }
     }
 }

@@ -244,7 +244,7 @@ impl World {
             Event::Arrival(envelope) => self.arrive(*envelope),
             Event::Disk(node, job) => self.finish_job(node, job),
             Event::DiskTransfer(node, job) => self.finish_transfer(node, job),
-            Event::Turn(flow) => self.take_turn(flow),
+            Event::Turn(flow) => self.end_turn(flow),
             Event::PeerDown { hearer, gone } => self.give(hearer, sennit_protocol::Input::PeerDown(gone)),
             Event::Dial(client, node) => self.dial(client, node),
             Event::Reset(client, node, connection) => self.reset(client, node, connection),

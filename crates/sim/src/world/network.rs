@@ -175,7 +175,7 @@ impl World {
         let mut arrival = self.now + self.hop(from, to);
         if let Some(latest) = self.latest_arrival(&envelope) {
             arrival = arrival.max(*latest);
-            // Bulk messages are spread over many connections, and so overtake each other.
+            // Real links keep bulk messages in order too, but the protocol must not depend on that.
             if !matches!(&envelope.message, Message::Peer(message) if message.channel() == Channel::Bulk) {
                 *latest = arrival;
             }
