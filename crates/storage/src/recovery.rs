@@ -196,7 +196,8 @@ fn load(
                 return Ok(());
             }
             Some(outdated) => sealed_ms = outdated.sealed_ms,
-            None => replay.damage += 1,
+            // A crash can come between writing an index's tables and its directory, which is no fault of the disk.
+            None => replay.damage += u64::from(!blob::is_unwritten(disk, &id.index_name())),
         }
     }
     let segment = rescan(disk, origin, segment, &witnesses_opening(disk, next, next_bytes)?)?;

@@ -45,6 +45,12 @@ pub fn read_first(disk: &dyn Disk, name: &str, file_bytes: u64) -> io::Result<Op
     Ok(body(&bytes).is_some().then(|| Bytes::from(bytes).slice(PREFIX_BYTES..)))
 }
 
+/// Whether the place of a file's first blob can be read, and has never been written.
+pub fn is_unwritten(disk: &dyn Disk, name: &str) -> bool {
+    let mut prefix = [0; PREFIX_BYTES];
+    disk.read_at(name, 0, &mut prefix).is_ok() && prefix == [0; PREFIX_BYTES]
+}
+
 /// Durably writes a file of one blob. Returns false, and leaves no file, if there is no room.
 pub fn write_file(disk: &dyn Disk, name: &str, body: &[u8]) -> io::Result<bool> {
     let mut bytes = Vec::new();
