@@ -77,7 +77,7 @@ fn exercise(disk: &MemoryDisk, random: &mut Rng) -> Option<()> {
             store.request_survey(stream, TrimLimit { stamp, links: None, crosses_gaps: true });
             std::hint::black_box((
                 store.gaps(stream).count(),
-                store.find(Query { stream, seek, want, max_bytes: 4000 }),
+                store.find(Query { stream, seek, want, max_bytes: 4000, last_epoch: None }),
             ));
         }
         store.maintain(wall_ms, &shipped);

@@ -1,12 +1,15 @@
 //! Answering readers. A read waits here until its stream grows, and is sent pages while its window
 //! has room. One that is not renewed is forgotten, so a stuck reader costs nothing.
+//!
+//! A remote stream counts as grown only as far as the region has admitted it. The reader could not
+//! deliver the rest, which would only queue ahead of local entries on its connection (journal/95).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{
-    Index, Lane, Page, Principal, Read, ReadAnswer, ReadId, Response, Stamp, Stream, Summary, Time,
+    Epoch, Index, Lane, Page, Principal, Read, ReadAnswer, ReadId, Response, Stamp, Stream, Summary, Time,
 };
 
 use crate::host::{Asker, Host};
@@ -33,8 +36,8 @@ pub(crate) struct Replay {
 /// The reads of one stream.
 #[derive(Default)]
 struct Queue {
-    /// The stream's tip when they were last tried, or none if one of them has more to be sent.
-    tried_at: Option<Index>,
+    /// The stream's tip and admitted epoch when they were last tried, or none if one has more to be sent.
+    tried_at: Option<(Index, Option<Epoch>)>,
     reads: BTreeMap<(ConnectionId, u64), Waiting>,
     /// How many of `reads` each principal has.
     shares: Shares,
@@ -71,6 +74,8 @@ struct Waiting {
     read: Read,
     /// What the next page follows on from.
     next: Index,
+    /// The newest epoch that the records covered so far have closed.
+    closed: Epoch,
     /// The pages that the reader has yet to confirm: the index after each, and its size.
     unconfirmed: VecDeque<(Index, usize)>,
     renewed: Time,
@@ -106,7 +111,7 @@ impl Replay {
         };
         if !queue.shares.admits(principal, MAX_WAITING_PER_STREAM) {
             answer(host, from, waiting.read.id, ReadAnswer::Elsewhere);
-        } else if !waiting.is_free() || waiting.attempt(host) {
+        } else if !waiting.is_free() || waiting.awaits_admission(host) || waiting.attempt(host) {
             queue.tried_at.take_if(|_| waiting.has_more(host));
             queue.insert(key, waiting);
         }
@@ -151,7 +156,7 @@ impl Replay {
         self.has_more = false;
         self.start_queued(host);
         for (stream, queue) in &mut self.queues {
-            let tip = host.store.tip(*stream).position.index;
+            let tip = (host.store.tip(*stream).position.index, admitted(host, *stream));
             if queue.tried_at.replace(tip) != Some(tip) {
                 queue.retain(|waiting| !waiting.has_more(host) || waiting.attempt(host));
                 self.has_more |=
@@ -190,7 +195,7 @@ impl Replay {
         for (stream, queue) in &mut self.queues {
             queue.retain(|waiting| {
                 // A replica that is not up to date finishes what it has, and then sends the reader on.
-                let is_at_end = waiting.read.seek.from > host.store.tip(*stream).position.index;
+                let is_at_end = waiting.is_at_end(host);
                 if !is_serving(stream.lane) && is_at_end && waiting.reading.is_none() {
                     answer(host, waiting.from, waiting.read.id, ReadAnswer::Elsewhere);
                     return false;
@@ -206,7 +211,19 @@ impl Replay {
 impl Waiting {
     fn new(now: Time, from: ConnectionId, principal: Principal, read: Read) -> Self {
         let (next, unconfirmed) = (read.seek.from, VecDeque::new());
-        Self { from, principal, read, next, unconfirmed, renewed: now, is_answered: false, reading: None }
+        let after = read.seek.after;
+        let closed = Epoch(after.epoch().0.saturating_sub((after < Stamp::end_of(after.epoch())).into()));
+        Self {
+            from,
+            principal,
+            read,
+            next,
+            closed,
+            unconfirmed,
+            renewed: now,
+            is_answered: false,
+            reading: None,
+        }
     }
 
     fn renew(mut self, now: Time, renewal: &Read) -> Self {
@@ -224,7 +241,22 @@ impl Waiting {
     }
 
     fn has_more(&self, host: &Host) -> bool {
-        self.read.seek.from <= host.store.tip(self.read.stream).position.index && self.is_free()
+        !self.is_at_end(host) && self.is_free()
+    }
+
+    fn is_at_end(&self, host: &Host) -> bool {
+        self.read.seek.from > host.store.tip(self.read.stream).position.index || self.awaits_admission(host)
+    }
+
+    /// Whether it has had all that is admitted, and is owed no word of the watermark.
+    fn awaits_admission(&self, host: &Host) -> bool {
+        self.read.need == Stamp::MAX && self.last_epoch(host).is_some_and(|last| self.closed >= last)
+    }
+
+    /// How far it may read a remote stream. A reader may hear of an admission before this replica does.
+    fn last_epoch(&self, host: &Host) -> Option<Epoch> {
+        let needed = if self.read.need == Stamp::MAX { Epoch(0) } else { self.read.need.epoch() };
+        admitted(host, self.read.stream).map(|admitted| admitted.max(needed))
     }
 
     /// Returns whether the read goes on.
@@ -236,7 +268,8 @@ impl Waiting {
         let Read { id, stream, seek, .. } = self.read;
         let (want, max_bytes) =
             (Want::Runs(self.read.selection.clone()), self.read.max_bytes.min(MAX_PAGE_BYTES));
-        let (query, key) = (Query { stream, seek, want, max_bytes }, (stream, self.from, id.cursor));
+        let query = Query { stream, seek, want, max_bytes, last_epoch: self.last_epoch(host) };
+        let key = (stream, self.from, id.cursor);
         if !has_slot && host.store.needs_disk(&query) {
             self.reading = Some(DiskRead::Queued(host.read_slots.enqueue(self.principal, key)));
             return true;
@@ -255,6 +288,9 @@ impl Waiting {
     fn consider(&mut self, host: &mut Host, found: Answer) -> bool {
         let stream = self.read.stream;
         let lacks_admitted = host.store.tip(stream).closed < host.tip(stream.lane).links[stream.origin];
+        if let Answer::Page(page) = &found {
+            self.closed = self.closed.max(page.through.closed);
+        }
         let last_word = match found {
             Answer::Page(page) if self.is_worth_sending(host, &page) => {
                 self.send(host, page);
@@ -300,6 +336,13 @@ impl Waiting {
         host.totals.read_bytes += page.bytes() as u64;
         answer(host, self.from, *id, ReadAnswer::Page(page));
     }
+}
+
+/// The newest admitted epoch of a remote stream. A lane logs only admissions that the epoch lane has
+/// committed, so a follower need not wait for its own lane's commit. Its pages then reach a reader no later
+/// than the head's word of the admission does.
+fn admitted(host: &Host, stream: Stream) -> Option<Epoch> {
+    (stream.origin != host.origin).then(|| host.store.last_links(stream.lane)[stream.origin])
 }
 
 fn answer(host: &mut Host, to: ConnectionId, id: ReadId, answer: ReadAnswer) {

@@ -145,7 +145,13 @@ fn replay(
     let (mut through, mut bytes) = (store.trim(stream).through.position.index, 0);
     while through < store.tip(stream).position.index {
         let seek = Seek { from: through + 1, ..Seek::default() };
-        store.find(Query { stream, seek, want: Want::Runs(selection.clone()), max_bytes: 1 << 20 });
+        store.find(Query {
+            stream,
+            seek,
+            want: Want::Runs(selection.clone()),
+            max_bytes: 1 << 20,
+            last_epoch: None,
+        });
         let job = store.poll_job().ok_or("nothing is cached after a start-up")?;
         let Some((_, Answer::Page(page))) = store.handle_done(job.run(disk, &mut scratch))? else {
             return Err("a read failed".into());

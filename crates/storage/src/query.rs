@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use sennit_wire::{Hold, Index, Page, Record, Seek, Selection, Shard, Stream, Summary};
+use sennit_wire::{Epoch, Hold, Index, Page, Record, Seek, Selection, Shard, Stream, Summary};
 
 /// No answer grows past this by more than one record, whatever was asked for.
 const MAX_ANSWER_BYTES: u32 = 16 << 20;
@@ -14,6 +14,8 @@ pub struct Query {
     pub want: Want,
     /// The answer ends with the record that takes it to this size, or sooner. Zero asks for one.
     pub max_bytes: u32,
+    /// A page also ends with the first record that closes this epoch.
+    pub last_epoch: Option<Epoch>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,6 +62,11 @@ impl Query {
         if let Want::Records { until } = self.want { until } else { Index::MAX }
     }
 
+    /// Whether a page goes no further than a record that has closed this epoch.
+    pub(crate) fn ends_at(&self, closed: Epoch) -> bool {
+        self.last_epoch.is_some_and(|last| closed >= last)
+    }
+
     /// Answers from consecutive records that begin at the seek. There must be at least one.
     pub(crate) fn answer_from<'a>(&self, records: impl Iterator<Item = &'a Record>) -> Answer {
         let mut size = 0;
@@ -88,7 +95,7 @@ impl Query {
                         chunks.push(wanted.bytes().slice(range));
                     });
                     last = Some(record.header());
-                    if size >= self.limit_bytes() {
+                    if size >= self.limit_bytes() || self.ends_at(record.summary().closed) {
                         break;
                     }
                 }

@@ -61,6 +61,8 @@ pub struct ReadId {
 /// Asks any replica for committed runs. The replica waits until it has some, or until the
 /// selection's watermark reaches `need`, or for about two seconds, and then answers.
 ///
+/// Of a remote stream it sends only what the region has admitted, or what `need` calls for.
+///
 /// With a window, further pages follow unasked for those two seconds. The same read again, with the
 /// same `id`, *renews* it: its seek confirms the pages before, and its `need` and window take over.
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -97,7 +99,7 @@ pub struct Page {
     pub chunks: Vec<Bytes>,
     /// If the seek fell among trimmed records, the links of the last of them.
     pub trimmed_links: Option<Links>,
-    /// Whether the replica had nothing further.
+    /// Whether the replica had nothing further, or nothing that the region has admitted.
     pub at_end: bool,
 }
 

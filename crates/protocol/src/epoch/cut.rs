@@ -46,7 +46,10 @@ impl Remote {
         {
             let seek = Seek { from: self.next, after: Stamp::end_of(admitted), ..Seek::default() };
             let want = Want::Runs(Selection::Only(vec![Shard::ADMISSIONS]));
-            match host.find(Query { stream, seek, want, max_bytes: PAGE_BYTES }, Asker::Opener(origin)) {
+            match host.find(
+                Query { stream, seek, want, max_bytes: PAGE_BYTES, last_epoch: None },
+                Asker::Opener(origin),
+            ) {
                 Ok(answer) => self.take(answer),
                 Err(ticket) => self.reading = Some(ticket),
             }

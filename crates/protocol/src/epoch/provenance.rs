@@ -83,7 +83,9 @@ impl Provenance {
         } else if position.index <= ours.index {
             let (seek, want) =
                 (Seek { from: position.index, ..Seek::default() }, Want::Records { until: position.index });
-            match host.find(Query { stream, seek, want, max_bytes: 0 }, Asker::Opener(origin)) {
+            match host
+                .find(Query { stream, seek, want, max_bytes: 0, last_epoch: None }, Asker::Opener(origin))
+            {
                 Ok(answer) => self.conclude(host, claim, answer),
                 Err(ticket) => self.lookup = Some((ticket, claim)),
             }

@@ -270,7 +270,8 @@ impl Feed {
         }
         let is_far_behind = !history && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
         let want = if is_far_behind { Want::Bundles } else { Want::Records { until: self.until } };
-        let query = Query { stream, seek: self.seek, want, max_bytes: (wanted_bytes / 2) as u32 };
+        let query =
+            Query { stream, seek: self.seek, want, max_bytes: (wanted_bytes / 2) as u32, last_epoch: None };
         let (is_empty, goes_on) = match host.find(query, Asker::Feed(key)) {
             Ok(Answer::Records(records)) if records.is_empty() && !history => (true, true),
             Ok(answer) => (false, self.take(host, key, answer)),

@@ -51,7 +51,7 @@ impl Packer {
 
     fn read(&mut self, host: &mut Host) {
         let (stream, seek) = (host.local(self.lane), Seek { from: self.next, ..Seek::default() });
-        let query = Query { stream, seek, want: Want::Bundles, max_bytes: PACK_BYTES };
+        let query = Query { stream, seek, want: Want::Bundles, max_bytes: PACK_BYTES, last_epoch: None };
         let is_newest = |last: &Record| last.index() >= self.seen.0;
         match host.find(query, Asker::Packer(self.lane)) {
             Err(ticket) => self.reading = Some(ticket),

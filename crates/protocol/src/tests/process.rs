@@ -162,11 +162,16 @@ impl Process {
             return None;
         }
         let (seek, want) = (Seek { from: before + 1, ..Seek::default() }, Want::Records { until: tip.index });
-        let records =
-            match host.store.find(Query { stream: host.local(lane), seek, want, max_bytes: u32::MAX }) {
-                Found::Now(Answer::Records(records)) => records,
-                _ => Vec::new(),
-            };
+        let records = match host.store.find(Query {
+            stream: host.local(lane),
+            seek,
+            want,
+            max_bytes: u32::MAX,
+            last_epoch: None,
+        }) {
+            Found::Now(Answer::Records(records)) => records,
+            _ => Vec::new(),
+        };
         Some(Effect::Commit(Commit {
             lane,
             tip,

@@ -117,7 +117,7 @@ impl Copy {
         let mut from = self.store.trim(stream).through.position.index + 1;
         while from <= self.store.tip(stream).position.index {
             let (seek, want) = (Seek { from, ..Seek::default() }, Want::Records { until: Index::MAX });
-            match self.find(Query { stream, seek, want, max_bytes: u32::MAX }) {
+            match self.find(Query { stream, seek, want, max_bytes: u32::MAX, last_epoch: None }) {
                 Some(Answer::Records(records)) if !records.is_empty() => {
                     from = records[records.len() - 1].index() + 1
                 }

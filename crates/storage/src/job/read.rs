@@ -21,6 +21,8 @@ pub struct Read {
     pub cached: Vec<Record>,
     /// Whether the seek may lie in a gap that ends just before the spans.
     pub after_gap: bool,
+    /// Whether the last span may close the query's last epoch.
+    pub may_end_early: bool,
     pub basis: Basis,
 }
 
@@ -114,15 +116,31 @@ impl Reader<'_> {
         Ok(None)
     }
 
+    /// The last record to read of a span, when reading from `first`.
+    fn last(&mut self, span: usize, first: Index) -> Result<Index, Fault> {
+        let Read { query, spans, may_end_early, .. } = self.read;
+        let (mut low, mut high) = (first, spans[span].last);
+        while *may_end_early && span + 1 == spans.len() && low < high {
+            let index = low.midpoint(high);
+            if query.ends_at(self.header(Cursor { span, index })?.summary.closed) {
+                high = index;
+            } else {
+                low = index + 1;
+            }
+        }
+        Ok(high)
+    }
+
     /// Reads whole records.
     fn records(&mut self, start: Cursor, scratch: &mut Scratch) -> Result<Answer, Fault> {
         let (Read { query, spans, .. }, disk) = (self.read, self.disk);
         let (mut records, mut size, mut full) = (Vec::new(), 0, false);
         for (number, span) in spans.iter().enumerate().skip(start.span) {
-            let (first, last) = (span.first.max(start.index), span.last.min(query.until()));
-            if full || first > last {
+            let first = span.first.max(start.index);
+            if full || first > span.last.min(query.until()) {
                 break;
             }
+            let last = self.last(number, first)?.min(query.until());
             let spots = &self.spots(number)?[span.row(first)..=span.row(last)];
             let mut count = 0;
             while count < spots.len() && !full {
@@ -148,7 +166,10 @@ impl Reader<'_> {
                 spans[number..].iter().for_each(|span| span.prefetch_table(self.disk));
             }
             let first = span.first.max(start.index);
-            through = Cursor { span: number, index: if query.max_bytes == 0 { first } else { span.last } };
+            through = Cursor {
+                span: number,
+                index: if query.max_bytes == 0 { first } else { self.last(number, first)? },
+            };
             let postings =
                 span.postings(self.disk, first..=through.index, |shard| selection.contains(shard))?;
             let (mut count, mut size) = (0, 0);

@@ -1,6 +1,7 @@
 //! Answers a query from the cache, or plans a read of the disk.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use sennit_wire::{Index, LARGE_RECORD_BYTES, MAX_BUNDLED_RECORDS, Record, Seek, Selection};
 
@@ -70,7 +71,9 @@ impl Store {
         };
         let on_disk = spans.iter().all(|span| span.ends_before(self.writer.durable_place));
         let basis = self.basis(&query);
-        let read = Read { ticket, query, spans, cached, after_gap, basis };
+        let last_piece = spans.last().and_then(|span| self.log(query.stream).history.piece_at(span.last));
+        let may_end_early = last_piece.is_some_and(|piece| query.ends_at(piece.bound.closed));
+        let read = Read { ticket, query, spans, cached, after_gap, may_end_early, basis };
         self.reads.count += 1;
         if on_disk {
             self.reads.ready.push_back(read);
@@ -102,7 +105,7 @@ impl Store {
                 Plan::Answer(Answer::Page(page_through(&log.tip.summary, holds, selection)))
             }
             // The job finds nothing that reaches the seek, and so reads the tip's header.
-            (Want::Runs(_), false, None) => self.plan_read(log, tip, tip, false),
+            (Want::Runs(_), false, None) => self.plan_read(log, query, tip..=tip, false),
             _ => match log.cache.seek(&seek) {
                 Ok(records) => plan_from_cache(query, records),
                 Err(uncached) => {
@@ -112,7 +115,7 @@ impl Store {
                     let Some(piece) = log.history.seek(&seek) else { return Plan::Answer(Answer::Missing) };
                     let after_gap =
                         seek.from < piece.first && log.history.piece_at(piece.first - 1).is_none();
-                    self.plan_read(log, piece.first.max(seek.from), uncached.min(tip), after_gap)
+                    self.plan_read(log, query, piece.first.max(seek.from)..=uncached.min(tip), after_gap)
                 }
             },
         }
@@ -140,11 +143,17 @@ impl Store {
         })
     }
 
-    /// Plans to read from `first` up to `last` or the next gap.
-    fn plan_read(&self, log: &StreamLog, first: Index, last: Index, after_gap: bool) -> Plan {
+    /// Plans to read these records, up to the next gap or the extent that closes the query's last epoch.
+    fn plan_read(
+        &self,
+        log: &StreamLog,
+        query: &Query,
+        range: RangeInclusive<Index>,
+        after_gap: bool,
+    ) -> Plan {
         let mut spans: Vec<Span> = Vec::new();
-        for piece in log.history.overlapping(first..=last).take(MAX_SPANS) {
-            let next = self.catalog.span(piece, &(first..=last));
+        for piece in log.history.overlapping(range.clone()).take(MAX_SPANS) {
+            let next = self.catalog.span(piece, &range);
             let adjoins = |span: &Span| {
                 span.last + 1 == next.first && !span.straddles(next.first) && !next.straddles(next.first)
             };
@@ -152,6 +161,9 @@ impl Store {
                 break;
             }
             spans.push(next);
+            if query.ends_at(piece.bound.closed) {
+                break;
+            }
         }
         if spans.is_empty() { Plan::Answer(Answer::Missing) } else { Plan::Read { spans, after_gap } }
     }
@@ -160,7 +172,8 @@ impl Store {
     fn complete(&self, query: &Query, mut answer: Answer) -> Answer {
         if let Answer::Page(page) = &mut answer {
             let log = self.log(query.stream);
-            page.at_end = page.through.position.index >= log.tip.index();
+            page.at_end =
+                page.through.position.index >= log.tip.index() || query.ends_at(page.through.closed);
             if query.seek.is_reached_by(&log.trim.through) {
                 page.trimmed_links = Some(log.trim.through.links);
             }

@@ -17,7 +17,7 @@ mod upkeep;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use sennit_wire::{DiskReport, Hold, Index, Lane, Position, Record, Stream, Summary};
+use sennit_wire::{DiskReport, Hold, Index, Lane, Links, Position, Record, Stream, Summary};
 
 use self::attachments::Attachments;
 use self::checkpoint::Checkpoints;
@@ -134,6 +134,12 @@ impl Store {
     pub fn last(&self, lane: Lane) -> Position {
         let log = self.log(self.local(lane));
         log.tail.0.back().map_or(log.tip.summary.position, |placed| placed.record.position())
+    }
+
+    /// The links of the lane's newest record, whether or not that is committed.
+    pub fn last_links(&self, lane: Lane) -> &Links {
+        let log = self.log(self.local(lane));
+        &log.tail.0.back().map_or(&log.tip.summary, |placed| placed.record.summary()).links
     }
 
     /// Commits the tail's first record, if its index is at most `through`. This writes nothing, so

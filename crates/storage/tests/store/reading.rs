@@ -42,6 +42,24 @@ fn a_page_has_only_the_selected_runs_and_holds() {
 }
 
 #[test]
+fn a_page_ends_with_the_record_that_closes_its_last_epoch() {
+    for mut rig in rigs() {
+        for (index, selection) in (2..=100).flat_map(|index| [(index, Selection::All), (index, only(0))]) {
+            let closed = header(LOCAL, index).summary.closed;
+            let first = (index - 1..=100).find(|it| header(LOCAL, *it).summary.closed >= closed);
+            let (seek, want) = (from(index - 1), Want::Runs(selection));
+            let query = Query { stream: LOCAL, seek, want, max_bytes: 1 << 20, last_epoch: Some(closed) };
+            let answer = match rig.store.find(query) {
+                Found::Now(answer) => Some(answer),
+                Found::Later(_) => rig.settle(),
+            };
+            let Some(Answer::Page(page)) = answer else { panic!("expected a page, not {answer:?}") };
+            assert_eq!((Some(page.through.position.index), page.at_end), (first, true));
+        }
+    }
+}
+
+#[test]
 fn a_seek_beyond_the_tip_gets_the_tip_even_after_a_restart() {
     let mut rig = Rig::new(small());
     rig.fill(REMOTE, 1..=6);
@@ -90,7 +108,13 @@ fn neither_a_busy_stream_nor_a_replay_evicts_a_quiet_stream() {
     rig.fill(LOCAL, 1..=200);
     rig.read(LOCAL, 1);
     let mut is_cached = |stream, index| {
-        let query = Query { stream, seek: from(index), want: Want::Runs(Selection::All), max_bytes: 1 };
+        let query = Query {
+            stream,
+            seek: from(index),
+            want: Want::Runs(Selection::All),
+            max_bytes: 1,
+            last_epoch: None,
+        };
         matches!(rig.store.find(query), Found::Now(Answer::Page(_)))
     };
     assert!(is_cached(REMOTE, 1) && is_cached(LOCAL, 195) && !is_cached(LOCAL, 150));

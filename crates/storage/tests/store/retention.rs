@@ -145,7 +145,13 @@ fn a_lowered_trim_leaves_a_gap_that_can_be_filled() {
 fn a_read_that_races_with_a_deletion_is_not_damage() {
     let mut rig = Rig::new(small());
     rig.fill(LOCAL, 1..=20);
-    rig.store.find(Query { stream: LOCAL, seek: from(1), want: Want::Runs(only(0)), max_bytes: 1 });
+    rig.store.find(Query {
+        stream: LOCAL,
+        seek: from(1),
+        want: Want::Runs(only(0)),
+        max_bytes: 1,
+        last_epoch: None,
+    });
     let read = rig.store.poll_job().unwrap();
     rig.trim(LOCAL, 20);
     let answered = rig.store.handle_done(read.run(&rig.disk, &mut Scratch::default())).unwrap();

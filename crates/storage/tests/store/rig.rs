@@ -177,7 +177,7 @@ impl<D: Disk> Rig<D> {
     }
 
     pub fn ask(&mut self, stream: Stream, seek: Seek, want: Want, max_bytes: u32) -> Answer {
-        match self.store.find(Query { stream, seek, want, max_bytes }) {
+        match self.store.find(Query { stream, seek, want, max_bytes, last_epoch: None }) {
             Found::Now(answer) => answer,
             Found::Later(_) => self.settle().expect("every read is answered"),
         }

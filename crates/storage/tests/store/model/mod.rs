@@ -394,6 +394,7 @@ impl World {
                 seek: Seek { from, ..Seek::default() },
                 want: Want::Records { until: from },
                 max_bytes: 0,
+                last_epoch: None,
             };
             match self.store.find(query.clone()) {
                 Found::Now(answer) => self.check_answer(&query, &answer, false),

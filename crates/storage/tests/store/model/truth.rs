@@ -70,6 +70,12 @@ impl Truth {
                 SHARDS.into_iter().filter(|_| random.u8(..3) == 0).map(Shard).collect(),
             )),
         };
-        Query { stream: self.stream, seek, want, max_bytes: [0, 1, 1000, 1 << 20][random.usize(..4)] }
+        Query {
+            stream: self.stream,
+            seek,
+            want,
+            max_bytes: [0, 1, 1000, 1 << 20][random.usize(..4)],
+            last_epoch: None,
+        }
     }
 }
