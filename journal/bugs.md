@@ -295,3 +295,6 @@ What was wrong, how it was found, and how it was fixed.
   as progress. It now fails with `EndUnknown`. Test: `a_read_that_cannot_find_its_end_does_not_follow_a_busy_shard_for_ever`.
 - **Related to F2, medium: a reader could be told "trimmed" of an entry that it had already had,** when its read was sent again from an
   earlier place. It now asks again from its watermark. Test: the simulator's `kept` check (seed 101778).
+- **Medium: retention could keep a whole admitted backlog, and a small disk then stayed full.** It dates remote records at the
+  ends of local extents, and one extent of tiny records could admit any amount. What a record admits now counts towards its
+  extent's size. Tests: seed 3083, and `a_backlog_that_small_records_admit_is_sampled_in_small_steps`.
