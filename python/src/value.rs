@@ -145,7 +145,7 @@ impl Entry {
         Self {
             stamp: entry.stamp,
             origin: client.region_name(entry.origin()),
-            shards: entry.shards().iter().map(|shard| shard.0).collect(),
+            shards: entry.shards().iter().map(|shard| shard.number()).collect(),
             data: PyBytes::new(py, &entry.data).unbind(),
         }
     }

@@ -28,7 +28,7 @@ impl FromStr for ShardList {
             if first > last {
                 return Err(format!("the range {part} runs backwards"));
             }
-            if let Some(repeated) = (first..=last).find(|shard| !shards.insert(Shard(*shard))) {
+            if let Some(repeated) = (first..=last).find(|shard| !shards.insert(Shard::from(shard))) {
                 return Err(format!("shard {repeated} is named twice"));
             }
         }
@@ -42,7 +42,7 @@ mod tests {
 
     #[test]
     fn numbers_and_ranges_mix_in_any_order() {
-        assert_eq!("7, 2-4,0".parse(), Ok(ShardList([0, 2, 3, 4, 7].map(Shard).into())));
+        assert_eq!("7, 2-4,0".parse(), Ok(ShardList([0, 2, 3, 4, 7].map(Shard::from).into())));
     }
 
     #[test]

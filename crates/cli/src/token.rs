@@ -36,7 +36,7 @@ impl Token {
             Self::Add { name, append, read, admin } => {
                 let shards = read_cluster(&target.file()?)?.shards;
                 let last = |ranges: &ShardRanges| {
-                    ranges.0.iter().map(|(_, last)| last.0).max().filter(|_| !ranges.is_all())
+                    ranges.0.iter().map(|(_, last)| last.number()).max().filter(|_| !ranges.is_all())
                 };
                 if let Some(last) = last(&append).max(last(&read)).filter(|last| *last >= shards) {
                     return Err(Exit::usage(format!("there is no shard {last}; the cluster has {shards}")));

@@ -60,7 +60,7 @@ impl Script {
     }
 
     fn submit(&mut self, shard: u32) -> Pending {
-        self.client.submit(self.now, &self.session, Shard(shard), b"data").unwrap()
+        self.client.submit(self.now, &self.session, Shard::from(shard), b"data").unwrap()
     }
 
     /// What is sent in the next so many milliseconds, waking the client only when it asks.
@@ -98,7 +98,7 @@ impl Script {
     }
 
     fn numbered(&mut self, writer: &NamedWriter, number: u64, shard: u32) -> Pending {
-        self.client.submit_numbered(self.now, writer, number, &[Shard(shard)], b"data").unwrap()
+        self.client.submit_numbered(self.now, writer, number, &[Shard::from(shard)], b"data").unwrap()
     }
 }
 
@@ -227,7 +227,7 @@ fn a_dead_lane_fills_up_without_blocking_the_others() {
 fn atomic_appends_that_wait_for_a_dead_lane_block_only_each_other() {
     let mut script = Script::new(Tuning { lane_bytes: 8000, ..eager() });
     let mut atomic = |shards: [u32; 2]| {
-        script.client.submit_atomic(Time(0), &script.session, &shards.map(Shard), &[0; 100]).err()
+        script.client.submit_atomic(Time(0), &script.session, &shards.map(Shard::from), &[0; 100]).err()
     };
     assert_eq!((0..20).find_map(|_| atomic([1, 3])), Some(NoRoom(Lane(1))));
     assert_eq!(
@@ -344,7 +344,7 @@ fn a_named_writer_learns_what_was_committed() {
     };
     let writer = script.open(standing).unwrap();
     assert_eq!(writer.next_number(), 10);
-    assert_eq!([0, 1].map(|shard| writer.was_committed(6, &[Shard(shard)])), [Some(true), Some(false)]);
+    assert_eq!([0, 1].map(|shard| writer.was_committed(6, &[Shard::from(shard)])), [Some(true), Some(false)]);
     assert_eq!(
         [1, 3, 8].map(|number| writer.was_committed(number, &[Shard(1), Shard(0)])),
         [None, Some(true), Some(false)]

@@ -216,9 +216,9 @@ impl User {
 
     fn begin_something(&mut self, now: Time) {
         let Self { client, session, random, .. } = self;
-        let shards: Vec<_> = (0..6).filter(|shard| *shard == 1 || random.bool()).map(Shard).collect();
+        let shards: Vec<_> = (0..6).filter(|shard| *shard == 1 || random.bool()).map(Shard::from).collect();
         let (data, key) = (vec![b'x'; random.usize(..40)], random.bool().then(|| client.new_key()));
-        self.pending.extend(client.submit(now, session, Shard(random.u32(..6)), &data));
+        self.pending.extend(client.submit(now, session, Shard::from(random.u32(..6)), &data));
         match random.u8(..12) {
             0..=3 => match key {
                 Some(key) => drop(client.submit_keyed(now, session, &key, &shards, &data)),

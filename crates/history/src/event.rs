@@ -17,8 +17,8 @@ pub type Time = u64;
 /// A place in [`Header::regions`](crate::Header::regions). A re-created region takes a new one.
 pub type Region = u8;
 
-/// Shard numbers, in any order.
-pub type Shards = SmallVec<[u32; 4]>;
+/// Shard ids, in any order.
+pub type Shards = SmallVec<[u64; 4]>;
 
 /// An entry's identity. The checker only ever asks whether two are equal, so any packing will do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -145,7 +145,7 @@ pub struct Standing {
 /// Adds an entry to a [`Body::Batch`].
 #[inline]
 pub fn put_batch_entry(batch: &mut impl BufMut, shard: Shard, data: &[u8]) {
-    put_varint(batch, shard.0.into());
+    put_varint(batch, shard.0);
     put_varint(batch, data.len() as u64);
     batch.put_slice(data);
 }

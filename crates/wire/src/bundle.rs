@@ -126,8 +126,7 @@ impl Bundler {
         for run in record.runs() {
             for entry in run.entries().map_while(Result::ok) {
                 if let Some(place) = place(run.shard) {
-                    let (spread, data) = (entry.atomic.map(|it| *it), record.bytes().slice_ref(entry.data));
-                    self.runs.add(run.shard, entry.stamp, spread, data);
+                    self.runs.copy(run.shard, entry, record.bytes());
                     self.places.push((run.shard, place));
                 }
             }
@@ -161,7 +160,7 @@ mod tests {
             runs.add(shard, clock, spread, vec![index as u8; length].into());
         }
         let position = Position { generation: Generation(index / 10), index };
-        let summary = Summary { position, clock, ..Summary::default() };
+        let summary = Summary { position, clock, wall_ms: 1000 + index / 2 % 50, ..Summary::default() };
         let previous = Generation((index - 1) / 10);
         Record::build(Header { summary, previous, ..Header::default() }, b"changes", &mut runs)
     }
@@ -179,7 +178,7 @@ mod tests {
 
     #[test]
     fn a_bundle_gives_exactly_the_entries_from_any_of_its_records_on() {
-        let shards = [Shard(1), Shard(4), Shard(9)];
+        let shards = [Shard(1), Shard(4), crate::TopicId(77).shard(9)];
         let records: Vec<_> =
             (1..=300).map(|index| record(index, &shards[index as usize % 4..], index as usize % 5)).collect();
         let [bundled] = &bundle(&records)[..] else { panic!("they fit in one") };

@@ -27,12 +27,15 @@ pub struct Layout {
 impl Layout {
     #[inline]
     pub fn lane_of(&self, shard: Shard) -> Lane {
-        Lane((shard.0 % u32::from(self.lanes)) as u16)
+        // A topic's shards take consecutive lanes, from one that its id chooses.
+        let place = shard.topic().map_or(shard.0, |topic| topic.0 + u64::from(shard.number()));
+        Lane((place % u64::from(self.lanes)) as u16)
     }
 
+    /// The lane's numbered shards.
     pub fn shards_of(&self, lane: Lane) -> impl Iterator<Item = Shard> + use<> {
         let first = if lane == self.epoch_lane() { self.shards } else { lane.0.into() };
-        (first..self.shards).step_by(self.lanes.into()).map(Shard)
+        (first..self.shards).step_by(self.lanes.into()).map(Shard::from)
     }
 
     /// The lane with no shards, whose head opens the region's epochs.
@@ -70,7 +73,7 @@ impl Layout {
 
     #[inline]
     pub fn check_entry(&self, shard: Shard, data: &[u8]) -> Result<(), Refusal> {
-        if shard.0 >= self.shards {
+        if shard.0 >= self.shards.into() {
             Err(Refusal::UnknownShard(shard))
         } else if data.len() > self.max_entry_bytes as usize {
             Err(Refusal::TooLarge { limit_bytes: self.max_entry_bytes.into() })

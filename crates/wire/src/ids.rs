@@ -23,8 +23,18 @@ macro_rules! id {
 }
 
 id! {
-    /// A numbered history that applications append to and replay.
-    Shard(u32)
+    /// A history that applications append to and replay: a numbered one, or one of a topic's.
+    ///
+    /// ```text
+    /// numbered     0 │ the number, below the cluster's count of shards
+    /// reserved     0 │ 2^32 - 1, and the few below it
+    /// of a topic   1 │ the topic's id: 52 bits │ its number in the topic: 10 bits
+    /// ```
+    Shard(u64)
+}
+id! {
+    /// 52 bits of a hash of a topic's name. Regions need no agreement to give a name the same shards.
+    TopicId(u64)
 }
 id! {
     /// A fixed group of shards that share a replica set, a log and a clock.
@@ -68,21 +78,51 @@ pub const MAX_ATOMIC_SHARDS: usize = 16;
 /// The most origins that a cluster can ever have, retired ones included.
 pub const MAX_ORIGINS: usize = 16;
 
+/// The most shards that one topic may have.
+pub const MAX_TOPIC_SHARDS: u32 = 1 << SHARD_NUMBER_BITS;
+
+const SHARD_NUMBER_BITS: u32 = 10;
+
+/// Set in the shards of topics. It leaves the sign bit clear, and the varint at nine bytes.
+const TOPIC_BIT: u64 = 1 << (TopicId::BITS + SHARD_NUMBER_BITS);
+
 impl Shard {
     /// Not a real shard: in every lane, the list of its region's admissions. Each entry is stamped
     /// at tick 0 of the admitting epoch, and holds that epoch's encoded [`Links`](crate::Links).
-    pub const ADMISSIONS: Shard = Shard(u32::MAX);
+    pub const ADMISSIONS: Shard = Shard(u32::MAX as u64);
+
+    /// The topic that it belongs to. None for a numbered shard.
+    #[inline]
+    pub fn topic(self) -> Option<TopicId> {
+        let id = (self.0 ^ TOPIC_BIT) >> SHARD_NUMBER_BITS;
+        (id >> TopicId::BITS == 0).then_some(TopicId(id))
+    }
+
+    /// Its number within its topic, or among the numbered shards.
+    #[inline]
+    pub fn number(self) -> u32 {
+        if self.topic().is_some() { self.0 as u32 % MAX_TOPIC_SHARDS } else { self.0 as u32 }
+    }
+}
+
+impl TopicId {
+    pub const BITS: u32 = 52;
+
+    pub fn shard(self, number: u32) -> Shard {
+        assert!(number < MAX_TOPIC_SHARDS, "a topic has no shard {number}");
+        Shard(TOPIC_BIT | self.0 << SHARD_NUMBER_BITS | u64::from(number))
+    }
 }
 
 impl From<u32> for Shard {
     fn from(number: u32) -> Self {
-        Self(number)
+        Self(number.into())
     }
 }
 
 impl From<&u32> for Shard {
     fn from(number: &u32) -> Self {
-        Self(*number)
+        Self::from(*number)
     }
 }
 

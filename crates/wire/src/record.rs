@@ -33,7 +33,7 @@ pub struct Summary {
     pub entries: u64,
     /// The newest epoch with an entry.
     pub newest_entry: Epoch,
-    /// The head's wall clock, for reporting lag.
+    /// The head's wall clock, which is the time of the record's entries.
     pub wall_ms: u64,
 }
 
@@ -112,7 +112,7 @@ impl Record {
             bytes.extend_from_slice(&(part.len() as u32).to_le_bytes());
             bytes.extend_from_slice(part);
         }
-        runs.finish(&mut bytes);
+        runs.finish(header.summary.wall_ms, &mut bytes);
         Self(Arc::new(Parsed { header, bytes: bytes.into(), changes_at, runs_at }))
     }
 

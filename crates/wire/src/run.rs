@@ -4,9 +4,14 @@
 //! makes replaying a cold shard cheap.
 //!
 //! ```text
-//! run    checksum:u32  length:u32  shard  newest stamp  entry…
-//! entry  data length << 2 | flags    stamp, or ticks since the last    [shards, slot]    data
+//! run    checksum:u32  length | TIMED:u32  shard  newest stamp  time  entry…
+//! entry  data length << 2 | flags    stamp, or ticks    [more flags  [time]  [shards, slot]]    data
 //! ```
+//!
+//! A record's entries share one time, so only those in a bundle need their own. The first entry's ticks count
+//! back from the newest stamp, and the others' count on from the entry before.
+//!
+//! Version 0.2 wrote runs without `TIMED`. They have no times, and their second flag always means "atomic".
 
 use std::ops::Range;
 
@@ -18,7 +23,10 @@ use crate::{
 };
 
 const FULL_STAMP: u64 = 1;
-const ATOMIC: u64 = 2;
+const MORE_FLAGS: u64 = 2;
+const ATOMIC: u8 = 1;
+const OWN_TIME: u8 = 2;
+const TIMED: u32 = 1 << 31;
 const PREFIX_BYTES: usize = 8;
 
 /// One run, borrowed from a record or a page.
@@ -29,6 +37,8 @@ pub struct Run<'a> {
     pub newest: Stamp,
     /// The whole encoded run.
     pub bytes: &'a [u8],
+    /// The first entry's time. None in a run of version 0.2.
+    time_ms: Option<u64>,
     entries: &'a [u8],
 }
 
@@ -36,6 +46,8 @@ pub struct Run<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RunEntry<'a> {
     pub stamp: Stamp,
+    /// The head's wall clock as it logged the entry. Zero if version 0.2 did.
+    pub time_ms: u64,
     pub atomic: Option<Box<Spread>>,
     pub data: &'a [u8],
 }
@@ -62,10 +74,12 @@ impl<'a> Run<'a> {
     fn take(input: &mut &'a [u8]) -> Result<Self, Malformed> {
         let whole = *input;
         take_u32(input)?;
-        let length = take_u32(input)? as usize;
+        let word = take_u32(input)?;
+        let length = (word & !TIMED) as usize;
         let mut entries = take_slice(input, length)?;
         let (shard, newest) = (Shard(take_number(&mut entries)?), Stamp::take(&mut entries)?);
-        Ok(Self { shard, newest, bytes: &whole[..PREFIX_BYTES + length], entries })
+        let time_ms = (word & TIMED != 0).then(|| take_varint(&mut entries)).transpose()?;
+        Ok(Self { shard, newest, bytes: &whole[..PREFIX_BYTES + length], time_ms, entries })
     }
 
     /// The checksum that it carries.
@@ -80,19 +94,46 @@ impl<'a> Run<'a> {
     /// The entries in the order that they were logged, which is stamp order except for those that
     /// end a hold. It stops after the first error.
     pub fn entries(&self) -> impl Iterator<Item = Result<RunEntry<'a>, Malformed>> + use<'a> {
-        let (mut input, mut last) = (self.entries, self.newest);
+        let (mut input, mut last) = (self.entries, Previous::at_start(self.newest, self.time_ms));
         std::iter::from_fn(move || {
             (!input.is_empty()).then(|| take_entry(&mut input, &mut last).inspect_err(|_| input = &[]))
         })
     }
 }
 
+/// What an entry is encoded against: the entry before it, or the run's header.
+struct Previous {
+    stamp: Stamp,
+    time_ms: Option<u64>,
+    counts_back: bool,
+}
+
+impl Previous {
+    fn at_start(newest: Stamp, time_ms: Option<u64>) -> Self {
+        Self { stamp: newest, time_ms, counts_back: time_ms.is_some() }
+    }
+}
+
 #[inline]
-fn take_entry<'a>(input: &mut &'a [u8], last: &mut Stamp) -> Result<RunEntry<'a>, Malformed> {
+fn take_entry<'a>(input: &mut &'a [u8], last: &mut Previous) -> Result<RunEntry<'a>, Malformed> {
     let tag = take_varint(input)?;
-    *last = if tag & FULL_STAMP != 0 { Stamp::take(input)? } else { last.plus(take_varint(input)?) };
-    let atomic = (tag & ATOMIC != 0).then(|| take_spread(input)).transpose()?;
-    Ok(RunEntry { stamp: *last, atomic, data: take_slice(input, (tag >> 2) as usize)? })
+    last.stamp = match (tag & FULL_STAMP != 0, std::mem::take(&mut last.counts_back)) {
+        (true, _) => Stamp::take(input)?,
+        (false, true) => last.stamp.plus(take_varint(input)?.wrapping_neg()),
+        (false, false) => last.stamp.plus(take_varint(input)?),
+    };
+    let flags = match (tag & MORE_FLAGS != 0, last.time_ms) {
+        (false, _) => 0,
+        (true, None) => ATOMIC,
+        (true, Some(_)) => take_slice(input, 1)?[0],
+    };
+    let mut time_ms = last.time_ms.unwrap_or(0);
+    if flags & OWN_TIME != 0 {
+        time_ms = time_ms.wrapping_add(take_varint(input)?);
+        last.time_ms = Some(time_ms);
+    }
+    let atomic = (flags & ATOMIC != 0).then(|| take_spread(input)).transpose()?;
+    Ok(RunEntry { stamp: last.stamp, time_ms, atomic, data: take_slice(input, (tag >> 2) as usize)? })
 }
 
 fn take_spread(input: &mut &[u8]) -> Result<Box<Spread>, Malformed> {
@@ -107,12 +148,21 @@ fn take_spread(input: &mut &[u8]) -> Result<Box<Spread>, Malformed> {
 /// Gathers entries as they arrive, and copies each one once, into its shard's run.
 #[derive(Debug, Default)]
 pub struct RunsBuilder {
-    sources: Vec<Bytes>,
+    sources: Vec<Source>,
     spreads: Vec<Spread>,
     entries: Vec<Gathered>,
     /// Each entry's shard and then its number, so that sorting keeps arrival order in a shard.
-    order: Vec<u64>,
+    order: Vec<u128>,
+    /// The same in half the space, which sorts faster. It holds the shards that fit in 32 bits.
+    narrow_order: Vec<u64>,
     data_bytes: usize,
+}
+
+#[derive(Debug)]
+struct Source {
+    bytes: Bytes,
+    /// None for new entries, which take the time of their record.
+    time_ms: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -135,71 +185,108 @@ impl RunsBuilder {
             let start = (data.as_ptr().addr() - batch.as_ptr().addr()) as u32;
             self.gather(shard, first.plus(offset), start..start + data.len() as u32, None);
         }
-        self.sources.push(batch.clone());
+        self.sources.push(Source { bytes: batch.clone(), time_ms: None });
     }
 
-    /// Adds one entry to one shard.
+    /// Adds a new entry to one shard. To write an old one again, use [`Self::copy`], which keeps its time.
     pub fn add(&mut self, shard: Shard, stamp: Stamp, spread: Option<Spread>, data: Bytes) {
+        // Admissions are most of a quiet lane's entries, and nobody asks for their times.
+        let time_ms = (shard == Shard::ADMISSIONS).then_some(0);
+        self.add_source(shard, stamp, spread, Source { bytes: data, time_ms });
+    }
+
+    /// Adds an entry that was read from `within`.
+    pub fn copy(&mut self, shard: Shard, entry: RunEntry, within: &Bytes) {
+        let source = Source { bytes: within.slice_ref(entry.data), time_ms: Some(entry.time_ms) };
+        self.add_source(shard, entry.stamp, entry.atomic.map(|spread| *spread), source);
+    }
+
+    fn add_source(&mut self, shard: Shard, stamp: Stamp, spread: Option<Spread>, source: Source) {
         let number = spread.is_some().then_some(self.spreads.len() as u32);
         self.spreads.extend(spread);
-        self.gather(shard, stamp, 0..data.len() as u32, number);
-        self.sources.push(data);
+        self.gather(shard, stamp, 0..source.bytes.len() as u32, number);
+        self.sources.push(source);
     }
 
     #[inline]
     fn gather(&mut self, shard: Shard, stamp: Stamp, range: Range<u32>, spread: Option<u32>) {
         self.data_bytes += range.len();
-        self.order.push(u64::from(shard.0) << 32 | self.entries.len() as u64);
+        let key = u128::from(shard.0) << 32 | self.entries.len() as u128;
+        match u64::try_from(key) {
+            Ok(narrow) => self.narrow_order.push(narrow),
+            Err(_) => self.order.push(key),
+        }
         self.entries.push(Gathered { stamp, source: self.sources.len() as u32, range, spread });
     }
 
     /// About what [`Self::finish`] will write, and rarely less.
     pub(crate) fn size_hint(&self) -> usize {
-        self.data_bytes + self.entries.len() * 6 + self.entries.len().min(256) * 28 + self.spreads.len() * 32
+        let runs_bytes = self.narrow_order.len().min(256) * 28 + self.order.len().min(256) * 36;
+        self.data_bytes + self.entries.len() * 6 + runs_bytes + self.spreads.len() * 48
     }
 
-    /// Writes the runs in shard order, and leaves the builder empty.
-    pub(crate) fn finish(&mut self, out: &mut Vec<u8>) {
+    /// Writes the runs in shard order, and leaves the builder empty. New entries get the time `now_ms`.
+    pub(crate) fn finish(&mut self, now_ms: u64, out: &mut Vec<u8>) {
+        self.narrow_order.sort_unstable();
         self.order.sort_unstable();
-        for run in self.order.chunk_by(|left, right| left >> 32 == right >> 32) {
-            let entries = run.iter().map(|key| &self.entries[*key as u32 as usize]);
-            let mut last = entries.clone().map(|entry| entry.stamp).max().unwrap_or_default();
-            let start = out.len();
-            out.extend_from_slice(&[0; PREFIX_BYTES]);
-            put_varint(out, run[0] >> 32);
-            last.put(out);
-            for entry in entries {
-                self.put_entry(entry, last, out);
-                last = entry.stamp;
-            }
-            let length = (out.len() - start - PREFIX_BYTES) as u32;
-            out[start + 4..start + 8].copy_from_slice(&length.to_le_bytes());
-            let sum = checksum(&out[start + 4..]);
-            out[start..start + 4].copy_from_slice(&sum.to_le_bytes());
-        }
+        self.put_runs(&self.narrow_order, now_ms, out);
+        self.put_runs(&self.order, now_ms, out);
         self.sources.clear();
         self.spreads.clear();
         self.entries.clear();
+        self.narrow_order.clear();
         self.order.clear();
         self.data_bytes = 0;
     }
 
+    fn put_runs<K: Copy + Into<u128>>(&self, order: &[K], now_ms: u64, out: &mut Vec<u8>) {
+        let shard_of = |key: &K| ((*key).into() >> 32) as u64;
+        let entry_of = |key: &K| &self.entries[(*key).into() as u32 as usize];
+        let time_of = |entry: &Gathered| self.sources[entry.source as usize].time_ms.unwrap_or(now_ms);
+        for run in order.chunk_by(|left, right| shard_of(left) == shard_of(right)) {
+            let newest = run.iter().map(|key| entry_of(key).stamp).max().unwrap_or_default();
+            let (start, time_ms) = (out.len(), time_of(entry_of(&run[0])));
+            out.extend_from_slice(&[0; PREFIX_BYTES]);
+            put_varint(out, shard_of(&run[0]));
+            newest.put(out);
+            put_varint(out, time_ms);
+            let mut last = Previous::at_start(newest, Some(time_ms));
+            for entry in run.iter().map(entry_of) {
+                self.put_entry(entry, time_of(entry), &mut last, out);
+            }
+            let length = (out.len() - start - PREFIX_BYTES) as u32;
+            out[start + 4..start + 8].copy_from_slice(&(length | TIMED).to_le_bytes());
+            let sum = checksum(&out[start + 4..]);
+            out[start..start + 4].copy_from_slice(&sum.to_le_bytes());
+        }
+    }
+
     #[inline]
-    fn put_entry(&self, entry: &Gathered, last: Stamp, out: &mut Vec<u8>) {
-        let follows = entry.stamp.is_sibling(last) && entry.stamp >= last;
-        let flags = if follows { 0 } else { FULL_STAMP } | if entry.spread.is_some() { ATOMIC } else { 0 };
+    fn put_entry(&self, entry: &Gathered, time_ms: u64, last: &mut Previous, out: &mut Vec<u8>) {
+        let follows = entry.stamp.is_sibling(last.stamp) && (last.counts_back || entry.stamp >= last.stamp);
+        let elapsed_ms = time_ms.wrapping_sub(last.time_ms.unwrap_or(0));
+        let more =
+            if entry.spread.is_some() { ATOMIC } else { 0 } | if elapsed_ms != 0 { OWN_TIME } else { 0 };
+        let flags = if follows { 0 } else { FULL_STAMP } | if more != 0 { MORE_FLAGS } else { 0 };
         put_varint(out, (entry.range.len() as u64) << 2 | flags);
         if follows {
-            put_varint(out, entry.stamp.tick() - last.tick());
+            put_varint(out, entry.stamp.tick().abs_diff(last.stamp.tick()));
         } else {
             entry.stamp.put(out);
         }
+        if more != 0 {
+            out.push(more);
+        }
+        if elapsed_ms != 0 {
+            put_varint(out, elapsed_ms);
+        }
         if let Some(spread) = entry.spread.map(|number| &self.spreads[number as usize]) {
             put_varint(out, spread.shards.len() as u64);
-            spread.shards.iter().for_each(|shard| put_varint(out, shard.0.into()));
+            spread.shards.iter().for_each(|shard| put_varint(out, shard.0));
             spread.slot.put(out);
         }
-        let source = &self.sources[entry.source as usize];
+        let source = &self.sources[entry.source as usize].bytes;
         out.extend_from_slice(&source[entry.range.start as usize..entry.range.end as usize]);
+        *last = Previous { stamp: entry.stamp, time_ms: Some(time_ms), counts_back: false };
     }
 }

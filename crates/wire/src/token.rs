@@ -30,7 +30,8 @@ pub struct Grants {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct ShardRanges(pub Vec<(Shard, Shard)>);
 
-const EVERY_SHARD: (Shard, Shard) = (Shard(0), Shard(u32::MAX));
+/// This stands for the shards of topics too, which came after the first tokens were issued.
+const EVERY_SHARD: (Shard, Shard) = (Shard(0), Shard(u32::MAX as u64));
 
 impl Grants {
     pub fn everything() -> Self {
@@ -53,7 +54,7 @@ impl ShardRanges {
 
     #[inline]
     pub fn contains(&self, shard: Shard) -> bool {
-        self.0.iter().any(|(first, last)| (*first..=*last).contains(&shard))
+        self.0.iter().any(|range| (range.0..=range.1).contains(&shard) || *range == EVERY_SHARD)
     }
 }
 
@@ -63,8 +64,8 @@ impl FromStr for ShardRanges {
     fn from_str(text: &str) -> Result<Self, Malformed> {
         let range = |part: &str| {
             let (first, last) = part.split_once('-').unwrap_or((part, part));
-            let (first, last) = (first.trim().parse().ok()?, last.trim().parse().ok()?);
-            (first <= last).then_some((Shard(first), Shard(last)))
+            let (first, last): (u32, u32) = (first.trim().parse().ok()?, last.trim().parse().ok()?);
+            (first <= last).then_some((first.into(), last.into()))
         };
         match text {
             "all" => Ok(Self::all()),

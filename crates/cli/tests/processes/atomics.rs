@@ -40,7 +40,7 @@ impl Doomed {
             session: self.number,
             client: self.number,
             region: EAST.0,
-            shards: shards[..].into(),
+            shards: shards.iter().map(|shard| u64::from(*shard)).collect(),
             digest: digest(data.as_bytes()),
             keyed: false,
             writer: None,

@@ -102,7 +102,7 @@ pub struct LaneStatus {
 #[derive(Clone, Debug, Serialize)]
 pub struct HeldShard {
     pub region: String,
-    pub shard: u32,
+    pub shard: u64,
     /// The lane that has yet to decide.
     pub decider: u16,
     pub age_ms: u64,

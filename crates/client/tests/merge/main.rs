@@ -34,7 +34,7 @@ fn for_each_seed(origins: std::ops::RangeInclusive<u8>, mut test: impl FnMut(Tri
         let mut world = World::new(seed, fastrand::Rng::with_seed(!seed).u8(origins.clone()));
         let surely = world.random.u32(..world.layout.shards);
         let shards = (0..world.layout.shards).filter(|shard| *shard == surely || world.random.u8(..3) > 0);
-        let shards = shards.map(Shard).collect();
+        let shards = shards.map(Shard::from).collect();
         (0..world.random.usize(..600)).for_each(|_| world.step(true));
         let region = Region::new(&mut world, Origin(0));
         test(Trial {

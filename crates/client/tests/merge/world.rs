@@ -174,7 +174,7 @@ impl World {
     }
 
     fn any_shards(&mut self) -> Shards {
-        let mut shards: Shards = (0..3).map(|_| Shard(self.random.u32(..self.layout.shards))).collect();
+        let mut shards: Shards = (0..3).map(|_| Shard::from(self.random.u32(..self.layout.shards))).collect();
         shards.sort();
         shards.dedup();
         shards

@@ -48,7 +48,7 @@ pub(crate) struct Span {
 
 pub(super) struct Content<'a> {
     pub origin: Region,
-    pub shards: &'a [u32],
+    pub shards: &'a [u64],
     pub digest: u64,
 }
 

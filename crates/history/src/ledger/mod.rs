@@ -70,7 +70,7 @@ pub(crate) struct Ledger {
     pub writers: FxHashMap<u32, Writer>,
     /// For each slot of an atomic entry, when a reader of that very shard first got it.
     slot_deliveries: FxHashMap<u32, Time>,
-    pub shards: Numbering<u32>,
+    pub shards: Numbering<u64>,
     pub reader_ids: Numbering<u64>,
     pub readers: Vec<Reader>,
     pub session_ids: Numbering<u64>,
@@ -214,12 +214,12 @@ impl Ledger {
         abroad.chain(self.slot_deliveries.get(&slot)).fold(entry.acknowledged, |first, at| first.min(*at))
     }
 
-    pub fn shard_name(&self, shard: u32) -> u32 {
+    pub fn shard_name(&self, shard: u32) -> u64 {
         self.shards.names[shard as usize]
     }
 
     pub fn entry_name(&self, entry: u32) -> String {
-        let shards: Vec<u32> = self.shards_of(entry).map(|shard| self.shard_name(shard)).collect();
+        let shards: Vec<u64> = self.shards_of(entry).map(|shard| self.shard_name(shard)).collect();
         format!(
             "append {} ({})",
             self.ids.names[entry as usize],
@@ -227,8 +227,8 @@ impl Ledger {
         )
     }
 
-    fn place_name(&self, origin: Region, shards: &[u32]) -> String {
-        let list: Vec<String> = shards.iter().map(u32::to_string).collect();
+    fn place_name(&self, origin: Region, shards: &[u64]) -> String {
+        let list: Vec<String> = shards.iter().map(u64::to_string).collect();
         let noun = if list.len() == 1 { "shard" } else { "shards" };
         format!("from {}, {noun} {}", self.header.name(origin), list.join("+"))
     }

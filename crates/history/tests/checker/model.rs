@@ -137,7 +137,7 @@ impl<'a> Model<'a> {
     }
 
     fn some_shards(&mut self, count: usize) -> Shards {
-        let mut shards: Shards = (0..count).map(|_| self.random.u32(..self.shape.shards)).collect();
+        let mut shards: Shards = (0..count).map(|_| self.random.u32(..self.shape.shards).into()).collect();
         shards.sort_unstable();
         shards.dedup();
         shards
@@ -407,7 +407,7 @@ impl<'a> Model<'a> {
         self.emit(0, Event::Settled);
         self.now += 1000;
         for session in survivors.clone().chain(survivors) {
-            self.open_read(session, (0..self.shape.shards).collect(), Start::Oldest, Until::End);
+            self.open_read(session, (0..self.shape.shards.into()).collect(), Start::Oldest, Until::End);
             self.read(self.readers.len() - 1, usize::MAX);
         }
     }

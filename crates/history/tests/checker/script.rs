@@ -34,7 +34,7 @@ impl Script {
     }
 
     /// Begins an append from a session and a client of its own, which share its number.
-    pub fn begin(&mut self, id: u64, region: Region, shards: &[u32]) -> &mut Self {
+    pub fn begin(&mut self, id: u64, region: Region, shards: &[u64]) -> &mut Self {
         let shards = Shards::from_slice(shards);
         self.places.insert(id, (region, shards.clone()));
         let (session, client, digest) = (id, id, id);
@@ -83,12 +83,12 @@ impl Script {
         self.end(id, Outcome::Acknowledged(Stamp(id.into())))
     }
 
-    pub fn append(&mut self, id: u64, region: Region, shards: &[u32]) -> &mut Self {
+    pub fn append(&mut self, id: u64, region: Region, shards: &[u64]) -> &mut Self {
         self.begin(id, region, shards).acknowledge(id)
     }
 
     /// Begins a reader. They are numbered from 101, and each has a session of the same number.
-    pub fn reader(&mut self, region: Region, shards: &[u32], start: Start, until: Until) -> &mut Self {
+    pub fn reader(&mut self, region: Region, shards: &[u64], start: Start, until: Until) -> &mut Self {
         self.readers += 1;
         let (reader, shards) = (100 + self.readers, Shards::from_slice(shards));
         self.mark(Event::ReadBegun {
@@ -116,20 +116,20 @@ impl Script {
     }
 
     /// A read from the oldest entry that reaches the end.
-    pub fn replay(&mut self, region: Region, shards: &[u32], ids: &[u64]) -> &mut Self {
+    pub fn replay(&mut self, region: Region, shards: &[u64], ids: &[u64]) -> &mut Self {
         self.reader(region, shards, Start::Oldest, Until::End).gets(ids).stop(Ending::ReachedEnd)
     }
 
-    pub fn follow(&mut self, region: Region, shards: &[u32], ids: &[u64]) -> &mut Self {
+    pub fn follow(&mut self, region: Region, shards: &[u64], ids: &[u64]) -> &mut Self {
         self.reader(region, shards, Start::Oldest, Until::Forever).gets(ids)
     }
 
-    pub fn tail(&mut self, region: Region, shards: &[u32]) -> &mut Self {
+    pub fn tail(&mut self, region: Region, shards: &[u64]) -> &mut Self {
         self.reader(region, shards, Start::End, Until::Forever)
     }
 
     /// Resumes the newest reader's bookmark.
-    pub fn resume(&mut self, region: Region, shards: &[u32], deliveries: u64) -> &mut Self {
+    pub fn resume(&mut self, region: Region, shards: &[u64], deliveries: u64) -> &mut Self {
         self.reader(
             region,
             shards,

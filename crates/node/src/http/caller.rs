@@ -81,9 +81,9 @@ impl Caller {
     pub fn shards(&self, list: &str) -> Result<Vec<Shard>, Problem> {
         let (ranges, count) = (list.parse::<ShardRanges>()?, self.gateway.host.cluster.shards);
         if ranges.is_all() {
-            return Ok((0..count).map(Shard).collect());
+            return Ok((0..count).map(Shard::from).collect());
         }
-        if let Some((_, last)) = ranges.0.iter().find(|(_, last)| last.0 >= count) {
+        if let Some((_, last)) = ranges.0.iter().find(|(_, last)| last.number() >= count) {
             return Err(Refusal::UnknownShard(*last).into());
         }
         let mut shards = ranges.0.iter().flat_map(|(first, last)| first.0..=last.0).map(Shard);

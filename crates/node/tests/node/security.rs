@@ -23,12 +23,12 @@ fn append(sequence: Sequence, body: Body) -> Request {
 
 fn batch(shards: &[u32]) -> Request {
     let mut batch = Vec::new();
-    shards.iter().for_each(|shard| put_batch_entry(&mut batch, Shard(*shard), b"entry"));
+    shards.iter().for_each(|shard| put_batch_entry(&mut batch, Shard::from(shard), b"entry"));
     append(Sequence::Batches, Body::Batch(batch.into()))
 }
 
 fn atomic(shards: &[u32]) -> Request {
-    let shards = shards.iter().copied().map(Shard).collect();
+    let shards = shards.iter().copied().map(Shard::from).collect();
     append(Sequence::Atomics, Body::Atomic { shards, key: None, data: Bytes::new() })
 }
 

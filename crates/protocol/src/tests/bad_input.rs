@@ -23,7 +23,7 @@ fn stamp(epoch: u64, tick: u64, lane: u16) -> Stamp {
 
 fn batch_of(entries: &[(u32, &[u8])]) -> Append {
     let mut bytes = Vec::new();
-    entries.iter().for_each(|(shard, data)| put_batch_entry(&mut bytes, Shard(*shard), data));
+    entries.iter().for_each(|(shard, data)| put_batch_entry(&mut bytes, Shard::from(shard), data));
     Append { body: Body::Batch(bytes.into()), ..batch(0, 0) }
 }
 

@@ -129,7 +129,8 @@ impl Kept {
 
     /// A reader of `shards`, with all that it wanted up to `place`, has been told that entries are gone.
     pub fn judge_told_trimmed(&self, now: Time, region: Origin, shards: &[u32], place: &PerOrigin<Stamp>) {
-        let is_wanted = |it: &Entry| shards.contains(&it.shard.0) && it.stamp > place[it.stamp.origin()];
+        let is_wanted =
+            |it: &Entry| shards.contains(&it.shard.number()) && it.stamp > place[it.stamp.origin()];
         assert!(
             self.entries().any(|entry| is_wanted(&entry) && self.may_go(now, region, &entry)),
             "a reader was told \"trimmed\" of entries that retention must keep: shards {shards:?} after {place:?}"
@@ -153,7 +154,7 @@ pub fn judge_read(world: &World, reader: ReaderId) {
     let admitted =
         admissions.rev().find(|it| it.at < reading.began_at).map(|it| it.links).unwrap_or_default();
     let is_owed = |entry: &Entry| {
-        reading.shards.contains(&entry.shard.0)
+        reading.shards.contains(&entry.shard.number())
             && entry.committed_at < reading.began_at
             && (entry.stamp.origin() == region || entry.stamp.epoch() <= admitted[entry.stamp.origin()])
             && !(reading.from_oldest && kept.may_go(world.now(), region, entry))

@@ -72,10 +72,10 @@ fn a_seek_beyond_the_tip_gets_the_tip_even_after_a_restart() {
 #[test]
 fn admissions_alone_add_nothing_to_a_read_of_all_shards() {
     let mut rig = Rig::new(small());
-    rig.store.add(build(header(REMOTE, 1), &[Shard::ADMISSIONS.0], 10));
+    rig.store.add(build(header(REMOTE, 1), &[Shard::ADMISSIONS.0 as u32], 10));
     for _ in ["cached", "on disk"] {
         assert!(rig.page(REMOTE, from(1), Selection::All, 100).chunks.is_empty());
-        assert_eq!(rig.page(REMOTE, from(1), only(Shard::ADMISSIONS.0), 100).chunks.len(), 1);
+        assert_eq!(rig.page(REMOTE, from(1), only(Shard::ADMISSIONS.0 as u32), 100).chunks.len(), 1);
         rig.settle();
     }
 }

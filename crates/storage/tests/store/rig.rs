@@ -36,7 +36,7 @@ pub fn header(stream: Stream, index: Index) -> Header {
         summary: Summary { position, clock, links, newest_entry: Epoch(index), ..Summary::default() },
         previous: Generation(u64::from(index > 1)),
         committed: index - 1,
-        holds: vec![Hold { slot: clock, shard: Shard(index as u32 % 4 * 2) }],
+        holds: vec![Hold { slot: clock, shard: Shard(index % 4 * 2) }],
         ..Header::default()
     }
 }
@@ -48,7 +48,9 @@ pub fn payload(position: Position, shard: u32, length: usize) -> Bytes {
 
 pub fn build(header: Header, shards: &[u32], length: usize) -> Record {
     let (mut runs, Summary { position, clock, .. }) = (RunsBuilder::default(), header.summary);
-    shards.iter().for_each(|shard| runs.add(Shard(*shard), clock, None, payload(position, *shard, length)));
+    shards
+        .iter()
+        .for_each(|shard| runs.add(Shard::from(shard), clock, None, payload(position, *shard, length)));
     Record::build(header, b"changes", &mut runs)
 }
 
@@ -77,7 +79,7 @@ pub fn through(index: Index) -> TrimLimit {
 }
 
 pub fn only(shard: u32) -> Selection {
-    Selection::Only(vec![Shard(shard)])
+    Selection::Only(vec![Shard::from(shard)])
 }
 
 pub fn stamps(page: &Page) -> Vec<Stamp> {

@@ -49,7 +49,7 @@ impl Actor {
             session: self.number,
             client: self.client,
             region: self.region.0,
-            shards: shards.into(),
+            shards: shards.iter().map(|shard| u64::from(*shard)).collect(),
             digest: digest(data.as_bytes()),
             keyed: false,
             writer: None,
@@ -100,7 +100,7 @@ impl Actor {
             session: Some(self.number),
             client: self.client,
             region: self.region.0,
-            shards: shards.into(),
+            shards: shards.iter().map(|shard| u64::from(*shard)).collect(),
             start: recorded_start,
             until: if matches!(until, Until::End) { history::Until::End } else { history::Until::Forever },
         });
@@ -190,5 +190,5 @@ fn failure(reader: u64, error: &ReadError) -> Event {
 }
 
 fn typed(shards: &[u32]) -> Vec<Shard> {
-    shards.iter().copied().map(Shard).collect()
+    shards.iter().copied().map(Shard::from).collect()
 }

@@ -192,7 +192,7 @@ impl Buffer {
                 if entry.stamp <= sieve.watermark {
                     return Err(provenance.blame(run.shard, &entry, sieve));
                 }
-                let RunEntry { stamp, atomic, data } = entry;
+                let RunEntry { stamp, atomic, data, .. } = entry;
                 self.bytes += data.len() + ENTRY_BYTES;
                 if atomic.is_some() {
                     // It may wait long after its neighbours have gone, and must not pin them.

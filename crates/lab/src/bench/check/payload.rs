@@ -173,7 +173,7 @@ impl Label {
 
     #[inline]
     fn to_words(&self, words: &mut [u64; MAX_LABEL_WORDS]) -> usize {
-        let pack = |place: &Place| u64::from(place.shard.0) << 32 | u64::from(place.number);
+        let pack = |place: &Place| place.shard.0 << 32 | u64::from(place.number);
         let width = self.places.len();
         words[0] = u64::from(self.source.0)
             | (width as u64) << 32
@@ -189,7 +189,7 @@ impl Label {
 
     #[inline]
     fn set_from_words(&mut self, words: &[u64; MAX_LABEL_WORDS]) -> Option<()> {
-        let unpack = |word: &u64| Place { shard: Shard((word >> 32) as u32), number: *word as u32 };
+        let unpack = |word: &u64| Place { shard: Shard(word >> 32), number: *word as u32 };
         let (places, rest) = words[2..].split_at_checked(usize::from((words[0] >> 32) as u8))?;
         self.source = Source(words[0] as u32);
         self.role = *Self::ROLES.get(usize::from((words[0] >> 40) as u8))?;
@@ -225,7 +225,7 @@ mod tests {
 
     fn label(width: u32, number: u32) -> Label {
         let source = Source::new(Origin(2), 7, 99);
-        let places = (0..width).map(|shard| Place { shard: Shard(shard), number }).collect();
+        let places = (0..width).map(|shard| Place { shard: Shard::from(shard), number }).collect();
         let cause =
             width.is_multiple_of(2).then_some((source.atomics(), Place { shard: Shard(9), number: 4 }));
         Label { source, role: Role::Hot, due_us: 12_345, places, cause }

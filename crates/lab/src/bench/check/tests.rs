@@ -35,7 +35,7 @@ impl Log {
 
     /// Delivers `order` with ascending stamps, which start above `tick`.
     fn read(&self, shards: &[u32], order: &[usize], tick: u64) -> Seen {
-        let shards = shards.iter().copied().map(Shard).collect();
+        let shards = shards.iter().copied().map(Shard::from).collect();
         let seen = Seen { shards, from_the_start: true, to_the_end: true, ..Seen::default() };
         let (mut inspector, mut payload) = (Inspector::new(TAG, seen, &[]), Vec::new());
         for (tick, label) in (tick + 1..).zip(order.iter().map(|index| &self.labels[*index])) {

@@ -71,7 +71,7 @@ fn episode(chaos: &Chaos, cluster: &Cluster, random: &mut Rng) -> Vec<Mishap> {
 
 fn mishap(chaos: &Chaos, cluster: &Cluster, region: usize, random: &mut Rng) -> Mishap {
     let fault = chaos.faults[random.usize(..chaos.faults.len())];
-    let (nodes, shard) = (&cluster.regions[region].nodes, Shard(random.u32(..cluster.shards)));
+    let (nodes, shard) = (&cluster.regions[region].nodes, Shard::from(random.u32(..cluster.shards)));
     let target = match random.u8(..6) {
         _ if fault == Harm::Corrupt => rotting_node(cluster, region),
         0 | 1 => Target::Head(shard),

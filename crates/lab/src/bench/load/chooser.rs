@@ -79,7 +79,7 @@ impl Chooser {
     /// The workload's own mix, over all shards.
     pub fn new(load: &Load, shards: u32) -> Self {
         Self {
-            shards: (0..shards).map(Shard).collect(),
+            shards: (0..shards).map(Shard::from).collect(),
             ranks: Weighted::new((1..=shards).map(|rank| f64::from(rank).powf(-load.zipf))),
             hottest: 0,
             moves_every_us: load.skew_moves_every.map(|period| period.as_micros() as u64),

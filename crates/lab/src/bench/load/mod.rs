@@ -189,7 +189,7 @@ pub(super) async fn append_last_entries(run: &Run, client: &Client) {
     let (origin, session) = (client.origin(), &client.session());
     let source = run.new_source(origin);
     let append = async |shard| {
-        let places = [Place { shard: Shard(shard), number: 0 }].into_iter().collect();
+        let places = [Place { shard: Shard::from(shard), number: 0 }].into_iter().collect();
         let mut payload = Vec::new();
         run.tag.write(
             &Label { source, role: Role::Last, places, ..Label::default() },

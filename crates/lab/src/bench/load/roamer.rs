@@ -62,7 +62,7 @@ impl<'run> Roamer<'run> {
             homes.push(Home { actors, author: Author::new(run, origin) });
         }
         let mut random = run.random(("roamer", number));
-        let mut shards = random.choose_multiple((0..run.cluster.shards).map(Shard), 2 + number % 4);
+        let mut shards = random.choose_multiple((0..run.cluster.shards).map(Shard::from), 2 + number % 4);
         shards.sort();
         let writer = history::Writer { name: run.new_name(), incarnation: 0 };
         Ok(Self { run, random, here: number % homes.len(), homes, shards, bookmark: Departure::END, writer })

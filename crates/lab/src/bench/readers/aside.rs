@@ -28,7 +28,7 @@ pub fn start_extras(run: &Arc<Run>, gate: &Gate) -> Vec<Worker> {
         let ExtraReader { kind, region, shards, at, rate, width, .. } = reader.clone();
         let origin =
             Some(run.origin_of(&region)).filter(|origin| run.leads(*origin) && at < run.workload.duration)?;
-        let mut shards = shards.unwrap_or_else(|| (0..run.cluster.shards).map(Shard).collect());
+        let mut shards = shards.unwrap_or_else(|| (0..run.cluster.shards).map(Shard::from).collect());
         if let Some(width) = width {
             shards = run.random(("reader", number)).choose_multiple(shards, width);
             shards.sort_unstable();
@@ -54,7 +54,7 @@ pub fn start_extras(run: &Arc<Run>, gate: &Gate) -> Vec<Worker> {
 /// Replays each region whole, once all is over.
 pub fn start_final_reads(run: &Arc<Run>, settled: bool) -> Vec<Worker> {
     let start = |origin: &Origin| {
-        let shards = (0..run.cluster.shards).map(Shard).collect();
+        let shards = (0..run.cluster.shards).map(Shard::from).collect();
         let mut seen = Seen::new(format!("{}'s final read", run.name_of(*origin)), *origin, shards);
         (seen.from_the_start, seen.to_the_end) = (!run.may_trim, settled && !run.may_trim);
         run.spawn("reader", async move |run| drop(read_aside(run, seen, Manner::Replay, None).await))

@@ -46,7 +46,7 @@ async fn read_to_the_end(run: &Run, origin: Origin, from: Departure) -> Option<D
     let fail =
         |why: String| run.violation(format!("a read of {} around a recipe {why}", run.name_of(origin)));
     let client = run.connect(origin).await.map_err(|error| fail(format!("did not start: {error}"))).ok()?;
-    let shards: Vec<_> = (0..run.cluster.shards).map(Shard).collect();
+    let shards: Vec<_> = (0..run.cluster.shards).map(Shard::from).collect();
     let read = async {
         let mut reading = Actor::new(run, &client).read(run, &shards, from, Until::End).await?;
         while reading.next_batch().await.transpose()?.is_some() {}

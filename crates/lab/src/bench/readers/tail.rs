@@ -40,7 +40,7 @@ pub fn start_tails(run: &Arc<Run>, gate: &Gate, causes: Option<Causes>) -> Vec<W
     for &origin in &run.origins {
         for reader in (usize::from(run.part.index)..readers).step_by(parts) {
             for copy in 0..tail.copies {
-                let shards = (0..layout.shards).map(Shard).filter(|shard| reader_of(*shard) == reader);
+                let shards = (0..layout.shards).map(Shard::from).filter(|shard| reader_of(*shard) == reader);
                 let name = format!("{}'s tail {}.{}", run.name_of(origin), reader + 1, copy + 1);
                 let seen = Seen::new(name, origin, shards.collect());
                 let sharers = run.cluster.regions.len() * readers * tail.copies;
@@ -63,7 +63,8 @@ pub fn start_tails(run: &Arc<Run>, gate: &Gate, causes: Option<Causes>) -> Vec<W
 /// least busy part, so that no machine has much more to read than the others.
 fn deal_lanes(run: &Run, readers: usize) -> Vec<usize> {
     let (layout, parts) = (run.cluster.layout(), usize::from(run.part.count));
-    let weight = |shard: Shard| (1e9 * f64::from(shard.0 + 1).powf(-run.workload.load.zipf)) as u64 + 1;
+    let weight =
+        |shard: Shard| (1e9 * f64::from(shard.number() + 1).powf(-run.workload.load.zipf)) as u64 + 1;
     let (mut loads, mut dealt) = (vec![0; readers], Vec::new());
     for lane in (0..layout.lanes).map(Lane) {
         let part_load = |reader: usize| loads.iter().skip(reader % parts).step_by(parts).sum::<u64>();

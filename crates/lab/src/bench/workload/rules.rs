@@ -143,19 +143,22 @@ impl Workload {
         let loaded = regions.iter().any(|region| self.load.shares.get(region) != Some(&0.0));
         require(loaded, "there must be a region with a share of the load")?;
 
-        require(self.load.atomic_includes.is_none_or(|it| it.0 < shards), "atomic_includes names no shard")?;
+        require(
+            self.load.atomic_includes.is_none_or(|it| it.0 < shards.into()),
+            "atomic_includes names no shard",
+        )?;
         let complaint =
             format!("a list of shards must ascend, and name some from 0 to {}", shards.max(1) - 1);
         let listed = self.reader.iter().filter_map(|reader| reader.shards.as_ref());
         for list in listed.chain(self.hot_spot.iter().map(|hot_spot| &hot_spot.shards)) {
             require(
-                list.is_sorted_by(|a, b| a < b) && list.last().is_some_and(|last| last.0 < shards),
+                list.is_sorted_by(|a, b| a < b) && list.last().is_some_and(|last| last.0 < shards.into()),
                 &complaint,
             )?;
         }
         self.fault.iter().try_for_each(|mishap| match mishap.node {
             Some(Target::Head(shard) | Target::Follower(shard)) => {
-                require(shard.0 < shards, &format!("there is no shard {shard}"))
+                require(shard.0 < shards.into(), &format!("there is no shard {shard}"))
             }
             _ => Ok(()),
         })

@@ -99,7 +99,7 @@ impl World {
             session: Some(session.0 as u64),
             client: client.0 as u64,
             region: self.home_of(session).0,
-            shards: shards.iter().copied().collect(),
+            shards: shards.iter().map(|shard| u64::from(*shard)).collect(),
             start: told,
             until: if follows { history::Until::Forever } else { history::Until::End },
         });

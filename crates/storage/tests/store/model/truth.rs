@@ -6,7 +6,7 @@ use sennit_wire::*;
 
 use crate::rig::{build, clock, header};
 
-const SHARDS: [u32; 5] = [0, 2, 4, 6, Shard::ADMISSIONS.0];
+const SHARDS: [u32; 5] = [0, 2, 4, 6, Shard::ADMISSIONS.0 as u32];
 
 pub struct Truth {
     pub stream: Stream,
@@ -67,7 +67,7 @@ impl Truth {
             0 => Want::Records { until: random.u64(from..from + 60) },
             1 => Want::Runs(Selection::All),
             _ => Want::Runs(Selection::Only(
-                SHARDS.into_iter().filter(|_| random.u8(..3) == 0).map(Shard).collect(),
+                SHARDS.into_iter().filter(|_| random.u8(..3) == 0).map(Shard::from).collect(),
             )),
         };
         Query {
