@@ -58,6 +58,14 @@ impl Cache {
         self.evict(self.bytes.saturating_sub(bytes), durable);
     }
 
+    /// Drops every record that begins at or before `index`, whether or not it is on disk yet.
+    pub fn drop_through(&mut self, index: Index) {
+        while let Some((record, _)) = self.records.pop_front_if(|(record, _)| record.first_index() <= index) {
+            self.bytes -= cost(&record);
+            self.before = Some(*record.summary());
+        }
+    }
+
     pub fn can_evict(&self, durable: Mark) -> bool {
         self.records.front().is_some_and(|(_, mark)| *mark <= durable)
     }

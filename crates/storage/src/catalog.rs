@@ -11,6 +11,7 @@ use crate::cache::Cache;
 use crate::format::index::{Directory, Draft, Extent, MAX_EXTENT_ROWS, Table};
 use crate::format::names::SegmentId;
 use crate::history::{Bound, ExtentId, History, Piece};
+use crate::ranges::RangeSet;
 use crate::span::Span;
 use crate::tail::{Placed, Tail};
 use crate::tip::Tip;
@@ -26,6 +27,8 @@ pub struct StreamLog {
     pub history: History,
     /// What was carved from `history` for damage. Other shards' runs in it may still be intact.
     pub damaged: Vec<Piece>,
+    /// What was carved from `history` on request, and may still be in some file.
+    pub released: RangeSet,
     pub tip: Tip,
     pub tail: Tail,
     pub cache: Cache,
@@ -52,8 +55,14 @@ impl StreamLog {
                 self.cache = Cache::default();
             }
             self.history.carve(0..=trim.index());
+            self.released.remove(0..=trim.index());
             self.trim = Arc::new(trim);
         }
+    }
+
+    /// To be called after these records were indexed other than by being added.
+    pub fn carve_released(&mut self, range: RangeInclusive<Index>) {
+        self.released.within(range).for_each(|released| self.history.carve(released));
     }
 }
 
@@ -112,6 +121,8 @@ impl Catalog {
         let Placed { record, segment: number, row, .. } = placed;
         let (stream, index, summary) = (record.header().stream, record.index(), record.summary());
         let bytes = record.bytes().len() as u64;
+        // It may take the place of another copy, such as one that was beyond the tip.
+        self.invalidate_live_bytes(stream, record.header().indexes());
         let admits_bytes = self.bytes_admitted_by(stream, summary);
         let StreamLog { history, trim, admitted_bytes, .. } = self.streams.entry(stream).or_default();
         *admitted_bytes += admits_bytes;
@@ -160,6 +171,12 @@ impl Catalog {
         bytes.sum()
     }
 
+    /// Indexes a second copy of a record, which yields to any release of the first.
+    pub fn index_again(&mut self, placed: Placed) {
+        let record = self.index(placed);
+        self.stream(record.header().stream).carve_released(record.header().indexes());
+    }
+
     /// Adds a segment that is newer than all so far, from its index.
     pub fn load(&mut self, id: SegmentId, log_bytes: u64, directory: &Directory, index_bytes: u64) {
         let mut segment = Segment::sealed(id, log_bytes, directory.sealed_ms);
@@ -176,7 +193,7 @@ impl Catalog {
     }
 
     /// Adds a segment that was scanned afresh. It yields to every record that is already here, and
-    /// to the trims.
+    /// to the trims and releases.
     pub fn underlay(&mut self, segment: Segment) {
         for (number, extent) in segment.extents.iter().enumerate().rev() {
             let Table::Draft(draft) = &extent.table else { unreachable!("a scan makes only drafts") };
@@ -187,6 +204,7 @@ impl Catalog {
             let whole =
                 Piece { first, last, extent: ExtentId { segment: segment.id.number, number }, bound, bytes };
             gaps.into_iter().for_each(|gap| log.history.insert(whole.part(*gap.start(), *gap.end())));
+            log.carve_released(first..=last);
         }
         self.segments.insert(segment.id.number, segment);
     }

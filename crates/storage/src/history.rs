@@ -9,6 +9,8 @@ use std::ops::RangeInclusive;
 use sennit_wire::{Epoch, Index, Links, Origin, Position, Seek, Stamp, Summary};
 use smallvec::SmallVec;
 
+use crate::ranges::RangeSet;
+
 /// Names an extent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ExtentId {
@@ -73,8 +75,8 @@ impl Bound {
 pub struct History {
     /// Ascending, and never overlapping.
     pieces: VecDeque<Piece>,
-    /// How many records they cover.
-    held: u64,
+    /// The records that they cover.
+    held: RangeSet,
     bytes: u64,
 }
 
@@ -121,25 +123,18 @@ impl History {
         self.pieces.get(self.pieces.partition_point(falls_short))
     }
 
+    pub fn held(&self) -> &RangeSet {
+        &self.held
+    }
+
     pub fn gaps(&self, range: RangeInclusive<Index>) -> impl Iterator<Item = RangeInclusive<Index>> {
-        let (mut next, last) = range.into_inner();
-        let front = self.pieces.front().map_or(Index::MAX, |piece| piece.first);
-        // Usually the pieces have no gap between them, and need not be walked.
-        if front <= next && self.last() - front + 1 == self.held {
-            next = next.max(self.last() + 1);
-        }
-        let pieces = self.overlapping(next..=last).map(|piece| (piece.first, piece.last));
-        pieces.chain([(last.saturating_add(1), last)]).filter_map(move |(first, last)| {
-            let gap = (next < first).then(|| next..=first - 1);
-            next = last.saturating_add(1);
-            gap
-        })
+        self.held.gaps(range)
     }
 
     /// Adds a piece over whatever was there.
     pub fn insert(&mut self, piece: Piece) {
         self.carve(piece.first..=piece.last);
-        self.held += piece.last - piece.first + 1;
+        self.held.insert(piece.first..=piece.last);
         self.bytes += piece.bytes;
         self.pieces.insert(self.slot(piece.first), piece);
     }
@@ -151,17 +146,17 @@ impl History {
         let slot = self.slot(index - 1);
         (self.pieces[slot].last, self.pieces[slot].bound) = (index, Bound::new(summary));
         self.pieces[slot].bytes += bytes;
-        self.held += 1;
+        self.held.insert(index..=index);
         self.bytes += bytes;
     }
 
     /// Makes a gap.
     pub fn carve(&mut self, range: RangeInclusive<Index>) {
         let (first, last) = range.into_inner();
+        self.held.remove(first..=last);
         let mut slot = self.slot(first);
         while self.pieces.get(slot).is_some_and(|piece| piece.first <= last) {
             let piece = self.pieces.remove(slot).expect("it was just looked at");
-            self.held -= piece.last.min(last) - piece.first.max(first) + 1;
             self.bytes -= piece.bytes;
             let before = (piece.first < first).then(|| piece.part(piece.first, first - 1));
             let after = (piece.last > last).then(|| piece.part(last + 1, piece.last));

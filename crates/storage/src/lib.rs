@@ -26,6 +26,7 @@ mod history;
 mod job;
 mod options;
 mod query;
+mod ranges;
 mod recovery;
 mod replay;
 mod rescan;

@@ -210,7 +210,7 @@ fn load(
     Ok(())
 }
 
-/// Brings the trims and tips into agreement with what was found.
+/// Brings the trims, tips and releases into agreement with what was found.
 fn settle(replay: &mut Replay, identity: &Identity) {
     for (stream, mut trim) in std::mem::take(&mut replay.trims) {
         let local = stream.origin == identity.origin;
@@ -243,5 +243,10 @@ fn settle(replay: &mut Replay, identity: &Identity) {
     for lane in identity.layout.all_lanes() {
         let last = replay.catalog.stream(Stream { lane, origin: identity.origin }).history.last();
         replay.see_commit(lane, last);
+    }
+    for log in replay.catalog.streams.values_mut() {
+        // A torn write can keep a release and lose the records before it, which will then come again.
+        log.released.remove(log.tip.index() + 1..=Index::MAX);
+        log.carve_released(0..=Index::MAX);
     }
 }

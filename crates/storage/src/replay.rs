@@ -112,6 +112,10 @@ impl Replay {
                 }
             }
             Fact::Trim(stream, trim) => self.trims.push((stream, trim)),
+            Fact::Release(stream, first, last) if first <= last => {
+                self.catalog.stream(stream).released.insert(first..=last)
+            }
+            Fact::Reclaim(stream, first, last) => self.catalog.stream(stream).released.remove(first..=last),
             Fact::Attachment { lane, name, body } if self.keeps_records => {
                 self.recovered.lanes.entry(lane).or_default().attachments.insert(name, body);
             }

@@ -8,7 +8,7 @@
 //! nor a stale block can pass for an item.
 
 use bytes::Bytes;
-use sennit_wire::{Lane, Position, Record, Stream, Summary, Wire, checksum, take_u32};
+use sennit_wire::{Index, Lane, Position, Record, Stream, Summary, Wire, checksum, take_u32};
 
 use super::MAX_NUMBER;
 use crate::Trim;
@@ -67,6 +67,10 @@ pub enum Fact {
         name: u64,
         body: Bytes,
     },
+    /// The records from the first index to the second are [released](crate::Store::release).
+    Release(Stream, Index, Index),
+    /// They are wanted again.
+    Reclaim(Stream, Index, Index),
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -34,6 +34,8 @@ impl Squeeze {
             let (closing, rest) = closed.split_at(closed.len().min(1));
             squeezed.extend([open, closing, rest].into_iter().flat_map(bundle));
         }
+        // A bundle whose middle was released is in two spans.
+        squeezed.dedup();
         Ok(squeezed)
     }
 }

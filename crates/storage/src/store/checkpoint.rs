@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use sennit_wire::{Lane, Record, Stream};
+use sennit_wire::{Index, Lane, Record, Stream};
 
 use super::Store;
 use crate::catalog::Segment;
@@ -105,6 +105,9 @@ impl Store {
             if log.trim.index() > 0 {
                 self.writer.put_fact(&Fact::Trim(*stream, (*log.trim).clone()));
             }
+            for range in log.released.within(0..=Index::MAX) {
+                self.writer.put_fact(&Fact::Release(*stream, *range.start(), *range.end()));
+            }
             for placed in &mut log.tail.0 {
                 *placed = self.writer.put_record(Kind::Staged, placed.record.clone());
             }
@@ -113,7 +116,7 @@ impl Store {
         let bytes = self.writer.segment_bytes() - self.tail_bytes();
         for record in std::mem::take(&mut self.checkpoints.strays) {
             if record.index() > self.log(record.header().stream).trim.index() {
-                self.catalog.index(self.writer.put_record(Kind::History, record));
+                self.catalog.index_again(self.writer.put_record(Kind::History, record));
             }
         }
 

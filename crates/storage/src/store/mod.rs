@@ -8,6 +8,7 @@
 mod attachments;
 mod checkpoint;
 mod find;
+mod release;
 mod retention;
 mod scrub;
 mod space;
@@ -187,6 +188,7 @@ impl Store {
             reached!("a bundle filled a gap, or began behind the tip");
         }
         self.checkpoints.is_occupied = true;
+        self.reclaim(stream, record.header().indexes());
         let placed = self.writer.put_record(Kind::History, record);
         if placed.record.is_bundle() {
             self.note_replaced(&placed);
@@ -209,7 +211,7 @@ impl Store {
     fn rewrite(&mut self, record: Record) {
         let placed = self.writer.put_record(Kind::History, record);
         self.note_replaced(&placed);
-        self.catalog.index(placed);
+        self.catalog.index_again(placed);
     }
 
     /// Makes a record its stream's tip.
@@ -262,7 +264,7 @@ impl Store {
         self.log(stream).tip.holds.as_deref()
     }
 
-    /// The records between the trim and the tip that are not here, ascending.
+    /// The records between the trim and the tip that are not here, ascending. They may have been released.
     pub fn gaps(&self, stream: Stream) -> impl Iterator<Item = RangeInclusive<Index>> {
         self.log(stream).gaps()
     }

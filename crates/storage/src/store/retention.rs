@@ -227,7 +227,6 @@ impl Store {
             segments.filter(|number| *number != placed.segment).map(|number| (placed.mark, number)).collect();
         replaced.dedup();
         self.retention.replaced.extend(replaced);
-        self.catalog.invalidate_live_bytes(header.stream, header.indexes());
     }
 
     /// The sealed segments that may be deleted once nothing is read from them. The one that start-up

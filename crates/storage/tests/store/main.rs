@@ -9,5 +9,6 @@ mod full_disk;
 mod hostile;
 mod model;
 mod reading;
+mod release;
 mod retention;
 mod rig;

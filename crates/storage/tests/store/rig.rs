@@ -178,6 +178,10 @@ impl<D: Disk> Rig<D> {
         self.store.gaps(stream).map(RangeInclusive::into_inner).collect()
     }
 
+    pub fn held(&self, stream: Stream) -> Vec<(Index, Index)> {
+        self.store.held(stream).map(RangeInclusive::into_inner).collect()
+    }
+
     pub fn ask(&mut self, stream: Stream, seek: Seek, want: Want, max_bytes: u32) -> Answer {
         match self.store.find(Query { stream, seek, want, max_bytes, last_epoch: None }) {
             Found::Now(answer) => answer,

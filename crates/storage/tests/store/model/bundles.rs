@@ -49,6 +49,7 @@ impl World {
     fn add_bundles(&mut self, which: usize, index: Index) {
         for record in self.bundles_around(which, index) {
             let stream = record.header().stream;
+            self.forget_releases(&record);
             self.store.add(record.clone());
             if record.index() <= self.store.tip(stream).position.index {
                 for index in record.header().indexes() {

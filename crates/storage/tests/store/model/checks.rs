@@ -56,6 +56,7 @@ impl World {
                 .any(|record| (record.header().stream, record.position()) == (stream, position)),
             Promise::Tip(stream, index) => tip(stream) >= index,
             Promise::Trim(stream, index) => self.trim_index(stream) >= index,
+            Promise::Released(stream, index) => self.store.held(stream).all(|held| !held.contains(&index)),
             Promise::Note(number) => {
                 recovered.note.clone().is_some_and(|note| u64::from_bytes(note).unwrap() >= number)
             }

@@ -25,6 +25,7 @@ enum Promise {
     Tip(Stream, Index),
     Trim(Stream, Index),
     Note(u64),
+    Released(Stream, Index),
 }
 
 struct World {
@@ -43,6 +44,7 @@ struct World {
     reads: BTreeMap<Ticket, (Query, bool)>,
     has_bundles: bool,
     is_trimmed: bool,
+    may_release: bool,
     may_damage: bool,
     damaged: bool,
     scratch: Scratch,
@@ -66,6 +68,16 @@ fn nor_do_they_while_segments_are_squeezed() {
         (world.options.reserve_bytes, world.options.retain_bytes) = (1 << 40, Some(300 << 10));
         world.is_trimmed = true;
         world.crash();
+        (0..STEPS).for_each(|_| world.step_with_bundles());
+        world.heal();
+    });
+}
+
+#[test]
+fn nor_do_they_while_ranges_are_released() {
+    for_many_seeds(|seed| {
+        let mut world = World::new(seed, true);
+        world.may_release = true;
         (0..STEPS).for_each(|_| world.step_with_bundles());
         world.heal();
     });
@@ -154,6 +166,7 @@ impl World {
             reads: BTreeMap::new(),
             has_bundles,
             is_trimmed,
+            may_release: false,
             damaged: false,
             scratch: Scratch::default(),
         }
@@ -181,6 +194,7 @@ impl World {
             658..661 => self.disk.set_capacity(self.disk.used_bytes() + self.random.u64(..20_000)),
             661..675 => self.disk.set_capacity(1 << 30),
             675..690 if self.may_damage => self.damaged |= self.disk.flip_bit(self.random.u64(..)).is_some(),
+            690..720 if self.may_release => self.release(any),
             _ => (0..self.random.usize(1..6)).for_each(|_| _ = self.work()),
         }
         if self.store.wants_checkpoint() {
@@ -193,7 +207,7 @@ impl World {
     }
 
     /// Forgets what was promised about tail records that are about to be dropped.
-    fn release(&mut self, stream: Stream, from: Index) {
+    fn forget_tail(&mut self, stream: Stream, from: Index) {
         let dropped: Vec<_> =
             self.store.tail(stream.lane).map(Record::position).filter(|at| at.index >= from).collect();
         self.promises.retain(|(_, promise)| !matches!(promise, Promise::Record(of, at) if *of == stream && dropped.contains(at)));
@@ -210,7 +224,7 @@ impl World {
             let keep = if self.random.u8(..10) == 0 { self.random.usize(..=open.len()) } else { open.len() };
             truth.invent(open[..keep].last().map(|record| record.position()), &mut self.random)
         });
-        self.release(stream, record.index());
+        self.forget_tail(stream, record.index());
         assert!(self.store.stage(record.clone()));
         assert_eq!(self.store.last(stream.lane), record.position());
         self.promise(Promise::Record(stream, record.position()));
@@ -238,8 +252,27 @@ impl World {
 
     fn add(&mut self, which: usize, index: Index) {
         let record = self.truths[which].get(index).unwrap().clone();
+        self.forget_releases(&record);
         self.store.add(record.clone());
         self.promise(Promise::Record(record.header().stream, record.position()));
+    }
+
+    fn release(&mut self, which: usize) {
+        let stream = self.truths[which].stream;
+        let first = self.random.u64(..=self.truths[which].last());
+        let range = first..=first + self.random.u64(..30);
+        let held: Vec<_> = self.store.held(stream).flatten().collect();
+        let (released, kept): (Vec<_>, Vec<_>) = held.into_iter().partition(|index| range.contains(index));
+        self.store.release(stream, range);
+        assert!(self.store.held(stream).flatten().eq(kept));
+        self.promises.retain(|(_, promise)| !matches!(promise, Promise::Record(of, at) if *of == stream && released.contains(&at.index)));
+        released.into_iter().for_each(|index| self.promise(Promise::Released(stream, index)));
+    }
+
+    /// To be called before a record is added.
+    fn forget_releases(&mut self, record: &Record) {
+        let (stream, indexes) = (record.header().stream, record.header().indexes());
+        self.promises.retain(|(_, promise)| !matches!(promise, Promise::Released(of, index) if *of == stream && indexes.contains(index)));
     }
 
     fn refill(&mut self, which: usize) {
@@ -254,7 +287,7 @@ impl World {
         let index = self.truths[which].last().max(1) + self.random.u64(..6);
         self.truths[which].grow_to(index, &mut self.random);
         let tip = *self.truths[which].get(index).unwrap().summary();
-        self.release(stream, 0);
+        self.forget_tail(stream, 0);
         self.store.install(stream.lane, tip, tip.position.to_bytes());
         self.promise(Promise::Tip(stream, index));
     }
@@ -336,6 +369,10 @@ impl World {
         true
     }
 
+    fn work_until_idle(&mut self) {
+        assert!((0..20_000).any(|_| !self.work()), "the background work never ends");
+    }
+
     fn crash(&mut self) {
         let durable = self.store.durable();
         self.promises.retain(|(mark, _)| *mark <= durable);
@@ -369,7 +406,7 @@ impl World {
         for _ in 0..100 {
             self.disk.revive();
             self.maintain();
-            while self.work() {}
+            self.work_until_idle();
             if (0..3).filter(|which| !self.repair(*which)).count() == 0 && self.store.unsynced_bytes() == 0 {
                 return assert!(self.reads.is_empty());
             }
@@ -401,7 +438,7 @@ impl World {
                 Found::Later(ticket) => drop(self.reads.insert(ticket, (query, false))),
             }
         }
-        while self.work() {}
+        self.work_until_idle();
         !behind && self.store.gaps(stream).next().is_none()
     }
 }
