@@ -6,6 +6,7 @@ Begin with `sennit.connect`, or with `sennit.aio.connect` under asyncio.
 from ._native import Entry, Stamp
 from .blocking import Client, Pending, Reader, Session, Writer, connect
 from .errors import (
+    Conflict,
     ConnectError,
     ContextError,
     Fenced,
@@ -20,6 +21,7 @@ from .errors import (
 
 __all__ = [
     "Client",
+    "Conflict",
     "ConnectError",
     "ContextError",
     "Entry",

@@ -9,6 +9,8 @@ from . import _native
 
 Shards: TypeAlias = int | Iterable[int]
 Data: TypeAlias = bytes | bytearray | memoryview | str
+Tags: TypeAlias = str | tuple[int, str] | Iterable[str | tuple[int, str]]
+Guards: TypeAlias = str | tuple[int, str, _native.Stamp] | Iterable[str | tuple[int, str, _native.Stamp]]
 Path: TypeAlias = str | os.PathLike[str]
 
 _Reader = TypeVar("_Reader", bound="Reader")

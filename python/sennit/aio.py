@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
 from . import _base
-from ._base import Data, Path, Shards
+from ._base import Data, Guards, Path, Shards, Tags
 from ._native import Bell, Entry, Stamp, Task
 
 __all__ = ["Client", "Pending", "Reader", "Session", "Writer", "connect"]
@@ -47,16 +47,35 @@ class Client(_base.Client):
 class Session(_base.Session):
     """What it appends comes, in every region, after all that it has read or had acknowledged."""
 
-    async def append(self, shards: Shards, data: Data, *, key: str | None = None) -> Stamp:
+    async def append(
+        self,
+        shards: Shards,
+        data: Data,
+        *,
+        key: str | None = None,
+        tag: Tags | None = None,
+        guard: Guards | None = None,
+        unless_changed: str | None = None,
+    ) -> Stamp:
         """Appends to one shard, or atomically to up to 16.
 
         Without a key it raises Refused or OutcomeUnknown, and with one KeyReused or OutcomeUnknown.
+        For `tag`, `guard` and `unless_changed`, see `sennit.Session.append`.
         """
-        return await (await self.submit(shards, data, key=key))
+        return await (await self.submit(shards, data, key=key, tag=tag, guard=guard, unless_changed=unless_changed))
 
-    async def submit(self, shards: Shards, data: Data, *, key: str | None = None) -> Pending:
-        """Begins an append, waiting only for room. Single-shard entries without keys keep their order on a shard."""
-        task = self._native.submit(shards, data, key)
+    async def submit(
+        self,
+        shards: Shards,
+        data: Data,
+        *,
+        key: str | None = None,
+        tag: Tags | None = None,
+        guard: Guards | None = None,
+        unless_changed: str | None = None,
+    ) -> Pending:
+        """Begins an append, waiting only for room. Single-shard entries without keys or tags keep their order."""
+        task = self._native.submit(shards, data, key, tag, guard, unless_changed)
         # Most submits, and most outcomes in a pipeline, need no wait. Skipping `_finish` saves much of their cost.
         return Pending(ready[0] if (ready := task.peek()) else await _finish(task))
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from . import _base
-from ._base import Data, Path, Shards
+from ._base import Data, Guards, Path, Shards, Tags
 from ._native import Entry, Stamp
 
 
@@ -39,17 +39,40 @@ class Client(_base.Client):
 class Session(_base.Session):
     """What it appends comes, in every region, after all that it has read or had acknowledged."""
 
-    def append(self, shards: Shards, data: Data, *, key: str | None = None) -> Stamp:
+    def append(
+        self,
+        shards: Shards,
+        data: Data,
+        *,
+        key: str | None = None,
+        tag: Tags | None = None,
+        guard: Guards | None = None,
+        unless_changed: str | None = None,
+    ) -> Stamp:
         """Appends to one shard, or atomically to up to 16, and returns once that is durable.
 
         Without a key it raises Refused or OutcomeUnknown. With one, the entry is appended once however often
         this is repeated, and it raises KeyReused or OutcomeUnknown. After Ctrl-C the outcome is unknown.
-        """
-        return self.submit(shards, data, key=key).result()
 
-    def submit(self, shards: Shards, data: Data, *, key: str | None = None) -> Pending:
-        """Begins an append, waiting only for room. Single-shard entries without keys keep their order on a shard."""
-        return Pending(self._native.submit(shards, data, key).wait())
+        `tag` is one or several names for what the entry changes. With a bookmark as `unless_changed`, it raises
+        Conflict if an entry of this region with one of those tags, or one in `guard`, follows the bookmark on
+        the shards that the two share. A tag `(shard, name)` is on one shard. A guard `(shard, name, since)` needs
+        no bookmark: `since` is the last entry from this region that you read on that shard.
+        """
+        return self.submit(shards, data, key=key, tag=tag, guard=guard, unless_changed=unless_changed).result()
+
+    def submit(
+        self,
+        shards: Shards,
+        data: Data,
+        *,
+        key: str | None = None,
+        tag: Tags | None = None,
+        guard: Guards | None = None,
+        unless_changed: str | None = None,
+    ) -> Pending:
+        """Begins an append, waiting only for room. Single-shard entries without keys or tags keep their order."""
+        return Pending(self._native.submit(shards, data, key, tag, guard, unless_changed).wait())
 
     def read(self, shards: Shards, *, start: str = "beginning", follow: bool = False) -> Reader:
         """Replays shards, merged in the region's order, to their present end or with `follow` for ever.

@@ -1,5 +1,12 @@
 """What can go wrong. An argument of the wrong type or form raises TypeError or ValueError instead."""
 
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from ._native import Stamp
+
 
 class SennitError(Exception):
     """The base of all of these. Catching it around an append loses the difference that matters."""
@@ -13,15 +20,25 @@ class Fenced(Refused):
     """The writer's name has been opened again elsewhere, so this writer may no longer append."""
 
 
+class Conflict(Refused):
+    """A guard failed. `conflict` is the stamp of the entry in the way: read on past it, and check again."""
+
+    def __init__(self, message: str, conflict: Stamp | None = None) -> None:
+        super().__init__(message)
+        self.conflict = conflict
+
+
 class OutcomeUnknown(SennitError):
     """The append may be in the log, now or later. Repeat it only under its key or its writer's number.
 
     `retryable` is true if the append had a key and the cause passes, so that a repeat may succeed.
+    `conflict` is set if the append had a key and a guard failed. Check again, and repeat it under that key.
     """
 
-    def __init__(self, message: str, retryable: bool = False) -> None:
+    def __init__(self, message: str, retryable: bool = False, conflict: Stamp | None = None) -> None:
         super().__init__(message)
         self.retryable = retryable
+        self.conflict = conflict
 
 
 class KeyReused(SennitError):

@@ -11,7 +11,7 @@ use sennit::{AppendKey, ClientOptions, Start, Until};
 use crate::error::{self, ConnectError, ContextError, WriterError};
 use crate::reader::Reader;
 use crate::task::{Task, Threads};
-use crate::value::{Data, Number, Seconds, Shards, Stamp, parse};
+use crate::value::{Data, Number, Seconds, Shards, Stamp, conditions, parse};
 
 #[pyfunction]
 pub fn connect(
@@ -70,15 +70,28 @@ pub struct Session(sennit::Session, Threads);
 
 #[pymethods]
 impl Session {
-    fn submit(&self, shards: Shards, data: Data, key: Option<&str>) -> PyResult<Task> {
+    fn submit(
+        &self,
+        shards: Shards,
+        data: Data,
+        key: Option<&str>,
+        tag: Option<&Bound<'_, PyAny>>,
+        guard: Option<&Bound<'_, PyAny>>,
+        unless_changed: Option<&str>,
+    ) -> PyResult<Task> {
+        let conditions = conditions(tag, guard, unless_changed)?;
         let key =
             key.map(AppendKey::from_text).transpose().map_err(|error| PyValueError::new_err(error.0))?;
         let (session, threads) = (self.0.clone(), self.1);
         threads.task(async move {
             let outcome = match (key, &shards.0[..]) {
-                (Some(key), _) => Outcome::Keyed(session.submit_keyed(&key, shards.0, data.0).await.shared()),
-                (None, [shard]) => Outcome::Plain(session.submit(*shard, data.0).await.shared()),
-                (None, _) => Outcome::Plain(session.submit_atomic(shards.0, data.0).await.shared()),
+                (Some(key), _) => Outcome::Keyed(
+                    session.submit_keyed_if(&key, shards.0, data.0, &conditions).await.shared(),
+                ),
+                (None, [shard]) if conditions.is_empty() => {
+                    Outcome::Plain(session.submit(*shard, data.0).await.shared())
+                }
+                (None, _) => Outcome::Plain(session.submit_if(shards.0, data.0, &conditions).await.shared()),
             };
             Ok(Pending(outcome, threads))
         })

@@ -3,6 +3,9 @@
 use pyo3::{PyErr, import_exception};
 use sennit::{AppendError, KeyedError, Refusal};
 
+use crate::value::Stamp;
+
+import_exception!(sennit.errors, Conflict);
 import_exception!(sennit.errors, ConnectError);
 import_exception!(sennit.errors, ContextError);
 import_exception!(sennit.errors, Fenced);
@@ -14,6 +17,9 @@ import_exception!(sennit.errors, Trimmed);
 import_exception!(sennit.errors, WriterError);
 
 pub fn from_append(error: AppendError) -> PyErr {
+    if let Some(stamp) = error.conflict() {
+        return Conflict::new_err((error.to_string(), Stamp(stamp)));
+    }
     match error {
         AppendError::Unknown(_) => OutcomeUnknown::new_err(error.to_string()),
         AppendError::Refused(_) if error.refusal() == Some(Refusal::Fenced) => {
@@ -26,7 +32,9 @@ pub fn from_append(error: AppendError) -> PyErr {
 pub fn from_keyed(error: KeyedError) -> PyErr {
     match error {
         KeyedError::Reused(_) => KeyReused::new_err(error.to_string()),
-        KeyedError::Unknown(_) => OutcomeUnknown::new_err((error.to_string(), error.is_retryable())),
+        KeyedError::Unknown(_) => {
+            OutcomeUnknown::new_err((error.to_string(), error.is_retryable(), error.conflict().map(Stamp)))
+        }
     }
 }
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyByteArray, PyBytes, PyMemoryView, PyString, PyTuple};
+use pyo3::types::{PyByteArray, PyBytes, PyInt, PyMemoryView, PyString, PyTuple};
+use sennit::Conditions;
 
 /// No cluster has more shards, so an endless iterator is cut short here.
 const MAX_SHARDS: usize = 1 << 20;
@@ -73,6 +74,43 @@ impl FromPyObject<'_, '_> for Data {
             Err(mistyped(&value, "data must be bytes or str"))
         }
     }
+}
+
+/// An append's `tag`, `guard` and `unless_changed`. The first two are each one item, or any iterable of them.
+pub fn conditions(
+    tag: Option<&Bound<'_, PyAny>>,
+    guard: Option<&Bound<'_, PyAny>>,
+    unless_changed: Option<&str>,
+) -> PyResult<Conditions> {
+    let mut all = Conditions::new();
+    for item in tag.map(items).transpose()?.into_iter().flatten() {
+        all = match (item.extract::<String>(), item.extract::<(u32, String)>()) {
+            (Ok(name), _) => all.tag(name),
+            (_, Ok((shard, name))) => all.tag_on(shard, name),
+            _ => return Err(mistyped(&item, "a tag must be a str or (shard, str)")),
+        };
+    }
+    for item in guard.map(items).transpose()?.into_iter().flatten() {
+        all = match (item.extract::<String>(), item.extract::<(u32, String, Bound<'_, Stamp>)>()) {
+            (Ok(name), _) => all.guard(name),
+            (_, Ok((shard, name, since))) => all.guard_on(shard, name, since.get().0),
+            _ => return Err(mistyped(&item, "a guard must be a str or (shard, str, Stamp)")),
+        };
+    }
+    Ok(match unless_changed {
+        Some(bookmark) => all.unless_changed(&parse(bookmark)?),
+        None => all,
+    })
+}
+
+fn items<'py>(value: &Bound<'py, PyAny>) -> PyResult<Vec<Bound<'py, PyAny>>> {
+    let names_a_shard =
+        value.is_instance_of::<PyTuple>() && value.get_item(0).is_ok_and(|it| it.is_instance_of::<PyInt>());
+    if names_a_shard || value.is_instance_of::<PyString>() {
+        return Ok(vec![value.clone()]);
+    }
+    let items = value.try_iter()?.take(MAX_SHARDS + 1).collect::<PyResult<Vec<_>>>()?;
+    if items.len() > MAX_SHARDS { Err(PyValueError::new_err("there are too many tags")) } else { Ok(items) }
 }
 
 /// The number of a named writer's append.

@@ -14,12 +14,13 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use clap::Args;
-use sennit::{AppendError, AppendKey, KeyedError, Pending, Session, Shard, Stamp, Writer};
+use clap::builder::NonEmptyStringValueParser;
+use sennit::{AppendError, AppendKey, Conditions, KeyedError, Pending, Session, Shard, Stamp, Writer};
 use sennit_wire::MAX_ATOMIC_SHARDS;
 use tokio::sync::mpsc;
 
 use crate::exit::{self, Exit};
-use crate::kept::Seen;
+use crate::kept::{Kept, Seen};
 use crate::shards::ShardList;
 use crate::target::Target;
 
@@ -32,6 +33,7 @@ const INPUT_BUFFER_BYTES: usize = 256 << 10;
 const MAX_FAILURES_SHOWN: u64 = 10;
 
 #[derive(Args)]
+#[command(group = clap::ArgGroup::new("tags").args(["tag", "guard"]).multiple(true).conflicts_with("writer"))]
 pub struct Append {
     /// The shard. With several, such as 3,7, each entry goes to all of them or to none
     #[arg(long, value_name = "N[,M…]")]
@@ -48,10 +50,20 @@ pub struct Append {
     #[arg(long, value_name = "NAME")]
     writer: Option<String>,
     /// Make it safe to repeat: for ten minutes by default, a repeat gets the first stamp. The exit status
-    /// is then 1 only if the key was used for another entry, and 3 for any other failure
+    /// is then 1 only if the key was used for another entry, 4 for a conflict, and 3 for any other failure
     #[arg(long, value_name = "KEY", requires = "data", conflicts_with = "writer")]
     #[arg(value_parser = AppendKey::from_text)]
     idempotency_key: Option<AppendKey>,
+    /// Tag the entry, so that guards see it. May be repeated. Tagged lines of stdin may land in any order
+    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+    tag: Vec<String>,
+    /// Have --unless-changed guard this tag too, without tagging the entry. May be repeated
+    #[arg(long, value_name = "TAG", requires = "unless_changed", value_parser = NonEmptyStringValueParser::new())]
+    guard: Vec<String>,
+    /// Append only if no entry of this region with one of those tags follows the bookmark in this file, on
+    /// the shards that the two share. Otherwise the exit status is 4
+    #[arg(long, value_name = "BOOKMARK_FILE", requires = "tags")]
+    unless_changed: Option<PathBuf>,
     /// Print {"line": 1, "stamp": "…"} for each acknowledgement, not just the stamp
     #[arg(long)]
     json: bool,
@@ -68,12 +80,14 @@ impl Append {
         if let Some(key) = self.idempotency_key {
             return self.append_keyed(target, key).await.map_err(|error| match error.downcast_ref() {
                 Some(KeyedError::Reused(_)) => error,
+                Some(keyed) if keyed.conflict().is_some() => Exit::conflict(error),
                 Some(KeyedError::Unknown(_)) => Exit::unknown(error),
                 None if error.downcast_ref::<Exit>().is_some() => error,
                 // Even a run that cannot connect may be the repeat of one that appended.
                 None => Exit::unknown(format!("the append's outcome is unknown: {error:#}")),
             });
         }
+        let conditions = &self.conditions()?;
         let client = target.connect().await?;
         // Opening a writer fences another, which a mistyped shard should not do.
         client.cluster().layout().check_atomic(shards, &[])?;
@@ -91,7 +105,7 @@ impl Append {
         let writer = writer.as_ref();
         let submitting = async move {
             tokio::select! {
-                outcome = submit(lines, &session, writer, shards, &submitted) => outcome,
+                outcome = submit(lines, &session, writer, shards, conditions, &submitted) => outcome,
                 () = submitted.closed() => Ok(()),
                 () = interrupted => bail!("interrupted before the end of the input"),
             }
@@ -100,14 +114,26 @@ impl Append {
         receipts.finish().and(input)
     }
 
+    fn conditions(&self) -> anyhow::Result<Conditions> {
+        let tagged = self.tag.iter().fold(Conditions::new(), Conditions::tag);
+        let conditions = self.guard.iter().fold(tagged, Conditions::guard);
+        let Some(path) = &self.unless_changed else { return Ok(conditions) };
+        // Taking a missing file for "no guard" would turn a typing mistake into an overdraft.
+        let bookmark = Kept(Some(path.clone())).load()?.with_context(|| {
+            format!("there is no bookmark in {}; `sennit read --bookmark` makes one", path.display())
+        })?;
+        Ok(conditions.unless_changed(&bookmark))
+    }
+
     async fn append_keyed(self, target: &Target, key: AppendKey) -> anyhow::Result<()> {
         let interrupted = exit::interruption(Duration::from_secs(5), exit::UNKNOWN)?;
         let append = async {
+            let conditions = self.conditions()?;
             let session = target.connect().await?.session();
             let mut receipts =
                 Receipts::new(Seen::follow(self.context, self.no_create, &session).await?, self.json);
             let data = self.data.expect("a key requires DATA").into_vec();
-            receipts.note(Ok(session.append_keyed(&key, self.shard.0, data).await?));
+            receipts.note(Ok(session.append_keyed_if(&key, self.shard.0, data, &conditions).await?));
             receipts.finish()
         };
         tokio::select! {
@@ -151,6 +177,7 @@ async fn submit(
     session: &Session,
     writer: Option<&Writer>,
     shards: &[Shard],
+    conditions: &Conditions,
     submitted: &mpsc::Sender<Pending>,
 ) -> anyhow::Result<()> {
     let mut numbers = writer.map_or(0, Writer::next_number)..;
@@ -160,8 +187,8 @@ async fn submit(
             let Ok(room) = submitted.reserve().await else { return Ok(()) };
             room.send(match (writer, shards) {
                 (Some(writer), _) => writer.submit(number, shards.iter().copied(), line).await,
-                (None, [shard]) => session.submit(*shard, line).await,
-                (None, _) => session.submit_atomic(shards.iter().copied(), line).await,
+                (None, [shard]) if conditions.is_empty() => session.submit(*shard, line).await,
+                (None, _) => session.submit_if(shards.iter().copied(), line, conditions).await,
             });
         }
     }
@@ -177,12 +204,23 @@ struct Receipts {
     broken: Option<anyhow::Error>,
     lines: u64,
     refused: u64,
+    /// Of those refused, how many met a conflict.
+    conflicts: u64,
     unknown: u64,
 }
 
 impl Receipts {
     fn new(seen: Seen, json: bool) -> Self {
-        Self { out: BufWriter::new(io::stdout()), json, seen, broken: None, lines: 0, refused: 0, unknown: 0 }
+        Self {
+            out: BufWriter::new(io::stdout()),
+            json,
+            seen,
+            broken: None,
+            lines: 0,
+            refused: 0,
+            conflicts: 0,
+            unknown: 0,
+        }
     }
 
     async fn collect(&mut self, mut appends: mpsc::Receiver<Pending>) {
@@ -216,6 +254,7 @@ impl Receipts {
                 if self.refused + self.unknown < MAX_FAILURES_SHOWN {
                     eprintln!("line {line}: {error}");
                 }
+                self.conflicts += u64::from(error.conflict().is_some());
                 *if error.is_definite() { &mut self.refused } else { &mut self.unknown } += 1;
             }
         }
@@ -230,12 +269,14 @@ impl Receipts {
 
     fn finish(mut self) -> anyhow::Result<()> {
         self.flush();
-        let Self { lines, refused, unknown, .. } = self;
+        let Self { lines, refused, conflicts, unknown, .. } = self;
         let appended = lines - refused - unknown;
         if unknown > 0 {
             return Err(Exit::unknown(format!("{appended} appended, {refused} refused, {unknown} unknown")));
-        } else if refused > 0 {
+        } else if refused > conflicts {
             bail!("{appended} appended, {refused} refused");
+        } else if conflicts > 0 {
+            return Err(Exit::conflict(format!("{appended} appended, {conflicts} refused for a conflict")));
         }
         self.broken.map_or(Ok(()), |error| Err(error.context(format!("stopped, with {appended} appended"))))
     }

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use tokio::signal::unix::{SignalKind, signal};
 
-pub const HELP: &str = "Exit status: 0 done, 1 failed, 2 bad usage, 3 an append's outcome is unknown.";
+pub const HELP: &str = "Exit status: 0 done, 1 failed, 2 bad usage, 3 an append's outcome is unknown, \
+                        4 a conditional append met a conflict.";
 
 pub const FAILED: u8 = 1;
 pub const USAGE: u8 = 2;
 pub const UNKNOWN: u8 = 3;
+pub const CONFLICT: u8 = 4;
 
 /// An error with an exit status of its own. Any other error exits with [`FAILED`].
 #[derive(Debug, thiserror::Error)]
@@ -24,6 +26,10 @@ pub struct Exit {
 impl Exit {
     pub fn usage(message: impl Display) -> anyhow::Error {
         Self { status: USAGE, message: message.to_string() }.into()
+    }
+
+    pub fn conflict(message: impl Display) -> anyhow::Error {
+        Self { status: CONFLICT, message: message.to_string() }.into()
     }
 
     pub fn unknown(message: impl Display) -> anyhow::Error {

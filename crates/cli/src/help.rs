@@ -34,6 +34,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
             "sennit append --shard 3 hello",
             "sennit append --shard 3,7 transfer-17 --context ann.context",
             "sennit append --shard 3 --writer importer --json < lines.txt",
+            "sennit append --shard 3 withdraw-20 --tag account-17 --unless-changed teller.bookmark",
         ],
     ),
     (

@@ -30,6 +30,11 @@ impl AppendError {
             _ => None,
         }
     }
+
+    /// If a guard refused the append, the entry in the way. Read on past it, check again, and try again.
+    pub fn conflict(&self) -> Option<Stamp> {
+        self.refusal()?.conflict()
+    }
 }
 
 impl From<Refusal> for AppendError {
@@ -76,6 +81,15 @@ impl KeyedError {
         )
     }
 
+    /// If a guard refused this attempt, the entry in the way. The key had no entry then. Read on, check
+    /// again, and try again under the same key.
+    pub fn conflict(&self) -> Option<Stamp> {
+        match self {
+            Self::Unknown(KeyedUnknown::AttemptRefused(Refused::Because(refusal))) => refusal.conflict(),
+            _ => None,
+        }
+    }
+
     /// What the fate of one attempt says about its key.
     pub(crate) fn of_attempt(error: AppendError) -> Self {
         match error {
@@ -97,6 +111,25 @@ pub enum Refused {
     StaleNumber(u64),
     #[error("the key was made in another region; a retry must go to the same region")]
     ForeignKey,
+    #[error(transparent)]
+    BadConditions(BadConditions),
+}
+
+/// [`Conditions`](crate::Conditions) that cannot mean what was intended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+pub enum BadConditions {
+    #[error("a tag cannot be empty")]
+    EmptyTag,
+    #[error("a guard needs a bookmark, to say since when its tag must be unchanged")]
+    NoBookmark,
+    #[error("there is a bookmark but nothing to guard; name a tag")]
+    NothingToGuard,
+    #[error("the bookmark is for other shards than the entry's tags and guards, so it would guard nothing")]
+    NoSharedShard,
+    #[error("the bookmark comes from another cluster")]
+    OtherCluster,
+    #[error("entry {0} is from another region, and guards count only this region's entries")]
+    OtherRegion(Stamp),
 }
 
 /// Why nobody can say whether an append happened.

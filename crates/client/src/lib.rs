@@ -20,6 +20,8 @@
 //! [`AppendError::Unknown`]. To settle an unknown one, even after a restart, use an [`AppendKey`]
 //! or a named [`Writer`]. An append with a key fails with a [`KeyedError`], which never says "not appended".
 //!
+//! To append only if nothing has changed since a read, see [`Conditions`].
+//!
 //! Every decision is made in [`machine`], which has no sockets, clocks or threads. The rest of the
 //! crate carries its messages.
 
@@ -41,7 +43,7 @@ mod writer;
 pub use client::Client;
 pub use discovery::ClusterUrl;
 pub use error::*;
-pub use machine::{AppendKey, Entry, KeyedPending, NoRoom, Pending, Start, Tuning, Until};
+pub use machine::{AppendKey, Conditions, Entry, KeyedPending, NoRoom, Pending, Start, Tuning, Until};
 pub use options::ClientOptions;
 pub use reader::Reader;
 pub use sennit_wire::{

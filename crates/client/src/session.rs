@@ -4,8 +4,8 @@ use sennit_wire::{Context, Shard, Shards, Stamp};
 
 use crate::machine::{self, Follow, OpenReader};
 use crate::{
-    AppendError, AppendKey, Client, ContextError, KeyedError, KeyedPending, NoRoom, Pending, ReadError,
-    Reader, Start, Until,
+    AppendError, AppendKey, Client, Conditions, ContextError, KeyedError, KeyedPending, NoRoom, Pending,
+    ReadError, Reader, Start, Until,
 };
 
 /// Appends and reads. What it appends comes, in every region, after all that it has read or had
@@ -88,6 +88,40 @@ impl Session {
         self.client.shared().with(|state, now| state.machine.submit_atomic(now, &self.seen, &shards, data))
     }
 
+    /// Appends one entry to up to 16 shards with the tags of `conditions`, unless one of their guards fails.
+    /// Then it is refused for certain, and [`AppendError::conflict`] names the entry in the way.
+    pub async fn append_if(
+        &self,
+        shards: impl IntoIterator<Item = impl Into<Shard>>,
+        data: impl AsRef<[u8]>,
+        conditions: &Conditions,
+    ) -> Result<Stamp, AppendError> {
+        self.submit_if(shards, data, conditions).await.await
+    }
+
+    /// Begins a conditional append, waiting only for room. It is concurrent with others in flight, even on
+    /// one shard.
+    pub async fn submit_if(
+        &self,
+        shards: impl IntoIterator<Item = impl Into<Shard>>,
+        data: impl AsRef<[u8]>,
+        conditions: &Conditions,
+    ) -> Pending {
+        let (shards, data, shared) = (collect_shards(shards), data.as_ref(), self.client.shared());
+        shared.submit(|machine, now| machine.submit_if(now, &self.seen, &shards, data, conditions)).await
+    }
+
+    /// Like [`Self::submit_if`], but does nothing if one of the lanes has no room.
+    pub fn try_submit_if(
+        &self,
+        shards: impl IntoIterator<Item = impl Into<Shard>>,
+        data: impl AsRef<[u8]>,
+        conditions: &Conditions,
+    ) -> Result<Pending, NoRoom> {
+        let (shards, data, shared) = (collect_shards(shards), data.as_ref(), self.client.shared());
+        shared.with(|state, now| state.machine.submit_if(now, &self.seen, &shards, data, conditions))
+    }
+
     /// Appends one entry to up to 16 shards, unless this token has already appended it under this key in
     /// this region. Either way, a stamp means that this entry is on these shards.
     pub async fn append_keyed(
@@ -108,6 +142,31 @@ impl Session {
     ) -> KeyedPending {
         let (shards, data, shared) = (collect_shards(shards), data.as_ref(), self.client.shared());
         shared.submit(|machine, now| machine.submit_keyed(now, &self.seen, key, &shards, data)).await
+    }
+
+    /// A conditional append under a key. A repeat of one that was appended gets its stamp, and does not
+    /// conflict with itself. The key stands for the entry's tags too, but its guards may differ.
+    pub async fn append_keyed_if(
+        &self,
+        key: &AppendKey,
+        shards: impl IntoIterator<Item = impl Into<Shard>>,
+        data: impl AsRef<[u8]>,
+        conditions: &Conditions,
+    ) -> Result<Stamp, KeyedError> {
+        self.submit_keyed_if(key, shards, data, conditions).await.await
+    }
+
+    /// Begins a conditional append under a key, waiting only for room.
+    pub async fn submit_keyed_if(
+        &self,
+        key: &AppendKey,
+        shards: impl IntoIterator<Item = impl Into<Shard>>,
+        data: impl AsRef<[u8]>,
+        conditions: &Conditions,
+    ) -> KeyedPending {
+        let (shards, data, seen) = (collect_shards(shards), data.as_ref(), &self.seen);
+        let shared = self.client.shared();
+        shared.submit(|machine, now| machine.submit_keyed_if(now, seen, key, &shards, data, conditions)).await
     }
 
     /// Replays shards, merged in the region's order. An atomic entry comes once.

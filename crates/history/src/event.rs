@@ -20,9 +20,20 @@ pub type Region = u8;
 /// Shard ids, in any order.
 pub type Shards = SmallVec<[u64; 4]>;
 
-/// An entry's identity. The checker only ever asks whether two are equal, so any packing will do.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// An entry's identity. Any packing will do, unless there are [guards](Guard). Then it must keep the order
+/// of each origin's stamps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stamp(pub u128);
+
+/// A shard, and a number that stands for a name on it.
+pub type Tag = (u64, u64);
+
+/// Forbids its append to follow an entry of the same origin that has the tag and a stamp above `since`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Guard {
+    pub tag: Tag,
+    pub since: Stamp,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -54,6 +65,22 @@ pub enum Event {
     KeyShared {
         id: u64,
         first: u64,
+    },
+
+    /// Append `id` is conditional. If it has a key, all of its attempts have these tags and guards. It has
+    /// no place in its session's pipeline.
+    AppendTagged {
+        id: u64,
+        tags: Vec<Tag>,
+        guards: Vec<Guard>,
+    },
+    /// A guard of append `id` failed on the entry with this stamp. Its [`Event::AppendEnded`] comes too.
+    GuardFailed {
+        id: u64,
+        entry: Stamp,
+        /// The cluster said that it had forgotten that entry's tags, and not that one was guarded.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        stale: bool,
     },
 
     /// `context` stands for all that the session had seen by now.
@@ -203,9 +230,14 @@ pub enum Ending {
 }
 
 impl Stamp {
-    /// Up to 32 hexadecimal digits stand for themselves. Other text, such as the command line's
-    /// `41.1250.3.0`, stands for its 128-bit FNV-1a hash.
+    /// Up to 32 hexadecimal digits stand for themselves, and the command line's `41.1250.3.0` is packed in
+    /// order. Other text stands for its 128-bit FNV-1a hash.
     pub fn from_text(text: &str) -> Self {
+        let parts: Option<Vec<u64>> = text.split('.').map(|part| part.parse().ok()).collect();
+        if let Some(&[epoch, tick @ 0..0x1_0000_0000_0000, lane @ 0..4096, origin @ 0..16]) = parts.as_deref()
+        {
+            return Self(u128::from(epoch) << 64 | u128::from(tick << 16 | lane << 4 | origin));
+        }
         const BASIS: u128 = 0x6c62272e07bb014262b821756295c58d;
         const PRIME: u128 = 1 << 88 | 0x13b;
         let hash = |_| text.bytes().fold(BASIS, |hash, byte| (hash ^ u128::from(byte)).wrapping_mul(PRIME));

@@ -24,7 +24,7 @@ mod ledger;
 mod report;
 
 pub use check::{Checker, check};
-pub use event::{Ending, Event, Outcome, Region, Shards, Stamp, Start, Time, Until, Writer};
+pub use event::{Ending, Event, Guard, Outcome, Region, Shards, Stamp, Start, Tag, Time, Until, Writer};
 pub use file::{FileError, HistoryReader, HistoryWriter, check_file};
 pub use header::{Bounds, Header, Retention};
 pub use report::{Evidence, Promise, Report, Violation};

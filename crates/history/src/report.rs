@@ -12,7 +12,7 @@ const EXAMPLES: u64 = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
-    /// Not one of the ten: the history contradicts itself, so its recorder is at fault.
+    /// Not a promise: the history contradicts itself, so its recorder is at fault.
     WellFormed,
     Durable,
     OneOrder,
@@ -24,13 +24,14 @@ pub enum Promise {
     Splits,
     Healing,
     Kept,
+    Guarded,
 }
 
 impl Promise {
-    /// The ten, in the order of `docs/PROMISES.md`.
-    pub const ALL: [Promise; 10] = {
+    /// In the order of `docs/PROMISES.md`.
+    pub const ALL: [Promise; 11] = {
         use Promise::*;
-        [Durable, OneOrder, Atomic, Causal, Fresh, Once, DeadClients, Splits, Healing, Kept]
+        [Durable, OneOrder, Atomic, Causal, Fresh, Once, DeadClients, Splits, Healing, Kept, Guarded]
     };
 
     pub fn number(self) -> usize {
@@ -50,6 +51,7 @@ impl Promise {
             Self::Splits => "Splits cost only staleness",
             Self::Healing => "Healing",
             Self::Kept => "Kept",
+            Self::Guarded => "Guarded",
         }
     }
 }
@@ -76,7 +78,7 @@ pub struct Report {
     pub violations: Vec<Violation>,
     pub evidence: Vec<Evidence>,
     /// All violations, counted by [`Promise::number`].
-    counts: [u64; 11],
+    counts: [u64; Promise::ALL.len() + 1],
 }
 
 impl Report {

@@ -42,6 +42,8 @@ pub struct Tuning {
     pub exclude_after: Option<Duration>,
     /// How many writers each lane remembers at the least.
     pub remembered: u32,
+    /// How many of its newest tags each lane remembers. A guard from before them is refused as stale.
+    pub remembered_tags: u32,
     /// How long an idempotency key is remembered at the least.
     #[serde(with = "humantime_serde")]
     pub key_window: Duration,
@@ -64,6 +66,7 @@ impl Default for Tuning {
             failure_timeout: Duration::from_millis(400),
             exclude_after: None,
             remembered: 1 << 16,
+            remembered_tags: 1 << 16,
             key_window: Duration::from_secs(600),
             max_keys: 12_000_000,
             unsynced_copy_bytes: 2 << 20,
@@ -97,6 +100,7 @@ impl Tuning {
             "exclude_after needs a min_replicas of at least 2",
         )?;
         require(self.remembered > 0, "remembered must be at least 1")?;
+        require((1..=1 << 20).contains(&self.remembered_tags), "remembered_tags must be from 1 to 1048576")?;
         require(self.unsynced_copy_bytes > 0, "unsynced_copy_bytes must be at least 1")
     }
 }

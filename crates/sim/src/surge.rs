@@ -1,16 +1,17 @@
-//! Far more work than usual, in three seeds of sixteen. A hundred appends crowd no head, fill no
-//! reader's window, leave no backlog that is worth bundling, and outlast no idempotency key.
+//! Far more work than usual, in five seeds of sixteen. A hundred appends crowd no head, fill no
+//! reader's window, leave no backlog that is worth bundling, outlast no idempotency key, and seldom
+//! race for a tag.
 
 use std::time::Duration;
 
 use fastrand::Rng;
-use sennit::AppendKey;
+use sennit::{AppendKey, Conditions, Start, Until};
 use sennit_protocol::Tuning;
 use sennit_wire::Time;
 
 use crate::dice::{Dice, ms};
 use crate::faults::Fault;
-use crate::{AppendId, SessionId, World};
+use crate::{AppendId, ReaderId, SessionId, World};
 
 const CROWD_ENTRY_BYTES: usize = 1 << 20;
 
@@ -19,6 +20,8 @@ pub struct Surge {
     kind: Kind,
     sessions: Vec<SessionId>,
     keyed: Vec<(AppendKey, AppendId)>,
+    /// Where the guards get their bookmarks.
+    readers: Vec<ReaderId>,
     pub next_at: Time,
 }
 
@@ -35,6 +38,11 @@ pub enum Kind {
         /// Whether the lanes run out of room for them.
         fill: bool,
     },
+    /// Conditional appends that race for a few tags, on bookmarks of any age.
+    Tags {
+        /// How many the lanes remember.
+        remembered: u32,
+    },
 }
 
 impl Kind {
@@ -43,6 +51,7 @@ impl Kind {
         match seed % 16 {
             13 => Some(if seed / 16 % 4 == 3 { Self::Crowd } else { Self::Trickle }),
             2 | 10 => Some(Self::Keys { expire: seed / 8 % 4 != 3, fill: seed / 8 % 5 == 4 }),
+            7 | 12 => Some(Self::Tags { remembered: [1 << 16, 2, 8][(seed / 16 % 3) as usize] }),
             _ => None,
         }
     }
@@ -53,6 +62,9 @@ impl Kind {
         }
         if let Self::Keys { fill: true, .. } = self {
             tuning.max_keys = 40;
+        }
+        if let Self::Tags { remembered } = self {
+            tuning.remembered_tags = remembered;
         }
     }
 
@@ -66,11 +78,11 @@ impl Surge {
         let region = random.pick(&world.regions());
         let (clients, delay) = match kind {
             Kind::Trickle => (2, Duration::ZERO),
-            Kind::Keys { .. } => (3, Duration::ZERO),
+            Kind::Keys { .. } | Kind::Tags { .. } => (3, Duration::ZERO),
             Kind::Crowd => (random.pick(&[6, 6, 24]), random.up_to(length)),
         };
         let sessions = (0..clients).map(|_| world.new_session(region)).collect();
-        Self { random, kind, sessions, keyed: Vec::new(), next_at: world.now() + delay }
+        Self { random, kind, sessions, keyed: Vec::new(), readers: Vec::new(), next_at: world.now() + delay }
     }
 
     pub fn act(&mut self, world: &mut World) {
@@ -97,7 +109,42 @@ impl Surge {
                 }
                 self.next_at = world.now() + self.random.any_scale(ms(200));
             }
+            Kind::Tags { .. } => {
+                if let Some(session) = self.random.choice(sessions) {
+                    self.use_tags(world, session);
+                }
+                self.next_at = world.now() + self.random.any_scale(ms(100));
+            }
         }
+    }
+
+    fn use_tags(&mut self, world: &mut World, session: SessionId) {
+        let all: Vec<_> = (0..world.cluster.shards.min(4)).collect();
+        let live = world.live_readers();
+        if !self.readers.last().is_some_and(|reader| live.contains(reader)) && self.readers.len() < 8 {
+            let start = if self.random.bool() { Start::Oldest } else { Start::End };
+            self.readers.push(world.read(session, &all, start, Until::Forever));
+        }
+        if let Some((_, append)) = self.random.choice(&self.keyed).filter(|_| self.random.one_in(12)) {
+            return world.repeat_keyed(session, *append);
+        }
+        let width = self.random.pick(&[1, 1, 2, 2, 3]);
+        let shards = self.random.choose_multiple(all, width);
+        let reader =
+            if self.random.one_in(8) { self.random.choice(&self.readers) } else { self.readers.last() };
+        let bookmark = reader.and_then(|reader| world.reading(*reader).bookmark.clone());
+        let (name, shard) = (self.random.pick(&["a", "a", "b", "c"]), self.random.pick(&shards));
+        let none = Conditions::new();
+        let conditions = match (self.random.u8(..6), bookmark) {
+            (0 | 1, Some(bookmark)) => none.tag(name).unless_changed(&bookmark),
+            (2, Some(bookmark)) => none.guard(name).unless_changed(&bookmark),
+            (3, Some(bookmark)) => none.tag_on(shard, "b").guard(name).unless_changed(&bookmark),
+            (4, _) => none.tag_on(shard, name),
+            _ => none.tag(name),
+        };
+        let key = self.random.one_in(5).then(|| world.new_key(session));
+        let append = world.append_if(session, key, &shards, conditions);
+        self.keyed.extend(key.map(|key| (key, append)));
     }
 
     fn use_a_key(&mut self, world: &mut World, session: SessionId, may_name: bool) {

@@ -2,7 +2,7 @@
 
 use bytes::{BufMut, Bytes};
 
-use crate::{Lane, Malformed, Shard, Shards, Stamp, Wire, put_varint, take_number, take_slice};
+use crate::{Lane, Malformed, Shard, Shards, Stamp, Tagging, Wire, put_varint, take_number, take_slice};
 
 /// The most appends that a writer may have unsettled in one sequence. A lane remembers this many
 /// receipts for it.
@@ -65,6 +65,7 @@ pub enum Body {
         /// Ascending.
         shards: Shards,
         key: Option<Key>,
+        tagging: Option<Box<Tagging>>,
         data: Bytes,
     },
 }
@@ -74,6 +75,13 @@ impl Body {
         match self {
             Self::Batch(_) => None,
             Self::Atomic { key, .. } => *key,
+        }
+    }
+
+    pub fn tagging(&self) -> Option<&Tagging> {
+        match self {
+            Self::Batch(_) => None,
+            Self::Atomic { tagging, .. } => tagging.as_deref(),
         }
     }
 }
@@ -125,6 +133,24 @@ pub enum Refusal {
     KeyReused(Stamp),
     #[error("this token has its full share of idempotency keys; try again as they expire, or raise max_keys")]
     TooManyKeys,
+    #[error("entry {0} has a tag that this append guards; read on past it, and check again")]
+    Conflict(Stamp),
+    #[error("the guard is older than the lane's memory of tags; read on past entry {0}, and check again")]
+    StaleGuard(Stamp),
+    #[error("an append may have 256 tags and 256 guards, and a name counts once for each of its shards")]
+    TooManyTags,
+    #[error("there is a tag or a guard on shard {0}, which the entry is not appended to")]
+    TagOnOtherShard(Shard),
+}
+
+impl Refusal {
+    /// If a guard refused the append, the entry that its writer must read past before it tries again.
+    pub fn conflict(self) -> Option<Stamp> {
+        match self {
+            Self::Conflict(stamp) | Self::StaleGuard(stamp) => Some(stamp),
+            _ => None,
+        }
+    }
 }
 
 /// What a lane knows of a named writer once its fence is committed.

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Key, Lane, MAX_ATOMIC_SHARDS, MAX_ORIGINS, NodeId, Origin, Refusal, Shard, Stamp, Wire, WriterId,
+    Key, Lane, MAX_ATOMIC_SHARDS, MAX_ORIGINS, NodeId, Origin, Refusal, Shard, Stamp, Tagging, Wire, WriterId,
 };
 
 /// Chosen at random when a cluster is made, so that its nodes, disks and contexts fit no other.
@@ -52,10 +52,20 @@ impl Layout {
     ///
     /// A key alone chooses its lane, which may hold none of the shards. Otherwise two lanes could each
     /// take the key for another entry.
-    pub fn decider(&self, writer: WriterId, key: Option<Key>, ascending: &[Shard]) -> Lane {
-        match key {
-            Some(key) => self.home(key.hash.0),
-            None => self.lane_of(ascending[(writer.key % ascending.len() as u64) as usize]),
+    ///
+    /// Tags are locked in ascending order of lane, and the decider checks last. So the highest lane with
+    /// tags needs no lock if it decides.
+    pub fn decider(
+        &self,
+        writer: WriterId,
+        key: Option<Key>,
+        tagging: Option<&Tagging>,
+        ascending: &[Shard],
+    ) -> Lane {
+        match (key, tagging.and_then(|tagging| tagging.lanes(*self).max())) {
+            (Some(key), _) => self.home(key.hash.0),
+            (None, Some(highest)) => highest,
+            (None, None) => self.lane_of(ascending[(writer.key % ascending.len() as u64) as usize]),
         }
     }
 

@@ -21,6 +21,7 @@ mod run;
 mod schema;
 mod stamp;
 pub mod stripe;
+mod tagging;
 mod time;
 mod token;
 
@@ -39,5 +40,6 @@ pub use run::*;
 pub use schema::*;
 pub use sennit_wire_derive::Wire;
 pub use stamp::*;
+pub use tagging::*;
 pub use time::*;
 pub use token::*;

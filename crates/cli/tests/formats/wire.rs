@@ -90,7 +90,10 @@ fn greetings(samples: &mut Samples) {
 
 fn requests(samples: &mut Samples) {
     let key = Some(Key { hash: (10, u64::MAX), since: stamp(11) });
-    let atomic = Body::Atomic { shards: [Shard(3), Shard(300)][..].into(), key, data: "atomic".into() };
+    let tag = Tag { shard: Shard(3), hash: u64::MAX };
+    let tagging = Some(Box::new(Tagging { tags: vec![tag], guards: vec![Guard { tag, since: stamp(9) }] }));
+    let atomic =
+        Body::Atomic { shards: [Shard(3), Shard(300)][..].into(), key, tagging, data: "atomic".into() };
     let append = |body| Append { lane: LANE, id: APPEND, settled: 2, after: stamp(12), number: 13, body };
     samples.frames("append", [Body::Batch(batch()), atomic].map(append).map(Request::Append));
 

@@ -186,3 +186,28 @@ async fn no_command_panics_on_closed_pipes() {
         assert_eq!(command.status().await.unwrap().code(), Some(status), "{words}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn of_rivals_that_read_the_same_one_appends_and_the_others_exit_with_4() {
+    let rig = Rig::one_region(|_| {}).await;
+    let withdraw = "append --shard 3,4 withdraw --tag ann --unless-changed mark";
+    rig.shell.run(withdraw).await.fails(1, "there is no bookmark in mark");
+    rig.shell.run("read --shard 3,4 --bookmark mark --context seen").await.succeeds();
+
+    let mut rivals = futures::future::join_all([withdraw; 3].map(|words| rig.shell.run(words))).await;
+    rivals.sort_by_key(|ran| ran.status);
+    let winner = rivals.remove(0).succeeds();
+    rivals.iter().for_each(|loser| loser.fails(4, winner.trim()));
+    rig.shell.run(&format!("{withdraw} --idempotency-key pay-1")).await.fails(4, winner.trim());
+    rig.shell.run("append --shard 4 no --guard ann --unless-changed mark").await.fails(4, winner.trim());
+    rig.shell.run("append --shard 3 other --tag bob --unless-changed mark").await.succeeds();
+
+    rig.shell.run("append --shard 5 no --tag ann --unless-changed mark").await.fails(1, "other shards");
+    rig.shell.run("append --shard 3 no --tag ann --unless-changed seen").await.fails(1, "not a bookmark");
+    rig.shell.run("append --shard 3 no --unless-changed mark").await.fails(2, "--tag");
+    rig.shell.run("append --shard 3 no --guard ann").await.fails(2, "--unless-changed");
+    rig.shell.run("append --shard 3 no --tag ann --writer importer").await.fails(2, "--writer");
+    assert_eq!(rig.shell.run("read --shard 3,4 --bookmark mark").await.succeeds().lines().count(), 2);
+    rig.shell.run(withdraw).await.succeeds();
+    assert_eq!(rig.shell.run("read --shard 3-5").await.succeeds().lines().count(), 3);
+}

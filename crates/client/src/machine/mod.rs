@@ -28,7 +28,7 @@ use sennit_wire::{Cluster, NodeId, NodeInfo, Origin, ReadAnswer, Request, Respon
 
 pub use self::admin::{GatherReports, GiveOrder};
 use self::append::Appends;
-pub use self::append::{AppendKey, KeyedPending, NamedWriter, NoRoom, OpenWriter, Pending};
+pub use self::append::{AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom, OpenWriter, Pending};
 use self::calls::Calls;
 pub use self::calls::Mailbox;
 pub use self::errand::{Desk, Errand, Running};

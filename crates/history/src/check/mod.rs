@@ -7,6 +7,7 @@
 //! chains        lays those links out, and says what each reader is still owed
 //! real_time     the chains agree with the clock, and readers from the end start where they should
 //! fences        a fenced writer changed nothing
+//! guards        no tagged entry lies between a guard and its append, and conflicts name true rivals
 //! completeness  a read to the end is owed nothing that was `due`
 //! precedence    every reason for one entry to come before another; a `cycle` is a violation
 //! timed         waits and flows, against the `timeline` of faults
@@ -17,6 +18,7 @@ mod completeness;
 mod cycle;
 mod due;
 mod fences;
+mod guards;
 mod kept;
 mod keys;
 mod lineage;
@@ -59,6 +61,7 @@ impl Checker {
             let chains = Chains::new(&ledger, trails);
             real_time::check(&ledger, &chains, &mut report);
             fences::check(&ledger, &chains, &timeline, &mut report);
+            guards::check(&ledger, &chains, &mut report);
             completeness::check(&ledger, &chains, &timeline, &mut report);
             precedence::check(&ledger, &chains, &mut report);
             timed::check(&ledger, &chains, &timeline, &mut report);

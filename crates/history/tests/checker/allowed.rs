@@ -98,5 +98,5 @@ fn a_vacuous_pass_says_so() {
     let mut script = Script::new();
     let report = script.append(1, EAST, &[0]).passes();
     assert_eq!(report.evidence_for(Promise::Durable), 0);
-    assert_eq!(report.to_string().matches("untested").count(), 9, "{report}");
+    assert_eq!(report.to_string().matches("untested").count(), 10, "{report}");
 }

@@ -3,6 +3,7 @@
 mod allowed;
 mod files;
 mod generated;
+mod guards;
 mod kept;
 mod model;
 mod script;

@@ -3,8 +3,8 @@
 //! Entries that are not of this run are left out, so the log need not have been empty.
 
 use sennit::{
-    AppendError, Client, ContextError, Entry, KeyedError, KeyedUnknown, ReadError, Session, Start, Unknown,
-    Until,
+    AppendError, Bookmark, Client, Conditions, ContextError, Entry, KeyedError, KeyedUnknown, ReadError,
+    Refusal, Session, Start, Unknown, Until,
 };
 use sennit_history::{self as history, Ending, Event, Outcome};
 use sennit_wire::{Context, Origin, Shard, Stamp, checksum};
@@ -75,6 +75,31 @@ impl Actor {
         }
     }
 
+    pub fn tagged(&self, shards: &[Shard], payload: &[u8], conditions: &Conditions) -> Event {
+        let cluster = self.session.client().cluster().id;
+        let tagging = conditions.resolve(cluster, self.origin, shards).expect("the conditions are sound");
+        let tag = |tag: sennit_wire::Tag| (tag.shard.0, tag.hash);
+        let guard = |it: &sennit_wire::Guard| history::Guard {
+            tag: tag(it.tag),
+            since: history::Stamp(it.since.wide()),
+        };
+        let guards = tagging.guards.iter().map(guard).collect();
+        Event::AppendTagged {
+            id: Tag::seal_of(payload),
+            tags: tagging.tags.into_iter().map(tag).collect(),
+            guards,
+        }
+    }
+
+    pub fn record_conflict(&self, run: &Run, id: u64, result: &Result<Stamp, AppendError>) {
+        if let Err(error) = result
+            && let Some(entry) = error.conflict()
+        {
+            let stale = matches!(error.refusal(), Some(Refusal::StaleGuard(_)));
+            run.record(|| Event::GuardFailed { id, entry: history::Stamp(entry.wide()), stale });
+        }
+    }
+
     pub fn ended(&self, id: u64, result: &Result<Stamp, AppendError>) -> Event {
         let outcome = match result {
             Ok(stamp) => Outcome::Acknowledged(history::Stamp(stamp.wide())),
@@ -141,6 +166,10 @@ impl Departure {
     pub const BEGINNING: Self = Self(Start::Beginning, history::Start::Beginning);
     pub const OLDEST: Self = Self(Start::Oldest, history::Start::Oldest);
     pub const END: Self = Self(Start::End, history::Start::End);
+
+    pub fn bookmark(&self) -> Option<&Bookmark> {
+        if let Start::Bookmark(bookmark) = &self.0 { Some(bookmark) } else { None }
+    }
 }
 
 impl Reading<'_> {

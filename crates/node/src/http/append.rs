@@ -1,6 +1,7 @@
 //! `POST /v1/append`, and the keys that make it safe to repeat.
 
 use std::error::Error;
+use std::fmt;
 
 use axum::Json;
 use axum::body::{Body, Bytes, HttpBody, to_bytes};
@@ -8,8 +9,8 @@ use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use http_body_util::LengthLimitError;
-use sennit::{AppendKey, Refusal};
-use serde::Deserialize;
+use sennit::{AppendKey, Conditions, Refusal};
+use serde::{Deserialize, Deserializer, de};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -24,10 +25,41 @@ const MAX_KEY_BYTES: usize = 1024;
 const SMALL_BODY_BYTES: u64 = 32 << 10;
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Parameters {
     shards: String,
     context: Option<String>,
+    #[serde(flatten, deserialize_with = "parse_conditions")]
+    conditions: Conditions,
+}
+
+/// Takes all the other parameters, since a derived parser would not let `tag` and `guard` be repeated.
+fn parse_conditions<'de, D: Deserializer<'de>>(parameters: D) -> Result<Conditions, D::Error> {
+    const NAMES: &[&str] = &["shards", "context", "tag", "guard", "unless_changed"];
+    struct Visitor;
+    impl<'de> de::Visitor<'de> for Visitor {
+        type Value = Conditions;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("query parameters")
+        }
+
+        fn visit_map<M: de::MapAccess<'de>>(self, mut map: M) -> Result<Conditions, M::Error> {
+            let (mut conditions, mut has_bookmark) = (Conditions::new(), false);
+            while let Some((name, value)) = map.next_entry::<String, String>()? {
+                conditions = match name.as_str() {
+                    "tag" => conditions.tag(value),
+                    "guard" => conditions.guard(value),
+                    "unless_changed" if std::mem::replace(&mut has_bookmark, true) => {
+                        return Err(de::Error::duplicate_field("unless_changed"));
+                    }
+                    "unless_changed" => conditions.unless_changed(&value.parse().map_err(de::Error::custom)?),
+                    other => return Err(de::Error::unknown_field(other, NAMES)),
+                };
+            }
+            Ok(conditions)
+        }
+    }
+    parameters.deserialize_map(Visitor)
 }
 
 pub async fn append(
@@ -39,7 +71,7 @@ pub async fn append(
     let key = headers.get("idempotency-key");
     let attempt = async {
         let caller = caller?;
-        let Query(Parameters { shards, context }) = parameters?;
+        let Query(Parameters { shards, context, conditions }) = parameters?;
         let (shards, key) = (caller.shards(&shards)?, key.map(parse_key).transpose()?);
         // The nodes would refuse too, but only after the body had been read.
         if !shards.iter().all(|shard| caller.pass.grants.append.contains(*shard)) {
@@ -49,9 +81,9 @@ pub async fn append(
         let data = read_entry(body, caller.gateway.host.cluster.max_entry_bytes).await?;
         let session = caller.session(context.as_deref()).await?;
         let stamp = match (key, &shards[..]) {
-            (Some(key), _) => session.append_keyed(&key, shards, data).await?,
-            (None, [shard]) => session.append(*shard, data).await?,
-            (None, _) => session.append_atomic(shards, data).await?,
+            (Some(key), _) => session.append_keyed_if(&key, shards, data, &conditions).await?,
+            (None, [shard]) if conditions.is_empty() => session.append(*shard, data).await?,
+            (None, _) => session.append_if(shards, data, &conditions).await?,
         };
         Ok(Json(json!({ "stamp": stamp.to_string(), "context": session.context().to_string() })))
     };

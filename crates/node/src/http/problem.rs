@@ -19,6 +19,9 @@ pub struct Problem {
     message: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     outcome: Option<Outcome>,
+    /// The stamp of the entry that a guard failed on.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    conflict: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -32,7 +35,7 @@ enum Outcome {
 
 impl Problem {
     pub fn new(status: StatusCode, error: &'static str, message: impl Display) -> Self {
-        Self { status, error, message: message.to_string(), outcome: None }
+        Self { status, error, message: message.to_string(), outcome: None, conflict: None }
     }
 
     pub fn bad_request(message: impl Display) -> Self {
@@ -92,9 +95,14 @@ impl From<Refusal> for Problem {
             Refusal::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Refusal::DiskFull => (StatusCode::INSUFFICIENT_STORAGE, "disk_full"),
             Refusal::TooManyKeys => (StatusCode::TOO_MANY_REQUESTS, "too_many_keys"),
+            Refusal::Conflict(_) => (StatusCode::CONFLICT, "conflict"),
+            Refusal::StaleGuard(_) => (StatusCode::CONFLICT, "stale_guard"),
             _ => return Self::bad_request(refusal),
         };
-        Self::new(status, error, refusal)
+        Self {
+            conflict: refusal.conflict().map(|stamp| stamp.to_string()),
+            ..Self::new(status, error, refusal)
+        }
     }
 }
 

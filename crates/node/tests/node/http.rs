@@ -362,3 +362,42 @@ async fn metrics_count_appends_and_include_all_that_the_alerts_use() {
         assert!(page.contains(&format!("\n{name}{{")), "{name} is not in\n{page}");
     }
 }
+
+#[tokio::test]
+async fn a_guarded_append_conflicts_until_its_bookmark_has_passed_the_rival() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    let bookmark = async || text(&success(port.get("/v1/read?shards=3,4")).await["bookmark"]).to_owned();
+    let old = bookmark().await;
+    let rival = success(port.append("shards=4&tag=ann&tag=b%2Cb", "deposit")).await;
+
+    for tags in ["tag=ann", "tag=cy&guard=b%2Cb"] {
+        let (status, body) =
+            answer(port.append(&format!("shards=3,4&{tags}&unless_changed={old}"), "no")).await;
+        assert_eq!((status, text(&body["error"]), text(&body["outcome"])), (409, "conflict", "refused"));
+        assert_eq!(body["conflict"], rival["stamp"]);
+    }
+    let keyed = |bookmark: &str| {
+        port.append(&format!("shards=3,4&tag=ann&unless_changed={bookmark}"), "yes")
+            .header("Idempotency-Key", "pay-1")
+    };
+    let (status, body) = answer(keyed(&old)).await;
+    assert_eq!((status, text(&body["outcome"]), &body["conflict"]), (409, "unknown", &rival["stamp"]));
+    let paid = success(keyed(&bookmark().await)).await;
+    assert_eq!(success(keyed(&old)).await["stamp"], paid["stamp"]);
+
+    let many: String = (0..129).map(|number| format!("&tag={number}")).collect();
+    for (query, complaint) in [
+        (format!("shards=3,4{many}"), "256 tags"),
+        ("shards=3&tag=".into(), "empty"),
+        ("shards=3&guard=ann".into(), "needs a bookmark"),
+        ("shards=3&tag=ann&unless_changed=c1.AAAA".into(), "not a bookmark"),
+        ("shards=3&tags=ann".into(), "unknown field"),
+        (format!("shards=3&unless_changed={old}"), "nothing to guard"),
+        (format!("shards=5&tag=ann&unless_changed={old}"), "other shards"),
+    ] {
+        let (status, body) = answer(port.append(&query, "no")).await;
+        assert!(status == 400 && text(&body["message"]).contains(complaint), "{query}: {body}");
+    }
+    assert_eq!(success(port.get("/v1/read?shards=3-5")).await["entries"].as_array().unwrap().len(), 2);
+}

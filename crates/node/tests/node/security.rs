@@ -29,7 +29,7 @@ fn batch(shards: &[u32]) -> Request {
 
 fn atomic(shards: &[u32]) -> Request {
     let shards = shards.iter().copied().map(Shard::from).collect();
-    append(Sequence::Atomics, Body::Atomic { shards, key: None, data: Bytes::new() })
+    append(Sequence::Atomics, Body::Atomic { shards, key: None, tagging: None, data: Bytes::new() })
 }
 
 fn read(selection: Selection) -> Request {

@@ -1,13 +1,14 @@
 //! The lane that decides an atomic append. It holds no slot, so it can always give up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, hash_map};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use sennit_wire::{Body, Lane, Receipt, Refusal, Shard, Shards, Stamp, Time};
+use sennit_wire::{Body, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Time};
 use smallvec::SmallVec;
 
-use super::{Attempt, Decision, Entry, Post, Repeat, Step, ToDecider, ToParticipant};
+use super::guards::{Verdict, Waiter};
+use super::{Attempt, Decision, Entry, Post, Repeat, Step, TagQueue, ToDecider, ToParticipant};
 use crate::head::{Caller, Pen, Reply, Submission};
 use crate::host::Host;
 use crate::lane::{Change, Known, Log};
@@ -44,7 +45,7 @@ pub(crate) struct Decider {
 #[derive(Debug)]
 struct Undecided {
     submission: Submission,
-    /// Each participant, and its slot once that is known.
+    /// Each participant in ascending order, and its slot once that is known.
     slots: SmallVec<[(Lane, Option<Stamp>); 2]>,
     repeat: Repeat,
 }
@@ -100,15 +101,26 @@ impl Decider {
         self.suspects.contains_key(&lane)
     }
 
-    pub fn begin(&mut self, host: &mut Host, pen: &mut Pen, post: &mut Post, submission: Submission) {
+    pub fn begin(
+        &mut self,
+        host: &mut Host,
+        pen: &mut Pen,
+        post: &mut Post,
+        queue: &mut TagQueue,
+        submission: Submission,
+    ) {
         if !self.callers.insert(submission.caller()) {
             reached!("a retry found its append under way");
             return;
         }
         let (shards, data) = parts(&submission);
+        // Only a key's lane can have tags below another lane's. It must lock them in their turn, as a participant.
+        let tagged = || submission.append.body.tagging().into_iter().flat_map(|it| it.lanes(host.layout));
+        let here = pen.stream.lane;
+        let is_participant = tagged().any(|lane| lane == here) && tagged().any(|lane| lane > here);
         let lanes = shards.iter().map(|shard| host.layout.lane_of(*shard));
         let mut slots: SmallVec<_> =
-            lanes.filter(|lane| *lane != pen.stream.lane).map(|lane| (lane, None)).collect();
+            lanes.filter(|lane| *lane != here || is_participant).map(|lane| (lane, None)).collect();
         slots.sort_unstable();
         slots.dedup();
         self.next_number += 1;
@@ -116,7 +128,7 @@ impl Decider {
         let attempt = Attempt { generation: pen.generation, number: self.next_number };
         let undecided = Undecided { submission, slots, repeat: Repeat::new(host.now) };
         if undecided.slots.is_empty() {
-            self.decide(host, pen, post, attempt, undecided);
+            self.decide(host, pen, post, queue, attempt, undecided);
         } else {
             undecided.propose(host, post, attempt);
             self.undecided.insert(attempt, undecided);
@@ -128,15 +140,17 @@ impl Decider {
         host: &mut Host,
         pen: &mut Pen,
         post: &mut Post,
+        queue: &mut TagQueue,
         log: &Log,
-        from: Lane,
-        step: ToDecider,
+        (from, step): (Lane, ToDecider),
     ) {
         self.suspects.remove(&from);
         self.heard.insert(from, host.now);
         match step {
             ToDecider::Proposed { attempt, slot } if self.undecided.contains_key(&attempt) => {
                 self.hear_slot(host, pen, post, from, attempt, slot);
+                self.resume(host, pen, post, queue, attempt);
+                pen.seal_if_full(host);
             }
             ToDecider::Proposed { attempt, slot } => match pen.state.decisions.get(&attempt) {
                 Some(decision) if decision.slots.contains(&(from, slot)) => self.announce(log, post, attempt),
@@ -149,21 +163,32 @@ impl Decider {
             },
             ToDecider::Finished { attempt } => self.hear_finished(host, pen, from, attempt),
             ToDecider::Alive => {}
-            ToDecider::DiskFull { attempt } => self.refuse_for_space(host, pen, post, attempt),
+            ToDecider::DiskFull { attempt } => self.refuse(host, pen, post, attempt, Refusal::DiskFull),
+            ToDecider::GuardFailed { attempt, refusal } => self.refuse(host, pen, post, attempt, refusal),
             ToDecider::LegacyKey { attempt } => self.handle_legacy_key(pen, post, attempt),
         }
     }
 
     /// Ends the attempt, unless it is already decided.
-    pub fn refuse_for_space(&mut self, host: &mut Host, pen: &mut Pen, post: &mut Post, attempt: Attempt) {
+    pub fn refuse(
+        &mut self,
+        host: &mut Host,
+        pen: &mut Pen,
+        post: &mut Post,
+        attempt: Attempt,
+        refusal: Refusal,
+    ) {
         let Some(undecided) = self.undecided.remove(&attempt) else { return };
-        reached!("an attempt met a full disk");
+        if refusal == Refusal::DiskFull {
+            reached!("an attempt met a full disk");
+        }
         undecided.abort(post, attempt);
         let submission = &undecided.submission;
         self.release(submission);
         match submission.recall(pen) {
             Known::Settled(receipt) => self.repeat(pen, submission.caller(), receipt),
-            _ => submission.refuse(host, pen, Refusal::DiskFull),
+            Known::KeyReused(stamp) => submission.refuse(host, pen, Refusal::KeyReused(stamp)),
+            _ => submission.refuse(host, pen, refusal),
         }
     }
 
@@ -177,8 +202,8 @@ impl Decider {
 
     fn hear_slot(
         &mut self,
-        host: &mut Host,
-        pen: &mut Pen,
+        host: &Host,
+        pen: &Pen,
         post: &mut Post,
         from: Lane,
         attempt: Attempt,
@@ -189,16 +214,33 @@ impl Decider {
         else {
             return;
         };
+        let was_next = undecided.next_to_lock(host.layout) == Some(from);
         undecided
             .slots
             .iter_mut()
             .filter(|(lane, _)| *lane == from)
             .for_each(|(_, known)| *known = Some(slot));
-        if undecided.silent().next().is_none()
-            && let Some(undecided) = self.undecided.remove(&attempt)
+        if was_next && let Some(lane) = undecided.next_to_lock(host.layout) {
+            undecided.repeat = Repeat::new(host.now);
+            undecided.propose_to(host, post, attempt, lane);
+        }
+    }
+
+    /// Decides the attempt if it has all of its slots, and is not waiting for a tag.
+    pub fn resume(
+        &mut self,
+        host: &mut Host,
+        pen: &mut Pen,
+        post: &mut Post,
+        queue: &mut TagQueue,
+        attempt: Attempt,
+    ) {
+        if let hash_map::Entry::Occupied(undecided) = self.undecided.entry(attempt)
+            && undecided.get().silent().next().is_none()
+            && !queue.contains(pen.stream.lane, attempt)
         {
-            self.decide(host, pen, post, attempt, undecided);
-            pen.seal_if_full(host);
+            let undecided = undecided.remove();
+            self.decide(host, pen, post, queue, attempt, undecided);
         }
     }
 
@@ -207,9 +249,25 @@ impl Decider {
         host: &mut Host,
         pen: &mut Pen,
         post: &mut Post,
+        queue: &mut TagQueue,
         attempt: Attempt,
         undecided: Undecided,
     ) {
+        let here = pen.stream.lane;
+        let is_participant = undecided.slots.iter().any(|(lane, _)| *lane == here);
+        let tagging = undecided.submission.append.body.tagging().filter(|_| !is_participant);
+        let (guards, tags) = match tagging.and_then(|tagging| tagging.in_lane(host.layout, here)) {
+            None => (Ok(()), Vec::new()),
+            Some(tagging) => match queue.judge(pen, &tagging) {
+                Verdict::Clear => (Ok(()), tagging.tags),
+                Verdict::Refused(refusal) => (Err(refusal), Vec::new()),
+                Verdict::Blocked => {
+                    queue.push(Waiter { decider: here, attempt, tagging, shards: None, since: host.now });
+                    self.undecided.insert(attempt, undecided);
+                    return;
+                }
+            },
+        };
         let submission = &undecided.submission;
         let (shards, data) = parts(submission);
         self.release(submission);
@@ -225,15 +283,18 @@ impl Decider {
             Known::Early => unreachable!("only a batch waits for an earlier one"),
             Known::KeysUnavailable => unreachable!("a head that had all of its keys never loses one"),
         };
-        if let Err(refusal) = verdict {
-            reached!("an attempt lost its writer's fence or its key while it was under way");
+        if let Err(refusal) = verdict.and(guards) {
+            reached!("an attempt lost its writer's fence, its key or a guard while it was under way");
             undecided.abort(post, attempt);
             return submission.refuse(host, pen, refusal);
         }
         let slots: SmallVec<_> = undecided.proposed().collect();
         let stamp =
             pen.stamp(host, slots.iter().map(|(_, slot)| *slot).fold(submission.append.after, Stamp::max), 1);
-        pen.write_atomic(host, stamp, shards, Stamp::ZERO, data);
+        if !is_participant {
+            pen.write_atomic(host, stamp, shards, Stamp::ZERO, data);
+            pen.write_tags(host, stamp, tags);
+        }
         let receipt = submission.settle(host, pen, stamp, None);
         host.totals.entries += 1;
         host.totals.entry_bytes += data.len() as u64;
@@ -297,7 +358,9 @@ impl Decider {
     pub fn hear_of_new_head(&mut self, host: &Host, lane: Lane) {
         self.suspects.remove(&lane);
         // The new head is given the whole of the decider's patience.
-        for undecided in self.undecided.values_mut().filter(|it| it.silent().any(|silent| silent == lane)) {
+        for undecided in
+            self.undecided.values_mut().filter(|it| it.asked(host.layout).any(|asked| asked == lane))
+        {
             undecided.repeat = Repeat::hurried(host.now);
         }
         for unfinished in self.unfinished.values_mut().filter(|it| it.awaited.contains(&lane)) {
@@ -308,10 +371,10 @@ impl Decider {
     /// Repeats unanswered steps, and returns the appends whose attempts it gave up.
     pub fn tick(&mut self, host: &Host, log: &Log, post: &mut Post) -> Vec<Submission> {
         let mut given_up = Vec::new();
-        for (attempt, undecided) in self.undecided.extract_if(|_, it| it.is_overdue(host.now, &self.heard)) {
+        for (attempt, undecided) in self.undecided.extract_if(|_, it| it.is_overdue(host, &self.heard)) {
             reached!("an attempt was given up for a silent participant");
             undecided.abort(post, attempt);
-            self.suspects.extend(undecided.silent().map(|lane| (lane, Repeat::hurried(host.now))));
+            self.suspects.extend(undecided.asked(host.layout).map(|lane| (lane, Repeat::hurried(host.now))));
             given_up.push(undecided.submission);
         }
         given_up.iter().for_each(|submission| self.release(submission));
@@ -337,14 +400,30 @@ impl Decider {
 }
 
 impl Undecided {
-    fn is_overdue(&self, now: Time, heard: &FxHashMap<Lane, Time>) -> bool {
+    fn is_overdue(&self, host: &Host, heard: &FxHashMap<Lane, Time>) -> bool {
+        let now = host.now;
         let is_answering = |lane| heard.get(&lane).is_some_and(|at| now - *at < PATIENCE);
         now - self.repeat.since >= PATIENCE
-            && (now - self.submission.arrived >= PATIENCE_WITH_THE_SLOW || !self.silent().all(is_answering))
+            && (now - self.submission.arrived >= PATIENCE_WITH_THE_SLOW
+                || !self.asked(host.layout).all(is_answering))
     }
 
     fn silent(&self) -> impl Iterator<Item = Lane> {
         self.slots.iter().filter(|(_, slot)| slot.is_none()).map(|(lane, _)| *lane)
+    }
+
+    fn is_tagged_in(&self, layout: Layout, lane: Lane) -> bool {
+        self.submission.append.body.tagging().is_some_and(|it| it.lanes(layout).any(|tagged| tagged == lane))
+    }
+
+    /// Lanes with tags are asked one at a time, in ascending order, so that no two attempts wait for each other.
+    fn next_to_lock(&self, layout: Layout) -> Option<Lane> {
+        self.silent().find(|lane| self.is_tagged_in(layout, *lane))
+    }
+
+    /// The silent lanes whose turn it is.
+    fn asked(&self, layout: Layout) -> impl Iterator<Item = Lane> {
+        self.silent().filter(move |lane| !self.is_tagged_in(layout, *lane)).chain(self.next_to_lock(layout))
     }
 
     fn proposed(&self) -> impl Iterator<Item = (Lane, Stamp)> {
@@ -352,12 +431,16 @@ impl Undecided {
     }
 
     fn propose(&self, host: &Host, post: &mut Post, attempt: Attempt) {
-        for lane in self.silent() {
-            let shards =
-                parts(&self.submission).0.iter().copied().filter(|shard| host.layout.lane_of(*shard) == lane);
-            let key = self.submission.append.body.key().map(|key| Box::new((self.submission.principal, key)));
-            post.tell_participant(lane, ToParticipant::Propose { attempt, shards: shards.collect(), key });
-        }
+        self.asked(host.layout).for_each(|lane| self.propose_to(host, post, attempt, lane));
+    }
+
+    fn propose_to(&self, host: &Host, post: &mut Post, attempt: Attempt, lane: Lane) {
+        let Submission { principal, append, .. } = &self.submission;
+        let shards = parts(&self.submission).0.iter().copied();
+        let shards = shards.filter(|shard| host.layout.lane_of(*shard) == lane).collect();
+        let key = append.body.key().map(|key| Box::new((*principal, key)));
+        let tagging = append.body.tagging().and_then(|tagging| tagging.in_lane(host.layout, lane));
+        post.tell_participant(lane, ToParticipant::Propose { attempt, shards, key, tagging });
     }
 
     /// Needs no record: only this head could have decided the attempt, and now it never will.

@@ -13,20 +13,24 @@
 //! The decider of a keyed append is its key's lane, which may hold none of the shards. It then commits
 //! the decision and the key, and only the participants commit the entry.
 //!
+//! A conditional append is an atomic one whose tags and guards are [checked](guards) on the way.
+//!
 //! The decider's log alone says what happened. Any step may be lost or repeated, and one that names
 //! another attempt or another slot changes nothing.
 
 mod decider;
+mod guards;
 mod participant;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sennit_wire::{Generation, Key, Lane, Principal, Shards, Stamp, Time, Wire};
+use sennit_wire::{Generation, Key, Lane, Principal, Refusal, Shards, Stamp, Tagging, Time, Wire};
 use smallvec::SmallVec;
 
 pub(crate) use self::decider::Decider;
+pub(crate) use self::guards::TagQueue;
 pub(crate) use self::participant::Participant;
 use crate::epoch::News;
 use crate::head::HeadMessage;
@@ -83,6 +87,8 @@ pub enum ToParticipant {
         shards: Shards,
         /// Only so that the participant can look among the keys that it has from version 0.2.
         key: Option<Box<(Principal, Key)>>,
+        /// The tags and guards on those shards.
+        tagging: Option<Box<Tagging>>,
     },
     Commit {
         attempt: Attempt,
@@ -107,6 +113,7 @@ pub enum ToDecider {
     Finished {
         attempt: Attempt,
     },
+    /// Answers a probe, or a repeated proposal that is still waiting for a tag.
     Alive,
     /// In place of a slot, from a lane that has no room for the entry.
     DiskFull {
@@ -115,6 +122,11 @@ pub enum ToDecider {
     /// In place of a slot, from a lane in which version 0.2 may have used the key.
     LegacyKey {
         attempt: Attempt,
+    },
+    /// In place of a slot, from a lane in which a guard has failed.
+    GuardFailed {
+        attempt: Attempt,
+        refusal: Refusal,
     },
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use sennit_wire::{
     Append, AppendId, Body, Lane, MAX_BATCH_ENTRIES, Principal, Receipt, Refusal, Response, Sequence, Stamp,
-    Time, WRITER_WINDOW, batch_entries,
+    Tagging, Time, WRITER_WINDOW, batch_entries,
 };
 
 use super::lobby::{Need, PATIENCE, Waiting};
@@ -51,7 +51,7 @@ impl Submission {
             Body::Batch(batch) => batch.len(),
             Body::Atomic { shards, data, .. } => size_of_val(&shards[..]) + data.len(),
         };
-        body_bytes + size_of::<Self>()
+        body_bytes + self.append.body.tagging().map_or(0, Tagging::bytes) + size_of::<Self>()
     }
 
     pub fn recall(&self, pen: &Pen) -> Known {
@@ -189,7 +189,7 @@ impl Head {
                 return Err((Need::Agreement, submission));
             }
             (Ok(_), Body::Atomic { .. }) => {
-                self.decider.begin(host, &mut self.pen, &mut self.post, submission)
+                self.decider.begin(host, &mut self.pen, &mut self.post, &mut self.tag_queue, submission)
             }
         }
         self.pen.seal_if_full(host);
@@ -212,9 +212,14 @@ impl Head {
                 }
                 batch.len()
             }
-            Body::Atomic { shards, key, data } => {
+            Body::Atomic { shards, key, tagging, data } => {
+                let tagging = tagging.as_deref();
                 layout.check_atomic(shards, data)?;
-                require(layout.decider(append.id.writer, *key, shards) == self.lane)?;
+                tagging.map_or(Ok(()), |tagging| tagging.check(shards))?;
+                require(layout.decider(append.id.writer, *key, tagging, shards) == self.lane)?;
+                require(tagging.is_none_or(|tagging| tagging.since() <= append.after))?;
+                // An append that is bound to conflict should trouble no other lane.
+                tagging.map_or(Ok(()), |tagging| self.pen.check_guards(tagging))?;
                 require(key.is_none_or(|key| key.since <= append.after))?;
                 count = 1;
                 data.len() * shards.len()

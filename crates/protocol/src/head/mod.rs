@@ -31,7 +31,7 @@ use self::openings::Openings;
 pub(crate) use self::pen::{Pen, Reply};
 use self::pipeline::Pipeline;
 use crate::ConnectionId;
-use crate::atomic::{Decider, Participant, Post, Step, ToDecider, ToParticipant};
+use crate::atomic::{Decider, Participant, Post, Step, TagQueue, ToDecider, ToParticipant};
 use crate::control::Placement;
 use crate::epoch::{News, Opener, Progress};
 use crate::host::Host;
@@ -80,6 +80,7 @@ pub(crate) struct Head {
     key_clock: KeyClock,
     decider: Decider,
     participant: Participant,
+    tag_queue: TagQueue,
     post: Post,
     trimmer: Trimmer,
     /// Only the epoch lane has one.
@@ -118,6 +119,7 @@ impl Head {
             ends: Ends::default(),
             openings: Openings::default(),
             key_clock: KeyClock::new(host.now),
+            tag_queue: TagQueue::default(),
             post: Post::default(),
             trimmer: Trimmer::new(host, log.lane),
             opener: (log.lane == host.layout.epoch_lane()).then(|| Opener::new(host)),
@@ -238,26 +240,42 @@ impl Head {
 
     /// A full disk stops an atomic append for as long as it can be stopped: until it is decided.
     fn take_step(&mut self, host: &mut Host, log: &Log, from: Lane, step: Step) {
-        let Self { pen, post, decider, participant, pipeline, lobby, .. } = self;
+        let Self { pen, post, decider, participant, tag_queue, pipeline, lobby, .. } = self;
         match step {
             Step::ToParticipant(ToParticipant::Propose { attempt, .. }) if pipeline.is_disk_full(host) => {
                 post.add(from, Step::ToDecider(ToDecider::DiskFull { attempt }))
             }
-            Step::ToParticipant(step) => participant.handle(host, pen, from, step),
+            Step::ToParticipant(step) => participant.handle(host, pen, tag_queue, from, step),
             Step::ToDecider(step) => {
                 if let ToDecider::Proposed { attempt, .. } = step
                     && pipeline.is_disk_full(host)
                 {
-                    decider.refuse_for_space(host, pen, post, attempt);
+                    decider.refuse(host, pen, post, attempt, Refusal::DiskFull);
                 }
                 if decider.suspects(from) {
                     lobby.stir(Need::Lane);
                 }
-                decider.handle(host, pen, post, log, from, step)
+                decider.handle(host, pen, post, tag_queue, log, (from, step))
             }
         }
         // The store counts only the records that it has been given.
         pipeline.send(host, pen);
+    }
+
+    /// Judges again, in order, the attempts that wait for tags, if a lock may have been released.
+    fn retry_tag_waiters(&mut self, host: &mut Host) {
+        let Self { pen, post, decider, participant, tag_queue, pipeline, .. } = self;
+        for waiter in tag_queue.take_woken(host.now) {
+            let attempt = waiter.attempt;
+            match (&waiter.shards, pipeline.is_disk_full(host)) {
+                (Some(_), true) => post.add(waiter.decider, Step::ToDecider(ToDecider::DiskFull { attempt })),
+                (Some(_), false) => participant.reserve_tagged(host, pen, tag_queue, waiter),
+                (None, true) => decider.refuse(host, pen, post, attempt, Refusal::DiskFull),
+                (None, false) => decider.resume(host, pen, post, tag_queue, attempt),
+            }
+            pen.seal_if_full(host);
+            pipeline.send(host, pen);
+        }
     }
 
     pub fn catch_up(&mut self, host: &mut Host, log: &Log, node: NodeId, theirs: &Sealed, transfers: u32) {
@@ -303,6 +321,9 @@ impl Head {
         while let Some(replies) = self.pipeline.commit_next(host, log) {
             replies.into_iter().for_each(|reply| self.reply(host, log, reply));
             self.lobby.stir(Need::News);
+        }
+        if !self.pipeline.is_choked() {
+            self.retry_tag_waiters(host);
         }
         self.retry_waiting(host);
         if let Some((stamp, _)) = self.floor.take_if(|(stamp, _)| self.pen.clock.can_follow(host.now, *stamp))
@@ -376,6 +397,7 @@ impl Head {
         self.reported.take_if(|_| host.is_beat(REPORT_EVERY));
         self.lobby.stir(Need::News);
         self.floor.take_if(|(_, asked)| host.now - *asked >= lobby::PATIENCE);
+        self.tag_queue.wake();
         self.tick_keys(host, log);
         if self.pipeline.is_active(host) {
             self.participant.tick(host, log, &mut self.post);

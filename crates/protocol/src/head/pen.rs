@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use sennit_wire::{
-    Encoder, Epoch, Generation, Header, Hold, Lane, Links, Position, Record, Response, RunsBuilder, Shard,
-    Shards, Spread, Stamp, Stream, Summary, Trailing, Wire, watermark,
+    Encoder, Epoch, Generation, Header, Hold, Lane, Links, Position, Record, Refusal, Response, RunsBuilder,
+    Shard, Shards, Spread, Stamp, Stream, Summary, Tag, Tagging, Trailing, Wire, watermark,
 };
 
 use super::clock::Clock;
@@ -13,7 +13,7 @@ use crate::ConnectionId;
 use crate::atomic::{Attempt, Step};
 use crate::epoch::{Admission, News, Sources};
 use crate::host::Host;
-use crate::lane::{Change, Log, State};
+use crate::lane::{Change, Log, State, TagChange, TagIndex, TagLocks};
 
 /// A draft this large becomes a record at once.
 const FULL_DRAFT_BYTES: usize = 512 << 10;
@@ -51,6 +51,7 @@ pub(crate) struct Pen {
     pub state: State,
     /// The state's open slots again, by shard.
     holds: BTreeSet<(Shard, Stamp)>,
+    tags: TagIndex,
     pub clock: Clock,
     /// The last record's summary, with the draft's entries and links added.
     summary: Summary,
@@ -78,6 +79,7 @@ impl Pen {
             stream,
             generation,
             holds: state.holds().map(|hold| (hold.shard, hold.slot)).collect(),
+            tags: TagIndex::of(&state.tags),
             state,
             clock,
             summary,
@@ -119,6 +121,10 @@ impl Pen {
                 let slot = &self.state.slots[&(*decider, *attempt)];
                 slot.shards.iter().for_each(|shard| _ = self.holds.remove(&(*shard, slot.stamp)));
             }
+            Change::Tags(change) => {
+                self.tags.follow(&self.state.tags, change);
+                self.bookkeeping_bytes += change.bytes();
+            }
             _ => {}
         }
         change.encode(&mut self.changes);
@@ -151,6 +157,22 @@ impl Pen {
         let counter = shards.iter().map(lane_of).find(|lane| *lane == stamp.lane());
         let is_counted = counter.or(shards.first().map(lane_of)) == Some(self.stream.lane);
         self.count_entries(stamp, is_counted.into());
+    }
+
+    /// Records that the entry with this stamp has these tags.
+    pub fn write_tags(&mut self, host: &Host, stamp: Stamp, tags: Vec<Tag>) {
+        if !tags.is_empty() {
+            let capacity = host.tuning.remembered_tags;
+            self.change(host, Change::Tags(TagChange::Write { tags, stamp, capacity }));
+        }
+    }
+
+    pub fn check_guards(&self, tagging: &Tagging) -> Result<(), Refusal> {
+        self.tags.check(&self.state.tags, &tagging.guards)
+    }
+
+    pub fn tag_locks(&self) -> &TagLocks {
+        &self.tags.locks
     }
 
     fn count_entries(&mut self, stamp: Stamp, count: u64) {

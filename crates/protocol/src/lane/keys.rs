@@ -65,10 +65,14 @@ pub(crate) struct KeyClaim {
 impl KeyClaim {
     /// None for an append without a key.
     pub fn of(principal: Principal, append: &Append) -> Option<Self> {
-        let Body::Atomic { shards, key: Some(key), data } = &append.body else { return None };
+        let Body::Atomic { shards, key: Some(key), tagging, data } = &append.body else { return None };
         let id = Digest::of([[principal.0, key.hash.0, key.hash.1].map(u64::to_le_bytes).as_flattened()]);
         // The list's encoding begins with its length, so no shard can pass for data.
-        let fingerprint = Digest::of([&id.0.to_le_bytes()[..], &shards.to_bytes(), data]);
+        let mut fingerprint = Digest::of([&id.0.to_le_bytes()[..], &shards.to_bytes(), data]);
+        // Tags are part of the entry. Guards are not: a repeat may well have read further.
+        if let Some(tagging) = tagging.as_ref().filter(|tagging| !tagging.tags.is_empty()) {
+            fingerprint = Digest::of([&fingerprint.0.to_le_bytes()[..], &tagging.tags.to_bytes()]);
+        }
         Some(Self { principal, id, fingerprint })
     }
 }

@@ -14,6 +14,7 @@ mod lineage;
 mod log;
 mod recovery;
 mod state;
+mod tags;
 mod writers;
 
 use std::time::Duration;
@@ -31,6 +32,7 @@ pub(crate) use self::lineage::Lineage;
 pub(crate) use self::log::{Log, Sealed, Transfer};
 use self::recovery::Recovery;
 pub(crate) use self::state::{Change, State};
+pub(crate) use self::tags::{TagChange, TagIndex, TagLocks};
 pub(crate) use self::writers::{Known, Name, Settlement};
 use crate::control::LaneNews;
 use crate::control::Placement;

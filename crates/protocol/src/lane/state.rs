@@ -6,6 +6,7 @@ use sennit_wire::{Added, Append, Decoder, Hold, Lane, Malformed, Principal, Rece
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
 
 use super::entry_times::EntryTimes;
+use super::tags::{TagChange, TagLog};
 use super::writers::{Name, Writers};
 use super::{Known, Lineage, Settlement};
 use crate::Tuning;
@@ -29,6 +30,7 @@ pub(crate) struct State {
     pub keys: Added<KeyTable>,
     pub entry_times: Added<EntryTimes>,
     pub retention: Added<RetentionState>,
+    pub tags: Added<TagLog>,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -44,6 +46,7 @@ pub(crate) enum Change {
     RememberKey(KeyClaim, Stamp),
     AgeKeys(Aging),
     Retention(Box<RetentionChange>),
+    Tags(TagChange),
 }
 
 impl Change {
@@ -78,6 +81,7 @@ impl State {
             Change::Admit(admission) => self.admissions.push(*admission),
             Change::Born(birth) => self.birth = Added(birth),
             Change::Retention(change) => self.retention.0.apply(*change),
+            Change::Tags(change) => self.tags.apply(change),
             Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),
             Change::AgeKeys(aging) => {
                 self.keys.age(aging);

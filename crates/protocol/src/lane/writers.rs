@@ -15,7 +15,7 @@ use sennit_wire::{
 };
 
 use self::forgetting::forget_oldest;
-use self::table::Table;
+pub(super) use self::table::Table;
 
 /// Names hold fences, so they are never forgotten.
 const MAX_NAMES: usize = 1 << 16;

@@ -32,6 +32,7 @@ fn a_bad_append_is_refused_whole_on_every_retry_and_the_lane_goes_on() {
     let too_large = Refusal::TooLarge { limit_bytes: 100 };
     let spread = |shards: &[u32], key, length| {
         let body = Body::Atomic {
+            tagging: None,
             shards: shards.iter().map(Shard::from).collect(),
             key,
             data: vec![0; length].into(),

@@ -3,6 +3,7 @@
 
 mod atomic;
 mod bad_input;
+mod conditional;
 mod control;
 mod fairness;
 mod model;

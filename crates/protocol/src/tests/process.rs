@@ -104,7 +104,8 @@ impl Process {
         disk: MemoryDisk,
     ) -> (Self, Vec<Effect>) {
         let (store, recovered) = open(cluster, me.node, &disk);
-        let tuning = Tuning { round: Duration::ZERO, ..tuning };
+        // A third tag evicts the first.
+        let tuning = Tuning { round: Duration::ZERO, remembered_tags: 2, ..tuning };
         let (config, now) =
             (Config { cluster: cluster.clone(), node: me.node, tuning }, Now { time: Time(0), wall_ms: 0 });
         let server = Server::new(config, me.run, store, recovered, now).expect("the state decodes");

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use sennit_wire::{
-    Append, AppendId, Body, Key, Lane, Read, ReadId, Request, Seek, Selection, Sequence, Shard, Stamp,
-    Stream, WriterId, put_batch_entry,
+    Append, AppendId, Body, Guard, Key, Lane, Read, ReadId, Request, Seek, Selection, Sequence, Shard, Stamp,
+    Stream, Tag, Tagging, WriterId, put_batch_entry,
 };
 
 pub const WRITER: WriterId = WriterId { key: 0, incarnation: 0 };
@@ -32,8 +32,12 @@ pub fn batch(lane: u16, serial: u64) -> Append {
 pub fn atomic(writer: WriterId, serial: u64, shards: &[u32]) -> Append {
     let id = AppendId { writer, sequence: Sequence::Atomics, serial };
     let lane = Lane(shards.get(writer.key as usize).map_or(0, |shard| *shard as u16));
-    let body =
-        Body::Atomic { shards: shards.iter().map(Shard::from).collect(), key: None, data: payload(id) };
+    let body = Body::Atomic {
+        shards: shards.iter().map(Shard::from).collect(),
+        key: None,
+        tagging: None,
+        data: payload(id),
+    };
     Append { lane, id, settled: 0, after: Stamp::ZERO, number: 0, body }
 }
 
@@ -41,8 +45,49 @@ pub fn atomic(writer: WriterId, serial: u64, shards: &[u32]) -> Append {
 pub fn keyed(writer: u64, shards: &[u32], data: &'static str) -> Append {
     let id = AppendId { writer: WriterId { key: writer, ..WRITER }, sequence: Sequence::Atomics, serial: 0 };
     let key = Some(Key { hash: (0, 0), since: Stamp::ZERO });
-    let body = Body::Atomic { shards: shards.iter().map(Shard::from).collect(), key, data: data.into() };
+    let body = Body::Atomic {
+        shards: shards.iter().map(Shard::from).collect(),
+        key,
+        tagging: None,
+        data: data.into(),
+    };
     Append { lane: Lane(0), id, settled: 0, after: Stamp::ZERO, number: 0, body }
+}
+
+/// A conditional append from a writer of its own, in a region of so many lanes. A tag is a shard and a
+/// letter, and each guard is from the beginning.
+pub fn conditional(
+    lanes: u16,
+    writer: u64,
+    shards: &[u32],
+    tags: &[(u32, char)],
+    guards: &[(u32, char)],
+) -> Append {
+    let tag = |&(shard, name): &(u32, char)| Tag { shard: Shard::from(shard), hash: name.into() };
+    let guards = guards.iter().map(|it| Guard { tag: tag(it), since: Stamp::ZERO }).collect();
+    let tagging = Box::new(Tagging { tags: tags.iter().map(tag).collect(), guards });
+    let id = AppendId { writer: WriterId { key: writer, ..WRITER }, sequence: Sequence::Atomics, serial: 0 };
+    let shards: sennit_wire::Shards = shards.iter().map(Shard::from).collect();
+    let layout = super::process::cluster(1, lanes).layout();
+    let lane = layout.decider(id.writer, None, Some(&tagging), &shards);
+    let body = Body::Atomic { shards, key: None, tagging: Some(tagging), data: payload(id) };
+    Append { lane, id, settled: 0, after: Stamp::ZERO, number: 0, body }
+}
+
+/// The same append with each of its guards from `stamp`.
+pub fn since(stamp: Stamp, mut append: Append) -> Append {
+    if let Body::Atomic { tagging: Some(tagging), .. } = &mut append.body {
+        tagging.guards.iter_mut().for_each(|guard| guard.since = stamp);
+    }
+    Append { after: stamp, ..append }
+}
+
+/// The same append under the key that [`keyed`] uses, so that lane 0 decides it.
+pub fn under_key(mut append: Append) -> Append {
+    if let Body::Atomic { key, .. } = &mut append.body {
+        *key = Some(Key { hash: (0, 0), since: Stamp::ZERO });
+    }
+    Append { lane: Lane(0), ..append }
 }
 
 pub fn shards_of(append: &Append) -> Vec<Shard> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use sennit_wire::{
     Append, AppendId, Body, Generation, Hold, Lane, Receipt, Record, Refusal, Request, Response, Selection,
-    Shard, Stamp, Wire, watermark,
+    Shard, Stamp, Tagging, Wire, watermark,
 };
 
 use super::process::{Commit, Effect};
@@ -35,10 +35,15 @@ pub struct Truth {
     receipts: BTreeMap<AppendId, Receipt>,
     /// The payloads and shards of the appends with a key, which is the same for all of them.
     keyed: BTreeMap<AppendId, (Bytes, Vec<Shard>)>,
+    /// The payloads of the conditional appends, and their tags and guards.
+    conditional: BTreeMap<AppendId, (Bytes, Tagging)>,
 }
 
 impl Truth {
     pub fn expect(&mut self, append: &Append) {
+        if let Body::Atomic { tagging: Some(tagging), data, .. } = &append.body {
+            self.conditional.insert(append.id, (data.clone(), (**tagging).clone()));
+        }
         match &append.body {
             Body::Atomic { key: Some(_), data, .. } => {
                 self.keyed.insert(append.id, (data.clone(), shards_of(append)));
@@ -169,8 +174,40 @@ impl Truth {
         Ok(())
     }
 
+    /// No entry lies between a guard and its append, and each conflict names one that would have.
+    fn check_guards(&self) -> Verdict {
+        let stamp_of = |data: &Bytes| self.entries.get(data).map(|(stamp, _)| *stamp);
+        for (id, (data, tagging)) in &self.conditional {
+            let others = self.conditional.values().filter(|(other, _)| other != data);
+            let others = others.filter_map(|(other, tagging)| Some((other, stamp_of(other)?, &tagging.tags)));
+            let mut rivals = others.clone().filter(|(_, stamp, tags)| {
+                tagging.guards.iter().any(|guard| *stamp > guard.since && tags.contains(&guard.tag))
+            });
+            if let Some(own) = stamp_of(data) {
+                let rival = rivals.clone().find(|(_, stamp, _)| *stamp < own);
+                require!(rival.is_none(), "{id:?} got {own}, though its guard forbids {rival:?}");
+            }
+            let is_deserved = match self.receipt(*id) {
+                Some(Receipt::Refused(Refusal::Conflict(named))) => {
+                    rivals.any(|(_, stamp, _)| stamp == named)
+                }
+                Some(Receipt::Refused(Refusal::StaleGuard(named))) => {
+                    others.clone().any(|(_, stamp, tags)| {
+                        let mut passed = tagging.guards.iter().filter(|guard| stamp > guard.since);
+                        stamp == named
+                            && passed.any(|guard| tags.iter().any(|tag| tag.shard == guard.tag.shard))
+                    })
+                }
+                _ => true,
+            };
+            require!(is_deserved, "{id:?} got {:?}, and no such entry is in its way", self.receipt(*id));
+        }
+        Ok(())
+    }
+
     fn check_receipts(&self) -> Verdict {
         self.check_key()?;
+        self.check_guards()?;
         for (id, shards) in &self.meant {
             let found = self.entries.get(&payload(*id));
             match self.receipt(*id) {

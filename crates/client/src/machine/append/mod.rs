@@ -1,5 +1,6 @@
 //! Appending: every writer's pipes, and what becomes of each parcel in them.
 
+mod conditions;
 mod key;
 mod named;
 mod pending;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use sennit_wire::{AppendId, Lane, Receipt, Refusal, Sequence, ShardRanges, Stamp, Time, WriterId};
 
+pub use self::conditions::Conditions;
 pub use self::key::AppendKey;
 pub use self::named::{NamedWriter, OpenWriter};
 pub use self::pending::{KeyedPending, Pending};

@@ -51,7 +51,7 @@ impl NamedWriter {
             _ => {
                 let mut shards = Shards::from_slice(shards);
                 shards.sort_unstable();
-                let standing = standing(self.layout.decider(self.id, None, &shards));
+                let standing = standing(self.layout.decider(self.id, None, None, &shards));
                 let listed = standing.atomics.binary_search(&number).is_ok();
                 (listed || number > standing.forgotten_through).then_some(listed)
             }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use bytes::Bytes;
-use sennit_wire::{Body, Key, Lane, Refusal, Sequence, Shard, ShardRanges, Shards, Time, WriterId};
+use sennit_wire::{Body, Key, Lane, Refusal, Sequence, Shard, ShardRanges, Shards, Tagging, Time, WriterId};
 
 use super::pipe::ENTRY_OVERHEAD_BYTES;
-use super::{AppendKey, KeyedPending, NamedWriter, NoRoom, Parcel, Pending, Writer, key};
+use super::{AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom, Parcel, Pending, Writer, key};
 use crate::machine::{Client, Session};
 use crate::{AppendError, Refused};
 
@@ -59,7 +59,21 @@ impl Client {
         shards: &[Shard],
         data: &[u8],
     ) -> Result<Pending, NoRoom> {
-        self.queue_atomic(now, Sender { session, writer: self.appends.own, number: 0 }, shards, None, data)
+        let sender = Sender { session, writer: self.appends.own, number: 0 };
+        self.queue_atomic(now, sender, shards, None, None, data)
+    }
+
+    /// Submits one entry to all of `shards`, with the tags of `conditions`, unless one of their guards fails.
+    pub fn submit_if(
+        &mut self,
+        now: Time,
+        session: &Session,
+        shards: &[Shard],
+        data: &[u8],
+        conditions: &Conditions,
+    ) -> Result<Pending, NoRoom> {
+        let sender = Sender { session, writer: self.appends.own, number: 0 };
+        self.queue_atomic(now, sender, shards, None, Some(conditions), data)
     }
 
     /// Submits one entry to all of `shards`, unless it has been appended under `key`.
@@ -71,9 +85,22 @@ impl Client {
         shards: &[Shard],
         data: &[u8],
     ) -> Result<KeyedPending, NoRoom> {
+        self.submit_keyed_if(now, session, key, shards, data, &Conditions::new())
+    }
+
+    /// Both [`Self::submit_keyed`] and [`Self::submit_if`]. The key is looked up before any guard is checked.
+    pub fn submit_keyed_if(
+        &mut self,
+        now: Time,
+        session: &Session,
+        key: &AppendKey,
+        shards: &[Shard],
+        data: &[u8],
+        conditions: &Conditions,
+    ) -> Result<KeyedPending, NoRoom> {
         let sender = Sender { session, writer: self.appends.own, number: 0 };
         Ok(KeyedPending(match key.in_region(self.view.origin) {
-            Some(key) => self.queue_atomic(now, sender, shards, Some(key), data)?,
+            Some(key) => self.queue_atomic(now, sender, shards, Some(key), Some(conditions), data)?,
             None => Pending::failed(AppendError::Refused(Refused::ForeignKey), session),
         }))
     }
@@ -99,7 +126,7 @@ impl Client {
         let sender = Sender { session, writer: id, number };
         let pending = match shards {
             [shard] => self.queue_entry(now, sender, *shard, data),
-            _ => self.queue_atomic(now, sender, shards, None, data),
+            _ => self.queue_atomic(now, sender, shards, None, None, data),
         }?;
         self.appends.writers.entry(id).and_modify(|writer| writer.last_number = number);
         Ok(pending)
@@ -163,6 +190,7 @@ impl Client {
         sender: Sender,
         shards: &[Shard],
         key: Option<Key>,
+        conditions: Option<&Conditions>,
         data: &[u8],
     ) -> Result<Pending, NoRoom> {
         let Sender { session, writer, number } = sender;
@@ -172,17 +200,22 @@ impl Client {
         if let Err(refusal) = self.view.layout.check_atomic(&shards, data).and(granted) {
             return Ok(self.refuse(sender, refusal));
         }
-        let lane = self.view.layout.decider(writer, key, &shards);
+        let tagging = match conditions.filter(|it| !it.is_empty()).map(|it| self.resolve(it, &shards)) {
+            None => None,
+            Some(Ok(tagging)) => Some(Box::new(tagging)),
+            Some(Err(error)) => return Ok(Pending::failed(error, session)),
+        };
+        let lane = self.view.layout.decider(writer, key, tagging.as_deref(), &shards);
         // A keyed append may be a repeat of one that happened, which only its lane can say.
         if key.is_none()
             && let Err(refusal) = self.check_disk(now, lane)
         {
             return Ok(self.refuse(sender, refusal));
         }
-        let bytes = data.len() + ATOMIC_OVERHEAD_BYTES;
+        let bytes = data.len() + tagging.as_deref().map_or(0, Tagging::bytes) + ATOMIC_OVERHEAD_BYTES;
         self.appends.room.take_for_atomic(lane, &shards, bytes)?;
         let parcel = Parcel {
-            body: Body::Atomic { shards, key, data: Bytes::copy_from_slice(data) },
+            body: Body::Atomic { shards, key, tagging, data: Bytes::copy_from_slice(data) },
             number,
             entries: 1,
             bytes,
@@ -193,6 +226,13 @@ impl Client {
         self.appends.pipe(writer, lane).expect("the writer is open").atomics.waiting.push_back(parcel);
         self.appends.stir(writer, lane);
         Ok(pending)
+    }
+
+    fn resolve(&self, conditions: &Conditions, shards: &[Shard]) -> Result<Tagging, AppendError> {
+        let resolved = conditions.resolve(self.view.cluster.id, self.view.origin, shards);
+        let tagging = resolved.map_err(|mistake| AppendError::Refused(Refused::BadConditions(mistake)))?;
+        tagging.check(shards)?;
+        Ok(tagging)
     }
 
     #[inline]

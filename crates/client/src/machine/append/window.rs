@@ -125,10 +125,11 @@ impl Window {
         while self.has_serial()
             && let Some(mut parcel) = self.waiting.pop_front()
         {
-            let mut after = view.after;
+            // A bookmark may come from another client, which has seen more than this one.
+            let mut after = parcel.body.tagging().map_or(view.after, |it| it.since().max(view.after));
             if let Body::Atomic { key: Some(key), .. } = &mut parcel.body {
                 if key.since == UNDATED {
-                    key.since = after;
+                    key.since = view.after;
                 }
                 // Every attempt is stamped above the key's date, even from a client that is behind it.
                 after = after.max(key.since);

@@ -1,8 +1,9 @@
 //! The order that sessions impose, which holds in every region: causality, and pipelining.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Why;
+use crate::Event;
 use crate::check::cycle::Edge;
 use crate::ledger::{Ledger, NEVER, NONE, Step};
 use crate::{Promise, Report};
@@ -81,12 +82,17 @@ fn spells(steps: &[Step]) -> impl Iterator<Item = &[Step]> {
 
 fn pipelines(ledger: &Ledger) -> Vec<u32> {
     let mut pipelined_after = vec![NONE; ledger.entries.len()];
+    let conditional = ledger.marks.iter().filter_map(|(_, mark)| match mark {
+        Event::AppendTagged { id, .. } => ledger.ids.find(*id),
+        _ => None,
+    });
+    let conditional: FxHashSet<u32> = conditional.collect();
     for steps in &ledger.sessions {
         let mut latest = FxHashMap::default();
         for step in steps {
             let Step::Began(number) = *step else { continue };
             let entry = ledger.entry(number);
-            if !entry.exists || entry.keyed || entry.width != 1 {
+            if !entry.exists || entry.keyed || entry.width != 1 || conditional.contains(&number) {
                 continue;
             }
             let writer = ledger.writers.get(&number).map(|writer| (writer.name, writer.incarnation));

@@ -1,6 +1,6 @@
 //! Bookkeeping for writers that await their appends one by one.
 
-use sennit::AppendError;
+use sennit::{AppendError, Bookmark, Conditions};
 use sennit_wire::{Origin, Shard, Stamp};
 
 use crate::bench::actor::Actor;
@@ -51,6 +51,23 @@ impl<'run> Author<'run> {
         self.run.record(|| actor.ended(draft.id(), &result));
         self.conclude(&draft, &result);
         result.is_ok()
+    }
+
+    /// Appends under the one tag that all such appends share, guarded at the bookmark.
+    pub async fn append_unless_changed(
+        &mut self,
+        actor: &Actor,
+        draft: Draft,
+        bookmark: &Bookmark,
+    ) -> Result<Stamp, AppendError> {
+        let conditions = Conditions::new().tag(format!("bench-{}", self.run.tag.0)).unless_changed(bookmark);
+        self.run.record(|| actor.begun(&draft.shards, &draft.payload, false, None));
+        self.run.record(|| actor.tagged(&draft.shards, &draft.payload, &conditions));
+        let result = actor.session.append_if(draft.shards.iter().copied(), &draft.payload, &conditions).await;
+        self.run.record(|| actor.ended(draft.id(), &result));
+        actor.record_conflict(self.run, draft.id(), &result);
+        self.conclude(&draft, &result);
+        result
     }
 
     /// Writes down how an append without a key ended.

@@ -9,8 +9,8 @@ use std::task::{Context, Poll, ready};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sennit::{AppendError, Client, NoRoom, Pending};
-use sennit_wire::{Layout, Origin, Stamp};
+use sennit::{AppendError, Client, Conditions, NoRoom, Pending};
+use sennit_wire::{Layout, Origin, Shard, Stamp};
 
 use super::chooser::Choice;
 use crate::bench::actor::Actor;
@@ -37,6 +37,9 @@ pub struct Books<'run> {
     unanswered: usize,
     label: Label,
     payload: Vec<u8>,
+    /// If appends are conditional, where their guards begin on each shard: at this thread's newest entry
+    /// there. That is sound only because no two appends share a tag.
+    since: Option<Vec<Stamp>>,
 }
 
 /// Unanswered single-shard appends.
@@ -107,6 +110,7 @@ impl<'run> Books<'run> {
             unanswered: 0,
             label: Label::default(),
             payload: Vec::new(),
+            since: run.workload.load.conditional.then(|| vec![Stamp::ZERO; layout.shards as usize]),
         }
     }
 
@@ -121,7 +125,8 @@ impl<'run> Books<'run> {
 
     #[inline]
     pub fn submit(&mut self, choice: &Choice, mut role: Role, due_us: u64) -> Result<(), NoRoom> {
-        let (actor, shards, is_atomic) = (&self.actors[self.turn], &choice.shards, choice.is_atomic());
+        let (actor, shards) = (&self.actors[self.turn], &choice.shards);
+        let is_atomic = choice.is_atomic() || self.since.is_some();
         let client = self.turn % self.sent.len();
         let sent = &mut self.sent[client][usize::from(is_atomic)];
         if role == Role::Ordinary && !is_atomic && self.hot_shards[shards[0].0 as usize] {
@@ -135,13 +140,21 @@ impl<'run> Books<'run> {
 
         let recording = self.run.recorder.as_ref().map(|recorder| (recorder, recorder.now()));
         let (session, payload) = (&actor.session, &self.payload[..]);
-        let pending = if is_atomic {
+        let conditions = self.since.as_ref().map(|since| {
+            let name = Tag::seal_of(payload).to_le_bytes();
+            let guard = |all: Conditions, shard: &Shard| all.guard_on(*shard, name, since[shard.0 as usize]);
+            shards.iter().fold(Conditions::new().tag(name), guard)
+        });
+        let pending = if let Some(conditions) = &conditions {
+            session.try_submit_if(shards.iter().copied(), payload, conditions)
+        } else if is_atomic {
             session.try_submit_atomic(shards.iter().copied(), payload)
         } else {
             session.try_submit(shards[0], payload)
         }?;
         if let Some((recorder, began)) = recording {
             recorder.record_at(began, &actor.begun(shards, payload, false, None));
+            conditions.iter().for_each(|it| recorder.record_at(began, &actor.tagged(shards, payload, it)));
         }
         sent.submitted(&label.places);
 
@@ -194,12 +207,19 @@ impl<'run> Books<'run> {
         self.unanswered -= 1;
         self.run.record(|| self.actors[append.actor as usize].ended(append.seal, &outcome));
         let places = append.places.as_ref();
+        if let Some(since) = &mut self.since {
+            self.actors[append.actor as usize].record_conflict(self.run, append.seal, &outcome);
+            let newest = outcome.unwrap_or_else(|error| error.conflict().unwrap_or_default());
+            for shard in places.iter().map(|place| place.shard.0 as usize) {
+                since[shard] = newest.max(since[shard]);
+            }
+        }
         let wait = match (&outcome, append.role) {
             (_, Role::Doomed | Role::Untimed | Role::Last) => None,
             (_, Role::Greedy) => Some(Wait::GreedyAppend),
             (Err(_), _) => Some(Wait::Failure),
             (Ok(_), Role::Hot) => Some(Wait::HotAppend),
-            (Ok(_), Role::Ordinary) if places.len() > 1 => Some(Wait::Atomic),
+            (Ok(_), Role::Ordinary) if places.len() > 1 || self.since.is_some() => Some(Wait::Atomic),
             (Ok(_), Role::Ordinary) => Some(Wait::Append),
         };
         if let Some(wait) = wait {
@@ -220,7 +240,7 @@ impl<'run> Books<'run> {
     #[cold]
     fn fail(&mut self, append: &InFlight<impl AsRef<[Place]>>, failure: Failure) {
         let (client, places) = (append.actor as usize % self.sent.len(), append.places.as_ref());
-        self.sent[client][usize::from(places.len() > 1)].failed(places, failure);
+        self.sent[client][usize::from(places.len() > 1 || self.since.is_some())].failed(places, failure);
         self.meter.failed(failure);
     }
 }

@@ -5,6 +5,7 @@ mod author;
 mod backlog;
 mod books;
 mod chooser;
+mod contention;
 mod flow;
 mod generator;
 mod pace;
@@ -39,6 +40,7 @@ pub(super) fn start(run: &Arc<Run>, gate: &Gate) -> (Vec<Worker>, Option<Causes>
         run.origins.iter().flat_map(|origin| start_region(run, gate, *origin)).collect();
     workers.extend(start_greedy(run, gate));
     workers.extend(roamer::start(run, gate));
+    workers.extend(contention::start(run, gate));
     let (reactors, causes) = reactions::start(run, gate).unzip();
     workers.extend(reactors);
     (workers, causes)

@@ -70,11 +70,12 @@ impl<'run> Roamer<'run> {
 
     async fn roam(mut self, rest: Duration) {
         while self.run.is_loading() {
-            match self.random.u8(..20) {
+            match self.random.u8(..23) {
                 0..6 => self.append().await,
                 6..9 => self.append_twice_with_a_key().await,
                 9 => self.replace_a_writer().await,
                 10..13 => self.move_on().await,
+                20.. => self.append_unless_changed().await,
                 _ => self.read().await,
             }
             tokio::time::sleep(rest.mul_f64(self.random.f64())).await;
@@ -92,6 +93,14 @@ impl<'run> Roamer<'run> {
         let draft = self.draft();
         let Home { actors, author } = &mut self.homes[self.here];
         author.append(&actors[0], draft).await;
+    }
+
+    /// Its bookmark may be behind, or from another region, and the other roamers use the same tag.
+    async fn append_unless_changed(&mut self) {
+        let Some(bookmark) = self.bookmark.bookmark().cloned() else { return };
+        let draft = self.draft();
+        let Home { actors, author } = &mut self.homes[self.here];
+        _ = author.append_unless_changed(&actors[0], draft, &bookmark).await;
     }
 
     /// Two clients send one entry under one key, with the second racing the first or following it.

@@ -34,6 +34,8 @@ pub enum Wait {
     Backpressure,
     /// One read from a bookmark to the end.
     Poll,
+    /// From one entry under a contended tag to the next, whichever clients won.
+    ContendedGap,
 }
 
 /// Something that is counted.
@@ -60,7 +62,7 @@ pub enum Count {
 }
 
 impl Wait {
-    pub const ALL: [Wait; 12] = {
+    pub const ALL: [Wait; 13] = {
         use Wait::*;
         [
             Append,
@@ -75,6 +77,7 @@ impl Wait {
             Lateness,
             Backpressure,
             Poll,
+            ContendedGap,
         ]
     };
 }

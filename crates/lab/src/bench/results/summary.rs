@@ -84,6 +84,7 @@ impl Wait {
             Self::Lateness => "generator's lateness",
             Self::Backpressure => "backpressure",
             Self::Poll => "read to the end",
+            Self::ContendedGap => "gap between winners",
         }
     }
 }

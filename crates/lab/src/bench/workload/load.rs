@@ -31,6 +31,8 @@ pub struct Load {
     pub atomic_shards: Vec<usize>,
     /// A shard that every atomic append is on.
     pub atomic_includes: Option<Shard>,
+    /// Whether each append writes and guards a tag of its own, on all of its shards, so that none conflict.
+    pub conditional: bool,
     pub sessions: usize,
     /// At least this many. A client has one to each node of its region.
     pub connections: usize,
@@ -130,6 +132,15 @@ pub struct Roaming {
     pub rest: Duration,
 }
 
+/// Clients that all read, check and append under one tag, as fast as they can. They are in the first region.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Contention {
+    pub clients: usize,
+    /// Each entry goes to all of these.
+    pub shards: Vec<Shard>,
+}
+
 fn one() -> f64 {
     1.0
 }
@@ -149,6 +160,7 @@ impl Default for Load {
             atomic_share: 0.0,
             atomic_shards: vec![2, 3],
             atomic_includes: None,
+            conditional: false,
             sessions: 100,
             connections: 1,
             clients: None,

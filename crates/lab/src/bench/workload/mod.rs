@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 pub use faults::{Chaos, Harm, Mishap, Recipe, Target};
-pub use load::{Burst, Greedy, HotSpot, Load, Payload, ReadThenWrite, Roaming};
+pub use load::{Burst, Contention, Greedy, HotSpot, Load, Payload, ReadThenWrite, Roaming};
 pub use readers::{ExtraReader, Manner, Tail};
 use sennit_history::Bounds;
 use serde::Deserialize;
@@ -39,6 +39,7 @@ pub struct Workload {
     pub greedy: Option<Greedy>,
     pub read_then_write: Option<ReadThenWrite>,
     pub roaming: Option<Roaming>,
+    pub contention: Option<Contention>,
     pub tail: Tail,
     pub reader: Vec<ExtraReader>,
     pub fault: Vec<Mishap>,
@@ -180,6 +181,7 @@ impl Default for Workload {
             greedy: None,
             read_then_write: None,
             roaming: None,
+            contention: None,
             tail: Tail::default(),
             reader: Vec::new(),
             fault: Vec::new(),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit_wire::{Cluster, MAX_ATOMIC_SHARDS};
 
-use super::{BadWorkload, Harm, Manner, Recipe, Target, Workload};
+use super::{BadWorkload, Contention, Harm, Manner, Recipe, Target, Workload};
 use crate::bench::check::MIN_PAYLOAD_BYTES;
 
 fn require(holds: bool, rule: &str) -> Result<(), BadWorkload> {
@@ -24,6 +24,12 @@ impl Workload {
         require(
             self.read_then_write.is_none() || self.tail.readers > 0,
             "read_then_write needs tail.readers",
+        )?;
+        let contends =
+            |it: &Contention| (1..=10_000).contains(&it.clients) && it.shards.len() <= MAX_ATOMIC_SHARDS;
+        require(
+            self.contention.as_ref().is_none_or(contends),
+            "contention takes 1 to 10,000 clients, and at most 16 shards",
         )?;
         let reads = self.reader.iter().all(|reader| reader.rate.is_none_or(|rate| rate >= 1.0));
         require(reads, "a reader's rate must be at least 1")?;
@@ -150,6 +156,7 @@ impl Workload {
         let complaint =
             format!("a list of shards must ascend, and name some from 0 to {}", shards.max(1) - 1);
         let listed = self.reader.iter().filter_map(|reader| reader.shards.as_ref());
+        let listed = listed.chain(self.contention.iter().map(|contention| &contention.shards));
         for list in listed.chain(self.hot_spot.iter().map(|hot_spot| &hot_spot.shards)) {
             require(
                 list.is_sorted_by(|a, b| a < b) && list.last().is_some_and(|last| last.0 < shards.into()),

@@ -11,7 +11,12 @@ fn stamp(tick: u64) -> Stamp {
 fn claim_for(principal: Principal, key: u64, shards: &[u32], data: &'static [u8]) -> KeyClaim {
     let id = AppendId { writer: WriterId { key: 0, incarnation: 0 }, sequence: Sequence::Atomics, serial: 0 };
     let key = Some(Key { hash: (key, 0), since: Stamp::ZERO });
-    let body = Body::Atomic { shards: shards.iter().map(Shard::from).collect(), key, data: data.into() };
+    let body = Body::Atomic {
+        shards: shards.iter().map(Shard::from).collect(),
+        key,
+        tagging: None,
+        data: data.into(),
+    };
     let append = Append { lane: Lane(0), id, settled: 0, after: Stamp::ZERO, number: 0, body };
     KeyClaim::of(principal, &append).unwrap()
 }

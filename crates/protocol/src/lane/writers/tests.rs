@@ -23,7 +23,11 @@ fn batch(key: u64, serial: u64) -> Append {
 
 fn atomic(writer: u64, serial: u64, key: Option<Key>) -> Append {
     let id = AppendId { sequence: Sequence::Atomics, ..batch(writer, serial).id };
-    Append { id, body: Body::Atomic { shards: Shards::new(), key, data: Bytes::new() }, ..batch(0, 0) }
+    Append {
+        id,
+        body: Body::Atomic { shards: Shards::new(), key, tagging: None, data: Bytes::new() },
+        ..batch(0, 0)
+    }
 }
 
 fn named(incarnation: u64, number: u64, mut append: Append) -> Append {

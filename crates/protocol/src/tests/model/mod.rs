@@ -12,7 +12,7 @@ use sennit_wire::Append;
 
 use self::memo::fingerprint;
 use self::world::{Action, Model, World};
-use super::requests::{WRITER, atomic, batch, keyed};
+use super::requests::{WRITER, atomic, batch, conditional, keyed, under_key};
 use super::truth::Verdict;
 use crate::Tuning;
 use crate::control::{Exclusion, may_exclude_automatically};
@@ -290,6 +290,60 @@ fn two_entries_race_for_a_key_around_a_new_generation_in_any_order() {
     check(in_any_order(Bounds { appends, ..two_bare_lanes(Faults { generations: 1, ..Faults::NO_OTHERS }) }));
 }
 
+/// Shards 0 and 2 are in lane 0, and shards 1 and 3 in lane 1.
+mod guards {
+    use super::*;
+
+    pub const A0: (u32, char) = (0, 'a');
+    const A1: (u32, char) = (1, 'a');
+
+    fn races(appends: Vec<Append>) {
+        let bare = |faults| Bounds { appends: appends.clone(), ..two_bare_lanes(faults) };
+        check(in_any_order(bare(Faults::any(0))));
+        check(bare(Faults::any(1)));
+    }
+
+    /// Reserves in lane 0, and is decided by lane 1.
+    pub fn wide(writer: u64, tags: &[(u32, char)], guards: &[(u32, char)]) -> Append {
+        conditional(2, writer, &[0, 1], &[tags, &[(1, 'z')]].concat(), guards)
+    }
+
+    pub fn rivals() -> Vec<Append> {
+        [1, 2].map(|writer| conditional(2, writer, &[0, 1], &[A0, A1], &[A0, A1])).into()
+    }
+
+    /// Lane 0 decides the keyed one and lane 1 the other, and each needs a tag in both.
+    pub fn crossed_rivals() -> Vec<Append> {
+        vec![under_key(rivals()[0].clone()), rivals()[1].clone()]
+    }
+
+    #[test]
+    fn a_guard_meets_a_reserved_writer() {
+        races(vec![wide(1, &[A0], &[]), conditional(2, 2, &[0], &[], &[A0])]);
+    }
+
+    #[test]
+    fn a_writer_without_a_guard_meets_a_reserved_guard() {
+        races(vec![wide(1, &[], &[A0]), conditional(2, 2, &[0], &[A0], &[])]);
+    }
+
+    #[test]
+    fn a_guard_meets_an_evicted_tag() {
+        let evicting = conditional(2, 2, &[2], &[(2, 'b'), (2, 'c')], &[]);
+        races(vec![conditional(2, 1, &[0], &[A0], &[]), evicting, wide(3, &[], &[A0])]);
+    }
+
+    #[test]
+    fn one_of_two_rivals_wins() {
+        races(rivals());
+    }
+
+    #[test]
+    fn rivals_with_different_deciders_do_not_deadlock() {
+        races(crossed_rivals());
+    }
+}
+
 /// An operator excludes any one node, and what the command says that it assumes is true.
 fn by_command(bounds: Bounds) -> Bounds {
     let (how, missing) = (Exclusion::Manual, rosters(bounds.nodes, 1..=1));
@@ -355,7 +409,28 @@ fn the_setting_would_lose_entries_if_it_excluded_two_nodes() {
 }
 
 mod large {
+    use super::guards::{A0, crossed_rivals, rivals, wide};
     use super::*;
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn rivals_survive_any_two_faults() {
+        let fence = vec![wide(1, &[], &[A0]), wide(2, &[A0], &[])];
+        for appends in [rivals(), crossed_rivals(), fence] {
+            check(Bounds { appends: appends.clone(), ..two_lanes(Faults::any(1)) });
+            check(Bounds { appends, ..two_bare_lanes(Faults::any(2)) });
+        }
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_reserved_tag_survives_a_new_generation_in_any_order() {
+        let lanes = two_bare_lanes(Faults { generations: 1, ..Faults::NO_OTHERS });
+        for (tags, guards) in [(&[A0][..], &[][..]), (&[], &[A0])] {
+            let appends = vec![wide(1, tags, guards), conditional(2, 2, &[0], guards, tags)];
+            check(in_any_order(Bounds { appends, ..lanes.clone() }));
+        }
+    }
 
     #[test]
     #[ignore = "takes minutes"]

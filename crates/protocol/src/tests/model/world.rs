@@ -367,7 +367,7 @@ impl Model {
     }
 
     /// Replaces restarted members and lets time pass. All that was begun must end with no help from
-    /// a client, and then every retry must be acknowledged.
+    /// a client, and then every retry must be acknowledged, or lose to an entry that was.
     pub fn heal(&mut self, mut world: World) -> Verdict {
         for (lane, placement) in (0..).zip(self.maps[world.map].0.lanes.clone()) {
             let is_running = |it: &Member| self.memo.locals[world.locals[usize::from(it.node.0)]].me == *it;
@@ -395,7 +395,12 @@ impl Model {
             let unanswered = model.bounds.appends.iter().find(|it| {
                 !matches!(
                     truth.receipt(it.id),
-                    Some(Receipt::Stamped(_) | Receipt::Refused(Refusal::KeyReused(_)))
+                    Some(
+                        Receipt::Stamped(_)
+                            | Receipt::Refused(
+                                Refusal::KeyReused(_) | Refusal::Conflict(_) | Refusal::StaleGuard(_)
+                            )
+                    )
                 )
             });
             unanswered.map_or_else(

@@ -1,9 +1,11 @@
-//! Appends of every kind: plain, atomic, keyed, and from named writers.
+//! Appends of every kind: plain, atomic, keyed, conditional, and from named writers.
 
 use sennit::machine::{NamedWriter, NoRoom, OpenWriter};
-use sennit::{AppendError, AppendKey, KeyedError, KeyedPending, KeyedUnknown, Pending, Refused, Unknown};
-use sennit_history::{Event as Mark, Outcome};
-use sennit_wire::{Lane, Origin, Refusal, Shard, Stamp, checksum};
+use sennit::{
+    AppendError, AppendKey, Conditions, KeyedError, KeyedPending, KeyedUnknown, Pending, Refused, Unknown,
+};
+use sennit_history::{self as history, Event as Mark, Outcome};
+use sennit_wire::{Lane, Origin, Refusal, Shard, Stamp, Tag, checksum};
 
 use super::reading::opaque;
 use super::{Errand, SessionId};
@@ -22,6 +24,7 @@ pub(super) struct Append {
     shards: Vec<Shard>,
     data: Vec<u8>,
     key: Option<AppendKey>,
+    conditions: Conditions,
     writer: Option<sennit_history::Writer>,
     /// The latest answer to any attempt.
     answer: Option<Answer>,
@@ -65,6 +68,20 @@ impl World {
     pub fn append_sized(&mut self, session: SessionId, shards: &[u32], bytes: usize) -> AppendId {
         let id = self.draft(session, shards);
         self.book.appends[id.0 as usize].data.resize(bytes, 1);
+        self.attempt(id, session, None)
+    }
+
+    /// Begins a conditional append, perhaps under a key that no other has.
+    pub fn append_if(
+        &mut self,
+        session: SessionId,
+        key: Option<AppendKey>,
+        shards: &[u32],
+        conditions: Conditions,
+    ) -> AppendId {
+        let id = self.draft(session, shards);
+        let append = &mut self.book.appends[id.0 as usize];
+        (append.key, append.conditions) = (key, conditions);
         self.attempt(id, session, None)
     }
 
@@ -165,22 +182,36 @@ impl World {
         let mut data = vec![id.0 as u8 | 1; self.random.u32(8..=self.shape.entry_bytes as u32) as usize];
         data[..8].copy_from_slice(&id.0.to_le_bytes());
         let (region, shards) = (self.home_of(session), shards.iter().map(Shard::from).collect());
-        self.book.appends.push(Append { region, shards, data, key: None, writer: None, answer: None });
+        let conditions = Conditions::new();
+        self.book.appends.push(Append {
+            region,
+            shards,
+            data,
+            key: None,
+            conditions,
+            writer: None,
+            answer: None,
+        });
         id
     }
 
     fn attempt(&mut self, id: AppendId, session: SessionId, named: Option<&NamedWriter>) -> AppendId {
         let (client, seen) = &self.book.sessions[session.0];
         let (client, now, machine) = (*client, self.now, &mut self.clients[client.0].machine);
-        let Append { region, shards, data, key, writer, answer } = &mut self.book.appends[id.0 as usize];
+        let Append { region, shards, data, key, conditions, writer, answer } =
+            &mut self.book.appends[id.0 as usize];
         *answer = None;
         let pending = match (named, &shards[..], &key) {
             (Some(named), ..) => {
                 machine.submit_numbered(now, named, id.0 + 1, shards, data).map(Attempt::Plain)
             }
-            (None, _, Some(key)) => machine.submit_keyed(now, seen, key, shards, data).map(Attempt::Keyed),
-            (None, [shard], None) => machine.submit(now, seen, *shard, data).map(Attempt::Plain),
-            (None, _, None) => machine.submit_atomic(now, seen, shards, data).map(Attempt::Plain),
+            (None, _, Some(key)) => {
+                machine.submit_keyed_if(now, seen, key, shards, data, conditions).map(Attempt::Keyed)
+            }
+            (None, [shard], None) if conditions.is_empty() => {
+                machine.submit(now, seen, *shard, data).map(Attempt::Plain)
+            }
+            (None, _, None) => machine.submit_if(now, seen, shards, data, conditions).map(Attempt::Plain),
         };
         let pending = match pending {
             Ok(pending) => pending,
@@ -205,7 +236,15 @@ impl World {
             keyed: key.is_some(),
             writer: *writer,
         };
+        let tagging = conditions.resolve(self.cluster.id, *region, shards).expect("the conditions are sound");
         self.record(begun);
+        if tagging != Default::default() {
+            let tag = |tag: Tag| (tag.shard.0, tag.hash);
+            let guards =
+                tagging.guards.iter().map(|it| history::Guard { tag: tag(it.tag), since: opaque(it.since) });
+            let tags = tagging.tags.iter().copied().map(tag).collect();
+            self.record(Mark::AppendTagged { id: id.0, tags, guards: guards.collect() });
+        }
         self.clients[client.0].appends.push((id, session, pending));
         self.rouse(client);
         id
@@ -256,6 +295,15 @@ impl World {
                 },
             };
             self.record(Mark::AppendEnded { id: id.0, session: session.0 as u64, outcome });
+            if let Answer::Plain(Err(AppendError::Refused(Refused::Because(refusal))))
+            | Answer::Keyed(Err(KeyedError::Unknown(KeyedUnknown::AttemptRefused(Refused::Because(
+                refusal,
+            ))))) = answer
+                && let Some(entry) = refusal.conflict()
+            {
+                let stale = matches!(refusal, Refusal::StaleGuard(_));
+                self.record(Mark::GuardFailed { id: id.0, entry: opaque(entry), stale });
+            }
         }
     }
 
@@ -289,6 +337,8 @@ fn is_deserved(refused: Refused, append: &Append) -> bool {
         Refused::NeverSent(_) | Refused::Because(Refusal::DiskFull) => true,
         Refused::Because(Refusal::Fenced | Refusal::Interrupted) => append.writer.is_some(),
         Refused::Because(Refusal::TooManyKeys) => append.key.is_some(),
+        // The history's checker judges the entry that it names.
+        Refused::Because(refusal) if refusal.conflict().is_some() => !append.conditions.is_empty(),
         _ => false,
     }
 }

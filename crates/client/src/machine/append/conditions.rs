@@ -1,0 +1,151 @@
+//! Tags and guards as an application gives them, before they are tied to an append's shards.
+
+use sennit_wire::{Bookmark, ClusterId, Guard, Origin, Shard, Stamp, Tag, Tagging};
+
+use super::key;
+use crate::BadConditions;
+
+/// The tags of an entry, and the guards under which it is appended.
+///
+/// A *tag* is any name for what an entry changes, such as an account. A *guard* refuses the append if an
+/// entry of this region with that tag has come since the writer last read. So read, check, and append:
+///
+/// ```no_run
+/// # async fn example(session: sennit::Session) -> Result<(), Box<dyn std::error::Error>> {
+/// use sennit::{Conditions, Start, Until};
+///
+/// let (mut start, mut balance) = (Start::Beginning, 0);
+/// loop {
+///     let mut reader = session.read([3], start, Until::End).await?;
+///     while let Some(entry) = reader.next().await.transpose()? {
+///         balance += std::str::from_utf8(&entry.data)?.parse::<i64>()?;
+///     }
+///     if balance < 20 {
+///         return Err("not enough money".into());
+///     }
+///     let conditions = Conditions::new().tag("account-17").unless_changed(&reader.bookmark());
+///     match session.append_if([3], "-20", &conditions).await {
+///         Err(error) if error.conflict().is_some() => start = Start::Bookmark(reader.bookmark()),
+///         outcome => return Ok(outcome.map(drop)?),
+///     }
+/// }
+/// # }
+/// ```
+///
+/// Guards see only entries that carry the tag, so every writer of the account must tag its entries. They
+/// do not see other regions' entries, or a split would block them.
+#[derive(Clone, Debug, Default)]
+pub struct Conditions {
+    /// A name without a shard is on all of the entry's.
+    tags: Vec<(Option<Shard>, Name)>,
+    /// Guarded at the bookmark, as the tags are.
+    guards: Vec<Name>,
+    stamped_guards: Vec<(Shard, Name, Stamp)>,
+    bookmark: Option<Box<Bookmark>>,
+}
+
+/// A name's hash. None if the name is empty, which is never meant.
+type Name = Option<u64>;
+
+fn hash(name: impl AsRef<[u8]>) -> Name {
+    Some(name.as_ref()).filter(|name| !name.is_empty()).map(|name| key::hash(name).0)
+}
+
+impl Conditions {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Tags the entry on all of its shards.
+    pub fn tag(mut self, name: impl AsRef<[u8]>) -> Self {
+        self.tags.push((None, hash(name)));
+        self
+    }
+
+    /// Tags the entry on one of its shards.
+    pub fn tag_on(mut self, shard: impl Into<Shard>, name: impl AsRef<[u8]>) -> Self {
+        self.tags.push((Some(shard.into()), hash(name)));
+        self
+    }
+
+    /// Has [`Self::unless_changed`] guard one more tag, which the entry does not carry.
+    ///
+    /// Appends that only guard a tag do not conflict with each other, so they can be pipelined. That makes
+    /// a fence: an owner guards `"owner"`, and whoever replaces it appends an entry with that tag.
+    pub fn guard(mut self, name: impl AsRef<[u8]>) -> Self {
+        self.guards.push(hash(name));
+        self
+    }
+
+    /// Guards a tag on one of the entry's shards from a stamp, with no bookmark.
+    ///
+    /// `since` is the last entry from this region that you have read *on that shard*, or your own last
+    /// append under this guard. Never take it from a context: that is the newest stamp on any shard, and
+    /// this one may have entries below it that you have not seen.
+    pub fn guard_on(mut self, shard: impl Into<Shard>, name: impl AsRef<[u8]>, since: Stamp) -> Self {
+        self.stamped_guards.push((shard.into(), hash(name), since));
+        self
+    }
+
+    /// Appends only if no entry of this region follows the bookmark with one of the entry's tags, or one
+    /// given to [`Self::guard`], on the shards that the entry and the bookmark share.
+    pub fn unless_changed(mut self, bookmark: &Bookmark) -> Self {
+        self.bookmark = Some(Box::new(bookmark.clone()));
+        self
+    }
+
+    /// Whether there are none, so that an append under them is like any other.
+    pub fn is_empty(&self) -> bool {
+        self.tags.len() + self.guards.len() + self.stamped_guards.len() == 0 && self.bookmark.is_none()
+    }
+
+    /// What they come to for an append to `shards`, in the region `here`.
+    pub fn resolve(
+        &self,
+        cluster: ClusterId,
+        here: Origin,
+        shards: &[Shard],
+    ) -> Result<Tagging, BadConditions> {
+        let tag = |shard, name: Name| name.map(|hash| Tag { shard, hash }).ok_or(BadConditions::EmptyTag);
+        let mut tagging = Tagging::default();
+        for (shard, name) in &self.tags {
+            for shard in shard.as_ref().map_or(shards, std::slice::from_ref) {
+                tagging.tags.push(tag(*shard, *name)?);
+            }
+        }
+        // A key's fingerprint covers the tags, and must not depend on the order that they were given in.
+        tagging.tags.sort_unstable();
+        tagging.tags.dedup();
+
+        if let Some(bookmark) = &self.bookmark {
+            if bookmark.cluster != cluster {
+                return Err(BadConditions::OtherCluster);
+            } else if self.tags.is_empty() && self.guards.is_empty() {
+                return Err(BadConditions::NothingToGuard);
+            }
+            let mut guarded = tagging.tags.clone();
+            for name in &self.guards {
+                for shard in shards {
+                    guarded.push(tag(*shard, *name)?);
+                }
+            }
+            // A reader delivers an origin's entries in stamp order, so it has had all of them up to here.
+            let since = bookmark.delivered[here].max(bookmark.began[here]);
+            let was_read =
+                |tag: &Tag| bookmark.shards.iter().any(|(first, last)| (*first..=*last).contains(&tag.shard));
+            tagging.guards.extend(guarded.into_iter().filter(was_read).map(|tag| Guard { tag, since }));
+            if tagging.guards.is_empty() {
+                return Err(BadConditions::NoSharedShard);
+            }
+        } else if !self.guards.is_empty() {
+            return Err(BadConditions::NoBookmark);
+        }
+        for &(shard, name, since) in &self.stamped_guards {
+            if since != Stamp::ZERO && since.origin() != here {
+                return Err(BadConditions::OtherRegion(since));
+            }
+            tagging.guards.push(Guard { tag: tag(shard, name)?, since });
+        }
+        Ok(tagging)
+    }
+}

@@ -1,0 +1,88 @@
+//! Checking a conditional append: by a participant as it reserves, and by the decider as it decides.
+//!
+//! 1. An open reservation writes a tag that the append guards: it waits.
+//! 2. An open reservation guards a tag that the append writes: it waits, even if it has no guard.
+//! 3. The log has a guarded tag above its `since`, or may have had: it is refused.
+//!
+//! Appends wait in order of arrival, so that a stream of guards cannot starve the writer that would
+//! fence them. They cannot deadlock, because each takes its tagged lanes in ascending order.
+//! See journal/93.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+use sennit_wire::{Lane, Refusal, Shards, Tagging, Time};
+
+use super::Attempt;
+use crate::head::Pen;
+use crate::lane::TagLocks;
+
+/// By then a waiter's decider has given up on it, or has died.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) enum Verdict {
+    Clear,
+    Blocked,
+    Refused(Refusal),
+}
+
+/// An attempt that rule 1 or rule 2 holds up in this lane.
+#[derive(Debug)]
+pub(crate) struct Waiter {
+    pub decider: Lane,
+    pub attempt: Attempt,
+    pub tagging: Box<Tagging>,
+    /// The shards that it is to reserve. None if this lane is to decide it.
+    pub shards: Option<Shards>,
+    pub since: Time,
+}
+
+/// It is not replicated: deciders propose again to a new head.
+#[derive(Default)]
+pub(crate) struct TagQueue {
+    waiters: Vec<Waiter>,
+    attempts: BTreeSet<(Lane, Attempt)>,
+    /// What the waiters want, which newcomers must respect as if it were held.
+    wanted: TagLocks,
+    is_woken: bool,
+}
+
+impl TagQueue {
+    pub fn judge(&self, pen: &Pen, tagging: &Tagging) -> Verdict {
+        match pen.check_guards(tagging) {
+            Err(refusal) => Verdict::Refused(refusal),
+            Ok(()) if pen.tag_locks().blocks(tagging) || self.wanted.blocks(tagging) => Verdict::Blocked,
+            Ok(()) => Verdict::Clear,
+        }
+    }
+
+    pub fn contains(&self, decider: Lane, attempt: Attempt) -> bool {
+        self.attempts.contains(&(decider, attempt))
+    }
+
+    pub fn push(&mut self, waiter: Waiter) {
+        reached!("an append waited for a tag");
+        assert!(self.attempts.insert((waiter.decider, waiter.attempt)), "an attempt waits only once");
+        self.wanted.add(&waiter.tagging);
+        self.waiters.push(waiter);
+    }
+
+    /// Some lock may have been released.
+    pub fn wake(&mut self) {
+        self.is_woken = !self.waiters.is_empty();
+    }
+
+    /// Empties the queue if it was woken. The caller judges each waiter again, in this order.
+    pub fn take_woken(&mut self, now: Time) -> Vec<Waiter> {
+        let mut waiters = if self.is_woken { std::mem::take(self).waiters } else { Vec::new() };
+        waiters.retain(|waiter| now - waiter.since < WAIT_TIMEOUT);
+        waiters
+    }
+}
+
+impl fmt::Debug for TagQueue {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("TagQueue").field(&self.waiters).field(&self.is_woken).finish()
+    }
+}

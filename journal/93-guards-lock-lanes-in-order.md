@@ -1,0 +1,55 @@
+# Conditional appends lock their lanes in order, and lanes remember tags in a queue
+
+2027-01-01. Status: adopted. Code: `crates/protocol/src/atomic/guards.rs`, `crates/protocol/src/lane/tags.rs`,
+`crates/client/src/machine/append/conditions.rs`. Repeat with `cargo test -p sennit-protocol -- conditional guards`, and
+`sennit bench` on `workloads/targets/conditional.toml` and `conditional-one-tag.toml`.
+
+## The problem
+
+In a first application, three clients read, checked and appended, and took a balance from 100 to -200. The design gave three rules.
+A participant applies them as it reserves, and the coordinator as it decides:
+
+1. If an open reservation writes a tag that this append guards, wait or retry.
+2. If an open reservation guards a tag that this append writes, wait or retry.
+3. If the tag's last stamp is above `since`, or an evicted one is, refuse.
+
+Its model had no failover and did not check liveness. So it left open whether to wait or to retry, and how tags are kept.
+
+## Waiting
+
+Two transfers over the same accounts can each reserve in the lane that decides the other. If both then wait, they deadlock.
+We chose by argument, and built only the third of these.
+
+| Option | Its cost |
+|---|---|
+| Abort, and retry after a random delay | Every retry commits and aborts reservations, and the delay is a new constant. Equal timings livelock. |
+| Wait-die, by age | It is free of deadlock, but the younger still aborts and must be told when to return. |
+| **Take tagged lanes in ascending order** | One more commit for each tagged lane beyond two. Nothing aborts, and there is no timer. |
+
+The coordinator checks last, so the client sends the append to its highest tagged lane. A keyed append must go to its key's lane. If that
+has tags and is not the highest, it reserves in its own lane as any participant would. Lanes without tags are asked at once.
+
+Waiters are served in order of arrival, and a newcomer waits behind those that it conflicts with. Without that, an owner whose guarded
+appends overlap would hold the lock for ever, and starve the very entry that is to fence it.
+
+A long queue drains at once. When a winner commits, rule 3 refuses everyone who guarded its tag, wherever they stand in the queue.
+
+## Remembering tags
+
+Replicas keep a queue of the last 65,536 `(tag, stamp)` pairs, and only the head indexes it. A follower does no lookup, a checkpoint sorts
+nothing, and eviction never pauses. The price is that one hot tag pushes out the others, which costs only readers that are far behind.
+
+The design kept one newest evicted stamp. We keep one **for each shard**. A bookmark holds the last entry that was delivered, so on a
+quiet shard it never advances, and a mark for the whole lane would leave its guards stale for ever.
+
+Our first reading of rule 3 looked at the evicted stamp only if the tag was missing. That is unsound here. Atomic entries are logged out
+of stamp order, so a tag can be evicted under stamp 10 and then logged again under 7. Both are always checked.
+
+## How it is checked
+
+The model checker runs the real server with failovers, and requires every append to end. One simulator seed in eight races for tags. The
+history checker has promise 11. Patches 75 to 77 in `planted/` leave out rule 1, rule 2 and the eviction check. Patch 78 has a new head forget
+the tags, and 79 lets a key's lane check out of turn.
+
+The simulator's first run failed 10 seeds of 400, because the checker expected a session's tagged appends to one shard to keep their order.
+They take the atomic path, so like keyed ones they do not. The promises now say so.
