@@ -138,7 +138,9 @@ impl Clients {
         if client.outbox.bytes() == 0 {
             self.answered.borrow_mut().push(client.clone());
         }
-        self.queue(client, &response, Outbox::push_quietly);
+        // A client that replays must not wait behind its own pages for its acknowledgements.
+        let is_bulk = matches!(response, Response::Read { .. });
+        self.queue(client, &response, if is_bulk { Outbox::push_bulk_quietly } else { Outbox::push_quietly });
     }
 
     /// Sends a round's responses.

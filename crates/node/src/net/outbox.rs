@@ -1,4 +1,6 @@
 //! The frames that wait for one connection. All that has gathered goes in one vectored write.
+//!
+//! Frames keep their order, except that others overtake those that were pushed as bulk.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -14,17 +16,25 @@ use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::connection::{Broken, Connection};
+use super::worker::Frame;
 
 /// The most slices that a system call takes.
 const MAX_SLICES: usize = 1024;
 
-/// An empty outbox keeps room for no more chunks than this.
+/// An empty outbox keeps room for no more than this.
 const IDLE_CHUNKS: usize = 64;
+const IDLE_FRAMES: usize = 16;
+
+/// Bulk takes its place in the order only while less than this is ahead of it.
+const MAX_AHEAD_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct Outbox {
     chunks: RefCell<VecDeque<Bytes>>,
+    bulk: RefCell<VecDeque<Frame>>,
+    /// Of both queues together, and of the second.
     bytes: Cell<usize>,
+    bulk_bytes: Cell<usize>,
     /// What TLS has taken but may still hold. It counts as waiting until it has been flushed.
     unflushed_bytes: Cell<usize>,
     writer: Cell<Option<Waker>>,
@@ -49,6 +59,15 @@ impl Outbox {
         }
     }
 
+    /// As [`Self::push_quietly`], for a frame that may be overtaken by all but other bulk.
+    pub fn push_bulk_quietly(&self, frame: Frame) {
+        if self.is_open() {
+            self.bytes.set(self.bytes() + size(&frame));
+            self.bulk_bytes.set(self.bulk_bytes.get() + size(&frame));
+            self.bulk.borrow_mut().push_back(frame);
+        }
+    }
+
     /// Writes what the socket will take at once. The connection's task is woken only for the rest,
     /// or to meet the socket's error for itself.
     pub fn flush(&self, connection: &Connection) {
@@ -64,7 +83,9 @@ impl Outbox {
     pub fn close(&self, reason: &'static str) {
         self.closed.set(Some(reason));
         self.chunks.take();
+        self.bulk.take();
         self.bytes.set(0);
+        self.bulk_bytes.set(0);
         self.wake_writer();
     }
 
@@ -108,6 +129,7 @@ impl Outbox {
             return Poll::Ready(Err(Broken::Dropped(reason)));
         }
         if self.unflushed_bytes.get() == 0 {
+            self.admit_bulk();
             let chunks = self.chunks.borrow();
             let slices: SmallVec<[_; 16]> =
                 chunks.iter().take(MAX_SLICES).map(|chunk| IoSlice::new(chunk)).collect();
@@ -120,6 +142,19 @@ impl Outbox {
         ready!(Pin::new(socket).poll_flush(cx))?;
         self.advance(self.unflushed_bytes.take());
         Poll::Ready(Ok(()))
+    }
+
+    fn admit_bulk(&self) {
+        let mut bulk = self.bulk.borrow_mut();
+        while self.bytes() - self.bulk_bytes.get() < MAX_AHEAD_BYTES
+            && let Some(frame) = bulk.pop_front()
+        {
+            self.bulk_bytes.set(self.bulk_bytes.get() - size(&frame));
+            self.chunks.borrow_mut().extend(frame);
+        }
+        if bulk.is_empty() {
+            bulk.shrink_to(IDLE_FRAMES);
+        }
     }
 
     fn advance(&self, mut written: usize) {
@@ -140,6 +175,10 @@ impl Outbox {
             writer.wake();
         }
     }
+}
+
+pub fn size(frame: &Frame) -> usize {
+    frame.iter().map(Bytes::len).sum()
 }
 
 /// Writes one message to a connection that has no outbox of its own, and waits until it has gone.

@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use sennit_protocol::{Channel, PeerMessage};
 use sennit_wire::NodeId;
 use tokio::sync::Notify;
@@ -16,7 +15,7 @@ use tokio::time::Instant;
 
 use super::parcel::{Packer, Parcel};
 use super::{Opening, Probe};
-use crate::net::outbox::Outbox;
+use crate::net::outbox::{Outbox, size};
 use crate::net::worker::{Frame, Worker};
 
 /// Messages beyond this are dropped. The protocol sends again what matters.
@@ -234,8 +233,4 @@ impl State {
         self.queued_bytes -= size(&frame);
         frame
     }
-}
-
-fn size(frame: &Frame) -> usize {
-    frame.iter().map(Bytes::len).sum()
 }

@@ -15,6 +15,19 @@ async fn assert_serving(fixture: &Fixture) {
     fixture.client("east", "").await.session().append(0, b"still here").await.unwrap();
 }
 
+fn read_all(cursor: u64) -> Request {
+    Request::Read(Box::new(Read {
+        id: ReadId { cursor, serial: 1 },
+        stream: Stream::default(),
+        selection: Selection::All,
+        seek: Seek::default(),
+        seen: Default::default(),
+        need: Stamp::ZERO,
+        max_bytes: 1 << 20,
+        window_bytes: 0,
+    }))
+}
+
 #[tokio::test]
 async fn a_mistaken_hello_is_told_what_is_wrong() {
     let fixture = Fixture::plain(&[("east", 1)]).started();
@@ -99,16 +112,7 @@ async fn a_client_that_asks_for_much_and_takes_nothing_is_closed() {
 
     let (mut stuck, mut requests) = (Raw::client(&fixture, None).await.unwrap(), Framer::default());
     for cursor in 0..1000 {
-        requests.push(&Request::Read(Box::new(Read {
-            id: ReadId { cursor, serial: 1 },
-            stream: Stream::default(),
-            selection: Selection::All,
-            seek: Seek::default(),
-            seen: Default::default(),
-            need: Stamp::ZERO,
-            max_bytes: 1 << 20,
-            window_bytes: 0,
-        })));
+        requests.push(&read_all(cursor));
     }
     stuck.write(&requests.drain().collect::<Vec<_>>().concat()).await;
     session.append(0, b"meanwhile").await.unwrap();
@@ -128,4 +132,26 @@ async fn entries_of_the_largest_size_pass_through_tls_and_replication() {
         count += 1;
     }
     assert_eq!(count, 24);
+}
+
+#[tokio::test]
+async fn an_answer_overtakes_the_pages_that_wait_for_the_same_client() {
+    const PAGES: u64 = 14;
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let session = fixture.client("east", "").await.session();
+    session.append(0, vec![7; 1 << 20]).await.unwrap();
+
+    let mut slow = Raw::client(&fixture, None).await.unwrap();
+    for cursor in 0..PAGES {
+        slow.send(&read_all(cursor)).await;
+    }
+    // Each append gives the node time to answer all that came before it.
+    session.append(0, b"the pages are queued").await.unwrap();
+    slow.send(&Request::Report { id: 1 }).await;
+    session.append(0, b"the report is queued").await.unwrap();
+    let mut pages_ahead = 0;
+    while let Response::Read { .. } = slow.answer().await.unwrap() {
+        pages_ahead += 1;
+    }
+    assert!(pages_ahead < PAGES / 2, "{pages_ahead} pages came first");
 }
