@@ -61,4 +61,5 @@ Sennit differs from it, the entry says so.
 | 87 | [Regions that start on empty disks, or on old ones](87-restored-regions.md) |
 | 88 | [One delay-based scheduler replaces five feedback loops](88-one-scheduler.md) |
 | 89 | [A lane's replicas share its sending](89-replicas-share-the-sending.md) |
+| 90 | [A busy stream is striped over eight connections, below the protocol](90-striped-streams.md) |
 | 93 | [Conditional appends lock their lanes in order, and lanes remember tags in a queue](93-guards-lock-lanes-in-order.md) |

@@ -1,0 +1,60 @@
+# A busy stream is striped over eight connections, below the protocol
+
+2027-01-01. Status: in use. Code: `crates/wire/src/stripe`, `crates/client/src/transport`, `crates/node/src/net/invitations.rs`.
+Repeat with `sennit bench workloads/targets/one-shard.toml`, `sennit bench workloads/model.toml`,
+`cargo test -p sennit-sim --test limits` and `cargo test -p sennit-node --test node -- --include-ignored widening`.
+
+## The problem
+
+On separate machines, one shard's ceiling equalled what one TCP connection carried from its head to its slower follower: 39 to
+175 MB/s, on machines that could send 1,000. On [the model](82-version-0.2-on-the-model.md) it was 18,000 to 20,000 appends a second.
+Only bulk between regions could use several connections, and it gave up its order to do so.
+
+## Options
+
+Only the last was built.
+
+- **Send whole messages on any connection, and reorder by record index.** Replication, copies, pages and a client's batches would each
+  need their own reordering, and their own way to tell late from lost. One large message would still go at one connection's speed.
+- **Always open eight.** A quiet pair would pay for eight sockets, and a node with 5,000 clients for 40,000.
+- **Multipath TCP in the kernel.** It needs a setting on both machines to open more than one subflow between two addresses.
+- **Stripe the bytes, and widen on demand.** The protocol sees one ordered stream, as before, and clients share the code with nodes.
+  A stream with one connection sends plain frames and copies nothing.
+
+[ARCHITECTURE.md](../docs/ARCHITECTURE.md#streams) describes it. The *receiver* detects congestion, because a sender sees a queue only
+once every buffer on the path is full, and cannot tell a slow path from a slow reader.
+
+## On a long link
+
+One stream, flat out, over the kernel's TCP with 150 ms of round trip, an MTU of 1,500 and default sysctls. A small program on a
+TUN device delayed the packets, and lost none. Each figure is from one run of 12 s on a busy machine, in MB/s once it was steady.
+
+| Connections | `TCP_NOTSENT_LOWAT` | BBR | CUBIC |
+|---|---|---|---|
+| 1 | none | 19 | 25 |
+| 1 | 128 KiB | 18 | 25 |
+| Widening | none | 101 to 122 | 131 to 149 |
+| **Widening** | **128 KiB** | 122 to 138 | 128 to 168 |
+
+So short kernel queues cost no throughput. The stream widened after 0.5 s with BBR and 1.2 s with CUBIC, and passed 100 MB/s in its
+third and fourth second.
+
+## Bounds
+
+A connection buffers 64 KiB for reordering and 128 KiB for sending, at most. A client's added connections need its token as well as the
+ticket, count towards [that token's share](74-fair-shares-not-quotas.md), and are granted only while half of `max_clients` is idle.
+
+## What went wrong
+
+- **The first version never striped a byte, and its tests passed.** The caller counted offsets from its hello, and the callee from
+  after the greetings. So each stream broke as it widened, and retries hid that. The tests now require that no busy connection closes
+  before they cut one (planted bug 80).
+- It let a reader that took nothing hold 1.25 MiB for each connection, outside every account.
+- It let added connections take all of `max_clients`, so 1,000 busy clients could have shut out their own token's next one (81).
+
+## Limits
+
+- Nothing is sent twice. A connection that is slow is passed over, but what it already holds delays the whole stream. One that is dead
+  ends the stream: after 1 s between nodes, and after 2.5 to 7 s for a client.
+- Acknowledgements between nodes share a stream with local records. They never wait behind copies, backlogs or repair.
+- The controller does not yet use the pairs' rates to place lanes.
