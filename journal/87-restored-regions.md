@@ -1,6 +1,7 @@
 # Regions that start on empty disks, or on old ones
 
-2027-01-01. Current. Concerns `protocol/src/rollback.rs`, `epoch/provenance.rs` and `control/forming.rs`.
+2027-01-01. Current. Concerns `protocol/src/rollback.rs`, `epoch/provenance.rs`, `epoch/boundaries.rs`, `control/forming.rs`
+and `client/src/machine/history.rs`.
 Repeat with `cargo test -p sennit-sim --test restored_regions`.
 
 ## The problem
@@ -22,6 +23,7 @@ name. A flag on `sennit node` would have been simpler, but it would have ended u
 These were compared by argument. Only another region can know, and promise 8 forbids waiting for one.
 
 1. **Hold appends after every cold start until the other regions answer.** It breaks promise 8 for every power cut in a split.
+   We later added a wait that is bounded: see below.
 2. **Ship nothing after a cold start until all regions have agreed.** One dead region would then stop the flow between the other two.
 3. **Compare a link with our own epoch.** It catches the rollback only until the new history outgrows the old, which takes seconds.
 4. **Jump epochs by the wall clock, or by a random amount,** so that no number is used twice. Links are bounds and not names, so a lost epoch
@@ -60,12 +62,42 @@ A review found three more cases, with simulator scripts.
 
 - **A reader that outlived the restore** went on from its index, and so got ten lost entries and then the new history less its first
   twelve. A read now carries the position of the last record that it was sent, and the lane compares that as it does a remote copy.
-- **Sessions, contexts and bookmarks hold only stamps.** A session that appended the deposit before the restore had its spend
-  acknowledged and delivered after it, even with no split, because it retried before the first pull came. Closing this needs the
-  incarnation beside each stamp. It is open.
-- **A third region can mix the histories.** Central was cut off before the snapshot. It took east's new history on all lanes but one,
-  lost that link, and took the old history of the last lane from far. Only the epoch lane's positions are compared, so it admitted both.
-  Closing this needs each lane to report the incarnation of what it has copied. It is open.
+- **Sessions, contexts and bookmarks held only stamps.** A session that appended the deposit before the restore had its spend
+  acknowledged and delivered after it, even with no split, because it retried before the first pull came.
+- **A third region could mix the histories.** Central was cut off before the snapshot. It took east's new history on all lanes but one,
+  lost that link, and took the old history of the last lane from far. Only the epoch lane's positions were compared, so it admitted both.
+
+The next three sections close the last two.
+
+## A short wait after a cold start
+
+A process that the last controller did not know of answers appends with "retry" until every other living region is verified, or for 1.5 s.
+In the simulator, entries flowed again 0.32 to 0.47 s after a heal that followed a cold start, and that includes the verification. So a restored
+region that can reach the others acknowledges nothing. Nothing else rests on this wait.
+
+## Anchors
+
+Each origin's newest stamp now has an *anchor* beside it: a lane, and the position of a committed record at or after the entry. Receipts and pages
+supply them. A region says that its history has diverged only if it holds another record there, or a later generation at a lower index. Neither
+can happen unless committed records were lost, so a healthy client is never accused.
+
+- An incarnation alone would not do. Every power cut begins one, and the fork is somewhere inside the last.
+- A context's local anchor of the present incarnation needs no check. Any other costs one round trip within the region.
+- A live client checks its own anchor when the incarnation changes, and holds its appends meanwhile. That left a race: an append that is sent on the
+  snapshot's routes can arrive just as the node begins to lead. So each append names the incarnation that its client has checked.
+- A page's anchor may lie well beyond the entry. If it is of a newer incarnation than a remote copy has reached, that copy cannot tell lag from
+  divergence, and the client waits. docs/PROMISES.md states this.
+
+## One history on all lanes
+
+Admitting only while all lanes are in one incarnation has two faults. A backlog that spans a power cut would wait until the slowest lane got past it.
+And if the origin dies just after a power cut, the lanes never agree. Allowing whatever another survivor has admitted cures the second, but lets the
+mixture back in when the epoch lane has the old history.
+
+So each copy notes the epoch that it had closed when it passed from one incarnation to the next. An epoch is admitted if there is an incarnation
+that all lanes have records of, and by whose end all had closed it. A new controller gives every lane a generation, and bundles end with an incarnation,
+so that there always comes to be one. The notes are kept in memory, and only heads report them. A head that lacks one falls back on what another
+region has admitted, since stuck survivors would be worse than a mixture that needs a restore, two changes of links and a restart.
 
 ## A bug in the gate
 

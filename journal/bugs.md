@@ -298,3 +298,12 @@ What was wrong, how it was found, and how it was fixed.
 - **Medium: retention could keep a whole admitted backlog, and a small disk then stayed full.** It dates remote records at the
   ends of local extents, and one extent of tiny records could admit any amount. What a record admits now counts towards its
   extent's size. Tests: seed 3083, and `a_backlog_that_small_records_admit_is_sampled_in_small_steps`.
+- **F5b (wrong answer): a session, context or bookmark from a restored region's lost history was taken to mean the new one,** so an effect was
+  delivered without its cause. Stamps now have [anchors](87-restored-regions.md#anchors). Tests:
+  `a_session_that_outlives_a_restore_appends_nothing_without_its_cause`, `contexts_and_bookmarks_are_honoured_only_where_their_history_is`.
+- **F5c (wrong answer): a third region admitted some lanes of each history.** It now needs [one history on all lanes](87-restored-regions.md#one-history-on-all-lanes).
+  Test: `a_third_region_never_admits_some_lanes_of_each_history`.
+- **F5d (lost entries): a restored region acknowledged appends in the moment before it heard from the others.** It now waits up to 1.5 s.
+  Test: `a_restored_region_that_can_reach_the_others_acknowledges_nothing`.
+- **F4a (low): clients of an unfounded or stopped region waited out their timeout, and `admin found` went ahead when no other region answered.**
+  Both now fail, and say why. Test: `a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks`.

@@ -49,7 +49,7 @@ impl Admin {
         let cluster = target.cluster()?;
         let connect = async |origin| anyhow::Ok(Client::connect(target.options(origin)?).await?);
         match &self.order {
-            Command::Found => found(target).await?,
+            Command::Found => found(target, self.yes).await?,
             Command::Exclude { node } => {
                 let (origin, id) = node_named(&cluster, node)?;
                 let client = connect(origin).await?;
@@ -133,8 +133,8 @@ fn node_named(cluster: &Cluster, name: &str) -> anyhow::Result<(Origin, NodeId)>
     })
 }
 
-/// Founds the regions whose nodes all have empty disks, unless another region knows better.
-async fn found(target: &Target) -> anyhow::Result<()> {
+/// Founds the regions whose nodes all have empty disks, unless another region knows better, or might.
+async fn found(target: &Target, insists: bool) -> anyhow::Result<()> {
     let only = target.region.as_deref().map(|name| origin_named(&target.cluster()?, name)).transpose()?;
     let clients = target.start_all()?;
     let is_wanted = |client: &&Client| only.is_none_or(|only| only == client.origin());
@@ -164,16 +164,27 @@ async fn found(target: &Target) -> anyhow::Result<()> {
                 );
             }
         }
+        // A region of which no node answers may be the one that knows the name.
+        let unheard = clients.iter().filter(|it| {
+            !insists && answers(it).next().is_none() && !views_of(it.origin()).any(|view| view.retired)
+        });
+        let unheard: Vec<_> = unheard.map(|client| client.region_name(client.origin())).collect();
         if new.is_empty() {
             eprintln!("there is nothing to found");
             return Ok(());
-        } else if silent.is_empty() {
+        } else if silent.is_empty() && unheard.is_empty() {
             let orders = new.into_iter().map(async |client| {
                 client.order(Order::Found).await?;
                 eprintln!("{} is founded", client.region_name(client.origin()));
                 Ok(())
             });
             return futures::future::join_all(orders).await.into_iter().collect();
+        } else if Instant::now() >= deadline && silent.is_empty() {
+            bail!(
+                "no node of {} answers, so nobody can say whether this region was founded before. If it was, \
+                 its disks are missing, and founding it again begins another log. To go ahead, add --yes",
+                unheard.join(" or ")
+            );
         } else if Instant::now() >= deadline {
             bail!("a region is founded only while all of its nodes are up; start {}", silent.join(", "));
         }

@@ -74,9 +74,12 @@ fn find(records: &[Record], read: &Read) -> Option<Box<Page>> {
 fn answer(history: &History, request: Request) -> Option<Response> {
     Some(match request {
         Request::Ping => Response::Pong { clock: Stamp::ZERO, birth: 1 },
-        Request::Append(Append { lane, id, .. }) => {
-            Response::Receipt { lane, id, receipt: Receipt::Stamped(Stamp::start_of(Epoch(1))) }
-        }
+        Request::Append(Append { lane, id, .. }) => Response::Receipt {
+            lane,
+            id,
+            receipt: Receipt::Stamped(Stamp::start_of(Epoch(1))),
+            position: Default::default(),
+        },
         Request::Read(read) => {
             Response::Read { id: read.id, answer: ReadAnswer::Page(find(&history[&read.stream], &read)?) }
         }

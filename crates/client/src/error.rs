@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use sennit_wire::{Lane, Malformed, Refusal, Rejection, Shard, Stamp};
+use sennit_wire::{Lane, Malformed, Outage, Refusal, Rejection, Shard, Stamp};
 use thiserror::Error;
 
 /// An append without a key that was not acknowledged. One with a key fails with a [`KeyedError`].
@@ -113,6 +113,8 @@ pub enum Refused {
     ForeignKey,
     #[error(transparent)]
     BadConditions(BadConditions),
+    #[error(transparent)]
+    Outage(Outage),
 }
 
 /// [`Conditions`](crate::Conditions) that cannot mean what was intended.
@@ -141,6 +143,8 @@ pub enum Unknown {
     TooOld,
     #[error("it was sent, and then the nodes stopped accepting the token; get a new one")]
     ShutOut,
+    #[error("it was sent, but {0}")]
+    Outage(Outage),
 }
 
 #[derive(Debug, Error)]
@@ -184,6 +188,13 @@ pub enum ContextError {
     NotYetHere { region: String, stamp: Stamp },
     #[error("the region did not answer in time; see `sennit status`")]
     Unavailable,
+    #[error(
+        "it comes from another history of {region} than this region has, as after a restore from a backup; \
+         discard it"
+    )]
+    OtherHistory { region: String },
+    #[error(transparent)]
+    Outage(Outage),
     #[error(transparent)]
     Refused(Refusal),
 }
@@ -224,6 +235,8 @@ pub enum ReadError {
          discard its bookmarks and contexts, and see `sennit status`"
     )]
     RolledBack,
+    #[error(transparent)]
+    Outage(Outage),
     #[error("lane {0} did not answer in time; see `sennit status`")]
     Unavailable(Lane),
     #[error(
@@ -248,6 +261,12 @@ impl From<Refusal> for ReadError {
     }
 }
 
+impl From<Outage> for ReadError {
+    fn from(outage: Outage) -> Self {
+        if outage == Outage::RolledBack { Self::RolledBack } else { Self::Outage(outage) }
+    }
+}
+
 /// A named writer could not be opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 pub enum WriterError {
@@ -255,6 +274,8 @@ pub enum WriterError {
     LostRace,
     #[error("lane {0} did not answer in time, and every lane must; see `sennit status`")]
     Unavailable(Lane),
+    #[error(transparent)]
+    Outage(Outage),
     #[error(transparent)]
     Refused(Refusal),
 }

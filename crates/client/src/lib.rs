@@ -47,8 +47,8 @@ pub use machine::{AppendKey, Conditions, Entry, KeyedPending, NoRoom, Pending, S
 pub use options::ClientOptions;
 pub use reader::Reader;
 pub use sennit_wire::{
-    Bookmark, Cluster, Context, Epoch, Lane, Links, NodeId, NodeInfo, Order, Origin, Refusal, Report, Shard,
-    Stamp,
+    Bookmark, Cluster, Context, Epoch, Lane, Links, NodeId, NodeInfo, Order, Origin, Outage, Refusal, Report,
+    Shard, Stamp,
 };
 pub use session::Session;
 pub use status::Status;

@@ -56,7 +56,12 @@ impl Script {
     }
 
     fn answer(&mut self, append: &Append, receipt: Receipt) {
-        self.hear(Response::Receipt { lane: append.lane, id: append.id, receipt });
+        self.hear(Response::Receipt {
+            lane: append.lane,
+            id: append.id,
+            receipt,
+            position: Default::default(),
+        });
     }
 
     fn submit(&mut self, shard: u32) -> Pending {

@@ -345,7 +345,7 @@ impl Stopwatches {
 
     pub fn stop(&mut self, response: &Response, metrics: &Metrics) {
         self.running.retain(|(timed_lane, timed, started)| match response {
-            Response::Receipt { lane, id, receipt } if (lane, id) == (timed_lane, timed) => {
+            Response::Receipt { lane, id, receipt, .. } if (lane, id) == (timed_lane, timed) => {
                 if let Receipt::Stamped(_) = receipt {
                     metrics.append_seconds.observe(started.elapsed().as_secs_f64());
                 }

@@ -11,12 +11,13 @@ use sennit_wire::{
 
 use crate::addresses::AddressBook;
 use crate::control::{Map, Member};
+use crate::epoch::Boundaries;
 use crate::head::HeadMessage;
 use crate::lane::ReplicaMessage;
 use crate::message::Message;
 use crate::read_slots::ReadSlots;
 use crate::replay::ReadKey;
-use crate::rollback::RemoteCopies;
+use crate::rollback::{RemoteCopies, Verification};
 use crate::scheduler::{Scheduler, Timing};
 use crate::shipping::{Backlog, FeedKey, Neighbours};
 use crate::{Channel, ConnectionId, Output, PeerMessage, Tuning};
@@ -36,6 +37,7 @@ pub(crate) struct Host {
     pub neighbours: Neighbours,
     pub addresses: AddressBook,
     pub remote_copies: RemoteCopies,
+    pub boundaries: Boundaries,
     pub store: Store,
     /// What this node's heads had in flight at the end of the last round.
     pub uncommitted_bytes: usize,
@@ -59,6 +61,7 @@ pub(crate) enum Asker {
     Feed(FeedKey),
     Packer(Lane),
     Opener(Origin),
+    Verifier(Verification),
 }
 
 impl Host {
@@ -97,6 +100,12 @@ impl Host {
 
     pub fn is_rolled_back(&self) -> bool {
         self.rollback_witnesses().next().is_some()
+    }
+
+    /// Whether every other living region has been found to hold nothing that this one has lost.
+    pub fn is_verified(&self) -> bool {
+        let Map { verified_regions, retired, .. } = &*self.map;
+        self.remote_origins().all(|region| verified_regions.contains(&region) || retired.contains(&region))
     }
 
     /// Whether records may be sent to the region, and taken from it.

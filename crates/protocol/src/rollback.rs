@@ -11,15 +11,28 @@
 //!    that region's copies to be prefixes of their logs.
 //! 4. If some copy is not a prefix, the region stops acknowledging, admitting and shipping.
 //!
-//! Appends never wait for this comparison, because no local wait may depend on a remote link.
+//! After a cold start, appends wait for this comparison, but for no longer than [`VERIFICATION_TIMEOUT`].
+//! Clients ask for one of their own, of the records that they have seen: see [`Verification`].
 //! Entries that come by way of a third region are checked as they are admitted: see
 //! [`crate::epoch`]. The reasons are in journal/87.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use sennit_wire::{Generation, Lane, Origin, Position, Wire};
+use sennit_storage::{Answer, Query, Want};
+use sennit_wire::{
+    Anchor, Generation, Lane, Origin, Position, ReadAnswer, ReadId, Response, Seek, Stamp, Stream, Wire,
+};
 
-use crate::lane::Lineage;
+use crate::ConnectionId;
+use crate::host::{Asker, Host};
+use crate::lane::{Lineage, Replica};
+
+/// After a cold start, appends wait this long at most for the other regions to be verified.
+pub(crate) const VERIFICATION_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// A node starts no disk read for a client's verification while it has this many reads under way.
+const MAX_LOOKUPS: usize = 256;
 
 /// How the end of another region's copy relates to a replica's committed log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
@@ -43,6 +56,77 @@ impl Comparison {
         } else {
             Self::Diverged
         }
+    }
+}
+
+/// A client's question: does this region have the history that a stamp is from?
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Verification {
+    pub from: ConnectionId,
+    pub id: u64,
+    pub anchor: Anchor,
+}
+
+impl Verification {
+    pub fn begin(self, host: &mut Host, replicas: &[Replica], stamp: Stamp) {
+        let Anchor { lane, position } = self.anchor;
+        let stream = Stream { lane, origin: stamp.origin() };
+        let Some(replica) = replicas.get(usize::from(lane.0)) else { return self.respond(host, None) };
+        if stream.origin == host.origin {
+            return match replica.refuse_reader(host, position) {
+                None => self.respond(host, Some(false)),
+                Some(ReadAnswer::RolledBack) => self.respond(host, Some(true)),
+                Some(_) => self.respond(host, None),
+            };
+        }
+        let tip = host.store.tip(stream);
+        let has_diverged = if tip.closed < stamp.epoch() {
+            None
+        } else if tip.position.generation.incarnation() == position.generation.incarnation() {
+            Some(false)
+        } else if tip.position.index < position.index {
+            // Generations rise along a log. A later one may yet come, or may be of another history.
+            (tip.position.generation > position.generation).then_some(true)
+        } else if host.askers.len() < MAX_LOOKUPS {
+            let seek = Seek { from: position.index, ..Seek::default() };
+            let query = Query {
+                stream,
+                seek,
+                want: Want::Records { until: position.index },
+                max_bytes: 0,
+                last_epoch: None,
+            };
+            if let Ok(answer) = host.find(query, Asker::Verifier(self)) {
+                self.handle_answer(host, answer);
+            }
+            return;
+        } else {
+            None
+        };
+        self.respond(host, has_diverged);
+    }
+
+    pub fn handle_answer(self, host: &mut Host, answer: Answer) {
+        let Position { generation, index } = self.anchor.position;
+        let has_diverged = match answer {
+            Answer::Records(records) => {
+                records.first().map(|it| it.generation_at(index).is_some_and(|ours| ours != generation))
+            }
+            Answer::Trimmed => Some(false),
+            Answer::Page(_) | Answer::Missing => None,
+        };
+        self.respond(host, has_diverged);
+    }
+
+    /// None says that this replica cannot tell.
+    fn respond(self, host: &mut Host, has_diverged: Option<bool>) {
+        let response = match has_diverged {
+            Some(has_diverged) => Response::Verified { id: self.id, has_diverged },
+            None => {
+                Response::Read { id: ReadId { cursor: self.id, serial: 0 }, answer: ReadAnswer::Elsewhere }
+            }
+        };
+        host.respond(self.from, response);
     }
 }
 

@@ -1,11 +1,13 @@
 //! Regions that start on empty disks, or on old copies of their disks.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use sennit::ReadError;
 use sennit::machine::{Start, Until};
+use sennit::{AppendError, ContextError, Outage, ReadError, Refused, Unknown};
 use sennit_protocol::messages::ShippingMessage;
-use sennit_sim::{AppendId, Party, SessionId, Shape, World};
+use sennit_sim::{AppendId, Keepsake, Party, SessionId, Shape, World};
 use sennit_wire::{Lane, NodeId, Order, Origin, Report};
 
 const EAST: Origin = Origin(0);
@@ -122,7 +124,7 @@ fn a_restored_region_stops_and_stays_stopped_without_showing_an_effect() {
     let reader = world.read(session, &SHARDS, Start::Beginning, Until::End);
     world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
     assert_eq!(world.reading(reader).delivered, [first]);
-    assert!(matches!(world.reading(reader).ending, Some(Err(ReadError::EndUnknown(_)))));
+    assert_eq!(world.reading(reader).ending, Some(Err(ReadError::Outage(Outage::Stopped))));
 
     // The evidence need not be heard again after a restart.
     world.isolate(EAST);
@@ -250,4 +252,202 @@ fn a_reader_that_outlives_a_restore_is_told_and_gets_nothing_of_the_new_history(
     world.run_for(AMPLE);
     assert_eq!(world.reading(reader).delivered, [&[first][..], &lost].concat());
     assert_eq!(world.reading(reader).ending, Some(Err(ReadError::RolledBack)));
+}
+
+/// Reads all of both shards in a region, and returns the reader's bookmark.
+fn bookmark_at_end(world: &mut World, region: Origin) -> Keepsake {
+    let session = world.new_session(region);
+    let reader = world.read(session, &SHARDS, Start::Beginning, Until::End);
+    world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+    world.keepsake(reader).unwrap()
+}
+
+fn resume(world: &mut World, region: Origin, bookmark: &Keepsake) -> Result<(), ReadError> {
+    let session = world.new_session(region);
+    let reader = world.resume_reading(session, bookmark, Until::End);
+    world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+    world.reading(reader).ending.clone().unwrap()
+}
+
+fn is_other_history(outcome: Result<(), ReadError>) -> bool {
+    matches!(outcome, Err(ReadError::Bookmark(ContextError::OtherHistory { .. })))
+}
+
+/// Whether a new session in the region can take on all that `from` has seen.
+fn can_follow(world: &mut World, from: SessionId, region: Origin) -> bool {
+    let session = world.new_session(region);
+    world.pass_context(from, session);
+    world.run_for(AMPLE);
+    world.context_of(session).seen == world.context_of(from).seen
+}
+
+fn power_cut(world: &mut World, region: Origin) {
+    world.nodes_of(region).into_iter().for_each(|node| world.crash(node));
+    world.nodes_of(region).into_iter().for_each(|node| world.start(node));
+}
+
+/// Loses the records of some lanes on their way from one region to another.
+fn drop_shipments(world: &mut World, from: Origin, to: Origin, lanes: &'static [u16]) {
+    let [from, to] = [from, to].map(|it| Vec::from_iter(world.nodes_of(it).into_iter().map(Party::Node)));
+    world.drop_messages(move |it| {
+        let is_chosen = it.shipment().is_some_and(|it| lanes.contains(&it.stream.lane.0));
+        is_chosen && from.contains(&it.from) && to.contains(&it.to)
+    });
+}
+
+#[test]
+fn a_restored_region_that_can_reach_the_others_acknowledges_nothing() {
+    let (mut world, first) = three_regions();
+    let backups = world.back_up_region(EAST);
+    deposit_and_spend(&mut world);
+    world.roll_back(&backups);
+    assert!(is_refused(&mut world, EAST));
+    assert_eq!(visible(&mut world, EAST), [first]);
+
+    let (session, began) = (world.new_session(EAST), world.now());
+    let late = world.append(session, &[0]);
+    assert_eq!(world.await_append(late), Err(AppendError::Refused(Refused::Outage(Outage::Stopped))));
+    assert!(world.now() - began < Duration::from_secs(1));
+}
+
+#[test]
+fn a_cold_start_in_a_split_holds_appends_only_briefly_and_keeps_its_clients() {
+    let (mut world, _) = three_regions();
+    let session = world.new_session(EAST);
+    append(&mut world, session, 0);
+    let bookmark = bookmark_at_end(&mut world, EAST);
+    [CENTRAL, FAR].into_iter().for_each(|other| cut(&mut world, EAST, other));
+    let began = world.now();
+    power_cut(&mut world, EAST);
+    append(&mut world, session, 1);
+    assert!(world.now() - began < Duration::from_secs(3));
+
+    [CENTRAL, FAR].into_iter().for_each(|other| mend(&mut world, EAST, other));
+    world.await_health();
+    for region in [EAST, CENTRAL] {
+        assert_eq!(resume(&mut world, region, &bookmark), Ok(()));
+        assert!(can_follow(&mut world, session, region));
+    }
+    world.finish();
+}
+
+#[test]
+fn a_client_waits_a_little_for_a_region_to_be_founded_and_then_says_why_it_cannot_go_on() {
+    let (mut world, _) = three_regions();
+    world.nodes_of(EAST).into_iter().for_each(|node| world.wipe(node));
+    world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
+    let (session, began) = (world.new_session(EAST), world.now());
+    let reader = world.read(session, &SHARDS, Start::Beginning, Until::End);
+    let append = world.append(session, &[0]);
+    assert_eq!(world.await_append(append), Err(AppendError::Refused(Refused::Outage(Outage::Unfounded))));
+    assert!((Duration::from_secs(3)..AMPLE).contains(&(world.now() - began)));
+    world.run_for(Duration::from_millis(10));
+    assert_eq!(world.reading(reader).ending, Some(Err(ReadError::Outage(Outage::Unfounded))));
+}
+
+#[test]
+fn a_session_that_outlives_a_restore_appends_nothing_without_its_cause() {
+    let (mut world, _) = three_regions();
+    let backups = world.back_up_region(EAST);
+    let session = world.new_session(EAST);
+    append(&mut world, session, 0);
+    world.await_health();
+    [CENTRAL, FAR].into_iter().for_each(|other| cut(&mut world, EAST, other));
+    world.roll_back(&backups);
+    let spend = world.append(session, &[1]);
+    outgrow(&mut world, EAST);
+    assert!(matches!(
+        world.await_append(spend),
+        Err(AppendError::Unknown(Unknown::Outage(Outage::RolledBack))
+            | AppendError::Refused(Refused::Outage(Outage::RolledBack)))
+    ));
+    assert!(!visible(&mut world, EAST).contains(&spend));
+}
+
+#[test]
+fn contexts_and_bookmarks_are_honoured_only_where_their_history_is() {
+    let (mut world, _) = three_regions();
+    let early = bookmark_at_end(&mut world, EAST);
+    let backups = world.back_up_region(EAST);
+    [EAST, FAR].into_iter().for_each(|other| cut(&mut world, CENTRAL, other));
+    let old = world.new_session(EAST);
+    append(&mut world, old, 0);
+    let old_bookmark = bookmark_at_end(&mut world, EAST);
+    (0..3).for_each(|_| drop(outgrow(&mut world, EAST)));
+    world.run_for(Duration::from_secs(1));
+    cut(&mut world, EAST, FAR);
+    world.roll_back(&backups);
+    mend(&mut world, EAST, CENTRAL);
+    outgrow(&mut world, EAST);
+    let new = world.new_session(EAST);
+    append(&mut world, new, 0);
+    let new_bookmark = bookmark_at_end(&mut world, EAST);
+
+    for (region, has_old) in [(EAST, false), (CENTRAL, false), (FAR, true)] {
+        assert_eq!(can_follow(&mut world, old, region), has_old);
+        assert_eq!(can_follow(&mut world, new, region), !has_old);
+        let (ours, theirs) =
+            if has_old { (&old_bookmark, &new_bookmark) } else { (&new_bookmark, &old_bookmark) };
+        assert_eq!(resume(&mut world, region, ours), Ok(()));
+        assert_eq!(resume(&mut world, region, &early), Ok(()));
+        assert!(is_other_history(resume(&mut world, region, theirs)), "in {region}");
+    }
+}
+
+#[test]
+fn a_third_region_never_admits_some_lanes_of_each_history() {
+    // Lane 2 is the epoch lane.
+    for old_lanes in [&[0][..], &[0, 2]] {
+        let (mut world, first) = three_regions();
+        let backups = world.back_up_region(EAST);
+        [EAST, FAR].into_iter().for_each(|other| cut(&mut world, CENTRAL, other));
+        let session = world.new_session(EAST);
+        append(&mut world, session, 1);
+        append(&mut world, session, 0);
+        outgrow(&mut world, EAST);
+        deposit_and_spend(&mut world);
+        world.run_for(Duration::from_secs(1));
+        cut(&mut world, EAST, FAR);
+        world.roll_back(&backups);
+        outgrow(&mut world, EAST);
+
+        drop_shipments(&mut world, EAST, CENTRAL, old_lanes);
+        mend(&mut world, EAST, CENTRAL);
+        world.run_for(Duration::from_millis(1500));
+        cut(&mut world, EAST, CENTRAL);
+        mend(&mut world, CENTRAL, FAR);
+        world.run_for(3 * AMPLE);
+        assert_eq!(visible(&mut world, CENTRAL), [first]);
+    }
+}
+
+#[test]
+fn survivors_agree_if_a_region_dies_before_all_of_its_lanes_have_shipped_since_a_power_cut() {
+    for is_restarted in [false, true] {
+        let (mut world, first) = three_regions();
+        [EAST, FAR].into_iter().for_each(|other| cut(&mut world, CENTRAL, other));
+        let (deposit, spend) = deposit_and_spend(&mut world);
+        drop_shipments(&mut world, EAST, FAR, &[0]);
+        power_cut(&mut world, EAST);
+        world.run_for(AMPLE);
+        world.destroy_region(EAST);
+
+        // Central takes lanes of both incarnations, and may forget where they meet before it has the last.
+        let [far, central] =
+            [FAR, CENTRAL].map(|it| Vec::from_iter(world.nodes_of(it).into_iter().map(Party::Node)));
+        let is_late = Rc::new(Cell::new(true));
+        let late = is_late.clone();
+        world.drop_messages(move |it| {
+            let is_chosen = it.shipment().is_some_and(|it| it.stream.lane == Lane(0));
+            late.get() && is_chosen && far.contains(&it.from) && central.contains(&it.to)
+        });
+        mend(&mut world, CENTRAL, FAR);
+        world.run_for(AMPLE);
+        if is_restarted {
+            power_cut(&mut world, CENTRAL);
+        }
+        is_late.set(false);
+        world.run_for(2 * AMPLE);
+        assert_eq!(visible(&mut world, CENTRAL), [first, deposit, spend]);
+    }
 }

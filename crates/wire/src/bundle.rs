@@ -42,7 +42,8 @@ pub fn bundle(mut records: &[Record]) -> Vec<Record> {
 }
 
 /// A bundle has admissions only if it begins with one. So each entry's links are either those of
-/// an admission beside it, or those of the header.
+/// an admission beside it, or those of the header. It lies within one incarnation of the controller,
+/// so that a copy can tell which epochs each one closed.
 fn stretch_length(records: &[Record]) -> usize {
     let admits = |record: &Record| record.runs().any(|run| run.shard == Shard::ADMISSIONS);
     let (may_admit, mut bytes) = (admits(&records[0]), 0);
@@ -51,6 +52,7 @@ fn stretch_length(records: &[Record]) -> usize {
         bytes <= FULL_BUNDLE_BYTES
             && record.bytes().len() < LARGE_RECORD_BYTES
             && !record.is_bundle()
+            && record.position().generation.incarnation() == records[0].position().generation.incarnation()
             && (may_admit || !admits(record))
     };
     records.iter().take(MAX_BUNDLED_RECORDS).take_while(fits).count().max(1)

@@ -8,7 +8,17 @@ use std::str::FromStr;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 
-use crate::{ClusterId, Malformed, PerOrigin, Shard, Stamp, Token, Wire, checksum};
+use crate::{ClusterId, Lane, Malformed, PerOrigin, Position, Shard, Stamp, Token, Trailing, Wire, checksum};
+
+/// A committed record at or after the one that holds some entry, in that entry's origin and lane.
+///
+/// A region that is restored from a backup issues stamps a second time, but never a position. So this says
+/// which history a stamp is from. The default says nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub struct Anchor {
+    pub lane: Lane,
+    pub position: Position,
+}
 
 /// What a session has seen: the newest stamp from each origin. Whoever takes it on, in any region,
 /// writes after all of that.
@@ -16,6 +26,8 @@ use crate::{ClusterId, Malformed, PerOrigin, Shard, Stamp, Token, Wire, checksum
 pub struct Context {
     pub cluster: ClusterId,
     pub seen: PerOrigin<Stamp>,
+    /// One for each of those stamps. Version 0.2 wrote none.
+    pub anchors: Trailing<PerOrigin<Anchor>>,
 }
 
 /// A reader's place: its shards, and the last stamp delivered from each origin. It resumes in any
@@ -29,6 +41,8 @@ pub struct Bookmark {
     /// Where a reader that did not begin at the beginning began, for origins that have delivered
     /// nothing since. These are bounds and not entries, so no region waits to admit them.
     pub began: PerOrigin<Stamp>,
+    /// One for each stamp that was delivered. Version 0.2 wrote none.
+    pub anchors: Trailing<PerOrigin<Anchor>>,
 }
 
 /// Folds ascending shards into inclusive ranges.

@@ -145,3 +145,13 @@ pub struct Position {
     pub generation: Generation,
     pub index: Index,
 }
+
+impl Generation {
+    /// The low bits count one controller's generations, and the others name that controller.
+    pub const COUNT_BITS: u32 = 28;
+
+    /// The incarnation of the controller that issued it. No two histories of a region share a new one.
+    pub fn incarnation(self) -> u64 {
+        self.0 >> Self::COUNT_BITS
+    }
+}

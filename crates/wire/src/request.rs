@@ -1,8 +1,8 @@
 //! The conversation between a client and a node. Any request may be lost, and all can be repeated.
 
 use crate::{
-    Append, AppendId, Generation, Lane, NodeId, NodeInfo, Origin, Read, ReadAnswer, ReadId, Receipt, Refusal,
-    Report, Selection, Stamp, Standing, Summary, Wire, WriterId,
+    Anchor, Append, AppendId, Generation, Lane, NodeId, NodeInfo, Origin, Position, Read, ReadAnswer, ReadId,
+    Receipt, Refusal, Report, Selection, Stamp, Standing, Summary, Wire, WriterId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -44,6 +44,13 @@ pub enum Request {
         id: u64,
         order: Order,
     },
+    /// To any replica of the anchor's lane: asks whether the region has the history that a stamp is from.
+    /// A remote stamp must have been admitted. One that cannot tell answers [`ReadAnswer::Elsewhere`].
+    Verify {
+        id: u64,
+        stamp: Stamp,
+        anchor: Anchor,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -61,6 +68,8 @@ pub enum Response {
         lane: Lane,
         id: AppendId,
         receipt: Receipt,
+        /// The lane's newest committed record, which [anchors](Anchor) the stamp.
+        position: Position,
     },
     /// The node is not that lane's head, or has no room. It says nothing about any append's fate.
     /// Send again what is outstanding on the lane, after new routes or a short wait.
@@ -98,6 +107,31 @@ pub enum Response {
         lane: Lane,
         id: AppendId,
     },
+    Verified {
+        id: u64,
+        /// The region holds another record in the anchor's place, or has gone on without it.
+        has_diverged: bool,
+    },
+}
+
+/// Why a client can get nothing done until an operator acts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, thiserror::Error)]
+pub enum Outage {
+    #[error(
+        "all of the region's data folders are empty; mount its disks, or if it is new, run `sennit admin found`"
+    )]
+    Unfounded,
+    #[error(
+        "the region has stopped, because another holds entries that it has lost, as after a restore from a \
+         backup; see `sennit status`"
+    )]
+    Stopped,
+    /// A client finds this out for itself. No node says it.
+    #[error(
+        "the region has lost records that this client has seen, as after a restore from a backup; connect \
+         again, and discard its bookmarks and contexts"
+    )]
+    RolledBack,
 }
 
 /// An operator's instruction to a region's controller.
@@ -129,6 +163,8 @@ pub struct Routes {
     pub lanes: Vec<Route>,
     /// How many origins the node knows of, which may be more than the client's cluster file lists.
     pub origins: u8,
+    /// Why the node takes no appends, if the cause is the whole region's.
+    pub outage: Option<Outage>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]

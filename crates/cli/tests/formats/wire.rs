@@ -94,7 +94,15 @@ fn requests(samples: &mut Samples) {
     let tagging = Some(Box::new(Tagging { tags: vec![tag], guards: vec![Guard { tag, since: stamp(9) }] }));
     let atomic =
         Body::Atomic { shards: [Shard(3), Shard(300)][..].into(), key, tagging, data: "atomic".into() };
-    let append = |body| Append { lane: LANE, id: APPEND, settled: 2, after: stamp(12), number: 13, body };
+    let append = |body| Append {
+        lane: LANE,
+        id: APPEND,
+        settled: 2,
+        after: stamp(12),
+        number: 13,
+        incarnation: 14,
+        body,
+    };
     samples.frames("append", [Body::Batch(batch()), atomic].map(append).map(Request::Append));
 
     let seek = Seek { from: 14, after: stamp(15), linking: links(16) };
@@ -127,7 +135,12 @@ fn requests(samples: &mut Samples) {
 }
 
 fn responses(samples: &mut Samples) {
-    let receipt = |receipt| Response::Receipt { lane: LANE, id: APPEND, receipt };
+    let receipt = |receipt| Response::Receipt {
+        lane: LANE,
+        id: APPEND,
+        receipt,
+        position: Position { generation: Generation(3), index: 4 },
+    };
     samples.frames("receipt", [Receipt::Stamped(stamp(1)), Receipt::TooOld].map(receipt));
     use Refusal::*;
     let for_the_entry = [UnknownShard(Shard(400)), TooLarge { limit_bytes: 9 }, BadShardList, Malformed];
@@ -159,7 +172,13 @@ fn responses(samples: &mut Samples) {
     let (name, address, zone) = ("east-1".into(), "host:7400".into(), "rack".into());
     let node = NodeInfo { id: NodeId(9), name, address, http: Some("host:8400".into()), zone };
     let route = Route { generation: Generation(4), replicas: vec![NodeId(9), NodeId(10)] };
-    let routes = Routes { version: (1, 2), nodes: vec![node], lanes: vec![route], origins: 3 };
+    let routes = Routes {
+        version: (1, 2),
+        nodes: vec![node],
+        lanes: vec![route],
+        origins: 3,
+        outage: Some(sennit_wire::Outage::Stopped),
+    };
     let standing = Standing {
         incarnation: 2,
         batched_through: 3,
@@ -199,8 +218,17 @@ fn keepsakes(samples: &mut Samples) {
     let shards = vec![(Shard(3), Shard(7))];
     let grants = Grants { append: ShardRanges(shards.clone()), read: ShardRanges::all(), admin: true };
     samples.text("stamp", stamp(1));
-    samples.text("context", Context { cluster: CLUSTER, seen: stamps(1) });
-    samples.text("bookmark", Bookmark { cluster: CLUSTER, shards, delivered: stamps(1), began: stamps(2) });
+    samples.text("context", Context { cluster: CLUSTER, seen: stamps(1), anchors: Default::default() });
+    samples.text(
+        "bookmark",
+        Bookmark {
+            cluster: CLUSTER,
+            shards,
+            delivered: stamps(1),
+            began: stamps(2),
+            anchors: Default::default(),
+        },
+    );
     samples.text("token", Token { grants, secret: "not a secret".into() });
     samples.text("key", AppendKey::from_name("order 17"));
 }

@@ -176,9 +176,17 @@ async fn a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks() {
     until_read(shell, "far", 1).await;
 
     with_east_down("mv data unmounted").await;
-    shell.run("append --shard 3 vanishing --timeout 2s").await.fails(1, "");
+    shell.run("append --shard 3 vanishing").await.fails(1, "data folders are empty");
     assert!(shell.run("status").await.stdout.contains("empty data folder"));
     shell.run("admin found").await.fails(1, "founded before");
+    let far = ["far-1", "far-2", "far-3"];
+    for node in far {
+        shell.run(&format!("fault kill {node}")).await.succeeds();
+    }
+    shell.run("admin found --region east --timeout 2s").await.fails(1, "no node of far answers");
+    for node in far {
+        shell.run(&format!("fault restart {node}")).await.succeeds();
+    }
 
     with_east_down("rm -r data && cp -r unmounted data").await;
     shell.run("append --shard 3 deposit --context seen").await.succeeds();
@@ -189,10 +197,10 @@ async fn a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks() {
     shell.run("fault heal").await.succeeds();
     until("east to stop", async || status(shell).await["regions"][0]["rolled_back"] == true).await;
     assert!(shell.run("status").await.stdout.contains("east has stopped"));
-    shell.run("append --shard 3 late --timeout 2s").await.fails(3, "");
+    shell.run("append --shard 3 late").await.fails(1, "the region has stopped");
 
-    let read = shell.run("read --shard 3 --json --timeout 3s").await;
-    read.fails(1, "there may be entries after");
+    let read = shell.run("read --shard 3 --json").await;
+    read.fails(1, "the region has stopped");
     let data = |line| serde_json::from_str::<Value>(line).unwrap()["data"].clone();
     assert_eq!(read.stdout.lines().map(data).collect::<Vec<_>>(), ["open", "unshipped"]);
     assert_eq!(until_read(shell, "far", 3).await, ["open", "deposit", "spend"]);

@@ -184,9 +184,12 @@ impl Calls {
     pub fn answer(&mut self, id: u64, response: Response, view: &mut View) {
         let Some(call) = self.calls.get_mut(&CallId(id)) else { return };
         match (&call.request, &response) {
-            (Some(Request::End { .. }), Response::End { summary, .. }) => view.see_summary(summary),
+            (Some(Request::End { lane, .. }), Response::End { summary, .. }) => {
+                view.see_summary(*lane, summary)
+            }
             (Some(Request::Fence { .. }), Response::Fenced { standing, .. }) => view.see(standing.fence),
             (Some(Request::Report { .. }), Response::Report { .. })
+            | (Some(Request::Verify { .. }), Response::Verified { .. })
             | (Some(Request::Order { .. }), Response::Heard { .. }) => {}
             (Some(request), Response::Refused { .. }) if !matches!(request, Request::Read(_)) => {}
             _ => return,
@@ -207,8 +210,10 @@ impl Calls {
             Heard::Taken => (call.request, call.due) = (None, Time::NEVER),
         }
         if let Some((_, ReadAnswer::Page(page))) = call.flow.answers.back() {
-            if call.flow.origin == view.origin {
-                view.see_summary(&page.through);
+            if let Target::Replica(lane) = call.target
+                && call.flow.origin == view.origin
+            {
+                view.see_summary(lane, &page.through);
             }
             // Any replica is good for history, but the gateway is the first to have what is new.
             if page.at_end && std::mem::take(&mut call.turn) > 0 {

@@ -6,7 +6,9 @@
 use std::task::Waker;
 use std::time::Duration;
 
-use sennit_wire::{Lane, Read, ReadAnswer, ReadId, Refusal, Request, Response, Selection, Summary, Time};
+use sennit_wire::{
+    Anchor, Lane, Read, ReadAnswer, ReadId, Refusal, Request, Response, Selection, Stamp, Summary, Time,
+};
 
 use super::Client;
 use super::calls::{CallId, Calls, Mailbox, Target};
@@ -117,6 +119,19 @@ impl Desk<'_> {
     pub(super) fn take_end(&mut self, call: CallId) -> Option<Result<Summary, Refusal>> {
         match self.calls.take(call)? {
             Response::End { summary, .. } => Some(Ok(*summary)),
+            Response::Refused { refusal, .. } => Some(Err(refusal)),
+            _ => unreachable!("a call takes only answers that fit it"),
+        }
+    }
+
+    pub(super) fn ask_to_verify(&mut self, stamp: Stamp, anchor: Anchor) -> CallId {
+        self.ask(Target::Replica(anchor.lane), |id| Request::Verify { id, stamp, anchor })
+    }
+
+    /// Whether the region's history has diverged from the anchor's.
+    pub(super) fn take_verified(&mut self, call: CallId) -> Option<Result<bool, Refusal>> {
+        match self.calls.take(call)? {
+            Response::Verified { has_diverged, .. } => Some(Ok(has_diverged)),
             Response::Refused { refusal, .. } => Some(Err(refusal)),
             _ => unreachable!("a call takes only answers that fit it"),
         }

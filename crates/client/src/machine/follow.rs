@@ -1,11 +1,13 @@
 //! Taking on a context: waiting until the region is known to be past all that it names.
 //!
-//! The context's own stamps never raise the client's clock, and are never sent to a node. Only
+//! The context's own stamps never raise the client's clock, and are never sent to a head. Only
 //! answers from heads do that, so a forged context can move nothing.
+//!
+//! A stamp does not say which history it is from, so replicas are then asked to verify its anchor.
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Context, Epoch, Lane, Links, Origin, Selection, Stamp, Time};
+use sennit_wire::{Context, Epoch, Lane, Links, Origin, Outage, Selection, Stamp, Time};
 
 use super::calls::CallId;
 use super::view::{SHORT_WAIT, View};
@@ -21,6 +23,8 @@ pub struct Follow {
     ask_at: Time,
     turns: u32,
     has_answer: bool,
+    /// For each origin whose anchor has been sent to be verified, the call until it is answered.
+    verifying: BTreeMap<Origin, Option<CallId>>,
 }
 
 /// Whether `links` admit the remote entry with this stamp.
@@ -39,6 +43,7 @@ impl Follow {
             ask_at,
             turns: 0,
             has_answer: false,
+            verifying: BTreeMap::new(),
         }
     }
 
@@ -49,7 +54,9 @@ impl Follow {
         // Until a node has spoken, there may be regions that the cluster file does not list.
         let unknown = |origin: Origin| view.has_pong && origin.0 >= view.origins;
         let impossible = |(origin, stamp): &(Origin, Stamp)| {
-            stamp.origin() != *origin || unknown(*origin) || stamp.lane() > view.layout.epoch_lane()
+            stamp.origin() != *origin
+                || unknown(*origin)
+                || stamp.lane().max(self.context.anchors.0[*origin].lane) > view.layout.epoch_lane()
         };
         self.context
             .seen
@@ -71,11 +78,63 @@ impl Follow {
             let Some(answer) = desk.take_end(call) else { continue };
             self.asked.remove(&lane);
             self.has_answer = true;
-            if answer.map_err(ContextError::Refused)?.clock < local && lane == local.lane() {
+            let is_unissued = answer.map_err(ContextError::Refused)?.clock < local && lane == local.lane();
+            // A stamp from a lost history is not forged, and its anchor is about to show that.
+            if is_unissued && self.verifying.get(&desk.view.origin).is_none_or(Option::is_none) {
                 return Err(ContextError::Forged(local));
             }
         }
         Ok(())
+    }
+
+    /// Returns whether every anchor is verified. A remote one can be only once its stamp is admitted.
+    fn verify(&mut self, desk: &mut Desk) -> Result<bool, ContextError> {
+        let mut is_verified = desk.view.history.is_verified();
+        for (origin, stamp) in self.context.seen.iter() {
+            let (anchor, view) = (self.context.anchors.0[origin], &desk.view);
+            let is_local = origin == view.origin;
+            if anchor.position.index == 0
+                || (is_local && anchor.position.generation.incarnation() == view.routes.version.0)
+            {
+                continue;
+            } else if !view.has_pong || (!is_local && !admits(&view.links, stamp)) {
+                is_verified = false;
+                continue;
+            }
+            let call =
+                self.verifying.entry(origin).or_insert_with(|| Some(desk.ask_to_verify(stamp, anchor)));
+            match call.and_then(|call| desk.take_verified(call)) {
+                Some(Ok(true)) => {
+                    return Err(ContextError::OtherHistory { region: desk.view.region_name(origin) });
+                }
+                Some(Ok(false)) => *call = None,
+                Some(Err(refusal)) => return Err(ContextError::Refused(refusal)),
+                None => is_verified &= call.is_none(),
+            }
+        }
+        Ok(is_verified)
+    }
+
+    fn step(&mut self, desk: &mut Desk) -> Result<bool, ContextError> {
+        self.check(desk.view)?;
+        let is_verified = self.verify(desk)?;
+        self.take_answers(desk)?;
+        // An answer may have shown a stamp to be admitted.
+        let is_verified = is_verified || self.verify(desk)?;
+        let is_missing = self.missing(desk.view).is_some();
+        match desk.view.outage {
+            Some(outage) if is_missing || outage != Outage::Stopped => {
+                return Err(ContextError::Outage(outage));
+            }
+            _ if is_missing => {
+                if desk.now >= self.ask_at {
+                    self.ask_next(desk);
+                }
+                desk.wake_at(self.ask_at);
+            }
+            _ => {}
+        }
+        Ok(is_verified && !is_missing)
     }
 
     /// Asks one more lane, without waiting for the last, which may be dead.
@@ -97,18 +156,16 @@ impl Errand for Follow {
     type Output = Result<(), ContextError>;
 
     fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
-        if let Err(error) = self.check(desk.view).and_then(|()| self.take_answers(desk)) {
-            return Some(Err(error));
+        match self.step(desk) {
+            Ok(false) => None,
+            Ok(true) => {
+                let (Context { seen, anchors, .. }, here) = (&self.context, desk.view.origin);
+                desk.view.history.see(seen[here], anchors.0[here]);
+                self.session.see_all(seen, &anchors.0);
+                Some(Ok(()))
+            }
+            Err(error) => Some(Err(error)),
         }
-        if self.missing(desk.view).is_none() {
-            self.session.see_all(&self.context.seen);
-            return Some(Ok(()));
-        }
-        if desk.now >= self.ask_at {
-            self.ask_next(desk);
-        }
-        desk.wake_at(self.ask_at);
-        None
     }
 
     fn give_up(&mut self, desk: &mut Desk) -> Self::Output {

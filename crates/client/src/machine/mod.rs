@@ -16,6 +16,7 @@ mod calls;
 mod errand;
 mod flow;
 mod follow;
+mod history;
 mod read;
 mod session;
 mod tuning;
@@ -24,7 +25,9 @@ mod view;
 use std::sync::Arc;
 use std::task::Waker;
 
-use sennit_wire::{Cluster, NodeId, NodeInfo, Origin, ReadAnswer, Request, Response, Routes, Stamp, Time};
+use sennit_wire::{
+    Anchor, Cluster, NodeId, NodeInfo, Origin, ReadAnswer, Request, Response, Routes, Stamp, Time,
+};
 
 pub use self::admin::{GatherReports, GiveOrder};
 use self::append::Appends;
@@ -87,7 +90,13 @@ impl Client {
             Response::Pong { clock, birth } => self.handle_pong(now, from, clock, birth),
             _ if view.reach(from) == Reach::Stranger => {}
             Response::Routes(routes) => self.handle_routes(now, from, *routes),
-            Response::Receipt { lane, id, receipt } => self.appends.settle(now, lane, id, receipt, view),
+            Response::Receipt { lane, id, receipt, position } => {
+                self.appends.settle(now, Anchor { lane, position }, id, receipt, view)
+            }
+            Response::Verified { id, .. } => {
+                self.calls.answer(id, response, view);
+                self.handle_verified(now);
+            }
             Response::Retry { lane } if view.head(lane) == Some(from) => {
                 self.appends.back_off(now, lane, view);
                 self.calls.back_off(now, lane, view);
@@ -115,8 +124,19 @@ impl Client {
         }
         self.view.see(clock);
         if !std::mem::replace(&mut self.view.has_pong, true) {
-            self.view.layout.all_lanes().for_each(|lane| self.appends.resend(now, lane));
-            self.calls.wake_all(&mut self.view);
+            self.wake_everything(now);
+        }
+    }
+
+    /// Sends again all appends that are under way, and has every errand and reader polled.
+    fn wake_everything(&mut self, now: Time) {
+        self.view.layout.all_lanes().for_each(|lane| self.appends.resend(now, lane));
+        self.calls.wake_all(&mut self.view);
+    }
+
+    fn update_outage(&mut self, now: Time) {
+        if self.view.update_outage(now) {
+            self.wake_everything(now);
         }
     }
 
@@ -126,16 +146,23 @@ impl Client {
     }
 
     fn reroute(&mut self, now: Time) {
+        let incarnation = self.view.routes.version.0;
         for lane in self.view.reroute() {
             self.appends.resend(now, lane);
             self.calls.reroute(now, lane, &mut self.view);
         }
+        if self.view.routes.version.0 != incarnation {
+            self.verify_history(now);
+        }
+        self.update_outage(now);
         self.calls.wake_all(&mut self.view);
     }
 
     /// Cuts batches, and does whatever is due.
     pub fn advance(&mut self, now: Time) {
-        self.view.ping(now);
+        if self.view.ping(now) {
+            self.update_outage(now);
+        }
         self.appends.advance(now, &mut self.view);
         self.calls.advance(now, &mut self.view);
     }

@@ -1,4 +1,4 @@
-//! The client's knobs. No promise rests on any of them.
+//! The client's knobs. No promise rests on any of them but the last.
 
 use std::time::Duration;
 
@@ -25,6 +25,9 @@ pub struct Tuning {
     pub page_bytes: usize,
     /// How long a reader lets a lane that is in its way catch up unasked, as a busy one will.
     pub patience: Duration,
+    /// Whether the client stops for good if its region loses records that it has seen. Only one whose
+    /// sessions are all brief, and begin by following a context, can do without.
+    pub stops_on_rollback: bool,
 }
 
 impl Default for Tuning {
@@ -40,6 +43,7 @@ impl Default for Tuning {
             reader_bytes: 64 << 20,
             page_bytes: 512 << 10,
             patience: Duration::from_millis(1),
+            stops_on_rollback: true,
         }
     }
 }

@@ -6,13 +6,17 @@ use std::task::Waker;
 use std::time::Duration;
 
 use sennit_wire::{
-    Cluster, Lane, Layout, Links, MAX_ORIGINS, NodeId, NodeInfo, Origin, Request, Routes, Stamp, Summary,
-    Time,
+    Anchor, Cluster, Lane, Layout, Links, MAX_ORIGINS, NodeId, NodeInfo, Origin, Outage, Request, Routes,
+    Stamp, Summary, Time,
 };
 
 use super::Tuning;
+use super::history::History;
 
 const PING_EVERY: Duration = Duration::from_secs(1);
+
+/// How long a client waits for `sennit admin found`, which may be on its way.
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A floor has no answer, so one that is still needed is repeated this often.
 pub const FLOOR_EVERY: Duration = Duration::from_millis(50);
@@ -56,6 +60,11 @@ pub struct View {
     pub links: Links,
     /// The birth of the region whose history the client has seen, or zero until it has seen some.
     birth: u64,
+    pub history: History,
+    /// Why nothing can be appended, if waiting will not help.
+    pub outage: Option<Outage>,
+    /// Since when every node has said that its data folder is empty.
+    unfounded_since: Option<Time>,
     pub has_pong: bool,
     pub ping_at: Time,
     pub outbox: VecDeque<(NodeId, Request)>,
@@ -81,6 +90,9 @@ impl View {
             after: Stamp::ZERO,
             links: Links::default(),
             birth: 0,
+            history: History::default(),
+            outage: None,
+            unfounded_since: None,
             has_pong: false,
             ping_at: Time::NEVER,
             outbox: VecDeque::new(),
@@ -138,14 +150,30 @@ impl View {
         birth != 0 && self.birth != 0 && birth != self.birth
     }
 
-    pub fn ping(&mut self, now: Time) {
-        if now >= self.ping_at {
+    /// Returns whether the outage has changed. One node may be out of date, so all that answer must agree.
+    /// A node that does not answer may have the region's data.
+    pub fn update_outage(&mut self, now: Time) -> bool {
+        let all_say = |outage| self.offers.values().all(|routes| routes.outage == Some(outage));
+        let is_stopped = !self.offers.is_empty() && all_say(Outage::Stopped);
+        let is_unfounded = self.offers.len() >= self.nodes.len() && all_say(Outage::Unfounded);
+        self.unfounded_since = is_unfounded.then(|| self.unfounded_since.unwrap_or(now));
+        let is_overdue = self.unfounded_since.is_some_and(|since| now >= since + FOUNDING_TIMEOUT);
+        let outage = is_stopped.then_some(Outage::Stopped).or(is_overdue.then_some(Outage::Unfounded));
+        let outage = self.history.outage().or(outage);
+        std::mem::replace(&mut self.outage, outage) != outage
+    }
+
+    /// Returns whether pings were due.
+    pub fn ping(&mut self, now: Time) -> bool {
+        let is_due = now >= self.ping_at;
+        if is_due {
             self.ping_at = now + PING_EVERY;
             // A stranger is pinged too, in case its node comes back with the region's own birth.
             let is_open = |reach: Reach| matches!(reach, Reach::Connected | Reach::Stranger);
             let connected = self.nodes.iter().filter(|(_, (_, reach))| is_open(*reach));
             self.outbox.extend(connected.map(|(node, _)| (*node, Request::Ping)));
         }
+        is_due
     }
 
     /// Takes on the best routes on offer if they are newer, and returns the lanes that have moved.
@@ -180,8 +208,9 @@ impl View {
         self.after = self.after.max(local);
     }
 
-    pub fn see_summary(&mut self, local: &Summary) {
+    pub fn see_summary(&mut self, lane: Lane, local: &Summary) {
         self.see(local.clock);
+        self.history.see(local.clock, Anchor { lane, position: local.position });
         self.links.merge(&local.links);
         self.origins = local.links.iter().map(|(origin, _)| origin.0 + 1).fold(self.origins, u8::max);
     }

@@ -69,7 +69,7 @@ impl Region {
             (Client::new(Arc::new(cluster), origin, tuning, world.random.u64(..)), Time(0));
         let lanes = vec![Route { generation: Generation(1), replicas: NODES.into() }; usize::from(lanes) + 1];
         NODES.iter().for_each(|node| client.handle_connected(now, *node));
-        let routes = Routes { version: (1, 1), nodes, lanes, origins: world.sites.len() as u8 };
+        let routes = Routes { version: (1, 1), nodes, lanes, origins: world.sites.len() as u8, outage: None };
         client.handle_response(now, NODES[0], Response::Routes(Box::new(routes)));
         client.handle_response(now, NODES[0], Response::Pong { clock: Stamp::ZERO, birth: 1 });
         let (loss, furthest, reads) = ([0, 0, 3][world.random.usize(..3)], BTreeMap::new(), BTreeMap::new());
@@ -139,6 +139,9 @@ impl Region {
                             .insert(key, Held { read: *read, until, is_answered: false, sent: vec![] })
                     }
                 }
+            }
+            Request::Verify { id, .. } => {
+                self.post(world, || Message::Response(node, Response::Verified { id, has_diverged: false }));
             }
             Request::Cancel { cursor, .. } => drop(self.reads.remove(&(node, cursor))),
             Request::End { id, lane, .. } if lane == world.layout.epoch_lane() => {

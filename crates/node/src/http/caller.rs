@@ -105,7 +105,11 @@ impl Caller {
         if let Some(token) = &self.token {
             options = options.token(token);
         }
-        options.tune(|tuning| tuning.reader_bytes = READER_BYTES)
+        options.tune(|tuning| {
+            tuning.reader_bytes = READER_BYTES;
+            // Each request brings its own context, and nobody could tell this client to connect again.
+            tuning.stops_on_rollback = false;
+        })
     }
 }
 

@@ -110,7 +110,9 @@ impl From<AppendError> for Problem {
     fn from(error: AppendError) -> Self {
         match error {
             AppendError::Refused(Refused::Because(refusal)) => refusal.into(),
-            AppendError::Refused(why @ Refused::NeverSent(_)) => Self::unavailable(why),
+            AppendError::Refused(why @ (Refused::NeverSent(_) | Refused::Outage(_))) => {
+                Self::unavailable(why)
+            }
             AppendError::Refused(why) => Self::bad_request(why),
             AppendError::Unknown(Unknown::TooOld) => Self::new(StatusCode::GONE, "too_old", error),
             AppendError::Unknown(_) => Self::new(StatusCode::GATEWAY_TIMEOUT, "unknown", error),
@@ -138,11 +140,11 @@ impl From<ContextError> for Problem {
         let message = format!("the context cannot be used: {error}");
         match error {
             ContextError::Refused(refusal) => refusal.into(),
-            ContextError::Unavailable => Self::unavailable(message),
+            ContextError::Unavailable | ContextError::Outage(_) => Self::unavailable(message),
             ContextError::NotYetHere { .. } => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "not_yet_here", message)
             }
-            ContextError::OtherCluster | ContextError::Forged(_) => {
+            ContextError::OtherCluster | ContextError::Forged(_) | ContextError::OtherHistory { .. } => {
                 Self::new(StatusCode::BAD_REQUEST, "bad_context", message)
             }
         }
@@ -163,7 +165,8 @@ impl From<ReadError> for Problem {
             ReadError::Bookmark(ContextError::NotYetHere { .. }) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "not_yet_here")
             }
-            ReadError::Bookmark(ContextError::Unavailable)
+            ReadError::Bookmark(ContextError::Unavailable | ContextError::Outage(_))
+            | ReadError::Outage(_)
             | ReadError::Unavailable(_)
             | ReadError::EndUnknown(_)
             | ReadError::RolledBack

@@ -31,6 +31,7 @@ impl Pass {
                 lane: append.lane,
                 id: append.id,
                 receipt: Receipt::Refused(Refusal::Forbidden),
+                position: Default::default(),
             }),
             Request::Read(read) => (!self.may_read(read.stream.lane, &read.selection, layout))
                 .then_some(Response::Read { id: read.id, answer: ReadAnswer::Forbidden }),
@@ -39,7 +40,11 @@ impl Pass {
             }
             Request::Fence { id, .. } => self.grants.append.is_empty().then(|| refused(id)),
             Request::Order { id, .. } => (!self.grants.admin).then(|| refused(id)),
-            Request::Ping | Request::Cancel { .. } | Request::Floor { .. } | Request::Report { .. } => None,
+            Request::Ping
+            | Request::Cancel { .. }
+            | Request::Floor { .. }
+            | Request::Report { .. }
+            | Request::Verify { .. } => None,
         }
     }
 

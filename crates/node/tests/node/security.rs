@@ -18,7 +18,15 @@ const WRITER: WriterId = WriterId { key: 0, incarnation: 0 };
 
 fn append(sequence: Sequence, body: Body) -> Request {
     let id = AppendId { writer: WRITER, sequence, serial: 0 };
-    Request::Append(Append { lane: Lane(0), id, settled: 0, after: Stamp::ZERO, number: 0, body })
+    Request::Append(Append {
+        lane: Lane(0),
+        id,
+        settled: 0,
+        after: Stamp::ZERO,
+        number: 0,
+        incarnation: 0,
+        body,
+    })
 }
 
 fn batch(shards: &[u32]) -> Request {

@@ -12,11 +12,10 @@ use sennit_wire::{
 pub(crate) struct Incarnation(u64);
 
 impl Incarnation {
-    const GENERATION_BITS: u32 = 28;
     const RANDOM_BITS: u32 = 16;
 
     pub fn of(generation: Generation) -> Self {
-        Self(generation.0 >> Self::GENERATION_BITS)
+        Self(generation.incarnation())
     }
 
     pub fn next(self, random: u16) -> Self {
@@ -24,7 +23,7 @@ impl Incarnation {
     }
 
     fn generation_after(self, generation: Generation) -> Generation {
-        Generation(generation.0.max(self.0 << Self::GENERATION_BITS) + 1)
+        Generation(generation.0.max(self.0 << Generation::COUNT_BITS) + 1)
     }
 }
 
@@ -275,6 +274,7 @@ impl Map {
             nodes: self.present_nodes().map(|node| self.nodes[&node].0.clone()).collect(),
             lanes: self.lanes.iter().map(route).collect(),
             origins: cluster.regions.len() as u8,
+            outage: None,
         }
     }
 }

@@ -10,7 +10,7 @@ use sennit_wire::{Generation, Lane, NodeId, NodeInfo, Order, Position, Time};
 
 use super::Heartbeat;
 use super::balance::Balance;
-use super::map::{Exclusion, Map, Member, Placement, Service};
+use super::map::{Exclusion, Incarnation, Map, Member, Placement, Service};
 use super::roll::Roll;
 use super::scene::{Scene, fewest};
 use crate::host::Host;
@@ -97,7 +97,9 @@ impl Planner {
             let is_overruled =
                 overruled.contains(&lane) && !placement.overruled && self.is_waiting(&scene, &placement);
             placement.overruled |= is_overruled;
-            if let Some(members) = self.repair(&scene, &map, lane, &placement, is_overruled) {
+            // Other regions admit an epoch only once every lane shows it to be of the same history.
+            let is_inherited = Incarnation::of(placement.generation()) != map.version.incarnation;
+            if let Some(members) = self.repair(&scene, &map, lane, &placement, is_overruled || is_inherited) {
                 placement.reform(map.version.incarnation, members);
             }
             // A move that has lost a member is off. Left marked, it would keep others from beginning.

@@ -86,6 +86,11 @@ impl Remote {
         self.sources.iter()
     }
 
+    /// What the region had admitted by one of its epochs, unless that is admitted here already.
+    pub fn links_through(&self, epoch: Epoch) -> Links {
+        self.admissions.iter().rfind(|it| it.epoch <= epoch).map(|it| it.links).unwrap_or_default()
+    }
+
     pub fn origin(&self) -> Origin {
         self.origin
     }

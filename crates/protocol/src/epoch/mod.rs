@@ -8,6 +8,7 @@
 //! The epoch lane's head opens epochs. Every other lane adopts them from [`News`], which any lane
 //! can give, so nothing waits for the epoch lane but remote entries.
 
+mod boundaries;
 mod cut;
 mod opener;
 mod provenance;
@@ -16,6 +17,8 @@ use std::collections::VecDeque;
 
 use sennit_wire::{Epoch, Links, Stamp, Stream, Wire};
 
+pub(crate) use self::boundaries::Boundaries;
+use self::boundaries::Stretch;
 pub(crate) use self::opener::Opener;
 pub(crate) use self::provenance::Sources;
 use crate::host::Host;
@@ -79,8 +82,8 @@ impl News {
     }
 }
 
-/// What a lane's head tells the epoch lane. Every field only rises.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+/// What a lane's head tells the epoch lane. Every number only rises.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub(crate) struct Progress {
     pub admissions: u64,
     epoch: Epoch,
@@ -88,6 +91,8 @@ pub(crate) struct Progress {
     newest_entries: Links,
     /// The newest epoch of each other origin that all of the lane's replicas have on disk.
     copied: Links,
+    /// Which incarnations of each other origin the head's copies have come through.
+    stretches: Vec<Stretch>,
 }
 
 impl Progress {
@@ -101,6 +106,7 @@ impl Progress {
             epoch: host.tip(log.lane).clock.epoch(),
             newest_entries,
             copied,
+            stretches: Boundaries::stretches(host, log.lane),
         }
     }
 
@@ -109,5 +115,6 @@ impl Progress {
         self.epoch = self.epoch.max(other.epoch);
         self.newest_entries.merge(&other.newest_entries);
         self.copied.merge(&other.copied);
+        self.stretches.clone_from(&other.stretches);
     }
 }

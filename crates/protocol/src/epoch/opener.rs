@@ -9,6 +9,7 @@ use std::time::Duration;
 use sennit_storage::{Answer, Ticket};
 use sennit_wire::{Epoch, Lane, Links, Origin, Time};
 
+use super::boundaries::agreed;
 use super::cut::{Remote, widest};
 use super::provenance::{Provenance, sources};
 use super::{Admission, KEPT_ADMISSIONS, Progress, Sources};
@@ -105,9 +106,14 @@ impl Opener {
         self.tell_neighbours(host, &copied);
 
         let mut admissible = self.paced(host, copied);
+        let mut vouched = Links::default();
         for remote in &self.remotes {
-            admissible[remote.origin()] =
-                admissible[remote.origin()].min(self.provenance.limit(host, remote));
+            let limit = self.provenance.limit(host, remote);
+            admissible[remote.origin()] = admissible[remote.origin()].min(limit);
+            vouched.merge(&remote.links_through(limit));
+        }
+        for origin in host.remote_origins() {
+            admissible[origin] = admissible[origin].min(agreed(&self.lanes, origin, vouched[origin]));
         }
         let links = widest(&self.remotes, host.origin, &admitted, &admissible);
         // Admitting epochs without entries would have two idle regions answer each other for ever.

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use sennit_wire::{
-    Append, AppendId, Body, Lane, MAX_BATCH_ENTRIES, Principal, Receipt, Refusal, Response, Sequence, Stamp,
-    Tagging, Time, WRITER_WINDOW, batch_entries,
+    Append, AppendId, Body, Lane, MAX_BATCH_ENTRIES, Position, Principal, Receipt, Refusal, Response,
+    Sequence, Stamp, Tagging, Time, WRITER_WINDOW, batch_entries,
 };
 
 use super::lobby::{Need, PATIENCE, Waiting};
@@ -33,11 +33,14 @@ pub(crate) struct Caller {
 
 impl Caller {
     pub fn reply(self, receipt: Receipt) -> Reply {
-        Reply::Client(self.connection, Response::Receipt { lane: self.lane, id: self.id, receipt })
+        // The position is filled in when the record commits.
+        let position = Position::default();
+        Reply::Client(self.connection, Response::Receipt { lane: self.lane, id: self.id, receipt, position })
     }
 
     pub fn respond(self, host: &mut Host, receipt: Receipt) {
-        host.respond(self.connection, Response::Receipt { lane: self.lane, id: self.id, receipt });
+        let position = host.tip(self.lane).position;
+        host.respond(self.connection, Response::Receipt { lane: self.lane, id: self.id, receipt, position });
     }
 }
 

@@ -341,7 +341,12 @@ impl Head {
 
     fn reply(&mut self, host: &mut Host, log: &Log, reply: Reply) {
         match reply {
-            Reply::Client(to, response) => host.respond(to, response),
+            Reply::Client(to, mut response) => {
+                if let Response::Receipt { position, .. } = &mut response {
+                    *position = host.tip(self.lane).position;
+                }
+                host.respond(to, response)
+            }
             Reply::Step(lane, step) => self.post.add(lane, step),
             Reply::Deny(lane, stamp) => host.tell_head(lane, HeadMessage::Denial(stamp)),
             Reply::Announce(attempt) => self.decider.announce(log, &mut self.post, attempt),
@@ -350,7 +355,8 @@ impl Head {
 
     fn report_progress(&mut self, host: &mut Host, log: &Log, copied: &Links) {
         let progress = Progress::of(host, log, self.pipeline.copied_by_all(copied));
-        if self.reported.replace(progress) != Some(progress) {
+        if self.reported.as_ref() != Some(&progress) {
+            self.reported = Some(progress.clone());
             host.tell_head(host.layout.epoch_lane(), HeadMessage::Progress(self.lane, Box::new(progress)));
         }
     }

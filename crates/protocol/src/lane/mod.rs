@@ -22,7 +22,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use sennit_storage::{OpenError, RecoveredLane};
 use sennit_wire::{
-    Generation, Index, Lane, Links, NodeId, Origin, Position, ReadAnswer, Record, ReplicaReport, Stream, Wire,
+    Append, Generation, Index, Lane, Links, NodeId, Origin, Position, ReadAnswer, Record, ReplicaReport,
+    Stream, Wire,
 };
 
 use self::follower::Follower;
@@ -171,6 +172,11 @@ impl Replica {
             Comparison::Diverged if is_active => Some(ReadAnswer::RolledBack),
             _ => Some(ReadAnswer::Elsewhere),
         }
+    }
+
+    /// Whether the client that sent an append has yet to check its history against this generation's.
+    pub fn is_news_to(&self, append: &Append) -> bool {
+        append.incarnation != 0 && append.incarnation != self.generation.incarnation()
     }
 
     pub fn take_deposed(&mut self) -> bool {

@@ -1,13 +1,14 @@
 //! Handing each input to the part of the server that it is for.
 
 use sennit_storage::Done;
-use sennit_wire::{Append, NodeId, Principal, Request, Response, Stamp};
+use sennit_wire::{Append, NodeId, Outage, Principal, Request, Response, Routes, Stamp};
 
 use super::{Life, Server};
 use crate::host::Asker;
 use crate::lane::Replica;
 use crate::message::Message;
 use crate::retention::has_uncommitted_trim;
+use crate::rollback::Verification;
 use crate::shipping::{Neighbours, ShippingMessage};
 use crate::{ConnectionId, Input, Now, Output};
 
@@ -121,6 +122,18 @@ impl Server {
         let host = &mut self.host;
         match request {
             Request::Ping => self.pong(from),
+            Request::Append(Append { lane, .. }) if host.now < self.verify_until && !host.is_verified() => {
+                reached!("an append waited for the other regions after a cold start");
+                host.respond(from, Response::Retry { lane })
+            }
+            Request::Append(ref append @ Append { lane, .. })
+                if self.replicas.get(usize::from(lane.0)).is_some_and(|it| it.is_news_to(append)) =>
+            {
+                host.respond(from, Response::Retry { lane })
+            }
+            Request::Verify { id, stamp, anchor } => {
+                Verification { from, id, anchor }.begin(host, &self.replicas, stamp)
+            }
             Request::Append(Append { lane, .. })
             | Request::Fence { lane, .. }
             | Request::Floor { lane, .. }
@@ -168,7 +181,11 @@ impl Server {
     }
 
     pub(super) fn send_routes(&mut self, to: ConnectionId) {
-        let routes = Box::new(self.host.map.routes(&self.host.cluster));
+        let outage = match self.host.birth() {
+            0 => Some(Outage::Unfounded),
+            _ => self.host.is_rolled_back().then_some(Outage::Stopped),
+        };
+        let routes = Box::new(Routes { outage, ..self.host.map.routes(&self.host.cluster) });
         self.host.respond(to, Response::Routes(routes));
     }
 
@@ -189,6 +206,7 @@ impl Server {
             Some(Asker::Reader(key)) => self.replay.hear_answer(host, key, ticket, answer),
             Some(Asker::Feed(key)) => self.feeds.hear_answer(host, key, ticket, answer),
             Some(Asker::Packer(lane)) => self.copies.hear_packed(host, lane, ticket, answer),
+            Some(Asker::Verifier(verification)) => verification.handle_answer(host, answer),
             Some(Asker::Opener(origin)) => {
                 if let Some((head, _)) = self.replicas.last_mut().and_then(Replica::head) {
                     head.hear_answer(host, origin, ticket, answer);

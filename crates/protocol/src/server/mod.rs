@@ -18,7 +18,7 @@ use crate::host::Host;
 use crate::lane::Replica;
 use crate::pace::Pace;
 use crate::replay::Replay;
-use crate::rollback::{Comparison, RemoteCopies};
+use crate::rollback::{Comparison, RemoteCopies, VERIFICATION_TIMEOUT};
 use crate::scheduler::Scheduler;
 use crate::shipping::{Backlog, Copies, Feeds, Neighbours};
 use crate::{Config, ConnectionId, Now, Output};
@@ -54,6 +54,8 @@ pub struct Server {
     /// What the store had been given when commits were last due to be recorded.
     given_bytes: u64,
     was_rolled_back: bool,
+    /// Until then, appends wait for the other regions to be verified.
+    verify_until: Time,
     life: Life,
 }
 
@@ -94,6 +96,7 @@ impl Server {
             neighbours: Neighbours::default(),
             addresses: AddressBook::default(),
             remote_copies: RemoteCopies::default(),
+            boundaries: Default::default(),
             store,
             uncommitted_bytes: 0,
             scheduler: Scheduler::default(),
@@ -125,6 +128,7 @@ impl Server {
             writing_since: None,
             given_bytes: 0,
             was_rolled_back: false,
+            verify_until: now.time,
             life: Life::Serving,
         };
         server.host.restore_addresses(addresses);
@@ -163,6 +167,13 @@ impl Server {
                 host.learn_address(host.origin, info);
             }
         }
+        // A process that the last controller knew of has not just been restored from a backup.
+        let was_running =
+            before.controllers.contains(&host.me) || before.lanes.iter().any(|it| it.includes(host.me));
+        if before.has_history() && before.version.incarnation != host.map.version.incarnation && !was_running
+        {
+            self.verify_until = host.now + VERIFICATION_TIMEOUT;
+        }
         for replica in &mut self.replicas {
             replica.follow_map(host);
             if let Some((head, _)) = replica.head() {
@@ -171,10 +182,11 @@ impl Server {
         }
         self.copies.follow_map(host);
         let (old, new) = (before.routes(&host.cluster), host.map.routes(&host.cluster));
-        if before.births.0[host.origin] != host.birth() {
+        let is_born = before.births.0[host.origin] != host.birth();
+        if is_born {
             self.clients.clone().into_iter().for_each(|client| self.pong(client));
         }
-        if (old.lanes, old.nodes) != (new.lanes, new.nodes) {
+        if is_born || (old.lanes, old.nodes) != (new.lanes, new.nodes) {
             self.clients.clone().into_iter().for_each(|client| self.send_routes(client));
         }
     }
@@ -229,6 +241,7 @@ impl Server {
                 }
                 None => tracing::warn!("no region holds lost entries any more, so this one serves again"),
             }
+            self.clients.clone().into_iter().for_each(|client| self.send_routes(client));
         }
     }
 

@@ -70,6 +70,7 @@ impl Copy {
                 break;
             }
             bytes += record.bytes().len() as u64;
+            host.boundaries.handle_record(stream, host.store.tip(stream), &record);
             host.store.add(record);
         }
         bytes

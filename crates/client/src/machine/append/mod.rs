@@ -13,11 +13,12 @@ mod window;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{AppendId, Lane, Receipt, Refusal, Sequence, ShardRanges, Stamp, Time, WriterId};
+use sennit_wire::{Anchor, AppendId, Lane, Receipt, Refusal, Sequence, ShardRanges, Time, WriterId};
 
 pub use self::conditions::Conditions;
 pub use self::key::AppendKey;
 pub use self::named::{NamedWriter, OpenWriter};
+use self::pending::Outcome;
 pub use self::pending::{KeyedPending, Pending};
 use self::pipe::Pipe;
 pub use self::room::NoRoom;
@@ -117,9 +118,10 @@ impl Appends {
         }
     }
 
-    pub fn settle(&mut self, now: Time, lane: Lane, id: AppendId, receipt: Receipt, view: &mut View) {
+    pub fn settle(&mut self, now: Time, anchor: Anchor, id: AppendId, receipt: Receipt, view: &mut View) {
+        let lane = anchor.lane;
         let outcome = match receipt {
-            Receipt::Stamped(first) => Ok(first),
+            Receipt::Stamped(first) => Ok((first, anchor)),
             Receipt::Refused(refusal) => Err(refusal.into()),
             Receipt::TooOld => Err(AppendError::Unknown(Unknown::TooOld)),
         };
@@ -147,16 +149,12 @@ impl Appends {
         self.stir(id.writer, lane);
     }
 
-    fn finish(
-        &mut self,
-        writer: WriterId,
-        lane: Lane,
-        parcel: Parcel,
-        outcome: Result<Stamp, AppendError>,
-        view: &mut View,
-    ) {
+    fn finish(&mut self, writer: WriterId, lane: Lane, parcel: Parcel, outcome: Outcome, view: &mut View) {
         match outcome {
-            Ok(first) => view.see(first.plus(u64::from(parcel.entries) - 1)),
+            Ok((first, anchor)) => {
+                view.see(first.plus(u64::from(parcel.entries) - 1));
+                view.history.see(first, anchor);
+            }
             Err(error) => self.stop(writer, error, view),
         }
         self.room.release(lane, &parcel, &mut view.wakers);
@@ -194,10 +192,11 @@ impl Appends {
     }
 
     fn expire(&mut self, now: Time, writer: WriterId, lane: Lane, view: &mut View) {
-        // Once the token is refused everywhere, every deadline counts as past.
-        let (now, unknown, refused) = match view.is_shut_out() {
-            true => (Time::NEVER, Unknown::ShutOut, Refused::Because(Refusal::Forbidden)),
-            false => (now, Unknown::TimedOut(lane), Refused::NeverSent(lane)),
+        // Once the token is refused everywhere, or waiting will not help, every deadline counts as past.
+        let (now, unknown, refused) = match view.outage {
+            _ if view.is_shut_out() => (Time::NEVER, Unknown::ShutOut, Refused::Because(Refusal::Forbidden)),
+            Some(outage) => (Time::NEVER, Unknown::Outage(outage), Refused::Outage(outage)),
+            None => (now, Unknown::TimedOut(lane), Refused::NeverSent(lane)),
         };
         while let Some((parcel, was_sent)) =
             self.pipe(writer, lane).and_then(|pipe| pipe.pop_expired(now, view))

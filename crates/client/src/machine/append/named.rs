@@ -92,6 +92,9 @@ impl Errand for OpenWriter {
     type Output = Result<NamedWriter, WriterError>;
 
     fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
+        if let Some(outage) = desk.view.outage {
+            return Some(Err(WriterError::Outage(outage)));
+        }
         if self.asked.is_empty() {
             self.fence(desk, 0);
         }

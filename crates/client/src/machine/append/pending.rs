@@ -5,20 +5,22 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
-use sennit_wire::Stamp;
+use sennit_wire::{Anchor, Stamp};
 
 use crate::machine::Session;
 use crate::{AppendError, KeyedError};
 
+/// The stamp of a batch's first entry, and its anchor.
+pub type Outcome = Result<(Stamp, Anchor), AppendError>;
+
 #[derive(Debug, Default)]
 pub struct Ticket {
-    /// The stamp of the batch's first entry.
-    outcome: OnceLock<Result<Stamp, AppendError>>,
+    outcome: OnceLock<Outcome>,
     waiting: Mutex<Vec<Waker>>,
 }
 
 impl Ticket {
-    pub fn settle(&self, outcome: Result<Stamp, AppendError>, wakers: &mut Vec<Waker>) {
+    pub fn settle(&self, outcome: Outcome, wakers: &mut Vec<Waker>) {
         self.outcome.set(outcome).expect("an append is settled once");
         wakers.append(&mut self.waiting.lock());
     }
@@ -48,8 +50,11 @@ impl Pending {
     /// The outcome, if it is known. Seeing a stamp adds it to the session's context.
     #[inline]
     pub fn try_result(&self) -> Option<Result<Stamp, AppendError>> {
-        let outcome = self.ticket.outcome.get()?.map(|first| first.plus(self.place.into()));
-        Some(outcome.inspect(|stamp| self.session.see(*stamp)))
+        Some(self.ticket.outcome.get()?.map(|(first, anchor)| {
+            let stamp = first.plus(self.place.into());
+            self.session.see(stamp, anchor);
+            stamp
+        }))
     }
 }
 

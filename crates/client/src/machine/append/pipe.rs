@@ -148,7 +148,7 @@ impl Pipe {
     /// Sends what can be sent, and returns when to look again.
     pub fn transmit(&mut self, now: Time, view: &mut View) -> Time {
         // Without a fresh `after`, a lane that has forgotten any writer would call this one too old.
-        let head = view.head(self.lane).filter(|_| view.has_pong);
+        let head = view.head(self.lane).filter(|_| view.has_pong && view.history.is_verified());
         self.batches.transmit(now, head, view);
         if now >= self.close_at(head.is_some(), &view.tuning) {
             self.close_batch(&view.tuning);

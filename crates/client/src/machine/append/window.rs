@@ -157,6 +157,7 @@ impl Window {
             settled: self.stuck_at.map_or(self.first, |stuck| stuck.min(self.first)),
             after: *after,
             number: parcel.number,
+            incarnation: view.routes.version.0,
             body: parcel.body.clone(),
         };
         view.outbox.push_back((head, Request::Append(append)));

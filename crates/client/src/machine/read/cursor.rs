@@ -14,7 +14,7 @@
 //! buffer too. An entry that both passes keep is dropped by the merge, like any repeated stamp.
 
 use sennit_wire::{
-    Epoch, Index, NodeId, Page, Position, Read, Seek, Selection, Stamp, Stream, Time, watermark,
+    Anchor, Epoch, Index, NodeId, Page, Position, Read, Seek, Selection, Stamp, Stream, Time, watermark,
 };
 
 use super::asking::Asking;
@@ -54,6 +54,8 @@ pub struct Cursor {
     pub has_answered: bool,
     /// Where the stream ended when a replica first had nothing further.
     pub first_end: Option<Stamp>,
+    /// The last entry that the merge took from here.
+    pub merged: Stamp,
     start: Stamp,
     /// The furthest record that a page has covered. The lane checks that it still has it.
     seen: Position,
@@ -87,6 +89,7 @@ impl Cursor {
             need: Stamp::ZERO,
             has_answered: false,
             first_end: None,
+            merged: Stamp::ZERO,
             start,
             seen: Position::default(),
             index: 0,
@@ -105,6 +108,11 @@ impl Cursor {
         let epoch = self.watermark.epoch();
         let unfetched = Epoch(epoch.0.saturating_add((self.watermark == Stamp::end_of(epoch)).into()));
         self.buffer.front().map_or(unfetched, |front| front.epoch().min(unfetched))
+    }
+
+    /// An anchor for every entry that has been fetched.
+    pub fn anchor(&self) -> Anchor {
+        Anchor { lane: self.stream.lane, position: self.seen }
     }
 
     pub fn is_in_the_way(&self) -> bool {

@@ -203,7 +203,7 @@ fn drain(
         } else if out.len() >= BATCH_ENTRIES {
             return false;
         } else if let Some(entry) = cursor.buffer.pop(stamp) {
-            *last = stamp;
+            (*last, cursor.merged) = (stamp, stamp);
             out.push_back(entry);
         }
         match front(cursor) {

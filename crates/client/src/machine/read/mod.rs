@@ -17,9 +17,11 @@ mod open;
 
 use std::collections::VecDeque;
 use std::task::Poll;
+use std::time::Duration;
 
 use sennit_wire::{
-    Bookmark, Damage, Lane, Links, Origin, PerOrigin, ReadAnswer, Selection, Stamp, Summary, Time,
+    Anchor, Bookmark, Damage, Lane, Links, Origin, Outage, PerOrigin, ReadAnswer, Selection, Stamp, Summary,
+    Time,
 };
 
 use self::admissions::admitted;
@@ -31,6 +33,9 @@ pub use self::open::{OpenReader, Start, Until};
 use super::{Client, Desk, Mailbox, Session};
 use crate::ReadError;
 
+/// In a stopped region, how long a reader that has fetched all there is waits for more to be merged.
+const STOPPED_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Some shards, merged. One that is dropped before it ends must be [closed](Client::close).
 pub struct Reader {
     mailbox: Mailbox,
@@ -39,6 +44,8 @@ pub struct Reader {
     merge: Merge,
     /// Merged, and not yet taken.
     ready: VecDeque<Entry>,
+    /// For the last entry that was merged from each origin.
+    anchors: PerOrigin<Anchor>,
     /// It moves only as entries are taken.
     bookmark: Bookmark,
     /// It wants the oldest entries that are left and has merged none, so it may still move its start.
@@ -93,7 +100,8 @@ impl Reader {
     pub fn take_entry(&mut self) -> Option<Result<Entry, ReadError>> {
         let Some(entry) = self.ready.pop_front() else { return self.take_error().map(Err) };
         self.bookmark.delivered[entry.origin()] = entry.stamp;
-        self.session.see(entry.stamp);
+        self.bookmark.anchors.0[entry.origin()] = self.anchors[entry.origin()];
+        self.session.see(entry.stamp, self.anchors[entry.origin()]);
         Some(Ok(entry))
     }
 
@@ -105,7 +113,8 @@ impl Reader {
         let room = self.ready.len();
         let entries = Vec::from(std::mem::replace(&mut self.ready, VecDeque::with_capacity(room)));
         entries.iter().for_each(|entry| self.bookmark.delivered[entry.origin()] = entry.stamp);
-        self.session.see_all(&self.bookmark.delivered);
+        self.bookmark.anchors.0 = self.anchors;
+        self.session.see_all(&self.bookmark.delivered, &self.anchors);
         Some(Ok(entries))
     }
 
@@ -118,7 +127,14 @@ impl Reader {
         if self.ending.is_some() || self.stop.is_some() || self.is_seeking && !self.merge.has_heard_all() {
             return;
         }
+        let before = self.merge.position;
         self.stop = self.merge.run(&mut self.ready).err();
+        for cursor in self.merge.local.iter().chain(&self.merge.remote) {
+            let origin = cursor.stream.origin;
+            if cursor.merged == self.merge.position[origin] && cursor.merged > before[origin] {
+                self.anchors[origin] = cursor.anchor();
+            }
+        }
         if !self.ready.is_empty() {
             (self.is_seeking, self.stalled_since) = (false, None);
         }
@@ -147,6 +163,14 @@ impl Reader {
     fn trade(&mut self, desk: &mut Desk) -> Result<bool, ReadError> {
         if desk.view.is_made_anew() {
             return Err(ReadError::MadeAnew);
+        }
+        match desk.view.outage {
+            Some(Outage::RolledBack) => return Err(ReadError::RolledBack),
+            // A follower that has seen the region's history waits for its disks to return.
+            Some(Outage::Unfounded) if self.has_end() || desk.view.after == Stamp::ZERO => {
+                return Err(Outage::Unfounded.into());
+            }
+            _ => {}
         }
         // The client sees each page's links before the reader does, so no new region is ever missed.
         let mut has_news = desk.view.origins > self.merge.origins;
@@ -242,13 +266,23 @@ impl Reader {
         (self.merge.newest, self.merge.end) = (old.newest, old.end);
     }
 
+    fn has_end(&self) -> bool {
+        self.merge.end.is_some() || self.end_search.is_some()
+    }
+
     /// A reader that follows waits for ever, but one with an end gives up on a lane that is stuck.
     fn check_progress(&mut self, desk: &mut Desk) -> Result<(), ReadError> {
-        if (self.merge.end.is_none() && self.end_search.is_none()) || !self.ready.is_empty() {
+        if !self.has_end() || !self.ready.is_empty() {
             return Ok(());
         }
-        let deadline = *self.stalled_since.get_or_insert(desk.now) + desk.view.tuning.timeout;
-        if !desk.has_come(deadline) {
+        let stalled_since = *self.stalled_since.get_or_insert(desk.now);
+        if desk.view.outage == Some(Outage::Stopped)
+            && self.merge.cursors().all(|cursor| cursor.first_end.is_some())
+            && desk.has_come(stalled_since + STOPPED_TIMEOUT)
+        {
+            return Err(Outage::Stopped.into());
+        }
+        if !desk.has_come(stalled_since + desk.view.tuning.timeout) {
             return Ok(());
         }
         if let Some(search) = &self.end_search {

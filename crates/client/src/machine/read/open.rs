@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use sennit_wire::{
-    Bookmark, Context, Lane, Layout, PerOrigin, Selection, Shard, Summary, Time, shard_ranges,
+    Bookmark, Context, Lane, Layout, Outage, PerOrigin, Selection, Shard, Summary, Time, Trailing,
+    shard_ranges,
 };
 
 use super::end::EndSearch;
@@ -96,7 +97,8 @@ impl OpenReader {
             if bookmark.shards != shard_ranges(&self.shards) {
                 return Err(ReadError::OtherShards);
             }
-            let context = Context { cluster: bookmark.cluster, seen: bookmark.delivered };
+            let context =
+                Context { cluster: bookmark.cluster, seen: bookmark.delivered, anchors: bookmark.anchors };
             self.follow = Some(Follow::new(&self.session, context));
             seen.merge(&bookmark.delivered);
         }
@@ -110,6 +112,15 @@ impl OpenReader {
         if self.lanes.is_empty() {
             self.began = desk.now;
             self.prepare(desk.view.layout)?;
+        }
+        match desk.view.outage {
+            // A stopped region still gives its history, though not its end.
+            Some(Outage::Stopped) if !matches!(self.start, Start::End) => {}
+            Some(outage) => return Err(outage.into()),
+            None => {}
+        }
+        if !desk.view.history.is_verified() {
+            return Ok(None);
         }
         if let Some(follow) = &mut self.follow {
             let Some(outcome) = follow.poll(desk) else { return Ok(None) };
@@ -139,13 +150,16 @@ impl OpenReader {
 
     fn build(&mut self, desk: &mut Desk, end: Summary) -> Reader {
         let (mut began, mut delivered) = (PerOrigin::default(), PerOrigin::default());
+        let mut anchors = PerOrigin::default();
         match &self.start {
             Start::Beginning | Start::Oldest => {}
             Start::End => {
                 skip_admitted(&mut began, &end.links);
                 began[desk.view.origin] = end.clock;
             }
-            Start::Bookmark(bookmark) => (began, delivered) = (bookmark.began, bookmark.delivered),
+            Start::Bookmark(bookmark) => {
+                (began, delivered, anchors) = (bookmark.began, bookmark.delivered, bookmark.anchors.0)
+            }
         }
         let mut start = began;
         start.merge(&delivered);
@@ -158,11 +172,13 @@ impl OpenReader {
             lanes: std::mem::take(&mut self.lanes),
             merge,
             ready: VecDeque::new(),
+            anchors,
             bookmark: Bookmark {
                 cluster: desk.view.cluster.id,
                 shards: shard_ranges(&self.shards),
                 delivered,
                 began,
+                anchors: Trailing(anchors),
             },
             is_seeking: matches!(self.start, Start::Oldest),
             end_search: None,

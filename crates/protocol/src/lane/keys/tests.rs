@@ -17,7 +17,8 @@ fn claim_for(principal: Principal, key: u64, shards: &[u32], data: &'static [u8]
         tagging: None,
         data: data.into(),
     };
-    let append = Append { lane: Lane(0), id, settled: 0, after: Stamp::ZERO, number: 0, body };
+    let append =
+        Append { lane: Lane(0), id, settled: 0, after: Stamp::ZERO, number: 0, incarnation: 0, body };
     KeyClaim::of(principal, &append).unwrap()
 }
 

@@ -18,7 +18,15 @@ fn stamped(tick: u64) -> Known {
 
 fn batch(key: u64, serial: u64) -> Append {
     let id = AppendId { writer: WriterId { key, incarnation: 0 }, sequence: Sequence::Batches, serial };
-    Append { lane: Lane(0), id, settled: 0, after: Stamp::ZERO, number: 0, body: Body::Batch(Bytes::new()) }
+    Append {
+        lane: Lane(0),
+        id,
+        settled: 0,
+        after: Stamp::ZERO,
+        number: 0,
+        incarnation: 0,
+        body: Body::Batch(Bytes::new()),
+    }
 }
 
 fn atomic(writer: u64, serial: u64, key: Option<Key>) -> Append {

@@ -257,6 +257,16 @@ impl World {
         });
         for (id, session, answer) in ended {
             trace!("{id:?} ends: {answer:?}");
+            if let Answer::Plain(Err(
+                AppendError::Refused(Refused::Outage(outage)) | AppendError::Unknown(Unknown::Outage(outage)),
+            ))
+            | Answer::Keyed(Err(KeyedError::Unknown(
+                KeyedUnknown::AttemptRefused(Refused::Outage(outage))
+                | KeyedUnknown::Unanswered(Unknown::Outage(outage)),
+            ))) = answer
+            {
+                assert!(self.is_in_outage(session, outage), "{id:?} failed in a healthy region: {outage}");
+            }
             let append = &mut self.book.appends[id.0 as usize];
             append.answer = Some(answer);
             let judge = |refused| {
@@ -334,7 +344,7 @@ impl World {
 /// Whether a well-formed append can rightly be refused for this reason.
 fn is_deserved(refused: Refused, append: &Append) -> bool {
     match refused {
-        Refused::NeverSent(_) | Refused::Because(Refusal::DiskFull) => true,
+        Refused::NeverSent(_) | Refused::Outage(_) | Refused::Because(Refusal::DiskFull) => true,
         Refused::Because(Refusal::Fenced | Refusal::Interrupted) => append.writer.is_some(),
         Refused::Because(Refusal::TooManyKeys) => append.key.is_some(),
         // The history's checker judges the entry that it names.

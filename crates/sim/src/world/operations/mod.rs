@@ -68,6 +68,10 @@ impl World {
         self.clients[self.client_of(session).0].region
     }
 
+    pub fn context_of(&self, session: SessionId) -> Context {
+        self.book.sessions[session.0].1.context()
+    }
+
     /// Has `to` begin to take on all that `from` has seen. [`Notice::Learned`] says that it has.
     pub fn pass_context(&mut self, from: SessionId, to: SessionId) {
         self.book.contexts += 1;
@@ -106,7 +110,7 @@ impl World {
                     self.record(Mark::ContextImported { session: session.0 as u64, context: *context });
                     self.notify(Notice::Learned(*session));
                 }
-                Some(Err(error)) => reading::judge_context_error(&error),
+                Some(Err(error)) => self.judge_context_error(*session, &error),
             },
             Errand::OpenWriter(writer, running) => match running.poll(machine, now) {
                 None => return Some(errand),

@@ -5,7 +5,7 @@ use std::task::Poll;
 use sennit::machine::{self, OpenReader};
 use sennit::{ContextError, ReadError, Start, Until};
 use sennit_history::{self as history, Ending, Event as Mark};
-use sennit_wire::{Bookmark, Links, Shard, Stamp, checksum};
+use sennit_wire::{Bookmark, Links, Outage, Shard, Stamp, checksum};
 
 use super::{AppendId, Errand, SessionId};
 use crate::world::{ClientId, Notice, World};
@@ -175,8 +175,11 @@ impl World {
             }
             Err(ReadError::Unavailable(_) | ReadError::EndUnknown(_)) => Ending::Failed,
             Err(ReadError::RolledBack) if !self.is_checked => Ending::Failed,
+            Err(ReadError::Outage(outage)) if self.is_in_outage(self.reading(id).session, *outage) => {
+                Ending::Failed
+            }
             Err(ReadError::Bookmark(error)) => {
-                judge_context_error(error);
+                self.judge_context_error(self.reading(id).session, error);
                 Ending::Failed
             }
             Err(error) => panic!("a sound read failed: {id:?}: {error}"),
@@ -184,12 +187,27 @@ impl World {
         self.book.readings[id.0].ending = Some(result);
         self.record(Mark::ReadEnded { reader: id.0 as u64, ending });
     }
-}
 
-/// A real context may have to wait, but is never called false.
-pub(super) fn judge_context_error(error: &ContextError) {
-    let is_late = matches!(error, ContextError::NotYetHere { .. } | ContextError::Unavailable);
-    assert!(is_late, "a real context or bookmark was refused: {error}");
+    /// A real context may have to wait, but is never called false unless a script has rolled disks back.
+    pub(super) fn judge_context_error(&self, session: SessionId, error: &ContextError) {
+        let is_fair = match error {
+            ContextError::NotYetHere { .. } | ContextError::Unavailable => true,
+            ContextError::OtherHistory { .. } => !self.is_checked,
+            ContextError::Outage(outage) => self.is_in_outage(session, *outage),
+            _ => false,
+        };
+        assert!(is_fair, "a real context or bookmark was refused: {error}");
+    }
+
+    /// Whether the session's client may rightly report this outage.
+    pub(super) fn is_in_outage(&self, session: SessionId, outage: Outage) -> bool {
+        let mut servers =
+            self.nodes_of(self.home_of(session)).into_iter().filter_map(|node| self.server(node));
+        match outage {
+            Outage::Unfounded => servers.all(|server| !server.report().controller.founded),
+            Outage::Stopped | Outage::RolledBack => !self.is_checked,
+        }
+    }
 }
 
 pub(super) fn opaque(stamp: Stamp) -> history::Stamp {
