@@ -18,6 +18,10 @@ Kafka and TigerBeetle format each disk. We tell the running nodes instead, as Co
 ceremony, since it learns from its peers that the region exists. And the command can first ask the other regions, and refuse if they know the
 name. A flag on `sennit node` would have been simpler, but it would have ended up in a unit file.
 
+At first any disk with a map counted as founded. But a map from before the first record describes an empty region, so one such disk
+beside unmounted ones began an empty log. A disk now counts only if it has a record, or a map that knows of one. `admin found` returns
+only once a record is committed, so it never has to be repeated after it has succeeded.
+
 ## Old disks: options
 
 These were compared by argument. Only another region can know, and promise 8 forbids waiting for one.
@@ -83,6 +87,7 @@ can happen unless committed records were lost, so a healthy client is never accu
 
 - An incarnation alone would not do. Every power cut begins one, and the fork is somewhere inside the last.
 - A context's local anchor of the present incarnation needs no check. Any other costs one round trip within the region.
+- A remote anchor from an earlier incarnation takes a disk read, and the request needs no grant. So those reads are shared among tokens.
 - A live client checks its own anchor when the incarnation changes, and holds its appends meanwhile. That left a race: an append that is sent on the
   snapshot's routes can arrive just as the node begins to lead. So each append names the incarnation that its client has checked.
 - A page's anchor may lie well beyond the entry. If it is of a newer incarnation than a remote copy has reached, that copy cannot tell lag from

@@ -304,6 +304,10 @@ What was wrong, how it was found, and how it was fixed.
 - **F5c (wrong answer): a third region admitted some lanes of each history.** It now needs [one history on all lanes](87-restored-regions.md#one-history-on-all-lanes).
   Test: `a_third_region_never_admits_some_lanes_of_each_history`.
 - **F5d (lost entries): a restored region acknowledged appends in the moment before it heard from the others.** It now waits up to 1.5 s.
-  Test: `a_restored_region_that_can_reach_the_others_acknowledges_nothing`.
+  Test: `a_restored_region_acknowledges_nothing_if_the_others_are_slow_to_answer`.
 - **F4a (low): clients of an unfounded or stopped region waited out their timeout, and `admin found` went ahead when no other region answered.**
   Both now fail, and say why. Test: `a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks`.
+- **F4b (lost entries): one disk with only the region's first map, beside empty ones, began an empty log unasked.** Such a disk now counts as empty.
+  Test: `a_map_from_before_the_first_record_does_not_found_the_region_again`.
+- **Low: once all nodes but one were forgotten, `status` wanted one replica while lanes needed two.** Lanes were right to wait, and `status` now says why.
+  Test: `forgetting_all_nodes_but_one_does_not_lower_the_replicas_that_an_append_needs`.

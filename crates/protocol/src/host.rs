@@ -20,7 +20,7 @@ use crate::replay::ReadKey;
 use crate::rollback::{RemoteCopies, Verification};
 use crate::scheduler::{Scheduler, Timing};
 use crate::shipping::{Backlog, FeedKey, Neighbours};
-use crate::{Channel, ConnectionId, Output, PeerMessage, Tuning};
+use crate::{Channel, ConnectionId, Output, PeerMessage, Shares, Tuning};
 
 pub(crate) struct Host {
     pub now: Time,
@@ -51,6 +51,8 @@ pub(crate) struct Host {
     /// For this node's lanes, the records that no region has.
     pub damaged: BTreeMap<Lane, Vec<Damage>>,
     pub read_slots: ReadSlots,
+    /// The disk reads that are under way for clients' [verifications](Verification).
+    pub lookups: Shares,
     pub askers: BTreeMap<Ticket, Asker>,
 }
 
@@ -90,6 +92,13 @@ impl Host {
     /// The random number that names this life of the region, or zero until a map or a log has given it.
     pub fn birth(&self) -> u64 {
         self.map.births.0[self.origin]
+    }
+
+    /// Whether this node knows that some lane has had a record. A map from before that vouches for nothing:
+    /// beside empty disks, it would begin an empty log as if the region were new.
+    pub fn knows_of_records(&self) -> bool {
+        let has_record = |lane| self.store.last(lane).index > 0;
+        self.birth() != 0 && (self.map.has_history() || self.layout.all_lanes().any(has_record))
     }
 
     /// The regions that hold records which this one has lost. One that is retired no longer counts.

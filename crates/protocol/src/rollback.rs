@@ -21,7 +21,8 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Want};
 use sennit_wire::{
-    Anchor, Generation, Lane, Origin, Position, ReadAnswer, ReadId, Response, Seek, Stamp, Stream, Wire,
+    Anchor, Generation, Lane, Origin, Position, Principal, ReadAnswer, ReadId, Response, Seek, Stamp, Stream,
+    Wire,
 };
 
 use crate::ConnectionId;
@@ -31,8 +32,8 @@ use crate::lane::{Lineage, Replica};
 /// After a cold start, appends wait this long at most for the other regions to be verified.
 pub(crate) const VERIFICATION_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// A node starts no disk read for a client's verification while it has this many reads under way.
-const MAX_LOOKUPS: usize = 256;
+/// How many disk reads for clients' verifications a node [shares](crate::Shares) among principals.
+const MAX_LOOKUPS: usize = 16;
 
 /// How the end of another region's copy relates to a replica's committed log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
@@ -63,6 +64,7 @@ impl Comparison {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Verification {
     pub from: ConnectionId,
+    pub principal: Principal,
     pub id: u64,
     pub anchor: Anchor,
 }
@@ -87,7 +89,8 @@ impl Verification {
         } else if tip.position.index < position.index {
             // Generations rise along a log. A later one may yet come, or may be of another history.
             (tip.position.generation > position.generation).then_some(true)
-        } else if host.askers.len() < MAX_LOOKUPS {
+        } else if host.lookups.admits(self.principal, MAX_LOOKUPS) {
+            host.lookups.add(self.principal, 1);
             let seek = Seek { from: position.index, ..Seek::default() };
             let query = Query {
                 stream,
@@ -107,6 +110,7 @@ impl Verification {
     }
 
     pub fn handle_answer(self, host: &mut Host, answer: Answer) {
+        host.lookups.remove(self.principal, 1);
         let Position { generation, index } = self.anchor.position;
         let has_diverged = match answer {
             Answer::Records(records) => {

@@ -228,3 +228,16 @@ fn the_setting_never_lets_both_halves_of_a_region_go_on() {
     assert_eq!(world.leader(EAST), None);
     world.finish();
 }
+
+#[test]
+fn forgetting_all_nodes_but_one_does_not_lower_the_replicas_that_an_append_needs() {
+    let mut world = World::healthy(Shape::of(&[2], 4, 4));
+    let nodes = world.nodes_of(EAST);
+    world.wipe(nodes[1]);
+    give(&mut world, Order::Forget(nodes[1]));
+    let controller = world.server(nodes[0]).unwrap().report().controller;
+    assert_eq!((controller.forgotten, controller.replicas_wanted), (vec![nodes[1]], 2));
+    let session = world.new_session(EAST);
+    let append = world.append(session, &[0]);
+    assert!(world.await_append(append).is_err());
+}

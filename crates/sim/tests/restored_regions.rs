@@ -109,6 +109,32 @@ fn a_region_whose_disks_are_all_empty_waits_for_them() {
 }
 
 #[test]
+fn a_map_from_before_the_first_record_does_not_found_the_region_again() {
+    let mut world = World::new(Shape::of(&[4], 2, 2), 1);
+    let nodes = world.nodes_of(EAST);
+    world.run_until("the first map", |world| reports(world, EAST)[3].routes.version > (0, 0));
+    nodes[..3].iter().for_each(|node| world.crash(*node));
+    world.run_for(Duration::from_millis(100));
+    let early = world.disk(nodes[3]).clone();
+    nodes[..3].iter().for_each(|node| world.start(*node));
+    world.await_health();
+    let session = world.new_session(EAST);
+    let first = append(&mut world, session, 0);
+
+    let disks = world.back_up_region(EAST);
+    nodes.iter().for_each(|node| world.wipe(*node));
+    world.roll_back(&[(nodes[3], early)]);
+    nodes.iter().for_each(|node| world.start(*node));
+    world.run_for(AMPLE);
+    assert!(reports(&world, EAST)[3].routes.version > (0, 0), "the disk had no map");
+    assert!(reports(&world, EAST).iter().all(|it| !it.controller.founded));
+    assert!(is_refused(&mut world, EAST));
+
+    world.roll_back(&disks);
+    assert_eq!(visible(&mut world, EAST), [first]);
+}
+
+#[test]
 fn a_restored_region_stops_and_stays_stopped_without_showing_an_effect() {
     let (mut world, first) = three_regions();
     let backups = world.back_up_region(EAST);
@@ -308,6 +334,22 @@ fn a_restored_region_that_can_reach_the_others_acknowledges_nothing() {
     let late = world.append(session, &[0]);
     assert_eq!(world.await_append(late), Err(AppendError::Refused(Refused::Outage(Outage::Stopped))));
     assert!(world.now() - began < Duration::from_secs(1));
+}
+
+#[test]
+fn a_restored_region_acknowledges_nothing_if_the_others_are_slow_to_answer() {
+    let (mut world, first) = three_regions();
+    let backups = world.back_up_region(EAST);
+    deposit_and_spend(&mut world);
+    [CENTRAL, FAR].into_iter().for_each(|other| cut(&mut world, EAST, other));
+    world.roll_back(&backups);
+    let session = world.new_session(EAST);
+    let early = world.append(session, &[0]);
+    world.run_until("east to have a controller", |world| world.leader(EAST).is_some());
+    world.run_for(Duration::from_millis(700));
+    [CENTRAL, FAR].into_iter().for_each(|other| mend(&mut world, EAST, other));
+    assert!(world.await_append(early).is_err());
+    assert_eq!(visible(&mut world, EAST), [first]);
 }
 
 #[test]

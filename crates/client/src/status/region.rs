@@ -138,7 +138,15 @@ impl<'a> Region<'a> {
             let waits = if awaited.is_empty() { "" } else { &waits };
             problems.push(format!("{}'s controller has no leader{waits}", self.name));
         }
-        if self.newest.is_some_and(|report| !report.routes.lanes.is_empty()) {
+        if let Some(Report { routes, .. }) = self.newest.filter(|report| !report.routes.lanes.is_empty()) {
+            let (left, needed) = (routes.nodes.len(), usize::from(controller.replicas_wanted));
+            if left < needed && !controller.forgotten.is_empty() {
+                problems.push(format!(
+                    "a lane needs {needed} replicas, and all but {left} of {}'s nodes are forgotten; \
+                     add a node, or lower `tuning.min_replicas`",
+                    self.name
+                ));
+            }
             self.describe_lanes(&controller, &mut problems, status);
         } else if founded {
             problems.push(format!("{}'s lanes have not been placed, or no node can say where", self.name));

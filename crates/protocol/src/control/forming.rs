@@ -6,7 +6,8 @@
 //! controller decided and anyone acted on is forgotten, and nothing more that it decides is followed.
 //!
 //! Nodes whose disks are all empty cannot tell a new region from one whose disks are not mounted.
-//! They form a controller only once an operator has told them to found the region.
+//! They form a controller only once an operator has told them to found the region. A disk that
+//! knows of no record in any lane counts as empty, even if it has a map.
 //!
 //! A node that an operator has excluded is not asked. Nor, if `exclude_after` is set, is one that has
 //! been silent for that long. Both rest on an assumption, which docs/PROMISES.md states.

@@ -64,7 +64,7 @@ pub(crate) struct Heartbeat {
     version: Version,
     promised: Incarnation,
     orphan: bool,
-    /// It has a map or a log of the region, so the region has been founded.
+    /// It [knows of records](Host::knows_of_records), so the region has been founded.
     founded: bool,
     health: Health,
     births: Births,
@@ -136,6 +136,11 @@ impl Control {
         self.leader.filter(recent).map(|(node, _)| node)
     }
 
+    /// Whether the region needs no `sennit admin found`, as far as this node knows.
+    pub fn is_founded(&self, host: &Host) -> bool {
+        host.knows_of_records() || self.leader(host).is_some()
+    }
+
     /// Every node of the region that the cluster file or the map knows of, less the forgotten.
     fn everyone(host: &Host, map: &Map) -> BTreeSet<NodeId> {
         let listed =
@@ -170,7 +175,7 @@ impl Control {
             version: host.map.version,
             promised: self.promised,
             orphan: leader.is_none(),
-            founded: host.birth() != 0,
+            founded: host.knows_of_records(),
             health,
             births: host.neighbours.births,
         };
@@ -338,6 +343,7 @@ impl Control {
     pub fn report(&self, host: &Host) -> ControllerReport {
         let leader = self.leader(host);
         let is_awaited = |node: &NodeId| leader.is_none() && self.roll.alive(host, *node).is_none();
+        let possible = host.map.present_nodes().count().max(scene::fewest(host, &host.map));
         ControllerReport {
             leader,
             members: host.map.controllers.iter().map(|member| member.node).collect(),
@@ -346,9 +352,9 @@ impl Control {
             forgotten: host.map.nodes_in(Service::Forgotten).collect(),
             excluded: host.map.excluded_by(Exclusion::Manual).collect(),
             timed_out: host.map.excluded_by(Exclusion::Automatic).collect(),
-            founded: host.birth() != 0,
+            founded: self.is_founded(host),
             rollback_witnesses: host.rollback_witnesses().collect(),
-            replicas_wanted: host.tuning.replicas.min(host.map.present_nodes().count().max(1) as u8),
+            replicas_wanted: possible.min(host.tuning.replicas.into()) as u8,
         }
     }
 }

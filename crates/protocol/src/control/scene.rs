@@ -64,6 +64,8 @@ impl Scene<'_> {
 }
 
 /// The fewest members that a generation may have. A region of one node has nothing to copy to.
+///
+/// Forgotten nodes count, so that forgetting one never lets a lane acknowledge on fewer disks than before.
 pub(super) fn fewest(host: &Host, map: &Map) -> usize {
     usize::from(host.tuning.min_replicas).min(map.nodes.len().max(1))
 }

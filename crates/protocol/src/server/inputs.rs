@@ -1,7 +1,7 @@
 //! Handing each input to the part of the server that it is for.
 
 use sennit_storage::Done;
-use sennit_wire::{Append, NodeId, Outage, Principal, Request, Response, Routes, Stamp};
+use sennit_wire::{Append, NodeId, Principal, Request, Response, Routes, Stamp};
 
 use super::{Life, Server};
 use crate::host::Asker;
@@ -132,7 +132,7 @@ impl Server {
                 host.respond(from, Response::Retry { lane })
             }
             Request::Verify { id, stamp, anchor } => {
-                Verification { from, id, anchor }.begin(host, &self.replicas, stamp)
+                Verification { from, principal, id, anchor }.begin(host, &self.replicas, stamp)
             }
             Request::Append(Append { lane, .. })
             | Request::Fence { lane, .. }
@@ -181,11 +181,7 @@ impl Server {
     }
 
     pub(super) fn send_routes(&mut self, to: ConnectionId) {
-        let outage = match self.host.birth() {
-            0 => Some(Outage::Unfounded),
-            _ => self.host.is_rolled_back().then_some(Outage::Stopped),
-        };
-        let routes = Box::new(Routes { outage, ..self.host.map.routes(&self.host.cluster) });
+        let routes = Box::new(Routes { outage: self.outage(), ..self.host.map.routes(&self.host.cluster) });
         self.host.respond(to, Response::Routes(routes));
     }
 

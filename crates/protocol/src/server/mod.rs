@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_storage::{OpenError, Recovered, Store};
-use sennit_wire::{Lane, Links, Response, RunId, Time, Totals, Wire};
+use sennit_wire::{Lane, Links, Outage, Response, RunId, Time, Totals, Wire};
 
 use crate::addresses::AddressBook;
 use crate::config::TICK;
@@ -54,6 +54,8 @@ pub struct Server {
     /// What the store had been given when commits were last due to be recorded.
     given_bytes: u64,
     was_rolled_back: bool,
+    /// What clients were last told with their routes.
+    announced_outage: Option<Outage>,
     /// Until then, appends wait for the other regions to be verified.
     verify_until: Time,
     life: Life,
@@ -106,6 +108,7 @@ impl Server {
             loopback: VecDeque::new(),
             damaged: BTreeMap::new(),
             read_slots: Default::default(),
+            lookups: Default::default(),
             askers: BTreeMap::new(),
         };
         let lanes = host.layout.all_lanes();
@@ -128,6 +131,7 @@ impl Server {
             writing_since: None,
             given_bytes: 0,
             was_rolled_back: false,
+            announced_outage: None,
             verify_until: now.time,
             life: Life::Serving,
         };
@@ -142,6 +146,7 @@ impl Server {
         server.checkpoint();
         server.replicas.iter().for_each(|replica| replica.log().apply_trims(&mut server.host));
         server.follow_map();
+        server.announced_outage = server.outage();
         Ok(server)
     }
 
@@ -170,8 +175,8 @@ impl Server {
         // A process that the last controller knew of has not just been restored from a backup.
         let was_running =
             before.controllers.contains(&host.me) || before.lanes.iter().any(|it| it.includes(host.me));
-        if before.has_history() && before.version.incarnation != host.map.version.incarnation && !was_running
-        {
+        let is_new_controller = before.version.incarnation != host.map.version.incarnation;
+        if is_new_controller && host.map.has_history() && !was_running {
             self.verify_until = host.now + VERIFICATION_TIMEOUT;
         }
         for replica in &mut self.replicas {
@@ -182,11 +187,10 @@ impl Server {
         }
         self.copies.follow_map(host);
         let (old, new) = (before.routes(&host.cluster), host.map.routes(&host.cluster));
-        let is_born = before.births.0[host.origin] != host.birth();
-        if is_born {
+        if before.births.0[host.origin] != host.birth() {
             self.clients.clone().into_iter().for_each(|client| self.pong(client));
         }
-        if is_born || (old.lanes, old.nodes) != (new.lanes, new.nodes) {
+        if (old.lanes, old.nodes) != (new.lanes, new.nodes) {
             self.clients.clone().into_iter().for_each(|client| self.send_routes(client));
         }
     }
@@ -218,7 +222,19 @@ impl Server {
             self.replicas.iter().filter_map(Replica::as_head).map(Head::uncommitted_bytes).sum();
         self.feeds.advance(&mut self.host);
         self.replay.advance(&mut self.host);
+        let outage = self.outage();
+        if std::mem::replace(&mut self.announced_outage, outage) != outage {
+            self.clients.clone().into_iter().for_each(|client| self.send_routes(client));
+        }
         self.write();
+    }
+
+    /// Why no node of the region takes appends, as far as this one knows.
+    fn outage(&self) -> Option<Outage> {
+        match self.control.is_founded(&self.host) {
+            true => self.host.is_rolled_back().then_some(Outage::Stopped),
+            false => Some(Outage::Unfounded),
+        }
     }
 
     /// Stops this node as soon as one of its replicas finds that its log has been rolled back.
@@ -241,7 +257,6 @@ impl Server {
                 }
                 None => tracing::warn!("no region holds lost entries any more, so this one serves again"),
             }
-            self.clients.clone().into_iter().for_each(|client| self.send_routes(client));
         }
     }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use sennit_wire::{
-    Append, AppendId, Body, Epoch, Key, Lane, Origin, ReadAnswer, Receipt, Refusal, Request, Response,
-    Selection, Sequence, Shard, Stamp, WRITER_WINDOW, WriterId, put_batch_entry,
+    Anchor, Append, AppendId, Body, Epoch, Generation, Key, Lane, Origin, Position, ReadAnswer, Receipt,
+    Refusal, Request, Response, Selection, Sequence, Shard, Stamp, WRITER_WINDOW, WriterId, put_batch_entry,
 };
 
 use super::process::Event;
@@ -75,6 +75,22 @@ fn a_lane_that_does_not_exist_is_answered_without_harm() {
     assert_eq!(region.ask(0, Request::Append(batch(lane.0, 0))), Some(Response::Retry { lane }));
     let answer = region.ask(0, read(lane.0, Selection::All));
     assert!(matches!(answer, Some(Response::Read { answer: ReadAnswer::Elsewhere, .. })));
+}
+
+#[test]
+fn a_forged_anchor_is_answered_without_harm() {
+    let mut region = region();
+    let extremes = [0, 1, u64::MAX];
+    let positions = extremes.map(|it| extremes.map(|index| Position { generation: Generation(it), index }));
+    for position in positions.concat() {
+        for lane in [0, 2, u16::MAX].map(Lane) {
+            for stamp in [Stamp::ZERO, Stamp::new(Epoch(0), 1, Lane(0), Origin(1)), Stamp::MAX] {
+                let anchor = Anchor { lane, position };
+                assert!(region.ask(0, Request::Verify { id: 0, stamp, anchor }).is_some());
+            }
+        }
+    }
+    region.stamp(&batch(0, 0));
 }
 
 #[test]

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use sennit_wire::{Lane, Read, ReadAnswer, ReadId, Request, Response, Selection, Stamp};
+use sennit_wire::{
+    Anchor, Epoch, Generation, Header, Lane, Origin, Position, Read, ReadAnswer, ReadId, Record, Request,
+    Response, RunsBuilder, Selection, Stamp, Stream, Summary,
+};
 
 use super::process::Event;
 use super::region::Region;
@@ -86,4 +89,35 @@ fn disk_reads() {
     region.run();
     assert!(paged(&region)[..65].contains(&MARKED));
     assert_eq!(paged(&region).len(), 2001);
+}
+
+#[test]
+fn disk_reads_to_verify_a_context() {
+    let mut region = Region::new(&[&[0, 1]]);
+    let stream = Stream { lane: Lane(0), origin: Origin(1) };
+    // A copy with one record from each of two incarnations. Only the disk knows the first one's generation.
+    let at = |index| Position { generation: Generation(index << Generation::COUNT_BITS), index };
+    for index in [1, 2] {
+        let summary = Summary {
+            position: at(index),
+            clock: Stamp::end_of(Epoch(index)),
+            closed: Epoch(index),
+            ..Summary::default()
+        };
+        let header = Header { stream, summary, previous: at(index - 1).generation, ..Header::default() };
+        region.nodes[0].server.parts().0.store.add(Record::build(header, &[], &mut RunsBuilder::default()));
+    }
+    for _ in 0..2 {
+        region.wait(Duration::from_secs(1));
+        region.restart(0);
+        region.place(0, &[0, 1]);
+    }
+    region.wait(Duration::from_secs(1));
+    let stamp = Stamp::new(Epoch(1), 1, stream.lane, stream.origin);
+    let verify = |id| Request::Verify { id, stamp, anchor: Anchor { lane: stream.lane, position: at(1) } };
+    (0..2000).for_each(|id| region.nodes[0].request_as(HOG, HOG, verify(id)));
+    region.nodes[0].request_as(OTHER, OTHER, verify(MARKED));
+    end_round(&mut region);
+    assert!(region.responses.contains(&Response::Verified { id: MARKED, has_diverged: false }));
+    assert_eq!(region.responses.iter().filter(|it| matches!(it, Response::Verified { .. })).count(), 17);
 }
