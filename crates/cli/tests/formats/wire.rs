@@ -219,16 +219,19 @@ fn keepsakes(samples: &mut Samples) {
     let grants = Grants { append: ShardRanges(shards.clone()), read: ShardRanges::all(), admin: true };
     samples.text("stamp", stamp(1));
     samples.text("context", Context { cluster: CLUSTER, seen: stamps(1), anchors: Default::default() });
-    samples.text(
-        "bookmark",
-        Bookmark {
-            cluster: CLUSTER,
-            shards,
-            delivered: stamps(1),
-            began: stamps(2),
-            anchors: Default::default(),
-        },
-    );
+    let bookmark = Bookmark {
+        cluster: CLUSTER,
+        shards,
+        delivered: stamps(1),
+        began: stamps(2),
+        anchors: Default::default(),
+    };
+    samples.text("bookmark", bookmark.clone());
+    let mut anchors = Trailing::<PerOrigin<Anchor>>::default();
+    anchors.0[STREAM.origin] =
+        Anchor { lane: STREAM.lane, position: Position { generation: Generation(3), index: 4 } };
+    samples.text("anchored-context", Context { cluster: CLUSTER, seen: stamps(1), anchors });
+    samples.text("anchored-bookmark", Bookmark { anchors, ..bookmark });
     samples.text("token", Token { grants, secret: "not a secret".into() });
     samples.text("key", AppendKey::from_name("order 17"));
 }
