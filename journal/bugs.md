@@ -311,3 +311,5 @@ What was wrong, how it was found, and how it was fixed.
   Test: `a_map_from_before_the_first_record_does_not_found_the_region_again`.
 - **Low: once all nodes but one were forgotten, `status` wanted one replica while lanes needed two.** Lanes were right to wait, and `status` now says why.
   Test: `forgetting_all_nodes_but_one_does_not_lower_the_replicas_that_an_append_needs`.
+- **F5e (wrong answer): the command line's `--context` files had no anchors,** so a restored region took them. Found by hand on `sennit dev`.
+  Test: `a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks`.

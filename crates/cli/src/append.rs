@@ -98,14 +98,15 @@ impl Append {
             None => None,
         };
         let interrupted = exit::interruption(Duration::from_secs(5), exit::UNKNOWN)?;
-        let mut receipts = Receipts::new(seen, self.json);
+        let source = || writer.as_ref().map_or_else(|| session.context(), Writer::context);
+        let mut receipts = Receipts::new(seen, &source, self.json);
         let data = self.data.map(OsString::into_vec);
         let lines = read_lines(data, client.cluster().max_entry_bytes.into());
         let (submitted, pending) = mpsc::channel(MAX_PENDING);
-        let writer = writer.as_ref();
+        let (session, writer) = (&session, writer.as_ref());
         let submitting = async move {
             tokio::select! {
-                outcome = submit(lines, &session, writer, shards, conditions, &submitted) => outcome,
+                outcome = submit(lines, session, writer, shards, conditions, &submitted) => outcome,
                 () = submitted.closed() => Ok(()),
                 () = interrupted => bail!("interrupted before the end of the input"),
             }
@@ -130,8 +131,9 @@ impl Append {
         let append = async {
             let conditions = self.conditions()?;
             let session = target.connect().await?.session();
-            let mut receipts =
-                Receipts::new(Seen::follow(self.context, self.no_create, &session).await?, self.json);
+            let seen = Seen::follow(self.context, self.no_create, &session).await?;
+            let source = || session.context();
+            let mut receipts = Receipts::new(seen, &source, self.json);
             let data = self.data.expect("a key requires DATA").into_vec();
             receipts.note(Ok(session.append_keyed_if(&key, self.shard.0, data, &conditions).await?));
             receipts.finish()
@@ -196,10 +198,12 @@ async fn submit(
 }
 
 /// The outcomes so far, in the order of the input.
-struct Receipts {
+struct Receipts<'a> {
     out: BufWriter<io::Stdout>,
     json: bool,
     seen: Seen,
+    /// Gives the context of the session or writer that appends.
+    source: &'a dyn Fn() -> sennit::Context,
     /// Why stdout or the context file cannot be written.
     broken: Option<anyhow::Error>,
     lines: u64,
@@ -209,12 +213,13 @@ struct Receipts {
     unknown: u64,
 }
 
-impl Receipts {
-    fn new(seen: Seen, json: bool) -> Self {
+impl<'a> Receipts<'a> {
+    fn new(seen: Seen, source: &'a dyn Fn() -> sennit::Context, json: bool) -> Self {
         Self {
             out: BufWriter::new(io::stdout()),
             json,
             seen,
+            source,
             broken: None,
             lines: 0,
             refused: 0,
@@ -262,8 +267,8 @@ impl Receipts {
 
     fn flush(&mut self) {
         if self.broken.is_none() {
-            self.broken =
-                self.out.flush().context("cannot write to stdout").and_then(|()| self.seen.save()).err();
+            let flushed = self.out.flush().context("cannot write to stdout");
+            self.broken = flushed.and_then(|()| self.seen.save(&(self.source)())).err();
         }
     }
 

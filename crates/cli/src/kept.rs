@@ -75,7 +75,14 @@ impl Seen {
         self.is_saved = false;
     }
 
-    pub fn save(&mut self) -> anyhow::Result<()> {
-        if std::mem::replace(&mut self.is_saved, true) { Ok(()) } else { self.file.save(&self.context) }
+    /// `source` is the context of whatever gave the stamps. Its anchors say which history they are from.
+    pub fn save(&mut self, source: &Context) -> anyhow::Result<()> {
+        if std::mem::replace(&mut self.is_saved, true) {
+            return Ok(());
+        }
+        for (origin, anchor) in source.anchors.0.iter() {
+            self.context.anchors.0[origin] = anchor;
+        }
+        self.file.save(&self.context)
     }
 }

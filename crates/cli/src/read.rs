@@ -111,7 +111,7 @@ impl Tail {
             }
             entries.iter().for_each(|entry| seen.note(entry.stamp));
             // The context goes first, so that it covers all that a resumed bookmark leaves out.
-            seen.save()?;
+            seen.save(&session.context())?;
             bookmark.save(&reader.bookmark())?;
         }
     }

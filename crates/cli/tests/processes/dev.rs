@@ -191,9 +191,17 @@ async fn a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks() {
     with_east_down("rm -r data && cp -r unmounted data").await;
     shell.run("append --shard 3 deposit --context seen").await.succeeds();
     shell.run("append --shard 3 spend --context seen --region far").await.succeeds();
+    shell.run("read --shard 3 --context read --bookmark place").await.succeeds();
+    shell.run("append --shard 4 plain --context plain").await.succeeds();
+    shell.run("append --shard 4 keyed --context keyed --idempotency-key once").await.succeeds();
+    shell.run("append --shard 4 named --context named --writer clerk").await.succeeds();
     shell.run("fault split east far").await.succeeds();
     with_east_down("rm -r data && cp -r unmounted data").await;
     shell.run("append --shard 3 unshipped").await.succeeds();
+    for file in ["read", "plain", "keyed", "named"] {
+        shell.run(&format!("append --shard 3 effect --context {file}")).await.fails(1, "another history");
+    }
+    shell.run("read --shard 3 --bookmark place").await.fails(1, "another history");
     shell.run("fault heal").await.succeeds();
     until("east to stop", async || status(shell).await["regions"][0]["rolled_back"] == true).await;
     assert!(shell.run("status").await.stdout.contains("east has stopped"));
