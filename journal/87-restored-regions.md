@@ -87,6 +87,8 @@ can happen unless committed records were lost, so a healthy client is never accu
 
 - An incarnation alone would not do. Every power cut begins one, and the fork is somewhere inside the last.
 - A context's local anchor of the present incarnation needs no check. Any other costs one round trip within the region.
+- The lost history may have had a later controller than the restored one. A replica cannot tell that from being out of date itself, and clients
+  waited out their timeouts. So they also ask the lane's head for its end, which is fresh by promise 5. An end short of the anchor proves the loss.
 - A remote anchor from an earlier incarnation takes a disk read, and the request needs no grant. So those reads are shared among tokens.
 - A live client checks its own anchor when the incarnation changes, and holds its appends meanwhile. That left a race: an append that is sent on the
   snapshot's routes can arrive just as the node begins to lead. So each append names the incarnation that its client has checked.

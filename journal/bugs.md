@@ -313,3 +313,5 @@ What was wrong, how it was found, and how it was fixed.
   Test: `forgetting_all_nodes_but_one_does_not_lower_the_replicas_that_an_append_needs`.
 - **F5e (wrong answer): the command line's `--context` files had no anchors,** so a restored region took them. Found by hand on `sennit dev`.
   Test: `a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks`.
+- **F5f (misleading error): if the lost history's controller was the later one, its clients, contexts and bookmarks timed out** instead of being refused.
+  Test: `a_lost_history_is_recognised_though_its_controller_was_newer_than_the_restored_one`.

@@ -407,6 +407,25 @@ fn a_session_that_outlives_a_restore_appends_nothing_without_its_cause() {
 }
 
 #[test]
+fn a_lost_history_is_recognised_though_its_controller_was_newer_than_the_restored_one() {
+    let (mut world, _) = three_regions();
+    let backups = world.back_up_region(EAST);
+    let session = world.new_session(EAST);
+    for _ in 0..2 {
+        power_cut(&mut world, EAST);
+        append(&mut world, session, 0);
+    }
+    outgrow(&mut world, EAST);
+    let bookmark = bookmark_at_end(&mut world, EAST);
+    [CENTRAL, FAR].into_iter().for_each(|other| cut(&mut world, EAST, other));
+    world.roll_back(&backups);
+    world.run_for(AMPLE);
+    assert!(is_other_history(resume(&mut world, EAST, &bookmark)));
+    let spend = world.append(session, &[1]);
+    assert_eq!(world.await_append(spend), Err(AppendError::Refused(Refused::Outage(Outage::RolledBack))));
+}
+
+#[test]
 fn contexts_and_bookmarks_are_honoured_only_where_their_history_is() {
     let (mut world, _) = three_regions();
     let early = bookmark_at_end(&mut world, EAST);

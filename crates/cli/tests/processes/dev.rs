@@ -205,6 +205,9 @@ async fn a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks() {
     shell.run("fault heal").await.succeeds();
     until("east to stop", async || status(shell).await["regions"][0]["rolled_back"] == true).await;
     assert!(shell.run("status").await.stdout.contains("east has stopped"));
+    // `status` says so once one node knows. A client says so once they all do.
+    until("every node to stop", async || shell.run("read --shard 3").await.stderr.contains("has stopped"))
+        .await;
     shell.run("append --shard 3 late").await.fails(1, "the region has stopped");
 
     let read = shell.run("read --shard 3 --json").await;

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use sennit_wire::{Context, Epoch, Lane, Links, Origin, Outage, Selection, Stamp, Time};
 
 use super::calls::CallId;
+use super::history::Verification;
 use super::view::{SHORT_WAIT, View};
 use super::{Desk, Errand, Session};
 use crate::ContextError;
@@ -23,8 +24,8 @@ pub struct Follow {
     ask_at: Time,
     turns: u32,
     has_answer: bool,
-    /// For each origin whose anchor has been sent to be verified, the call until it is answered.
-    verifying: BTreeMap<Origin, Option<CallId>>,
+    /// For each origin whose anchor has been sent to be verified, the verification until it has ended.
+    verifying: BTreeMap<Origin, Option<Verification>>,
 }
 
 /// Whether `links` admit the remote entry with this stamp.
@@ -101,15 +102,15 @@ impl Follow {
                 is_verified = false;
                 continue;
             }
-            let call =
-                self.verifying.entry(origin).or_insert_with(|| Some(desk.ask_to_verify(stamp, anchor)));
-            match call.and_then(|call| desk.take_verified(call)) {
+            let begin = || Some(Verification::begin(desk, stamp, anchor));
+            let verification = self.verifying.entry(origin).or_insert_with(begin);
+            match verification.as_mut().and_then(|it| it.poll(desk)) {
                 Some(Ok(true)) => {
                     return Err(ContextError::OtherHistory { region: desk.view.region_name(origin) });
                 }
-                Some(Ok(false)) => *call = None,
+                Some(Ok(false)) => *verification = None,
                 Some(Err(refusal)) => return Err(ContextError::Refused(refusal)),
-                None => is_verified &= call.is_none(),
+                None => is_verified &= verification.is_none(),
             }
         }
         Ok(is_verified)

@@ -4,10 +4,39 @@
 //! another incarnation, the client sends no append and opens no reader until a replica has confirmed
 //! the newest record that it had seen. That takes one round trip.
 
-use sennit_wire::{Anchor, Outage, Stamp, Time};
+use sennit_wire::{Anchor, Outage, Refusal, Selection, Stamp, Time};
 
-use super::Client;
 use super::calls::{CallId, Mailbox};
+use super::{Client, Desk};
+
+/// Asks whether the region's history has diverged from an anchor's.
+///
+/// A replica cannot judge an anchor that is newer than all it has, since it may itself be out of date.
+/// So for a local anchor the lane's head is asked for its end too, which is never out of date.
+#[derive(Clone, Copy)]
+pub(super) struct Verification {
+    anchor: Anchor,
+    replica: CallId,
+    head: Option<CallId>,
+}
+
+impl Verification {
+    pub fn begin(desk: &mut Desk, stamp: Stamp, anchor: Anchor) -> Self {
+        let is_local = stamp.origin() == desk.view.origin;
+        let head = is_local.then(|| desk.ask_end(anchor.lane, Selection::Only(Vec::new())));
+        Self { anchor, replica: desk.ask_to_verify(stamp, anchor), head }
+    }
+
+    pub fn poll(&mut self, desk: &mut Desk) -> Option<Result<bool, Refusal>> {
+        if let Some(end) = self.head.and_then(|call| desk.take_end(call)) {
+            self.head = None;
+            if end.is_ok_and(|end| end.position.index < self.anchor.position.index) {
+                return Some(Ok(true));
+            }
+        }
+        desk.take_verified(self.replica)
+    }
+}
 
 #[derive(Default)]
 pub struct History {
@@ -20,7 +49,7 @@ pub struct History {
 enum State {
     #[default]
     Verified,
-    Verifying(Mailbox, CallId),
+    Verifying(Mailbox, Verification),
     RolledBack,
 }
 
@@ -52,14 +81,17 @@ impl Client {
             State::Verified => {}
         }
         let mailbox = self.calls.open();
-        let call = self.desk(mailbox, now).ask_to_verify(stamp, anchor);
-        self.view.history.state = State::Verifying(mailbox, call);
+        let verification = Verification::begin(&mut self.desk(mailbox, now), stamp, anchor);
+        self.view.history.state = State::Verifying(mailbox, verification);
     }
 
-    /// Some verification has been answered, which may be this one.
+    /// A call has been answered, which may be one of the verification's.
     pub(super) fn handle_verified(&mut self, now: Time) {
-        let State::Verifying(mailbox, call) = self.view.history.state else { return };
-        let Some(answer) = self.desk(mailbox, now).take_verified(call) else { return };
+        let State::Verifying(mailbox, mut verification) = self.view.history.state else { return };
+        let Some(answer) = verification.poll(&mut self.desk(mailbox, now)) else {
+            self.view.history.state = State::Verifying(mailbox, verification);
+            return;
+        };
         self.close(mailbox);
         self.view.history.state = if answer == Ok(true) { State::RolledBack } else { State::Verified };
         self.update_outage(now);

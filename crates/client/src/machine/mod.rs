@@ -93,7 +93,7 @@ impl Client {
             Response::Receipt { lane, id, receipt, position } => {
                 self.appends.settle(now, Anchor { lane, position }, id, receipt, view)
             }
-            Response::Verified { id, .. } => {
+            Response::Verified { id, .. } | Response::End { id, .. } => {
                 self.calls.answer(id, response, view);
                 self.handle_verified(now);
             }
@@ -106,7 +106,6 @@ impl Client {
             Response::Read { id, answer: ReadAnswer::Elsewhere } => self.calls.look_elsewhere(now, id, view),
             Response::Read { id, answer } => self.calls.answer_read(now, from, id, answer, view),
             Response::Fenced { id, .. }
-            | Response::End { id, .. }
             | Response::Report { id, .. }
             | Response::Heard { id }
             | Response::Refused { id, .. } => self.calls.answer(id, response, view),
