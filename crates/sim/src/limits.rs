@@ -39,8 +39,8 @@ impl CpuCost {
 
 impl Limits {
     /// One seed in eight has limits. They make messages and disk jobs queue, but are far above a random
-    /// workload's mean rate, so that every timed check still applies. This draws on nothing that the
-    /// rest of the seed does.
+    /// workload's mean rate, so that every timed check applies unless there is a flood. This draws on
+    /// nothing that the rest of the seed does.
     pub(crate) fn of(seed: u64) -> Self {
         if seed % 8 != 6 {
             return Self::default();
@@ -53,6 +53,13 @@ impl Limits {
             disk_bytes_per_s: bytes_per_s(&[50, 500]),
             cpu: CpuCost::SERVER,
         }
+    }
+
+    /// Whether a burst crosses one hop in a tenth of the second that a heal may take. An entry crosses several
+    /// in turn, and the timed promises hold only given the links for them.
+    pub(crate) fn can_carry_at_once(&self, bytes: u64) -> bool {
+        let rates = [self.node_bytes_per_s, self.connection_bytes_per_s, self.disk_bytes_per_s];
+        rates.into_iter().all(|rate| transfer_time(bytes, rate) <= Duration::from_millis(100))
     }
 
     pub(crate) fn limits_network(&self) -> bool {

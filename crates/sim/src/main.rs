@@ -3,10 +3,10 @@
 use std::num::NonZero;
 use std::process::ExitCode;
 use std::thread::available_parallelism;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::{ArgGroup, Parser};
-use sennit_sim::{run_seed, run_seeds};
+use sennit_sim::{Transcript, run_seed, run_seeds};
 
 const PROGRESS_EVERY: u64 = 5000;
 
@@ -20,12 +20,21 @@ struct Arguments {
     /// Print every message, step and fault of that seed.
     #[arg(long, conflicts_with = "seeds")]
     trace: bool,
+    /// Trace only from this simulated second on.
+    #[arg(long, requires = "trace", default_value_t = 0.0)]
+    since: f64,
+    /// Trace only up to this simulated second. A whole trace can take gigabytes.
+    #[arg(long, requires = "trace", default_value_t = 1e6)]
+    until: f64,
     /// Run this many seeds.
     #[arg(long)]
-    seeds: Option<u64>,
+    seeds: Option<usize>,
     /// The first of them.
     #[arg(long, default_value_t = 0, conflicts_with = "seed")]
     from: u64,
+    /// The distance between them. Some features depend on a seed's remainder by 8.
+    #[arg(long, default_value = "1", conflicts_with = "seed")]
+    step: NonZero<usize>,
     /// How many to run at once. The default is one for each core.
     #[arg(long, conflicts_with = "seed")]
     jobs: Option<NonZero<usize>>,
@@ -35,14 +44,16 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, trace, seeds, from, jobs, max_failures } = Arguments::parse();
+    let Arguments { seed, trace, since, until, seeds, from, step, jobs, max_failures } = Arguments::parse();
     let passed = if let Some(seed) = seed {
+        Transcript::limit_trace(Duration::from_secs_f64(since)..Duration::from_secs_f64(until));
         let outcome = run_seed(seed, trace);
         println!("{outcome}");
         outcome.failure.is_none()
     } else {
         let (began, jobs) = (Instant::now(), jobs.or(available_parallelism().ok()).map_or(1, NonZero::get));
-        let campaign = run_seeds(from..from.saturating_add(seeds.unwrap_or(0)), jobs, |outcome, campaign| {
+        let seeds = (from..u64::MAX).step_by(step.get()).take(seeds.unwrap_or(0));
+        let campaign = run_seeds(seeds, jobs, |outcome, campaign| {
             if outcome.failure.is_some() {
                 eprintln!("seed {} failed", outcome.seed);
             }

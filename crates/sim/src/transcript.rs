@@ -5,7 +5,9 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt::{self, Write};
+use std::ops::Range;
 use std::sync::Once;
+use std::time::Duration;
 
 use sennit_wire::Time;
 use tracing::field::{Field, Visit};
@@ -26,6 +28,7 @@ macro_rules! trace {
 thread_local! {
     static TRANSCRIPT: RefCell<Transcript> = RefCell::default();
     static TRACING: Cell<bool> = const { Cell::new(false) };
+    static TRACED_NS: Cell<(u64, u64)> = const { Cell::new((0, u64::MAX)) };
     static NOW: Cell<Time> = const { Cell::new(Time(0)) };
     static MOMENTS: Cell<u32> = const { Cell::new(0) };
 }
@@ -43,6 +46,11 @@ impl Transcript {
     pub fn begin(trace: bool) {
         TRACING.set(trace);
         TRANSCRIPT.take();
+    }
+
+    /// Leaves all other simulated times out of this thread's traces.
+    pub fn limit_trace(during: Range<Duration>) {
+        TRACED_NS.set((during.start.as_nanos() as u64, during.end.as_nanos() as u64));
     }
 
     pub fn take() -> Self {
@@ -70,7 +78,8 @@ pub fn set_time(now: Time) {
 }
 
 pub fn is_tracing() -> bool {
-    TRACING.get()
+    let (since, until) = TRACED_NS.get();
+    TRACING.get() && (since..until).contains(&NOW.get().0)
 }
 
 pub fn write_line(words: fmt::Arguments) {

@@ -230,8 +230,11 @@ impl Workload {
             Work::Flood => {
                 self.mix.retain(|work| *work != Work::Flood);
 
-                let shards = self.shards(world, 1);
-                for _ in 0..self.random.pick(&[3, 14]) {
+                let (shards, count) = (self.shards(world, 1), self.random.pick(&[3, 14]));
+                if !world.shape.limits.can_carry_at_once(count * FLOOD_ENTRY_BYTES as u64) {
+                    world.declare_troubled(region);
+                }
+                for _ in 0..count {
                     let session = self.random.choice(self.sessions_in(world, region)).unwrap_or(session);
                     world.append_sized(session, &shards, FLOOD_ENTRY_BYTES);
                 }
