@@ -241,3 +241,27 @@ fn forgetting_all_nodes_but_one_does_not_lower_the_replicas_that_an_append_needs
     let append = world.append(session, &[0]);
     assert!(world.await_append(append).is_err());
 }
+
+#[test]
+fn no_new_generation_names_an_excluded_node() {
+    let mut shape = Shape::of(&[5], 4, 4);
+    (shape.tuning.replicas, shape.tuning.min_replicas) = (2, 1);
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    let history = append_everywhere(&mut world, session);
+    let [partner, missing] = world.replicas(EAST, Lane(0))[..] else { panic!("a lane has two replicas") };
+    cut_power(&mut world, &[missing]);
+    world.outwait(|world| {
+        world.order(EAST, Order::Exclude(missing));
+        world.leader(EAST).is_none().then(|| "there is no controller".into())
+    });
+    // The new leader has yet to give up on the missing node, which must not be left as the only member.
+    world.leave(partner);
+    world.run_for(Duration::from_millis(200));
+    world.crash(partner);
+    world.start(partner);
+    give(&mut world, Order::Exclude(missing));
+    assert!(is_serving(&world, Lane(0)));
+    assert_eq!(world.replay(EAST, &SHARDS), history);
+    world.finish();
+}

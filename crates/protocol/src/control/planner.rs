@@ -94,8 +94,9 @@ impl Planner {
             let tips =
                 scene.alive.keys().filter_map(|node| roll.news(*node, lane)).map(|news| news.tip.generation);
             placement.confirm(tips.max().unwrap_or(Generation(0)));
-            let is_overruled =
-                overruled.contains(&lane) && !placement.overruled && self.is_waiting(&scene, &placement);
+            let is_overruled = overruled.contains(&lane)
+                && !placement.overruled
+                && self.is_waiting(&scene, &map, &placement);
             placement.overruled |= is_overruled;
             // Other regions admit an epoch only once every lane shows it to be of the same history.
             let is_inherited = Incarnation::of(placement.generation()) != map.version.incarnation;
@@ -218,15 +219,18 @@ impl Planner {
         scene
     }
 
-    /// A leader that has only just begun to hear from a node does not take silence for death.
-    fn is_gone(&self, scene: &Scene, member: Member) -> bool {
+    /// A leader that has only just begun to hear from a node does not take silence for death, unless the
+    /// node is excluded. A generation that named it could be one that no other disk can account for.
+    fn is_gone(&self, scene: &Scene, map: &Map, member: Member) -> bool {
         let is_new = scene.roll.last_heard(member.node).is_none()
+            && !map.excluded.contains_key(&member.node)
             && scene.host.now - self.began < scene.host.tuning.failure_timeout;
         !scene.is_running(member) && !is_new
     }
 
-    fn is_waiting(&self, scene: &Scene, placement: &Placement) -> bool {
-        !placement.is_active() || placement.roster.members.iter().any(|member| self.is_gone(scene, *member))
+    fn is_waiting(&self, scene: &Scene, map: &Map, placement: &Placement) -> bool {
+        !placement.is_active()
+            || placement.roster.members.iter().any(|member| self.is_gone(scene, map, *member))
     }
 
     /// The members for the lane's next generation, if it needs one and could open it.
@@ -247,7 +251,7 @@ impl Planner {
         let age = host.now - self.changed.get(&lane).copied().unwrap_or(self.began);
         let blamed = self.blame(scene, lane, placement);
         let stays = |it: &Member| {
-            !self.is_gone(scene, *it) && !scene.is_leaving(it.node) && !blamed.contains(&it.node)
+            !self.is_gone(scene, map, *it) && !scene.is_leaving(it.node) && !blamed.contains(&it.node)
         };
         let mut members: Vec<_> = present.iter().copied().filter(stays).collect();
         let is_hurt = members.len() < present.len();
