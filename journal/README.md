@@ -63,3 +63,4 @@ Sennit differs from it, the entry says so.
 | 89 | [A lane's replicas share its sending](89-replicas-share-the-sending.md) |
 | 90 | [A busy stream is striped over eight connections, below the protocol](90-striped-streams.md) |
 | 93 | [Conditional appends lock their lanes in order, and lanes remember tags in a queue](93-guards-lock-lanes-in-order.md) |
+| 100 | [The size horizon can lie inside an admission](100-the-size-horizon-enters-admissions.md) |

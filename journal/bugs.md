@@ -297,7 +297,7 @@ What was wrong, how it was found, and how it was fixed.
   earlier place. It now asks again from its watermark. Test: the simulator's `kept` check (seed 101778).
 - **Medium: retention could keep a whole admitted backlog, and a small disk then stayed full.** It dates remote records at the
   ends of local extents, and one extent of tiny records could admit any amount. What a record admits now counts towards its
-  extent's size. Tests: seed 3083, and `a_backlog_that_small_records_admit_is_sampled_in_small_steps`.
+  extent's size (seed 3083). The fix of S2 has since replaced that.
 - **F5b (wrong answer): a session, context or bookmark from a restored region's lost history was taken to mean the new one,** so an effect was
   delivered without its cause. Stamps now have [anchors](87-restored-regions.md#anchors). Tests:
   `a_session_that_outlives_a_restore_appends_nothing_without_its_cause`, `contexts_and_bookmarks_are_honoured_only_where_their_history_is`.
@@ -315,3 +315,11 @@ What was wrong, how it was found, and how it was fixed.
   Test: `a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks`.
 - **F5f (misleading error): if the lost history's controller was the later one, its clients, contexts and bookmarks timed out** instead of being refused.
   Test: `a_lost_history_is_recognised_though_its_controller_was_newer_than_the_restored_one`.
+- **S1 (could lose data): an epoch was admitted on the word of a disk that had been replaced.** The new disk counted as whole, since
+  nothing was admitted yet, so `status` let the operator replace the other. The origin then trimmed the entries (seed 20119339). Only a
+  lane's present generation can now vouch for a copy. Test: `an_epoch_is_not_admitted_on_the_word_of_a_disk_that_has_been_replaced`.
+- **S2 (outage): a backlog that was admitted at once could fill a disk for good** (seeds 20114027 and 20137635). The size horizon now
+  [enters admissions](100-the-size-horizon-enters-admissions.md). Test: `a_backlog_that_one_admission_brought_is_trimmed_in_part`.
+- **S3 (outage): `admin exclude` could leave a lane waiting for the excluded node.** A new leader kept that node in new generations
+  for one failure timeout, and no other disk could account for those (seeds 20107195, 20107283 and 20120131).
+  Test: `no_new_generation_names_an_excluded_node`.

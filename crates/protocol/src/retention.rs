@@ -8,14 +8,17 @@
 //! Nothing in it depends on a wall clock, on segments, or on which nodes hold the lane. A trim stops
 //! short of the horizon at the first record that some region may not have. See journal/70.
 
+mod size;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_storage::{SizeSample, Trim, TrimLimit};
+use sennit_storage::{Answer, Ticket, Trim, TrimLimit};
 use sennit_wire::{
     Epoch, Generation, Index, Lane, Links, NodeId, Origin, Stamp, Stream, Summary, Time, Wire,
 };
 
+use self::size::{Place, SizeHorizon, Sizes, links_before, place_at};
 use crate::head::{HeadMessage, Pen};
 use crate::host::Host;
 use crate::lane::{Change, Kind, Log};
@@ -32,8 +35,6 @@ const SAMPLES_PER_AGE: u32 = 16;
 
 /// Age is committed at least this often, so a failover delays expiry by no more.
 const MAX_AGE_INTERVAL: Duration = Duration::from_secs(60);
-
-const MAX_REPORTED_SIZES: usize = 64;
 
 /// The part of a lane's replicated state that says what is gone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -85,8 +86,8 @@ struct AgeSample {
 pub(crate) struct Usage {
     closed: Epoch,
     newest_entry: Epoch,
-    /// Oldest first. There are none without `retain_bytes`.
-    sizes: Vec<SizeAfter>,
+    /// Empty without `retain_bytes`.
+    sizes: Sizes,
 }
 
 /// What the epoch lane tells each head. Both only rise.
@@ -95,14 +96,7 @@ pub(crate) struct Horizons {
     /// All before it is older than `retain_age`.
     age: Horizon,
     /// The region has `retain_bytes` from here on.
-    size: Horizon,
-}
-
-/// A lane has at least `bytes` that come no earlier than `stamp` in the region's order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
-struct SizeAfter {
-    stamp: Stamp,
-    bytes: u64,
+    size: Place,
 }
 
 /// Where one member's part of a stream begins, while the lane has committed no trim of it.
@@ -200,6 +194,7 @@ pub(crate) struct Trimmer {
     /// At the epoch lane: what each lane last reported, and whether any of it is new.
     usages: BTreeMap<Lane, Usage>,
     has_new_usage: bool,
+    size_horizon: SizeHorizon,
     /// At the epoch lane: up to when the ages have been counted.
     aged_at: Time,
     holdings: BTreeMap<NodeId, Vec<Holding>>,
@@ -215,6 +210,7 @@ impl Trimmer {
             reported: Usage::default(),
             usages: BTreeMap::new(),
             has_new_usage: false,
+            size_horizon: SizeHorizon::new(host),
             holdings: BTreeMap::new(),
         }
     }
@@ -237,28 +233,21 @@ impl Trimmer {
         if !std::mem::take(&mut self.is_survey_due) && !host.is_beat(TRIM_INTERVAL) {
             return;
         }
-        // What a destroyed region sent in part is never admitted, and must not push out the rest.
-        let living: Vec<_> = host.remote_origins().filter(|it| !host.map.retired.contains(it)).collect();
-        let samples = retain_bytes.map(|_| host.store.sample_sizes(self.lane, &living)).unwrap_or_default();
-        self.send_usage(host, &samples);
+        self.send_usage(host, retain_bytes.map(|_| Sizes::measure(host, self.lane)).unwrap_or_default());
 
-        let mut horizon = retain_age.map(|_| self.horizons.age).unwrap_or_default();
-        if retain_bytes.is_some() {
-            horizon.merge(&self.horizons.size);
-            horizon.links.merge(&links_before(&samples, self.horizons.size.stamp));
-        }
+        let Horizon { stamp, links } = retain_age.map(|_| self.horizons.age).unwrap_or_default();
+        let mut horizon = place_at(host.origin, stamp, &links);
+        horizon.merge(&retain_bytes.map(|_| self.horizons.size).unwrap_or_default());
         self.request_surveys(host, log, pen.generation, horizon);
     }
 
-    fn request_surveys(&self, host: &mut Host, log: &Log, generation: Generation, mut horizon: Horizon) {
-        horizon.links.merge(&host.store.trim(host.local(self.lane)).through.links);
+    fn request_surveys(&self, host: &mut Host, log: &Log, generation: Generation, mut horizon: Place) {
+        let trimmed_links = host.store.trim(host.local(self.lane)).through.links;
+        horizon.merge(&place_at(host.origin, Stamp::ZERO, &trimmed_links));
         let shipped = Neighbours::shipped(host);
         for origin in host.cluster.origins() {
-            let (stamp, links) = match origin == host.origin {
-                true => (horizon.stamp, Some(horizon.links)),
-                false => (Stamp::end_of(horizon.links[origin]), None),
-            };
-            let stamp = stamp.min(Stamp::end_of(shipped[origin]));
+            let links = (origin == host.origin).then(|| links_before(origin, &horizon));
+            let stamp = horizon[origin].min(Stamp::end_of(shipped[origin]));
             if stamp.epoch() > Epoch(0) && !has_uncommitted_trim(host, log, origin) {
                 // Only lost records are passed over, so that the trim says exactly which shards lost entries.
                 let stream = Stream { lane: self.lane, origin };
@@ -319,9 +308,7 @@ impl Trimmer {
         }
     }
 
-    fn send_usage(&mut self, host: &mut Host, samples: &[SizeSample]) {
-        let spaced = samples.chunks(samples.len().div_ceil(MAX_REPORTED_SIZES).max(1)).flat_map(<[_]>::last);
-        let sizes = spaced.map(|it| SizeAfter { stamp: it.clock, bytes: it.bytes }).collect();
+    fn send_usage(&mut self, host: &mut Host, sizes: Sizes) {
         let Summary { closed, newest_entry, .. } = *host.tip(self.lane);
         let usage = Usage { closed, newest_entry, sizes };
         if usage != self.reported || host.is_beat(RESEND_INTERVAL) {
@@ -330,23 +317,24 @@ impl Trimmer {
         }
     }
 
-    pub fn handle_usage(&mut self, host: &Host, lane: Lane, usage: Usage) {
+    pub fn handle_usage(&mut self, host: &Host, lane: Lane, mut usage: Usage) {
         if self.lane == host.layout.epoch_lane() && lane <= self.lane {
+            self.size_horizon.handle_sizes(lane, std::mem::take(&mut usage.sizes));
             self.usages.insert(lane, usage);
             self.has_new_usage = true;
         }
     }
 
-    /// A lane that has not reported counts as empty, so a failure can only make the region keep more.
+    pub fn handle_answer(&mut self, ticket: Ticket, answer: Answer) {
+        self.size_horizon.handle_answer(ticket, answer);
+        self.has_new_usage = true;
+    }
+
     fn send_horizons(&mut self, host: &mut Host, log: &Log, retain_bytes: Option<u64>) {
-        let (before, mut size) = (self.horizons, self.horizons.size);
         if let Some(bytes) = retain_bytes.filter(|_| std::mem::take(&mut self.has_new_usage)) {
-            let stamp = newest_stamp_with(bytes, &self.usages).min(Stamp::end_of(host.tip(self.lane).closed));
-            if stamp > size.stamp {
-                size =
-                    Horizon { stamp, links: links_before(&host.store.sample_sizes(self.lane, &[]), stamp) };
-            }
+            self.size_horizon.advance(host, bytes);
         }
+        let (before, size) = (self.horizons, self.size_horizon.place);
         self.handle_horizons(&Horizons { age: log.state.retention.0.ages.expired, size });
         if self.horizons != before || (host.is_beat(RESEND_INTERVAL) && before != Horizons::default()) {
             for lane in (0..host.layout.lanes).map(Lane) {
@@ -415,43 +403,5 @@ impl Horizon {
     fn merge(&mut self, other: &Self) {
         self.stamp = self.stamp.max(other.stamp);
         self.links.merge(&other.links);
-    }
-}
-
-/// What the samples show to have been admitted before `stamp`.
-fn links_before(samples: &[SizeSample], stamp: Stamp) -> Links {
-    samples.iter().rfind(|sample| sample.clock <= stamp).map(|sample| sample.links).unwrap_or_default()
-}
-
-/// The newest stamp from which on the lanes are known to have `bytes` between them, or else zero.
-fn newest_stamp_with(bytes: u64, lanes: &BTreeMap<Lane, Usage>) -> Stamp {
-    let lanes = || lanes.values().map(|usage| &usage.sizes);
-    let bytes_from = |stamp: Stamp| {
-        let sizes = lanes().filter_map(|sizes| sizes.get(sizes.partition_point(|it| it.stamp < stamp)));
-        sizes.fold(0u64, |sum, size| sum.saturating_add(size.bytes))
-    };
-    let mut stamps: Vec<_> = lanes().flatten().map(|size| size.stamp).collect();
-    stamps.sort_unstable();
-    let count = stamps.partition_point(|stamp| bytes_from(*stamp) >= bytes);
-    stamps[..count].last().copied().unwrap_or_default()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_size_horizon_is_one_place_for_busy_and_quiet_lanes_alike() {
-        let lane = |sizes: &[(u64, u64)]| {
-            let sizes = sizes
-                .iter()
-                .map(|&(epoch, bytes)| SizeAfter { stamp: Stamp::start_of(Epoch(epoch)), bytes })
-                .collect();
-            Usage { sizes, ..Usage::default() }
-        };
-        let lanes =
-            [(Lane(0), lane(&[(10, 900), (20, 600), (30, 300)])), (Lane(1), lane(&[(5, 20), (25, 10)]))];
-        let horizon = |bytes| newest_stamp_with(bytes, &lanes.clone().into()).epoch().0;
-        assert_eq!([921, 920, 910, 610, 310, 300].map(horizon), [0, 5, 10, 20, 25, 30]);
     }
 }

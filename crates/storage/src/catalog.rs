@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use sennit_wire::{Index, Links, Origin, Record, Stream, Summary};
+use sennit_wire::{Index, Links, Record, Stream, Summary};
 
 use crate::cache::Cache;
 use crate::format::index::{Directory, Draft, Extent, MAX_EXTENT_ROWS, Table};
@@ -34,8 +34,6 @@ pub struct StreamLog {
     pub cache: Cache,
     /// The size of the records that have moved the tip since the store was opened.
     pub grown_bytes: u64,
-    /// The size of the remote records that its newest extent admits.
-    admitted_bytes: u64,
     /// How far the open segment proves the tail to be committed.
     pub proven: Index,
     /// The tip at the last maintenance, to tell a stream that has gone quiet.
@@ -101,8 +99,6 @@ impl Segment {
 
 #[derive(Debug, Default)]
 pub struct Catalog {
-    /// This region, unless the catalog is only of one segment.
-    pub origin: Option<Origin>,
     pub streams: BTreeMap<Stream, StreamLog>,
     pub segments: BTreeMap<u64, Segment>,
 }
@@ -123,9 +119,7 @@ impl Catalog {
         let bytes = record.bytes().len() as u64;
         // It may take the place of another copy, such as one that was beyond the tip.
         self.invalidate_live_bytes(stream, record.header().indexes());
-        let admits_bytes = self.bytes_admitted_by(stream, summary);
-        let StreamLog { history, trim, admitted_bytes, .. } = self.streams.entry(stream).or_default();
-        *admitted_bytes += admits_bytes;
+        let StreamLog { history, trim, .. } = self.streams.entry(stream).or_default();
         let segment = self.segments.get_mut(&number).expect("a segment outlives its tails");
         segment.note_entries(stream, summary);
         segment.live_bytes = None;
@@ -137,7 +131,7 @@ impl Catalog {
             && !(extent.is_bundle || record.is_bundle())
             && let Table::Draft(draft) = &mut extent.table
             && draft.rows.len() < MAX_EXTENT_ROWS
-            && segment.max_extent_bytes.is_none_or(|max| extent.bytes + bytes + *admitted_bytes <= max)
+            && segment.max_extent_bytes.is_none_or(|max| extent.bytes + bytes <= max)
             && draft.rows.last().is_some_and(|last| last.spot.offset < row.spot.offset)
         {
             let draft = Arc::make_mut(draft);
@@ -146,7 +140,6 @@ impl Catalog {
             extent.bytes += bytes;
             history.extend(summary, bytes);
         } else {
-            *admitted_bytes = admits_bytes;
             let extent = ExtentId { segment: number, number: segment.extents.len() };
             let table = Table::Draft(Arc::new(Draft { rows: vec![row], last: *summary }));
             let (first, is_bundle) = (record.first_index(), record.is_bundle());
@@ -155,20 +148,6 @@ impl Catalog {
             history.insert(piece.part(first.max(trim.index() + 1).min(index), index));
         }
         record
-    }
-
-    /// About how much of its lane's remote streams a local record admits. That counts towards the size of
-    /// its extent, because retention finds the age of remote records only at the ends of local extents.
-    fn bytes_admitted_by(&self, stream: Stream, summary: &Summary) -> u64 {
-        let before =
-            self.streams.get(&stream).and_then(|log| log.history.piece_at(summary.position.index - 1));
-        let Some(before) = before.filter(|_| self.origin == Some(stream.origin)) else { return 0 };
-        let before = before.bound.summary().links;
-        let raised = summary.links.iter().filter(|(origin, epoch)| *epoch > before[*origin]);
-        let bytes = raised.filter_map(|(origin, epoch)| {
-            Some(self.streams.get(&Stream { origin, ..stream })?.history.bytes_closing(before[origin], epoch))
-        });
-        bytes.sum()
     }
 
     /// Indexes a second copy of a record, which yields to any release of the first.

@@ -94,14 +94,6 @@ impl History {
         self.bytes
     }
 
-    /// The size of the pieces that end with an epoch above `after`, and at most `through`, closed. The last
-    /// piece is left out, since it may yet grow and be counted again.
-    pub fn bytes_closing(&self, after: Epoch, through: Epoch) -> u64 {
-        let slot = |epoch| self.pieces.partition_point(|piece| piece.bound.closed <= epoch);
-        let end = slot(through).min(self.pieces.len().saturating_sub(1));
-        self.pieces.range(slot(after).min(end)..end).map(|piece| piece.bytes).sum()
-    }
-
     pub fn last(&self) -> Index {
         self.pieces.back().map_or(0, |piece| piece.last)
     }

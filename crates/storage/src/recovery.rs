@@ -104,8 +104,7 @@ pub fn recover(
         }
     }
     let sealed = |id, log_bytes| Segment::sealed(id, log_bytes, wall_ms).with_extents_for(options);
-    let mut replay =
-        Replay::new(identity.origin, Catalog { origin: Some(identity.origin), ..Catalog::default() });
+    let mut replay = Replay::new(identity.origin, Catalog::default());
     for (&(id, log_bytes), &next) in older.iter().zip(logs.iter().skip(1)) {
         let index_bytes = files.get(&id.index_name()).copied();
         load(disk, &mut replay, identity.origin, sealed(id, log_bytes), index_bytes, next)?;

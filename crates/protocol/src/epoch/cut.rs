@@ -16,9 +16,9 @@ const WINDOW: usize = 4096;
 const PAGE_BYTES: u32 = 32 << 10;
 
 /// The admissions of one remote region that lie in epochs not yet admitted here. They are read from
-/// the copy of its epoch lane.
+/// the copy of its epoch lane. Retention reads the region's own in the same way, from its horizon on.
 #[derive(Debug)]
-pub(super) struct Remote {
+pub(crate) struct Remote {
     origin: Origin,
     admissions: VecDeque<Admission>,
     /// The sources of those admissions, by epoch.
@@ -80,6 +80,10 @@ impl Remote {
 
     pub fn note_admitted(&mut self, admitted: &Links) {
         self.known_through = self.known_through.max(admitted[self.origin]);
+    }
+
+    pub fn admissions(&self) -> impl Iterator<Item = &Admission> {
+        self.admissions.iter()
     }
 
     pub fn sources(&self) -> impl Iterator<Item = &(Epoch, Sources)> {

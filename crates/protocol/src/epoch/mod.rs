@@ -13,12 +13,14 @@ mod cut;
 mod opener;
 mod provenance;
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 
-use sennit_wire::{Epoch, Links, Stamp, Stream, Wire};
+use sennit_wire::{Epoch, Generation, Lane, Links, Stamp, Stream, Wire};
 
 pub(crate) use self::boundaries::Boundaries;
 use self::boundaries::Stretch;
+pub(crate) use self::cut::Remote;
 pub(crate) use self::opener::Opener;
 pub(crate) use self::provenance::Sources;
 use crate::host::Host;
@@ -82,7 +84,7 @@ impl News {
     }
 }
 
-/// What a lane's head tells the epoch lane. Every number only rises.
+/// What a lane's head tells the epoch lane. Within a generation, every number only rises.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub(crate) struct Progress {
     pub admissions: u64,
@@ -93,6 +95,8 @@ pub(crate) struct Progress {
     copied: Links,
     /// Which incarnations of each other origin the head's copies have come through.
     stretches: Vec<Stretch>,
+    /// The generation whose replicas have those copies.
+    generation: Generation,
 }
 
 impl Progress {
@@ -107,6 +111,7 @@ impl Progress {
             newest_entries,
             copied,
             stretches: Boundaries::stretches(host, log.lane),
+            generation: host.tip(log.lane).position.generation,
         }
     }
 
@@ -114,7 +119,18 @@ impl Progress {
         self.admissions = self.admissions.max(other.admissions);
         self.epoch = self.epoch.max(other.epoch);
         self.newest_entries.merge(&other.newest_entries);
-        self.copied.merge(&other.copied);
+        match other.generation.cmp(&self.generation) {
+            Ordering::Greater => (self.copied, self.generation) = (other.copied, other.generation),
+            Ordering::Equal => self.copied.merge(&other.copied),
+            Ordering::Less => return,
+        }
         self.stretches.clone_from(&other.stretches);
+    }
+
+    /// What the lane's present replicas have copied. A replica that has replaced another counts as whole once
+    /// it has all that is admitted, so an admission on the word of earlier ones could leave a single copy.
+    fn copied_by_members(&self, host: &Host, lane: Lane) -> Links {
+        let is_current = host.map.placement(lane).is_none_or(|it| it.generation() <= self.generation);
+        if is_current { self.copied } else { Links::default() }
     }
 }

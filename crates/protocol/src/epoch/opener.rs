@@ -102,7 +102,8 @@ impl Opener {
         }
         let mut newest_entries = Links::default();
         self.lanes.iter().for_each(|lane| newest_entries.merge(&lane.newest_entries));
-        let copied = self.lanes.iter().fold(self.lanes[0].copied, |all, lane| all.lowest(&lane.copied));
+        let copies = (0..).map(Lane).zip(&self.lanes).map(|(lane, it)| it.copied_by_members(host, lane));
+        let copied = copies.reduce(|all, copied| all.lowest(&copied)).unwrap_or_default();
         self.tell_neighbours(host, &copied);
 
         let mut admissible = self.paced(host, copied);

@@ -291,6 +291,9 @@ impl Head {
     }
 
     pub fn hear_answer(&mut self, host: &mut Host, origin: Origin, ticket: Ticket, answer: Answer) {
+        if origin == host.origin {
+            self.trimmer.handle_answer(ticket, answer.clone());
+        }
         if let Some(opener) = &mut self.opener {
             opener.hear_answer(host, origin, ticket, answer);
         }

@@ -95,11 +95,16 @@ impl Kept {
             None => return false,
         };
         let age = now - since + self.leaps.get(&region).copied().unwrap_or_default();
-        let earlier = admissions[..admissions.partition_point(|it| it.epoch <= place.epoch())].last();
+        // Inside an admission, the region's order is that of the stamps.
+        let through = admissions.partition_point(|it| it.epoch <= place.epoch());
+        let admitted = |count: usize, origin| {
+            Stamp::end_of(admissions[..count].last().map_or(Epoch(0), |it| it.links[origin]))
+        };
         let bytes_after = |(stream, log): (&Stream, &Vec<Committed>)| {
-            let first = match stream.origin == region {
-                true => place,
-                false => Stamp::end_of(earlier.map_or(Epoch(0), |it| it.links[stream.origin])),
+            let first = match stream.origin {
+                it if it == region => place,
+                it if origin == region => admitted(through, it),
+                it => entry.stamp.clamp(admitted(admitting, it), admitted(through, it)),
             };
             let first = log.get(log.partition_point(|it| it.record.summary().clock < first));
             first.zip(log.last()).map_or(0, |(first, last)| last.end() - first.offset)

@@ -9,12 +9,13 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Epoch, Index, Lane, Links, Origin, Stamp, Stream, Wire};
+use sennit_wire::{Links, Stamp, Stream, Summary, Wire};
 
 use super::{Space, Store};
 use crate::catalog::Segment;
 use crate::format::item::Fact;
 use crate::format::names::SegmentId;
+use crate::history::Piece;
 use crate::job::chore::{Chore, Deletion};
 use crate::job::survey::Survey;
 use crate::tail::Placed;
@@ -49,12 +50,12 @@ pub struct TrimLimit {
     pub crosses_gaps: bool,
 }
 
-/// A record of a lane's local stream, as a place in the region's order.
+/// A record of a stream, and the stream's size from there on.
 #[derive(Clone, Copy, Debug)]
 pub struct SizeSample {
     pub clock: Stamp,
     pub links: Links,
-    /// The lane has at least this much from the record on: local records, and remote ones yet to be admitted.
+    /// The stream has at least this much from the record on.
     pub bytes: u64,
 }
 
@@ -118,37 +119,23 @@ impl Store {
         self.log(stream).history.bytes()
     }
 
-    /// Samples the oldest part of a lane, oldest first, counting its copies of `remotes`.
-    pub fn sample_sizes(&self, lane: Lane, remotes: &[Origin]) -> Vec<SizeSample> {
-        let local = self.log(self.local(lane));
-        let histories = || remotes.iter().map(|&origin| (origin, &self.log(Stream { lane, origin }).history));
-        let mut newer_bytes = local.history.bytes() + histories().map(|(_, it)| it.bytes()).sum::<u64>();
-        let mut copies: Vec<_> =
-            histories().map(|(origin, it)| (origin, it.overlapping(0..=Index::MAX), Epoch(0))).collect();
-        let (mut samples, mut visited) = (Vec::new(), 0);
-        for piece in local.history.overlapping(0..=local.tip.index()) {
-            let summary = piece.bound.summary();
+    /// Samples the oldest part of a stream, oldest first. Records with clocks above `through` do not count.
+    pub fn sample_sizes(&self, stream: Stream, through: Stamp) -> Vec<SizeSample> {
+        let log = self.log(stream);
+        let is_counted = |piece: &&Piece| piece.bound.summary().clock <= through;
+        let pieces = || log.history.overlapping(0..=log.tip.index()).take_while(is_counted);
+        let mut newer_bytes = match log.tip.summary.clock <= through {
+            true => log.history.bytes(),
+            false => pieces().map(|piece| piece.bytes).sum(),
+        };
+        let sample = |piece: &Piece| {
+            let Summary { clock, links, .. } = piece.bound.summary();
             newer_bytes -= piece.bytes;
-            for (origin, pieces, closed) in &mut copies {
-                while *closed < summary.links[*origin]
-                    && let Some(piece) = pieces.next()
-                {
-                    newer_bytes -= piece.bytes;
-                    *closed = if piece.is_cut_short() { *closed } else { piece.bound.closed };
-                    visited += 1;
-                }
-            }
-            if !piece.is_cut_short() {
-                // Counting a lone record lets it go even if it is larger than all that is to be kept.
-                let bytes = newer_bytes + if piece.first == piece.last { piece.bytes } else { 0 };
-                samples.push(SizeSample { clock: summary.clock, links: summary.links, bytes });
-            }
-            visited += 1;
-            if visited >= MAX_PIECES && !samples.is_empty() {
-                break;
-            }
-        }
-        samples
+            // Counting a lone record lets it go even if it is larger than all that is to be kept.
+            let bytes = newer_bytes + if piece.first == piece.last { piece.bytes } else { 0 };
+            (!piece.is_cut_short()).then_some(SizeSample { clock, links, bytes })
+        };
+        pieces().filter_map(sample).take(MAX_PIECES).collect()
     }
 
     pub(super) fn plan_survey(&mut self) -> Option<Chore> {

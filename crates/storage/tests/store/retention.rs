@@ -157,23 +157,3 @@ fn a_read_that_races_with_a_deletion_is_not_damage() {
     let answered = rig.store.handle_done(read.run(&rig.disk, &mut Scratch::default())).unwrap();
     assert_eq!((answered.unwrap().1, rig.store.report().damage_found), (Answer::Trimmed, 0));
 }
-
-#[test]
-fn a_backlog_that_small_records_admit_is_sampled_in_small_steps() {
-    let mut rig = Rig::new(Options { retain_bytes: Some(2 << 20), ..Options::default() });
-    for index in 1..=1000 {
-        let mut header = header(REMOTE, index);
-        header.summary.closed = Epoch(index);
-        rig.store.add(build(header, &[0], 1000));
-    }
-    for index in 1..=50 {
-        let mut header = header(LOCAL, index);
-        header.summary.links[REMOTE.origin] = Epoch(20 * index);
-        assert!(rig.store.stage(build(header, &[], 0)));
-        rig.store.commit_next(LANE, Index::MAX).unwrap();
-    }
-    let samples = rig.store.sample_sizes(LANE, &[REMOTE.origin]);
-    let sizes: Vec<_> =
-        [rig.store.held_bytes(REMOTE)].into_iter().chain(samples.iter().map(|it| it.bytes)).collect();
-    assert!(sizes.windows(2).all(|pair| pair[0] < pair[1] + (40 << 10)), "{sizes:?}");
-}

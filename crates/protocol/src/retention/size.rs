@@ -1,0 +1,164 @@
+//! The size horizon: the newest place in the region's order that has `retain_bytes` after it.
+//!
+//! A place is one stamp for each origin. It can lie inside an admission, because one admission may bring
+//! a whole backlog. If that could only go as a unit, it would stay until `retain_bytes` more had been
+//! appended, and a disk that it had filled would refuse those appends for ever. See journal/100.
+
+use std::collections::BTreeMap;
+
+use sennit_storage::{Answer, SizeSample, Ticket};
+use sennit_wire::{Epoch, Lane, Links, Origin, PerOrigin, Stamp, Stream, Wire};
+
+use crate::epoch::{Admission, Remote};
+use crate::host::Host;
+
+/// For each stream.
+const MAX_SAMPLES: usize = 64;
+
+/// A place in the region's order: the last stamp of each origin that comes before it.
+pub(super) type Place = PerOrigin<Stamp>;
+
+/// How large one lane's streams are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(super) struct Sizes {
+    /// Oldest first.
+    streams: BTreeMap<Origin, Vec<SizeAfter>>,
+    /// The clock and links of each local record that was sampled.
+    records: Vec<(Stamp, Links)>,
+}
+
+/// A stream has at least `bytes` in records whose clocks are at or above `stamp`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+struct SizeAfter {
+    stamp: Stamp,
+    bytes: u64,
+}
+
+impl Sizes {
+    pub fn measure(host: &Host, lane: Lane) -> Self {
+        let mut sizes = Self::default();
+        for origin in host.cluster.origins() {
+            // What a destroyed region sent in part is never admitted, and must not push out the rest.
+            let is_retired = host.map.retired.contains(&origin);
+            let through = if is_retired { Stamp::end_of(host.tip(lane).links[origin]) } else { Stamp::MAX };
+            let samples = host.store.sample_sizes(Stream { lane, origin }, through);
+            let spaced = || samples.chunks(samples.len().div_ceil(MAX_SAMPLES).max(1)).flat_map(<[_]>::last);
+            let size_after = |it: &SizeSample| SizeAfter { stamp: it.clock, bytes: it.bytes };
+            sizes.streams.insert(origin, spaced().map(size_after).collect());
+            if origin == host.origin {
+                sizes.records = spaced().map(|it| (it.clock, it.links)).collect();
+            }
+        }
+        sizes
+    }
+
+    fn bytes_from(&self, place: &Place) -> u64 {
+        let next = self
+            .streams
+            .iter()
+            .filter_map(|(origin, sizes)| sizes.get(sizes.partition_point(|it| it.stamp < place[*origin])));
+        next.fold(0, |sum, size| sum.saturating_add(size.bytes))
+    }
+}
+
+/// At the epoch lane's head: moves the horizon as lanes report their sizes.
+#[derive(Debug)]
+pub(super) struct SizeHorizon {
+    lanes: BTreeMap<Lane, Sizes>,
+    /// The region's own admissions from `boundary` on.
+    admissions: Remote,
+    /// The newest local stamp that the horizon has passed, and the region's links there.
+    boundary: (Stamp, Links),
+    pub place: Place,
+}
+
+impl SizeHorizon {
+    pub fn new(host: &Host) -> Self {
+        let (lanes, boundary, place) = Default::default();
+        Self { lanes, admissions: Remote::new(host.origin), boundary, place }
+    }
+
+    pub fn handle_sizes(&mut self, lane: Lane, sizes: Sizes) {
+        self.lanes.insert(lane, sizes);
+    }
+
+    pub fn handle_answer(&mut self, ticket: Ticket, answer: Answer) {
+        self.admissions.hear_answer(ticket, answer);
+    }
+
+    /// A lane that has not reported counts as empty, so a failure can only make the region keep more.
+    pub fn advance(&mut self, host: &mut Host, retain_bytes: u64) {
+        let (here, epoch_lane) = (host.origin, host.layout.epoch_lane());
+        let lanes = &self.lanes;
+        let is_droppable = |place: &Place| {
+            lanes.values().fold(0u64, |sum, sizes| sum.saturating_add(sizes.bytes_from(place)))
+                >= retain_bytes
+        };
+        if !is_droppable(&self.place) {
+            return;
+        }
+
+        // The sampled records take the horizon most of the way, without a read.
+        let closed = host.tip(epoch_lane).closed;
+        let records = lanes.values().flat_map(|sizes| &sizes.records);
+        let mut records: Vec<_> =
+            records.filter(|(stamp, _)| *stamp > self.boundary.0 && stamp.epoch() <= closed).collect();
+        records.sort_unstable_by_key(|(stamp, _)| *stamp);
+        let count = records.partition_point(|(stamp, links)| is_droppable(&place_at(here, *stamp, links)));
+        self.boundary = records[..count].last().map_or(self.boundary, |record| **record);
+        self.boundary.1.merge(&host.store.trim(host.local(epoch_lane)).through.links);
+        self.place.merge(&place_at(here, self.boundary.0, &self.boundary.1));
+
+        if host.remote_origins().next().is_none() {
+            return;
+        }
+        let mut passed = Links::default();
+        passed[here] = self.boundary.0.epoch();
+        self.admissions.note_admitted(&passed);
+        self.admissions.read_on(host, &passed);
+        for &Admission { epoch, links } in self.admissions.admissions() {
+            // It stands in for admissions that are trimmed or passed, and its epoch is not theirs.
+            if self.boundary.1.covers(&links) {
+                continue;
+            }
+            let whole = place_at(here, Stamp::start_of(epoch), &links);
+            if epoch <= closed && is_droppable(&whole) {
+                self.boundary.0 = Stamp::start_of(epoch);
+                self.boundary.1.merge(&links);
+                self.place.merge(&whole);
+                continue;
+            }
+            // The entries of one admission are in the order of their stamps.
+            let before = place_at(here, Stamp::start_of(epoch).just_before(), &self.boundary.1);
+            let inside = |stamp: Stamp| {
+                let mut place = before;
+                host.remote_origins().for_each(|it| place[it] = stamp.min(whole[it]).max(before[it]));
+                place
+            };
+            let remotes = lanes.values().flat_map(|it| &it.streams).filter(|(origin, _)| **origin != here);
+            let mut stamps: Vec<_> = remotes.flat_map(|(_, sizes)| sizes).map(|it| it.stamp).collect();
+            stamps.sort_unstable();
+            let count = stamps.partition_point(|stamp| is_droppable(&inside(*stamp)));
+            stamps[..count].last().inspect(|stamp| self.place.merge(&inside(**stamp)));
+            return;
+        }
+    }
+}
+
+/// The place of a local stamp, at which the region had admitted `links`.
+pub(super) fn place_at(here: Origin, stamp: Stamp, links: &Links) -> Place {
+    let mut place = Place::default();
+    links.iter().for_each(|(origin, epoch)| place[origin] = Stamp::end_of(epoch));
+    place[here] = stamp;
+    place
+}
+
+/// The remote epochs that are wholly before the place.
+pub(super) fn links_before(here: Origin, place: &Place) -> Links {
+    let mut links = Links::default();
+    for (origin, stamp) in place.iter().filter(|(origin, _)| *origin != here) {
+        let is_whole = stamp == Stamp::end_of(stamp.epoch());
+        links[origin] = Epoch(stamp.epoch().0.saturating_sub((!is_whole).into()));
+    }
+    links
+}
