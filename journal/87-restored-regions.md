@@ -106,6 +106,19 @@ that all lanes have records of, and by whose end all had closed it. A new contro
 so that there always comes to be one. The notes are kept in memory, and only heads report them. A head that lacks one falls back on what another
 region has admitted, since stuck survivors would be worse than a mixture that needs a restore, two changes of links and a restart.
 
+## What these cost
+
+Three regions of three nodes on one 32-core VM, with logs in memory, took 300,000 plain appends a second. That is `workloads/model.toml`
+with those figures, and without its limits or atomic appends. The two commits ran alternately, three times each, for 12 s.
+
+| | Server CPU-seconds for a million appends | Append p99, ms |
+|---|---|---|
+| Before the wait, anchors and boundaries (`cf6009d`) | 43.3, 44.0, 43.1 | 18.1, 8.2, 9.2 |
+| After (`dfb2d70`) | 44.5, 44.6, 44.2 | 16.4, 8.7, 8.5 |
+
+So they cost 2 to 3% of the CPU at this load, where rounds dominate. In a profile, the largest new part is each head listing its stretches in
+every round, which could be done only when they change.
+
 ## A bug in the gate
 
 A region dropped the records of one that it had yet to verify, but still took its answers as a sign of life. If one lane's
