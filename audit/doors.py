@@ -77,7 +77,7 @@ class Python:
             session = self.session(luggage)
         except sennit.ContextError:
             return "unknown" if key else "refused", None
-        outcome = outcome_of(lambda: session.append(shards, data, key=key))
+        outcome = outcome_of(lambda: session.append(shards, data, idempotency_key=key))
         luggage.context = session.context
         return outcome
 

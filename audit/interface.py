@@ -55,7 +55,9 @@ def status_has_its_fields(cluster):
 def append_and_read_have_their_fields(cluster):
     acknowledged = lines(cluster, "append", "--shard", "3,7", stdin=b"one\n\xff\xfe\n")
     assert [each["line"] for each in acknowledged] == [1, 2]
-    assert lines(cluster, "read", "--shard", "0-399") == [
+    entries = lines(cluster, "read", "--shard", "0-399")
+    assert all(entry.pop("time") for entry in entries)
+    assert entries == [
         {"origin": "east", "stamp": acknowledged[0]["stamp"], "shards": [3, 7], "data": "one"},
         {"origin": "east", "stamp": acknowledged[1]["stamp"], "shards": [3, 7], "data_base64": "//4="},
     ]
@@ -133,7 +135,7 @@ def a_key_outlasts_a_flood_and_stands_for_one_entry(cluster):
     async def crowd_out(numbers):
         client = await sennit.aio.connect(cluster.file)
         for start in range(0, len(numbers), 2000):
-            await asyncio.gather(*(client.session().append(25, "", key=f"k{n}") for n in numbers[start:start + 2000]))
+            await asyncio.gather(*(client.session().append(25, "", idempotency_key=f"k{n}") for n in numbers[start:start + 2000]))
 
     key = http(cluster, "/v1/keys", b"")[1]["key"]
     first = http(cluster, "/v1/append?shards=9", b"once", key)[1]["stamp"]

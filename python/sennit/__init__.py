@@ -3,7 +3,7 @@
 Begin with `sennit.connect`, or with `sennit.aio.connect` under asyncio.
 """
 
-from ._native import Entry, Stamp
+from ._native import Entry, Stamp, Topic, join_bookmarks, split_bookmark
 from .blocking import Client, Pending, Reader, Session, Writer, connect
 from .errors import (
     Conflict,
@@ -15,7 +15,9 @@ from .errors import (
     ReadError,
     Refused,
     SennitError,
+    TopicError,
     Trimmed,
+    UnknownTopic,
     WriterError,
 )
 
@@ -35,8 +37,13 @@ __all__ = [
     "SennitError",
     "Session",
     "Stamp",
+    "Topic",
+    "TopicError",
     "Trimmed",
+    "UnknownTopic",
     "Writer",
     "WriterError",
     "connect",
+    "join_bookmarks",
+    "split_bookmark",
 ]

@@ -1,16 +1,19 @@
 """All that never waits, and so is the same with and without asyncio."""
 
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+from datetime import datetime, timezone
 from typing import TypeAlias, TypeVar
 
 from . import _native
 
-Shards: TypeAlias = int | Iterable[int]
+Shards: TypeAlias = int | _native.Topic | Iterable[int | _native.Topic]
 Data: TypeAlias = bytes | bytearray | memoryview | str
 Tags: TypeAlias = str | tuple[int, str] | Iterable[str | tuple[int, str]]
 Guards: TypeAlias = str | tuple[int, str, _native.Stamp] | Iterable[str | tuple[int, str, _native.Stamp]]
+Headers: TypeAlias = Mapping[str, str]
+Start: TypeAlias = str | _native.Stamp | datetime
 Path: TypeAlias = str | os.PathLike[str]
 
 _Reader = TypeVar("_Reader", bound="Reader")
@@ -26,6 +29,16 @@ def connect(
     return _native.connect(cluster, region, token, timeout, connect_timeout)
 
 
+def pairs(headers: Headers | None) -> list[tuple[str, str]] | None:
+    return None if headers is None else list(dict(headers).items())
+
+
+def start_text(start: Start | None) -> str | None:
+    if isinstance(start, datetime):
+        return start.astimezone(timezone.utc).isoformat()
+    return str(start) if isinstance(start, _native.Stamp) else start
+
+
 @dataclass(eq=False, repr=False)
 class Client:
     _native: _native.Client
@@ -37,11 +50,15 @@ class Client:
 
     @property
     def shards(self) -> range:
-        """Every shard of the cluster."""
+        """Every numbered shard of the cluster."""
         return range(self._native.shards())
 
+    def shard_name(self, shard: int) -> str:
+        """Such as "3" or "orders/2". A topic that this client has never looked up goes by its id."""
+        return self._native.shard_name(shard)
+
     def new_key(self) -> str:
-        """A key for one append. Store it before appending, and a restarted program can safely try again.
+        """An idempotency key for one append. Store it before appending, and a restarted program can safely try again.
 
         A lane remembers only its newest keys. A repeat that comes too late raises OutcomeUnknown if its
         key was made here, whereas one whose key is any other string is appended again.
@@ -77,7 +94,7 @@ class Writer:
 
     @property
     def context(self) -> str:
-        """What this opening has had acknowledged."""
+        """What this opening has read or had acknowledged."""
         return self._native.context()
 
 
@@ -98,6 +115,13 @@ class Reader:
     def bookmark(self) -> str:
         """The place just after the last entry that was returned. It resumes in any region."""
         return self._native.bookmark()
+
+    def resume(self, *, follow: bool = False) -> None:
+        """Goes on from the bookmark, to the present end or for ever, whether or not it had ended.
+
+        To know when a follower has caught up, read to the end, and then call this with `follow`.
+        """
+        self._native.resume(follow)
 
     def close(self) -> None:
         """Ends the reader, even for another thread or task that is waiting on it."""

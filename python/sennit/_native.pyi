@@ -1,12 +1,28 @@
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from datetime import datetime
 from os import PathLike
 from types import GenericAlias
 from typing import Generic, TypeAlias, TypeVar, final
 
-__all__ = ["Client", "Pending", "Session", "Writer", "connect", "Reader", "Bell", "Task", "Entry", "Stamp"]
+__all__ = [
+    "Client",
+    "Pending",
+    "Session",
+    "Writer",
+    "connect",
+    "Reader",
+    "Bell",
+    "Task",
+    "Topic",
+    "join_bookmarks",
+    "split_bookmark",
+    "Entry",
+    "Stamp",
+]
 
 _T = TypeVar("_T")
-_Shards: TypeAlias = int | Iterable[int]
+_Shards: TypeAlias = int | Topic | Iterable[int | Topic]
+_Headers: TypeAlias = list[tuple[str, str]] | None
 _Data: TypeAlias = bytes | bytearray | memoryview | str
 
 @final
@@ -35,7 +51,38 @@ class Entry:
     def shards(self) -> tuple[int, ...]:
         """All the shards that it was appended to, ascending, whether or not they are being read."""
     @property
+    def time(self) -> datetime | None:
+        """When its shard's head logged it. None if version 0.2 did."""
+    @property
+    def key(self) -> bytes | None: ...
+    @property
+    def headers(self) -> dict[str, str]: ...
+    @property
     def data(self) -> bytes: ...
+
+@final
+class Topic:
+    """A named set of shards. Give it to an append, whose key picks one of them, or to a read, which takes them all."""
+
+    @property
+    def name(self) -> str: ...
+    @property
+    def shard_count(self) -> int: ...
+    @property
+    def shards(self) -> tuple[int, ...]:
+        """The ids of its shards, which will do wherever a shard's number does."""
+    @property
+    def settled(self) -> bool:
+        """Whether every region had heard of it when it was looked up, so that its count of shards is final."""
+    def shard(self, number: int) -> int: ...
+    def shard_for(self, key: _Data) -> int:
+        """The shard that entries with this key go to."""
+
+def split_bookmark(bookmark: str, shards: _Shards) -> str:
+    """The same place, for only some of the bookmark's shards."""
+
+def join_bookmarks(bookmarks: Sequence[str]) -> str:
+    """One bookmark for all of the shards, each of which keeps its place."""
 
 @final
 class Bell:
@@ -62,20 +109,35 @@ class Client:
     def shards(self) -> int: ...
     def new_key(self) -> str: ...
     def session(self) -> Session: ...
+    def create_topic(self, name: str, shards: int) -> Task[Topic]: ...
+    def topic(self, name: str) -> Task[Topic]: ...
+    def topics(self) -> Task[list[Topic]]: ...
+    def shard_name(self, shard: int) -> str: ...
     def writer(self, name: str) -> Task[Writer]: ...
 
 @final
 class Session:
     def submit(
-        self, shards: _Shards, data: _Data, key: str | None, tag: object, guard: object, unless_changed: str | None
+        self,
+        shards: _Shards,
+        data: _Data,
+        key: _Data | None,
+        headers: _Headers,
+        idempotency_key: str | None,
+        tag: object,
+        guard: object,
+        unless_changed: str | None,
     ) -> Task[Pending]: ...
-    def read(self, shards: _Shards, start: str, follow: bool) -> Task[Reader]: ...
+    def read(self, shards: _Shards, start: str | None, last: int | None, follow: bool) -> Task[Reader]: ...
     def context(self) -> str: ...
     def follow(self, context: str) -> Task[object]: ...
 
 @final
 class Writer:
-    def submit(self, number: int, shards: _Shards, data: _Data) -> Task[Pending]: ...
+    def submit(
+        self, number: int, shards: _Shards, data: _Data, key: _Data | None, headers: _Headers
+    ) -> Task[Pending]: ...
+    def session(self) -> Session: ...
     def next_number(self) -> int: ...
     def was_committed(self, number: int, shards: _Shards) -> bool | None: ...
     def context(self) -> str: ...
@@ -88,5 +150,6 @@ class Pending:
 @final
 class Reader:
     def take(self, batch: bool) -> Task[list[Entry]]: ...
+    def resume(self, follow: bool) -> None: ...
     def bookmark(self) -> str: ...
     def close(self) -> None: ...

@@ -12,8 +12,8 @@ from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
 from . import _base
-from ._base import Data, Guards, Path, Shards, Tags
-from ._native import Bell, Entry, Stamp, Task
+from ._base import Data, Guards, Headers, Path, Shards, Start, Tags
+from ._native import Bell, Entry, Stamp, Task, Topic
 
 __all__ = ["Client", "Pending", "Reader", "Session", "Writer", "connect"]
 
@@ -39,6 +39,18 @@ class Client(_base.Client):
         """A session that has seen nothing yet. It is cheap: make one for each user or request."""
         return Session(self._native.session())
 
+    async def create_topic(self, name: str, shards: int) -> Topic:
+        """Creates a topic, unless it exists with this many shards. Raises TopicError."""
+        return await _finish(self._native.create_topic(name, shards))
+
+    async def topic(self, name: str) -> Topic:
+        """Looks a topic up, or raises UnknownTopic."""
+        return await _finish(self._native.topic(name))
+
+    async def topics(self) -> list[Topic]:
+        """Every topic that this region knows of, by name."""
+        return await _finish(self._native.topics())
+
     async def writer(self, name: str) -> Writer:
         """Opens a named writer, and fences all who opened that name in this region before."""
         return Writer(await _finish(self._native.writer(name)))
@@ -52,36 +64,55 @@ class Session(_base.Session):
         shards: Shards,
         data: Data,
         *,
-        key: str | None = None,
+        key: Data | None = None,
+        headers: Headers | None = None,
+        idempotency_key: str | None = None,
         tag: Tags | None = None,
         guard: Guards | None = None,
         unless_changed: str | None = None,
     ) -> Stamp:
         """Appends to one shard, or atomically to up to 16.
 
-        Without a key it raises Refused or OutcomeUnknown, and with one KeyReused or OutcomeUnknown.
+        Without an `idempotency_key` it raises Refused or OutcomeUnknown, and with one KeyReused or OutcomeUnknown.
         For `tag`, `guard` and `unless_changed`, see `sennit.Session.append`.
         """
-        return await (await self.submit(shards, data, key=key, tag=tag, guard=guard, unless_changed=unless_changed))
+        pending = await self.submit(
+            shards,
+            data,
+            key=key,
+            headers=headers,
+            idempotency_key=idempotency_key,
+            tag=tag,
+            guard=guard,
+            unless_changed=unless_changed,
+        )
+        return await pending
 
     async def submit(
         self,
         shards: Shards,
         data: Data,
         *,
-        key: str | None = None,
+        key: Data | None = None,
+        headers: Headers | None = None,
+        idempotency_key: str | None = None,
         tag: Tags | None = None,
         guard: Guards | None = None,
         unless_changed: str | None = None,
     ) -> Pending:
-        """Begins an append, waiting only for room. Single-shard entries without keys or tags keep their order."""
-        task = self._native.submit(shards, data, key, tag, guard, unless_changed)
+        """Begins an append, waiting only for room.
+
+        Single-shard entries keep their order, without tags or idempotency keys.
+        """
+        task = self._native.submit(shards, data, key, _base.pairs(headers), idempotency_key, tag, guard, unless_changed)
         # Most submits, and most outcomes in a pipeline, need no wait. Skipping `_finish` saves much of their cost.
         return Pending(ready[0] if (ready := task.peek()) else await _finish(task))
 
-    async def read(self, shards: Shards, *, start: str = "beginning", follow: bool = False) -> Reader:
-        """Replays shards from "beginning", "oldest", "end" or a bookmark, to their end or for ever."""
-        return Reader(await _finish(self._native.read(shards, start, follow)))
+    async def read(
+        self, shards: Shards, *, start: Start | None = None, last: int | None = None, follow: bool = False
+    ) -> Reader:
+        """Replays shards and topics, to their end or for ever. For `start` and `last`, see `sennit.Session.read`."""
+        return Reader(await _finish(self._native.read(shards, _base.start_text(start), last, follow)))
 
     async def follow(self, context: str) -> None:
         """Takes on a context from any session in any region, waiting until this region has all of it."""
@@ -91,13 +122,27 @@ class Session(_base.Session):
 class Writer(_base.Writer):
     """The one live holder of a name. See `sennit.Writer`."""
 
-    async def append(self, number: int, shards: Shards, data: Data) -> Stamp:
+    async def append(
+        self, number: int, shards: Shards, data: Data, *, key: Data | None = None, headers: Headers | None = None
+    ) -> Stamp:
         """Appends to one shard, or atomically to several. Raises Fenced, Refused or OutcomeUnknown."""
-        return await (await self.submit(number, shards, data))
+        return await (await self.submit(number, shards, data, key=key, headers=headers))
 
-    async def submit(self, number: int, shards: Shards, data: Data) -> Pending:
+    async def submit(
+        self, number: int, shards: Shards, data: Data, *, key: Data | None = None, headers: Headers | None = None
+    ) -> Pending:
         """Begins an append, waiting only for room."""
-        return Pending(await _finish(self._native.submit(number, shards, data)))
+        return Pending(await _finish(self._native.submit(number, shards, data, key, _base.pairs(headers))))
+
+    async def read(
+        self, shards: Shards, *, start: Start | None = None, last: int | None = None, follow: bool = False
+    ) -> Reader:
+        """Reads as a session does. The writer's later appends come after what it gets."""
+        return await self.session().read(shards, start=start, last=last, follow=follow)
+
+    def session(self) -> Session:
+        """The session that shares this writer's context. Its own appends are not numbered or fenced."""
+        return Session(self._native.session())
 
 
 class Pending(_base.Pending):
@@ -111,7 +156,7 @@ class Pending(_base.Pending):
 
 
 class Reader(_base.Reader):
-    """An asynchronous iterator of entries. It ends after its first error."""
+    """An asynchronous iterator of entries. It ends at an error that is not retryable."""
 
     def __aiter__(self) -> Reader:
         return self

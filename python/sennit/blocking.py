@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 from . import _base
-from ._base import Data, Guards, Path, Shards, Tags
-from ._native import Entry, Stamp
+from ._base import Data, Guards, Headers, Path, Shards, Start, Tags
+from ._native import Entry, Stamp, Topic
 
 
 def connect(
@@ -31,6 +31,18 @@ class Client(_base.Client):
         """A session that has seen nothing yet. It is cheap: make one for each user or request."""
         return Session(self._native.session())
 
+    def create_topic(self, name: str, shards: int) -> Topic:
+        """Creates a topic, unless it exists with this many shards. Raises TopicError."""
+        return self._native.create_topic(name, shards).wait()
+
+    def topic(self, name: str) -> Topic:
+        """Looks a topic up, or raises UnknownTopic."""
+        return self._native.topic(name).wait()
+
+    def topics(self) -> list[Topic]:
+        """Every topic that this region knows of, by name."""
+        return self._native.topics().wait()
+
     def writer(self, name: str) -> Writer:
         """Opens a named writer, and fences all who opened that name in this region before."""
         return Writer(self._native.writer(name).wait())
@@ -44,43 +56,66 @@ class Session(_base.Session):
         shards: Shards,
         data: Data,
         *,
-        key: str | None = None,
+        key: Data | None = None,
+        headers: Headers | None = None,
+        idempotency_key: str | None = None,
         tag: Tags | None = None,
         guard: Guards | None = None,
         unless_changed: str | None = None,
     ) -> Stamp:
         """Appends to one shard, or atomically to up to 16, and returns once that is durable.
 
-        Without a key it raises Refused or OutcomeUnknown. With one, the entry is appended once however often
-        this is repeated, and it raises KeyReused or OutcomeUnknown. After Ctrl-C the outcome is unknown.
+        Without an `idempotency_key` it raises Refused or OutcomeUnknown. With one, the entry is appended once
+        however often this is repeated, and it raises KeyReused or OutcomeUnknown. After Ctrl-C the outcome is unknown.
+
+        In a Topic, `key` picks the shard. Only an entry of a topic can have a key or `headers`.
 
         `tag` is one or several names for what the entry changes. With a bookmark as `unless_changed`, it raises
         Conflict if an entry of this region with one of those tags, or one in `guard`, follows the bookmark on
         the shards that the two share. A tag `(shard, name)` is on one shard. A guard `(shard, name, since)` needs
         no bookmark: `since` is the last entry from this region that you read on that shard.
         """
-        return self.submit(shards, data, key=key, tag=tag, guard=guard, unless_changed=unless_changed).result()
+        pending = self.submit(
+            shards,
+            data,
+            key=key,
+            headers=headers,
+            idempotency_key=idempotency_key,
+            tag=tag,
+            guard=guard,
+            unless_changed=unless_changed,
+        )
+        return pending.result()
 
     def submit(
         self,
         shards: Shards,
         data: Data,
         *,
-        key: str | None = None,
+        key: Data | None = None,
+        headers: Headers | None = None,
+        idempotency_key: str | None = None,
         tag: Tags | None = None,
         guard: Guards | None = None,
         unless_changed: str | None = None,
     ) -> Pending:
-        """Begins an append, waiting only for room. Single-shard entries without keys or tags keep their order."""
-        return Pending(self._native.submit(shards, data, key, tag, guard, unless_changed).wait())
+        """Begins an append, waiting only for room.
 
-    def read(self, shards: Shards, *, start: str = "beginning", follow: bool = False) -> Reader:
+        Single-shard entries keep their order, without tags or idempotency keys.
+        """
+        task = self._native.submit(shards, data, key, _base.pairs(headers), idempotency_key, tag, guard, unless_changed)
+        return Pending(task.wait())
+
+    def read(
+        self, shards: Shards, *, start: Start | None = None, last: int | None = None, follow: bool = False
+    ) -> Reader:
         """Replays shards, merged in the region's order, to their present end or with `follow` for ever.
 
-        `start` is "beginning", "oldest", "end", or the bookmark of an earlier reader of the same shards.
-        "beginning" raises Trimmed if retention has dropped any of their entries; "oldest" takes what is left.
+        `start` is "beginning", "oldest", "end", the Stamp of the first entry, a datetime, or the bookmark of an
+        earlier reader of the same shards. In its place, `last` starts with the last so many entries.
+        "beginning", the default, raises Trimmed if retention has dropped any entries; "oldest" takes what is left.
         """
-        return Reader(self._native.read(shards, start, follow).wait())
+        return Reader(self._native.read(shards, _base.start_text(start), last, follow).wait())
 
     def follow(self, context: str) -> None:
         """Takes on a context from any session in any region, waiting until this region has all of it."""
@@ -94,13 +129,27 @@ class Writer(_base.Writer):
     numbers and shards, those that `was_committed` denies.
     """
 
-    def append(self, number: int, shards: Shards, data: Data) -> Stamp:
+    def append(
+        self, number: int, shards: Shards, data: Data, *, key: Data | None = None, headers: Headers | None = None
+    ) -> Stamp:
         """Appends to one shard, or atomically to several. Raises Fenced, Refused or OutcomeUnknown."""
-        return self.submit(number, shards, data).result()
+        return self.submit(number, shards, data, key=key, headers=headers).result()
 
-    def submit(self, number: int, shards: Shards, data: Data) -> Pending:
+    def submit(
+        self, number: int, shards: Shards, data: Data, *, key: Data | None = None, headers: Headers | None = None
+    ) -> Pending:
         """Begins an append, waiting only for room."""
-        return Pending(self._native.submit(number, shards, data).wait())
+        return Pending(self._native.submit(number, shards, data, key, _base.pairs(headers)).wait())
+
+    def read(
+        self, shards: Shards, *, start: Start | None = None, last: int | None = None, follow: bool = False
+    ) -> Reader:
+        """Reads as a session does. The writer's later appends come after what it gets."""
+        return self.session().read(shards, start=start, last=last, follow=follow)
+
+    def session(self) -> Session:
+        """The session that shares this writer's context. Its own appends are not numbered or fenced."""
+        return Session(self._native.session())
 
 
 class Pending(_base.Pending):
@@ -114,7 +163,7 @@ class Pending(_base.Pending):
 
 
 class Reader(_base.Reader):
-    """An iterator of entries. It fetches only a bounded way ahead, and ends after its first error."""
+    """An iterator of entries. It fetches only a bounded way ahead, and ends at an error that is not retryable."""
 
     def __iter__(self) -> Reader:
         return self

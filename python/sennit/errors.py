@@ -9,11 +9,18 @@ if TYPE_CHECKING:
 
 
 class SennitError(Exception):
-    """The base of all of these. Catching it around an append loses the difference that matters."""
+    """The base of all of these. Catching it around an append loses the difference that matters.
+
+    `retryable` says whether it is both safe and useful to make the same call again.
+    """
+
+    def __init__(self, message: str, retryable: bool = False) -> None:
+        super().__init__(message)
+        self.retryable = retryable
 
 
 class Refused(SennitError):
-    """The append is not in the log, and never will be. An append with a key never raises this."""
+    """The append is not in the log, and never will be. An append with an idempotency key never raises this."""
 
 
 class Fenced(Refused):
@@ -36,8 +43,7 @@ class OutcomeUnknown(SennitError):
     """
 
     def __init__(self, message: str, retryable: bool = False, conflict: Stamp | None = None) -> None:
-        super().__init__(message)
-        self.retryable = retryable
+        super().__init__(message, retryable)
         self.conflict = conflict
 
 
@@ -54,7 +60,10 @@ class ContextError(SennitError):
 
 
 class ReadError(SennitError):
-    """The read cannot begin or go on. What it gave before is good, and so is its bookmark."""
+    """The read cannot begin or go on. What it gave before is good, and so is its bookmark.
+
+    If it is `retryable`, the reader has not ended, and its next call goes on from the same place.
+    """
 
 
 class Trimmed(ReadError):
@@ -63,3 +72,11 @@ class Trimmed(ReadError):
 
 class WriterError(SennitError):
     """The named writer could not be opened."""
+
+
+class TopicError(SennitError):
+    """The topic could not be created or looked up."""
+
+
+class UnknownTopic(TopicError):
+    """This region has no topic of that name. Another may have created it, and not yet been heard."""

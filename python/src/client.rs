@@ -6,12 +6,13 @@ use std::sync::Arc;
 use futures::future::{FutureExt, Shared};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use sennit::{AppendKey, ClientOptions, Start, Until};
+use sennit::{AppendKey, ClientOptions, Malformed, Shard, ShardSet, Start, Until};
 
 use crate::error::{self, ConnectError, ContextError, WriterError};
 use crate::reader::Reader;
 use crate::task::{Task, Threads};
-use crate::value::{Data, Number, Seconds, Shards, Stamp, conditions, parse};
+use crate::topic::Topic;
+use crate::value::{Data, Number, Seconds, Shards, Stamp, conditions, new_entry, parse};
 
 #[pyfunction]
 pub fn connect(
@@ -21,7 +22,8 @@ pub fn connect(
     timeout: Seconds,
     connect_timeout: Seconds,
 ) -> PyResult<Task> {
-    let failed = |error: sennit::ConnectError| ConnectError::new_err(error.to_string());
+    let failed =
+        |error: sennit::ConnectError| ConnectError::new_err((error.to_string(), error.is_retryable()));
     let mut options = ClientOptions::from_file_or_url(cluster).map_err(failed)?;
     options = options.timeout(timeout.0).connect_timeout(connect_timeout.0);
     if let Some(region) = region {
@@ -55,11 +57,36 @@ impl Client {
         Session(self.0.session(), self.1)
     }
 
+    fn create_topic(&self, name: String, shards: i64) -> PyResult<Task> {
+        let (client, shards) = (self.0.clone(), shards.try_into().unwrap_or(0));
+        self.1.task(
+            async move { client.create_topic(&name, shards).await.map(Topic).map_err(error::from_topic) },
+        )
+    }
+
+    fn topic(&self, name: String) -> PyResult<Task> {
+        let client = self.0.clone();
+        self.1.task(async move { client.topic(&name).await.map(Topic).map_err(error::from_topic) })
+    }
+
+    fn topics(&self) -> PyResult<Task> {
+        let client = self.0.clone();
+        self.1.task(async move {
+            Ok(client.topics().await.map_err(error::from_topic)?.into_iter().map(Topic).collect::<Vec<_>>())
+        })
+    }
+
+    fn shard_name(&self, shard: u64) -> PyResult<String> {
+        self.1.check().map(|()| self.0.shard_name(Shard(shard)))
+    }
+
     fn writer(&self, name: String) -> PyResult<Task> {
         let (client, threads) = (self.0.clone(), self.1);
         threads.task(async move {
-            let writer =
-                client.writer(&name).await.map_err(|error| WriterError::new_err(error.to_string()))?;
+            let writer = client
+                .writer(&name)
+                .await
+                .map_err(|error| WriterError::new_err((error.to_string(), error.is_retryable())))?;
             Ok(Writer(Arc::new(writer), threads))
         })
     }
@@ -70,41 +97,47 @@ pub struct Session(sennit::Session, Threads);
 
 #[pymethods]
 impl Session {
+    #[expect(clippy::too_many_arguments, reason = "they are Python's keywords")]
     fn submit(
         &self,
         shards: Shards,
         data: Data,
-        key: Option<&str>,
+        key: Option<Data>,
+        headers: Option<Vec<(String, String)>>,
+        idempotency_key: Option<&str>,
         tag: Option<&Bound<'_, PyAny>>,
         guard: Option<&Bound<'_, PyAny>>,
         unless_changed: Option<&str>,
     ) -> PyResult<Task> {
-        let conditions = conditions(tag, guard, unless_changed)?;
-        let key =
-            key.map(AppendKey::from_text).transpose().map_err(|error| PyValueError::new_err(error.0))?;
+        let (entry, conditions) =
+            (new_entry(&shards, data, key, headers)?, conditions(tag, guard, unless_changed)?);
+        let key = idempotency_key
+            .map(AppendKey::from_text)
+            .transpose()
+            .map_err(|error| PyValueError::new_err(error.0))?;
         let (session, threads) = (self.0.clone(), self.1);
         threads.task(async move {
             let outcome = match (key, &shards.0[..]) {
-                (Some(key), _) => Outcome::Keyed(
-                    session.submit_keyed_if(&key, shards.0, data.0, &conditions).await.shared(),
-                ),
-                (None, [shard]) if conditions.is_empty() => {
-                    Outcome::Plain(session.submit(*shard, data.0).await.shared())
+                (Some(key), _) => {
+                    Outcome::Keyed(session.submit_keyed_if(&key, shards.0, entry, &conditions).await.shared())
                 }
-                (None, _) => Outcome::Plain(session.submit_if(shards.0, data.0, &conditions).await.shared()),
+                (None, [shard]) if conditions.is_empty() => {
+                    Outcome::Plain(session.submit(*shard, entry).await.shared())
+                }
+                (None, _) => Outcome::Plain(session.submit_if(shards.0, entry, &conditions).await.shared()),
             };
             Ok(Pending(outcome, threads))
         })
     }
 
-    fn read(&self, shards: Shards, start: &str, follow: bool) -> PyResult<Task> {
-        let start = match start {
-            "beginning" => Start::Beginning,
-            "oldest" => Start::Oldest,
-            "end" => Start::End,
-            _ => Start::Bookmark(start.parse().map_err(|_| {
-                PyValueError::new_err("start must be 'beginning', 'oldest', 'end' or an undamaged bookmark")
-            })?),
+    fn read(&self, shards: Shards, start: Option<&str>, last: Option<i64>, follow: bool) -> PyResult<Task> {
+        let start = match (start, last.map(u64::try_from)) {
+            (start, None) => start
+                .unwrap_or("beginning")
+                .parse()
+                .map_err(|error: Malformed| PyValueError::new_err(error.0))?,
+            (None, Some(Ok(count))) => Start::Last(count),
+            _ => return Err(PyValueError::new_err("last must be a count of entries, in place of start")),
         };
         let (session, threads, until) =
             (self.0.clone(), self.1, if follow { Until::Forever } else { Until::End });
@@ -120,7 +153,9 @@ impl Session {
 
     fn follow(&self, context: &str) -> PyResult<Task> {
         let (session, context) = (self.0.clone(), parse(context)?);
-        let failed = |error| ContextError::new_err(format!("the context cannot be followed: {error}"));
+        let failed = |error: sennit::ContextError| {
+            ContextError::new_err((format!("the context cannot be followed: {error}"), error.is_retryable()))
+        };
         self.1.task(async move { session.follow(&context).await.map_err(failed) })
     }
 }
@@ -130,10 +165,18 @@ pub struct Writer(Arc<sennit::Writer>, Threads);
 
 #[pymethods]
 impl Writer {
-    fn submit(&self, number: Number, shards: Shards, data: Data) -> PyResult<Task> {
+    fn submit(
+        &self,
+        number: Number,
+        shards: Shards,
+        data: Data,
+        key: Option<Data>,
+        headers: Option<Vec<(String, String)>>,
+    ) -> PyResult<Task> {
+        let entry = new_entry(&shards, data, key, headers)?;
         let (writer, threads) = (self.0.clone(), self.1);
         threads.task(async move {
-            Ok(Pending(Outcome::Plain(writer.submit(number.0, shards.0, data.0).await.shared()), threads))
+            Ok(Pending(Outcome::Plain(writer.submit(number.0, shards.0, entry).await.shared()), threads))
         })
     }
 
@@ -141,8 +184,18 @@ impl Writer {
         self.0.next_number()
     }
 
-    fn was_committed(&self, number: Number, shards: Shards) -> Option<bool> {
-        self.0.was_committed(number.0, shards.0)
+    fn was_committed(&self, number: Number, shards: Shards) -> PyResult<Option<bool>> {
+        let shard = |set| match set {
+            ShardSet::One(shard) => Ok(shard),
+            ShardSet::Topic { .. } => {
+                Err(PyValueError::new_err("give the topic's shard_for(key), not the topic"))
+            }
+        };
+        Ok(self.0.was_committed(number.0, shards.0.into_iter().map(shard).collect::<PyResult<Vec<_>>>()?))
+    }
+
+    fn session(&self) -> Session {
+        Session(self.0.session(), self.1)
     }
 
     fn context(&self) -> String {

@@ -1,5 +1,6 @@
 //! The SDK's errors as the exceptions of `sennit/errors.py`.
 
+use pyo3::exceptions::PyValueError;
 use pyo3::{PyErr, import_exception};
 use sennit::{AppendError, KeyedError, Refusal};
 
@@ -13,7 +14,9 @@ import_exception!(sennit.errors, KeyReused);
 import_exception!(sennit.errors, OutcomeUnknown);
 import_exception!(sennit.errors, ReadError);
 import_exception!(sennit.errors, Refused);
+import_exception!(sennit.errors, TopicError);
 import_exception!(sennit.errors, Trimmed);
+import_exception!(sennit.errors, UnknownTopic);
 import_exception!(sennit.errors, WriterError);
 
 pub fn from_append(error: AppendError) -> PyErr {
@@ -25,7 +28,7 @@ pub fn from_append(error: AppendError) -> PyErr {
         AppendError::Refused(_) if error.refusal() == Some(Refusal::Fenced) => {
             Fenced::new_err(error.to_string())
         }
-        AppendError::Refused(_) => Refused::new_err(error.to_string()),
+        AppendError::Refused(_) => Refused::new_err((error.to_string(), error.is_retryable())),
     }
 }
 
@@ -41,6 +44,14 @@ pub fn from_keyed(error: KeyedError) -> PyErr {
 pub fn from_read(error: sennit::ReadError) -> PyErr {
     match error {
         sennit::ReadError::Trimmed { .. } => Trimmed::new_err(error.to_string()),
-        _ => ReadError::new_err(error.to_string()),
+        _ => ReadError::new_err((error.to_string(), error.is_retryable())),
+    }
+}
+
+pub fn from_topic(error: sennit::TopicError) -> PyErr {
+    match error {
+        sennit::TopicError::Bad(_) => PyValueError::new_err(error.to_string()),
+        sennit::TopicError::Unknown(_) => UnknownTopic::new_err(error.to_string()),
+        _ => TopicError::new_err((error.to_string(), error.is_retryable())),
     }
 }

@@ -6,6 +6,7 @@ mod client;
 mod error;
 mod reader;
 mod task;
+mod topic;
 mod value;
 
 use pyo3::prelude::*;
@@ -17,6 +18,7 @@ mod _native {
         client::{Client, Pending, Session, Writer, connect},
         reader::Reader,
         task::{Bell, Task},
+        topic::{Topic, join_bookmarks, split_bookmark},
         value::{Entry, Stamp},
     };
 }

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Waker};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use sennit::{Bookmark, Client};
+use sennit::{Bookmark, Client, Until};
 
 use crate::error;
 use crate::task::{Task, Threads};
@@ -41,6 +41,15 @@ impl Reader {
         }
         let state = self.state.clone();
         self.threads.task(poll_fn(move |context| state.lock().poll_entries(context, batch)))
+    }
+
+    fn resume(&self, follow: bool) -> PyResult<()> {
+        self.threads.check()?;
+        if let State::Open { reader, waiting, .. } = &mut *self.state.lock() {
+            reader.resume(if follow { Until::Forever } else { Until::End });
+            waiting.take().into_iter().for_each(Waker::wake);
+        }
+        Ok(())
     }
 
     fn bookmark(&self) -> String {

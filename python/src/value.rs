@@ -2,12 +2,14 @@
 
 use std::fmt::Display;
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyByteArray, PyBytes, PyInt, PyMemoryView, PyString, PyTuple};
-use sennit::Conditions;
+use pyo3::types::{IntoPyDict, PyByteArray, PyBytes, PyDict, PyInt, PyMemoryView, PyString, PyTuple};
+use sennit::{BadEntry, Conditions, Metadata, NewEntry, Shard, ShardSet};
+
+use crate::topic::Topic;
 
 /// No cluster has more shards, so an endless iterator is cut short here.
 const MAX_SHARDS: usize = 1 << 20;
@@ -26,23 +28,32 @@ fn mistyped(value: &Bound<'_, PyAny>, rule: &str) -> PyErr {
         .map_or_else(|error| error, |name| PyTypeError::new_err(format!("{rule}, not {name}")))
 }
 
-/// One shard's number, or any iterable of them.
-pub struct Shards(pub Vec<u32>);
+/// One shard or topic, or any iterable of them.
+pub struct Shards(pub Vec<ShardSet>);
+
+/// A numbered shard, or the id of a topic's.
+fn shard(id: u64) -> Option<Shard> {
+    Some(Shard(id)).filter(|shard| id <= u32::MAX.into() || shard.topic().is_some())
+}
 
 impl FromPyObject<'_, '_> for Shards {
     type Error = PyErr;
 
     fn extract(value: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
-        const RULE: &str = "shards must be an int or an iterable of ints";
-        let shard = |value: &Bound<'_, PyAny>| match value.extract() {
-            Ok(shard) => Ok(shard),
-            Err(_) if value.hasattr("__index__")? => {
+        const RULE: &str = "shards must be an int, a Topic or an iterable of them";
+        let extract = |value: &Bound<'_, PyAny>| match value.cast::<Topic>() {
+            Ok(topic) => Some(ShardSet::from(&topic.get().0)),
+            Err(_) => value.extract().ok().and_then(shard).map(ShardSet::One),
+        };
+        let shard = |value: &Bound<'_, PyAny>| match extract(value) {
+            Some(set) => Ok(set),
+            None if value.hasattr("__index__")? => {
                 Err(PyValueError::new_err(format!("there is no shard {value}")))
             }
-            Err(_) => Err(mistyped(value, RULE)),
+            None => Err(mistyped(value, RULE)),
         };
-        if let Ok(shard) = value.extract() {
-            return Ok(Self(vec![shard]));
+        if let Some(set) = extract(&value) {
+            return Ok(Self(vec![set]));
         }
         // Bytes are an iterable of ints, but here they are surely data in the wrong place.
         if value.is_instance_of::<PyBytes>() || value.is_instance_of::<PyByteArray>() {
@@ -76,6 +87,23 @@ impl FromPyObject<'_, '_> for Data {
     }
 }
 
+/// An append's data, `key` and `headers`.
+pub fn new_entry(
+    shards: &Shards,
+    data: Data,
+    key: Option<Data>,
+    headers: Option<Vec<(String, String)>>,
+) -> PyResult<NewEntry<Vec<u8>>> {
+    let metadata = Metadata { key: key.map(|key| key.0), headers: headers.unwrap_or_default() };
+    let checked = match metadata.is_empty() || shards.0.iter().any(|set| set.range().0.topic().is_some()) {
+        true => metadata.validate(),
+        false => Err(BadEntry::NeedsTopic),
+    };
+    checked
+        .map(|()| NewEntry { data: data.0, metadata })
+        .map_err(|error| PyValueError::new_err(error.to_string()))
+}
+
 /// An append's `tag`, `guard` and `unless_changed`. The first two are each one item, or any iterable of them.
 pub fn conditions(
     tag: Option<&Bound<'_, PyAny>>,
@@ -84,16 +112,16 @@ pub fn conditions(
 ) -> PyResult<Conditions> {
     let mut all = Conditions::new();
     for item in tag.map(items).transpose()?.into_iter().flatten() {
-        all = match (item.extract::<String>(), item.extract::<(u32, String)>()) {
+        all = match (item.extract::<String>(), item.extract::<(u64, String)>()) {
             (Ok(name), _) => all.tag(name),
-            (_, Ok((shard, name))) => all.tag_on(shard, name),
+            (_, Ok((shard, name))) => all.tag_on(Shard(shard), name),
             _ => return Err(mistyped(&item, "a tag must be a str or (shard, str)")),
         };
     }
     for item in guard.map(items).transpose()?.into_iter().flatten() {
-        all = match (item.extract::<String>(), item.extract::<(u32, String, Bound<'_, Stamp>)>()) {
+        all = match (item.extract::<String>(), item.extract::<(u64, String, Bound<'_, Stamp>)>()) {
             (Ok(name), _) => all.guard(name),
-            (_, Ok((shard, name, since))) => all.guard_on(shard, name, since.get().0),
+            (_, Ok((shard, name, since))) => all.guard_on(Shard(shard), name, since.get().0),
             _ => return Err(mistyped(&item, "a guard must be a str or (shard, str, Stamp)")),
         };
     }
@@ -172,7 +200,11 @@ pub struct Entry {
     /// The name of the region that it was appended in.
     #[pyo3(get)]
     origin: String,
-    shards: Vec<u32>,
+    shards: Vec<u64>,
+    time: Option<SystemTime>,
+    #[pyo3(get)]
+    key: Option<Py<PyBytes>>,
+    headers: Vec<(String, String)>,
     #[pyo3(get)]
     data: Py<PyBytes>,
 }
@@ -183,7 +215,10 @@ impl Entry {
         Self {
             stamp: entry.stamp,
             origin: client.region_name(entry.origin()),
-            shards: entry.shards().iter().map(|shard| shard.number()).collect(),
+            shards: entry.shards().iter().map(|shard| shard.0).collect(),
+            time: entry.time(),
+            key: entry.key().map(|key| PyBytes::new(py, key).unbind()),
+            headers: entry.headers().map(|(name, value)| (name.into(), value.into())).collect(),
             data: PyBytes::new(py, &entry.data).unbind(),
         }
     }
@@ -200,6 +235,17 @@ impl Entry {
     #[getter]
     fn shards<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
         PyTuple::new(py, &self.shards)
+    }
+
+    /// When its shard's head logged it. None if version 0.2 did.
+    #[getter]
+    fn time(&self) -> Option<SystemTime> {
+        self.time
+    }
+
+    #[getter]
+    fn headers<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
+        self.headers.clone().into_py_dict(py)
     }
 
     fn __repr__(&self, py: Python<'_>) -> PyResult<String> {

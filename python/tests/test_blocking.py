@@ -17,7 +17,7 @@ def contents(entries):
     return [entry.data for entry in entries]
 
 
-@pytest.mark.parametrize(("readme", "count"), [("README.md", 7), ("../README.md", 1)])
+@pytest.mark.parametrize(("readme", "count"), [("README.md", 8), ("../README.md", 1)])
 def test_the_readme_runs(cluster, monkeypatch, readme, count):
     monkeypatch.setenv("SENNIT_CLUSTER", str(cluster.file))
     snippets = re.findall(r"```python\n(.*?)```", (Path(__file__).parents[1] / readme).read_text(), re.S)
@@ -57,19 +57,19 @@ def test_threads_share_a_session(session, shard):
 
 def test_a_key_appends_once_across_clients(cluster, shard):
     for key in (cluster.connect().new_key(), "order 17"):
-        assert len({cluster.connect().session().append(shard, key, key=key) for _ in range(2)}) == 1
+        assert len({cluster.connect().session().append(shard, key, idempotency_key=key) for _ in range(2)}) == 1
     assert len(list(cluster.connect().session().read(shard))) == 2
 
 
 def test_keyed_appends_pipeline_and_a_key_stands_for_one_entry(session, shard, other):
     keys = [f"invoice {number}" for number in range(100)]
-    first, again = ([session.submit(shard, key, key=key) for key in keys] for _ in range(2))
+    first, again = ([session.submit(shard, key, idempotency_key=key) for key in keys] for _ in range(2))
     assert [each.result() for each in first] == [each.result() for each in again]
     for shards, data in (shard, "other data"), (other, keys[0]):
         with pytest.raises(sennit.KeyReused, match=str(first[0].result())):
-            session.append(shards, data, key=keys[0])
+            session.append(shards, data, idempotency_key=keys[0])
     with pytest.raises(sennit.OutcomeUnknown, match="no shard") as failure:
-        session.append(99_999, keys[0], key=keys[0])
+        session.append(99_999, keys[0], idempotency_key=keys[0])
     assert not failure.value.retryable
     assert len(list(session.read([shard, other]))) == 100
 
@@ -103,13 +103,13 @@ def test_an_unanswered_append_is_unknown_and_its_key_settles_it(cluster, session
     with cluster.frozen():
         pending = session.submit(shard, "patient")
         with pytest.raises(sennit.OutcomeUnknown) as raised:
-            client.session().append(shard, "impatient", key=key)
+            client.session().append(shard, "impatient", idempotency_key=key)
         assert not isinstance(raised.value, sennit.Refused)
         with pytest.raises(TimeoutError):
             pending.result(timeout=0.01)
         assert not pending.done()
     pending.result()
-    session.append(shard, "impatient", key=key)
+    session.append(shard, "impatient", idempotency_key=key)
     assert sorted(contents(session.read(shard))) == [b"impatient", b"patient"]
 
 

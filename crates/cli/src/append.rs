@@ -15,13 +15,16 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
-use sennit::{AppendError, AppendKey, Conditions, KeyedError, Pending, Session, Shard, Stamp, Writer};
+use sennit::{
+    AppendError, AppendKey, BadEntry, Conditions, KeyedError, Metadata, Pending, Session, ShardSet, Stamp,
+    WithMetadata, Writer,
+};
 use sennit_wire::MAX_ATOMIC_SHARDS;
 use tokio::sync::mpsc;
 
 use crate::exit::{self, Exit};
 use crate::kept::{Kept, Seen};
-use crate::shards::ShardList;
+use crate::shards::Shards;
 use crate::target::Target;
 
 /// The most lines that are submitted and not yet printed.
@@ -34,10 +37,16 @@ const MAX_FAILURES_SHOWN: u64 = 10;
 
 #[derive(Args)]
 #[command(group = clap::ArgGroup::new("tags").args(["tag", "guard"]).multiple(true).conflicts_with("writer"))]
+#[command(after_help = "With several shards or topics, each entry goes to all of them or to none.")]
 pub struct Append {
-    /// The shard. With several, such as 3,7, each entry goes to all of them or to none
-    #[arg(long, value_name = "N[,M…]")]
-    shard: ShardList,
+    #[command(flatten)]
+    shards: Shards,
+    /// The entry's key, which picks its shard in a topic. This is not --idempotency-key
+    #[arg(long)]
+    key: Option<OsString>,
+    /// A header for the entry, which must be in a topic. Repeat it for more
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_header)]
+    header: Vec<(String, String)>,
     /// The entry [default: each line of stdin]
     data: Option<OsString>,
     /// Append after all that this file has seen, and keep it up to date
@@ -69,28 +78,36 @@ pub struct Append {
     json: bool,
 }
 
+fn parse_header(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=')
+        .map(|(name, value)| (name.into(), value.into()))
+        .ok_or("a header looks like NAME=VALUE")
+}
+
 type Lines = mpsc::Receiver<io::Result<Vec<Vec<u8>>>>;
 
 impl Append {
     pub async fn run(self, target: &Target) -> anyhow::Result<()> {
-        let shards = &self.shard.0;
-        if shards.len() > MAX_ATOMIC_SHARDS {
+        if self.shards.width() > MAX_ATOMIC_SHARDS as u64 {
             return Err(Exit::usage(format!("an append may name at most {MAX_ATOMIC_SHARDS} shards")));
         }
+        let metadata = &self.metadata().map_err(Exit::usage)?;
         if let Some(key) = self.idempotency_key {
-            return self.append_keyed(target, key).await.map_err(|error| match error.downcast_ref() {
-                Some(KeyedError::Reused(_)) => error,
-                Some(keyed) if keyed.conflict().is_some() => Exit::conflict(error),
-                Some(KeyedError::Unknown(_)) => Exit::unknown(error),
-                None if error.downcast_ref::<Exit>().is_some() => error,
-                // Even a run that cannot connect may be the repeat of one that appended.
-                None => Exit::unknown(format!("the append's outcome is unknown: {error:#}")),
+            return self.append_keyed(target, key, metadata).await.map_err(|error| {
+                match error.downcast_ref() {
+                    Some(KeyedError::Reused(_)) => error,
+                    Some(keyed) if keyed.conflict().is_some() => Exit::conflict(error),
+                    Some(KeyedError::Unknown(_)) => Exit::unknown(error),
+                    None if error.downcast_ref::<Exit>().is_some() => error,
+                    // Even a run that cannot connect may be the repeat of one that appended.
+                    None => Exit::unknown(format!("the append's outcome is unknown: {error:#}")),
+                }
             });
         }
         let conditions = &self.conditions()?;
         let client = target.connect().await?;
         // Opening a writer fences another, which a mistyped shard should not do.
-        client.cluster().layout().check_atomic(shards, &[])?;
+        let shards = &self.shards.resolve(&client).await?[..];
         let session = client.session();
         let seen = Seen::follow(self.context, self.no_create, &session).await?;
         let writer = match &self.writer {
@@ -106,7 +123,7 @@ impl Append {
         let (session, writer) = (&session, writer.as_ref());
         let submitting = async move {
             tokio::select! {
-                outcome = submit(lines, session, writer, shards, conditions, &submitted) => outcome,
+                outcome = submit(lines, session, writer, shards, (conditions, metadata), &submitted) => outcome,
                 () = submitted.closed() => Ok(()),
                 () = interrupted => bail!("interrupted before the end of the input"),
             }
@@ -126,7 +143,16 @@ impl Append {
         Ok(conditions.unless_changed(&bookmark))
     }
 
-    async fn append_keyed(self, target: &Target, key: AppendKey) -> anyhow::Result<()> {
+    fn metadata(&self) -> Result<Metadata, BadEntry> {
+        let metadata =
+            Metadata { key: self.key.clone().map(OsString::into_vec), headers: self.header.clone() };
+        if !metadata.is_empty() && self.shards.ranges().iter().all(|(first, _)| first.topic().is_none()) {
+            return Err(BadEntry::NeedsTopic);
+        }
+        metadata.validate().map(|()| metadata)
+    }
+
+    async fn append_keyed(self, target: &Target, key: AppendKey, metadata: &Metadata) -> anyhow::Result<()> {
         let interrupted = exit::interruption(Duration::from_secs(5), exit::UNKNOWN)?;
         let append = async {
             let conditions = self.conditions()?;
@@ -135,7 +161,10 @@ impl Append {
             let source = || session.context();
             let mut receipts = Receipts::new(seen, &source, self.json);
             let data = self.data.expect("a key requires DATA").into_vec();
-            receipts.note(Ok(session.append_keyed_if(&key, self.shard.0, data, &conditions).await?));
+            let shards = self.shards.resolve(session.client()).await?;
+            receipts.note(Ok(session
+                .append_keyed_if(&key, shards, WithMetadata(&data, metadata), &conditions)
+                .await?));
             receipts.finish()
         };
         tokio::select! {
@@ -178,8 +207,8 @@ async fn submit(
     mut lines: Lines,
     session: &Session,
     writer: Option<&Writer>,
-    shards: &[Shard],
-    conditions: &Conditions,
+    shards: &[ShardSet],
+    (conditions, metadata): (&Conditions, &Metadata),
     submitted: &mpsc::Sender<Pending>,
 ) -> anyhow::Result<()> {
     let mut numbers = writer.map_or(0, Writer::next_number)..;
@@ -187,6 +216,7 @@ async fn submit(
         for (line, number) in ready.context("cannot read stdin")?.into_iter().zip(&mut numbers) {
             // Room comes first, so that nothing is submitted whose outcome would go unreported.
             let Ok(room) = submitted.reserve().await else { return Ok(()) };
+            let line = WithMetadata(&line, metadata);
             room.send(match (writer, shards) {
                 (Some(writer), _) => writer.submit(number, shards.iter().copied(), line).await,
                 (None, [shard]) if conditions.is_empty() => session.submit(*shard, line).await,

@@ -26,13 +26,14 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ),
     ("init", &["sennit init --dir prod east=10.0.1.1,10.0.1.2,10.0.1.3 far=10.0.2.1,10.0.2.2,10.0.2.3"]),
     ("add-node", &["sennit add-node east 10.0.1.4@rack-b --cluster prod/cluster.toml"]),
-    ("token", &["sennit token add billing --append 0-99 --read all", "sennit token revoke billing"]),
+    ("token", &["sennit token add billing --append 0-99,invoices --read all", "sennit token revoke billing"]),
     ("node", &["sennit node --config prod/east-1/node.toml"]),
     (
         "append",
         &[
             "sennit append --shard 3 hello",
             "sennit append --shard 3,7 transfer-17 --context ann.context",
+            "sennit append --topic orders --key account-17 --header trace=4bf92f35 refund",
             "sennit append --shard 3 --writer importer --json < lines.txt",
             "sennit append --shard 3 withdraw-20 --tag account-17 --unless-changed teller.bookmark",
         ],
@@ -41,8 +42,18 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         "read",
         &[
             "sennit read --shard 3,7",
+            "sennit read --topic orders --last 10",
+            "sennit read --topic orders,ledger --from 2027-01-31T09:30:00Z",
             "sennit read --shard 0-399 --follow --bookmark indexer.bookmark --json",
             "sennit read --shard 3 --region far --context ann.context",
+        ],
+    ),
+    ("topic", &["sennit topic create orders --shards 8", "sennit topic describe orders --key account-17"]),
+    (
+        "bookmark",
+        &[
+            "sennit bookmark split all.bookmark --shard orders/0-3 > first.bookmark",
+            "sennit bookmark join first.bookmark second.bookmark > all.bookmark",
         ],
     ),
     ("tail", &["sennit tail --shard 3 --cluster sennit://127.0.0.1:7420"]),

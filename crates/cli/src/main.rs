@@ -8,6 +8,7 @@ mod print;
 mod admin;
 mod append;
 mod bench;
+mod bookmark;
 mod check;
 mod control;
 mod dev;
@@ -23,6 +24,7 @@ mod shards;
 mod status;
 mod target;
 mod token;
+mod topic;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -64,9 +66,15 @@ enum Command {
     /// Append an entry, or each line of stdin
     Append(append::Append),
     /// Replay shards, merged in the region's order
-    Read(read::Read),
+    Read(Box<read::Read>),
     /// Follow shards from their present end
     Tail(read::Tail),
+    /// Create, list or describe topics
+    #[command(subcommand)]
+    Topic(topic::Topic),
+    /// Split or join bookmarks by shard
+    #[command(subcommand)]
+    Bookmark(bookmark::Bookmark),
     /// Show nodes, lanes, and the lag between regions
     Status(status::Status),
     /// Break a `dev` cluster, or mend it
@@ -103,6 +111,8 @@ fn main() -> ExitCode {
         Command::Append(append) => block_on(append.run(&target)),
         Command::Read(read) => block_on(read.run(&target)),
         Command::Tail(tail) => block_on(tail.run(&target)),
+        Command::Topic(topic) => block_on(topic.run(&target)),
+        Command::Bookmark(bookmark) => bookmark.run(),
         Command::Status(status) => block_on(status.run(&target)),
         Command::Fault(fault) => fault.run(&target),
         Command::Admin(admin) => block_on(admin.run(&target)),

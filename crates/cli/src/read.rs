@@ -9,14 +9,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use base64::prelude::{BASE64_STANDARD, Engine};
-use clap::{Args, ValueEnum};
-use sennit::{Client, Entry, Epoch, Origin, Shard, Stamp, Start, Until};
-use serde::{Serialize, Serializer};
+use clap::Args;
+use sennit::json::EntryJson;
+use sennit::{Client, Entry, Epoch, Origin, ReadError, Stamp, Start, Until};
+use sennit_wire::Malformed;
+use serde::Serialize;
 
 use crate::exit;
 use crate::kept::{Kept, Seen};
-use crate::shards::ShardList;
+use crate::shards::Shards;
 use crate::target::Target;
 
 #[derive(Args)]
@@ -24,9 +25,15 @@ pub struct Read {
     #[command(flatten)]
     reading: Tail,
     /// Where to start, unless the bookmark file has a place
-    #[arg(long, value_enum, default_value_t = Edge::Beginning, value_name = "PLACE")]
-    from: Edge,
-    /// Go on for ever, instead of stopping at the present end
+    ///
+    /// `beginning` fails if retention has dropped any of these shards' history, and `oldest` takes what is left.
+    /// The others are `end`, a stamp that `append` printed, a time such as 2027-01-31T09:30:00Z, and '10m ago'
+    #[arg(long, default_value = "beginning", value_name = "PLACE", value_parser = parse_start)]
+    from: Start,
+    /// Start with the last N entries
+    #[arg(long, value_name = "N", conflicts_with = "from")]
+    last: Option<u64>,
+    /// Go on for ever, instead of stopping at the present end. It says "caught up" on stderr as it passes that
     #[arg(long)]
     follow: bool,
     /// Resume from this file's place, which may come from any region, and keep it up to date
@@ -34,21 +41,14 @@ pub struct Read {
     bookmark: Option<PathBuf>,
 }
 
-#[derive(Clone, Copy, ValueEnum)]
-enum Edge {
-    /// The first entry ever; fails if retention has dropped any of these shards' history
-    Beginning,
-    /// Whatever retention has left
-    Oldest,
-    /// The present end
-    End,
+fn parse_start(text: &str) -> Result<Start, &'static str> {
+    text.parse().map_err(|Malformed(complaint)| complaint)
 }
 
 #[derive(Args)]
 pub struct Tail {
-    /// The shards, such as 3 or 3,7 or 0-399
-    #[arg(long, value_name = "LIST")]
-    shard: ShardList,
+    #[command(flatten)]
+    shards: Shards,
     /// Wait for all that this file has seen, and keep it up to date
     #[arg(long, value_name = "FILE")]
     context: Option<PathBuf>,
@@ -67,12 +67,7 @@ impl Read {
     pub async fn run(self, target: &Target) -> anyhow::Result<()> {
         let bookmark = Kept(self.bookmark);
         bookmark.check_exists("--bookmark", "nothing is resumed", self.reading.no_create)?;
-        let start = match (bookmark.load()?, self.from) {
-            (Some(place), _) => Start::Bookmark(place),
-            (None, Edge::Beginning) => Start::Beginning,
-            (None, Edge::Oldest) => Start::Oldest,
-            (None, Edge::End) => Start::End,
-        };
+        let start = bookmark.load()?.map(Start::Bookmark).or(self.last.map(Start::Last)).unwrap_or(self.from);
         self.reading.replay(target, start, self.follow, bookmark).await
     }
 }
@@ -86,8 +81,9 @@ impl Tail {
         let client = target.connect().await?;
         let (session, is_tail) = (client.session(), follow && matches!(start, Start::End));
         let mut seen = Seen::follow(self.context, self.no_create, &session).await?;
-        let mut reader =
-            session.read(self.shard.0, start, if follow { Until::Forever } else { Until::End }).await?;
+        // A follower first reads to the present end, so that it can say when it has caught up.
+        let mut until = if is_tail { Until::Forever } else { Until::End };
+        let mut reader = session.read(self.shards.resolve(&client).await?, start, until).await?;
         bookmark.save(&reader.bookmark())?;
         let mut interrupted = exit::interruption(Duration::from_secs(5), exit::FAILED)?;
         if is_tail {
@@ -103,7 +99,21 @@ impl Tail {
                 }
                 batch = reader.next_batch() => batch,
             };
-            let Some(entries) = batch.transpose()? else { return Ok(()) };
+            let entries = match batch {
+                Some(Ok(entries)) => entries,
+                Some(Err(error)) if follow && error.is_retryable() => continue,
+                // A stopped region has no end to catch up with.
+                None | Some(Err(ReadError::Outage(_))) if follow && until == Until::End => {
+                    if batch.is_none() {
+                        eprintln!("caught up");
+                    }
+                    until = Until::Forever;
+                    reader.resume(until);
+                    continue;
+                }
+                Some(Err(error)) => return Err(error.into()),
+                None => return Ok(()),
+            };
             match printer.print(&entries).await {
                 // Whoever was reading has had enough, as `head` does.
                 Err(error) if is_closed_pipe(&error) => return Ok(()),
@@ -133,16 +143,10 @@ struct Printer {
 
 #[derive(Serialize)]
 struct Line<'a> {
-    origin: String,
-    #[serde(serialize_with = "as_text")]
-    stamp: Stamp,
-    shards: &'a [Shard],
+    #[serde(flatten)]
+    entry: EntryJson<'a>,
     #[serde(skip_serializing_if = "Option::is_none")]
     links: Option<&'a NamedLinks>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    data: Option<&'a str>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    data_base64: Option<String>,
 }
 
 impl Printer {
@@ -154,15 +158,9 @@ impl Printer {
     async fn print(&mut self, entries: &[Entry]) -> anyhow::Result<()> {
         for entry in entries {
             self.find_links(entry.stamp).await?;
-            let data = str::from_utf8(&entry.data).ok();
-            let line = Line {
-                origin: self.client.region_name(entry.origin()),
-                stamp: entry.stamp,
-                shards: entry.shards(),
-                links: self.links.as_ref().map(|links| &links[&entry.origin()].1),
-                data,
-                data_base64: data.is_none().then(|| BASE64_STANDARD.encode(&entry.data)),
-            };
+            self.client.learn_names(entry.shards()).await.ok();
+            let links = self.links.as_ref().map(|links| &links[&entry.origin()].1);
+            let line = Line { entry: EntryJson::new(&self.client, entry), links };
             match self.json {
                 true => serde_json::to_writer(&mut self.out, &line).map_err(io::Error::from)?,
                 false => line.write_plainly(&mut self.out)?,
@@ -188,21 +186,31 @@ impl Line<'_> {
     /// Columns are parted by tabs. Control characters are escaped, so an entry takes one line and
     /// cannot command a terminal.
     fn write_plainly(&self, out: &mut impl Write) -> io::Result<()> {
-        let shards: Vec<String> = self.shards.iter().map(Shard::to_string).collect();
-        write!(out, "{}\t{}\t{}\t", self.origin, self.stamp, shards.join(","))?;
+        let EntryJson { origin, stamp, shards, key, key_base64, headers, data, data_base64, .. } =
+            &self.entry;
+        let shards: Vec<String> = shards.iter().map(ToString::to_string).collect();
+        write!(out, "{origin}\t{stamp}\t{}\t", shards.join(","))?;
         if let Some(links) = self.links {
             let links: Vec<String> =
                 links.iter().map(|(region, epoch)| format!("{region} {epoch}")).collect();
             write!(out, "after [{}]\t", links.join(", "))?;
         }
-        match (self.data, &self.data_base64) {
-            (Some(text), _) if !text.contains(char::is_control) => out.write_all(text.as_bytes()),
-            (Some(text), _) => write!(out, "{text:?}"),
-            (None, encoded) => write!(out, "base64:{}", encoded.as_deref().unwrap_or_default()),
+        if key.is_some() || key_base64.is_some() {
+            out.write_all(b"key ")?;
+            write_bytes(out, *key, key_base64)?;
+            out.write_all(b"\t")?;
         }
+        if !headers.is_empty() {
+            write!(out, "{headers:?}\t")?;
+        }
+        write_bytes(out, *data, data_base64)
     }
 }
 
-fn as_text<S: Serializer>(stamp: &Stamp, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_str(stamp)
+fn write_bytes(out: &mut impl Write, text: Option<&str>, base64: &Option<String>) -> io::Result<()> {
+    match text {
+        Some(text) if !text.contains(char::is_control) => out.write_all(text.as_bytes()),
+        Some(text) => write!(out, "{text:?}"),
+        None => write!(out, "base64:{}", base64.as_deref().unwrap_or_default()),
+    }
 }

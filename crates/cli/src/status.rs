@@ -61,6 +61,7 @@ pub async fn wait_for_health(
             status.excuse_full_disks();
         }
         if status.healthy || start.elapsed() >= wait {
+            status.gather_topics(&clients).await;
             return Ok(status);
         }
         progress.report(describe_wait(&status));

@@ -3,7 +3,7 @@
 use clap::Subcommand;
 use sennit_node::TokensFile;
 use sennit_node::provision::TOKENS_FILE;
-use sennit_wire::{Grants, ShardRanges};
+use sennit_wire::{Grants, Malformed, ShardRanges};
 
 use crate::exit::Exit;
 use crate::target::{Target, read_cluster};
@@ -13,12 +13,12 @@ pub enum Token {
     /// Make a token and print it. It is not stored, so it cannot be shown again
     Add {
         name: String,
-        /// The shards that it may append to, as in 3,7,10-19 or all
+        /// The shards and topics that it may append to, as in 3,10-19,orders or all. It may create those topics
         #[arg(long, value_name = "SHARDS", default_value = "none")]
-        append: ShardRanges,
-        /// The shards that it may read
+        append: Granted,
+        /// The shards and topics that it may read
         #[arg(long, value_name = "SHARDS", default_value = "none")]
-        read: ShardRanges,
+        read: Granted,
         /// Let it use `sennit admin`
         #[arg(long)]
         admin: bool,
@@ -29,19 +29,33 @@ pub enum Token {
     List,
 }
 
+/// A token holds only the hashes of topics, so the tokens file notes the list as it was written.
+#[derive(Clone)]
+pub struct Granted(ShardRanges, String);
+
+impl std::str::FromStr for Granted {
+    type Err = Malformed;
+
+    fn from_str(text: &str) -> Result<Self, Malformed> {
+        Ok(Self(text.parse()?, text.into()))
+    }
+}
+
 impl Token {
     pub fn run(self, target: &Target) -> anyhow::Result<()> {
         let path = target.file()?.with_file_name(TOKENS_FILE);
         match self {
-            Self::Add { name, append, read, admin } => {
+            Self::Add { name, append: Granted(append, appends), read: Granted(read, reads), admin } => {
                 let shards = read_cluster(&target.file()?)?.shards;
                 let last = |ranges: &ShardRanges| {
-                    ranges.0.iter().map(|(_, last)| last.number()).max().filter(|_| !ranges.is_all())
+                    let numbered = ranges.0.iter().filter(|(_, last)| last.topic().is_none());
+                    numbered.map(|(_, last)| last.number()).max().filter(|_| !ranges.is_all())
                 };
                 if let Some(last) = last(&append).max(last(&read)).filter(|last| *last >= shards) {
                     return Err(Exit::usage(format!("there is no shard {last}; the cluster has {shards}")));
                 }
-                println!("{}", TokensFile::add(&path, &name, Grants { append, read, admin })?);
+                let note = format!("append {appends}; read {reads}{}", if admin { "; admin" } else { "" });
+                println!("{}", TokensFile::add_noted(&path, &name, Grants { append, read, admin }, note)?);
             }
             Self::Revoke { name } => TokensFile::revoke(&path, &name)?,
             Self::List => {

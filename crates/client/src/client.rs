@@ -96,7 +96,7 @@ impl Client {
 
     /// A session that has seen nothing yet. It is cheap: make one for each user or request.
     pub fn session(&self) -> Session {
-        Session::new(self.clone())
+        Session::new(self.clone(), machine::Session::new(self.cluster().id))
     }
 
     /// Opens a named writer, and fences all who opened that name in this region before.

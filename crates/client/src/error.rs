@@ -2,8 +2,10 @@
 
 use std::path::PathBuf;
 
-use sennit_wire::{Lane, Malformed, Outage, Refusal, Rejection, Shard, Stamp};
+use sennit_wire::{BadTopic, Lane, Malformed, Outage, Refusal, Rejection, Shard, Stamp};
 use thiserror::Error;
+
+use crate::{MAX_HEADERS, MAX_HEADERS_BYTES, MAX_KEY_BYTES};
 
 /// An append without a key that was not acknowledged. One with a key fails with a [`KeyedError`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
@@ -21,6 +23,12 @@ impl AppendError {
     /// Whether the append definitely did not happen.
     pub fn is_definite(&self) -> bool {
         matches!(self, Self::Refused(_))
+    }
+
+    /// Whether it is both safe and useful to send the same append again: it did not happen, and the cause passes.
+    /// An unknown outcome never is. To repeat those, append under an [`AppendKey`](crate::AppendKey).
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Refused(refused) if refused.is_retryable())
     }
 
     /// The rule that the append broke, if it broke one.
@@ -70,15 +78,11 @@ pub enum KeyedUnknown {
 impl KeyedError {
     /// Whether the cause passes, so that the same append may succeed later.
     pub fn is_retryable(&self) -> bool {
-        matches!(
-            self,
-            Self::Unknown(
-                KeyedUnknown::Unanswered(Unknown::TimedOut(_))
-                    | KeyedUnknown::AttemptRefused(
-                        Refused::NeverSent(_) | Refused::Because(Refusal::DiskFull | Refusal::TooManyKeys)
-                    )
-            )
-        )
+        match self {
+            Self::Unknown(KeyedUnknown::AttemptRefused(refused)) => refused.is_retryable(),
+            Self::Unknown(KeyedUnknown::Unanswered(unknown)) => matches!(unknown, Unknown::TimedOut(_)),
+            Self::Reused(_) => false,
+        }
     }
 
     /// If a guard refused this attempt, the entry in the way. The key had no entry then. Read on, check
@@ -114,6 +118,8 @@ pub enum Refused {
     #[error(transparent)]
     BadConditions(BadConditions),
     #[error(transparent)]
+    BadEntry(BadEntry),
+    #[error(transparent)]
     Outage(Outage),
 }
 
@@ -132,6 +138,35 @@ pub enum BadConditions {
     OtherCluster,
     #[error("entry {0} is from another region, and guards count only this region's entries")]
     OtherRegion(Stamp),
+}
+
+impl Refused {
+    fn is_retryable(&self) -> bool {
+        matches!(self, Self::NeverSent(_) | Self::Because(Refusal::DiskFull | Refusal::TooManyKeys))
+    }
+}
+
+/// A key or headers that no entry can have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+pub enum BadEntry {
+    #[error(
+        "only an entry of a topic can have a key or headers; an idempotency key is given apart from those"
+    )]
+    NeedsTopic,
+    #[error("an entry's key is at most {MAX_KEY_BYTES} bytes")]
+    KeyTooLong,
+    #[error("an entry has at most {MAX_HEADERS} headers")]
+    TooManyHeaders,
+    #[error("an entry's headers are at most {MAX_HEADERS_BYTES} bytes in all")]
+    HeadersTooLarge,
+    #[error("each of an entry's headers needs a name of its own")]
+    HeaderName,
+}
+
+impl From<BadEntry> for AppendError {
+    fn from(mistake: BadEntry) -> Self {
+        Self::Refused(Refused::BadEntry(mistake))
+    }
 }
 
 /// Why nobody can say whether an append happened.
@@ -177,7 +212,14 @@ pub enum ConnectError {
     Unreachable { region: String, reasons: String },
 }
 
-/// A context, or the place that a bookmark names, cannot be honoured.
+impl ConnectError {
+    /// Whether the cause passes, so that connecting may succeed later.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Unreachable { .. } | Self::UnknownHome { .. })
+    }
+}
+
+/// A context, or the place that a bookmark or a stamp names, cannot be honoured.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum ContextError {
     #[error("it comes from another cluster")]
@@ -199,15 +241,24 @@ pub enum ContextError {
     Refused(Refusal),
 }
 
+impl ContextError {
+    /// Whether the cause passes, so that the same context may be followed later.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::NotYetHere { .. } | Self::Unavailable)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum ReadError {
     #[error("a read must name at least one shard")]
     NoShards,
+    #[error("the read names too many topics; share them among several readers")]
+    TooManyShards,
     #[error("there is no shard {0}")]
     UnknownShard(Shard),
     #[error("the bookmark is for other shards; use it with the shards that it was taken on")]
     OtherShards,
-    #[error("the bookmark cannot be used: {0}")]
+    #[error("the bookmark or stamp cannot be used: {0}")]
     Bookmark(ContextError),
     #[error(
         "retention has dropped entries from {region} that this read asked for; \
@@ -251,6 +302,17 @@ pub enum ReadError {
     Refused(Refusal),
 }
 
+impl ReadError {
+    /// Whether the cause passes. A [`Reader`](crate::Reader) that gave such an error has not ended: its next
+    /// call goes on from the same place.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Bookmark(error) => error.is_retryable(),
+            other => matches!(other, Self::Unavailable(_) | Self::EndUnknown(_)),
+        }
+    }
+}
+
 impl From<Refusal> for ReadError {
     fn from(refusal: Refusal) -> Self {
         match refusal {
@@ -278,6 +340,43 @@ pub enum WriterError {
     Outage(Outage),
     #[error(transparent)]
     Refused(Refusal),
+}
+
+impl WriterError {
+    /// Whether the cause passes. After a lost race, another opening would fence the winner.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Unavailable(_))
+    }
+}
+
+/// A topic could not be created or found, or a list of shards is mistaken.
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum TopicError {
+    #[error(transparent)]
+    Bad(#[from] BadTopic),
+    #[error("{}", .0.0)]
+    BadList(Malformed),
+    #[error("this region has no topic called {0}; create it, or wait for the region that did")]
+    Unknown(String),
+    #[error("the topic {name} has {shards} shards, numbered from 0")]
+    NoSuchShard { name: String, shards: u32 },
+    #[error("the topic {name} exists, with {shards} shards")]
+    Exists { name: String, shards: u32 },
+    #[error("the name has the same hash as the topic {0}; choose another")]
+    Collision(String),
+    #[error("the catalogue of topics did not answer in time; try again, or see `sennit status`")]
+    Unavailable,
+    #[error(transparent)]
+    Outage(Outage),
+    #[error(transparent)]
+    Refused(Refusal),
+}
+
+impl TopicError {
+    /// Whether the cause passes. A creation that timed out may have happened, and is safe to repeat.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Unavailable | Self::Refused(Refusal::DiskFull))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]

@@ -30,12 +30,15 @@ mod connection;
 mod discovery;
 mod driver;
 mod error;
+pub mod json;
 pub mod machine;
+mod metadata;
 mod options;
 mod reader;
 mod session;
 mod shared;
 pub mod status;
+mod topics;
 #[doc(hidden)]
 pub mod transport;
 mod writer;
@@ -43,12 +46,17 @@ mod writer;
 pub use client::Client;
 pub use discovery::ClusterUrl;
 pub use error::*;
-pub use machine::{AppendKey, Conditions, Entry, KeyedPending, NoRoom, Pending, Start, Tuning, Until};
+pub use machine::{AppendKey, Conditions, Entry, KeyedPending, NoRoom, Pending, Start, Topic, Tuning, Until};
+#[doc(hidden)]
+pub use metadata::Addressed;
+pub use metadata::{
+    AsEntry, MAX_HEADERS, MAX_HEADERS_BYTES, MAX_KEY_BYTES, Metadata, NewEntry, WithMetadata, choose_shards,
+};
 pub use options::ClientOptions;
 pub use reader::Reader;
 pub use sennit_wire::{
-    Bookmark, Cluster, Context, Epoch, Lane, Links, NodeId, NodeInfo, Order, Origin, Outage, Refusal, Report,
-    Shard, Stamp,
+    BadTopic, Bookmark, BookmarkError, Cluster, Context, Epoch, Lane, Links, Malformed, NodeId, NodeInfo,
+    Order, Origin, Outage, Refusal, Report, Shard, ShardSet, Stamp, TopicId,
 };
 pub use session::Session;
 pub use status::Status;

@@ -7,9 +7,12 @@ use std::task::{Context, Poll, ready};
 
 use sennit_wire::Bookmark;
 
-use crate::{Client, Entry, ReadError, machine};
+use crate::{Client, Entry, ReadError, Until, machine};
 
-/// Entries of some shards, in the region's order. It ends after its first error.
+/// Entries of some shards, in the region's order.
+///
+/// It finds its way round failures by itself. One with an end gives a [retryable](ReadError::is_retryable) error if
+/// it is stuck for the client's timeout, and goes on if it is asked again. Any other error ends it.
 ///
 /// It fetches only a bounded way ahead, so a slow reader costs nobody anything. Dropping a call to
 /// [`Self::next`] or [`Self::next_batch`] loses no entry.
@@ -32,6 +35,24 @@ impl Reader {
     pub async fn next_batch(&mut self) -> Option<Result<Vec<Entry>, ReadError>> {
         poll_fn(|context| self.poll_output(context)).await;
         self.machine.take_batch()
+    }
+
+    /// Goes on from its bookmark, whether or not it had ended. This is how a follower tells that it has caught up:
+    ///
+    /// ```no_run
+    /// # async fn example(session: sennit::Session) -> Result<(), sennit::ReadError> {
+    /// # use sennit::{Start, Until};
+    /// let mut reader = session.read([3], Start::Beginning, Until::End).await?;
+    /// while let Some(entry) = reader.next().await.transpose()? {}
+    /// println!("caught up");
+    /// reader.resume(Until::Forever);
+    /// while let Some(entry) = reader.next().await.transpose()? {}
+    /// # Ok(()) }
+    /// ```
+    ///
+    /// With [`Until::End`] it ends again once it has given all that was acknowledged before this call.
+    pub fn resume(&mut self, until: Until) {
+        self.machine.resume(until);
     }
 
     /// The place just after the last entry that was returned. It resumes in any region.

@@ -1,11 +1,13 @@
 //! A session: one thread of cause and effect, such as a user or a request.
 
-use sennit_wire::{Context, Shard, Shards, Stamp};
+use std::convert::identity;
+
+use sennit_wire::{Context, ShardSet, Stamp};
 
 use crate::machine::{self, Follow, OpenReader};
 use crate::{
-    AppendError, AppendKey, Client, Conditions, ContextError, KeyedError, KeyedPending, NoRoom, Pending,
-    ReadError, Reader, Start, Until,
+    Addressed, AppendError, AppendKey, AsEntry, Client, Conditions, ContextError, KeyedError, KeyedPending,
+    NoRoom, Pending, ReadError, Reader, Start, Until,
 };
 
 /// Appends and reads. What it appends comes, in every region, after all that it has read or had
@@ -16,31 +18,35 @@ pub struct Session {
     seen: machine::Session,
 }
 
-pub(crate) fn collect_shards(shards: impl IntoIterator<Item = impl Into<Shard>>) -> Shards {
-    shards.into_iter().map(Into::into).collect()
+/// Chooses an entry's shards and encodes it, or else returns from the function with an append that has failed.
+macro_rules! address {
+    ($shards:expr, $data:expr, $failed:expr) => {
+        match Addressed::new($shards, &$data) {
+            Ok(Addressed { shards, payload }) => (shards, payload),
+            Err(mistake) => return $failed(Pending::failed(mistake)),
+        }
+    };
 }
 
 impl Session {
-    pub(crate) fn new(client: Client) -> Self {
-        Self { seen: machine::Session::new(client.cluster().id), client }
+    pub(crate) fn new(client: Client, seen: machine::Session) -> Self {
+        Self { client, seen }
     }
 
     pub fn client(&self) -> &Client {
         &self.client
     }
 
-    /// Appends an entry, and returns its stamp once it is durable.
-    pub async fn append(
-        &self,
-        shard: impl Into<Shard>,
-        data: impl AsRef<[u8]>,
-    ) -> Result<Stamp, AppendError> {
+    /// Appends an entry, and returns its stamp once it is durable. Given a [topic](crate::Topic), this and the
+    /// other appends choose one of its shards by the entry's [key](crate::NewEntry).
+    pub async fn append(&self, shard: impl Into<ShardSet>, data: impl AsEntry) -> Result<Stamp, AppendError> {
         self.submit(shard, data).await.await
     }
 
     /// Begins an append, waiting only for room. Entries submitted to one shard keep their order.
-    pub async fn submit(&self, shard: impl Into<Shard>, data: impl AsRef<[u8]>) -> Pending {
-        let (shard, data, shared) = (shard.into(), data.as_ref(), self.client.shared());
+    pub async fn submit(&self, shard: impl Into<ShardSet>, data: impl AsEntry) -> Pending {
+        let (shards, data) = address!([shard], data, identity);
+        let (shard, data, shared) = (shards[0], &*data, self.client.shared());
         tokio::task::coop::consume_budget().await;
         let joined = shared.state.lock().machine.join_batch(&self.seen, shard, data);
         match joined {
@@ -52,8 +58,9 @@ impl Session {
     /// Like [`Self::submit`], but does nothing if the lane has no room. A task that feeds many shards
     /// can then set that lane's entries aside, and go on with the others.
     #[inline]
-    pub fn try_submit(&self, shard: impl Into<Shard>, data: impl AsRef<[u8]>) -> Result<Pending, NoRoom> {
-        let (shard, data, shared) = (shard.into(), data.as_ref(), self.client.shared());
+    pub fn try_submit(&self, shard: impl Into<ShardSet>, data: impl AsEntry) -> Result<Pending, NoRoom> {
+        let (shards, data) = address!([shard], data, Ok);
+        let (shard, data, shared) = (shards[0], &*data, self.client.shared());
         let joined = shared.state.lock().machine.join_batch(&self.seen, shard, data);
         joined
             .map_or_else(|| shared.with(|state, now| state.machine.submit(now, &self.seen, shard, data)), Ok)
@@ -62,8 +69,8 @@ impl Session {
     /// Appends one entry to up to 16 shards: to all of them or to none.
     pub async fn append_atomic(
         &self,
-        shards: impl IntoIterator<Item = impl Into<Shard>>,
-        data: impl AsRef<[u8]>,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        data: impl AsEntry,
     ) -> Result<Stamp, AppendError> {
         self.submit_atomic(shards, data).await.await
     }
@@ -71,29 +78,29 @@ impl Session {
     /// Begins an atomic append, waiting only for room. It is concurrent with others in flight.
     pub async fn submit_atomic(
         &self,
-        shards: impl IntoIterator<Item = impl Into<Shard>>,
-        data: impl AsRef<[u8]>,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        data: impl AsEntry,
     ) -> Pending {
-        let (shards, data, shared) = (collect_shards(shards), data.as_ref(), self.client.shared());
-        shared.submit(|machine, now| machine.submit_atomic(now, &self.seen, &shards, data)).await
+        let ((shards, data), shared) = (address!(shards, data, identity), self.client.shared());
+        shared.submit(|machine, now| machine.submit_atomic(now, &self.seen, &shards, &data)).await
     }
 
     /// Like [`Self::submit_atomic`], but does nothing if one of the lanes has no room.
     pub fn try_submit_atomic(
         &self,
-        shards: impl IntoIterator<Item = impl Into<Shard>>,
-        data: impl AsRef<[u8]>,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        data: impl AsEntry,
     ) -> Result<Pending, NoRoom> {
-        let (shards, data) = (collect_shards(shards), data.as_ref());
-        self.client.shared().with(|state, now| state.machine.submit_atomic(now, &self.seen, &shards, data))
+        let (shards, data) = address!(shards, data, Ok);
+        self.client.shared().with(|state, now| state.machine.submit_atomic(now, &self.seen, &shards, &data))
     }
 
     /// Appends one entry to up to 16 shards with the tags of `conditions`, unless one of their guards fails.
     /// Then it is refused for certain, and [`AppendError::conflict`] names the entry in the way.
     pub async fn append_if(
         &self,
-        shards: impl IntoIterator<Item = impl Into<Shard>>,
-        data: impl AsRef<[u8]>,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        data: impl AsEntry,
         conditions: &Conditions,
     ) -> Result<Stamp, AppendError> {
         self.submit_if(shards, data, conditions).await.await
@@ -103,23 +110,23 @@ impl Session {
     /// one shard.
     pub async fn submit_if(
         &self,
-        shards: impl IntoIterator<Item = impl Into<Shard>>,
-        data: impl AsRef<[u8]>,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        data: impl AsEntry,
         conditions: &Conditions,
     ) -> Pending {
-        let (shards, data, shared) = (collect_shards(shards), data.as_ref(), self.client.shared());
-        shared.submit(|machine, now| machine.submit_if(now, &self.seen, &shards, data, conditions)).await
+        let ((shards, data), shared) = (address!(shards, data, identity), self.client.shared());
+        shared.submit(|machine, now| machine.submit_if(now, &self.seen, &shards, &data, conditions)).await
     }
 
     /// Like [`Self::submit_if`], but does nothing if one of the lanes has no room.
     pub fn try_submit_if(
         &self,
-        shards: impl IntoIterator<Item = impl Into<Shard>>,
-        data: impl AsRef<[u8]>,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        data: impl AsEntry,
         conditions: &Conditions,
     ) -> Result<Pending, NoRoom> {
-        let (shards, data, shared) = (collect_shards(shards), data.as_ref(), self.client.shared());
-        shared.with(|state, now| state.machine.submit_if(now, &self.seen, &shards, data, conditions))
+        let ((shards, data), shared) = (address!(shards, data, Ok), self.client.shared());
+        shared.with(|state, now| state.machine.submit_if(now, &self.seen, &shards, &data, conditions))
     }
 
     /// Appends one entry to up to 16 shards, unless this token has already appended it under this key in
@@ -127,8 +134,8 @@ impl Session {
     pub async fn append_keyed(
         &self,
         key: &AppendKey,
-        shards: impl IntoIterator<Item = impl Into<Shard>>,
-        data: impl AsRef<[u8]>,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        data: impl AsEntry,
     ) -> Result<Stamp, KeyedError> {
         self.submit_keyed(key, shards, data).await.await
     }
@@ -137,11 +144,11 @@ impl Session {
     pub async fn submit_keyed(
         &self,
         key: &AppendKey,
-        shards: impl IntoIterator<Item = impl Into<Shard>>,
-        data: impl AsRef<[u8]>,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        data: impl AsEntry,
     ) -> KeyedPending {
-        let (shards, data, shared) = (collect_shards(shards), data.as_ref(), self.client.shared());
-        shared.submit(|machine, now| machine.submit_keyed(now, &self.seen, key, &shards, data)).await
+        let ((shards, data), shared) = (address!(shards, data, KeyedPending), self.client.shared());
+        shared.submit(|machine, now| machine.submit_keyed(now, &self.seen, key, &shards, &data)).await
     }
 
     /// A conditional append under a key. A repeat of one that was appended gets its stamp, and does not
@@ -149,8 +156,8 @@ impl Session {
     pub async fn append_keyed_if(
         &self,
         key: &AppendKey,
-        shards: impl IntoIterator<Item = impl Into<Shard>>,
-        data: impl AsRef<[u8]>,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        data: impl AsEntry,
         conditions: &Conditions,
     ) -> Result<Stamp, KeyedError> {
         self.submit_keyed_if(key, shards, data, conditions).await.await
@@ -160,23 +167,25 @@ impl Session {
     pub async fn submit_keyed_if(
         &self,
         key: &AppendKey,
-        shards: impl IntoIterator<Item = impl Into<Shard>>,
-        data: impl AsRef<[u8]>,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        data: impl AsEntry,
         conditions: &Conditions,
     ) -> KeyedPending {
-        let (shards, data, seen) = (collect_shards(shards), data.as_ref(), &self.seen);
+        let ((shards, data), seen) = (address!(shards, data, KeyedPending), &self.seen);
         let shared = self.client.shared();
-        shared.submit(|machine, now| machine.submit_keyed_if(now, seen, key, &shards, data, conditions)).await
+        shared
+            .submit(|machine, now| machine.submit_keyed_if(now, seen, key, &shards, &data, conditions))
+            .await
     }
 
-    /// Replays shards, merged in the region's order. An atomic entry comes once.
+    /// Replays shards and whole topics, merged in the region's order. An atomic entry comes once.
     pub async fn read(
         &self,
-        shards: impl IntoIterator<Item = impl Into<Shard>>,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         start: Start,
         until: Until,
     ) -> Result<Reader, ReadError> {
-        let open = OpenReader::new(&self.seen, collect_shards(shards).into_vec(), start, until);
+        let open = OpenReader::new(&self.seen, shards.into_iter().collect(), start, until);
         Ok(Reader::new(self.client.clone(), self.client.shared().run(open).await?))
     }
 

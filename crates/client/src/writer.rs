@@ -1,10 +1,9 @@
 //! A named writer: appends that a restarted program can pick up exactly where they stopped.
 
-use sennit_wire::{Context, Shard, Stamp};
+use sennit_wire::{Context, Shard, ShardSet, Shards, Stamp};
 
 use crate::machine::NamedWriter;
-use crate::session::collect_shards;
-use crate::{AppendError, Client, Pending};
+use crate::{Addressed, AppendError, AsEntry, Client, Pending, ReadError, Reader, Session, Start, Until};
 
 /// The one live holder of a name. The application numbers its appends, rising from 1.
 ///
@@ -36,8 +35,8 @@ impl Writer {
     pub async fn append(
         &self,
         number: u64,
-        shards: impl IntoIterator<Item = impl Into<Shard>>,
-        data: impl AsRef<[u8]>,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        data: impl AsEntry,
     ) -> Result<Stamp, AppendError> {
         self.submit(number, shards, data).await.await
     }
@@ -46,14 +45,33 @@ impl Writer {
     pub async fn submit(
         &self,
         number: u64,
-        shards: impl IntoIterator<Item = impl Into<Shard>>,
-        data: impl AsRef<[u8]>,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        data: impl AsEntry,
     ) -> Pending {
-        let (shards, data) = (collect_shards(shards), data.as_ref());
-        self.client
-            .shared()
-            .submit(|machine, now| machine.submit_numbered(now, &self.named, number, &shards, data))
-            .await
+        let (shared, named) = (self.client.shared(), &self.named);
+        match Addressed::new(shards, &data) {
+            Ok(Addressed { shards, payload }) => {
+                shared
+                    .submit(|machine, now| machine.submit_numbered(now, named, number, &shards, &payload))
+                    .await
+            }
+            Err(mistake) => shared.with(|state, _| state.machine.refuse_numbered(named, mistake)),
+        }
+    }
+
+    /// Reads as [`Session::read`] does. The writer's later appends come after what it gets.
+    pub async fn read(
+        &self,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        start: Start,
+        until: Until,
+    ) -> Result<Reader, ReadError> {
+        self.session().read(shards, start, until).await
+    }
+
+    /// The session that shares this writer's context. Its own appends are not numbered or fenced.
+    pub fn session(&self) -> Session {
+        Session::new(self.client.clone(), self.named.session().clone())
     }
 
     /// One more than the highest number that was committed before this opening. Appends that were
@@ -66,16 +84,16 @@ impl Writer {
     /// opening. None for an atomic append too old to be remembered.
     ///
     /// A lane keeps only the highest single-shard number that it took. So ask about a hole before
-    /// appending past it: afterwards it looks filled.
+    /// appending past it: afterwards it looks filled. For a topic, give [the key's shard](crate::Topic::shard_for).
     pub fn was_committed(
         &self,
         number: u64,
         shards: impl IntoIterator<Item = impl Into<Shard>>,
     ) -> Option<bool> {
-        self.named.was_committed(number, &collect_shards(shards))
+        self.named.was_committed(number, &shards.into_iter().map(Into::into).collect::<Shards>())
     }
 
-    /// What this opening has had acknowledged.
+    /// What this opening has read or had acknowledged.
     pub fn context(&self) -> Context {
         self.named.session().context()
     }

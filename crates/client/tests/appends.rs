@@ -394,3 +394,14 @@ fn a_node_from_another_life_of_the_region_is_not_heard_until_it_returns() {
     script.route(2, [1, 0]);
     assert_eq!((script.client.after(), script.client.routes().version), (stamp(6), (1, 2)));
 }
+
+#[test]
+fn an_acknowledged_append_joins_its_sessions_context_though_nobody_waits_for_it() {
+    let mut script = Script::new(Tuning::default());
+    let other = script.client.session();
+    drop([script.submit(0), script.submit(2)]);
+    drop(script.client.submit(script.now, &other, Shard(0), b"data"));
+    let sent = script.sent(0);
+    script.answer(&sent[0], Receipt::Stamped(stamp(20)));
+    assert_eq!([&script.session, &other].map(|it| it.context().seen[Origin(0)]), [stamp(21), stamp(22)]);
+}

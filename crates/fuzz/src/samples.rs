@@ -10,7 +10,7 @@ use sennit_storage::MemoryDisk;
 use sennit_wire::frame::Framer;
 use sennit_wire::{
     Append, Body, Caller, Grants, Greeting, Hello, NodeId, Order, PROTOCOL_VERSION, Rejection, Request,
-    Response, Token, Wire,
+    Response, Token, TopicDefinition, TopicId, Wire,
 };
 
 use crate::cluster::{self, Rig, Tap};
@@ -64,6 +64,9 @@ impl Samples {
         self.value("greeting", &Hello::discovery(Some(token.to_string())));
         self.add("greeting", vec![1, 9, 9]);
         self.value("request", &Request::Order { id: 1, order: Order::Drain(NodeId(1)) });
+        let definition = TopicDefinition { name: "orders".into(), shards: 8 };
+        self.value("request", &Request::CreateTopic { id: 1, definition });
+        self.value("request", &Request::Topics { id: 1, from: TopicId(5), limit: 9 });
         self.value("context", &user.session.context());
         self.value("token", &token);
         for text in [

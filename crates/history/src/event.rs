@@ -135,6 +135,21 @@ pub enum Event {
         committed: bool,
     },
 
+    /// A client has begun to create a topic, which goes by the id of its first shard. The others follow that.
+    TopicRequested {
+        topic: u64,
+        shards: u32,
+    },
+    /// The answer to a creation or a lookup that began at `began`. An unknown topic has no shards.
+    TopicSeen {
+        region: Region,
+        began: Time,
+        topic: u64,
+        shards: u32,
+        /// The count was said to be final.
+        settled: bool,
+    },
+
     /// The client was killed, or frozen for good.
     ClientDied {
         client: u64,
@@ -207,6 +222,16 @@ pub enum Start {
     Bookmark {
         reader: u64,
         deliveries: u64,
+    },
+    /// The stamp of this append.
+    Entry {
+        id: u64,
+    },
+    /// Some time. The reader may start anywhere, and must skip nothing after that.
+    Time,
+    /// The last so many entries.
+    Last {
+        count: u64,
     },
 }
 

@@ -31,7 +31,7 @@
 //! |---|---|
 //! | `world` | Machines, network and clients, and the ways to harm them |
 //! | `check` | What must hold at every step, judged with a view of everything |
-//! | `shape`, `limits`, `workload`, `surge`, `faults` | What a seed chooses |
+//! | `shape`, `limits`, `workload`, `surge`, `topics`, `faults` | What a seed chooses |
 //! | `run`, `liveness` | One seed from start to finish |
 //! | `campaign` | Many seeds on many cores |
 
@@ -47,6 +47,7 @@ mod liveness;
 mod run;
 mod shape;
 mod surge;
+mod topics;
 mod workload;
 mod world;
 

@@ -15,6 +15,7 @@ use crate::check::flow::Flow;
 use crate::dice::{Dice, ms};
 use crate::faults::{Fault, Faults, Operator, Recipe};
 use crate::surge::{self, Surge};
+use crate::topics::TopicWork;
 use crate::workload::Workload;
 use crate::{Limits, MARKS, Shape, Transcript, World, liveness};
 
@@ -94,6 +95,7 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
         world.regions().into_iter().for_each(|region| world.declare_calm(region));
     }
     let mut workload = Workload::new(&mut world, random.fork(), length);
+    workload.topics = TopicWork::of(seed);
     let mut faults = Faults::new(&world, random.fork(), mix, length);
     let surge = surge.map(|kind| Surge::new(&mut world, random.fork(), kind, length));
     let mut flow = Flow::default();
@@ -109,6 +111,7 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
         world.run_for(LOOK_EVERY);
     }
     liveness::demand(&mut world, &faults, ms(if random.one_in(16) { 5000 } else { 600 }));
+    workload.topics.inspect(|topics| topics.conclude(&mut world));
 
     (tally.simulated, tally.steps, tally.faults) =
         (Duration::from_nanos(world.now().0), world.steps, faults.counts);

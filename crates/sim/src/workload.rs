@@ -7,6 +7,7 @@ use sennit::{Start, Until};
 use sennit_wire::{Origin, Time};
 
 use crate::dice::{Dice, ms};
+use crate::topics::TopicWork;
 use crate::{AppendId, Keepsake, Notice, SessionId, World, WriterId};
 
 const MAX_READERS: usize = 8;
@@ -49,6 +50,7 @@ pub struct Workload {
     keyed: Vec<(Origin, AppendId)>,
     writers: Vec<WriterId>,
     bookmarks: Vec<Keepsake>,
+    pub topics: Option<TopicWork>,
 }
 
 impl Workload {
@@ -82,6 +84,7 @@ impl Workload {
             keyed: Vec::new(),
             writers: Vec::new(),
             bookmarks: Vec::new(),
+            topics: None,
             random,
         };
         for region in world.regions() {
@@ -166,6 +169,7 @@ impl Workload {
         if !world.is_awake(client) {
             return;
         }
+        self.topics.iter_mut().for_each(|topics| topics.act(world, session));
         let readers = world.live_readers();
         match work {
             Work::Append => drop(world.append(session, &self.shards(world, 1))),

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use sennit_wire::{Epoch, Hold, Index, Page, Record, Seek, Selection, Shard, Stream, Summary};
+use sennit_wire::{Epoch, Hold, Index, Page, Record, Seek, Selection, Stream, Summary};
 
 /// No answer grows past this by more than one record, whatever was asked for.
 const MAX_ANSWER_BYTES: u32 = 16 << 20;
@@ -117,9 +117,9 @@ pub(crate) fn page_through(through: &Summary, holds: &[Hold], selection: &Select
 fn select(record: &Record, selection: &Selection, mut each: impl FnMut(Range<usize>)) {
     let mut stretch = record.runs_at()..record.runs_at();
     match selection {
-        // Admissions sort last, so the first run tells whether there is anything else.
-        Selection::All if record.runs().next().is_some_and(|run| run.shard != Shard::ADMISSIONS) => {
-            stretch.end = record.bytes().len();
+        // Numbered shards sort first, so the first run tells whether there are any.
+        Selection::All if record.runs().next().is_some_and(|run| run.shard.is_numbered()) => {
+            stretch.end = record.topics_at();
         }
         Selection::All => {}
         Selection::Only(shards) => {

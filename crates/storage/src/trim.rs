@@ -34,7 +34,9 @@ impl Trim {
     /// The newest entry on a selected real shard that may have been dropped, or zero.
     pub fn newest_dropped(&self, selection: &Selection) -> Stamp {
         match selection {
-            Selection::All => self.newest.values().copied().fold(self.blanket, Stamp::max),
+            Selection::All => {
+                self.newest.range(..Shard::CATALOGUE).map(|(_, stamp)| *stamp).fold(self.blanket, Stamp::max)
+            }
             Selection::Only(shards) => {
                 let real = shards.iter().filter(|shard| **shard != Shard::ADMISSIONS);
                 let newest = |shard| self.newest.get(shard).map_or(self.blanket, |it| self.blanket.max(*it));

@@ -144,6 +144,8 @@ pub enum Refusal {
     TooManyTags,
     #[error("there is a tag or a guard on shard {0}, which the entry is not appended to")]
     TagOnOtherShard(Shard),
+    #[error("the region has {} topics, which is the limit", crate::MAX_TOPICS)]
+    TooManyTopics,
 }
 
 impl Refusal {

@@ -8,7 +8,9 @@ use std::str::FromStr;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 
-use crate::{ClusterId, Lane, Malformed, PerOrigin, Position, Shard, Stamp, Token, Trailing, Wire, checksum};
+use crate::{
+    Bookmark, ClusterId, Lane, Malformed, PerOrigin, Position, Stamp, Token, Trailing, Wire, checksum,
+};
 
 /// A committed record at or after the one that holds some entry, in that entry's origin and lane.
 ///
@@ -28,27 +30,6 @@ pub struct Context {
     pub seen: PerOrigin<Stamp>,
     /// One for each of those stamps. Version 0.2 wrote none.
     pub anchors: Trailing<PerOrigin<Anchor>>,
-}
-
-/// A reader's place: its shards, and the last stamp delivered from each origin. It resumes in any
-/// region with nothing skipped or repeated.
-#[derive(Clone, Debug, PartialEq, Eq, Wire)]
-pub struct Bookmark {
-    pub cluster: ClusterId,
-    /// The shards, as ascending inclusive ranges that do not touch. See [`shard_ranges`].
-    pub shards: Vec<(Shard, Shard)>,
-    pub delivered: PerOrigin<Stamp>,
-    /// Where a reader that did not begin at the beginning began, for origins that have delivered
-    /// nothing since. These are bounds and not entries, so no region waits to admit them.
-    pub began: PerOrigin<Stamp>,
-    /// One for each stamp that was delivered. Version 0.2 wrote none.
-    pub anchors: Trailing<PerOrigin<Anchor>>,
-}
-
-/// Folds ascending shards into inclusive ranges.
-pub fn shard_ranges(shards: &[Shard]) -> Vec<(Shard, Shard)> {
-    let neighbours = shards.chunk_by(|left, right| left.0.checked_add(1) == Some(right.0));
-    neighbours.map(|range| (range[0], range[range.len() - 1])).collect()
 }
 
 macro_rules! as_text {

@@ -8,11 +8,14 @@ use smallvec::SmallVec;
 use crate::Wire;
 
 macro_rules! id {
-    ($(#[$doc:meta])* $name:ident($number:ty)) => {
+    ($(#[$doc:meta])* $name:ident($number:ty), spelled by hand) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(Serialize, Deserialize, Wire)]
         pub struct $name(pub $number);
+    };
+    ($(#[$doc:meta])* $name:ident($number:ty)) => {
+        id! { $(#[$doc])* $name($number), spelled by hand }
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -27,14 +30,14 @@ id! {
     ///
     /// ```text
     /// numbered     0 │ the number, below the cluster's count of shards
-    /// reserved     0 │ 2^32 - 1, and the few below it
+    /// reserved     0 │ 2^32 - 1, and the one below it
     /// of a topic   1 │ the topic's id: 52 bits │ its number in the topic: 10 bits
     /// ```
-    Shard(u64)
+    Shard(u64), spelled by hand
 }
 id! {
     /// 52 bits of a hash of a topic's name. Regions need no agreement to give a name the same shards.
-    TopicId(u64)
+    TopicId(u64), spelled by hand
 }
 id! {
     /// A fixed group of shards that share a replica set, a log and a clock.
@@ -91,6 +94,20 @@ impl Shard {
     /// at tick 0 of the admitting epoch, and holds that epoch's encoded [`Links`](crate::Links).
     pub const ADMISSIONS: Shard = Shard(u32::MAX as u64);
 
+    /// Not a real shard: in the epoch lane, each [`TopicDefinition`](crate::TopicDefinition) that its region
+    /// has created or learned of.
+    pub const CATALOGUE: Shard = Shard(u32::MAX as u64 - 1);
+
+    /// Whether Sennit keeps it for itself.
+    pub fn is_reserved(self) -> bool {
+        self == Self::ADMISSIONS || self == Self::CATALOGUE
+    }
+
+    #[inline]
+    pub fn is_numbered(self) -> bool {
+        self < Self::CATALOGUE
+    }
+
     /// The topic that it belongs to. None for a numbered shard.
     #[inline]
     pub fn topic(self) -> Option<TopicId> {
@@ -111,6 +128,21 @@ impl TopicId {
     pub fn shard(self, number: u32) -> Shard {
         assert!(number < MAX_TOPIC_SHARDS, "a topic has no shard {number}");
         Shard(TOPIC_BIT | self.0 << SHARD_NUMBER_BITS | u64::from(number))
+    }
+}
+
+impl fmt::Display for Shard {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.topic() {
+            Some(topic) => write!(f, "{topic}/{}", self.number()),
+            None => self.0.fmt(f),
+        }
+    }
+}
+
+impl fmt::Display for TopicId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "#{:013x}", self.0)
     }
 }
 

@@ -6,6 +6,7 @@
 extern crate self as sennit_wire;
 
 mod append;
+mod bookmark;
 mod bundle;
 mod cluster;
 mod codec;
@@ -24,8 +25,10 @@ pub mod stripe;
 mod tagging;
 mod time;
 mod token;
+mod topic;
 
 pub use append::*;
+pub use bookmark::*;
 pub use bundle::*;
 pub use cluster::*;
 pub use codec::*;
@@ -43,3 +46,4 @@ pub use stamp::*;
 pub use tagging::*;
 pub use time::*;
 pub use token::*;
+pub use topic::*;

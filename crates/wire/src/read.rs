@@ -29,23 +29,28 @@ impl Seek {
 /// Which runs to return.
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum Selection {
-    /// Every real shard of the lane. A page may carry admissions as well, to save cutting them out.
+    /// Every numbered shard of the lane. A page may carry admissions as well, to save cutting them out.
     All,
     /// These shards, ascending.
     Only(Vec<Shard>),
 }
 
 impl Selection {
-    /// Whether it is ascending, and no longer than a lane's shards and its admissions.
+    /// The most shards of topics that one selection may name.
+    pub const MAX_TOPIC_SHARDS: usize = 1 << 14;
+
+    /// Whether it is ascending, and no longer than a lane's numbered shards, its admissions and some topics.
     pub fn fits(&self, layout: Layout) -> bool {
         let Self::Only(shards) = self else { return true };
-        shards.len() <= layout.shards.div_ceil(layout.lanes.into()) as usize + 1
+        let narrow = shards.partition_point(|shard| *shard <= Shard::ADMISSIONS);
+        narrow <= layout.shards.div_ceil(layout.lanes.into()) as usize + 1
+            && shards.len() - narrow <= Self::MAX_TOPIC_SHARDS
             && shards.is_sorted_by(|a, b| a < b)
     }
 
     pub fn contains(&self, shard: Shard) -> bool {
         match self {
-            Self::All => shard != Shard::ADMISSIONS,
+            Self::All => shard.is_numbered(),
             Self::Only(shards) => shards.binary_search(&shard).is_ok(),
         }
     }

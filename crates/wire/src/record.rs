@@ -98,6 +98,7 @@ struct Parsed {
     bytes: Bytes,
     changes_at: usize,
     runs_at: usize,
+    topics_at: usize,
 }
 
 impl Record {
@@ -112,8 +113,8 @@ impl Record {
             bytes.extend_from_slice(&(part.len() as u32).to_le_bytes());
             bytes.extend_from_slice(part);
         }
-        runs.finish(header.summary.wall_ms, &mut bytes);
-        Self(Arc::new(Parsed { header, bytes: bytes.into(), changes_at, runs_at }))
+        let topics_at = runs.finish(header.summary.wall_ms, &mut bytes);
+        Self(Arc::new(Parsed { header, bytes: bytes.into(), changes_at, runs_at, topics_at }))
     }
 
     /// Checks the record's structure. The frame or disk item around it vouches for its contents.
@@ -122,9 +123,13 @@ impl Record {
         let header = Header::take(&mut input)?;
         let length = take_u32(&mut input)? as usize;
         take_slice(&mut input, length)?;
-        runs(input).try_for_each(|run| run.map(drop))?;
         let runs_at = bytes.len() - input.len();
-        Ok(Self(Arc::new(Parsed { header, bytes, changes_at: runs_at - length, runs_at })))
+        let mut topics_at = runs_at;
+        for run in runs(input) {
+            let run = run?;
+            topics_at += if run.shard <= Shard::ADMISSIONS { run.bytes.len() } else { 0 };
+        }
+        Ok(Self(Arc::new(Parsed { header, bytes, changes_at: runs_at - length, runs_at, topics_at })))
     }
 
     pub fn header(&self) -> &Header {
@@ -160,6 +165,11 @@ impl Record {
     /// Where the runs begin in [`Self::bytes`]. They go on to its end.
     pub fn runs_at(&self) -> usize {
         self.0.runs_at
+    }
+
+    /// Where the runs of topics begin, after those of numbered and reserved shards.
+    pub fn topics_at(&self) -> usize {
+        self.0.topics_at
     }
 
     /// The runs, in shard order.

@@ -2,7 +2,8 @@
 
 use crate::{
     Anchor, Append, AppendId, Generation, Lane, NodeId, NodeInfo, Origin, Position, Read, ReadAnswer, ReadId,
-    Receipt, Refusal, Report, Selection, Stamp, Standing, Summary, Wire, WriterId,
+    Receipt, Refusal, Report, Selection, Stamp, Standing, Summary, TopicDefinition, TopicId, TopicListing,
+    Wire, WriterId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -50,6 +51,17 @@ pub enum Request {
         id: u64,
         stamp: Stamp,
         anchor: Anchor,
+    },
+    /// To any replica of the epoch lane: asks for up to `limit` topics, by id, from its committed state.
+    Topics {
+        id: u64,
+        from: TopicId,
+        limit: u32,
+    },
+    /// To the epoch lane's head: creates the topic unless its id is taken. Either way the answer lists that id.
+    CreateTopic {
+        id: u64,
+        definition: TopicDefinition,
     },
 }
 
@@ -111,6 +123,12 @@ pub enum Response {
         id: u64,
         /// The region holds another record in the anchor's place, or has gone on without it.
         has_diverged: bool,
+    },
+    Topics {
+        id: u64,
+        /// The epoch lane's clock. The answer has every definition that was logged by then.
+        clock: Stamp,
+        topics: Vec<TopicListing>,
     },
 }
 

@@ -226,10 +226,12 @@ impl RunsBuilder {
     }
 
     /// Writes the runs in shard order, and leaves the builder empty. New entries get the time `now_ms`.
-    pub(crate) fn finish(&mut self, now_ms: u64, out: &mut Vec<u8>) {
+    /// Returns where in `out` the runs of topics begin.
+    pub(crate) fn finish(&mut self, now_ms: u64, out: &mut Vec<u8>) -> usize {
         self.narrow_order.sort_unstable();
         self.order.sort_unstable();
         self.put_runs(&self.narrow_order, now_ms, out);
+        let topics_at = out.len();
         self.put_runs(&self.order, now_ms, out);
         self.sources.clear();
         self.spreads.clear();
@@ -237,6 +239,7 @@ impl RunsBuilder {
         self.narrow_order.clear();
         self.order.clear();
         self.data_bytes = 0;
+        topics_at
     }
 
     fn put_runs<K: Copy + Into<u128>>(&self, order: &[K], now_ms: u64, out: &mut Vec<u8>) {
@@ -288,5 +291,26 @@ impl RunsBuilder {
         let source = &self.sources[entry.source as usize].bytes;
         out.extend_from_slice(&source[entry.range.start as usize..entry.range.end as usize]);
         *last = Previous { stamp: entry.stamp, time_ms: Some(time_ms), counts_back: false };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Epoch, Lane, Origin};
+
+    /// Version 0.2 took 221, 432 and 2,056 bytes for the same entries.
+    #[test]
+    fn times_make_only_a_run_of_one_entry_larger() {
+        let size = |count| {
+            let (mut runs, mut out) = (RunsBuilder::default(), Vec::new());
+            for tick in 0..count {
+                let stamp = Stamp::new(Epoch(8_640_000), 5000 + tick, Lane(3), Origin(0));
+                runs.add(Shard(3), stamp, None, vec![0; 200].into());
+            }
+            runs.finish(1_800_000_000_000, &mut out);
+            out.len()
+        };
+        assert_eq!([1, 2, 10].map(size), [227, 430, 2054]);
     }
 }

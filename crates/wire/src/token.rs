@@ -9,7 +9,7 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 
-use crate::{Malformed, Shard, Wire};
+use crate::{MAX_TOPIC_SHARDS, Malformed, Shard, TopicId, Wire};
 
 #[derive(Clone, Wire)]
 pub struct Token {
@@ -26,7 +26,8 @@ pub struct Grants {
     pub admin: bool,
 }
 
-/// Inclusive ranges of shards, written as `3,7,10-19`, `all` or `none`.
+/// Inclusive ranges of shards, written as `3,10-19,orders,ledger/0-3`, `all` or `none`. A topic's name alone
+/// stands for every shard that it could have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct ShardRanges(pub Vec<(Shard, Shard)>);
 
@@ -52,6 +53,16 @@ impl ShardRanges {
         self.0.is_empty()
     }
 
+    pub fn has_repeats(&self) -> bool {
+        let mut ranges = self.0.clone();
+        ranges.sort_unstable();
+        ranges.windows(2).any(|pair| pair[0].1 >= pair[1].0)
+    }
+
+    pub fn contains_topic(&self, topic: TopicId) -> bool {
+        self.is_all() || self.0.contains(&topic.shard_range())
+    }
+
     #[inline]
     pub fn contains(&self, shard: Shard) -> bool {
         self.0.iter().any(|range| (range.0..=range.1).contains(&shard) || *range == EVERY_SHARD)
@@ -63,16 +74,27 @@ impl FromStr for ShardRanges {
 
     fn from_str(text: &str) -> Result<Self, Malformed> {
         let range = |part: &str| {
-            let (first, last) = part.split_once('-').unwrap_or((part, part));
+            let (topic, numbers) = match part.trim().split_once('/') {
+                Some((name, numbers)) => (Some(TopicId::of(name).ok()?), numbers),
+                None => match TopicId::of(part.trim()) {
+                    Ok(topic) => return Some(topic.shard_range()),
+                    Err(_) => (None, part),
+                },
+            };
+            let (first, last) = numbers.split_once('-').unwrap_or((numbers, numbers));
             let (first, last): (u32, u32) = (first.trim().parse().ok()?, last.trim().parse().ok()?);
-            (first <= last).then_some((first.into(), last.into()))
+            match topic {
+                _ if first > last => None,
+                Some(topic) => (last < MAX_TOPIC_SHARDS).then(|| (topic.shard(first), topic.shard(last))),
+                None => Some((first.into(), last.into())),
+            }
         };
         match text {
             "all" => Ok(Self::all()),
             "none" => Ok(Self::default()),
             _ => {
                 let ranges = text.split(',').map(range).collect::<Option<_>>();
-                ranges.map(Self).ok_or(Malformed("shards look like 3,7,10-19 or all"))
+                ranges.map(Self).ok_or(Malformed("shards look like 3,7,10-19 or orders,ledger/0-3 or all"))
             }
         }
     }

@@ -207,6 +207,12 @@ fn responses(samples: &mut Samples) {
         Response::Crowded { lane: LANE, id: APPEND },
     ];
     samples.frames("response", others);
+
+    let definition = TopicDefinition { name: "orders".into(), shards: 8 };
+    let topics = vec![TopicListing { definition: definition.clone(), settled_among: 3 }];
+    let list = Request::Topics { id: 1, from: TopicId(5), limit: 9 };
+    samples.frames("topic-request", [list, Request::CreateTopic { id: 1, definition }]);
+    samples.frames("topics", [Response::Topics { id: 1, clock: stamp(1), topics }]);
 }
 
 fn keepsakes(samples: &mut Samples) {
@@ -220,6 +226,7 @@ fn keepsakes(samples: &mut Samples) {
     samples.text("stamp", stamp(1));
     samples.text("context", Context { cluster: CLUSTER, seen: stamps(1), anchors: Default::default() });
     let bookmark = Bookmark {
+        ahead: Default::default(),
         cluster: CLUSTER,
         shards,
         delivered: stamps(1),
@@ -232,6 +239,14 @@ fn keepsakes(samples: &mut Samples) {
         Anchor { lane: STREAM.lane, position: Position { generation: Generation(3), index: 4 } };
     samples.text("anchored-context", Context { cluster: CLUSTER, seen: stamps(1), anchors });
     samples.text("anchored-bookmark", Bookmark { anchors, ..bookmark });
+    let parts = [0, 1].map(|number| {
+        let shards = vec![(TopicId(5).shard(number), TopicId(5).shard(number))];
+        Bookmark::new(
+            CLUSTER,
+            BookmarkPart { shards, delivered: stamps(number.into()), ..Default::default() },
+        )
+    });
+    samples.text("joined-bookmark", Bookmark::join(&parts).unwrap());
     samples.text("token", Token { grants, secret: "not a secret".into() });
     samples.text("key", AppendKey::from_name("order 17"));
 }

@@ -25,8 +25,12 @@ async fn what_is_appended_is_read_back_with_the_same_stamps() {
     let acks = rig.shell.feed("append --shard 3 --json", b"one\n\n\xff\xfe\n\"last\"").await.json();
     let atomic = rig.shell.run("append --shard 7,3 both --json").await.json().remove(0);
     assert_eq!(acks.iter().map(|ack| ack["line"].clone()).collect::<Vec<_>>(), [1, 2, 3, 4]);
+    let mut entries = rig.shell.run("read --shard 0-23 --json").await.json();
+    assert!(
+        entries.iter_mut().all(|entry| entry.as_object_mut().unwrap().remove("time").unwrap().is_string())
+    );
     assert_eq!(
-        rig.shell.run("read --shard 0-23 --json").await.json(),
+        entries,
         [
             json!({"origin": "east", "stamp": acks[0]["stamp"], "shards": [3], "data": "one"}),
             json!({"origin": "east", "stamp": acks[1]["stamp"], "shards": [3], "data": ""}),

@@ -15,4 +15,5 @@ mod operations;
 mod regions;
 mod retention;
 mod rig;
+mod topics;
 mod urls;

@@ -188,6 +188,10 @@ impl Calls {
                 view.see_summary(*lane, summary)
             }
             (Some(Request::Fence { .. }), Response::Fenced { standing, .. }) => view.see(standing.fence),
+            // So an entry comes after its topic's definition, in every region.
+            (Some(Request::Topics { .. } | Request::CreateTopic { .. }), Response::Topics { clock, .. }) => {
+                view.see(*clock)
+            }
             (Some(Request::Report { .. }), Response::Report { .. })
             | (Some(Request::Verify { .. }), Response::Verified { .. })
             | (Some(Request::Order { .. }), Response::Heard { .. }) => {}

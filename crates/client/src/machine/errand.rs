@@ -27,6 +27,11 @@ pub trait Errand {
     fn time_allowed(&self, timeout: Duration) -> Duration {
         timeout
     }
+
+    /// Whether it has got further since it was last asked, and so is given its time again.
+    fn take_progress(&mut self) -> bool {
+        false
+    }
 }
 
 /// An errand that has begun. One that is dropped unfinished must be [closed](Client::close).
@@ -40,8 +45,12 @@ impl<E: Errand> Running<E> {
     /// Gives the errand's output once. It must not be polled after that.
     pub fn poll(&mut self, client: &mut Client, now: Time) -> Option<E::Output> {
         let desk = &mut client.desk(self.mailbox, now);
-        let output =
-            self.errand.poll(desk).or_else(|| (now >= self.deadline).then(|| self.errand.give_up(desk)));
+        let mut output = self.errand.poll(desk);
+        if self.errand.take_progress() {
+            self.deadline = now + self.errand.time_allowed(desk.view.tuning.timeout);
+        } else if output.is_none() && now >= self.deadline {
+            output = Some(self.errand.give_up(desk));
+        }
         match output {
             Some(_) => client.close(self.mailbox),
             None => desk.wake_at(self.deadline),

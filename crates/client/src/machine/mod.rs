@@ -19,6 +19,7 @@ mod follow;
 mod history;
 mod read;
 mod session;
+mod topics;
 mod tuning;
 mod view;
 
@@ -38,6 +39,7 @@ pub use self::errand::{Desk, Errand, Running};
 pub use self::follow::Follow;
 pub use self::read::{Entry, FindLinks, OpenReader, Reader, Start, Until};
 pub use self::session::Session;
+pub use self::topics::{CreateTopic, FindTopics, Topic};
 pub use self::tuning::Tuning;
 pub(crate) use self::view::region_name;
 use self::view::{Reach, View};
@@ -108,6 +110,7 @@ impl Client {
             Response::Fenced { id, .. }
             | Response::Report { id, .. }
             | Response::Heard { id }
+            | Response::Topics { id, .. }
             | Response::Refused { id, .. } => self.calls.answer(id, response, view),
         }
     }

@@ -23,6 +23,11 @@ impl Session {
     }
 
     #[inline]
+    pub(super) fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    #[inline]
     pub(super) fn see(&self, stamp: Stamp, anchor: Anchor) {
         raise(&mut self.0.lock(), stamp, anchor);
     }

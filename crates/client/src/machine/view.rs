@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use sennit_wire::{
     Anchor, Cluster, Lane, Layout, Links, MAX_ORIGINS, NodeId, NodeInfo, Origin, Outage, Request, Routes,
-    Stamp, Summary, Time,
+    Stamp, Summary, Time, TopicId,
 };
 
-use super::Tuning;
 use super::history::History;
+use super::{Topic, Tuning};
 
 const PING_EVERY: Duration = Duration::from_secs(1);
 
@@ -65,6 +65,8 @@ pub struct View {
     pub outage: Option<Outage>,
     /// Since when every node has said that its data folder is empty.
     unfounded_since: Option<Time>,
+    /// Every topic that a node has shown us.
+    pub topics: BTreeMap<TopicId, Topic>,
     pub has_pong: bool,
     pub ping_at: Time,
     pub outbox: VecDeque<(NodeId, Request)>,
@@ -93,6 +95,7 @@ impl View {
             history: History::default(),
             outage: None,
             unfounded_since: None,
+            topics: BTreeMap::new(),
             has_pong: false,
             ping_at: Time::NEVER,
             outbox: VecDeque::new(),

@@ -26,6 +26,11 @@ impl fmt::Display for Status {
             }
             writeln!(f)?;
         }
+        if !self.topics.is_empty() {
+            let shown = self.topics.iter().take(MAX_LINES).map(|it| format!("{} ({})", it.name, it.shards));
+            let more = if self.topics.len() > MAX_LINES { ", and more; see `sennit topic list`" } else { "" };
+            writeln!(f, "topics, with their shards\n  {}{more}\n", shown.collect::<Vec<_>>().join(", "))?;
+        }
         write!(f, "{}", if self.healthy { "healthy" } else { "not healthy" })?;
         for lines in [&self.problems, &self.warnings] {
             lines.iter().take(MAX_LINES).try_for_each(|line| write!(f, "\n  {line}"))?;

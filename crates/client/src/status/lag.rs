@@ -75,9 +75,10 @@ impl Lag {
         let tips = layout.all_lanes().flat_map(|lane| to.replicas(lane));
         let heard = from.into_iter().flat_map(|from| from.views_of(to.origin)).map(|view| view.admitted);
         let admitted = tips.map(|replica| replica.tip.links[origin]).chain(heard).max().unwrap_or_default();
+        // The epoch lane lags when a topic has yet to arrive.
         let lanes: Vec<_> =
-            (0..layout.lanes).map(|lane| LaneLag::new(Lane(lane), origin, from, to, admitted)).collect();
-        let is_serving = |from: &Region| (0..layout.lanes).all(|lane| from.waiting(Lane(lane)).is_none());
+            layout.all_lanes().map(|lane| LaneLag::new(lane, origin, from, to, admitted)).collect();
+        let is_serving = |from: &Region| layout.all_lanes().all(|lane| from.waiting(lane).is_none());
         let is_impostor = to.views_of(origin).any(|view| view.impostor);
         let mut lag = Self {
             from: region_name(to.cluster, origin),

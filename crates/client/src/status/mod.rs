@@ -14,6 +14,10 @@ use serde::Serialize;
 pub use self::lag::Lag;
 use self::region::Region;
 use crate::Client;
+use crate::json::TopicJson;
+
+/// Status must not wait long for a catalogue whose lane is not serving.
+const TOPICS_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Follows a node's name, among the problems.
 const REFUSING: &str = "'s disk is full, so appends to its lanes are refused";
@@ -37,6 +41,8 @@ pub struct Status {
     pub epoch_lanes: Vec<LaneStatus>,
     pub held_shards: Vec<HeldShard>,
     pub lag: Vec<Lag>,
+    /// Those that any region knows of, by name.
+    pub topics: Vec<TopicJson>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -121,6 +127,15 @@ impl Status {
         let reports =
             join_all(clients.iter().map(async |client| (client.origin(), client.reports().await))).await;
         clients.first().map_or_else(Self::default, |client| Self::from_reports(client.cluster(), &reports))
+    }
+
+    /// Lists the topics, which reports do not carry. A region that is slow to answer is left out.
+    pub async fn gather_topics(&mut self, clients: &[Client]) {
+        let lists = clients.iter().map(|client| tokio::time::timeout(TOPICS_TIMEOUT, client.topics()));
+        let lists = join_all(lists).await.into_iter().flatten().flatten();
+        self.topics = lists.flatten().map(|topic| TopicJson::from(&topic)).collect();
+        self.topics.sort_by(|a, b| (&a.name, b.shards, b.settled).cmp(&(&b.name, a.shards, a.settled)));
+        self.topics.dedup_by(|next, kept| next.name == kept.name);
     }
 
     pub fn from_reports(cluster: &Cluster, reports: &[(Origin, Reports)]) -> Self {

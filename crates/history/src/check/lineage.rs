@@ -147,7 +147,10 @@ impl Walk<'_> {
         if reader.start == Start::End {
             Place { on_shards: vec![NONE; shards.len()], opened: reader.opened, ..unknown }
         } else if !self.ledger.is_owed_everything(reader) {
-            Place { is_ragged: true, ..unknown }
+            // A stamp from another region is like a bookmark from there.
+            let first = if let Start::Entry { id } = reader.start { self.ledger.ids.find(id) } else { None };
+            let has_moved = first.is_some_and(|first| self.ledger.entry(first).origin != reader.region);
+            Place { is_ragged: true, has_moved, ..unknown }
         } else {
             let chains = shards.clone().flat_map(|shard| shard * regions..(shard + 1) * regions);
             Place {

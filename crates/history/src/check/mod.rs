@@ -3,6 +3,8 @@
 //! ```text
 //! outcomes      what exists was sent, was not refused, and has a stamp of its own
 //! kept          what retention had to keep could be read, and was never said to be trimmed
+//! starts        a read from a stamp, or of the last so many, began where it should
+//! topics        a topic that a region had is found there, and ends with one count everywhere
 //! lineage       follows each reader and its bookmarks, linking entries that were neighbours
 //! chains        lays those links out, and says what each reader is still owed
 //! real_time     the chains agree with the clock, and readers from the end start where they should
@@ -26,8 +28,10 @@ mod links;
 mod outcomes;
 mod precedence;
 mod real_time;
+mod starts;
 mod timed;
 mod timeline;
+mod topics;
 
 use chains::Chains;
 use timeline::Timeline;
@@ -56,6 +60,8 @@ impl Checker {
         outcomes::check(&mut ledger, &mut report);
         let timeline = Timeline::new(&ledger);
         kept::check(&ledger, &timeline, &mut report);
+        starts::check(&ledger, &timeline, &mut report);
+        topics::check(&ledger, &timeline, &mut report);
         // Once readers contradict each other there is no order to judge, and stories about it would mislead.
         if let Some(trails) = lineage::follow(&ledger, &mut report) {
             let chains = Chains::new(&ledger, trails);

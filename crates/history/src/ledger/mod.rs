@@ -110,6 +110,7 @@ impl Ledger {
         let regions = match event {
             Event::AppendBegun { region, .. }
             | Event::ReadBegun { region, .. }
+            | Event::TopicSeen { region, .. }
             | Event::WriterOpened { region, .. }
             | Event::NodeFault { region, .. }
             | Event::NodeRecovered { region, .. }

@@ -8,4 +8,5 @@ mod kept;
 mod model;
 mod script;
 mod timed;
+mod topics;
 mod violations;

@@ -9,7 +9,7 @@ use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use http_body_util::LengthLimitError;
-use sennit::{AppendKey, Conditions, Refusal};
+use sennit::{AppendKey, Conditions, Metadata, Refusal, WithMetadata};
 use serde::{Deserialize, Deserializer, de};
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -26,7 +26,9 @@ const SMALL_BODY_BYTES: u64 = 32 << 10;
 
 #[derive(Deserialize)]
 pub struct Parameters {
-    shards: String,
+    shards: Option<String>,
+    topic: Option<String>,
+    key: Option<String>,
     context: Option<String>,
     #[serde(flatten, deserialize_with = "parse_conditions")]
     conditions: Conditions,
@@ -34,7 +36,7 @@ pub struct Parameters {
 
 /// Takes all the other parameters, since a derived parser would not let `tag` and `guard` be repeated.
 fn parse_conditions<'de, D: Deserializer<'de>>(parameters: D) -> Result<Conditions, D::Error> {
-    const NAMES: &[&str] = &["shards", "context", "tag", "guard", "unless_changed"];
+    const NAMES: &[&str] = &["shards", "topic", "key", "context", "tag", "guard", "unless_changed"];
     struct Visitor;
     impl<'de> de::Visitor<'de> for Visitor {
         type Value = Conditions;
@@ -71,14 +73,12 @@ pub async fn append(
     let key = headers.get("idempotency-key");
     let attempt = async {
         let caller = caller?;
-        let Query(Parameters { shards, context, conditions }) = parameters?;
-        let (shards, key) = (caller.shards(&shards)?, key.map(parse_key).transpose()?);
-        // The nodes would refuse too, but only after the body had been read.
-        if !shards.iter().all(|shard| caller.pass.grants.append.contains(*shard)) {
-            return Err(Refusal::Forbidden.into());
-        }
+        let Query(Parameters { shards, topic, key: entry_key, context, conditions }) = parameters?;
+        let (key, metadata) = (key.map(parse_key).transpose()?, parse_metadata(entry_key, &headers)?);
+        let shards = caller.shards(shards, topic, &caller.pass.grants.append).await?;
         let _permit = reserve(&caller, body.size_hint().upper()).await?;
         let data = read_entry(body, caller.gateway.host.cluster.max_entry_bytes).await?;
+        let data = WithMetadata(&data, &metadata);
         let session = caller.session(context.as_deref()).await?;
         let stamp = match (key, &shards[..]) {
             (Some(key), _) => session.append_keyed_if(&key, shards, data, &conditions).await?,
@@ -116,6 +116,18 @@ async fn read_entry(body: Body, limit_bytes: u32) -> Result<Bytes, Problem> {
             Err(Problem::new(StatusCode::REQUEST_TIMEOUT, "slow_body", "the body took too long to arrive"))
         }
     }
+}
+
+/// HTTP folds the case of its own headers' names, so an entry's go in the values: `Sennit-Header: NAME=VALUE`.
+fn parse_metadata(key: Option<String>, headers: &HeaderMap) -> Result<Metadata, Problem> {
+    let parse = |header: &HeaderValue| {
+        let (name, value) = str::from_utf8(header.as_bytes()).ok()?.split_once('=')?;
+        Some((name.into(), value.into()))
+    };
+    let headers = headers.get_all("sennit-header").iter().map(parse).collect::<Option<_>>();
+    let headers =
+        headers.ok_or_else(|| Problem::bad_request("a Sennit-Header looks like NAME=VALUE, in UTF-8"))?;
+    Ok(Metadata { key: key.map(String::into_bytes), headers })
 }
 
 fn parse_key(header: &HeaderValue) -> Result<AppendKey, Problem> {

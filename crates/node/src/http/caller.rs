@@ -10,7 +10,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
-use sennit::{Client, ClientOptions, Refusal, Session, Shard};
+use sennit::{Client, ClientOptions, Refusal, Session, ShardSet, TopicError, TopicId};
 use sennit_wire::ShardRanges;
 use tokio::sync::OnceCell;
 
@@ -77,22 +77,24 @@ impl Caller {
         Ok(session)
     }
 
-    /// Spells out a list such as `3,7,10-19`. It has no more than the cluster has shards.
-    pub fn shards(&self, list: &str) -> Result<Vec<Shard>, Problem> {
-        let (ranges, count) = (list.parse::<ShardRanges>()?, self.gateway.host.cluster.shards);
-        if ranges.is_all() {
-            return Ok((0..count).map(Shard::from).collect());
+    /// Spells out the parameters `shards` and `topic`, if `granted` covers them. The nodes would refuse
+    /// too, but only after a body had been read, or a follower had had its 200.
+    pub async fn shards(
+        &self,
+        shards: Option<String>,
+        topics: Option<String>,
+        granted: &ShardRanges,
+    ) -> Result<Vec<ShardSet>, Problem> {
+        for name in topics.iter().flat_map(|names| names.split(',')) {
+            TopicId::of(name).map_err(TopicError::from)?;
         }
-        if let Some((_, last)) = ranges.0.iter().find(|(_, last)| last.number() >= count) {
-            return Err(Refusal::UnknownShard(*last).into());
-        }
-        let mut shards = ranges.0.iter().flat_map(|(first, last)| first.0..=last.0).map(Shard);
-        let listed = shards.by_ref().take(count as usize).collect();
-        if shards.next().is_some() {
-            Err(Problem::bad_request("the list repeats shards"))
-        } else {
-            Ok(listed)
-        }
+        let list = [shards, topics].into_iter().flatten().collect::<Vec<_>>().join(",");
+        let sets = self.client().await?.resolve(&list).await?;
+        let is_granted = |set: &ShardSet| match *set {
+            ShardSet::One(shard) => granted.contains(shard),
+            ShardSet::Topic { id, .. } => granted.contains_topic(id),
+        };
+        if sets.iter().all(is_granted) { Ok(sets) } else { Err(Refusal::Forbidden.into()) }
     }
 
     fn options(&self) -> ClientOptions {

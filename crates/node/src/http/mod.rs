@@ -7,6 +7,7 @@ mod caller;
 mod health;
 mod problem;
 mod read;
+mod topics;
 
 use std::cell::RefCell;
 use std::net::TcpListener;
@@ -86,6 +87,10 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/keys", post(append::new_key))
         .route("/v1/read", get(read::read))
         .route("/v1/follow", get(read::follow))
+        .route("/v1/topics", get(topics::list))
+        .route("/v1/topics/{name}", get(topics::describe).put(topics::create))
+        .route("/v1/bookmarks/split", get(topics::split_bookmark))
+        .route("/v1/bookmarks/join", get(topics::join_bookmarks))
         .route("/metrics", get(health::metrics))
         .route("/healthz", get(health::alive))
         .route("/readyz", get(health::ready))

@@ -7,7 +7,9 @@ use axum::extract::rejection::QueryRejection;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use sennit::{AppendError, ContextError, KeyedError, KeyedUnknown, ReadError, Refusal, Refused, Unknown};
+use sennit::{
+    AppendError, ContextError, KeyedError, KeyedUnknown, ReadError, Refusal, Refused, TopicError, Unknown,
+};
 use sennit_wire::Malformed;
 use serde::Serialize;
 
@@ -22,6 +24,8 @@ pub struct Problem {
     /// The stamp of the entry that a guard failed on.
     #[serde(skip_serializing_if = "Option::is_none")]
     conflict: Option<String>,
+    /// Whether it is both safe and useful to send the same request again.
+    retryable: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -35,7 +39,8 @@ enum Outcome {
 
 impl Problem {
     pub fn new(status: StatusCode, error: &'static str, message: impl Display) -> Self {
-        Self { status, error, message: message.to_string(), outcome: None, conflict: None }
+        let retryable = matches!(status.as_u16(), 408 | 429 | 503 | 504 | 507);
+        Self { status, error, message: message.to_string(), outcome: None, conflict: None, retryable }
     }
 
     pub fn bad_request(message: impl Display) -> Self {
@@ -69,7 +74,8 @@ impl Problem {
             status if is_keyed => (status, Outcome::Unknown),
             status => (status, Outcome::Refused),
         };
-        Self { status, outcome: Some(outcome), ..self }
+        let retryable = self.retryable && (is_keyed || matches!(outcome, Outcome::Refused));
+        Self { status, outcome: Some(outcome), retryable, ..self }
     }
 }
 
@@ -94,6 +100,7 @@ impl From<Refusal> for Problem {
             Refusal::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             Refusal::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Refusal::DiskFull => (StatusCode::INSUFFICIENT_STORAGE, "disk_full"),
+            Refusal::TooManyTopics => (StatusCode::CONFLICT, "too_many_topics"),
             Refusal::TooManyKeys => (StatusCode::TOO_MANY_REQUESTS, "too_many_keys"),
             Refusal::Conflict(_) => (StatusCode::CONFLICT, "conflict"),
             Refusal::StaleGuard(_) => (StatusCode::CONFLICT, "stale_guard"),
@@ -158,7 +165,9 @@ impl From<ReadError> for Problem {
             ReadError::ShutOut => return Self::unauthenticated(),
             ReadError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             ReadError::UnknownShard(_) => (StatusCode::BAD_REQUEST, "unknown_shard"),
-            ReadError::NoShards | ReadError::UnknownStamp(_) => (StatusCode::BAD_REQUEST, "bad_request"),
+            ReadError::NoShards | ReadError::TooManyShards | ReadError::UnknownStamp(_) => {
+                (StatusCode::BAD_REQUEST, "bad_request")
+            }
             ReadError::Trimmed { .. } => (StatusCode::GONE, "trimmed"),
             ReadError::Damaged { .. } => (StatusCode::BAD_GATEWAY, "damaged"),
             ReadError::Corrupt(_) | ReadError::OutOfOrder(_) => (StatusCode::BAD_GATEWAY, "corrupt"),
@@ -173,7 +182,23 @@ impl From<ReadError> for Problem {
             | ReadError::MadeAnew => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             ReadError::Bookmark(_) | ReadError::OtherShards => (StatusCode::BAD_REQUEST, "bad_bookmark"),
         };
-        Self::new(status, code, error)
+        Self { retryable: error.is_retryable(), ..Self::new(status, code, error) }
+    }
+}
+
+impl From<TopicError> for Problem {
+    fn from(error: TopicError) -> Self {
+        let (status, code) = match error {
+            TopicError::Refused(refusal) => return refusal.into(),
+            TopicError::Bad(_) | TopicError::BadList(_) => (StatusCode::BAD_REQUEST, "bad_request"),
+            TopicError::Unknown(_) => (StatusCode::NOT_FOUND, "unknown_topic"),
+            TopicError::NoSuchShard { .. } => (StatusCode::BAD_REQUEST, "unknown_shard"),
+            TopicError::Exists { .. } | TopicError::Collision(_) => (StatusCode::CONFLICT, "topic_exists"),
+            TopicError::Unavailable | TopicError::Outage(_) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
+            }
+        };
+        Self { retryable: error.is_retryable(), ..Self::new(status, code, error) }
     }
 }
 

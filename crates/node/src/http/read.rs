@@ -7,10 +7,9 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
 use futures::{StreamExt, stream};
-use sennit::{Entry, Reader, Refusal, Session, Start, Until};
+use sennit::json::EntryJson;
+use sennit::{Entry, Reader, Session, Start, Until};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -36,19 +35,16 @@ const SMALL_ENTRY_BYTES: usize = 32 << 10;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
-    shards: String,
-    start: Option<Edge>,
+    shards: Option<String>,
+    topic: Option<String>,
+    start: Option<String>,
+    last: Option<u64>,
     bookmark: Option<String>,
     context: Option<String>,
     limit: Option<usize>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum Edge {
-    Beginning,
-    Oldest,
-    End,
+    /// Whether a follower wants the event of that name.
+    #[serde(default)]
+    caught_up: bool,
 }
 
 struct Reading {
@@ -56,6 +52,7 @@ struct Reading {
     session: Session,
     reader: Reader,
     permit: Permit,
+    until: Until,
     /// For a follower's last event, until the connection has room for another.
     event_memory: Option<Permit>,
 }
@@ -91,10 +88,11 @@ pub async fn read(
             Some(entry) => {
                 // A page has at least one entry, so only the first has to wait for room.
                 let reserved = if entries == 0 { reserve(&reading.caller, &entry).await? } else { None };
+                reading.session.client().learn_names(entry.shards()).await.ok();
                 let before = json.len();
                 json.extend((entries > 0).then_some(b','));
                 serde_json::to_writer(&mut json, &reading.describe(&entry)).expect("a value is valid JSON");
-                (entries, bytes) = (entries + 1, bytes + entry.data.len());
+                (entries, bytes) = (entries + 1, bytes + entry.bytes());
                 drop(reserved);
                 has_room = memory.grow(json.len() - before);
             }
@@ -121,7 +119,8 @@ pub async fn follow(
     if let Some(last) = headers.get("last-event-id").filter(|last| !last.is_empty()) {
         parameters.bookmark = Some(String::from_utf8_lossy(last.as_bytes()).into());
     }
-    let reading = Reading::open(caller, parameters, Until::Forever).await?;
+    let until = if parameters.caught_up { Until::End } else { Until::Forever };
+    let reading = Reading::open(caller, parameters, until).await?;
     // A follower that is cut off before its first entry must still have a place to resume from.
     let start = Event::default().event("start").id(reading.reader.bookmark().to_string()).data("{}");
     let rest = stream::unfold(Some(reading), async |reading| {
@@ -137,30 +136,26 @@ pub async fn follow(
 
 /// Waits for room for a large entry's JSON.
 async fn reserve(caller: &Caller, entry: &Entry) -> Result<Option<Permit>, Problem> {
-    if entry.data.len() <= SMALL_ENTRY_BYTES {
+    if entry.bytes() <= SMALL_ENTRY_BYTES {
         return Ok(None);
     }
-    let permit = caller.gateway.bodies.acquire(&caller.holder, entry.data.len() * MAX_JSON_EXPANSION);
+    let permit = caller.gateway.bodies.acquire(&caller.holder, entry.bytes() * MAX_JSON_EXPANSION);
     timeout(CALLER_TIMEOUT, permit).await.map(Some).map_err(|_| Problem::crowded())
 }
 
 impl Reading {
     async fn open(caller: Caller, parameters: Parameters, until: Until) -> Result<Self, Problem> {
-        let shards = caller.shards(&parameters.shards)?;
-        // The nodes would refuse too, but a follower would learn of it only after its 200.
-        if !shards.iter().all(|shard| caller.pass.grants.read.contains(*shard)) {
-            return Err(Refusal::Forbidden.into());
-        }
-        let start = match (parameters.bookmark, parameters.start) {
-            (Some(bookmark), _) => Start::Bookmark(bookmark.parse()?),
-            (None, Some(Edge::End)) => Start::End,
-            (None, Some(Edge::Oldest)) => Start::Oldest,
-            (None, Some(Edge::Beginning) | None) => Start::Beginning,
+        let start = match (parameters.bookmark, parameters.start, parameters.last) {
+            (_, Some(_), Some(_)) => return Err(Problem::bad_request("give start or last, and not both")),
+            (Some(bookmark), ..) => Start::Bookmark(bookmark.parse()?),
+            (None, Some(start), None) => start.parse()?,
+            (None, None, last) => last.map_or(Start::Beginning, Start::Last),
         };
+        let shards = caller.shards(parameters.shards, parameters.topic, &caller.pass.grants.read).await?;
         let permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
         let session = caller.session(parameters.context.as_deref()).await?;
         let reader = session.read(shards, start, until).await?;
-        Ok(Self { caller, session, reader, permit, event_memory: None })
+        Ok(Self { caller, session, reader, permit, until, event_memory: None })
     }
 
     async fn next_event(&mut self) -> Result<Option<Event>, Problem> {
@@ -170,11 +165,20 @@ impl Reading {
             if !self.caller.gateway.host.tokens.honours(&self.caller.pass.fingerprint) {
                 return Err(Problem::unauthenticated());
             }
-            if let Ok(next) = next {
-                break next.transpose()?;
+            match next {
+                Ok(Some(Err(error))) if error.is_retryable() => {}
+                Ok(None) if self.until == Until::End => {
+                    self.until = Until::Forever;
+                    self.reader.resume(self.until);
+                    let bookmark = self.reader.bookmark().to_string();
+                    return Ok(Some(Event::default().event("caught_up").id(bookmark).data("{}")));
+                }
+                Ok(next) => break next.transpose()?,
+                Err(_) => {}
             }
         };
         if let Some(entry) = &next {
+            self.session.client().learn_names(entry.shards()).await.ok();
             self.event_memory = reserve(&self.caller, entry).await?;
         }
         Ok(next.map(|entry| {
@@ -185,11 +189,6 @@ impl Reading {
     }
 
     fn describe(&self, entry: &Entry) -> Value {
-        let (field, data) = match str::from_utf8(&entry.data) {
-            Ok(text) => ("data", text.to_owned()),
-            Err(_) => ("data_base64", BASE64_STANDARD.encode(&entry.data)),
-        };
-        let origin = self.session.client().region_name(entry.origin());
-        json!({ "origin": origin, "stamp": entry.stamp.to_string(), "shards": entry.shards(), field: data })
+        json!(EntryJson::new(self.session.client(), entry))
     }
 }

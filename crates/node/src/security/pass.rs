@@ -45,6 +45,12 @@ impl Pass {
             | Request::Floor { .. }
             | Request::Report { .. }
             | Request::Verify { .. } => None,
+            Request::CreateTopic { id, definition } => {
+                let is_granted = |topic| self.grants.append.contains_topic(topic);
+                (!self.grants.admin && !definition.validate().is_ok_and(is_granted)).then(|| refused(id))
+            }
+            // Like status, the names of topics are for any token.
+            Request::Topics { .. } => None,
         }
     }
 

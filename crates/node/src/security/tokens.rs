@@ -44,6 +44,12 @@ impl TokensFile {
 
     /// Makes a token and adds it to the file. Only the caller ever has the token itself.
     pub fn add(path: &Path, name: &str, grants: Grants) -> Result<Token, NodeError> {
+        let note = grants.to_string();
+        Self::add_noted(path, name, grants, note)
+    }
+
+    /// Like [`Self::add`], with the grants in words of the caller's, which can name topics.
+    pub fn add_noted(path: &Path, name: &str, grants: Grants, note: String) -> Result<Token, NodeError> {
         let mut file = Self::read(path)?;
         if file.tokens.iter().any(|entry| entry.name == name) {
             return Err(NodeError::mistake(path, format!("there is already a token named {name:?}")));
@@ -53,7 +59,7 @@ impl TokensFile {
             return Err(NodeError::mistake(path, "a token cannot hold that many ranges of shards"));
         }
         let sha256 = BASE64_STANDARD.encode(fingerprint(&token.to_string()));
-        file.tokens.push(TokenEntry { name: name.into(), note: token.grants.to_string(), sha256 });
+        file.tokens.push(TokenEntry { name: name.into(), note, sha256 });
         file.write(path).map(|()| token)
     }
 

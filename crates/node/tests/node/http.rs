@@ -95,7 +95,7 @@ async fn appends_come_back_in_pages() {
     let page = success(port.get("/v1/read?shards=3-4&limit=2")).await;
     assert_eq!(
         page["entries"][0],
-        json!({"origin": "east", "stamp": first["stamp"], "shards": [3], "data": "plain"})
+        json!({"origin": "east", "stamp": first["stamp"], "shards": [3], "time": text(&page["entries"][0]["time"]), "data": "plain"})
     );
     assert_eq!((&page["entries"][1]["shards"], &page["at_end"]), (&json!([3, 4]), &json!(false)));
     let page = success(port.get(&format!("/v1/read?shards=3,4&bookmark={}", text(&page["bookmark"])))).await;
@@ -338,9 +338,17 @@ async fn tokens_that_use_the_same_key_learn_nothing_of_each_other() {
 async fn every_path_that_is_described_is_served() {
     let fixture = Fixture::plain(&[("east", 1)]).started();
     let port = Port::ready(&fixture, "east-1").await;
+    success(port.request(Method::PUT, "/v1/topics/orders?shards=1")).await;
+    let page = success(port.get("/v1/read?shards=0")).await;
     for (path, methods) in success(port.get("/openapi.json")).await["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
-            let request = port.request(method.to_uppercase().parse().unwrap(), &format!("{path}?shards=0"));
+            let target = match path.as_str() {
+                "/v1/topics/{name}" => "/v1/topics/orders?shards=1".into(),
+                "/v1/bookmarks/split" => format!("{path}?shards=0&bookmark={}", text(&page["bookmark"])),
+                "/v1/bookmarks/join" => format!("{path}?bookmarks={}", text(&page["bookmark"])),
+                _ => format!("{path}?shards=0"),
+            };
+            let request = port.request(method.to_uppercase().parse().unwrap(), &target);
             assert_eq!(request.send().await.unwrap().status(), 200, "{method} {path}");
         }
     }
@@ -400,4 +408,56 @@ async fn a_guarded_append_conflicts_until_its_bookmark_has_passed_the_rival() {
         assert!(status == 400 && text(&body["message"]).contains(complaint), "{query}: {body}");
     }
     assert_eq!(success(port.get("/v1/read?shards=3-5")).await["entries"].as_array().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn topics_are_created_listed_and_granted_by_name() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let (owner, numbered) =
+        (fixture.add_token("owner", "orders", "orders"), fixture.add_token("numbered", "0", "0-7"));
+    let fixture = fixture.started();
+    let admin = Port::ready(&fixture, "east-1").await;
+    let (owner, numbered) = (Port::of(&fixture, "east-1", &owner), Port::of(&fixture, "east-1", &numbered));
+    let create = |port: &Port, path: &str| port.request(Method::PUT, &format!("/v1/topics/{path}"));
+    let orders = json!({"name": "orders", "shards": 4, "settled": true});
+    assert_eq!(success(create(&owner, "orders?shards=4")).await, orders);
+    success(create(&admin, "ledger?shards=1")).await;
+    assert_eq!(success(numbered.get("/v1/topics")).await["topics"][1], orders);
+    assert_eq!(success(numbered.get("/v1/topics/orders")).await, orders);
+
+    let first = success(owner.append("topic=orders&key=alice", "a").header("Sennit-Header", "Trace=1")).await;
+    success(owner.append("topic=orders&key=alice", "b")).await;
+    for (request, status, error) in [
+        (create(&owner, "payroll?shards=4"), 403, "forbidden"),
+        (create(&owner, "orders?shards=5"), 409, "topic_exists"),
+        (create(&admin, "7up?shards=1"), 400, "bad_request"),
+        (owner.append("topic=orders,ledger", "x"), 403, "forbidden"),
+        (numbered.get("/v1/read?topic=orders"), 403, "forbidden"),
+        (numbered.get("/v1/read?shards=orders/0"), 403, "forbidden"),
+        (admin.append("topic=order", "x"), 404, "unknown_topic"),
+        (admin.append("shards=0&key=k", "x"), 400, "bad_request"),
+    ] {
+        let (got, problem) = answer(request).await;
+        assert_eq!((got, text(&problem["error"]), &problem["retryable"]), (status, error, &json!(false)));
+    }
+    let page = success(owner.get(&format!("/v1/read?topic=orders&start={}", text(&first["stamp"])))).await;
+    assert_eq!(
+        json!([page["entries"][0]["key"], page["entries"][0]["headers"]]),
+        json!(["alice", {"Trace": "1"}])
+    );
+    let split =
+        |shards| format!("/v1/bookmarks/split?bookmark={}&shards=orders/{shards}", text(&page["bookmark"]));
+    let (left, right) = (success(owner.get(&split("0-1"))).await, success(owner.get(&split("2-3"))).await);
+    let join =
+        format!("/v1/bookmarks/join?bookmarks={},{}", text(&left["bookmark"]), text(&right["bookmark"]));
+    let resume =
+        format!("/v1/read?topic=orders&bookmark={}", text(&success(owner.get(&join)).await["bookmark"]));
+    assert_eq!(success(owner.get(&resume)).await["entries"], json!([]));
+
+    let mut events = Events::of(owner.get("/v1/follow?topic=orders&last=1&caught_up=true")).await;
+    for data in [Value::Null, json!("b"), Value::Null] {
+        assert_eq!(events.next().await.unwrap().1["data"], data);
+    }
+    success(owner.append("topic=orders", "c")).await;
+    assert_eq!(events.next().await.unwrap().1["data"], "c");
 }

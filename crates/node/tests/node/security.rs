@@ -178,3 +178,26 @@ async fn one_token_cannot_fence_the_writer_of_another() {
     assert_eq!(theirs.writer("billing").await.unwrap().next_number(), first);
     writer.append(first + 1, [0], b"second").await.unwrap();
 }
+
+#[tokio::test]
+async fn a_page_of_all_numbered_shards_holds_nothing_of_a_topic() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let token = fixture.add_token("numbered", "none", &format!("0-{}", fixture.cluster.shards - 1));
+    let fixture = fixture.started();
+    let client = fixture.client("east", &fixture.admin).await;
+    let (topic, layout) = (client.create_topic("payroll", 64).await.unwrap(), client.cluster().layout());
+    let neighbour = topic.shards().find(|shard| layout.lane_of(*shard) == Lane(0)).unwrap();
+    // They share a batch, and so a record.
+    let session = client.session();
+    let appends = [session.submit(0, "open").await, session.submit(neighbour, "secret").await];
+    try_join_all(appends).await.unwrap();
+
+    let mut raw = Raw::client(&fixture, Some(&token)).await.unwrap();
+    raw.send(&read(Selection::All)).await;
+    let Some(Response::Read { answer: ReadAnswer::Page(page), .. }) = raw.answer().await else {
+        panic!("no page")
+    };
+    let text = String::from_utf8_lossy(&page.chunks.concat()).into_owned();
+    assert!(text.contains("open") && !text.contains("secret"), "{text:?}");
+    assert!(is_forbidden(&mut raw, &read(Selection::Only(vec![neighbour]))).await);
+}

@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{
-    Epoch, Index, Links, Origin, Page, Seek, Selection, Shard, Stamp, Stream, Trailing, Wire, runs,
+    Epoch, Index, Links, Origin, Page, RunEntry, Seek, Selection, Shard, Stamp, Stream, TopicDefinition,
+    Trailing, Wire, runs,
 };
 
 use super::{Admission, Sources};
@@ -23,7 +24,9 @@ pub(crate) struct Remote {
     admissions: VecDeque<Admission>,
     /// The sources of those admissions, by epoch.
     sources: VecDeque<(Epoch, Sources)>,
-    /// All of its admissions up to this epoch have been read.
+    /// The topics that it has logged, until the catalogue takes them.
+    pub definitions: Vec<TopicDefinition>,
+    /// All of its admissions and topics up to this epoch have been read.
     known_through: Epoch,
     next: Index,
     reading: Option<Ticket>,
@@ -31,8 +34,8 @@ pub(crate) struct Remote {
 
 impl Remote {
     pub fn new(origin: Origin) -> Self {
-        let (admissions, sources) = Default::default();
-        Self { origin, admissions, sources, known_through: Epoch(0), next: 1, reading: None }
+        let (admissions, sources, definitions) = Default::default();
+        Self { origin, admissions, sources, definitions, known_through: Epoch(0), next: 1, reading: None }
     }
 
     pub fn read_on(&mut self, host: &mut Host, admitted: &Links) {
@@ -45,7 +48,7 @@ impl Remote {
             && host.store.tip(stream).position.index >= self.next
         {
             let seek = Seek { from: self.next, after: Stamp::end_of(admitted), ..Seek::default() };
-            let want = Want::Runs(Selection::Only(vec![Shard::ADMISSIONS]));
+            let want = Want::Runs(Selection::Only(vec![Shard::CATALOGUE, Shard::ADMISSIONS]));
             match host.find(
                 Query { stream, seek, want, max_bytes: PAGE_BYTES, last_epoch: None },
                 Asker::Opener(origin),
@@ -74,7 +77,11 @@ impl Remote {
         let first_unknown = Epoch(self.known_through.0 + 1);
         self.admissions
             .extend(found.into_iter().map(|it| Admission { epoch: it.epoch.max(first_unknown), ..it }));
-        self.known_through = self.known_through.max(page.through.clock.epoch());
+        self.definitions.extend(entries_in(&page, Shard::CATALOGUE).map(|entry| {
+            Wire::from_bytes(entry.data.to_vec().into()).expect("the catalogue holds definitions")
+        }));
+        // The clock's own epoch may yet gain definitions.
+        self.known_through = self.known_through.max(Epoch(page.through.clock.epoch().0.saturating_sub(1)));
         self.next = self.next.max(page.through.position.index + 1);
     }
 
@@ -100,14 +107,13 @@ impl Remote {
     }
 }
 
+fn entries_in(page: &Page, shard: Shard) -> impl Iterator<Item = RunEntry<'_>> {
+    let runs = page.chunks.iter().flat_map(|chunk| runs(chunk)).flatten();
+    runs.filter(move |run| run.shard == shard).flat_map(|run| run.entries()).flatten()
+}
+
 fn admissions_in(page: &Page) -> impl Iterator<Item = (Admission, Sources)> {
-    let runs = page
-        .chunks
-        .iter()
-        .flat_map(|chunk| runs(chunk))
-        .flatten()
-        .filter(|run| run.shard == Shard::ADMISSIONS);
-    runs.flat_map(|run| run.entries()).flatten().map(|entry| {
+    entries_in(page, Shard::ADMISSIONS).map(|entry| {
         let (links, Trailing(sources)) =
             Wire::from_bytes(entry.data.to_vec().into()).expect("an admission holds links");
         (Admission { epoch: entry.stamp.epoch(), links }, sources)

@@ -9,6 +9,7 @@
 //! can give, so nothing waits for the epoch lane but remote entries.
 
 mod boundaries;
+mod catalogue;
 mod cut;
 mod opener;
 mod provenance;
@@ -20,6 +21,7 @@ use sennit_wire::{Epoch, Generation, Lane, Links, Stamp, Stream, Wire};
 
 pub(crate) use self::boundaries::Boundaries;
 use self::boundaries::Stretch;
+pub(crate) use self::catalogue::{Catalogue, CatalogueChange, create_topic};
 pub(crate) use self::cut::Remote;
 pub(crate) use self::opener::Opener;
 pub(crate) use self::provenance::Sources;

@@ -12,7 +12,7 @@ use sennit_wire::{Epoch, Lane, Links, Origin, Time};
 use super::boundaries::agreed;
 use super::cut::{Remote, widest};
 use super::provenance::{Provenance, sources};
-use super::{Admission, KEPT_ADMISSIONS, Progress, Sources};
+use super::{Admission, KEPT_ADMISSIONS, Progress, Sources, catalogue};
 use crate::head::{HeadMessage, Pen};
 use crate::host::Host;
 
@@ -99,7 +99,11 @@ impl Opener {
         for remote in &mut self.remotes {
             remote.note_admitted(&admitted);
             remote.read_on(host, &admitted);
+            for definition in std::mem::take(&mut remote.definitions) {
+                catalogue::merge(host, pen, remote.origin(), definition);
+            }
         }
+        catalogue::log_for_new_regions(host, pen);
         let mut newest_entries = Links::default();
         self.lanes.iter().for_each(|lane| newest_entries.merge(&lane.newest_entries));
         let copies = (0..).map(Lane).zip(&self.lanes).map(|(lane, it)| it.copied_by_members(host, lane));

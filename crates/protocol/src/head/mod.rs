@@ -33,7 +33,7 @@ use self::pipeline::Pipeline;
 use crate::ConnectionId;
 use crate::atomic::{Decider, Participant, Post, Step, TagQueue, ToDecider, ToParticipant};
 use crate::control::Placement;
-use crate::epoch::{News, Opener, Progress};
+use crate::epoch::{News, Opener, Progress, create_topic};
 use crate::host::Host;
 use crate::lane::{Change, KeyClaim, Log, Sealed, Synced};
 use crate::retention::{Holding, Horizons, TrimPoint, Trimmer, Usage};
@@ -137,6 +137,15 @@ impl Head {
                 self.submit(host, Submission { from, principal, append, claim, arrived: host.now })
             }
             Request::Fence { id, writer, .. } => self.fence(host, from, principal, id, writer),
+            Request::CreateTopic { .. } if !self.has_room(host) => {
+                host.respond(from, Response::Retry { lane: self.lane })
+            }
+            Request::CreateTopic { id, definition } => {
+                let answer =
+                    create_topic(host, &mut self.pen, id, definition, self.pipeline.is_disk_full(host));
+                let response = answer.unwrap_or_else(|refusal| Response::Refused { id, refusal });
+                self.pen.reply(Reply::Client(from, response));
+            }
             Request::Floor { stamp, .. } => self.raise_floor(host, stamp),
             Request::End { id, selection, .. } if !selection.fits(host.layout) => {
                 host.respond(from, Response::Refused { id, refusal: Refusal::Malformed })

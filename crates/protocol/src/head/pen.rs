@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use sennit_wire::{
     Encoder, Epoch, Generation, Header, Hold, Lane, Links, Position, Record, Refusal, Response, RunsBuilder,
-    Shard, Shards, Spread, Stamp, Stream, Summary, Tag, Tagging, Trailing, Wire, watermark,
+    Shard, Shards, Spread, Stamp, Stream, Summary, Tag, Tagging, TopicDefinition, Trailing, Wire, watermark,
 };
 
 use super::clock::Clock;
@@ -173,6 +173,13 @@ impl Pen {
 
     pub fn tag_locks(&self) -> &TagLocks {
         &self.tags.locks
+    }
+
+    /// Adds to the epoch lane's catalogue. It counts as no application's entry, but its epoch is closed and shipped.
+    pub fn write_definition(&mut self, host: &Host, definition: &TopicDefinition) {
+        let stamp = self.stamp(host, Stamp::ZERO, 1);
+        self.runs.add(Shard::CATALOGUE, stamp, None, definition.to_bytes());
+        self.count_entries(stamp, 0);
     }
 
     fn count_entries(&mut self, stamp: Stamp, count: u64) {

@@ -11,7 +11,7 @@ use super::writers::{Name, Writers};
 use super::{Known, Lineage, Settlement};
 use crate::Tuning;
 use crate::atomic::{Attempt, Decision, Slot};
-use crate::epoch::{Admission, Admissions};
+use crate::epoch::{Admission, Admissions, Catalogue, CatalogueChange};
 use crate::retention::{RetentionChange, RetentionState};
 
 /// The same on every replica at the same record. Checkpoints and transfers carry all of it but the
@@ -31,6 +31,8 @@ pub(crate) struct State {
     pub entry_times: Added<EntryTimes>,
     pub retention: Added<RetentionState>,
     pub tags: Added<TagLog>,
+    /// Only the epoch lane's has any topics.
+    pub catalogue: Added<Catalogue>,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -47,6 +49,7 @@ pub(crate) enum Change {
     AgeKeys(Aging),
     Retention(Box<RetentionChange>),
     Tags(TagChange),
+    Catalogue(Box<CatalogueChange>),
 }
 
 impl Change {
@@ -82,6 +85,7 @@ impl State {
             Change::Born(birth) => self.birth = Added(birth),
             Change::Retention(change) => self.retention.0.apply(*change),
             Change::Tags(change) => self.tags.apply(change),
+            Change::Catalogue(change) => self.catalogue.apply(*change),
             Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),
             Change::AgeKeys(aging) => {
                 self.keys.age(aging);

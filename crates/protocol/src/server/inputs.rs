@@ -162,6 +162,18 @@ impl Server {
                 });
                 self.replay.read(host, from, principal, *read, is_serving);
             }
+            Request::CreateTopic { .. } => match self.replicas.last_mut().and_then(Replica::head) {
+                Some((head, _)) if !host.is_rolled_back() => head.request(host, from, principal, request),
+                _ => host.respond(from, Response::Retry { lane: host.layout.epoch_lane() }),
+            },
+            Request::Topics { id, from: first, limit } => {
+                let lane = host.layout.epoch_lane();
+                let response = match self.replicas.last().filter(|replica| replica.serves_reads()) {
+                    Some(it) => it.log().state.catalogue.answer(host, id, host.tip(lane).clock, first, limit),
+                    None => Response::Retry { lane },
+                };
+                host.respond(from, response);
+            }
             Request::Cancel { cursor, lane } => self.replay.cancel(from, lane, cursor),
             Request::Report { id } => {
                 let report = Box::new(self.report());

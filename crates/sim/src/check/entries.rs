@@ -21,16 +21,17 @@ impl Entries {
             is.clock >= was.clock && is.closed >= was.closed && is.links.covers(&was.links),
             "a stream went backwards: {stream:?} from {was:?} to {is:?}"
         );
-        for run in record.runs().filter(|run| run.shard != Shard::ADMISSIONS) {
+        for run in record.runs().filter(|run| !run.shard.is_reserved()) {
             let holds = before.iter().flat_map(|header| &header.holds).filter(|hold| hold.shard == run.shard);
             let watermark = watermark(was.clock, holds.copied());
             for entry in run.entries().map(|entry| entry.expect("a committed run decodes")) {
-                let (id, shard, stamp) = (AppendId::in_payload(entry.data), run.shard, entry.stamp);
+                let (id, shard, stamp) = (AppendId::in_run(run.shard, &entry), run.shard, entry.stamp);
                 assert!(
                     watermark < stamp && was.closed < stamp.epoch() && stamp <= is.clock,
                     "an entry was committed behind the watermark: \
                      {id:?} at {stamp} on shard {shard}, past {watermark}"
                 );
+                assert!(entry.time_ms == is.wall_ms, "an entry lacks its record's time: {id:?}");
                 let (first, shards) = self.0.entry(id).or_insert((stamp, Vec::new()));
                 assert!(
                     *first == stamp && !shards.contains(&shard),

@@ -39,18 +39,20 @@ struct Admission {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Entry {
-    id: AppendId,
-    shard: Shard,
-    stamp: Stamp,
-    committed_at: Time,
+pub struct Entry {
+    pub id: AppendId,
+    pub shard: Shard,
+    pub stamp: Stamp,
+    pub time_ms: u64,
+    pub committed_at: Time,
 }
 
 impl Committed {
     fn entries(&self) -> impl Iterator<Item = Entry> {
-        self.record.runs().filter(|run| run.shard != Shard::ADMISSIONS).flat_map(move |run| {
+        self.record.runs().filter(|run| !run.shard.is_reserved()).flat_map(move |run| {
             run.entries().flatten().map(move |entry| Entry {
-                id: AppendId::in_payload(entry.data),
+                id: AppendId::in_run(run.shard, &entry),
+                time_ms: entry.time_ms,
                 shard: run.shard,
                 stamp: entry.stamp,
                 committed_at: self.at,
@@ -133,16 +135,31 @@ impl Kept {
     }
 
     /// A reader of `shards`, with all that it wanted up to `place`, has been told that entries are gone.
-    pub fn judge_told_trimmed(&self, now: Time, region: Origin, shards: &[u32], place: &PerOrigin<Stamp>) {
-        let is_wanted =
-            |it: &Entry| shards.contains(&it.shard.number()) && it.stamp > place[it.stamp.origin()];
+    pub fn judge_told_trimmed(&self, now: Time, region: Origin, shards: &[Shard], place: &PerOrigin<Stamp>) {
+        let is_wanted = |it: &Entry| shards.contains(&it.shard) && it.stamp > place[it.stamp.origin()];
         assert!(
             self.entries().any(|entry| is_wanted(&entry) && self.may_go(now, region, &entry)),
             "a reader was told \"trimmed\" of entries that retention must keep: shards {shards:?} after {place:?}"
         );
     }
 
-    fn entries(&self) -> impl Iterator<Item = Entry> {
+    /// An entry's place in a region's order. One that is not admitted comes last.
+    pub fn order(&self, region: Origin, stamp: Stamp) -> (Epoch, Stamp) {
+        let admissions = self.admissions.get(&region).map_or(&[][..], |it| it);
+        let admitting =
+            admissions.get(admissions.partition_point(|it| it.links[stamp.origin()] < stamp.epoch()));
+        let remote = admitting.map_or(Epoch(u64::MAX), |admission| admission.epoch);
+        (if stamp.origin() == region { stamp.epoch() } else { remote }, stamp)
+    }
+
+    /// Whether the heads of the entry's stream have had clocks that never went back.
+    pub fn has_steady_clock(&self, entry: &Entry) -> bool {
+        let stream = Stream { lane: self.layout.lane_of(entry.shard), origin: entry.stamp.origin() };
+        self.streams[&stream].is_sorted_by_key(|it| it.record.summary().wall_ms)
+    }
+
+    /// An atomic entry comes once for each of its shards.
+    pub fn entries(&self) -> impl Iterator<Item = Entry> {
         self.streams.values().flatten().flat_map(Committed::entries)
     }
 }
@@ -159,7 +176,7 @@ pub fn judge_read(world: &World, reader: ReaderId) {
     let admitted =
         admissions.rev().find(|it| it.at < reading.began_at).map(|it| it.links).unwrap_or_default();
     let is_owed = |entry: &Entry| {
-        reading.shards.contains(&entry.shard.number())
+        reading.ids.contains(&entry.shard)
             && entry.committed_at < reading.began_at
             && (entry.stamp.origin() == region || entry.stamp.epoch() <= admitted[entry.stamp.origin()])
             && !(reading.from_oldest && kept.may_go(world.now(), region, entry))

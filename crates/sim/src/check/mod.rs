@@ -11,6 +11,7 @@
 //! admissions   an epoch is admitted only when it is copied, and what it links to is admitted
 //! retention    nothing is trimmed that some region has yet to admit
 //! kept         nothing is trimmed, called trimmed or lost that the settings say to keep
+//! starts       a read from a stamp, a time, the last entries or a joined bookmark gives exactly what it should
 //! flow         entries find their way round a cut, and cross soon after a heal
 //! health       what a healed cluster must come to
 //! status       what `sennit status` would say is true
@@ -29,6 +30,7 @@ pub mod flow;
 pub mod health;
 pub mod kept;
 mod retention;
+pub mod starts;
 pub mod status;
 
 use std::collections::BTreeSet;

@@ -34,6 +34,7 @@ use self::network::Network;
 pub use self::network::{Envelope, Message, Party, Scope, Weather};
 pub(crate) use self::node::{DAWN_MS, MAX_WALL_LEAD_MS, Node, Standing};
 use self::operations::Book;
+pub(crate) use self::operations::topics::MAX_SHARDS as MAX_TOPIC_SHARDS;
 pub use self::operations::{AppendId, Keepsake, ReaderId, Reading, SessionId, WriterId};
 use crate::check::Checks;
 use crate::check::status::StatusCheck;

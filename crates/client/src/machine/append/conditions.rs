@@ -130,10 +130,8 @@ impl Conditions {
                 }
             }
             // A reader delivers an origin's entries in stamp order, so it has had all of them up to here.
-            let since = bookmark.delivered[here].max(bookmark.began[here]);
-            let was_read =
-                |tag: &Tag| bookmark.shards.iter().any(|(first, last)| (*first..=*last).contains(&tag.shard));
-            tagging.guards.extend(guarded.into_iter().filter(was_read).map(|tag| Guard { tag, since }));
+            let guard = |tag: Tag| Some(Guard { tag, since: bookmark.place_on(tag.shard, here)? });
+            tagging.guards.extend(guarded.into_iter().filter_map(guard));
             if tagging.guards.is_empty() {
                 return Err(BadConditions::NoSharedShard);
             }

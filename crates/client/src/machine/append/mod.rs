@@ -154,6 +154,9 @@ impl Appends {
             Ok((first, anchor)) => {
                 view.see(first.plus(u64::from(parcel.entries) - 1));
                 view.history.see(first, anchor);
+                for (session, place) in &parcel.sessions {
+                    session.see(first.plus((*place).into()), anchor);
+                }
             }
             Err(error) => self.stop(writer, error, view),
         }

@@ -7,7 +7,6 @@ use std::task::{Context, Poll, Waker};
 use parking_lot::Mutex;
 use sennit_wire::{Anchor, Stamp};
 
-use crate::machine::Session;
 use crate::{AppendError, KeyedError};
 
 /// The stamp of a batch's first entry, and its anchor.
@@ -26,11 +25,11 @@ impl Ticket {
     }
 }
 
-/// An append that has been submitted. It goes ahead whether or not this is awaited or kept.
+/// An append that has been submitted. It goes ahead, and its stamp joins its session's context, whether or not
+/// this is awaited or kept.
 #[derive(Debug)]
 pub struct Pending {
     ticket: Arc<Ticket>,
-    session: Session,
     /// The entry's place in its batch.
     place: u32,
     /// Where in the ticket's list this one's waker is.
@@ -39,22 +38,18 @@ pub struct Pending {
 
 impl Pending {
     #[inline]
-    pub(super) fn new(ticket: &Arc<Ticket>, place: u32, session: &Session) -> Self {
-        Self { ticket: ticket.clone(), session: session.clone(), place, waker: None }
+    pub(super) fn new(ticket: &Arc<Ticket>, place: u32) -> Self {
+        Self { ticket: ticket.clone(), place, waker: None }
     }
 
-    pub(super) fn failed(error: impl Into<AppendError>, session: &Session) -> Self {
-        Self::new(&Arc::new(Ticket { outcome: Err(error.into()).into(), ..Ticket::default() }), 0, session)
+    pub(crate) fn failed(error: impl Into<AppendError>) -> Self {
+        Self::new(&Arc::new(Ticket { outcome: Err(error.into()).into(), ..Ticket::default() }), 0)
     }
 
-    /// The outcome, if it is known. Seeing a stamp adds it to the session's context.
+    /// The outcome, if it is known.
     #[inline]
     pub fn try_result(&self) -> Option<Result<Stamp, AppendError>> {
-        Some(self.ticket.outcome.get()?.map(|(first, anchor)| {
-            let stamp = first.plus(self.place.into());
-            self.session.see(stamp, anchor);
-            stamp
-        }))
+        Some(self.ticket.outcome.get()?.map(|(first, _)| first.plus(self.place.into())))
     }
 }
 
@@ -84,10 +79,10 @@ impl Future for Pending {
 
 /// A keyed append that has been submitted. It goes ahead whether or not this is awaited or kept.
 #[derive(Debug)]
-pub struct KeyedPending(pub(super) Pending);
+pub struct KeyedPending(pub(crate) Pending);
 
 impl KeyedPending {
-    /// The outcome, if it is known. Seeing a stamp adds it to the session's context.
+    /// The outcome, if it is known.
     pub fn try_result(&self) -> Option<Result<Stamp, KeyedError>> {
         Some(self.0.try_result()?.map_err(KeyedError::of_attempt))
     }

@@ -17,7 +17,7 @@ use crate::machine::view::View;
 use crate::machine::{Session, Tuning};
 
 /// The most that a shard and a length take in a batch.
-const ENTRY_PREFIX_BYTES: usize = 8;
+const ENTRY_PREFIX_BYTES: usize = 13;
 
 /// The room that an entry takes beyond its data.
 pub const ENTRY_OVERHEAD_BYTES: usize = 16;
@@ -33,6 +33,7 @@ struct OpenBatch {
     room_bytes: usize,
     number: u64,
     opened: Time,
+    sessions: Vec<(Session, u32)>,
     ticket: Arc<Ticket>,
 }
 
@@ -92,7 +93,12 @@ impl Pipe {
         open.entries += 1;
         open.room_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
         open.number = number;
-        Some(Pending::new(&open.ticket, open.entries - 1, session))
+        let place = open.entries - 1;
+        match open.sessions.last_mut() {
+            Some((last, last_place)) if last.is(session) => *last_place = place,
+            _ => open.sessions.push((session.clone(), place)),
+        }
+        Some(Pending::new(&open.ticket, place))
     }
 
     /// Closes the open batch and opens another, which takes a first entry of any size.
@@ -107,6 +113,7 @@ impl Pipe {
             room_bytes: 0,
             number: 0,
             opened: now,
+            sessions: Vec::new(),
             ticket: Arc::default(),
         });
     }
@@ -120,6 +127,7 @@ impl Pipe {
             entries: open.entries,
             bytes: open.room_bytes,
             deadline: open.opened + tuning.timeout,
+            sessions: open.sessions,
             ticket: open.ticket,
         });
     }

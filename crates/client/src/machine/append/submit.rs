@@ -9,7 +9,7 @@ use sennit_wire::{Body, Key, Lane, Refusal, Sequence, Shard, ShardRanges, Shards
 use super::pipe::ENTRY_OVERHEAD_BYTES;
 use super::{AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom, Parcel, Pending, Writer, key};
 use crate::machine::{Client, Session};
-use crate::{AppendError, Refused};
+use crate::{AppendError, BadEntry, Refused};
 
 /// The room that an atomic append takes beyond its data.
 const ATOMIC_OVERHEAD_BYTES: usize = 256;
@@ -101,7 +101,7 @@ impl Client {
         let sender = Sender { session, writer: self.appends.own, number: 0 };
         Ok(KeyedPending(match key.in_region(self.view.origin) {
             Some(key) => self.queue_atomic(now, sender, shards, Some(key), Some(conditions), data)?,
-            None => Pending::failed(AppendError::Refused(Refused::ForeignKey), session),
+            None => Pending::failed(AppendError::Refused(Refused::ForeignKey)),
         }))
     }
 
@@ -118,10 +118,10 @@ impl Client {
         let writer =
             self.appends.writers.entry(id).or_insert_with(|| Writer::new(id, self.view.layout.lanes));
         if let Some(refusal) = writer.stopped {
-            return Ok(Pending::failed(refusal, session));
+            return Ok(Pending::failed(refusal));
         }
         if number <= writer.last_number || named.was_committed(number, shards) != Some(false) {
-            return Ok(Pending::failed(AppendError::Refused(Refused::StaleNumber(number)), session));
+            return Ok(Pending::failed(AppendError::Refused(Refused::StaleNumber(number))));
         }
         let sender = Sender { session, writer: id, number };
         let pending = match shards {
@@ -130,6 +130,13 @@ impl Client {
         }?;
         self.appends.writers.entry(id).and_modify(|writer| writer.last_number = number);
         Ok(pending)
+    }
+
+    /// Fails an entry that could not be submitted. As after any failure, the writer takes no more.
+    pub fn refuse_numbered(&mut self, named: &NamedWriter, mistake: BadEntry) -> Pending {
+        let id = named.id();
+        self.appends.writers.entry(id).or_insert_with(|| Writer::new(id, self.view.layout.lanes));
+        self.refuse(Sender { session: named.session(), writer: id, number: 0 }, mistake)
     }
 
     /// Lets the client forget a named writer once its appends are settled. It must submit no more.
@@ -203,7 +210,7 @@ impl Client {
         let tagging = match conditions.filter(|it| !it.is_empty()).map(|it| self.resolve(it, &shards)) {
             None => None,
             Some(Ok(tagging)) => Some(Box::new(tagging)),
-            Some(Err(error)) => return Ok(Pending::failed(error, session)),
+            Some(Err(error)) => return Ok(Pending::failed(error)),
         };
         let lane = self.view.layout.decider(writer, key, tagging.as_deref(), &shards);
         // A keyed append may be a repeat of one that happened, which only its lane can say.
@@ -220,9 +227,10 @@ impl Client {
             entries: 1,
             bytes,
             deadline: now + self.view.tuning.timeout,
+            sessions: vec![(session.clone(), 0)],
             ticket: Arc::default(),
         };
-        let pending = Pending::new(&parcel.ticket, 0, session);
+        let pending = Pending::new(&parcel.ticket, 0);
         self.appends.pipe(writer, lane).expect("the writer is open").atomics.waiting.push_back(parcel);
         self.appends.stir(writer, lane);
         Ok(pending)
@@ -246,11 +254,11 @@ impl Client {
     }
 
     /// What a named writer has already queued came before this, and so goes ahead.
-    fn refuse(&mut self, sender: Sender, refusal: Refusal) -> Pending {
+    fn refuse(&mut self, sender: Sender, refusal: impl Into<AppendError>) -> Pending {
         if sender.writer != self.appends.own {
             let stop = |writer: &mut Writer| writer.stopped = Some(Refusal::Interrupted);
             self.appends.writers.entry(sender.writer).and_modify(stop);
         }
-        Pending::failed(refusal, sender.session)
+        Pending::failed(refusal)
     }
 }

@@ -19,6 +19,7 @@ use sennit_wire::{
 use super::key::UNDATED;
 use super::pending::Ticket;
 use super::throttle::Throttle;
+use crate::machine::Session;
 use crate::machine::view::{SHORT_WAIT, View};
 
 /// The most appends in flight, however small they are.
@@ -32,6 +33,8 @@ pub struct Parcel {
     /// The room that it takes.
     pub bytes: usize,
     pub deadline: Time,
+    /// Whose its entries are: each session, and the place of the last of its consecutive entries.
+    pub sessions: Vec<(Session, u32)>,
     pub ticket: Arc<Ticket>,
 }
 

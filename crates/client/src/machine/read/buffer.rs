@@ -65,6 +65,7 @@ impl Provenance {
 #[derive(Clone, Copy)]
 struct Place {
     stamp: Stamp,
+    time_ms: u64,
     /// The number of its source. It wraps.
     source: u32,
     start: u32,
@@ -127,7 +128,7 @@ impl Buffer {
     pub fn pop(&mut self, front: Stamp) -> Option<Entry> {
         let Some(place) = self.places.pop_front_if(|place| place.stamp == front) else {
             let entry = self.atomics.pop_front()?;
-            self.bytes -= entry.data.len() + ENTRY_BYTES;
+            self.bytes -= entry.bytes() + ENTRY_BYTES;
             return Some(entry);
         };
         self.bytes -= place.length as usize + ENTRY_BYTES;
@@ -138,7 +139,7 @@ impl Buffer {
             source.bytes = Bytes::new();
             self.drop_spent_sources();
         }
-        Some(Entry::new(place.stamp, data, place.shard, None))
+        Some(Entry::new(place.stamp, place.time_ms, data, place.shard, None))
     }
 
     fn drop_spent_sources(&mut self) {
@@ -192,15 +193,23 @@ impl Buffer {
                 if entry.stamp <= sieve.watermark {
                     return Err(provenance.blame(run.shard, &entry, sieve));
                 }
-                let RunEntry { stamp, atomic, data, .. } = entry;
-                self.bytes += data.len() + ENTRY_BYTES;
+                let RunEntry { stamp, time_ms, atomic, data } = entry;
                 if atomic.is_some() {
                     // It may wait long after its neighbours have gone, and must not pin them.
-                    let entry = Entry::new(stamp, Bytes::copy_from_slice(data), run.shard, atomic);
+                    let entry = Entry::new(stamp, time_ms, Bytes::copy_from_slice(data), run.shard, atomic);
+                    self.bytes += entry.bytes() + ENTRY_BYTES;
                     self.atomics.push_back(entry);
                 } else {
                     let start = (data.as_ptr().addr() - chunk.as_ptr().addr()) as u32;
-                    out.push(Place { stamp, source, start, length: data.len() as u32, shard: run.shard });
+                    self.bytes += data.len() + ENTRY_BYTES;
+                    out.push(Place {
+                        stamp,
+                        time_ms,
+                        source,
+                        start,
+                        length: data.len() as u32,
+                        shard: run.shard,
+                    });
                 }
             }
         }

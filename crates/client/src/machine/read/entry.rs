@@ -1,7 +1,14 @@
 //! What a reader delivers.
 
+use std::time::{Duration, SystemTime};
+
 use bytes::Bytes;
-use sennit_wire::{Origin, Shard, Spread, Stamp};
+use sennit_wire::{Origin, Shard, Shards, Spread, Stamp};
+
+use crate::metadata;
+
+/// The end of the year 9999, after which a time cannot be written in RFC 3339.
+const MAX_TIME_MS: u64 = 253_402_300_799_999;
 
 /// One entry of the log. Its data may share memory with its neighbours': copy it to keep it long.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -9,31 +16,89 @@ pub struct Entry {
     /// Its identity, the same in every region.
     pub stamp: Stamp,
     pub data: Bytes,
-    shards: EntryShards,
+    time_ms: u64,
+    details: Details,
 }
 
+/// Most entries have one shard and no metadata, and need no allocation.
 #[derive(Clone, Debug, PartialEq, Eq)]
-enum EntryShards {
-    One(Shard),
-    Several(Box<Spread>),
+enum Details {
+    Plain(Shard),
+    Boxed(Box<(Shards, Bytes)>),
 }
 
 impl Entry {
     #[inline]
-    pub(super) fn new(stamp: Stamp, data: Bytes, shard: Shard, spread: Option<Box<Spread>>) -> Self {
-        Self { stamp, data, shards: spread.map_or(EntryShards::One(shard), EntryShards::Several) }
+    pub(super) fn new(
+        stamp: Stamp,
+        time_ms: u64,
+        payload: Bytes,
+        shard: Shard,
+        spread: Option<Box<Spread>>,
+    ) -> Self {
+        let mut entry = Self { stamp, data: payload, time_ms, details: Details::Plain(shard) };
+        if spread.is_some() || !shard.is_numbered() {
+            entry.unpack(spread.map_or_else(|| Shards::from_slice(&[shard]), |spread| spread.shards));
+        }
+        entry
+    }
+
+    /// A payload that is not in a topic's form is given whole, so that no writer can stop a topic's readers.
+    fn unpack(&mut self, shards: Shards) {
+        let mut encoded = Bytes::new();
+        if shards.iter().any(|shard| shard.topic().is_some())
+            && let Ok((metadata, data)) = metadata::split_payload(&self.data)
+        {
+            (encoded, self.data) = (self.data.slice_ref(metadata), self.data.slice_ref(data));
+        }
+        if shards.len() > 1 || !encoded.is_empty() {
+            self.details = Details::Boxed(Box::new((shards, encoded)));
+        }
     }
 
     /// All the shards that it was appended to, ascending, whether or not they are being read.
     pub fn shards(&self) -> &[Shard] {
-        match &self.shards {
-            EntryShards::One(shard) => std::slice::from_ref(shard),
-            EntryShards::Several(spread) => &spread.shards,
+        match &self.details {
+            Details::Plain(shard) => std::slice::from_ref(shard),
+            Details::Boxed(details) => &details.0,
         }
     }
 
     /// The region that it was appended in.
     pub fn origin(&self) -> Origin {
         self.stamp.origin()
+    }
+
+    /// When its shard's head logged it, by that machine's clock, to the millisecond. None if version 0.2 did.
+    ///
+    /// Clocks differ, so times need not rise along the log, and an atomic entry has one for each of its lanes.
+    pub fn time(&self) -> Option<SystemTime> {
+        (self.time_ms > 0)
+            .then(|| SystemTime::UNIX_EPOCH + Duration::from_millis(self.time_ms.min(MAX_TIME_MS)))
+    }
+
+    pub fn key(&self) -> Option<&[u8]> {
+        metadata::decode(self.metadata()).0
+    }
+
+    /// Each name and value, in the order that they were given.
+    pub fn headers(&self) -> impl Iterator<Item = (&str, &str)> {
+        metadata::decode(self.metadata()).1
+    }
+
+    pub fn header(&self, name: &str) -> Option<&str> {
+        self.headers().find(|(it, _)| *it == name).map(|(_, value)| value)
+    }
+
+    /// The size of its data, key and headers.
+    pub fn bytes(&self) -> usize {
+        self.data.len() + self.metadata().len()
+    }
+
+    fn metadata(&self) -> &[u8] {
+        match &self.details {
+            Details::Plain(_) => &[],
+            Details::Boxed(details) => &details.1,
+        }
     }
 }

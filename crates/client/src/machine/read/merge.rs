@@ -12,12 +12,13 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BinaryHeap, VecDeque};
 
-use sennit_wire::{Epoch, Lane, Links, Origin, PerOrigin, Selection, Stamp, Stream, Summary};
+use sennit_wire::{Epoch, Links, Origin, PerOrigin, Stamp, Stream, Summary};
 
 use super::Entry;
 use super::admissions::{Admission, Admissions, admitted};
 use super::buffer::Scratch;
 use super::cursor::Cursor;
+use super::scope::Group;
 use crate::ReadError;
 use crate::machine::Desk;
 
@@ -51,17 +52,16 @@ pub struct Merge {
 }
 
 impl Merge {
-    pub fn new(desk: &mut Desk, lanes: &[(Lane, Selection)], start: PerOrigin<Stamp>) -> Self {
+    pub fn new(desk: &mut Desk, groups: &[Group], start: PerOrigin<Stamp>) -> Self {
         let (here, origins, tuning) = (desk.view.origin, desk.view.origins, &desk.view.tuning);
         let limit_bytes =
-            (tuning.reader_bytes / lanes.len() / usize::from(origins)).min(PAGES_AHEAD * tuning.page_bytes);
-        let streams =
-            (0..origins).map(Origin).flat_map(|origin| lanes.iter().map(move |lane| (origin, lane)));
-        let cursors = streams.map(|(origin, (lane, selection))| {
+            (tuning.reader_bytes / groups.len() / usize::from(origins)).min(PAGES_AHEAD * tuning.page_bytes);
+        let streams = (0..origins).map(Origin).flat_map(|origin| groups.iter().map(move |it| (origin, it)));
+        let cursors = streams.map(|(origin, Group { lane, selection, start })| {
             Cursor::new(desk, Stream { lane: *lane, origin }, selection.clone(), start[origin], limit_bytes)
         });
         let (local, remote) = cursors.partition(|cursor| cursor.stream.origin == here);
-        let (lane, _) = lanes[desk.view.random.usize(..lanes.len())];
+        let lane = groups[desk.view.random.usize(..groups.len())].lane;
         let admissions = Admissions::new(desk, Stream { lane, origin: here });
         let (newest, scratch) = (Summary::default(), Scratch::default());
         Self { local, remote, admissions, origins, position: start, newest, end: None, scratch }

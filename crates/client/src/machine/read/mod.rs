@@ -14,6 +14,8 @@ mod frontier;
 mod links;
 mod merge;
 mod open;
+mod scope;
+mod seek;
 
 use std::collections::VecDeque;
 use std::task::Poll;
@@ -30,7 +32,8 @@ pub use self::entry::Entry;
 pub use self::links::FindLinks;
 use self::merge::{Merge, Stop};
 pub use self::open::{OpenReader, Start, Until};
-use super::{Client, Desk, Mailbox, Session};
+use self::scope::Scope;
+use super::{Client, Desk, Mailbox, Running, Session};
 use crate::ReadError;
 
 /// In a stopped region, how long a reader that has fetched all there is waits for more to be merged.
@@ -40,7 +43,9 @@ const STOPPED_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Reader {
     mailbox: Mailbox,
     session: Session,
+    scope: Scope,
     lanes: Vec<(Lane, Selection)>,
+    until: Until,
     merge: Merge,
     /// Merged, and not yet taken.
     ready: VecDeque<Entry>,
@@ -60,22 +65,82 @@ pub struct Reader {
     ending: Option<Result<(), ReadError>>,
     /// Since when it has been waiting with no progress.
     stalled_since: Option<Time>,
+    reopening: Option<Reopening>,
+}
+
+/// A reader that is being opened again at its own bookmark.
+enum Reopening {
+    Due,
+    Running(Box<Running<OpenReader>>),
 }
 
 impl Reader {
+    fn new(
+        desk: &mut Desk,
+        session: Session,
+        scope: Scope,
+        bookmark: Bookmark,
+        until: Until,
+    ) -> Result<Self, ReadError> {
+        let (lanes, mut start) = (scope.lanes(desk.view)?, bookmark.began);
+        start.merge(&bookmark.delivered);
+        Ok(Self {
+            mailbox: desk.mailbox,
+            merge: Merge::new(desk, &scope.groups(desk.view, &bookmark, start), start),
+            session,
+            scope,
+            lanes,
+            until,
+            ready: VecDeque::new(),
+            anchors: bookmark.anchors.0,
+            bookmark,
+            is_seeking: false,
+            end_search: None,
+            following_since: None,
+            stop: None,
+            ending: None,
+            stalled_since: None,
+            reopening: None,
+        })
+    }
+
     pub fn mailbox(&self) -> Mailbox {
         self.mailbox
     }
 
     /// The place just after the last entry that was taken.
     pub fn bookmark(&self) -> Bookmark {
-        let mut bookmark = self.bookmark.clone();
-        for (origin, _) in
-            self.bookmark.began.iter().filter(|(origin, began)| bookmark.delivered[*origin] >= *began)
-        {
-            bookmark.began[origin] = Stamp::ZERO;
+        self.bookmark.clone().simplified()
+    }
+
+    /// Goes on from the bookmark, whether or not it had ended. [`Until::End`] is the end as of its next poll.
+    pub fn resume(&mut self, until: Until) {
+        self.ready.clear();
+        (self.until, self.stop, self.ending, self.reopening) = (until, None, None, Some(Reopening::Due));
+    }
+
+    /// Returns whether it is open again. A follower keeps trying for as long as that may help.
+    fn reopen(&mut self, client: &mut Client, now: Time) -> bool {
+        loop {
+            let Some(Reopening::Running(running)) = &mut self.reopening else {
+                client.close(self.mailbox);
+                let start = if self.is_seeking { Start::Oldest } else { Start::Bookmark(self.bookmark()) };
+                let open = OpenReader::new(&self.session, self.scope.0.clone(), start, self.until);
+                let running = Box::new(client.begin(now, open));
+                (self.mailbox, self.reopening) = (running.mailbox(), Some(Reopening::Running(running)));
+                continue;
+            };
+            match running.poll(client, now) {
+                None => return false,
+                Some(Ok(reader)) => *self = reader,
+                Some(Err(error)) if error.is_retryable() && self.until == Until::Forever => {
+                    self.reopening = Some(Reopening::Due);
+                    continue;
+                }
+                Some(Err(error)) => (self.ending, self.reopening) = (Some(Err(error)), None),
+            }
+            return self.ending.is_none();
         }
-        bookmark
     }
 
     /// Does both halves of the work and takes an entry, for a driver with no lock to care about.
@@ -95,7 +160,8 @@ impl Reader {
         !self.ready.is_empty() || self.ending.is_some()
     }
 
-    /// Once [`Self::has_output`], the next entry. None is the end, and so is whatever follows an error.
+    /// Once [`Self::has_output`], the next entry. None is the end, and so is whatever follows an error that is
+    /// not [retryable](ReadError::is_retryable).
     #[inline]
     pub fn take_entry(&mut self) -> Option<Result<Entry, ReadError>> {
         let Some(entry) = self.ready.pop_front() else { return self.take_error().map(Err) };
@@ -119,12 +185,17 @@ impl Reader {
     }
 
     fn take_error(&mut self) -> Option<ReadError> {
-        std::mem::replace(self.ending.as_mut()?, Ok(())).err()
+        let error = std::mem::replace(self.ending.as_mut()?, Ok(())).err()?;
+        if error.is_retryable() {
+            self.resume(self.until);
+        }
+        Some(error)
     }
 
     /// Decodes and merges what has been fetched. An exchange must follow.
     pub fn merge(&mut self) {
-        if self.ending.is_some() || self.stop.is_some() || self.is_seeking && !self.merge.has_heard_all() {
+        let is_halted = self.ending.is_some() || self.stop.is_some() || self.reopening.is_some();
+        if is_halted || self.is_seeking && !self.merge.has_heard_all() {
             return;
         }
         let before = self.merge.position;
@@ -144,8 +215,17 @@ impl Reader {
     pub fn exchange(&mut self, client: &mut Client, now: Time) -> bool {
         if self.ending.is_some() {
             return false;
+        } else if self.reopening.is_some() {
+            return self.reopen(client, now);
         }
-        let desk = &mut client.desk(self.mailbox, now);
+        let has_news = self.exchange_at(&mut client.desk(self.mailbox, now));
+        if self.ending.is_some() {
+            client.close(self.mailbox);
+        }
+        has_news
+    }
+
+    fn exchange_at(&mut self, desk: &mut Desk) -> bool {
         let outcome = match self.stop.take() {
             None => self.trade(desk).map(Some),
             Some(Stop::Finished) => Ok(None),
@@ -156,7 +236,7 @@ impl Reader {
             return has_news;
         }
         self.ending = Some(outcome.map(drop));
-        client.close(self.mailbox);
+        desk.cancel_all();
         false
     }
 
@@ -175,6 +255,7 @@ impl Reader {
         // The client sees each page's links before the reader does, so no new region is ever missed.
         let mut has_news = desk.view.origins > self.merge.origins;
         if has_news {
+            self.lanes = self.scope.lanes(desk.view)?;
             self.begin_again(desk, self.merge.position);
         }
         let mut start = self.merge.position;
@@ -262,7 +343,8 @@ impl Reader {
     fn begin_again(&mut self, desk: &mut Desk, start: PerOrigin<Stamp>) {
         desk.cancel_all();
         self.end_search.iter_mut().for_each(|search| **search = search.restarted(&self.lanes));
-        let old = std::mem::replace(&mut self.merge, Merge::new(desk, &self.lanes, start));
+        let groups = self.scope.groups(desk.view, &self.bookmark, start);
+        let old = std::mem::replace(&mut self.merge, Merge::new(desk, &groups, start));
         (self.merge.newest, self.merge.end) = (old.newest, old.end);
     }
 
@@ -310,6 +392,14 @@ fn keep_newer(newest: &mut Summary, other: &Summary) {
     if other.clock > newest.clock {
         *newest = *other;
     }
+}
+
+/// The place in the region's order just after a local record.
+fn place_of(record: &Summary, here: Origin) -> PerOrigin<Stamp> {
+    let mut place = PerOrigin::default();
+    skip_admitted(&mut place, &record.links);
+    place[here] = record.clock;
+    place
 }
 
 /// Raises `start` past every remote entry that `links` admit.

@@ -1,19 +1,20 @@
 //! Opening a reader: checking its bookmark, and finding where it starts and ends.
 
-use std::collections::{BTreeMap, VecDeque};
-
-use std::time::Duration;
+use std::str::FromStr;
+use std::time::{Duration, SystemTime};
 
 use sennit_wire::{
-    Bookmark, Context, Lane, Layout, Outage, PerOrigin, Selection, Shard, Summary, Time, Trailing,
-    shard_ranges,
+    Bookmark, BookmarkPart, Context, Lane, Malformed, Outage, PerOrigin, Selection, ShardSet, Stamp, Summary,
+    Time,
 };
 
 use super::end::EndSearch;
-use super::merge::Merge;
-use super::{Reader, skip_admitted};
-use crate::ReadError;
+use super::scope::Scope;
+use super::seek::{LastSearch, Search, TimeSearch};
+use super::{FindLinks, Reader, place_of, skip_admitted};
+use crate::machine::view::View;
 use crate::machine::{Desk, Errand, Follow, Session};
+use crate::{ContextError, ReadError};
 
 /// After this long, a reader begins without knowing its end, and goes on looking for it.
 const END_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,6 +36,49 @@ pub enum Start {
     End,
     /// Just after the last entry that an earlier reader of the same shards got, in any region.
     Bookmark(Bookmark),
+    /// With the entry that has this stamp. The read leaves out only what came before that entry in its own
+    /// region's order, so it gives the same entries in every region. The entry need not be on the shards.
+    Stamp(Stamp),
+    /// With each region's first entry whose [time](crate::Entry::time) is no earlier than this. It starts no
+    /// later than [`Self::End`]. The read fails with [`ReadError::Trimmed`] if such entries may be gone.
+    Time(SystemTime),
+    /// With the last so many entries before [`Self::End`], or with all if there are fewer. The read fails with
+    /// [`ReadError::Trimmed`] if some of them are gone.
+    Last(u64),
+}
+
+/// `beginning`, `oldest`, `end`, a bookmark, a stamp, a time in RFC 3339, or an age such as `10m ago`.
+impl FromStr for Start {
+    type Err = Malformed;
+
+    fn from_str(text: &str) -> Result<Self, Malformed> {
+        let complaint = "a start is 'beginning', 'oldest', 'end', an undamaged bookmark, a stamp such as \
+                         41.1250.3.0, or a time such as 2027-01-31T09:30:00Z or '10m ago'";
+        match text {
+            "beginning" => Ok(Self::Beginning),
+            "oldest" => Ok(Self::Oldest),
+            "end" => Ok(Self::End),
+            _ => (text.parse().ok().map(Self::Bookmark))
+                .or_else(|| text.parse().ok().map(Self::Stamp))
+                .or_else(|| parse_time(text).map(Self::Time))
+                .ok_or(Malformed(complaint)),
+        }
+    }
+}
+
+/// A time without an offset is in UTC.
+fn parse_time(text: &str) -> Option<SystemTime> {
+    if let Some(age) = text.strip_suffix("ago") {
+        return SystemTime::now().checked_sub(humantime::parse_duration(age.trim()).ok()?);
+    }
+    let (local, offset) = text.split_at_checked(text.len().checked_sub("+00:00".len())?)?;
+    let &[sign @ (b'+' | b'-'), _, _, b':', _, _] = offset.as_bytes() else {
+        return humantime::parse_rfc3339_weak(text).ok();
+    };
+    let (hours, minutes): (u64, u64) = (offset[1..3].parse().ok()?, offset[4..].parse().ok()?);
+    let (local, offset) =
+        (humantime::parse_rfc3339_weak(local).ok()?, Duration::from_secs(60 * (60 * hours + minutes)));
+    if sign == b'+' { local.checked_sub(offset) } else { local.checked_add(offset) }
 }
 
 /// Where a reader stops.
@@ -49,60 +93,71 @@ pub enum Until {
 
 pub struct OpenReader {
     session: Session,
-    shards: Vec<Shard>,
+    scope: Scope,
     start: Start,
     until: Until,
     /// Empty until the first poll.
     lanes: Vec<(Lane, Selection)>,
+    /// The number of origins that the lanes were chosen for.
+    origins: u8,
+    /// The reader's first bookmark, as far as it is known.
+    place: Bookmark,
     follow: Option<Follow>,
+    find_links: Option<FindLinks>,
     /// Present while an end is wanted, and once it is found.
     search: Option<EndSearch>,
+    /// It follows the search for the end.
+    start_search: Option<Search>,
+    has_progressed: bool,
     began: Time,
-}
-
-/// Groups ascending shards by lane.
-fn select(layout: Layout, shards: &[Shard]) -> Vec<(Lane, Selection)> {
-    let mut lanes = BTreeMap::<Lane, Vec<Shard>>::new();
-    shards.iter().for_each(|shard| lanes.entry(layout.lane_of(*shard)).or_default().push(*shard));
-    let selection = |lane, shards: Vec<Shard>| match shards.len() == layout.shards_of(lane).count() {
-        true => Selection::All,
-        false => Selection::Only(shards),
-    };
-    lanes.into_iter().map(|(lane, shards)| (lane, selection(lane, shards))).collect()
 }
 
 impl OpenReader {
     /// The shards may be in any order.
-    pub fn new(session: &Session, mut shards: Vec<Shard>, start: Start, until: Until) -> Self {
-        shards.sort_unstable();
-        shards.dedup();
+    pub fn new(session: &Session, shards: Vec<impl Into<ShardSet>>, start: Start, until: Until) -> Self {
+        let scope = Scope(shards.into_iter().map(Into::into).collect());
+        let beginning = BookmarkPart { shards: scope.ranges(), ..BookmarkPart::default() };
         Self {
             session: session.clone(),
-            shards,
+            place: Bookmark::new(session.context().cluster, beginning),
+            scope,
             start,
             until,
             lanes: Vec::new(),
+            origins: 0,
             follow: None,
+            find_links: None,
             search: None,
+            start_search: None,
+            has_progressed: false,
             began: Time::default(),
         }
     }
 
-    fn prepare(&mut self, layout: Layout) -> Result<(), ReadError> {
-        let highest = *self.shards.last().ok_or(ReadError::NoShards)?;
-        layout.check_entry(highest, &[])?;
-        self.lanes = select(layout, &self.shards);
-        let mut seen = self.session.context().seen;
-        if let Start::Bookmark(bookmark) = &self.start {
-            if bookmark.shards != shard_ranges(&self.shards) {
-                return Err(ReadError::OtherShards);
+    fn starts_from_end(&self) -> bool {
+        matches!(self.start, Start::End | Start::Time(_) | Start::Last(_))
+    }
+
+    fn prepare(&mut self, view: &View) -> Result<(), ReadError> {
+        (self.lanes, self.origins) = (self.scope.lanes(view)?, view.origins);
+        let context = match &self.start {
+            Start::Bookmark(bookmark) => {
+                self.place = self.scope.adopt(view, bookmark)?;
+                Some(bookmark.context())
             }
-            let context =
-                Context { cluster: bookmark.cluster, seen: bookmark.delivered, anchors: bookmark.anchors };
-            self.follow = Some(Follow::new(&self.session, context));
-            seen.merge(&bookmark.delivered);
-        }
-        let is_start = matches!(self.start, Start::End);
+            Start::Stamp(stamp) if stamp.tick() == 0 => return Err(ReadError::UnknownStamp(*stamp)),
+            Start::Stamp(stamp) => {
+                let mut seen = PerOrigin::default();
+                seen[stamp.origin()] = *stamp;
+                self.find_links = Some(FindLinks::new(*stamp));
+                Some(Context { seen, ..self.place.context() })
+            }
+            _ => None,
+        };
+        let mut seen = self.session.context().seen;
+        context.inspect(|context| seen.merge(&context.seen));
+        self.follow = context.map(|context| Follow::new(&self.session, context));
+        let is_start = self.starts_from_end();
         self.search =
             (is_start || self.until == Until::End).then(|| EndSearch::new(&self.lanes, seen, is_start));
         Ok(())
@@ -111,81 +166,81 @@ impl OpenReader {
     fn step(&mut self, desk: &mut Desk) -> Result<Option<Reader>, ReadError> {
         if self.lanes.is_empty() {
             self.began = desk.now;
-            self.prepare(desk.view.layout)?;
+            self.prepare(desk.view)?;
         }
         match desk.view.outage {
             // A stopped region still gives its history, though not its end.
-            Some(Outage::Stopped) if !matches!(self.start, Start::End) => {}
+            Some(Outage::Stopped) if !self.starts_from_end() => {}
             Some(outage) => return Err(outage.into()),
             None => {}
         }
         if !desk.view.history.is_verified() {
             return Ok(None);
         }
+        // A topic may have more shards in a region that the client has only now heard of.
+        if desk.view.origins > self.origins && self.scope.lanes(desk.view)? != self.lanes {
+            desk.cancel_all();
+            self.start_search = None;
+            self.prepare(desk.view)?;
+        }
         if let Some(follow) = &mut self.follow {
             let Some(outcome) = follow.poll(desk) else { return Ok(None) };
-            outcome.map_err(ReadError::Bookmark)?;
+            outcome.map_err(|error| self.explain(error))?;
             self.follow = None;
             desk.cancel_all();
         }
-        let Some(search) = &mut self.search else { return Ok(Some(self.build(desk, Summary::default()))) };
-        if search.poll(desk, &self.lanes)? {
+        if let (Some(find), Start::Stamp(stamp)) = (&mut self.find_links, &self.start) {
+            let Some(links) = find.poll(desk).transpose()? else { return Ok(None) };
+            skip_admitted(&mut self.place.began, &links);
+            (self.place.began[stamp.origin()], self.find_links) = (stamp.just_before(), None);
+        }
+        let Some(search) = &mut self.search else { return self.build(desk).map(Some) };
+        if self.start_search.is_some() || search.poll(desk, &self.lanes)? {
             let end = search.end;
-            let mut reader = self.build(desk, end);
-            reader.merge.end = (self.until == Until::End).then_some(end.clock);
+            if self.starts_from_end() {
+                let Some(start) = self.find_start(desk, end)? else { return Ok(None) };
+                self.place.began = start;
+            }
+            let mut reader = self.build(desk)?;
+            (reader.merge.newest, reader.merge.end) = (end, (self.until == Until::End).then_some(end.clock));
             return Ok(Some(reader));
         }
         // Only a head can say where the end is, but any replica can give the history before it.
+        let end_search = Some(Box::new(search.restarted(&self.lanes)));
         let wait = END_TIMEOUT.min(desk.view.tuning.timeout / 2);
-        if matches!(self.start, Start::End) || !desk.has_come(self.began + wait) {
+        if self.starts_from_end() || !desk.has_come(self.began + wait) {
             return Ok(None);
         }
-        let end_search = Some(Box::new(search.restarted(&self.lanes)));
-        Ok(Some(Reader {
-            end_search,
-            stalled_since: Some(self.began),
-            ..self.build(desk, Summary::default())
-        }))
+        Ok(Some(Reader { end_search, stalled_since: Some(self.began), ..self.build(desk)? }))
     }
 
-    fn build(&mut self, desk: &mut Desk, end: Summary) -> Reader {
-        let (mut began, mut delivered) = (PerOrigin::default(), PerOrigin::default());
-        let mut anchors = PerOrigin::default();
-        match &self.start {
-            Start::Beginning | Start::Oldest => {}
-            Start::End => {
-                skip_admitted(&mut began, &end.links);
-                began[desk.view.origin] = end.clock;
+    fn find_start(&mut self, desk: &mut Desk, end: Summary) -> Result<Option<PerOrigin<Stamp>>, ReadError> {
+        let search = match (&mut self.start_search, &self.start) {
+            (Some(search), _) => search,
+            (none, Start::Time(time)) => {
+                let time_ms = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
+                let time_ms = time_ms.try_into().unwrap_or(u64::MAX);
+                none.insert(Search::Time(Box::new(TimeSearch::new(desk, &self.lanes, &end, time_ms))))
             }
-            Start::Bookmark(bookmark) => {
-                (began, delivered, anchors) = (bookmark.began, bookmark.delivered, bookmark.anchors.0)
+            (none, &Start::Last(count @ 1..)) => {
+                let (scope, place, lane) = (self.scope.clone(), self.place.clone(), self.lanes[0].0);
+                none.insert(Search::Last(Box::new(LastSearch::new(desk, scope, place, lane, end, count))))
             }
-        }
-        let mut start = began;
-        start.merge(&delivered);
-        let desk = &mut desk.with_new_mailbox();
-        let mut merge = Merge::new(desk, &self.lanes, start);
-        merge.newest = end;
-        Reader {
-            mailbox: desk.mailbox,
-            session: self.session.clone(),
-            lanes: std::mem::take(&mut self.lanes),
-            merge,
-            ready: VecDeque::new(),
-            anchors,
-            bookmark: Bookmark {
-                cluster: desk.view.cluster.id,
-                shards: shard_ranges(&self.shards),
-                delivered,
-                began,
-                anchors: Trailing(anchors),
-            },
-            is_seeking: matches!(self.start, Start::Oldest),
-            end_search: None,
-            following_since: None,
-            stop: None,
-            ending: None,
-            stalled_since: None,
+            _ => return Ok(Some(place_of(&end, desk.view.origin))),
+        };
+        search.poll(desk, &mut self.has_progressed)
+    }
+
+    fn build(&mut self, desk: &mut Desk) -> Result<Reader, ReadError> {
+        let (session, scope, place) = (self.session.clone(), self.scope.clone(), self.place.clone());
+        let reader = Reader::new(&mut desk.with_new_mailbox(), session, scope, place, self.until)?;
+        Ok(Reader { is_seeking: matches!(self.start, Start::Oldest), ..reader })
+    }
+
+    fn explain(&self, error: ContextError) -> ReadError {
+        match (&self.start, error) {
+            (Start::Stamp(stamp), ContextError::Forged(_)) => ReadError::UnknownStamp(*stamp),
+            (_, error) => ReadError::Bookmark(error),
         }
     }
 }
@@ -201,7 +256,35 @@ impl Errand for OpenReader {
         if let Some(follow) = &mut self.follow {
             follow.give_up(desk).map_err(ReadError::Bookmark)?;
         }
-        let awaited = self.search.as_ref().map(|search| search.awaited(desk));
+        if let Some(find) = &mut self.find_links {
+            find.give_up(desk)?;
+        }
+        let awaited = match &self.start_search {
+            Some(search) => search.awaited(),
+            None => self.search.as_ref().map(|search| search.awaited(desk)),
+        };
         Err(ReadError::Unavailable(awaited.unwrap_or(desk.view.layout.epoch_lane())))
+    }
+
+    fn take_progress(&mut self) -> bool {
+        std::mem::take(&mut self.has_progressed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_may_have_an_offset_or_be_an_age() {
+        let noon = parse_time("2027-01-31T12:00:00Z").unwrap();
+        for text in ["2027-01-31 12:00:00", "2027-01-31T14:30:00+02:30", "2027-01-31T07:00:00.000-05:00"] {
+            assert_eq!(parse_time(text), Some(noon), "{text}");
+        }
+        assert!(parse_time("10m ago").unwrap().elapsed().unwrap() >= Duration::from_secs(600));
+        for text in ["", "ago", "noon", "2027-01-31", "2027-01-31T12:00:00+0é:0", "41.1250.3", "b1.damaged"]
+        {
+            assert!(text.parse::<Start>().is_err(), "{text}");
+        }
     }
 }

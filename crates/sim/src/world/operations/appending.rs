@@ -2,10 +2,11 @@
 
 use sennit::machine::{NamedWriter, NoRoom, OpenWriter};
 use sennit::{
-    AppendError, AppendKey, Conditions, KeyedError, KeyedPending, KeyedUnknown, Pending, Refused, Unknown,
+    Addressed, AppendError, AppendKey, Conditions, Entry, KeyedError, KeyedPending, KeyedUnknown, Metadata,
+    Pending, Refused, Unknown, WithMetadata,
 };
 use sennit_history::{self as history, Event as Mark, Outcome};
-use sennit_wire::{Lane, Origin, Refusal, Shard, Stamp, Tag, checksum};
+use sennit_wire::{Lane, Origin, Refusal, RunEntry, Shard, ShardSet, Stamp, Tag, Time, checksum};
 
 use super::reading::opaque;
 use super::{Errand, SessionId};
@@ -23,6 +24,8 @@ pub(super) struct Append {
     region: Origin,
     shards: Vec<Shard>,
     data: Vec<u8>,
+    metadata: Metadata,
+    acknowledged_at: Time,
     key: Option<AppendKey>,
     conditions: Conditions,
     writer: Option<sennit_history::Writer>,
@@ -52,6 +55,13 @@ impl Attempt {
 }
 
 impl AppendId {
+    /// On disk, the payload of a topic's entry begins with its metadata, which here is under 128 bytes.
+    pub(crate) fn in_run(shard: Shard, entry: &RunEntry) -> Self {
+        let shards = entry.atomic.as_ref().map_or(std::slice::from_ref(&shard), |spread| &spread.shards);
+        let has_topic = shards.iter().any(|shard| shard.topic().is_some());
+        Self::in_payload(&entry.data[if has_topic { 1 + usize::from(entry.data[0]) } else { 0 }..])
+    }
+
     pub(crate) fn in_payload(data: &[u8]) -> Self {
         Self(u64::from_le_bytes(*data.first_chunk().expect("every payload begins with its append's id")))
     }
@@ -83,6 +93,27 @@ impl World {
         let append = &mut self.book.appends[id.0 as usize];
         (append.key, append.conditions) = (key, conditions);
         self.attempt(id, session, None)
+    }
+
+    /// Begins an append to topics and shards, of which at least one must be a topic.
+    pub fn append_to(&mut self, session: SessionId, sets: &[ShardSet], metadata: Metadata) -> AppendId {
+        let id = self.draft(session, &[]);
+        let append = &mut self.book.appends[id.0 as usize];
+        append.shards =
+            sennit::choose_shards(sets.iter().copied(), &WithMetadata(&append.data, &metadata)).to_vec();
+        append.metadata = metadata;
+        self.attempt(id, session, None)
+    }
+
+    pub(super) fn judge_metadata(&self, id: AppendId, entry: &Entry) {
+        let headers = entry.headers().map(|(name, value)| (name.into(), value.into())).collect();
+        let (got, sent) =
+            (Metadata { key: entry.key().map(Into::into), headers }, &self.book.appends[id.0 as usize]);
+        assert!(got == sent.metadata, "an entry's metadata changed: {id:?} came with {got:?}");
+    }
+
+    pub(crate) fn acknowledged_at(&self, append: AppendId) -> Time {
+        self.book.appends[append.0 as usize].acknowledged_at
     }
 
     /// Begins an append under a new key.
@@ -187,6 +218,8 @@ impl World {
             region,
             shards,
             data,
+            metadata: Metadata::default(),
+            acknowledged_at: Time::NEVER,
             key: None,
             conditions,
             writer: None,
@@ -198,8 +231,10 @@ impl World {
     fn attempt(&mut self, id: AppendId, session: SessionId, named: Option<&NamedWriter>) -> AppendId {
         let (client, seen) = &self.book.sessions[session.0];
         let (client, now, machine) = (*client, self.now, &mut self.clients[client.0].machine);
-        let Append { region, shards, data, key, conditions, writer, answer } =
+        let Append { region, shards, data, metadata, key, conditions, writer, answer, .. } =
             &mut self.book.appends[id.0 as usize];
+        let (entry, digest) = (WithMetadata(data, metadata), checksum(data).into());
+        let data = &Addressed::new(&shards[..], &entry).expect("the entry is sound").payload;
         *answer = None;
         let pending = match (named, &shards[..], &key) {
             (Some(named), ..) => {
@@ -232,7 +267,7 @@ impl World {
             client: client.0 as u64,
             region: region.0,
             shards: shards.iter().map(|shard| shard.0).collect(),
-            digest: checksum(data).into(),
+            digest,
             keyed: key.is_some(),
             writer: *writer,
         };
@@ -277,6 +312,7 @@ impl World {
                     if self.is_checked {
                         self.checks.entries.expect_committed(id, stamp, &append.shards, "acknowledged");
                     }
+                    append.acknowledged_at = append.acknowledged_at.min(self.now);
                     self.notify(Notice::Learned(session));
                     Outcome::Acknowledged(opaque(stamp))
                 }

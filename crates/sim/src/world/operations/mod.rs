@@ -3,10 +3,16 @@
 mod appending;
 mod links;
 mod reading;
+pub(crate) mod topics;
 
-use sennit::machine::{self, FindLinks, Follow, Mailbox, NamedWriter, OpenReader, OpenWriter, Running};
+use std::collections::BTreeMap;
+
+use sennit::machine::{
+    self, CreateTopic, FindLinks, FindTopics, Follow, Mailbox, NamedWriter, OpenReader, OpenWriter, Running,
+    Topic,
+};
 use sennit_history::Event as Mark;
-use sennit_wire::{Context, Origin, Stamp};
+use sennit_wire::{Context, Origin, Stamp, Time, TopicId};
 
 use self::appending::Append;
 pub(super) use self::appending::Attempt;
@@ -26,6 +32,8 @@ pub(super) struct Book {
     /// Each opening's session and name, and the writer once it is open.
     writers: Vec<(SessionId, u64, Option<NamedWriter>)>,
     contexts: u64,
+    /// Each topic as each client last heard of it.
+    topics: BTreeMap<(ClientId, TopicId), Topic>,
 }
 
 pub(super) enum Errand {
@@ -33,6 +41,8 @@ pub(super) enum Errand {
     OpenWriter(WriterId, Box<Running<OpenWriter>>),
     OpenReader(ReaderId, Box<Running<OpenReader>>),
     Read(ReaderId, Box<machine::Reader>),
+    CreateTopic(TopicId, Time, Box<Running<CreateTopic>>),
+    FindTopic(TopicId, Time, Box<Running<FindTopics>>),
     FindLinks(Stamp, Box<Running<FindLinks>>),
 }
 
@@ -43,6 +53,8 @@ impl Errand {
             Self::OpenWriter(_, running) => running.mailbox(),
             Self::OpenReader(_, running) => running.mailbox(),
             Self::Read(_, reader) => reader.mailbox(),
+            Self::CreateTopic(.., running) => running.mailbox(),
+            Self::FindTopic(.., running) => running.mailbox(),
             Self::FindLinks(_, running) => running.mailbox(),
         }
     }
@@ -91,6 +103,7 @@ impl World {
             let append = client.appends.first().map(|(append, ..)| format!("{append:?}"));
             let mut errands = client.errands.iter().filter_map(|(_, errand)| match errand {
                 Errand::Follow(session, ..) => Some(format!("a context for {session:?}")),
+                Errand::CreateTopic(id, ..) | Errand::FindTopic(id, ..) => Some(format!("asking about {id}")),
                 Errand::FindLinks(stamp, _) => Some(format!("finding the links of {stamp}")),
                 Errand::OpenWriter(writer, _) => Some(format!("opening {writer:?}")),
                 Errand::OpenReader(reader, _) => Some(format!("opening {reader:?}")),
@@ -120,17 +133,28 @@ impl World {
             Errand::OpenReader(id, running) => match running.poll(machine, now) {
                 None => return Some(errand),
                 Some(Ok(reader)) => {
-                    self.record(Mark::ReadOpened { reader: id.0 as u64 });
+                    self.record_for(*id, Mark::ReadOpened { reader: id.0 as u64 });
                     self.book.readings[id.0].bookmark = Some(reader.bookmark());
                     return self.poll_errand(client, Errand::Read(*id, Box::new(reader)));
                 }
                 Some(Err(error)) => self.end_reading(*id, Err(error)),
             },
+            Errand::CreateTopic(id, began, running) => match running.poll(machine, now) {
+                None => return Some(errand),
+                Some(answer) => self.hear_topic(client, *id, *began, answer.map(Some)),
+            },
+            Errand::FindTopic(id, began, running) => match running.poll(machine, now) {
+                None => return Some(errand),
+                Some(answer) => {
+                    let found = answer.map(|topics| topics.into_iter().find(|topic| topic.id() == *id));
+                    self.hear_topic(client, *id, *began, found)
+                }
+            },
             Errand::FindLinks(stamp, running) => match running.poll(machine, now) {
                 None => return Some(errand),
                 Some(answer) => self.judge_links(*stamp, answer),
             },
-            Errand::Read(id, reader) => return self.poll_reader(client, *id, reader).then_some(errand),
+            Errand::Read(id, reader) => return self.poll_reader(client, id, reader).then_some(errand),
         }
         None
     }

@@ -1,0 +1,94 @@
+//! Entries and topics as the command line and HTTP give them, for any serializer.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use sennit_wire::Shard;
+use serde::Serialize;
+
+use crate::{Client, Entry, Topic};
+
+/// Bytes are given as text if they are UTF-8, and otherwise in the field that ends in `_base64`.
+#[derive(Debug, Serialize)]
+pub struct EntryJson<'a> {
+    pub origin: String,
+    pub stamp: String,
+    pub shards: Vec<ShardJson>,
+    /// In RFC 3339.
+    pub time: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key_base64: Option<String>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub headers: BTreeMap<&'a str, &'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub data: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub data_base64: Option<String>,
+}
+
+/// Such as `3` or `"orders/2"`. The id of a topic's shard is too wide for many readers of JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
+pub enum ShardJson {
+    Numbered(u32),
+    OfTopic(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct TopicJson {
+    pub name: String,
+    pub shards: u32,
+    /// See [`Topic::is_settled`].
+    pub settled: bool,
+}
+
+impl<'a> EntryJson<'a> {
+    /// An atomic entry may name topics that the client has not [learned](Client::learn_names).
+    pub fn new(client: &Client, entry: &'a Entry) -> Self {
+        let spell = |bytes: &'a [u8]| match str::from_utf8(bytes) {
+            Ok(text) => (Some(text), None),
+            Err(_) => (None, Some(BASE64_STANDARD.encode(bytes))),
+        };
+        let ((key, key_base64), (data, data_base64)) =
+            (entry.key().map(spell).unwrap_or_default(), spell(&entry.data));
+        Self {
+            origin: client.region_name(entry.origin()),
+            stamp: entry.stamp.to_string(),
+            shards: entry.shards().iter().map(|shard| ShardJson::new(client, *shard)).collect(),
+            time: entry.time().map(|time| humantime::format_rfc3339_millis(time).to_string()),
+            key,
+            key_base64,
+            headers: entry.headers().collect(),
+            data,
+            data_base64,
+        }
+    }
+}
+
+impl ShardJson {
+    pub fn new(client: &Client, shard: Shard) -> Self {
+        if shard.is_numbered() {
+            Self::Numbered(shard.number())
+        } else {
+            Self::OfTopic(client.shard_name(shard))
+        }
+    }
+}
+
+impl fmt::Display for ShardJson {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Numbered(number) => number.fmt(f),
+            Self::OfTopic(name) => name.fmt(f),
+        }
+    }
+}
+
+impl From<&Topic> for TopicJson {
+    fn from(topic: &Topic) -> Self {
+        Self { name: topic.name().into(), shards: topic.shard_count(), settled: topic.is_settled() }
+    }
+}

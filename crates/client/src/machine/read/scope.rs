@@ -1,0 +1,88 @@
+//! What a reader reads: which shards of which lanes, and from where.
+
+use std::collections::BTreeMap;
+
+use sennit_wire::{
+    Bookmark, BookmarkPart, Lane, Layout, PerOrigin, Ranges, Selection, Shard, ShardSet, Stamp, difference,
+    has_shard, shard_ranges, union,
+};
+
+use crate::ReadError;
+use crate::machine::view::View;
+
+/// Until every region has heard of a topic, one of them may create it with more shards. So a reader of such
+/// a topic takes every shard that it could have, on every lane, and never misses an entry.
+#[derive(Clone)]
+pub struct Scope(pub Vec<ShardSet>);
+
+/// Some shards of one lane, and the place that they all start from.
+pub struct Group {
+    pub lane: Lane,
+    pub selection: Selection,
+    pub start: PerOrigin<Stamp>,
+}
+
+impl Scope {
+    /// As a bookmark has them.
+    pub fn ranges(&self) -> Ranges {
+        union(self.0.iter().map(|set| set.range()))
+    }
+
+    fn shards(&self, origins: u8) -> Vec<Shard> {
+        let mut shards: Vec<_> = self.0.iter().flat_map(|set| set.possible_shards(origins)).collect();
+        shards.sort_unstable();
+        shards.dedup();
+        shards
+    }
+
+    pub fn lanes(&self, view: &View) -> Result<Vec<(Lane, Selection)>, ReadError> {
+        let (shards, layout) = (self.shards(view.origins), view.layout);
+        shards.iter().rev().try_for_each(|shard| layout.check_entry(*shard, &[]))?;
+        match select(layout, shards.into_iter()) {
+            lanes if lanes.is_empty() => Err(ReadError::NoShards),
+            lanes if lanes.iter().all(|(_, selection)| selection.fits(layout)) => Ok(lanes),
+            _ => Err(ReadError::TooManyShards),
+        }
+    }
+
+    /// The parts of a joined bookmark get cursors of their own, so that none reads what only another lacks.
+    pub fn groups(&self, view: &View, bookmark: &Bookmark, start: PerOrigin<Stamp>) -> Vec<Group> {
+        let (shards, mut groups) = (self.shards(view.origins), Vec::new());
+        for part in bookmark.parts() {
+            let mut place = part.place();
+            place.merge(&start);
+            let own = shards.iter().copied().filter(|shard| has_shard(&part.shards, *shard));
+            let lanes = select(view.layout, own).into_iter();
+            groups.extend(lanes.map(|(lane, selection)| Group { lane, selection, start: place }));
+        }
+        groups
+    }
+
+    /// The bookmark, with exactly this scope's ranges. One that was joined from a topic's shards will do for
+    /// the topic. If the topic may have other shards, it says nothing of those, so they start at their beginning.
+    pub fn adopt(&self, view: &View, bookmark: &Bookmark) -> Result<Bookmark, ReadError> {
+        let (ranges, own) = (self.ranges(), union(bookmark.shards.iter().copied()));
+        let known: Vec<_> = self.0.iter().flat_map(|set| set.known_shards()).collect();
+        if !difference(&own, &ranges).is_empty() || !known.iter().all(|shard| has_shard(&own, *shard)) {
+            return Err(ReadError::OtherShards);
+        }
+        let shards = difference(&shard_ranges(&self.shards(view.origins)), &own);
+        let mut adopted = Bookmark { shards: own, ..bookmark.clone() };
+        if !shards.is_empty() {
+            let unread = Bookmark::new(bookmark.cluster, BookmarkPart { shards, ..BookmarkPart::default() });
+            adopted = Bookmark::join([&adopted, &unread]).expect("they share no shard");
+        }
+        Ok(Bookmark { shards: ranges, ..adopted })
+    }
+}
+
+/// Groups ascending shards by lane.
+fn select(layout: Layout, shards: impl Iterator<Item = Shard>) -> Vec<(Lane, Selection)> {
+    let mut lanes = BTreeMap::<Lane, Vec<Shard>>::new();
+    shards.for_each(|shard| lanes.entry(layout.lane_of(shard)).or_default().push(shard));
+    let selection = |lane, shards: Vec<Shard>| match layout.shards_of(lane).eq(shards.iter().copied()) {
+        true => Selection::All,
+        false => Selection::Only(shards),
+    };
+    lanes.into_iter().map(|(lane, shards)| (lane, selection(lane, shards))).collect()
+}

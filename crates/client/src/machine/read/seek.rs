@@ -1,0 +1,334 @@
+//! Finding where a read starts, given a time or a count of entries. Servers answer only ordinary reads.
+//!
+//! Both searches begin at the present end, which every lane has reached, and move that start back.
+
+use sennit_wire::{
+    Bookmark, Index, Lane, Origin, Page, PerOrigin, Position, Read, ReadAnswer, Seek, Selection, Stamp,
+    Stream, Summary, runs,
+};
+
+use super::scope::Scope;
+use super::{Reader, Until, damaged, forbidden, place_of, trimmed};
+use crate::ReadError;
+use crate::machine::calls::CallId;
+use crate::machine::{Desk, Session};
+
+/// The size of a page that is searched for a time.
+const SCAN_BYTES: u32 = 32 << 10;
+
+/// How many records the first step back covers.
+const FIRST_STEP: Index = 4;
+
+pub enum Search {
+    Time(Box<TimeSearch>),
+    Last(Box<LastSearch>),
+}
+
+impl Search {
+    /// Sets `has_progressed` if anything was answered.
+    pub fn poll(
+        &mut self,
+        desk: &mut Desk,
+        has_progressed: &mut bool,
+    ) -> Result<Option<PerOrigin<Stamp>>, ReadError> {
+        match self {
+            Self::Time(search) => search.poll(desk, has_progressed),
+            Self::Last(search) => search.poll(desk, has_progressed),
+        }
+    }
+
+    pub fn awaited(&self) -> Option<Lane> {
+        match self {
+            Self::Time(search) => search.streams.first().map(|it| it.probe.stream.lane),
+            Self::Last(search) => Some(search.probe.stream.lane),
+        }
+    }
+}
+
+/// One read after another of a stream, a page at a time.
+struct Probe {
+    stream: Stream,
+    call: CallId,
+}
+
+enum Probed {
+    Page(Box<Page>),
+    /// The last record that was dropped.
+    Trimmed(Box<Summary>),
+}
+
+impl Probe {
+    fn new(desk: &mut Desk, stream: Stream) -> Self {
+        Self { stream, call: desk.add_cursor(stream.lane) }
+    }
+
+    /// Asks for the header of the first record from `index` on, or else of the tip.
+    fn ask_header(&self, desk: &mut Desk, index: Index) {
+        self.ask(desk, index, Selection::Only(Vec::new()), Stamp::ZERO, 0);
+    }
+
+    fn ask(&self, desk: &mut Desk, from: Index, selection: Selection, need: Stamp, max_bytes: u32) {
+        let (stream, seek, seen) = (self.stream, Seek { from, ..Seek::default() }, Position::default());
+        desk.read(self.call, |id| Read {
+            id,
+            stream,
+            selection,
+            seek,
+            seen,
+            need,
+            max_bytes,
+            window_bytes: 0,
+        });
+    }
+
+    fn take(&self, desk: &mut Desk) -> Result<Option<Probed>, ReadError> {
+        match desk.take_read(self.call) {
+            None => Ok(None),
+            Some(ReadAnswer::Page(page)) => Ok(Some(Probed::Page(page))),
+            Some(ReadAnswer::Trimmed(last)) => Ok(Some(Probed::Trimmed(last))),
+            Some(ReadAnswer::Damaged(damage)) => Err(damaged(desk, damage)),
+            Some(ReadAnswer::RolledBack) => Err(ReadError::RolledBack),
+            Some(ReadAnswer::Forbidden | ReadAnswer::Elsewhere) => Err(forbidden(desk)),
+        }
+    }
+}
+
+/// Finds each origin's lowest stamp with a time no earlier than `time_ms`. In every stream it bisects the
+/// records by their times, and then reads on until nothing lower can come.
+pub struct TimeSearch {
+    time_ms: u64,
+    start: PerOrigin<Stamp>,
+    /// Those that are unfinished.
+    streams: Vec<Bisection>,
+}
+
+struct Bisection {
+    probe: Probe,
+    selection: Selection,
+    /// No record up to this one has an entry that is still to be looked at.
+    low: Index,
+    /// This record is late enough, or beyond the tip. Once it follows `low`, the entries are read.
+    high: Index,
+}
+
+impl TimeSearch {
+    pub fn new(desk: &mut Desk, lanes: &[(Lane, Selection)], end: &Summary, time_ms: u64) -> Self {
+        let (start, mut streams) = (place_of(end, desk.view.origin), Vec::new());
+        for (origin, _) in start.iter() {
+            for (lane, selection) in lanes {
+                let probe = Probe::new(desk, Stream { lane: *lane, origin });
+                streams.push(Bisection { probe, selection: selection.clone(), low: 0, high: Index::MAX });
+            }
+        }
+        streams.iter().for_each(|stream| stream.ask(desk, &start));
+        Self { time_ms, start, streams }
+    }
+
+    fn poll(
+        &mut self,
+        desk: &mut Desk,
+        has_progressed: &mut bool,
+    ) -> Result<Option<PerOrigin<Stamp>>, ReadError> {
+        for mut stream in std::mem::take(&mut self.streams) {
+            if let Some(answer) = stream.probe.take(desk)? {
+                let (before, origin) = ((stream.low, stream.high), stream.probe.stream.origin);
+                if stream.accept(desk, answer, self.time_ms, &mut self.start[origin])? {
+                    continue;
+                }
+                *has_progressed |= before != (stream.low, stream.high);
+                stream.ask(desk, &self.start);
+            }
+            self.streams.push(stream);
+        }
+        Ok(self.streams.is_empty().then_some(self.start))
+    }
+}
+
+impl Bisection {
+    fn middle(&self) -> Option<Index> {
+        (self.high.saturating_sub(self.low) > 1).then(|| self.low.midpoint(self.high))
+    }
+
+    fn ask(&self, desk: &mut Desk, start: &PerOrigin<Stamp>) {
+        let need = start[self.probe.stream.origin];
+        match self.middle() {
+            Some(middle) => self.probe.ask_header(desk, middle),
+            None => self.probe.ask(desk, self.low + 1, self.selection.clone(), need, SCAN_BYTES),
+        }
+    }
+
+    /// Lowers `start` to before any entry that is late enough. Returns whether the stream has no lower one.
+    fn accept(
+        &mut self,
+        desk: &Desk,
+        answer: Probed,
+        time_ms: u64,
+        start: &mut Stamp,
+    ) -> Result<bool, ReadError> {
+        match (answer, self.middle()) {
+            (Probed::Trimmed(last), _) if last.wall_ms < time_ms => {
+                self.low = self.low.max(last.position.index)
+            }
+            (Probed::Trimmed(_), _) => return Err(trimmed(desk, self.probe.stream.origin)),
+            (Probed::Page(page), Some(middle)) => {
+                let Summary { position: Position { index, .. }, wall_ms, .. } = page.through;
+                if wall_ms < time_ms {
+                    self.low = self.low.max(index);
+                }
+                if wall_ms >= time_ms || index < middle {
+                    self.high = middle.min(index + 1);
+                }
+            }
+            (Probed::Page(page), None) => {
+                for run in page.chunks.iter().flat_map(|chunk| runs(chunk)) {
+                    let run = run?;
+                    for entry in run.entries().filter(|_| self.selection.contains(run.shard)) {
+                        let entry = entry?;
+                        // An entry of version 0.2 has no time, but its record is late enough.
+                        if entry.time_ms == 0 || entry.time_ms >= time_ms {
+                            *start = entry.stamp.just_before().min(*start);
+                        }
+                    }
+                }
+                self.low = self.low.max(page.through.position.index);
+                return Ok(page.watermark() >= *start);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Finds the place that has `count` entries after it, up to the end. Any local record is a place in the region's
+/// order, so it steps back through one lane's, twice as far each time, and counts the entries of each stretch.
+pub struct LastSearch {
+    scope: Scope,
+    /// Its place is that of the stretch.
+    bookmark: Bookmark,
+    probe: Probe,
+    /// How many entries are still to be found before `counted`.
+    wanted: u64,
+    /// The entries after this record have been counted.
+    counted: Summary,
+    /// Its index in the probe's lane. None until the lane has said where its tip is.
+    index: Option<Index>,
+    step: Index,
+    /// Some stretch reached into what is trimmed, so steps now only shorten.
+    has_overshot: bool,
+    stretch: Option<Stretch>,
+}
+
+struct Stretch {
+    from: Summary,
+    reader: Reader,
+    /// The last `wanted` of its entries.
+    stamps: std::collections::VecDeque<Stamp>,
+    /// The place before those.
+    start: PerOrigin<Stamp>,
+}
+
+impl LastSearch {
+    pub fn new(
+        desk: &mut Desk,
+        scope: Scope,
+        bookmark: Bookmark,
+        lane: Lane,
+        end: Summary,
+        count: u64,
+    ) -> Self {
+        let probe = Probe::new(desk, Stream { lane, origin: desk.view.origin });
+        probe.ask_header(desk, Index::MAX / 2);
+        let (wanted, counted, step) = (count, end, FIRST_STEP);
+        Self {
+            scope,
+            bookmark,
+            probe,
+            wanted,
+            counted,
+            index: None,
+            step,
+            has_overshot: false,
+            stretch: None,
+        }
+    }
+
+    fn poll(
+        &mut self,
+        desk: &mut Desk,
+        has_progressed: &mut bool,
+    ) -> Result<Option<PerOrigin<Stamp>>, ReadError> {
+        if self.stretch.is_none() {
+            let Some(Probed::Page(page)) = self.probe.take(desk)? else { return Ok(None) };
+            *has_progressed = true;
+            let Some(index) = self.index else {
+                self.index = Some(page.through.position.index);
+                self.ask(desk);
+                return Ok(None);
+            };
+            // With this lane's records gone, other lanes may still have older entries.
+            let is_first = index <= self.step || page.trimmed_links.is_some();
+            self.begin_stretch(desk, if is_first { Summary::default() } else { page.through })?;
+        }
+        let stretch = self.stretch.as_mut().expect("one has begun");
+        let Some(outcome) = stretch.read(desk, self.wanted, has_progressed) else { return Ok(None) };
+        let Stretch { from, stamps, start, .. } = self.stretch.take().expect("one has ended");
+        match outcome {
+            Ok(()) if stamps.len() as u64 == self.wanted || from.clock == Stamp::ZERO => {
+                return Ok(Some(start));
+            }
+            Ok(()) => {
+                (self.wanted, self.counted) = (self.wanted - stamps.len() as u64, from);
+                self.index = self.index.map(|index| index.saturating_sub(self.step));
+                self.step = if self.has_overshot { self.step } else { self.step.saturating_mul(2) };
+            }
+            Err(ReadError::Trimmed { .. }) if self.step > 1 => {
+                (self.step, self.has_overshot) = (self.step / 2, true)
+            }
+            Err(error) => return Err(error),
+        }
+        // The reader's calls were cancelled, and the probe's with them.
+        self.probe = Probe::new(desk, self.probe.stream);
+        self.ask(desk);
+        Ok(None)
+    }
+
+    fn ask(&self, desk: &mut Desk) {
+        self.probe.ask_header(desk, self.index.unwrap_or(0).saturating_sub(self.step));
+    }
+
+    fn begin_stretch(&mut self, desk: &mut Desk, from: Summary) -> Result<(), ReadError> {
+        let from = if from.clock < self.counted.clock { from } else { self.counted };
+        let (here, session): (Origin, _) = (desk.view.origin, Session::new(self.bookmark.cluster));
+        let start = place_of(&from, here);
+        let bookmark = Bookmark { began: start, ..self.bookmark.clone() };
+        let mut reader = Reader::new(desk, session, self.scope.clone(), bookmark, Until::End)?;
+        (reader.merge.newest, reader.merge.end) = (self.counted, Some(self.counted.clock));
+        self.stretch = Some(Stretch { from, reader, stamps: Default::default(), start });
+        Ok(())
+    }
+}
+
+impl Stretch {
+    /// Returns how the stretch ended, once it has.
+    fn read(
+        &mut self,
+        desk: &mut Desk,
+        wanted: u64,
+        has_progressed: &mut bool,
+    ) -> Option<Result<(), ReadError>> {
+        loop {
+            self.reader.merge();
+            for entry in self.reader.ready.drain(..) {
+                self.stamps.push_back(entry.stamp);
+                if self.stamps.len() as u64 > wanted {
+                    let passed = self.stamps.pop_front().expect("there is one too many");
+                    self.start[passed.origin()] = passed;
+                }
+            }
+            // The reader has a timeout of its own.
+            *has_progressed = true;
+            if !self.reader.exchange_at(desk) {
+                return self.reader.ending.take();
+            }
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Creating topics, and looking them up in the epoch lane's catalogue.
+
+use sennit_wire::{
+    Request, Response, Selection, Shard, ShardSet, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId,
+    TopicListing,
+};
+
+use super::calls::{CallId, Target};
+use super::{Client, Desk, Errand};
+use crate::TopicError;
+
+/// A named set of shards. Give it to an append, whose key picks one of them, or to a read, which takes them all.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Topic {
+    id: TopicId,
+    listing: TopicListing,
+}
+
+impl Topic {
+    pub fn name(&self) -> &str {
+        &self.listing.definition.name
+    }
+
+    pub fn id(&self) -> TopicId {
+        self.id
+    }
+
+    pub fn shard_count(&self) -> u32 {
+        self.listing.definition.shards
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
+        ShardSet::from(self).known_shards()
+    }
+
+    /// None unless `number` is below the count of shards.
+    pub fn shard(&self, number: u32) -> Option<Shard> {
+        (number < self.shard_count()).then(|| self.id.shard(number))
+    }
+
+    /// The shard that entries with this key go to.
+    pub fn shard_for(&self, key: impl AsRef<[u8]>) -> Shard {
+        self.id.shard_for(key.as_ref(), self.shard_count())
+    }
+
+    /// Whether every region had heard of it when it was looked up. Until then another may create it with
+    /// more shards, which would move keys. Readers of the topic miss nothing either way.
+    pub fn is_settled(&self) -> bool {
+        self.listing.settled_among > 0
+    }
+
+    fn new(listing: TopicListing) -> Result<Self, TopicError> {
+        Ok(Self { id: listing.definition.validate()?, listing })
+    }
+}
+
+impl From<&Topic> for ShardSet {
+    #[inline]
+    fn from(topic: &Topic) -> Self {
+        Self::Topic { id: topic.id, shards: topic.shard_count(), settled_among: topic.listing.settled_among }
+    }
+}
+
+impl Client {
+    /// The topic as this client last heard of it.
+    pub fn known_topic(&self, id: TopicId) -> Option<&Topic> {
+        self.view.topics.get(&id)
+    }
+}
+
+/// Takes a call's topics and the clock that they are as of, and remembers them.
+fn take_topics(desk: &mut Desk, call: CallId) -> Result<Option<(Stamp, Vec<Topic>)>, TopicError> {
+    match desk.calls.take(call) {
+        None => Ok(None),
+        Some(Response::Topics { clock, topics, .. }) => {
+            let topics = topics.into_iter().map(Topic::new).collect::<Result<Vec<_>, _>>()?;
+            desk.view.topics.extend(topics.iter().map(|topic| (topic.id, topic.clone())));
+            Ok(Some((clock, topics)))
+        }
+        Some(Response::Refused { refusal, .. }) => Err(TopicError::Refused(refusal)),
+        Some(_) => unreachable!("a call takes only answers that fit it"),
+    }
+}
+
+/// Gives the topics that were created in the region, or admitted to it, before it began.
+pub struct FindTopics {
+    /// None asks for all of them.
+    only: Option<TopicId>,
+    stage: Stage,
+    found: Vec<Topic>,
+}
+
+enum Stage {
+    New,
+    /// The head proves that it still leads, and gives its clock.
+    AskingEnd(CallId),
+    /// An answer from before that clock is a deposed head's.
+    Listing(CallId, Stamp),
+}
+
+impl FindTopics {
+    pub fn all() -> Self {
+        Self { only: None, stage: Stage::New, found: Vec::new() }
+    }
+
+    pub fn one(id: TopicId) -> Self {
+        Self { only: Some(id), ..Self::all() }
+    }
+
+    fn ask(&mut self, desk: &mut Desk, end: Stamp) {
+        let next = self.found.last().map_or(TopicId(0), |last| TopicId(last.id.0 + 1));
+        let (from, limit) = self.only.map_or((next, TOPICS_PER_PAGE), |id| (id, 1));
+        let call =
+            desk.ask(Target::Head(desk.view.layout.epoch_lane()), |id| Request::Topics { id, from, limit });
+        self.stage = Stage::Listing(call, end);
+    }
+
+    fn ask_end(&mut self, desk: &mut Desk) {
+        self.stage =
+            Stage::AskingEnd(desk.ask_end(desk.view.layout.epoch_lane(), Selection::Only(Vec::new())));
+    }
+
+    /// Returns whether all are found.
+    fn step(&mut self, desk: &mut Desk) -> Result<bool, TopicError> {
+        let known = self.only.and_then(|id| desk.view.topics.get(&id));
+        if let Some(topic) = known.filter(|topic| topic.listing.settled_among >= desk.view.origins) {
+            self.found = vec![topic.clone()];
+            return Ok(true);
+        } else if let Some(outage) = desk.view.outage {
+            return Err(TopicError::Outage(outage));
+        }
+        match self.stage {
+            Stage::New => self.ask_end(desk),
+            Stage::AskingEnd(call) => {
+                if let Some(end) = desk.take_end(call).transpose().map_err(TopicError::Refused)? {
+                    self.ask(desk, end.clock);
+                }
+            }
+            Stage::Listing(call, end) => match take_topics(desk, call)? {
+                None => {}
+                Some((clock, _)) if clock < end => self.ask_end(desk),
+                Some((_, topics)) => {
+                    let is_last = topics.len() < TOPICS_PER_PAGE as usize;
+                    self.found.extend(topics.into_iter().filter(|it| self.only.is_none_or(|id| id == it.id)));
+                    if is_last {
+                        return Ok(true);
+                    }
+                    self.ask(desk, end);
+                }
+            },
+        }
+        Ok(false)
+    }
+}
+
+impl Errand for FindTopics {
+    type Output = Result<Vec<Topic>, TopicError>;
+
+    fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
+        self.step(desk).map(|is_done| is_done.then(|| std::mem::take(&mut self.found))).transpose()
+    }
+
+    fn give_up(&mut self, _: &mut Desk) -> Self::Output {
+        Err(TopicError::Unavailable)
+    }
+}
+
+/// Creates a topic, or finds that it exists with this many shards. Repeating it is safe.
+pub struct CreateTopic {
+    definition: TopicDefinition,
+    call: Option<CallId>,
+}
+
+impl CreateTopic {
+    pub fn new(name: &str, shards: u32) -> Self {
+        Self { definition: TopicDefinition { name: name.into(), shards }, call: None }
+    }
+
+    fn step(&mut self, desk: &mut Desk) -> Result<Option<Topic>, TopicError> {
+        let (definition, lane) = (&self.definition, desk.view.layout.epoch_lane());
+        definition.validate()?;
+        if let Some(outage) = desk.view.outage {
+            return Err(TopicError::Outage(outage));
+        }
+        let request = |id| Request::CreateTopic { id, definition: definition.clone() };
+        let call = *self.call.get_or_insert_with(|| desk.ask(Target::Head(lane), request));
+        let Some((_, mut topics)) = take_topics(desk, call)? else { return Ok(None) };
+        let topic = topics.pop().ok_or(TopicError::Unavailable)?;
+        match &topic.listing.definition {
+            same if same == definition => Ok(Some(topic)),
+            TopicDefinition { name, shards } if *name == definition.name => {
+                Err(TopicError::Exists { name: name.clone(), shards: *shards })
+            }
+            other => Err(TopicError::Collision(other.name.clone())),
+        }
+    }
+}
+
+impl Errand for CreateTopic {
+    type Output = Result<Topic, TopicError>;
+
+    fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
+        self.step(desk).transpose()
+    }
+
+    fn give_up(&mut self, _: &mut Desk) -> Self::Output {
+        Err(TopicError::Unavailable)
+    }
+}

@@ -1,0 +1,241 @@
+//! An entry's key and headers. Servers know nothing of them: they are the front of its payload.
+//!
+//! ```text
+//! payload    length of metadata   [key's length + 1, or 0    key    (length, name, length, value)…]   data
+//! ```
+//!
+//! Every entry with a shard of a topic has this form, which costs one byte if it has no metadata. On numbered
+//! shards alone the payload is the data, as in version 0.2.
+
+use std::borrow::Cow;
+
+use sennit_wire::{Malformed, ShardSet, Shards, put_varint, take_number, take_slice};
+
+use crate::BadEntry;
+
+pub const MAX_KEY_BYTES: usize = 1024;
+pub const MAX_HEADERS: usize = 64;
+/// For the names and values of all of an entry's headers.
+pub const MAX_HEADERS_BYTES: usize = 16 << 10;
+
+/// Data with a key or headers, for an append to a topic.
+///
+/// ```
+/// let entry = sennit::NewEntry::new("-20").key("account-17").header("trace", "4bf92f35");
+/// ```
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct NewEntry<D> {
+    pub data: D,
+    pub metadata: Metadata,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Metadata {
+    /// It chooses the shard. It is no idempotency key: any number of entries may have it.
+    pub key: Option<Vec<u8>>,
+    pub headers: Vec<(String, String)>,
+}
+
+impl<D: AsRef<[u8]>> NewEntry<D> {
+    pub fn new(data: D) -> Self {
+        Self { data, metadata: Metadata::default() }
+    }
+
+    pub fn key(mut self, key: impl AsRef<[u8]>) -> Self {
+        self.metadata.key = Some(key.as_ref().into());
+        self
+    }
+
+    pub fn header(mut self, name: impl Into<String>, value: impl Into<String>) -> Self {
+        self.metadata.headers.push((name.into(), value.into()));
+        self
+    }
+}
+
+/// What can be appended: any bytes, a [`NewEntry`], or bytes [with](WithMetadata) metadata that entries share.
+pub trait AsEntry {
+    fn data(&self) -> &[u8];
+
+    fn metadata(&self) -> Option<&Metadata> {
+        None
+    }
+}
+
+/// A [`NewEntry`] that borrows its parts.
+#[derive(Clone, Copy, Debug)]
+pub struct WithMetadata<'a>(pub &'a [u8], pub &'a Metadata);
+
+impl<T: AsRef<[u8]>> AsEntry for T {
+    #[inline]
+    fn data(&self) -> &[u8] {
+        self.as_ref()
+    }
+}
+
+impl<D: AsRef<[u8]>> AsEntry for NewEntry<D> {
+    fn data(&self) -> &[u8] {
+        self.data.as_ref()
+    }
+
+    fn metadata(&self) -> Option<&Metadata> {
+        Some(&self.metadata)
+    }
+}
+
+impl AsEntry for WithMetadata<'_> {
+    fn data(&self) -> &[u8] {
+        self.0
+    }
+
+    fn metadata(&self) -> Option<&Metadata> {
+        Some(self.1)
+    }
+}
+
+impl Metadata {
+    pub fn is_empty(&self) -> bool {
+        self.key.is_none() && self.headers.is_empty()
+    }
+
+    pub fn validate(&self) -> Result<(), BadEntry> {
+        let Self { key, headers } = self;
+        let is_new = |(place, (name, _)): (usize, &(String, String))| {
+            !name.is_empty() && headers[..place].iter().all(|(earlier, _)| earlier != name)
+        };
+        if key.as_ref().is_some_and(|key| key.len() > MAX_KEY_BYTES) {
+            Err(BadEntry::KeyTooLong)
+        } else if headers.len() > MAX_HEADERS {
+            Err(BadEntry::TooManyHeaders)
+        } else if headers.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>()
+            > MAX_HEADERS_BYTES
+        {
+            Err(BadEntry::HeadersTooLarge)
+        } else if !headers.iter().enumerate().all(is_new) {
+            Err(BadEntry::HeaderName)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn encode(&self, data: &[u8]) -> Vec<u8> {
+        let texts = || self.headers.iter().flat_map(|(name, value)| [name, value]);
+        let sized = |length: usize, prefix: usize| length + prefix.max(1).ilog2() as usize / 7 + 1;
+        let (key, key_prefix) = self.key.as_ref().map_or((&[][..], 0), |key| (key, key.len() + 1));
+        let length =
+            sized(key.len(), key_prefix) + texts().map(|it| sized(it.len(), it.len())).sum::<usize>();
+        let mut payload = Vec::with_capacity(sized(length, length) + data.len());
+        put_varint(&mut payload, length as u64);
+        put_varint(&mut payload, key_prefix as u64);
+        payload.extend_from_slice(key);
+        for text in texts() {
+            put_varint(&mut payload, text.len() as u64);
+            payload.extend_from_slice(text.as_bytes());
+        }
+        payload.extend_from_slice(data);
+        payload
+    }
+}
+
+/// An entry as it goes to the servers.
+pub struct Addressed<'a> {
+    pub shards: Shards,
+    pub payload: Cow<'a, [u8]>,
+}
+
+impl<'a> Addressed<'a> {
+    #[inline]
+    pub fn new(
+        sets: impl IntoIterator<Item = impl Into<ShardSet>>,
+        entry: &'a impl AsEntry,
+    ) -> Result<Self, BadEntry> {
+        let shards = choose_shards(sets, entry);
+        let has_topic = shards.iter().any(|shard| shard.topic().is_some());
+        let payload = match entry.metadata().filter(|metadata| !metadata.is_empty()) {
+            None if !has_topic => entry.data().into(),
+            None => [&[0], entry.data()].concat().into(),
+            Some(_) if !has_topic => return Err(BadEntry::NeedsTopic),
+            Some(metadata) => metadata.validate().map(|()| metadata.encode(entry.data()))?.into(),
+        };
+        Ok(Self { shards, payload })
+    }
+}
+
+/// The shards that an append of the entry goes to. Without a key its data stands in, so that a repeat agrees.
+#[inline]
+pub fn choose_shards(sets: impl IntoIterator<Item = impl Into<ShardSet>>, entry: &impl AsEntry) -> Shards {
+    let key = entry.metadata().and_then(|metadata| metadata.key.as_deref()).unwrap_or(entry.data());
+    let choose = |set| match set {
+        ShardSet::One(shard) => shard,
+        ShardSet::Topic { id, shards, .. } => id.shard_for(key, shards),
+    };
+    sets.into_iter().map(|set| choose(set.into())).collect()
+}
+
+/// Splits the payload of a topic's entry into its encoded metadata and its data.
+#[inline]
+pub(crate) fn split_payload(mut payload: &[u8]) -> Result<(&[u8], &[u8]), Malformed> {
+    let length = take_number(&mut payload)?;
+    Ok((take_slice(&mut payload, length)?, payload))
+}
+
+/// The key in encoded metadata, and its headers as far as they are well formed.
+pub(crate) fn decode(mut encoded: &[u8]) -> (Option<&[u8]>, impl Iterator<Item = (&str, &str)>) {
+    let length = take_number::<usize>(&mut encoded).ok().and_then(|length| length.checked_sub(1));
+    let key = length.and_then(|length| take_slice(&mut encoded, length).ok());
+    let mut text = move || {
+        let length = take_number(&mut encoded).ok()?;
+        str::from_utf8(take_slice(&mut encoded, length).ok()?).ok()
+    };
+    (key, std::iter::from_fn(move || Some((text()?, text()?))))
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_wire::{Shard, TopicId};
+
+    use super::*;
+
+    fn address(entry: &NewEntry<&str>) -> Result<Vec<u8>, BadEntry> {
+        Addressed::new([Shard(3), TopicId(7).shard(0)], entry).map(|addressed| addressed.payload.into())
+    }
+
+    #[test]
+    fn the_encoding_never_changes() {
+        assert_eq!(address(&NewEntry::new("data")).unwrap(), b"\0data");
+        assert_eq!(
+            address(&NewEntry::new("data").key("k").header("a", "bc")).unwrap(),
+            b"\x07\x02k\x01a\x02bcdata"
+        );
+        assert_eq!(Addressed::new([3], &"data").unwrap().payload, &b"data"[..]);
+    }
+
+    #[test]
+    fn metadata_of_any_size_is_read_back() {
+        for (key, value) in
+            [(None, 0), (Some(0), 127), (Some(126), 128), (Some(127), 1), (Some(1024), 16_383)]
+        {
+            let mut entry = NewEntry::new("data").header("n", "v".repeat(value));
+            entry.metadata.key = key.map(|length| vec![0xff; length]);
+            let payload = address(&entry).unwrap();
+            let (encoded, data) = split_payload(&payload).unwrap();
+            let (key, headers) = decode(encoded);
+            assert_eq!((key, data), (entry.metadata.key.as_deref(), &b"data"[..]));
+            assert_eq!(headers.collect::<Vec<_>>(), [("n", &*"v".repeat(value))]);
+        }
+    }
+
+    #[test]
+    fn each_limit_has_its_own_error() {
+        let new = || NewEntry::new("data");
+        let many = (0..=MAX_HEADERS).fold(new(), |entry, number| entry.header(number.to_string(), ""));
+        assert_eq!(address(&many), Err(BadEntry::TooManyHeaders));
+        assert_eq!(address(&new().key([0; MAX_KEY_BYTES + 1])), Err(BadEntry::KeyTooLong));
+        assert_eq!(
+            address(&new().header("n", "v".repeat(MAX_HEADERS_BYTES))),
+            Err(BadEntry::HeadersTooLarge)
+        );
+        assert_eq!(address(&new().header("n", "1").header("n", "2")), Err(BadEntry::HeaderName));
+        assert_eq!(address(&new().header("", "1")), Err(BadEntry::HeaderName));
+        assert_eq!(Addressed::new([3], &new().key("k")).err(), Some(BadEntry::NeedsTopic));
+    }
+}

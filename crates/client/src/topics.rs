@@ -1,0 +1,73 @@
+//! Topics by name, and shards as people write them: `3`, `orders`, `orders/2`.
+
+use sennit_wire::{Refusal, Shard, ShardRanges, ShardSet, TopicId};
+
+use crate::machine::{CreateTopic, FindTopics};
+use crate::{Client, Topic, TopicError};
+
+impl Client {
+    /// Creates a topic, here at once and in the other regions as entries reach them. It succeeds if the topic
+    /// exists with this many shards. Regions that create one name in a split get one topic, with the larger count.
+    pub async fn create_topic(&self, name: &str, shards: u32) -> Result<Topic, TopicError> {
+        self.shared().run(CreateTopic::new(name, shards)).await
+    }
+
+    /// Looks a topic up. Once it is [settled](Topic::is_settled), the client remembers it and asks no node.
+    pub async fn topic(&self, name: &str) -> Result<Topic, TopicError> {
+        let found = self.shared().run(FindTopics::one(TopicId::of(name)?)).await?.pop();
+        found.filter(|topic| topic.name() == name).ok_or_else(|| TopicError::Unknown(name.into()))
+    }
+
+    /// Every topic that this region knows of, by name.
+    pub async fn topics(&self) -> Result<Vec<Topic>, TopicError> {
+        let mut topics = self.shared().run(FindTopics::all()).await?;
+        topics.sort_by(|one, other| one.name().cmp(other.name()));
+        Ok(topics)
+    }
+
+    /// Spells out a list such as `3,10-19,orders,ledger/0-3`. `all` is every numbered shard.
+    pub async fn resolve(&self, list: &str) -> Result<Vec<ShardSet>, TopicError> {
+        let (ranges, count) =
+            (list.parse::<ShardRanges>().map_err(TopicError::BadList)?, self.cluster().shards);
+        if ranges.is_all() {
+            return Ok((0..count).map(ShardSet::from).collect());
+        } else if ranges.has_repeats() {
+            return Err(TopicError::BadList(sennit_wire::Malformed("the list repeats shards")));
+        }
+        let mut sets = Vec::new();
+        for (part, (first, last)) in list.split(',').map(str::trim).zip(ranges.0) {
+            let name = part.split('/').next().unwrap_or(part);
+            let topic = if first.topic().is_some() { Some(self.topic(name).await?) } else { None };
+            match topic {
+                Some(topic) if part == name => sets.push((&topic).into()),
+                Some(topic) if last.number() >= topic.shard_count() => {
+                    return Err(TopicError::NoSuchShard { name: name.into(), shards: topic.shard_count() });
+                }
+                None if last.number() >= count => {
+                    return Err(TopicError::Refused(Refusal::UnknownShard(last)));
+                }
+                _ => sets.extend((first.0..=last.0).map(|id| ShardSet::One(Shard(id)))),
+            }
+        }
+        Ok(sets)
+    }
+
+    /// Looks up the topics of these shards, unless the client knows them, for [`Self::shard_name`].
+    pub async fn learn_names(&self, shards: &[Shard]) -> Result<(), TopicError> {
+        for id in shards.iter().filter_map(|shard| shard.topic()) {
+            if self.shared().state.lock().machine.known_topic(id).is_none() {
+                self.shared().run(FindTopics::one(id)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Such as `3` or `orders/2`. A topic that the client has never looked up goes by its id.
+    pub fn shard_name(&self, shard: Shard) -> String {
+        let name = |id| Some(self.shared().state.lock().machine.known_topic(id)?.name().to_owned());
+        shard
+            .topic()
+            .and_then(name)
+            .map_or_else(|| shard.to_string(), |name| format!("{name}/{}", shard.number()))
+    }
+}

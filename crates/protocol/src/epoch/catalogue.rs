@@ -1,0 +1,147 @@
+//! The catalogue of topics: a log in the epoch lane, folded into that lane's state.
+//!
+//! ```text
+//! create ──▶ east logs "orders, 4" ──ships──▶ far reads it before it admits that epoch, and logs it too
+//! ```
+//!
+//! The log carries definitions between regions, in causal order with the entries. The state keeps them, so
+//! they outlive retention, and a lookup reads no disk. The fold is commutative: the larger count of shards wins.
+//!
+//! A region that has logged a topic can no longer create it. So once all have, its count is final. See journal/105.
+
+use std::collections::BTreeMap;
+
+use sennit_wire::{
+    MAX_TOPICS, Origin, Refusal, Response, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId, TopicListing,
+    Wire,
+};
+
+use crate::head::Pen;
+use crate::host::Host;
+use crate::lane::Change;
+
+#[derive(Clone, Debug, Default, Wire)]
+pub(crate) struct Catalogue {
+    topics: BTreeMap<TopicId, Topic>,
+    /// How many regions the cluster had when this one last logged all of its topics.
+    logged_for: u8,
+}
+
+#[derive(Clone, Debug, Wire)]
+struct Topic {
+    definition: TopicDefinition,
+    /// One bit for each origin that has logged it.
+    logged_by: u16,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum CatalogueChange {
+    Logged(Origin, TopicDefinition),
+    LoggedFor(u8),
+}
+
+impl Catalogue {
+    pub fn apply(&mut self, change: CatalogueChange) {
+        match change {
+            CatalogueChange::Logged(origin, definition) => {
+                let id = definition.validate().expect("only valid definitions are committed");
+                let topic =
+                    self.topics.entry(id).or_insert(Topic { definition: definition.clone(), logged_by: 0 });
+                if outranks(&definition, &topic.definition) {
+                    topic.definition = definition;
+                }
+                topic.logged_by |= bit(origin);
+            }
+            CatalogueChange::LoggedFor(regions) => self.logged_for = regions,
+        }
+    }
+
+    /// `clock` is the lane's as of this state.
+    pub fn answer(&self, host: &Host, id: u64, clock: Stamp, from: TopicId, limit: u32) -> Response {
+        let living = host.cluster.origins().filter(|origin| !host.map.retired.contains(origin));
+        let everyone = living.fold(0, |bits, origin| bits | bit(origin));
+        let listing = |(_, topic): (_, &Topic)| TopicListing {
+            definition: topic.definition.clone(),
+            settled_among: if topic.logged_by & everyone == everyone { regions(host) } else { 0 },
+        };
+        let topics =
+            self.topics.range(from..).take(limit.min(TOPICS_PER_PAGE) as usize).map(listing).collect();
+        Response::Topics { id, clock, topics }
+    }
+}
+
+/// Creates the topic unless its id is taken. The answer must wait for the draft's commit.
+pub(crate) fn create_topic(
+    host: &Host,
+    pen: &mut Pen,
+    id: u64,
+    definition: TopicDefinition,
+    is_disk_full: bool,
+) -> Result<Response, Refusal> {
+    let (topic, known) =
+        (definition.validate().map_err(|_| Refusal::Malformed)?, &pen.state.catalogue.topics);
+    if !known.contains_key(&topic) {
+        if known.len() >= MAX_TOPICS {
+            return Err(Refusal::TooManyTopics);
+        } else if is_disk_full {
+            return Err(Refusal::DiskFull);
+        }
+        tracing::info!(name = definition.name, shards = definition.shards, "creating a topic");
+        log(host, pen, definition);
+    }
+    Ok(pen.state.catalogue.answer(host, id, pen.clock.newest(), topic, 1))
+}
+
+/// Folds in what another region has logged. If that is news, this region logs it too.
+pub(super) fn merge(host: &Host, pen: &mut Pen, origin: Origin, definition: TopicDefinition) {
+    let id = definition.validate().expect("only valid definitions are logged");
+    let known = pen.state.catalogue.topics.get(&id);
+    let is_confirmed = known.is_some_and(|topic| topic.logged_by & bit(origin) != 0);
+    if known.is_none_or(|topic| outranks(&definition, &topic.definition)) {
+        if let Some(Topic { definition: ours, .. }) = known {
+            reached!("two regions created one topic with different counts");
+            tracing::warn!(?ours, theirs = ?definition, %origin, "another region's definition of a topic wins");
+        }
+        log(host, pen, definition.clone());
+    }
+    if !is_confirmed {
+        change(host, pen, CatalogueChange::Logged(origin, definition));
+    }
+}
+
+/// A new region never gets what was trimmed before it joined, so every topic is logged again for it.
+pub(super) fn log_for_new_regions(host: &Host, pen: &mut Pen) {
+    let Catalogue { topics, logged_for } = &*pen.state.catalogue;
+    if !topics.is_empty() && *logged_for < regions(host) {
+        let definitions: Vec<_> = topics.values().map(|topic| topic.definition.clone()).collect();
+        for definition in definitions {
+            pen.write_definition(host, &definition);
+        }
+        change(host, pen, CatalogueChange::LoggedFor(regions(host)));
+    }
+}
+
+fn log(host: &Host, pen: &mut Pen, definition: TopicDefinition) {
+    if pen.state.catalogue.topics.is_empty() {
+        change(host, pen, CatalogueChange::LoggedFor(regions(host)));
+    }
+    pen.write_definition(host, &definition);
+    change(host, pen, CatalogueChange::Logged(host.origin, definition));
+}
+
+fn change(host: &Host, pen: &mut Pen, change: CatalogueChange) {
+    pen.change(host, Change::Catalogue(Box::new(change)));
+}
+
+/// The names differ only if their hashes collide.
+fn outranks(one: &TopicDefinition, other: &TopicDefinition) -> bool {
+    (one.shards, &one.name) > (other.shards, &other.name)
+}
+
+fn bit(origin: Origin) -> u16 {
+    1 << origin.0
+}
+
+fn regions(host: &Host) -> u8 {
+    host.cluster.regions.len() as u8
+}

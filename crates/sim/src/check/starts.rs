@@ -1,0 +1,59 @@
+//! Reads of topics, and from the newer kinds of start, judged against the true logs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sennit_wire::{Origin, PerOrigin, Shard, Stamp};
+
+use super::kept::Entry;
+use crate::{AppendId, ReaderId, World};
+
+/// Which entries of its shards a reader must get, worked out without the client's searches.
+#[derive(Clone, Debug)]
+pub enum Wanted {
+    /// Those above each shard's place. One that is not listed is read from its beginning.
+    After(BTreeMap<Shard, PerOrigin<Stamp>>),
+    Since {
+        time_ms: u64,
+    },
+    Last(usize),
+}
+
+/// The reader has reached its end.
+pub fn judge(world: &World, id: ReaderId) {
+    let (reading, kept) = (world.reading(id), &world.checks.kept);
+    let Some(wanted) = &reading.wanted else { return };
+    let (region, got) = (world.home_of(reading.session), BTreeSet::from_iter(&reading.delivered));
+    let entries: Vec<Entry> = kept.entries().filter(|entry| reading.ids.contains(&entry.shard)).collect();
+    let delivered = || entries.iter().filter(|entry| got.contains(&entry.id));
+    let order = |entry: &Entry| kept.order(region, entry.stamp);
+    let is_old =
+        |entry: &Entry| entry.stamp.origin() == region && world.acknowledged_at(entry.id) < reading.began_at;
+    // The end is after the last entry that was delivered, and after all that was acknowledged.
+    let end = delivered().chain(entries.iter().filter(|entry| is_old(entry))).map(order).max();
+    let is_wanted = |entry: &Entry| match wanted {
+        Wanted::After(places) => {
+            places.get(&entry.shard).is_none_or(|it| entry.stamp > it[entry.stamp.origin()])
+        }
+        Wanted::Since { time_ms } => entry.time_ms >= *time_ms && kept.has_steady_clock(entry),
+        Wanted::Last(count) => got.len() < *count || delivered().any(|first| order(first) <= order(entry)),
+    };
+    let is_skipped =
+        |entry: &&Entry| Some(order(entry)) <= end && !got.contains(&entry.id) && is_wanted(entry);
+    if let Some(entry) = entries.iter().find(is_skipped) {
+        panic!("a read skipped an entry after its start: {id:?} from {wanted:?} lacks {entry:?}");
+    }
+    let lowest_since = |time_ms, origin: Origin| {
+        let late = entries.iter().filter(|it| it.stamp.origin() == origin && it.time_ms >= time_ms);
+        late.map(|entry| entry.stamp).min().unwrap_or(Stamp::MAX)
+    };
+    let is_due = |id: AppendId| entries.iter().any(|entry| entry.id == id && is_wanted(entry));
+    let surplus = match *wanted {
+        Wanted::After(_) => delivered().find(|entry| !is_due(entry.id)),
+        Wanted::Since { time_ms } => {
+            delivered().find(|it| it.stamp < lowest_since(time_ms, it.stamp.origin()))
+        }
+        Wanted::Last(count) => delivered().next().filter(|_| got.len() > count),
+    };
+    assert!(surplus.is_none(), "a read began too early: {id:?} from {wanted:?} got {surplus:?}");
+    assert!(got.len() == reading.delivered.len(), "a read repeated an entry: {id:?} from {wanted:?}");
+}

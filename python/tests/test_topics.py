@@ -1,0 +1,109 @@
+"""Topics, an entry's key, headers and time, and the ways to start a read."""
+
+import asyncio
+import time
+from datetime import datetime, timedelta, timezone
+
+import pytest
+
+import sennit
+import sennit.aio
+
+
+@pytest.fixture
+def client(cluster):
+    return cluster.connect()
+
+
+@pytest.fixture
+def topic(client, shard):
+    return client.create_topic(f"topic-{shard}", 4)
+
+
+def data(entries):
+    return [entry.data.decode() for entry in entries]
+
+
+def test_a_key_picks_the_shard_and_comes_back_with_the_headers_and_the_time(client, topic):
+    session = client.session()
+    session.append(topic, "a", key="alice", headers={"trace": "é"})
+    session.append([topic, 0], "b")
+    first, second = session.read(client.topic(topic.name))
+    assert (first.key, first.headers, first.shards) == (b"alice", {"trace": "é"}, (topic.shard_for("alice"),))
+    assert (second.key, second.headers, second.data, second.shards[0]) == (None, {}, b"b", 0)
+    assert abs(first.time - datetime.now(timezone.utc)) < timedelta(minutes=5)
+    assert client.shard_name(topic.shard(2)) == f"{topic.name}/2"
+    assert topic.name in [it.name for it in client.topics()]
+
+
+def test_mistakes_change_nothing(client, topic, shard):
+    session = client.session()
+    with pytest.raises(sennit.UnknownTopic):
+        client.topic("never-created")
+    with pytest.raises(sennit.TopicError, match="exists, with 4 shards") as error:
+        client.create_topic(topic.name, 5)
+    assert not error.value.retryable
+    for mistake in [
+        lambda: client.create_topic("7up", 1),
+        lambda: client.create_topic("empty", 0),
+        lambda: session.append(shard, "x", key="meant as an idempotency key"),
+        lambda: session.append(topic, "x", headers={str(number): "" for number in range(65)}),
+        lambda: session.read(topic, start="end", last=1),
+    ]:
+        with pytest.raises(ValueError):
+            mistake()
+    assert list(session.read([topic, shard])) == []
+
+
+def test_a_read_starts_at_a_stamp_a_time_or_the_last_entries(session, topic):
+    stamps = []
+    for number in range(6):
+        stamps.append(session.append(topic, str(number)))
+        time.sleep(0.003)
+    entries = list(session.read(topic))
+    assert data(session.read(topic, start=stamps[2])) == list("2345")
+    assert data(session.read(topic, start=entries[3].time)) == list("345")
+    assert data(session.read(topic, last=2)) == list("45")
+
+
+def test_a_follower_knows_when_it_has_caught_up(session, topic):
+    session.append(topic, "old")
+    with session.read(topic) as reader:
+        assert data(reader) == ["old"]
+        reader.resume(follow=True)
+        session.append(topic, "new")
+        assert data(reader.batch(timeout=30)) == ["new"]
+
+
+def test_bookmarks_split_and_join(session, topic):
+    left, right = topic.shards[:2], topic.shards[2:]
+    start = session.read(topic).bookmark
+    session.append(left[0], "left")
+    session.append(right[0], "right")
+    reader = session.read(right, start=sennit.split_bookmark(start, right))
+    assert data(reader) == ["right"]
+    joined = sennit.join_bookmarks([sennit.split_bookmark(start, left), reader.bookmark])
+    assert data(session.read(topic, start=joined)) == ["left"]
+
+
+def test_a_writer_reads_and_an_append_counts_without_being_awaited(client, topic):
+    writer = client.writer(topic.name)
+    writer.append(1, topic, "one", key="k")
+    assert data(writer.read(topic)) == ["one"]
+    session = client.session()
+    before, deadline = session.context, time.monotonic() + 30
+    session.submit(topic, "dropped")
+    while session.context == before:
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+def test_asyncio_has_the_same_calls(cluster, shard):
+    async def main():
+        client = await sennit.aio.connect(cluster.file)
+        topic, session = await client.create_topic(f"async-{shard}", 2), client.session()
+        for _ in range(2):
+            await session.append(topic, "once", key="k", idempotency_key=f"async-{shard}")
+        return [entry.key async for entry in await session.read(await client.topic(topic.name), last=5)]
+
+    assert asyncio.run(main()) == [b"k"]
