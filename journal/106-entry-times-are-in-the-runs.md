@@ -1,0 +1,36 @@
+# An entry's time is the head's, in its run; its key and headers are the client's, in its payload
+
+2027-01-01. Status: current. Code: `crates/wire/src/run.rs`, `crates/client/src/metadata.rs`.
+To repeat: `sennit bench workloads/targets/cost-1m.toml --json`, and `cargo test -p sennit-wire run`.
+
+Entries needed a key, headers and a time, and plain appends were to get no slower or larger.
+
+## The time
+
+| Option | Why not |
+|---|---|
+| The writer's clock, in the payload | Seven more bytes in each append. A repeat under an idempotency key would be another entry. A search by time would use one clock and the entry show another. |
+| The record's header, which has the head's clock already | Runs are read without their headers, and a bundle keeps only the last. |
+| Derived from the stamp | Epochs are not times, so a reader would look each one up. |
+| **Once in each run** | Six bytes a run. |
+
+A run used to give its first entry's stamp in full, beside the newest. It now gives the distance between them, which saves about
+as much. For 200-byte entries, in a region that has run for a day:
+
+| Entries in the run | Before | After |
+|---|---|---|
+| 1 | 221 bytes | 227 bytes |
+| 2 | 432 bytes | 430 bytes |
+| 10 | 2,056 bytes | 2,054 bytes |
+
+So a run of one entry grows, but such a record is mostly header and padding. Admissions have no time. In a bundle, an entry from
+another record than the one before it takes two or three more bytes. What a client sends is unchanged.
+
+An atomic entry is written by each of its lanes, and so has several times. One time would have to travel in the decision.
+
+## The key and headers
+
+A flag in the run would have to pass through batches, reservations and decisions. Instead, every entry that has a shard of a topic
+begins with the length of its metadata. No entry of version 0.2 has such a shard, so nothing is ambiguous, and servers are unchanged.
+The price is one byte for a topic's plain entry, and that numbered shards have no keys. That has a use: `--key` meant an idempotency key
+in 0.2, and an old script now gets an error where it would have lost its protection in silence.
