@@ -11,8 +11,8 @@ use crate::metrics::Metrics;
 use crate::net::invitations::Invitations;
 use crate::net::pool::Pool;
 use crate::net::switchboard::Switchboard;
-use crate::pace::Pace;
 use crate::peer::directory::Directory;
+use crate::rounds::Rounds;
 use crate::security::tls::Tls;
 use crate::security::tokens::Tokens;
 
@@ -26,7 +26,7 @@ pub struct Host {
     /// The bytes of clients' large requests that have only partly arrived.
     pub partial_requests: Arc<Pool>,
     pub invitations: Invitations,
-    pub pace: Pace,
+    pub rounds: Rounds,
     /// The way to the network threads.
     pub switchboard: Switchboard,
     pub directory: Directory,

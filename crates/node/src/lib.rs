@@ -18,10 +18,10 @@ mod http;
 mod metrics;
 mod net;
 mod node;
-mod pace;
 mod peer;
 mod process;
 pub mod provision;
+mod rounds;
 mod security;
 
 pub use config::{LogFormat, NodeConfig, StorageConfig, TlsConfig};

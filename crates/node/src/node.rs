@@ -23,8 +23,8 @@ use crate::net::client::MAX_PARTIAL_REQUEST_BYTES;
 use crate::net::pool::Pool;
 use crate::net::switchboard::{Desk, Switchboard};
 use crate::net::{dispatch, door};
-use crate::pace::Pace;
 use crate::peer::directory::Directory;
+use crate::rounds::{Batching, Rounds};
 use crate::security::{random, tls::Tls, tokens::Tokens};
 use crate::{NodeError, clock, http, process};
 
@@ -76,6 +76,7 @@ impl Node {
         let (store, recovered) =
             Store::open(&*disk, identity, config.storage.options(), seed, clock::wall_ms())
                 .map_err(unusable)?;
+        let rounds = Rounds::new(config.tuning.round);
         let protocol = Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning };
         let (run, started) = (RunId(u64::from_le_bytes(random())), Instant::now());
         let server = Server::new(protocol, run, store, recovered, clock::now(started)).map_err(unusable)?;
@@ -92,7 +93,7 @@ impl Node {
             inbox: Default::default(),
             partial_requests: Pool::new(MAX_PARTIAL_REQUEST_BYTES, metrics.pool("partial_request_bytes")),
             invitations: Default::default(),
-            pace: Pace::default(),
+            rounds,
             switchboard,
             tls,
             tokens,
@@ -107,22 +108,22 @@ impl Node {
         let disks = Disks::default();
         for (name, jobs) in disks.crew() {
             let disk = disk.clone();
-            node.spawn(name, move |host| jobs.run(&*disk, &host.inbox))?;
+            node.spawn(name, move |host| jobs.run(&*disk, &host))?;
         }
         let mut engine = Some(move |host| async move {
             end.send(Engine::new(host, server, started, disks).run().await).ok();
         });
-        for Desk { name, is_paced, errands } in desks {
+        for Desk { name, batching, errands } in desks {
             let engine = engine.take();
-            node.spawn_async(name, is_paced, |host| async move {
+            node.spawn_async(name, batching, |host| async move {
                 engine.map(|engine| tokio::task::spawn_local(engine(host.clone())));
                 dispatch::serve(host, errands).await;
             })?;
         }
         let max_clients = config.max_clients.unwrap_or_else(process::room_for_clients);
-        node.spawn_async("door", false, move |host| door::serve(host, listener, max_clients))?;
+        node.spawn_async("door", Batching::None, move |host| door::serve(host, listener, max_clients))?;
         if let Some(listener) = http_listener {
-            node.spawn_async("http", false, move |host| http::serve(host, listener))?;
+            node.spawn_async("http", Batching::None, move |host| http::serve(host, listener))?;
         }
         Ok(node)
     }
@@ -165,13 +166,15 @@ impl Node {
     fn spawn_async<F: Future<Output = ()> + 'static>(
         &mut self,
         name: impl Into<String>,
-        is_paced: bool,
+        batching: Batching,
         serve: impl FnOnce(Arc<Host>) -> F + Send + 'static,
     ) -> Result<(), NodeError> {
         self.spawn(name, move |host| {
-            let (mut builder, paced) = (Builder::new_current_thread(), host.clone());
-            if is_paced {
-                builder.on_thread_unpark(Pace::begin_round).on_thread_park(move || paced.pace.finish_round());
+            let (mut builder, shared) = (Builder::new_current_thread(), host.clone());
+            if batching != Batching::None {
+                builder
+                    .on_thread_unpark(Rounds::begin)
+                    .on_thread_park(move || shared.rounds.finish(batching));
             }
             let runtime = builder.enable_all().max_blocking_threads(4).build_local(LocalOptions::default());
             let runtime = runtime.expect("a starting node has files to spare for a runtime");

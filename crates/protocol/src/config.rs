@@ -30,7 +30,7 @@ pub struct Tuning {
     /// The least time between epochs.
     #[serde(with = "humantime_serde")]
     pub epoch: Duration,
-    /// How long a busy node lets inputs gather before it acts. Longer is cheaper, and slower.
+    /// The longest that a busy node lets inputs gather before it acts. Longer is cheaper, and slower.
     #[serde(with = "humantime_serde")]
     pub round: Duration,
     /// How long a node may be silent, or hold up a record, before it is replaced.
@@ -62,7 +62,7 @@ impl Default for Tuning {
             min_replicas: 2,
             relay_above_bytes_per_s: 8 << 20,
             epoch: Duration::from_millis(10),
-            round: Duration::from_micros(400),
+            round: Duration::from_millis(2),
             failure_timeout: Duration::from_millis(400),
             exclude_after: None,
             remembered: 1 << 16,

@@ -35,7 +35,6 @@ mod head;
 mod host;
 mod lane;
 mod message;
-mod pace;
 mod read_slots;
 mod replay;
 mod retention;

@@ -5,12 +5,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use sennit_protocol::Input;
 use sennit_storage::{Disk, Job, Queue, Scratch};
 
-use super::inbox::Inbox;
+use crate::host::Host;
 
 const READ_THREADS: usize = 4;
 
@@ -65,10 +66,17 @@ impl Drop for Disks {
 }
 
 impl Jobs {
-    pub fn run(&self, disk: &dyn Disk, inbox: &Inbox) {
+    pub fn run(&self, disk: &dyn Disk, host: &Host) {
         let mut scratch = Scratch::default();
         while let Some(job) = self.next() {
-            inbox.tell(Input::Disk(job.run(disk, &mut scratch)));
+            let (queue, began) = (job.queue(), Instant::now());
+            let done = Input::Disk(job.run(disk, &mut scratch));
+            if queue == Queue::Log {
+                host.rounds.record_sync(began.elapsed());
+                host.inbox.tell_synced(done);
+            } else {
+                host.inbox.tell(done);
+            }
         }
     }
 

@@ -6,8 +6,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use sennit_protocol::Input;
 use sennit_wire::{Principal, Report};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
@@ -74,10 +75,14 @@ pub struct Inbox {
     clients: Allowance,
     principals: Mutex<BTreeMap<Principal, Allowance>>,
     engine: Notify,
+    /// Wakes an engine that has blocked its thread to wait for the log.
+    synced: Condvar,
 }
 
 #[derive(Default)]
 struct Queues {
+    synced: Vec<Input>,
+    is_awaiting_sync: bool,
     urgent: Vec<Delivery>,
     clients: VecDeque<Tray>,
 }
@@ -89,6 +94,7 @@ impl Default for Inbox {
             clients: Allowance::new(CLIENT_BYTES),
             principals: Mutex::default(),
             engine: Notify::new(),
+            synced: Condvar::new(),
         }
     }
 }
@@ -98,6 +104,32 @@ impl Inbox {
     pub fn tell(&self, input: Input) {
         self.push(Delivery::Inputs { inputs: vec![input], _permit: None });
         self.wake_engine();
+    }
+
+    /// Delivers the end of a write to the log.
+    pub fn tell_synced(&self, input: Input) {
+        let mut queues = self.queues.lock();
+        queues.synced.push(input);
+        let was_promised = queues.is_awaiting_sync;
+        drop(queues);
+        if was_promised {
+            self.synced.notify_one();
+        } else {
+            self.wake_engine();
+        }
+    }
+
+    /// Promises to call [`Self::take_synced`], so that a write that ends meanwhile starts no other round.
+    pub(super) fn expect_sync(&self) {
+        self.queues.lock().is_awaiting_sync = true;
+    }
+
+    /// Blocks the thread until a write to the log has ended, or for `timeout`.
+    pub(super) fn take_synced(&self, timeout: Duration) -> Vec<Input> {
+        let mut queues = self.queues.lock();
+        self.synced.wait_while_for(&mut queues, |queues| queues.synced.is_empty(), timeout);
+        queues.is_awaiting_sync = false;
+        std::mem::take(&mut queues.synced)
     }
 
     /// Returns nothing if the engine has ended.
@@ -158,6 +190,9 @@ impl Inbox {
     pub(super) fn take(&self, burst: &mut Vec<Delivery>) {
         let mut queues = self.queues.lock();
         std::mem::swap(burst, &mut queues.urgent);
+        if !queues.synced.is_empty() {
+            burst.push(Delivery::Inputs { inputs: std::mem::take(&mut queues.synced), _permit: None });
+        }
         let mut taken_bytes = 0;
         while taken_bytes < ROUND_BYTES
             && let Some(tray) = queues.clients.pop_front()

@@ -17,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::pool::{Holder, Permit};
 use crate::peer::Opening;
+use crate::rounds::Batching;
 use crate::security::pass::Pass;
 
 /// How far the engine may get ahead of a network thread before it waits. That thread never waits
@@ -58,8 +59,7 @@ pub struct Arrival<Caller> {
 /// A network thread, before it is started. The engine lives on the first.
 pub struct Desk {
     pub name: String,
-    /// Whether it lets its sockets gather for a round.
-    pub is_paced: bool,
+    pub batching: Batching,
     pub errands: Errands,
 }
 
@@ -82,24 +82,24 @@ impl Switchboard {
     /// `count` is the number of threads besides those for bulk and control.
     pub fn new(count: usize) -> (Self, Vec<Desk>) {
         let (mut threads, mut desks) = (Vec::new(), Vec::new());
-        let mut add = |name: &str, is_paced| {
+        let mut add = |name: &str, batching| {
             let (line, errands) = mpsc::channel(QUEUED_ROUNDS);
             threads.push(line);
-            desks.push(Desk { name: name.into(), is_paced, errands });
+            desks.push(Desk { name: name.into(), batching, errands });
             threads.len() - 1
         };
-        add("engine", true);
-        let sender = if count > 1 { add("sender", false) } else { ENGINE };
-        (2..count).for_each(|_| _ = add("clients", true));
+        add("engine", Batching::Full);
+        let sender = if count > 1 { add("sender", Batching::None) } else { ENGINE };
+        (2..count).for_each(|_| _ = add("clients", Batching::Short));
         let clients = if count > 2 { 2..count } else { ENGINE..ENGINE + 1 };
-        let (bulk, control) = (add("bulk", true), add("control", false));
+        let (bulk, control) = (add("bulk", Batching::Short), add("control", Batching::None));
         (Self { threads, sender, clients, bulk, control }, desks)
     }
 
     /// Numbers a client's connection so that the number names its thread. `open` is how many the
     /// node has now.
     pub fn number_client(&self, serial: u64, open: usize) -> ConnectionId {
-        let stays = open <= ENGINE_CLIENTS && self.clients.len() == 1;
+        let stays = open <= ENGINE_CLIENTS && crate::rounds::knob!("PX_E", 1) > 0;
         let thread = if stays { ENGINE } else { self.clients.start + serial as usize % self.clients.len() };
         ConnectionId(serial * self.threads.len() as u64 + thread as u64)
     }
@@ -146,24 +146,35 @@ impl Switchboard {
 
 /// One round of the engine's messages, sorted by thread, so that each thread is woken once.
 pub struct Round {
-    errands: Vec<Vec<Errand>>,
+    responses: Vec<Vec<Errand>>,
+    messages: Vec<Vec<Errand>>,
 }
 
 impl Round {
     pub fn new(switchboard: &Switchboard) -> Self {
-        Self { errands: switchboard.threads.iter().map(|_| Vec::new()).collect() }
+        let for_each_thread = || switchboard.threads.iter().map(|_| Vec::new()).collect();
+        Self { responses: for_each_thread(), messages: for_each_thread() }
     }
 
     pub fn respond(&mut self, switchboard: &Switchboard, to: ConnectionId, response: Response) {
-        self.errands[switchboard.thread_for_client(to)].push(Errand::Respond(to, response));
+        self.responses[switchboard.thread_for_client(to)].push(Errand::Respond(to, response));
     }
 
     pub fn send(&mut self, switchboard: &Switchboard, to: NodeId, message: PeerMessage) {
-        self.errands[switchboard.thread_to_send(message.channel())].push(Errand::Send(to, message));
+        self.messages[switchboard.thread_to_send(message.channel())].push(Errand::Send(to, message));
+    }
+
+    pub async fn send_responses(&mut self, switchboard: &Switchboard) {
+        Self::hand_over(&mut self.responses, switchboard).await;
     }
 
     pub async fn finish(&mut self, switchboard: &Switchboard) {
-        for (errands, thread) in self.errands.iter_mut().zip(&switchboard.threads) {
+        Self::hand_over(&mut self.messages, switchboard).await;
+        self.send_responses(switchboard).await;
+    }
+
+    async fn hand_over(errands: &mut [Vec<Errand>], switchboard: &Switchboard) {
+        for (errands, thread) in errands.iter_mut().zip(&switchboard.threads) {
             if !errands.is_empty() {
                 thread.send(std::mem::replace(errands, Vec::with_capacity(errands.len()))).await.ok();
             }

@@ -16,7 +16,6 @@ use crate::control::{Control, HardState, Map, Member, Placement};
 use crate::head::Head;
 use crate::host::Host;
 use crate::lane::Replica;
-use crate::pace::Pace;
 use crate::replay::Replay;
 use crate::rollback::{Comparison, RemoteCopies, VERIFICATION_TIMEOUT};
 use crate::scheduler::Scheduler;
@@ -49,7 +48,6 @@ pub struct Server {
     began: Now,
     tick_at: Time,
     maintain_at: Time,
-    pace: Pace,
     writing_since: Option<Time>,
     /// What the store had been given when commits were last due to be recorded.
     given_bytes: u64,
@@ -127,7 +125,6 @@ impl Server {
             began: now,
             tick_at: now.time,
             maintain_at: now.time,
-            pace: Pace::new(now.time),
             writing_since: None,
             given_bytes: 0,
             was_rolled_back: false,
@@ -315,7 +312,6 @@ impl Server {
         let steady = Duration::from_millis(self.began.wall_ms) + (host.now - self.began.time);
         self.tick_at = host.now + (TICK - Duration::from_nanos((steady.as_nanos() % TICK.as_nanos()) as u64));
         host.ticked_ms = (host.ticked_ms.1, steady.as_millis() as u64);
-        self.pace.tick(host.now, host.store.given_bytes());
         host.scheduler.tick(host.now);
         self.feeds.tick();
         self.control.tick(host);
@@ -350,11 +346,6 @@ impl Server {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         self.host.outputs.pop_front()
-    }
-
-    /// How long the driver should let inputs gather between one burst and the next.
-    pub fn pace(&self) -> Duration {
-        self.pace.share_of(self.host.tuning.round)
     }
 
     pub fn wake_at(&self) -> Time {
