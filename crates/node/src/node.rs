@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use sennit_protocol::{Config, Input, Server};
 use sennit_storage::{Disk, Failure, FileDisk, Identity, Store};
@@ -24,7 +24,7 @@ use crate::net::pool::Pool;
 use crate::net::switchboard::{Desk, Switchboard};
 use crate::net::{dispatch, door};
 use crate::peer::directory::Directory;
-use crate::rounds::{Batching, Rounds};
+use crate::rounds::Rounds;
 use crate::security::{random, tls::Tls, tokens::Tokens};
 use crate::{NodeError, clock, http, process};
 
@@ -78,8 +78,8 @@ impl Node {
                 .map_err(unusable)?;
         let rounds = Rounds::new(config.tuning.round);
         let protocol = Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning };
-        let (run, started) = (RunId(u64::from_le_bytes(random())), Instant::now());
-        let server = Server::new(protocol, run, store, recovered, clock::now(started)).map_err(unusable)?;
+        let (run, (started, began)) = (RunId(u64::from_le_bytes(random())), clock::start());
+        let server = Server::new(protocol, run, store, recovered, began).map_err(unusable)?;
         let (listener, http_listener) = (listen(address)?, http_address.map(listen).transpose()?);
 
         let (switchboard, desks) = Switchboard::new(config.threads.unwrap_or_else(usual_threads));
@@ -113,17 +113,17 @@ impl Node {
         let mut engine = Some(move |host| async move {
             end.send(Engine::new(host, server, started, disks).run().await).ok();
         });
-        for Desk { name, batching, errands } in desks {
+        for Desk { name, is_paced, errands } in desks {
             let engine = engine.take();
-            node.spawn_async(name, batching, |host| async move {
+            node.spawn_async(name, is_paced, |host| async move {
                 engine.map(|engine| tokio::task::spawn_local(engine(host.clone())));
                 dispatch::serve(host, errands).await;
             })?;
         }
         let max_clients = config.max_clients.unwrap_or_else(process::room_for_clients);
-        node.spawn_async("door", Batching::None, move |host| door::serve(host, listener, max_clients))?;
+        node.spawn_async("door", false, move |host| door::serve(host, listener, max_clients))?;
         if let Some(listener) = http_listener {
-            node.spawn_async("http", Batching::None, move |host| http::serve(host, listener))?;
+            node.spawn_async("http", false, move |host| http::serve(host, listener))?;
         }
         Ok(node)
     }
@@ -166,15 +166,23 @@ impl Node {
     fn spawn_async<F: Future<Output = ()> + 'static>(
         &mut self,
         name: impl Into<String>,
-        batching: Batching,
+        is_paced: bool,
         serve: impl FnOnce(Arc<Host>) -> F + Send + 'static,
     ) -> Result<(), NodeError> {
         self.spawn(name, move |host| {
             let (mut builder, shared) = (Builder::new_current_thread(), host.clone());
-            if batching != Batching::None {
+            if is_paced {
                 builder
-                    .on_thread_unpark(Rounds::begin)
-                    .on_thread_park(move || shared.rounds.finish(batching));
+                    .on_thread_unpark({
+                        let host = host.clone();
+                        move || {
+                            Rounds::begin();
+                            if host.rounds.is_beat_due() {
+                                host.inbox.wake_engine();
+                            }
+                        }
+                    })
+                    .on_thread_park(move || shared.rounds.finish());
             }
             let runtime = builder.enable_all().max_blocking_threads(4).build_local(LocalOptions::default());
             let runtime = runtime.expect("a starting node has files to spare for a runtime");

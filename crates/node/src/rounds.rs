@@ -1,15 +1,16 @@
-//! Rounds: a busy thread lets its inputs gather, so that each wake-up, write and fsync is shared.
+//! Rounds: while the server batches, its threads wake only a few times in each beat.
 //!
-//! Rule:  a round lasts [`LENGTH_PER_WORK`] times as long as the thread worked in it, up to a limit.
-//!        So an idle node answers at once, and a busy one holds its CPU down until the limit is reached.
-//! How:   a thread that runs out of work sleeps out its round *before* it polls its sockets, so what
-//!        arrives meanwhile wakes nobody.
-//! Limit: `tuning.round`, less the time that the disk takes, since an append must wait for both.
-//! See:   journal/91 for the measurements, and the gauge `sennit_round_seconds`.
+//! A thread that runs out of work sleeps out its round *before* it polls its sockets, so what arrives
+//! meanwhile wakes nobody. The engine's thread also leaves appends in their sockets until the beat, since
+//! they would wait for it anyway. A node that is not batching does neither, and answers at once.
+//!
+//! journal/91 has the measurements.
 
-use std::cell::Cell;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::cell::{Cell, RefCell};
+use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 
 macro_rules! knob {
     ($n:literal, $d:expr) => {{
@@ -19,100 +20,80 @@ macro_rules! knob {
 }
 pub(crate) use knob;
 
-const LENGTH_PER_WORK: u32 = 8;
-
 /// The kernel's timers may be this late, so a shorter sleep is not worth asking for.
 const MIN_SLEEP: Duration = Duration::from_micros(50);
 
-/// About how many writes the disk's time is smoothed over.
-const SYNC_MEMORY: u32 = 16;
-
 thread_local! {
-    static ROUND: Cell<Round> = Cell::new(Round { began: Instant::now(), waited: Duration::ZERO, spare: Duration::ZERO });
+    static ROUND_BEGAN: Cell<Instant> = Cell::new(Instant::now());
+    /// On the engine's thread while it is batching, the connections that wait for the beat.
+    static HELD: RefCell<Option<Vec<Waker>>> = const { RefCell::new(None) };
 }
 
-/// The round that a thread is in.
-#[derive(Clone, Copy)]
-struct Round {
-    began: Instant,
-    /// How much of it has been spent waiting for the disk.
-    waited: Duration,
-    /// How much of the round before was not spent working.
-    spare: Duration,
-}
-
-/// How a thread takes part in rounds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Batching {
-    /// It acts at once.
-    None,
-    /// It only passes inputs on, so its rounds are short: an append waits for one in each direction.
-    Short,
-    Full,
-}
-
-/// What all of a node's threads know about rounds.
 pub struct Rounds {
-    limit: Duration,
-    /// How long a write to the log takes, with its fsync.
-    sync_ns: AtomicU64,
+    length: Duration,
+    /// The next beat, while the server is batching.
+    beat: Mutex<Option<Instant>>,
 }
 
 impl Rounds {
-    pub fn new(limit: Duration) -> Self {
-        Self { limit, sync_ns: AtomicU64::new(0) }
+    pub fn new(_beat: Duration) -> Self {
+        Self { length: Duration::from_micros(knob!("PX_R", 700)), beat: Mutex::default() }
     }
 
-    pub fn record_sync(&self, took: Duration) {
-        let smoothed = (self.sync() * (SYNC_MEMORY - 1) + took.min(self.limit)) / SYNC_MEMORY;
-        self.sync_ns.store(smoothed.as_nanos() as u64, Ordering::Relaxed);
+    /// To be called on the engine's thread.
+    pub fn set_beat(&self, beat: Option<Instant>) {
+        *self.beat.lock() = beat;
+        if beat.is_some() && knob!("PX_G", 1) > 0 {
+            HELD.with_borrow_mut(|held| _ = held.get_or_insert_default());
+        } else {
+            Self::release_connections();
+        }
     }
 
-    fn sync(&self) -> Duration {
-        Duration::from_nanos(self.sync_ns.load(Ordering::Relaxed))
+    pub fn is_beat_due(&self) -> bool {
+        self.beat.lock().is_some_and(|beat| beat <= Instant::now())
     }
 
-    fn length(&self, batching: Batching, worked: Duration) -> Duration {
-        let short = self.limit / 4;
-        let limit = match batching {
-            Batching::None => Duration::ZERO,
-            Batching::Short => short,
-            Batching::Full => self.limit.saturating_sub(self.sync() * knob!("PX_C", 1) as u32).max(short),
-        };
-        (worked * knob!("PX_K", LENGTH_PER_WORK as u64) as u32).min(limit)
+    /// Pending while this thread's connections should leave their appends unread.
+    pub fn poll_beat(cx: &Context) -> Poll<()> {
+        HELD.with_borrow_mut(|held| {
+            let Some(held) = held else { return Poll::Ready(()) };
+            held.push(cx.waker().clone());
+            Poll::Pending
+        })
+    }
+
+    pub fn release_connections() {
+        HELD.take().into_iter().flatten().for_each(Waker::wake);
     }
 
     /// To be called when the thread has polled its sockets.
     pub fn begin() {
-        ROUND.set(Round { began: Instant::now(), waited: Duration::ZERO, ..ROUND.get() });
+        ROUND_BEGAN.set(Instant::now());
+    }
+
+    /// What is left of this thread's round.
+    pub fn remaining(&self) -> Duration {
+        let Some(beat) = *self.beat.lock() else { return Duration::ZERO };
+        let began = ROUND_BEGAN.get();
+        let mut end = began + self.length;
+        if knob!("PX_A", 0) > 0 && beat > began {
+            let n =
+                (beat - began).as_nanos().saturating_sub(self.length.as_nanos() / 4) / self.length.as_nanos();
+            end = beat - self.length * n as u32;
+        }
+        // Better a long round than a very short one.
+        if end + self.length / 2 > beat && beat > began {
+            end = beat
+        }
+        end.saturating_duration_since(Instant::now())
     }
 
     /// To be called when the thread has run out of work.
-    pub fn finish(&self, batching: Batching) {
-        let round = ROUND.get();
-        let elapsed = round.began.elapsed();
-        let worked = elapsed.saturating_sub(round.waited);
-        let length = self.length(batching, worked);
-        ROUND.set(Round { spare: length.saturating_sub(worked), ..round });
-        let rest = length.saturating_sub(elapsed + MIN_SLEEP);
+    pub fn finish(&self) {
+        let rest = self.remaining();
         if rest >= MIN_SLEEP {
             std::thread::sleep(rest);
         }
-    }
-
-    /// How long this thread can wait for a write that it has just begun, if that should be long enough.
-    /// It is time that the thread would otherwise sleep through.
-    pub fn time_for_sync(&self) -> Option<Duration> {
-        let round = ROUND.get();
-        Some(round.spare.saturating_sub(round.waited))
-            .filter(|spare| *spare > self.sync() && knob!("PX_S", 1) > 0)
-    }
-
-    /// Runs something that blocks, and does not count that as work.
-    pub fn wait<T>(block: impl FnOnce() -> T) -> T {
-        let (began, outcome) = (Instant::now(), block());
-        let round = ROUND.get();
-        ROUND.set(Round { waited: round.waited + began.elapsed(), ..round });
-        outcome
     }
 }

@@ -62,7 +62,7 @@ impl Default for Tuning {
             min_replicas: 2,
             relay_above_bytes_per_s: 8 << 20,
             epoch: Duration::from_millis(10),
-            round: Duration::from_millis(2),
+            round: Duration::from_millis(4),
             failure_timeout: Duration::from_millis(400),
             exclude_after: None,
             remembered: 1 << 16,

@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use sennit_protocol::Input;
@@ -69,10 +68,9 @@ impl Jobs {
     pub fn run(&self, disk: &dyn Disk, host: &Host) {
         let mut scratch = Scratch::default();
         while let Some(job) = self.next() {
-            let (queue, began) = (job.queue(), Instant::now());
+            let queue = job.queue();
             let done = Input::Disk(job.run(disk, &mut scratch));
             if queue == Queue::Log {
-                host.rounds.record_sync(began.elapsed());
                 host.inbox.tell_synced(done);
             } else {
                 host.inbox.tell(done);

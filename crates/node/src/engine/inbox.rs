@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::{Condvar, Mutex};
 use sennit_protocol::Input;
 use sennit_wire::{Principal, Report};
@@ -188,6 +189,8 @@ impl Inbox {
 
     /// Fills an empty `burst` with the next round's work.
     pub(super) fn take(&self, burst: &mut Vec<Delivery>) {
+        // Whatever has asked for a wake-up so far is about to be taken.
+        self.engine.notified().now_or_never();
         let mut queues = self.queues.lock();
         std::mem::swap(burst, &mut queues.urgent);
         if !queues.synced.is_empty() {
@@ -209,7 +212,6 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use sennit_protocol::ConnectionId;
 
     use super::*;

@@ -40,13 +40,22 @@ impl Engine {
     /// Runs until the server has left or halted.
     pub async fn run(mut self) -> Result<(), Failure> {
         let mut burst = Vec::new();
+        let mut is_beat = false;
         let mut alarm = pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             let has_begun_write = self.advance()?;
-            if has_begun_write && let Some(timeout) = self.host.rounds.time_for_sync() {
+            let timeout = self.host.rounds.remaining();
+            if has_begun_write && !is_beat && !timeout.is_zero() && crate::rounds::knob!("PX_S", 1) > 0 {
                 self.await_sync(timeout).await?;
             }
-            self.round.finish(&self.host.switchboard).await;
+            self.round.send_messages(&self.host.switchboard).await;
+            if crate::rounds::knob!("PX_H", 0) == 0
+                || is_beat
+                || self.server.batching_until().is_none()
+                || !self.server.is_committing()
+            {
+                self.round.send_responses(&self.host.switchboard).await;
+            }
             if self.has_left {
                 return Ok(());
             }
@@ -58,6 +67,13 @@ impl Engine {
                 biased;
                 () = self.host.inbox.ready() => {}
                 () = &mut alarm => {}
+            }
+            is_beat = self.host.rounds.is_beat_due();
+            if is_beat {
+                // The connections read, and then their worker delivers what they have read.
+                Rounds::release_connections();
+                yield_without_polling().await;
+                yield_without_polling().await;
             }
             self.host.inbox.take(&mut burst);
             self.handle(&mut burst);
@@ -85,7 +101,7 @@ impl Engine {
         self.host.inbox.expect_sync();
         self.round.send_responses(&self.host.switchboard).await;
         yield_without_polling().await;
-        let synced = Rounds::wait(|| self.host.inbox.take_synced(timeout));
+        let synced = self.host.inbox.take_synced(timeout);
         let now = now(self.started);
         synced.into_iter().for_each(|input| self.server.handle(now, input));
         self.advance().map(drop)
@@ -94,6 +110,9 @@ impl Engine {
     /// Starts the disk's jobs, and gathers the other outputs. Returns whether it began a write to the log.
     fn advance(&mut self) -> Result<bool, Failure> {
         self.server.advance(now(self.started));
+        self.host
+            .rounds
+            .set_beat(self.server.batching_until().map(|beat| self.started + (beat - Time::default())));
         let mut has_begun_write = false;
         while let Some(output) = self.server.poll_output() {
             match output {

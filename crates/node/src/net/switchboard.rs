@@ -17,7 +17,6 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::pool::{Holder, Permit};
 use crate::peer::Opening;
-use crate::rounds::Batching;
 use crate::security::pass::Pass;
 
 /// How far the engine may get ahead of a network thread before it waits. That thread never waits
@@ -59,7 +58,8 @@ pub struct Arrival<Caller> {
 /// A network thread, before it is started. The engine lives on the first.
 pub struct Desk {
     pub name: String,
-    pub batching: Batching,
+    /// Whether it lets its sockets gather for a round.
+    pub is_paced: bool,
     pub errands: Errands,
 }
 
@@ -82,24 +82,24 @@ impl Switchboard {
     /// `count` is the number of threads besides those for bulk and control.
     pub fn new(count: usize) -> (Self, Vec<Desk>) {
         let (mut threads, mut desks) = (Vec::new(), Vec::new());
-        let mut add = |name: &str, batching| {
+        let mut add = |name: &str, is_paced| {
             let (line, errands) = mpsc::channel(QUEUED_ROUNDS);
             threads.push(line);
-            desks.push(Desk { name: name.into(), batching, errands });
+            desks.push(Desk { name: name.into(), is_paced, errands });
             threads.len() - 1
         };
-        add("engine", Batching::Full);
-        let sender = if count > 1 { add("sender", Batching::None) } else { ENGINE };
-        (2..count).for_each(|_| _ = add("clients", Batching::Short));
+        add("engine", true);
+        let sender = if count > 1 { add("sender", false) } else { ENGINE };
+        (2..count).for_each(|_| _ = add("clients", true));
         let clients = if count > 2 { 2..count } else { ENGINE..ENGINE + 1 };
-        let (bulk, control) = (add("bulk", Batching::Short), add("control", Batching::None));
+        let (bulk, control) = (add("bulk", true), add("control", false));
         (Self { threads, sender, clients, bulk, control }, desks)
     }
 
     /// Numbers a client's connection so that the number names its thread. `open` is how many the
     /// node has now.
     pub fn number_client(&self, serial: u64, open: usize) -> ConnectionId {
-        let stays = open <= ENGINE_CLIENTS && crate::rounds::knob!("PX_E", 1) > 0;
+        let stays = open <= ENGINE_CLIENTS && self.clients.len() > 0;
         let thread = if stays { ENGINE } else { self.clients.start + serial as usize % self.clients.len() };
         ConnectionId(serial * self.threads.len() as u64 + thread as u64)
     }
@@ -168,9 +168,8 @@ impl Round {
         Self::hand_over(&mut self.responses, switchboard).await;
     }
 
-    pub async fn finish(&mut self, switchboard: &Switchboard) {
+    pub async fn send_messages(&mut self, switchboard: &Switchboard) {
         Self::hand_over(&mut self.messages, switchboard).await;
-        self.send_responses(switchboard).await;
     }
 
     async fn hand_over(errands: &mut [Vec<Errand>], switchboard: &Switchboard) {

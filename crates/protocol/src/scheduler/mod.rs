@@ -10,6 +10,7 @@
 //! Only class 4 is paced. Its signal is the standing queue in front of class 2, wherever that is:
 //! on a link, at the disk, or waiting for this thread. docs/FLOW_CONTROL.md has the whole picture.
 
+mod batching;
 mod delay;
 mod pacer;
 mod window;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use sennit_wire::{NodeId, Stream, Time, Wire};
 
+pub(crate) use self::batching::Batching;
 use self::delay::DelayFilter;
 use self::pacer::Pacer;
 pub(crate) use self::pacer::TokenBucket;

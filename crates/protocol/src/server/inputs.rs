@@ -120,6 +120,9 @@ impl Server {
 
     fn request(&mut self, from: ConnectionId, principal: Principal, request: Request) {
         let host = &mut self.host;
+        if matches!(request, Request::Append(_)) {
+            self.batching.record_request();
+        }
         match request {
             Request::Ping => self.pong(from),
             Request::Append(Append { lane, .. }) if host.now < self.verify_until && !host.is_verified() => {

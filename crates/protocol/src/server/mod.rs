@@ -18,10 +18,11 @@ use crate::host::Host;
 use crate::lane::Replica;
 use crate::replay::Replay;
 use crate::rollback::{Comparison, RemoteCopies, VERIFICATION_TIMEOUT};
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Batching, Scheduler};
 use crate::shipping::{Backlog, Copies, Feeds, Neighbours};
 use crate::{Config, ConnectionId, Now, Output};
 
+static U: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("PX_U").is_ok());
 const MAINTAIN_EVERY: Duration = Duration::from_millis(100);
 /// A store that is given nothing for this long writes down what is committed.
 const RECORD_COMMITS_EVERY: Duration = Duration::from_millis(250);
@@ -48,6 +49,7 @@ pub struct Server {
     began: Now,
     tick_at: Time,
     maintain_at: Time,
+    batching: Batching,
     writing_since: Option<Time>,
     /// What the store had been given when commits were last due to be recorded.
     given_bytes: u64,
@@ -125,6 +127,7 @@ impl Server {
             began: now,
             tick_at: now.time,
             maintain_at: now.time,
+            batching: Batching::default(),
             writing_since: None,
             given_bytes: 0,
             was_rolled_back: false,
@@ -210,11 +213,19 @@ impl Server {
                 self.hear(self.host.me.node, message);
             }
         }
+        let is_draft_due = self.batching.take_turn(
+            now.time,
+            if *U {
+                now.time + self.host.tuning.round
+            } else {
+                self.next_multiple_of(self.host.tuning.round)
+            },
+        );
         // All heads seal together, so that one write and one message to each peer carry them all.
         self.replicas
             .iter_mut()
             .filter_map(Replica::head)
-            .for_each(|(head, _)| head.end_round(&mut self.host));
+            .for_each(|(head, _)| head.end_round(&mut self.host, is_draft_due));
         self.host.uncommitted_bytes =
             self.replicas.iter().filter_map(Replica::as_head).map(Head::uncommitted_bytes).sum();
         self.feeds.advance(&mut self.host);
@@ -305,12 +316,21 @@ impl Server {
         self.host.weigh_backlog();
     }
 
+    /// A clock that began with the wall clock, and never jumps.
+    fn steady_clock(&self) -> Duration {
+        Duration::from_millis(self.began.wall_ms) + (self.host.now - self.began.time)
+    }
+
+    /// Ticks and beats fall on multiples of the wall clock, so nodes whose clocks agree wake together.
+    fn next_multiple_of(&self, period: Duration) -> Time {
+        let past_ns = (self.steady_clock().as_nanos() as u64).checked_rem(period.as_nanos() as u64);
+        self.host.now + (period - Duration::from_nanos(past_ns.unwrap_or(0)))
+    }
+
     fn tick(&mut self) {
         self.detect_rollback();
-        let host = &mut self.host;
-        // Ticks fall on multiples of the wall clock, so nodes whose clocks agree tick together.
-        let steady = Duration::from_millis(self.began.wall_ms) + (host.now - self.began.time);
-        self.tick_at = host.now + (TICK - Duration::from_nanos((steady.as_nanos() % TICK.as_nanos()) as u64));
+        self.tick_at = self.next_multiple_of(TICK);
+        let (steady, host) = (self.steady_clock(), &mut self.host);
         host.ticked_ms = (host.ticked_ms.1, steady.as_millis() as u64);
         host.scheduler.tick(host.now);
         self.feeds.tick();
@@ -348,6 +368,16 @@ impl Server {
         self.host.outputs.pop_front()
     }
 
+    /// While the node is busy, the beat that its heads are gathering appends for. The driver may then
+    /// let inputs gather too.
+    pub fn batching_until(&self) -> Option<Time> {
+        self.batching.until().filter(|beat| *beat > self.host.now)
+    }
+
+    pub fn is_committing(&self) -> bool {
+        self.host.uncommitted_bytes > 4096
+    }
+
     pub fn wake_at(&self) -> Time {
         if self.life == Life::Halted {
             return Time::NEVER;
@@ -357,7 +387,8 @@ impl Server {
         }
         let epoch =
             self.replicas.last().and_then(Replica::as_head).map_or(Time::NEVER, |head| head.wake_at());
-        self.tick_at.min(epoch).min(self.control.heartbeat_at()).min(self.host.scheduler.wake_at())
+        let beat = self.batching_until().unwrap_or(Time::NEVER);
+        self.tick_at.min(beat).min(epoch).min(self.control.heartbeat_at()).min(self.host.scheduler.wake_at())
     }
 
     #[cfg(test)]
