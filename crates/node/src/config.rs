@@ -24,7 +24,7 @@ pub struct NodeConfig {
     pub listen: Option<String>,
     /// By default, the node's `http` address in the cluster file, if it has one.
     pub http_listen: Option<String>,
-    /// The threads that serve clients and replication. By default 1 to 3, by the number of cores.
+    /// The threads that serve clients and replication. By default 1 to 6, by the number of cores.
     pub threads: Option<usize>,
     /// By default 50,000, or what the limit on open files allows.
     pub max_clients: Option<usize>,

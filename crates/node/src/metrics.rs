@@ -177,7 +177,7 @@ impl Scrape {
         ]
     }
 
-    fn gauges(&self) -> [(&str, &str, f64); 22] {
+    fn gauges(&self) -> [(&str, &str, f64); 23] {
         let Report { disk, replicas, routes, controller, scheduler, peak_rss_bytes, .. } = &self.report;
         let wanted = usize::from(controller.replicas_wanted);
         let short = routes.lanes.iter().filter(|route| route.replicas.len() < wanted).count();
@@ -252,6 +252,11 @@ impl Scrape {
                 "background_ingress_queue_seconds",
                 "The standing queue before it, or at its disk",
                 scheduler.ingress_delay_us as f64 / 1e6,
+            ),
+            (
+                "batch_delay_seconds",
+                "How long its heads let appends gather",
+                scheduler.batch_delay_us as f64 / 1e6,
             ),
             ("disk_used_bytes", "The size of the log", disk.used_bytes as f64),
             ("disk_free_bytes", "Room left for it", disk.free_bytes as f64),

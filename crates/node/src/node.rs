@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sennit_protocol::{Config, Input, Server};
 use sennit_storage::{Disk, Failure, FileDisk, Identity, Store};
@@ -78,8 +78,8 @@ impl Node {
                 .map_err(unusable)?;
         let rounds = Rounds::new(config.tuning.round);
         let protocol = Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning };
-        let (run, (started, began)) = (RunId(u64::from_le_bytes(random())), clock::start());
-        let server = Server::new(protocol, run, store, recovered, began).map_err(unusable)?;
+        let (run, started) = (RunId(u64::from_le_bytes(random())), Instant::now());
+        let server = Server::new(protocol, run, store, recovered, clock::now(started)).map_err(unusable)?;
         let (listener, http_listener) = (listen(address)?, http_address.map(listen).transpose()?);
 
         let (switchboard, desks) = Switchboard::new(config.threads.unwrap_or_else(usual_threads));
@@ -108,7 +108,7 @@ impl Node {
         let disks = Disks::default();
         for (name, jobs) in disks.crew() {
             let disk = disk.clone();
-            node.spawn(name, move |host| jobs.run(&*disk, &host))?;
+            node.spawn(name, move |host| jobs.run(&*disk, &host.inbox))?;
         }
         let mut engine = Some(move |host| async move {
             end.send(Engine::new(host, server, started, disks).run().await).ok();
@@ -170,19 +170,9 @@ impl Node {
         serve: impl FnOnce(Arc<Host>) -> F + Send + 'static,
     ) -> Result<(), NodeError> {
         self.spawn(name, move |host| {
-            let (mut builder, shared) = (Builder::new_current_thread(), host.clone());
+            let (mut builder, paced) = (Builder::new_current_thread(), host.clone());
             if is_paced {
-                builder
-                    .on_thread_unpark({
-                        let host = host.clone();
-                        move || {
-                            Rounds::begin();
-                            if host.rounds.is_beat_due() {
-                                host.inbox.wake_engine();
-                            }
-                        }
-                    })
-                    .on_thread_park(move || shared.rounds.finish());
+                builder.on_thread_unpark(Rounds::begin).on_thread_park(move || paced.rounds.finish());
             }
             let runtime = builder.enable_all().max_blocking_threads(4).build_local(LocalOptions::default());
             let runtime = runtime.expect("a starting node has files to spare for a runtime");
@@ -202,7 +192,7 @@ impl Drop for Node {
 }
 
 fn usual_threads() -> usize {
-    (thread::available_parallelism().map_or(1, usize::from) / 2).clamp(1, 3)
+    (thread::available_parallelism().map_or(1, usize::from) / 2).clamp(1, 6)
 }
 
 fn resolve(address: &str, may_be_exposed: bool) -> Result<SocketAddr, NodeError> {

@@ -30,7 +30,7 @@ pub struct Tuning {
     /// The least time between epochs.
     #[serde(with = "humantime_serde")]
     pub epoch: Duration,
-    /// The longest that a busy node lets inputs gather before it acts. Longer is cheaper, and slower.
+    /// The longest that a busy node lets appends gather before it writes them. Longer is cheaper, and slower.
     #[serde(with = "humantime_serde")]
     pub round: Duration,
     /// How long a node may be silent, or hold up a record, before it is replaced.

@@ -94,7 +94,7 @@ impl Shape {
             min_replicas,
             relay_above_bytes_per_s: random.pick(&[0, 20_000, 8 << 20]),
             epoch: ms(random.pick(&[2, 10, 10, 40, 100, 100])),
-            round: Duration::from_micros(random.pick(&[0, 300, 300, 3000])),
+            round: Duration::from_micros(random.pick(&[0, 4000, 4000, 20_000])),
             failure_timeout: ms(random.pick(&[100, 200, 400, 400])),
             remembered: random.pick(&[1, 3, 16, 1 << 16, 1 << 16]),
             unsynced_copy_bytes: random.pick(&[1, 2000, 2 << 20]),

@@ -95,6 +95,36 @@ fn a_crowded_head_asks_for_less_and_loses_nothing() {
 }
 
 #[test]
+fn many_clients_share_a_record_in_each_beat() {
+    let mut world = World::healthy(Shape::of(&[3], 1, 1));
+    let follower = Party::Node(world.replicas(EAST, Lane(0))[1]);
+    let sessions = [(); 40].map(|()| world.new_session(EAST));
+    world.run_for(Duration::from_millis(100));
+    let records = world.count_messages(move |it| {
+        it.to == follower && matches!(it.replication(), Some((_, Kind::Replicate(..))))
+    });
+    let beats = 100;
+    for turn in 0..80 * beats {
+        world.append(sessions[turn % sessions.len()], &[0]);
+        world.run_for(world.shape().tuning.round / 80);
+    }
+    assert!((beats..beats * 3 / 2).contains(&records.count()), "{} records", records.count());
+    world.finish();
+}
+
+#[test]
+fn a_client_that_waits_for_each_answer_never_waits_for_a_beat() {
+    let mut world = World::healthy(Shape::of(&[3], 1, 1));
+    let (session, head) = (world.new_session(EAST), world.replicas(EAST, Lane(0))[0]);
+    for _ in 0..200 {
+        let append = world.append(session, &[0]);
+        world.await_append(append).unwrap();
+        assert!(!world.server(head).unwrap().is_batching());
+    }
+    world.finish();
+}
+
+#[test]
 fn a_node_shares_its_lanes_with_many_others() {
     let world = World::healthy(Shape::of(&[12], 48, 48));
     for node in world.nodes_of(EAST) {

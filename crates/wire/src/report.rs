@@ -154,6 +154,8 @@ pub struct SchedulerReport {
     pub ingress_bytes_per_s: u64,
     pub egress_delay_us: u64,
     pub ingress_delay_us: u64,
+    /// How long its heads let appends gather. It is zero while they write them at once.
+    pub batch_delay_us: u64,
 }
 
 /// Counts since this process started.

@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use sennit_protocol::Input;
 use sennit_storage::{Disk, Job, Queue, Scratch};
 
-use crate::host::Host;
+use super::inbox::Inbox;
 
 const READ_THREADS: usize = 4;
 
@@ -65,16 +65,10 @@ impl Drop for Disks {
 }
 
 impl Jobs {
-    pub fn run(&self, disk: &dyn Disk, host: &Host) {
+    pub fn run(&self, disk: &dyn Disk, inbox: &Inbox) {
         let mut scratch = Scratch::default();
         while let Some(job) = self.next() {
-            let queue = job.queue();
-            let done = Input::Disk(job.run(disk, &mut scratch));
-            if queue == Queue::Log {
-                host.inbox.tell_synced(done);
-            } else {
-                host.inbox.tell(done);
-            }
+            inbox.tell(Input::Disk(job.run(disk, &mut scratch)));
         }
     }
 

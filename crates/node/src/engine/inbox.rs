@@ -6,10 +6,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::FutureExt;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use sennit_protocol::Input;
 use sennit_wire::{Principal, Report};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
@@ -76,14 +74,10 @@ pub struct Inbox {
     clients: Allowance,
     principals: Mutex<BTreeMap<Principal, Allowance>>,
     engine: Notify,
-    /// Wakes an engine that has blocked its thread to wait for the log.
-    synced: Condvar,
 }
 
 #[derive(Default)]
 struct Queues {
-    synced: Vec<Input>,
-    is_awaiting_sync: bool,
     urgent: Vec<Delivery>,
     clients: VecDeque<Tray>,
 }
@@ -95,7 +89,6 @@ impl Default for Inbox {
             clients: Allowance::new(CLIENT_BYTES),
             principals: Mutex::default(),
             engine: Notify::new(),
-            synced: Condvar::new(),
         }
     }
 }
@@ -105,32 +98,6 @@ impl Inbox {
     pub fn tell(&self, input: Input) {
         self.push(Delivery::Inputs { inputs: vec![input], _permit: None });
         self.wake_engine();
-    }
-
-    /// Delivers the end of a write to the log.
-    pub fn tell_synced(&self, input: Input) {
-        let mut queues = self.queues.lock();
-        queues.synced.push(input);
-        let was_promised = queues.is_awaiting_sync;
-        drop(queues);
-        if was_promised {
-            self.synced.notify_one();
-        } else {
-            self.wake_engine();
-        }
-    }
-
-    /// Promises to call [`Self::take_synced`], so that a write that ends meanwhile starts no other round.
-    pub(super) fn expect_sync(&self) {
-        self.queues.lock().is_awaiting_sync = true;
-    }
-
-    /// Blocks the thread until a write to the log has ended, or for `timeout`.
-    pub(super) fn take_synced(&self, timeout: Duration) -> Vec<Input> {
-        let mut queues = self.queues.lock();
-        self.synced.wait_while_for(&mut queues, |queues| queues.synced.is_empty(), timeout);
-        queues.is_awaiting_sync = false;
-        std::mem::take(&mut queues.synced)
     }
 
     /// Returns nothing if the engine has ended.
@@ -189,13 +156,8 @@ impl Inbox {
 
     /// Fills an empty `burst` with the next round's work.
     pub(super) fn take(&self, burst: &mut Vec<Delivery>) {
-        // Whatever has asked for a wake-up so far is about to be taken.
-        self.engine.notified().now_or_never();
         let mut queues = self.queues.lock();
         std::mem::swap(burst, &mut queues.urgent);
-        if !queues.synced.is_empty() {
-            burst.push(Delivery::Inputs { inputs: std::mem::take(&mut queues.synced), _permit: None });
-        }
         let mut taken_bytes = 0;
         while taken_bytes < ROUND_BYTES
             && let Some(tray) = queues.clients.pop_front()
@@ -212,6 +174,7 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use sennit_protocol::ConnectionId;
 
     use super::*;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::{Poll, ready};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -32,7 +32,6 @@ use super::worker::{Frame, Worker};
 use crate::engine::inbox::Allowance;
 use crate::metrics::Stopwatches;
 use crate::process;
-use crate::rounds::Rounds;
 use crate::security::pass::Pass;
 
 /// Room in a frame for all that surrounds the entries.
@@ -220,16 +219,11 @@ impl Clients {
         let largest = MAX_BATCH_BYTES.max(host.cluster.max_entry_bytes as usize);
         let mut receiver = Receiver::new(largest + FRAME_SLACK_BYTES);
         let mut partial: Option<Permit> = None;
-        // Whether its last turn was a short one with appends, as the next will probably be.
-        let mut is_batchable = false;
         loop {
             let (mut turn_bytes, mut messages) = (0, SmallVec::<[Bytes; 4]>::new());
             let read_bytes = poll_fn(|cx| {
                 if client.outbox.bytes() > UNSENT_BYTES {
                     return Poll::Pending;
-                }
-                if is_batchable {
-                    ready!(Rounds::poll_beat(cx));
                 }
                 // What is read in a turn is held until it has been paid for, so then turns are short.
                 let is_crowded = host.inbox.is_crowded() || host.partial_requests.is_exhausted();
@@ -241,9 +235,8 @@ impl Clients {
             })
             .await?;
             let has_finished_one = !messages.is_empty();
-            is_batchable = false;
             for message in messages {
-                is_batchable |= self.screen(client, message).await? && read_bytes < turn_bytes / 4;
+                self.screen(client, message).await?;
             }
             self.worker.ring();
             partial.take_if(|_| has_finished_one);
@@ -259,8 +252,7 @@ impl Clients {
 
     /// Charges for a request, and then puts it on the tray, or answers it here if the client's token
     /// does not grant it. The charge comes first, or many connections could each send a turn for free.
-    /// Returns whether it passed on an append.
-    async fn screen(&self, client: &Client, message: Bytes) -> Result<bool, Malformed> {
+    async fn screen(&self, client: &Client, message: Bytes) -> Result<(), Malformed> {
         let (host, message_bytes) = (&self.worker.host, message.len());
         let request = Request::from_bytes(message)?;
         let charge = match request {
@@ -272,13 +264,12 @@ impl Clients {
         if let Some(refusal) = client.pass.refusal(&request, host.cluster.layout()) {
             host.metrics.forbidden.inc();
             self.queue(client, &refusal, Outbox::push);
-            return Ok(false);
+            return Ok(());
         }
         client.stopwatches.borrow_mut().start(&request);
-        let is_append = matches!(request, Request::Append(_));
         let input = Input::Request { from: client.id, principal: client.holder.principal, request };
         self.worker.tray.borrow_mut().inputs.push(input);
-        Ok(is_append)
+        Ok(())
     }
 
     /// If the client owes more than `credit_bytes`, waits until the inbox has room for it all.

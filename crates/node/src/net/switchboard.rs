@@ -74,9 +74,11 @@ pub struct Switchboard {
 
 const ENGINE: usize = 0;
 
-/// With up to three threads, the engine serves this many clients itself, which saves each of their
-/// appends two rounds.
+/// The engine serves this many clients itself, which saves each of their appends two rounds.
 const ENGINE_CLIENTS: usize = 32;
+
+/// Another thread is put to use for every so many clients, since each costs its own wake-ups.
+const CLIENTS_PER_THREAD: usize = 64;
 
 impl Switchboard {
     /// `count` is the number of threads besides those for bulk and control.
@@ -99,8 +101,8 @@ impl Switchboard {
     /// Numbers a client's connection so that the number names its thread. `open` is how many the
     /// node has now.
     pub fn number_client(&self, serial: u64, open: usize) -> ConnectionId {
-        let stays = open <= ENGINE_CLIENTS && self.clients.len() > 0;
-        let thread = if stays { ENGINE } else { self.clients.start + serial as usize % self.clients.len() };
+        let in_use = open.saturating_sub(ENGINE_CLIENTS).div_ceil(CLIENTS_PER_THREAD).min(self.clients.len());
+        let thread = (serial as usize).checked_rem(in_use).map_or(ENGINE, |place| self.clients.start + place);
         ConnectionId(serial * self.threads.len() as u64 + thread as u64)
     }
 
@@ -146,34 +148,24 @@ impl Switchboard {
 
 /// One round of the engine's messages, sorted by thread, so that each thread is woken once.
 pub struct Round {
-    responses: Vec<Vec<Errand>>,
-    messages: Vec<Vec<Errand>>,
+    errands: Vec<Vec<Errand>>,
 }
 
 impl Round {
     pub fn new(switchboard: &Switchboard) -> Self {
-        let for_each_thread = || switchboard.threads.iter().map(|_| Vec::new()).collect();
-        Self { responses: for_each_thread(), messages: for_each_thread() }
+        Self { errands: switchboard.threads.iter().map(|_| Vec::new()).collect() }
     }
 
     pub fn respond(&mut self, switchboard: &Switchboard, to: ConnectionId, response: Response) {
-        self.responses[switchboard.thread_for_client(to)].push(Errand::Respond(to, response));
+        self.errands[switchboard.thread_for_client(to)].push(Errand::Respond(to, response));
     }
 
     pub fn send(&mut self, switchboard: &Switchboard, to: NodeId, message: PeerMessage) {
-        self.messages[switchboard.thread_to_send(message.channel())].push(Errand::Send(to, message));
+        self.errands[switchboard.thread_to_send(message.channel())].push(Errand::Send(to, message));
     }
 
-    pub async fn send_responses(&mut self, switchboard: &Switchboard) {
-        Self::hand_over(&mut self.responses, switchboard).await;
-    }
-
-    pub async fn send_messages(&mut self, switchboard: &Switchboard) {
-        Self::hand_over(&mut self.messages, switchboard).await;
-    }
-
-    async fn hand_over(errands: &mut [Vec<Errand>], switchboard: &Switchboard) {
-        for (errands, thread) in errands.iter_mut().zip(&switchboard.threads) {
+    pub async fn finish(&mut self, switchboard: &Switchboard) {
+        for (errands, thread) in self.errands.iter_mut().zip(&switchboard.threads) {
             if !errands.is_empty() {
                 thread.send(std::mem::replace(errands, Vec::with_capacity(errands.len()))).await.ok();
             }

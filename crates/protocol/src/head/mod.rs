@@ -387,7 +387,9 @@ impl Head {
 
     /// Makes a record of the draft unless it is to go on growing, and starts all records on their way.
     pub fn end_round(&mut self, host: &mut Host, is_draft_due: bool) {
-        if is_draft_due && !self.pen.is_blank() && self.pipeline.is_ready(host) {
+        if !is_draft_due && !self.pen.is_blank() {
+            reached!("a draft waited for its beat");
+        } else if !self.pen.is_blank() && self.pipeline.is_ready(host) {
             self.key_clock.log_if_due(host, &mut self.pen);
             self.pen.seal(host);
         }

@@ -1,20 +1,28 @@
-//! Group commit on a beat: a busy node's heads make one record each in every `tuning.round`.
+//! Group commit: a busy node's heads make one record each in a *beat*.
 //!
-//! Rule: the first [`PROMPT_REQUESTS`] appends of a beat become records at once, and the rest wait for the
-//!       next beat. Those that waited count towards that one, so under load all of them wait.
-//! Why:  a record's messages, fsyncs and wake-ups cost more than a hundred entries do. An append waits only
-//!       here, so nearly all of its latency buys batching. Beats fall on multiples of the wall clock, so a
-//!       follower gets all of its heads' records together. Clocks that disagree cost only CPU.
-//! See:  journal/91 for the measurements.
+//! Rule:   the first [`PROMPT_REQUESTS`] appends of a beat become records at once, and the rest wait for the
+//!         next. Those that waited count towards that one, so under load all of them wait, and when idle none.
+//! Length: `tuning.round`, or the time in which the log grows by [`BEAT_BYTES`] if that is shorter.
+//! Why:    a record's messages, fsyncs and wake-ups cost more than a hundred entries do. An append waits here
+//!         once, where a long sleep in the threads would delay it at every hop.
+//! See:    journal/91 for the measurements, and the gauge `sennit_batch_delay_seconds`.
+
+use std::time::Duration;
 
 use sennit_wire::Time;
 
-/// About as many as one client that waits for each answer can send in a beat.
+/// More than a client that waits for each answer can send in a beat, so that it is never held up.
 const PROMPT_REQUESTS: u32 = 16;
+
+/// This much takes about a millisecond to handle, which is already several times a beat's overhead.
+const BEAT_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct Batching {
-    next_beat: Time,
+    began: Time,
+    length: Duration,
+    /// What the log had been given when the beat began.
+    log_bytes: u64,
     /// The append requests that are in this beat's records.
     taken: u32,
     /// Those that have come since records were last made.
@@ -26,20 +34,65 @@ impl Batching {
         self.waiting = self.waiting.saturating_add(1);
     }
 
-    /// Whether heads should make records of their drafts now.
-    pub fn take_turn(&mut self, now: Time, next_beat: Time) -> bool {
-        if now >= self.next_beat {
-            (self.next_beat, self.taken) = (next_beat, 0);
-        }
-        let is_open = self.taken < PROMPT_REQUESTS;
-        if is_open {
-            self.taken = self.taken.saturating_add(std::mem::take(&mut self.waiting));
-        }
-        is_open
+    /// When heads may next make records of their drafts, unless they may now.
+    pub fn until(&self, now: Time) -> Option<Time> {
+        Some(self.began + self.length).filter(|end| *end > now && self.taken >= PROMPT_REQUESTS)
     }
 
-    /// When heads will next make records, unless they would at once.
-    pub fn until(&self) -> Option<Time> {
-        (self.taken >= PROMPT_REQUESTS).then_some(self.next_beat)
+    /// Notes that the heads have had their turn, after which the log has been given `log_bytes` in all.
+    pub fn record_turn(&mut self, now: Time, log_bytes: u64, longest: Duration) {
+        if now >= self.began + self.length {
+            let (elapsed, grown) = (now - self.began, log_bytes - self.log_bytes);
+            let to_fill_ns = (elapsed.as_nanos() * u128::from(BEAT_BYTES)).checked_div(grown.into());
+            let length_ns = to_fill_ns.unwrap_or(u128::MAX).min(longest.as_nanos());
+            (self.began, self.length) = (now, Duration::from_nanos(length_ns as u64));
+            (self.log_bytes, self.taken) = (log_bytes, 0);
+        }
+        self.taken = self.taken.saturating_add(std::mem::take(&mut self.waiting));
+    }
+
+    /// The length of the latest beat, or zero if nothing had to wait for it.
+    pub fn delay(&self) -> Duration {
+        if self.taken >= PROMPT_REQUESTS { self.length } else { Duration::ZERO }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LONGEST: Duration = Duration::from_millis(4);
+
+    /// Offers evenly spaced requests for a second. Returns how many turns took any, and the longest wait.
+    fn offer(per_s: u64, bytes_each: u64) -> (u64, Duration) {
+        let (mut batching, mut turns, mut longest_wait) = (Batching::default(), 0, Duration::ZERO);
+        let mut oldest = None;
+        for number in 1..=per_s {
+            let now = Time(number * 1_000_000_000 / per_s);
+            batching.record_request();
+            let since = *oldest.get_or_insert(now);
+            if batching.until(now).is_none() {
+                batching.record_turn(now, number * bytes_each, LONGEST);
+                (turns, longest_wait, oldest) = (turns + 1, longest_wait.max(now - since), None);
+            }
+        }
+        (turns, longest_wait)
+    }
+
+    #[test]
+    fn a_quiet_node_holds_nothing_back() {
+        assert_eq!(offer(3000, 200), (3000, Duration::ZERO));
+    }
+
+    #[test]
+    fn a_busy_node_makes_records_once_in_a_beat() {
+        let (turns, longest_wait) = offer(20_000, 200);
+        assert!((250..270).contains(&turns) && longest_wait < LONGEST, "{turns} turns, {longest_wait:?}");
+    }
+
+    #[test]
+    fn beats_shorten_once_they_are_full() {
+        let (turns, _) = offer(100_000, BEAT_BYTES / 100);
+        assert!((990..1020).contains(&turns), "{turns} turns");
     }
 }

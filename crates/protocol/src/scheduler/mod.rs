@@ -187,12 +187,13 @@ impl Scheduler {
         (u128::from(self.ingress.bytes_per_s) * own / all) as u64
     }
 
-    pub fn report(&self) -> sennit_wire::SchedulerReport {
+    pub fn report(&self, batching: &Batching) -> sennit_wire::SchedulerReport {
         sennit_wire::SchedulerReport {
             egress_bytes_per_s: self.egress.bytes_per_s,
             ingress_bytes_per_s: self.ingress.bytes_per_s,
             egress_delay_us: self.egress.delay.as_micros() as u64,
             ingress_delay_us: self.ingress.delay.as_micros() as u64,
+            batch_delay_us: batching.delay().as_micros() as u64,
         }
     }
 }

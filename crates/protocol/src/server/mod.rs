@@ -22,7 +22,6 @@ use crate::scheduler::{Batching, Scheduler};
 use crate::shipping::{Backlog, Copies, Feeds, Neighbours};
 use crate::{Config, ConnectionId, Now, Output};
 
-static U: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("PX_U").is_ok());
 const MAINTAIN_EVERY: Duration = Duration::from_millis(100);
 /// A store that is given nothing for this long writes down what is committed.
 const RECORD_COMMITS_EVERY: Duration = Duration::from_millis(250);
@@ -213,19 +212,7 @@ impl Server {
                 self.hear(self.host.me.node, message);
             }
         }
-        let is_draft_due = self.batching.take_turn(
-            now.time,
-            if *U {
-                now.time + self.host.tuning.round
-            } else {
-                self.next_multiple_of(self.host.tuning.round)
-            },
-        );
-        // All heads seal together, so that one write and one message to each peer carry them all.
-        self.replicas
-            .iter_mut()
-            .filter_map(Replica::head)
-            .for_each(|(head, _)| head.end_round(&mut self.host, is_draft_due));
+        self.make_records();
         self.host.uncommitted_bytes =
             self.replicas.iter().filter_map(Replica::as_head).map(Head::uncommitted_bytes).sum();
         self.feeds.advance(&mut self.host);
@@ -242,6 +229,15 @@ impl Server {
         match self.control.is_founded(&self.host) {
             true => self.host.is_rolled_back().then_some(Outage::Stopped),
             false => Some(Outage::Unfounded),
+        }
+    }
+
+    /// All heads do so together, so that one write to the disk and one to each peer carry them all.
+    fn make_records(&mut self) {
+        let (is_due, host) = (!self.is_batching(), &mut self.host);
+        self.replicas.iter_mut().filter_map(Replica::head).for_each(|(head, _)| head.end_round(host, is_due));
+        if is_due {
+            self.batching.record_turn(host.now, host.store.given_bytes(), host.tuning.round);
         }
     }
 
@@ -316,21 +312,12 @@ impl Server {
         self.host.weigh_backlog();
     }
 
-    /// A clock that began with the wall clock, and never jumps.
-    fn steady_clock(&self) -> Duration {
-        Duration::from_millis(self.began.wall_ms) + (self.host.now - self.began.time)
-    }
-
-    /// Ticks and beats fall on multiples of the wall clock, so nodes whose clocks agree wake together.
-    fn next_multiple_of(&self, period: Duration) -> Time {
-        let past_ns = (self.steady_clock().as_nanos() as u64).checked_rem(period.as_nanos() as u64);
-        self.host.now + (period - Duration::from_nanos(past_ns.unwrap_or(0)))
-    }
-
     fn tick(&mut self) {
         self.detect_rollback();
-        self.tick_at = self.next_multiple_of(TICK);
-        let (steady, host) = (self.steady_clock(), &mut self.host);
+        let host = &mut self.host;
+        // Ticks fall on multiples of the wall clock, so nodes whose clocks agree tick together.
+        let steady = Duration::from_millis(self.began.wall_ms) + (host.now - self.began.time);
+        self.tick_at = host.now + (TICK - Duration::from_nanos((steady.as_nanos() % TICK.as_nanos()) as u64));
         host.ticked_ms = (host.ticked_ms.1, steady.as_millis() as u64);
         host.scheduler.tick(host.now);
         self.feeds.tick();
@@ -368,14 +355,10 @@ impl Server {
         self.host.outputs.pop_front()
     }
 
-    /// While the node is busy, the beat that its heads are gathering appends for. The driver may then
-    /// let inputs gather too.
-    pub fn batching_until(&self) -> Option<Time> {
-        self.batching.until().filter(|beat| *beat > self.host.now)
-    }
-
-    pub fn is_committing(&self) -> bool {
-        self.host.uncommitted_bytes > 4096
+    /// Whether the heads are gathering appends for their next beat. The driver should then let its
+    /// inputs gather a little too.
+    pub fn is_batching(&self) -> bool {
+        self.batching.until(self.host.now).is_some()
     }
 
     pub fn wake_at(&self) -> Time {
@@ -387,7 +370,7 @@ impl Server {
         }
         let epoch =
             self.replicas.last().and_then(Replica::as_head).map_or(Time::NEVER, |head| head.wake_at());
-        let beat = self.batching_until().unwrap_or(Time::NEVER);
+        let beat = self.batching.until(self.host.now).unwrap_or(Time::NEVER);
         self.tick_at.min(beat).min(epoch).min(self.control.heartbeat_at()).min(self.host.scheduler.wake_at())
     }
 

@@ -59,7 +59,7 @@ impl Server {
             },
             replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
             regions,
-            scheduler: host.scheduler.report(),
+            scheduler: host.scheduler.report(&self.batching),
             totals: host.totals.clone(),
             ..Report::default()
         }
