@@ -254,9 +254,10 @@ impl Trimmer {
                 let limit = TrimLimit { stamp, links, crosses_gaps: damage_ahead(host, stream, 0).is_some() };
                 host.store.request_survey(stream, limit);
                 if !limit.crosses_gaps && host.store.gaps(stream).next().is_some() {
-                    let members =
-                        host.map.placement(self.lane).into_iter().flat_map(|placement| placement.nodes());
-                    for node in members.filter(|node| *node != host.me.node).collect::<Vec<_>>() {
+                    // If every member is a learner with a full disk, only a former one has the records.
+                    for node in
+                        host.map.present_nodes().filter(|node| *node != host.me.node).collect::<Vec<_>>()
+                    {
                         let message = RetentionMessage::Survey(origin, Box::new(limit));
                         log.tell(host, node, generation, Kind::Retention(message));
                     }

@@ -273,7 +273,7 @@ impl Replica {
                 return head.handle_missed(host, origin, *point);
             }
             // The head asks again and again, so each request is answered with the result of the one before.
-            (RetentionMessage::Survey(origin, limit), Role::Follower(_))
+            (RetentionMessage::Survey(origin, limit), Role::Follower(_) | Role::Idle)
                 if !retention::has_uncommitted_trim(host, log, origin) =>
             {
                 let stream = Stream { lane: log.lane, origin };
@@ -283,7 +283,13 @@ impl Replica {
                 RetentionMessage::Surveyed(origin, Box::new(trim))
             }
             (RetentionMessage::Surveyed(origin, trim), Role::Head(head)) => {
-                return head.handle_surveyed(host, origin, *trim);
+                // A former member may have records that the lane was overruled to go on without.
+                let last = trim.through.position;
+                let standing = Comparison::of(last, &log.state.lineage, host.tip(log.lane).position);
+                if origin != host.origin || standing == Comparison::Prefix {
+                    head.handle_surveyed(host, origin, *trim);
+                }
+                return;
             }
             (RetentionMessage::Holdings(holdings), Role::Head(head)) => {
                 return head.handle_holdings(from, holdings);
