@@ -62,6 +62,7 @@ Sennit differs from it, the entry says so.
 | 88 | [One delay-based scheduler replaces five feedback loops](88-one-scheduler.md) |
 | 89 | [A lane's replicas share its sending](89-replicas-share-the-sending.md) |
 | 90 | [A busy stream is striped over eight connections, below the protocol](90-striped-streams.md) |
+| 91 | [A busy node batches once, at the head](91-batch-once-at-the-head.md) |
 | 93 | [Conditional appends lock their lanes in order, and lanes remember tags in a queue](93-guards-lock-lanes-in-order.md) |
 | 100 | [The size horizon can lie inside an admission](100-the-size-horizon-enters-admissions.md) |
 | 105 | [The catalogue of topics is a log in the epoch lane, folded into its state](105-the-catalogue-is-in-the-epoch-lane.md) |

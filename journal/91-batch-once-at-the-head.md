@@ -1,0 +1,43 @@
+# A busy node batches once, at the head
+
+| | |
+|---|---|
+| Date | 2027-01-01 |
+| Status | In use. It succeeds the rounds of [11](11-rounds.md). |
+| Code | `crates/protocol/src/scheduler/batching.rs`, `crates/node/src/rounds.rs` |
+| Repeat | `sennit bench workloads/targets/cost-1m.toml`, and `cost-100k`, `cost-1k` and `cost-3m` |
+
+## The problem
+
+Six nodes used 9.0 cores at 100,000 appends a second, and 8.4 at a million. Threads slept for rounds of 0.4 ms, but only once the log
+grew by 8 MB/s, and every round made a record in every lane. On a VM a socket write costs about 11 µs, a read 6 and a wake-up 30, and
+whatever runs after a sleep finds its cache cold. Half of a profile was the kernel, and no function of ours was above 2%.
+
+## Options
+
+Each figure is from one 4 s run on a 32-core VM (AMD EPYC), with logs on tmpfs. Runs of one design differ by about 0.3 core. The rows
+between the first and the last have one thread to a node, where the default is two.
+
+| Option | Cores at 1 million | p99 (ms) | Cores at 100,000 | p99 (ms) |
+|---|---|---|---|---|
+| Version 0.2's rounds | 8.4 | 11.8 | 9.0 | 5.8 |
+| Rounds of 1.2 ms in every thread | 3.9 | 14.0 | | |
+| Rounds eight times as long as their work, up to 2 ms | | | 2.8 | 10.8 |
+| A beat at the head, and rounds of 0.5 ms | 4.0 | 10.4 | 1.8 | 8.6 |
+| The same, with beats aligned on the wall clock | 4.6 | 10.2 | 1.9 | 8.8 |
+| Aligned, and waiting for the disk before writing to peers | 4.3 | 9.4 | 2.0 | 8.3 |
+| Aligned, and holding answers until all of the node's lanes commit | 4.2 | 12.7 | 2.0 | 8.6 |
+| Aligned, with a second thread for sending | 4.9 | 10.8 | | |
+
+**The plain beat was chosen.** A long round delays an append at each of its four or five hops. A beat delays it once, and saves the same
+records, fsyncs and answers. The beat was 3 ms at a million and 4 ms at 100,000.
+
+## Wrong guesses
+
+- **That a round's length should follow its CPU time.** At 1,000 appends a second, readers' floors and epochs keep a node a fifth busy, so
+  the median went from 0.8 ms to 3.1. A client that waits for each answer would be slowed too, with nothing to share a batch with. What shows
+  that batching will pay is many requests in one beat.
+- **That aligned beats would save wake-ups,** since a follower would get all of its heads' records together. A burst is a millisecond of work
+  on every node at once, so it spreads over as many rounds as before.
+- **That one long beat suits every load.** At 3 million a second, beats of 4 ms gave a p99 of 55 ms, and 2 ms gave 21. A beat now also ends
+  once the log has grown by 256 KiB.
