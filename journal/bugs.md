@@ -323,3 +323,5 @@ What was wrong, how it was found, and how it was fixed.
 - **S3 (outage): `admin exclude` could leave a lane waiting for the excluded node.** A new leader kept that node in new generations
   for one failure timeout, and no other disk could account for those (seeds 20107195, 20107283 and 20120131).
   Test: `no_new_generation_names_an_excluded_node`.
+- **C1 (outage): disks stayed full if every member of a lane was a learner with a full disk.** Only a former member had the oldest
+  records, and the head asked only members to work out a trim. It now asks every node. Test: seed 18813 in `regressions.txt`.
