@@ -73,12 +73,14 @@ struct Sender<'a, 'socket> {
     chunk_bytes: usize,
     buffer: BytesMut,
     last_bytes: usize,
+    /// How far this thread is behind the wires, while there are bytes waiting for them.
+    late: Duration,
 }
 
 impl<'a, 'socket> Sender<'a, 'socket> {
     fn new(from: &'a mut ReadHalf<'socket>, path: &'a Path) -> Self {
         let (wire, chunk_bytes) = (path.connection_wire(), path.chunk_bytes());
-        Self { from, path, wire, chunk_bytes, buffer: BytesMut::new(), last_bytes: 0 }
+        Self { from, path, wire, chunk_bytes, buffer: BytesMut::new(), last_bytes: 0, late: Duration::ZERO }
     }
 
     /// Returns the next bytes once they have left. None of them means the end of the stream.
@@ -88,11 +90,12 @@ impl<'a, 'socket> Sender<'a, 'socket> {
         if self.buffer.capacity() < wanted {
             self.buffer = BytesMut::with_capacity((wanted * 2).max(SMALLEST_BUFFER_BYTES));
         }
+        let room = self.buffer.capacity().min(self.chunk_bytes);
         // A reset reaches the other side as a close.
-        self.last_bytes =
-            self.from.read_buf(&mut (&mut self.buffer).limit(self.chunk_bytes)).await.unwrap_or(0);
+        self.last_bytes = self.from.read_buf(&mut (&mut self.buffer).limit(room)).await.unwrap_or(0);
         self.path.until_whole().await;
-        self.path.transmit(&self.wire, self.last_bytes).await;
+        let late = self.path.transmit(&self.wire, self.last_bytes, self.late).await;
+        self.late = if self.last_bytes == room { late } else { Duration::ZERO };
         self.buffer.split().freeze()
     }
 }

@@ -83,13 +83,18 @@ impl Path {
     }
 
     /// Takes a turn on every wire at once, and waits until the slowest has carried the bytes.
-    pub async fn transmit(&self, connection: &Wire, bytes: usize) {
+    ///
+    /// Returns how late it is then. If more bytes were waiting, their turn should begin that much in the
+    /// past, or a busy machine would make the wires slower than their limits.
+    pub async fn transmit(&self, connection: &Wire, bytes: usize, late: Duration) -> Duration {
         let now = Instant::now();
-        let shared = self.wires.iter().map(|wire| wire.reserve(now, bytes));
-        let leaves = shared.fold(connection.reserve(now, bytes), Instant::max);
-        if leaves > now {
-            tokio::time::sleep_until(leaves.into()).await;
+        let shared = self.wires.iter().map(|wire| wire.reserve(now - late, bytes));
+        let leaves = shared.fold(connection.reserve(now - late, bytes), Instant::max);
+        if leaves <= now {
+            return now - leaves;
         }
+        tokio::time::sleep_until(leaves.into()).await;
+        leaves.elapsed()
     }
 
     /// When bytes that leave now will arrive.
