@@ -21,12 +21,13 @@ const DOUBLING_TIME: Duration = Duration::from_secs(20);
 /// A bucket holds what it gains in this long, and a chunk is no larger than a bucket.
 const BURST: Duration = Duration::from_millis(2);
 
-/// Sending less than this takes less time than the system call.
-const MIN_CHUNK_BYTES: usize = 4 << 10;
+/// Each chunk may cost a system call at both ends. A machine that is short of CPU looks congested, and
+/// smaller chunks would then make it shorter still.
+const MIN_CHUNK_BYTES: usize = 16 << 10;
 
-/// A connection is given no more while its socket has yet to take this many chunks, or as much as the
-/// largest. So a reader that takes nothing holds less here than it does in the kernel.
-const MAX_UNSENT_CHUNKS: usize = 4;
+/// A connection is given no more while its socket has yet to take this much. So a reader that takes
+/// nothing holds less here than it does in the kernel.
+const MAX_UNSENT_BYTES: usize = 64 << 10;
 
 #[derive(Debug)]
 pub struct Striper {
@@ -134,7 +135,7 @@ impl Striper {
         let mut left = total;
         while left > 0 {
             let bytes = if self.is_in_direct_frame {
-                if !self.connections[0].has_room(chunk_bytes) {
+                if !self.connections[0].has_room() {
                     break;
                 }
                 let bytes = left.min(chunk_bytes).min(self.frames.step_bytes());
@@ -143,7 +144,7 @@ impl Striper {
                 bytes
             } else {
                 let bytes = left.min(chunk_bytes);
-                let Some(connection) = self.choose(bytes, chunk_bytes) else { break };
+                let Some(connection) = self.choose(bytes) else { break };
                 self.connections[connection].put_header(CHUNK_TAG, bytes, self.offset);
                 self.copy(&mut source, bytes, connection);
                 bytes
@@ -189,15 +190,15 @@ impl Striper {
         depth
     }
 
-    fn choose(&mut self, bytes: usize, chunk_bytes: usize) -> Option<usize> {
+    fn choose(&mut self, bytes: usize) -> Option<usize> {
         let mut connections = self.connections.iter();
-        if let Some(first) = connections.position(|it| it.tokens > 0.0 && it.has_room(chunk_bytes)) {
+        if let Some(first) = connections.position(|it| it.tokens > 0.0 && it.has_room()) {
             self.connections[first].tokens -= bytes as f64;
             return Some(first);
         }
         let count = self.connections.len();
         let mut in_turn = (1..=count).map(|step| (self.turn + step) % count);
-        self.turn = in_turn.find(|&next| self.connections[next].has_room(chunk_bytes))?;
+        self.turn = in_turn.find(|&next| self.connections[next].has_room())?;
         Some(self.turn)
     }
 
@@ -214,8 +215,8 @@ impl Striper {
 }
 
 impl Outgoing {
-    fn has_room(&self, chunk_bytes: usize) -> bool {
-        self.takes_chunks && self.unsent.len() < MAX_CHUNK_BYTES.min(MAX_UNSENT_CHUNKS * chunk_bytes)
+    fn has_room(&self) -> bool {
+        self.takes_chunks && self.unsent.len() < MAX_UNSENT_BYTES
     }
 
     fn put_header(&mut self, tag: u8, body_bytes: usize, value: u32) {

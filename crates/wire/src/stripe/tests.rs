@@ -139,7 +139,7 @@ fn a_stream_arrives_in_order_whatever_its_connections_do() {
 
 #[test]
 fn a_stream_that_has_narrowed_sends_plain_frames_again() {
-    let (mut pipe, now, stream) = (Pipe::of(2), Time::default(), frames([6000]));
+    let (mut pipe, now, stream) = (Pipe::of(2), Time::default(), frames([24_000]));
     pipe.striper.handle_congestion(now, 1000);
     pipe.write(now, &stream);
     assert!(!pipe.striper.unsent(1).is_empty());
@@ -182,7 +182,7 @@ fn a_stalled_connection_is_passed_over_and_bounds_what_the_others_buffer() {
         [0, 2].into_iter().for_each(|at| _ = pipe.send(at, usize::MAX) + pipe.receive(at, usize::MAX));
         pipe.deliver(usize::MAX);
     }
-    assert!(pipe.striper.unsent(1).len() < 32 << 10);
+    assert!(pipe.striper.unsent(1).len() < 96 << 10);
     let on_the_way: usize = pipe.wires.iter().map(VecDeque::len).sum();
     assert!(stream.len() - on_the_way < 3 * MAX_BUFFERED_BYTES);
     pipe.drain();
