@@ -64,6 +64,7 @@ Sennit differs from it, the entry says so.
 | 90 | [A busy stream is striped over eight connections, below the protocol](90-striped-streams.md) |
 | 91 | [A busy node batches once, at the head](91-batch-once-at-the-head.md) |
 | 93 | [Conditional appends lock their lanes in order, and lanes remember tags in a queue](93-guards-lock-lanes-in-order.md) |
+| 94 | [Atomic agreement is batched by record, and followers do not decode it](94-agreement-is-batched-by-record.md) |
 | 100 | [The size horizon can lie inside an admission](100-the-size-horizon-enters-admissions.md) |
 | 105 | [The catalogue of topics is a log in the epoch lane, folded into its state](105-the-catalogue-is-in-the-epoch-lane.md) |
 | 106 | [An entry's time is the head's, in its run; its key and headers are the client's, in its payload](106-entry-times-are-in-the-runs.md) |

@@ -56,7 +56,7 @@ pub use shares::Shares;
 /// The messages between servers, so that the simulator's scripts can select them by type.
 #[doc(hidden)]
 pub mod messages {
-    pub use crate::atomic::{Step, ToDecider, ToParticipant};
+    pub use crate::atomic::{Step, Steps, ToDecider, ToParticipant};
     pub use crate::control::ControlMessage;
     pub use crate::head::HeadMessage;
     pub use crate::lane::{Kind, ReplicaMessage};

@@ -12,15 +12,20 @@ use crate::control::HardState;
 use crate::lane::{Change, State};
 
 pub fn state(bytes: &Bytes) -> bool {
-    State::from_bytes(bytes.clone()).map(|state| black_box((state.holds().count(), state.to_bytes()))).is_ok()
+    State::from_bytes(bytes.clone())
+        .map(|state| black_box((state.to_bytes(), state.agreements.into_open().holds().count())))
+        .is_ok()
 }
 
 pub fn changes(bytes: &Bytes) -> bool {
     let (mut state, mut input) = (State::default(), Decoder::new(bytes.clone()));
     let tuning = Tuning { remembered: 2, ..Tuning::default() };
     while input.remaining() > 0 {
-        let Ok(change) = Change::decode(&mut input) else { return false };
-        state.apply(change, &tuning);
+        match Change::decode(&mut input) {
+            Ok(Change::Agreements(batch)) if batch.changes().all(|change| change.is_ok()) => {}
+            Ok(Change::Agreements(_)) | Err(_) => return false,
+            Ok(change) => state.apply(change, &tuning),
+        }
     }
     true
 }

@@ -155,10 +155,10 @@ fn a_node_that_comes_back_takes_over_from_a_stand_in_that_is_still_learning() {
 }
 
 /// The steps of atomic agreement that a message carries.
-fn steps(envelope: &Envelope) -> &[Step] {
+fn steps(envelope: &Envelope) -> Vec<Step> {
     match envelope.to_head() {
-        Some((_, HeadMessage::News { steps, .. })) => steps,
-        _ => &[],
+        Some((_, HeadMessage::News { steps, .. })) => steps.iter().collect(),
+        _ => Vec::new(),
     }
 }
 

@@ -144,6 +144,10 @@ impl Encoder {
         }
     }
 
+    pub fn reserve(&mut self, bytes: usize) {
+        self.open.reserve(bytes);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.chunks.is_empty() && self.open.is_empty()
     }
@@ -152,6 +156,12 @@ impl Encoder {
     pub fn drain(&mut self) -> impl Iterator<Item = Bytes> + '_ {
         self.close_chunk();
         self.chunks.drain(..)
+    }
+
+    /// Hands over all that has been encoded as one piece, and leaves the encoder with room for as much again.
+    pub fn take_bytes(&mut self) -> Bytes {
+        let next = Self { chunks: Vec::new(), open: BytesMut::with_capacity(self.open.len() * 3 / 2) };
+        std::mem::replace(self, next).into_bytes()
     }
 
     pub fn into_bytes(mut self) -> Bytes {
@@ -183,6 +193,13 @@ impl Decoder {
 
     pub fn remaining(&self) -> usize {
         self.bytes.len() - self.at
+    }
+
+    /// The values that lie end to end in the rest of the input. It stops after the first error.
+    pub fn into_items<T: Wire>(mut self) -> impl Iterator<Item = Result<T, Malformed>> {
+        std::iter::from_fn(move || {
+            (self.remaining() > 0).then(|| T::decode(&mut self).inspect_err(|_| self.at = self.bytes.len()))
+        })
     }
 
     /// Lets one of the `take_*` functions consume some input.

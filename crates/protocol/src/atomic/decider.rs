@@ -8,10 +8,12 @@ use sennit_wire::{Body, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Ti
 use smallvec::SmallVec;
 
 use super::guards::{Verdict, Waiter};
-use super::{Attempt, Decision, Entry, Post, Repeat, Step, TagQueue, ToDecider, ToParticipant};
-use crate::head::{Caller, Pen, Reply, Submission};
+use super::{
+    Attempt, Decision, Entry, LoggedAt, Post, Proposal, Repeat, Step, TagQueue, ToDecider, ToParticipant,
+};
+use crate::head::{Caller, Pen, Submission};
 use crate::host::Host;
-use crate::lane::{Change, Known, Log};
+use crate::lane::Known;
 
 const MAX_UNDER_WAY: usize = 2048;
 const MAX_BYTES: usize = 16 << 20;
@@ -29,13 +31,15 @@ const MAX_CALLERS: usize = 64;
 #[derive(Debug, Default)]
 pub(crate) struct Decider {
     next_number: u64,
-    undecided: FxHashMap<Attempt, Undecided>,
+    undecided: FxHashMap<Attempt, Box<Undecided>>,
     /// Their callers, so that one who asks again begins no second attempt.
     callers: FxHashSet<Caller>,
     /// The payloads of the undecided and the unfinished.
     bytes: usize,
-    /// One for each decision in the pen's state.
-    unfinished: FxHashMap<Attempt, Unfinished>,
+    /// The lane's decisions that some slot has yet to hear, as of the pen's draft.
+    unfinished: FxHashMap<Attempt, Box<Unfinished>>,
+    /// The same by their entries' stamps. Under overload, clients repeat thousands of appends at once.
+    attempts_by_stamp: FxHashMap<Stamp, Attempt>,
     /// When each lane last answered.
     heard: FxHashMap<Lane, Time>,
     /// Lanes that let an attempt time out. Nothing is proposed for them until they answer again.
@@ -52,16 +56,30 @@ struct Undecided {
 
 #[derive(Debug)]
 struct Unfinished {
-    stamp: Stamp,
+    decision: Decision,
+    logged: LoggedAt,
     awaited: SmallVec<[Lane; 2]>,
     callers: SmallVec<[Caller; 1]>,
     repeat: Repeat,
 }
 
 impl Unfinished {
-    fn new(decision: &Decision, now: Time) -> Self {
-        let awaited = decision.slots.iter().map(|(lane, _)| *lane).collect();
-        Self { stamp: decision.entry.stamp, awaited, callers: SmallVec::new(), repeat: Repeat::new(now) }
+    /// The outcome for each participant that has yet to finish.
+    fn outcomes(&self, attempt: Attempt) -> impl Iterator<Item = (Lane, Step)> {
+        let Decision { entry, slots } = &self.decision;
+        let commit =
+            move |slot| Step::ToParticipant(ToParticipant::Commit { attempt, slot, entry: entry.clone() });
+        slots
+            .iter()
+            .filter(|(lane, _)| self.awaited.contains(lane))
+            .map(move |&(lane, slot)| (lane, commit(slot)))
+    }
+
+    /// Sends the outcomes again, if the decision is committed.
+    fn announce(&self, host: &Host, pen: &Pen, post: &mut Post, attempt: Attempt) {
+        if pen.has_committed(host, self.logged) {
+            self.outcomes(attempt).for_each(|(lane, step)| post.add(lane, &step));
+        }
     }
 }
 
@@ -74,19 +92,31 @@ fn parts(submission: &Submission) -> (&Shards, &bytes::Bytes) {
 
 impl Decider {
     /// Undecided attempts died with the old head. Its decisions are carried through.
-    pub fn inherit(host: &Host, pen: &mut Pen) -> Self {
-        let inherited = pen
-            .state
-            .decisions
-            .iter()
-            .map(|(attempt, decision)| (*attempt, Unfinished::new(decision, host.now)));
-        let bytes = pen.state.decisions.values().map(|decision| decision.entry.data.len()).sum();
-        let decider = Self { unfinished: inherited.collect(), bytes, ..Self::default() };
-        for attempt in decider.unfinished.keys() {
+    pub fn inherit(host: &Host, pen: &mut Pen, decisions: FxHashMap<Attempt, Decision>) -> Self {
+        let mut decider = Self::default();
+        for (attempt, decision) in decisions {
             reached!("a new head inherited a decision");
-            pen.reply(Reply::Announce(*attempt));
+            decider.carry_out(host, pen, attempt, decision, LoggedAt::INHERITED);
         }
         decider
+    }
+
+    /// Has the participants told of a decision once the draft is committed, and waits for them.
+    fn carry_out(
+        &mut self,
+        host: &Host,
+        pen: &mut Pen,
+        attempt: Attempt,
+        decision: Decision,
+        logged: LoggedAt,
+    ) -> &mut Unfinished {
+        self.bytes += decision.entry.data.len();
+        self.attempts_by_stamp.insert(decision.entry.stamp, attempt);
+        let awaited = decision.slots.iter().map(|(lane, _)| *lane).collect();
+        let (callers, repeat) = (SmallVec::new(), Repeat::new(host.now));
+        let unfinished = Box::new(Unfinished { decision, logged, awaited, callers, repeat });
+        unfinished.outcomes(attempt).for_each(|(lane, step)| pen.send_on_commit(lane, &step));
+        self.unfinished.entry(attempt).insert_entry(unfinished).into_mut()
     }
 
     pub fn has_room(&self) -> bool {
@@ -94,10 +124,10 @@ impl Decider {
     }
 
     pub fn suspects_any(&self, host: &Host, shards: &[Shard]) -> bool {
-        shards.iter().any(|shard| self.suspects(host.layout.lane_of(*shard)))
+        !self.suspects.is_empty() && shards.iter().any(|shard| self.suspects(host.layout.lane_of(*shard)))
     }
 
-    pub fn suspects(&self, lane: Lane) -> bool {
+    fn suspects(&self, lane: Lane) -> bool {
         self.suspects.contains_key(&lane)
     }
 
@@ -126,7 +156,7 @@ impl Decider {
         self.next_number += 1;
         self.bytes += data.len();
         let attempt = Attempt { generation: pen.generation, number: self.next_number };
-        let undecided = Undecided { submission, slots, repeat: Repeat::new(host.now) };
+        let undecided = Box::new(Undecided { submission, slots, repeat: Repeat::new(host.now) });
         if undecided.slots.is_empty() {
             self.decide(host, pen, post, queue, attempt, undecided);
         } else {
@@ -135,30 +165,35 @@ impl Decider {
         }
     }
 
+    /// Notes that a participant has answered. Returns whether the lane had been suspected.
+    pub fn hear_from(&mut self, now: Time, lane: Lane) -> bool {
+        self.heard.insert(lane, now);
+        self.suspects.remove(&lane).is_some()
+    }
+
     pub fn handle(
         &mut self,
         host: &mut Host,
         pen: &mut Pen,
         post: &mut Post,
         queue: &mut TagQueue,
-        log: &Log,
-        (from, step): (Lane, ToDecider),
+        from: Lane,
+        step: ToDecider,
     ) {
-        self.suspects.remove(&from);
-        self.heard.insert(from, host.now);
         match step {
             ToDecider::Proposed { attempt, slot } if self.undecided.contains_key(&attempt) => {
                 self.hear_slot(host, pen, post, from, attempt, slot);
                 self.resume(host, pen, post, queue, attempt);
-                pen.seal_if_full(host);
             }
-            ToDecider::Proposed { attempt, slot } => match pen.state.decisions.get(&attempt) {
-                Some(decision) if decision.slots.contains(&(from, slot)) => self.announce(log, post, attempt),
+            ToDecider::Proposed { attempt, slot } => match self.unfinished.get(&attempt) {
+                Some(it) if it.decision.slots.contains(&(from, slot)) => {
+                    it.announce(host, pen, post, attempt)
+                }
                 // No one can now decide for this slot: earlier heads are fenced once this reply's
                 // record is committed, and a later head would not let that record commit.
                 _ => {
                     reached!("a decider disowned a slot");
-                    pen.reply(Reply::Step(from, Step::ToParticipant(ToParticipant::Abort { attempt, slot })));
+                    pen.send_on_commit(from, &Step::ToParticipant(ToParticipant::Abort { attempt, slot }));
                 }
             },
             ToDecider::Finished { attempt } => self.hear_finished(host, pen, from, attempt),
@@ -251,7 +286,7 @@ impl Decider {
         post: &mut Post,
         queue: &mut TagQueue,
         attempt: Attempt,
-        undecided: Undecided,
+        undecided: Box<Undecided>,
     ) {
         let here = pen.stream.lane;
         let is_participant = undecided.slots.iter().any(|(lane, _)| *lane == here);
@@ -303,11 +338,10 @@ impl Decider {
             return pen.reply(submission.caller().reply(receipt));
         }
         let decision = Decision { entry: Entry { stamp, shards: shards.clone(), data: data.clone() }, slots };
-        let unfinished = self.unfinished.entry(attempt).or_insert(Unfinished::new(&decision, host.now));
+        let is_in_place = !is_participant && shards.iter().any(|shard| host.layout.lane_of(*shard) == here);
+        let logged = pen.agreements.decide(attempt, &decision, is_in_place);
+        let unfinished = self.carry_out(host, pen, attempt, decision, logged);
         unfinished.callers.push(submission.caller());
-        self.bytes += data.len();
-        pen.change(host, Change::Decide(attempt, decision));
-        pen.reply(Reply::Announce(attempt));
     }
 
     /// To be called as an attempt stops being undecided.
@@ -318,8 +352,10 @@ impl Decider {
 
     /// Answers a retry, though not before the entry is in all of its shards.
     pub fn repeat(&mut self, pen: &mut Pen, caller: Caller, receipt: Receipt) {
-        match self.unfinished.values_mut().find(|unfinished| receipt == Receipt::Stamped(unfinished.stamp)) {
-            Some(Unfinished { callers, .. }) => {
+        let attempt =
+            if let Receipt::Stamped(stamp) = receipt { self.attempts_by_stamp.get(&stamp) } else { None };
+        match attempt.and_then(|attempt| self.unfinished.get_mut(attempt)).map(|it| &mut it.callers) {
+            Some(callers) => {
                 callers.truncate(MAX_CALLERS - 1);
                 callers.insert(0, caller);
             }
@@ -327,31 +363,15 @@ impl Decider {
         }
     }
 
-    /// Sends a decision to the participants that have yet to finish, if it is committed.
-    pub fn announce(&self, log: &Log, post: &mut Post, attempt: Attempt) {
-        if let (Some(decision), Some(unfinished)) =
-            (log.state.decisions.get(&attempt), self.unfinished.get(&attempt))
-        {
-            for &(lane, slot) in decision.slots.iter().filter(|(lane, _)| unfinished.awaited.contains(lane)) {
-                post.tell_participant(
-                    lane,
-                    ToParticipant::Commit { attempt, slot, entry: decision.entry.clone() },
-                );
-            }
-        }
-    }
-
     fn hear_finished(&mut self, host: &mut Host, pen: &mut Pen, from: Lane, attempt: Attempt) {
-        let Some(unfinished) = self.unfinished.get_mut(&attempt) else { return };
-        unfinished.awaited.retain(|lane| *lane != from);
-        if unfinished.awaited.is_empty() {
-            unfinished
-                .callers
-                .iter()
-                .for_each(|caller| caller.respond(host, Receipt::Stamped(unfinished.stamp)));
-            self.unfinished.remove(&attempt);
-            self.bytes -= pen.state.decisions[&attempt].entry.data.len();
-            pen.change(host, Change::Finish(attempt));
+        let hash_map::Entry::Occupied(mut unfinished) = self.unfinished.entry(attempt) else { return };
+        unfinished.get_mut().awaited.retain(|lane| *lane != from);
+        if unfinished.get().awaited.is_empty() {
+            let Unfinished { decision: Decision { entry, .. }, logged, callers, .. } = &*unfinished.remove();
+            callers.iter().for_each(|caller| caller.respond(host, Receipt::Stamped(entry.stamp)));
+            self.bytes -= entry.data.len();
+            self.attempts_by_stamp.remove(&entry.stamp);
+            pen.agreements.finish(attempt, *logged);
         }
     }
 
@@ -369,7 +389,7 @@ impl Decider {
     }
 
     /// Repeats unanswered steps, and returns the appends whose attempts it gave up.
-    pub fn tick(&mut self, host: &Host, log: &Log, post: &mut Post) -> Vec<Submission> {
+    pub fn tick(&mut self, host: &Host, pen: &Pen, post: &mut Post) -> Vec<Submission> {
         let mut given_up = Vec::new();
         for (attempt, undecided) in self.undecided.extract_if(|_, it| it.is_overdue(host, &self.heard)) {
             reached!("an attempt was given up for a silent participant");
@@ -383,12 +403,10 @@ impl Decider {
                 undecided.propose(host, post, *attempt);
             }
         }
-        let due = self
-            .unfinished
-            .iter_mut()
-            .filter_map(|(attempt, it)| it.repeat.is_due(host.now).then_some(*attempt));
-        for attempt in due.collect::<Vec<_>>() {
-            self.announce(log, post, attempt);
+        for (attempt, unfinished) in &mut self.unfinished {
+            if unfinished.repeat.is_due(host.now) {
+                unfinished.announce(host, pen, post, *attempt);
+            }
         }
         for (lane, repeat) in &mut self.suspects {
             if repeat.is_due(host.now) {
@@ -440,7 +458,7 @@ impl Undecided {
         let shards = shards.filter(|shard| host.layout.lane_of(*shard) == lane).collect();
         let key = append.body.key().map(|key| Box::new((*principal, key)));
         let tagging = append.body.tagging().and_then(|tagging| tagging.in_lane(host.layout, lane));
-        post.tell_participant(lane, ToParticipant::Propose { attempt, shards, key, tagging });
+        post.tell_participant(lane, ToParticipant::Propose(Proposal { attempt, shards, key, tagging }));
     }
 
     /// Needs no record: only this head could have decided the attempt, and now it never will.

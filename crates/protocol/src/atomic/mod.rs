@@ -15,22 +15,31 @@
 //!
 //! A conditional append is an atomic one whose tags and guards are [checked](guards) on the way.
 //!
+//! A record has [one batch](log) of slots and decisions, and makes one message of [`Steps`] for each other lane.
+//!
 //! The decider's log alone says what happened. Any step may be lost or repeated, and one that names
 //! another attempt or another slot changes nothing.
 
 mod decider;
 mod guards;
+mod log;
 mod participant;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sennit_wire::{Generation, Key, Lane, Principal, Refusal, Shards, Stamp, Tagging, Time, Wire};
+use sennit_wire::{
+    Decoder, Encoder, Generation, Key, Lane, Malformed, Principal, Refusal, Schema, Shards, Stamp, Tagging,
+    Time, Wire,
+};
 use smallvec::SmallVec;
 
 pub(crate) use self::decider::Decider;
 pub(crate) use self::guards::TagQueue;
+pub(crate) use self::log::{
+    AgreementBatch, AgreementChange, AgreementLog, AgreementWriter, LoggedAt, OpenAgreements,
+};
 pub(crate) use self::participant::Participant;
 use crate::epoch::News;
 use crate::head::HeadMessage;
@@ -65,6 +74,12 @@ pub(crate) struct Entry {
     data: Bytes,
 }
 
+impl Entry {
+    pub fn bytes(&self) -> usize {
+        self.data.len()
+    }
+}
+
 #[derive(Clone, Debug, Wire)]
 pub enum Step {
     ToParticipant(ToParticipant),
@@ -80,16 +95,20 @@ impl Step {
     }
 }
 
+/// Asks a lane for a slot on some of its shards.
+#[derive(Clone, Debug, Wire)]
+pub struct Proposal {
+    pub attempt: Attempt,
+    shards: Shards,
+    /// Only so that the participant can look among the keys that it has from version 0.2.
+    key: Option<Box<(Principal, Key)>>,
+    /// The tags and guards on those shards.
+    tagging: Option<Box<Tagging>>,
+}
+
 #[derive(Clone, Debug, Wire)]
 pub enum ToParticipant {
-    Propose {
-        attempt: Attempt,
-        shards: Shards,
-        /// Only so that the participant can look among the keys that it has from version 0.2.
-        key: Option<Box<(Principal, Key)>>,
-        /// The tags and guards on those shards.
-        tagging: Option<Box<Tagging>>,
-    },
+    Propose(Proposal),
     Commit {
         attempt: Attempt,
         slot: Stamp,
@@ -130,22 +149,83 @@ pub enum ToDecider {
     },
 }
 
-/// Gathers a burst's steps into one message for each lane.
+/// Steps for one lane, encoded as they were made. A step is ten times as large in memory, and thousands
+/// may be waiting for a commit.
+#[derive(Clone, Default)]
+pub struct Steps(Vec<Bytes>);
+
+impl Steps {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// A malformed step is lost with those that were made with it, as any step may be.
+    pub fn iter(&self) -> impl Iterator<Item = Step> {
+        self.0.iter().flat_map(|piece| Decoder::new(piece.clone()).into_items().map_while(Result::ok))
+    }
+}
+
+impl std::fmt::Debug for Steps {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_list().entries(self.iter()).finish()
+    }
+}
+
+impl Wire for Steps {
+    fn describe(schema: &mut Schema) {
+        Vec::<Step>::describe(schema);
+    }
+
+    fn encode(&self, out: &mut Encoder) {
+        self.0.encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        Wire::decode(input).map(Self)
+    }
+}
+
+/// Gathers steps into one message for each lane.
 #[derive(Debug, Default)]
-pub(crate) struct Post(BTreeMap<Lane, Vec<Step>>);
+pub(crate) struct Post(BTreeMap<Lane, (Steps, Encoder)>);
 
 impl Post {
-    pub fn add(&mut self, to: Lane, step: Step) {
-        self.0.entry(to).or_default().push(step);
+    /// Enough for a few steps, so that a quiet lane's encoder need not grow.
+    const FIRST_BYTES: usize = 1024;
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn add(&mut self, to: Lane, step: &Step) {
+        let (_, open) = self.0.entry(to).or_default();
+        if open.is_empty() {
+            open.reserve(Self::FIRST_BYTES);
+        }
+        step.encode(open);
     }
 
     fn tell_participant(&mut self, to: Lane, step: ToParticipant) {
-        self.add(to, Step::ToParticipant(step));
+        self.add(to, &Step::ToParticipant(step));
+    }
+
+    /// Takes over another's steps.
+    pub fn merge(&mut self, other: Self) {
+        for (to, steps) in other.into_messages() {
+            self.0.entry(to).or_default().0.0.extend(steps.0);
+        }
+    }
+
+    fn into_messages(self) -> impl Iterator<Item = (Lane, Steps)> {
+        self.0.into_iter().map(|(to, (mut steps, open))| {
+            steps.0.extend((!open.is_empty()).then(|| open.into_bytes()));
+            (to, steps)
+        })
     }
 
     /// The news that goes along lets the receiver adopt the epoch of any stamp in the steps.
     pub fn send(&mut self, host: &mut Host, log: &Log) {
-        while let Some((to, steps)) = self.0.pop_first() {
+        for (to, steps) in std::mem::take(self).into_messages() {
             let news = News::since(host, log, log.state.admissions.count().saturating_sub(1));
             host.tell_head(to, HeadMessage::News { from: log.lane, news, steps });
         }

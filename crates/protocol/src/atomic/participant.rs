@@ -1,27 +1,37 @@
 //! A lane's part in atomic appends that another lane decides.
 
+use std::collections::hash_map;
+
 use rustc_hash::FxHashMap;
 use sennit_wire::{Lane, Shards, SlotReport, Stamp, Tag};
 
 use super::guards::{Verdict, Waiter};
-use super::{Attempt, Post, Repeat, Slot, Step, TagQueue, ToDecider, ToParticipant};
-use crate::head::{Pen, Reply};
+use super::{Attempt, LoggedAt, Post, Proposal, Repeat, Slot, Step, TagQueue, ToDecider, ToParticipant};
+use crate::head::Pen;
 use crate::host::Host;
-use crate::lane::{Change, Log, TagChange};
+use crate::lane::{Change, TagChange};
 
-/// The slots themselves are in the lane's state. This only knows how long each has waited.
 #[derive(Debug)]
 pub(crate) struct Participant {
-    waits: FxHashMap<(Lane, Attempt), Repeat>,
+    /// The lane's open slots, as of the pen's draft.
+    open: FxHashMap<(Lane, Attempt), Box<Reservation>>,
+}
+
+#[derive(Debug)]
+struct Reservation {
+    slot: Slot,
+    logged: LoggedAt,
+    repeat: Repeat,
 }
 
 impl Participant {
-    pub fn inherit(host: &Host, pen: &Pen) -> Self {
-        if !pen.state.slots.is_empty() {
+    pub fn inherit(host: &Host, slots: FxHashMap<(Lane, Attempt), Slot>) -> Self {
+        if !slots.is_empty() {
             reached!("a new head inherited slots");
         }
-        let overdue = Repeat::hurried(host.now);
-        Self { waits: pen.state.slots.keys().map(|key| (*key, overdue)).collect() }
+        let (logged, repeat) = (LoggedAt::INHERITED, Repeat::hurried(host.now));
+        let open = slots.into_iter().map(|(key, slot)| (key, Box::new(Reservation { slot, logged, repeat })));
+        Self { open: open.collect() }
     }
 
     pub fn handle(
@@ -33,28 +43,27 @@ impl Participant {
         step: ToParticipant,
     ) {
         let answer = match step {
-            ToParticipant::Propose { attempt, key: Some(key), .. }
+            ToParticipant::Propose(Proposal { attempt, key: Some(key), .. })
                 if pen.state.writers.may_be_legacy_key(key.0, key.1) =>
             {
                 ToDecider::LegacyKey { attempt }
             }
-            ToParticipant::Propose { attempt, shards, tagging, .. } => {
-                match (pen.state.slots.get(&(decider, attempt)), tagging) {
-                    (Some(slot), _) => ToDecider::Proposed { attempt, slot: slot.stamp },
+            ToParticipant::Propose(Proposal { attempt, shards, tagging, .. }) => {
+                match (self.open.get(&(decider, attempt)), tagging) {
+                    (Some(open), _) => ToDecider::Proposed { attempt, slot: open.slot.stamp },
                     (None, None) => self.reserve(host, pen, decider, attempt, shards),
                     (None, Some(_)) if queue.contains(decider, attempt) => ToDecider::Alive,
                     (None, Some(tagging)) => {
                         let waiter =
                             Waiter { decider, attempt, tagging, shards: Some(shards), since: host.now };
-                        self.reserve_tagged(host, pen, queue, waiter);
-                        return pen.seal_if_full(host);
+                        return self.reserve_tagged(host, pen, queue, waiter);
                     }
                 }
             }
             // The decider will repeat it, and by then this lane will have asked for the epoch.
             ToParticipant::Commit { entry, .. } if entry.stamp.epoch() > pen.clock.epoch() => return,
             ToParticipant::Commit { attempt, slot, entry } => {
-                if self.close(host, pen, decider, attempt, slot) {
+                if self.close(pen, decider, attempt, slot) {
                     pen.write_atomic(host, entry.stamp, &entry.shards, slot, &entry.data);
                     let tags = Self::unlock(host, pen, queue, decider, attempt);
                     pen.write_tags(host, entry.stamp, tags);
@@ -62,7 +71,7 @@ impl Participant {
                 ToDecider::Finished { attempt }
             }
             ToParticipant::Abort { attempt, slot } => {
-                if self.close(host, pen, decider, attempt, slot) {
+                if self.close(pen, decider, attempt, slot) {
                     reached!("a slot was aborted");
                     Self::unlock(host, pen, queue, decider, attempt);
                 }
@@ -70,8 +79,7 @@ impl Participant {
             }
             ToParticipant::Probe => ToDecider::Alive,
         };
-        pen.reply(Reply::Step(decider, Step::ToDecider(answer)));
-        pen.seal_if_full(host);
+        pen.send_on_commit(decider, &Step::ToDecider(answer));
     }
 
     fn reserve(
@@ -83,8 +91,13 @@ impl Participant {
         shards: Shards,
     ) -> ToDecider {
         let stamp = pen.stamp(host, Stamp::ZERO, 1);
-        pen.change(host, Change::OpenSlot { decider, attempt, slot: Slot { stamp, shards } });
-        self.waits.insert((decider, attempt), Repeat::new(host.now));
+        let slot = Slot { stamp, shards };
+        let logged = pen.agreements.open_slot(decider, attempt, &slot);
+        let reservation = Box::new(Reservation { slot, logged, repeat: Repeat::new(host.now) });
+        assert!(
+            self.open.insert((decider, attempt), reservation).is_none(),
+            "an attempt has one open slot in a lane"
+        );
         ToDecider::Proposed { attempt, slot: stamp }
     }
 
@@ -100,7 +113,7 @@ impl Participant {
                 self.reserve(host, pen, decider, attempt, waiter.shards.expect("a proposal names its shards"))
             }
         };
-        pen.reply(Reply::Step(decider, Step::ToDecider(answer)));
+        pen.send_on_commit(decider, &Step::ToDecider(answer));
     }
 
     /// Releases the locks of a slot that has closed, and returns the tags that its entry has here.
@@ -113,38 +126,40 @@ impl Participant {
     }
 
     /// Returns whether that very slot was open.
-    fn close(&mut self, host: &Host, pen: &mut Pen, decider: Lane, attempt: Attempt, slot: Stamp) -> bool {
-        let open = pen.state.slots.get(&(decider, attempt)).is_some_and(|open| open.stamp == slot);
-        if open {
-            pen.change(host, Change::CloseSlot { decider, attempt });
-            self.waits.remove(&(decider, attempt));
+    fn close(&mut self, pen: &mut Pen, decider: Lane, attempt: Attempt, slot: Stamp) -> bool {
+        match self.open.entry((decider, attempt)) {
+            hash_map::Entry::Occupied(open) if open.get().slot.stamp == slot => {
+                let open = open.remove();
+                pen.agreements.close_slot(decider, attempt, &open.slot, open.logged);
+                true
+            }
+            _ => false,
         }
-        open
     }
 
     pub fn hear_of_new_head(&mut self, host: &Host, lane: Lane) {
-        self.waits
-            .iter_mut()
-            .filter(|((decider, _), _)| *decider == lane)
-            .for_each(|(_, wait)| wait.hurry(host.now));
+        let theirs = self.open.iter_mut().filter(|((decider, _), _)| *decider == lane);
+        theirs.for_each(|(_, open)| open.repeat.hurry(host.now));
     }
 
     /// Reminds deciders of the committed slots that have waited too long.
-    pub fn tick(&mut self, host: &Host, log: &Log, post: &mut Post) {
-        for (&(decider, attempt), wait) in &mut self.waits {
-            if wait.is_due(host.now)
-                && let Some(slot) = log.state.slots.get(&(decider, attempt))
-            {
-                post.add(decider, Step::ToDecider(ToDecider::Proposed { attempt, slot: slot.stamp }));
+    pub fn tick(&mut self, host: &Host, pen: &Pen, post: &mut Post) {
+        for (&(decider, attempt), open) in &mut self.open {
+            if open.repeat.is_due(host.now) && pen.has_committed(host, open.logged) {
+                post.add(decider, &Step::ToDecider(ToDecider::Proposed { attempt, slot: open.slot.stamp }));
             }
         }
     }
 
-    pub fn reports(&self, host: &Host, pen: &Pen) -> Vec<SlotReport> {
+    pub fn reports(&self, host: &Host) -> Vec<SlotReport> {
         let mut reports = Vec::new();
-        for (key @ (decider, _), slot) in &pen.state.slots {
-            let age_ms = self.waits.get(key).map_or(0, |wait| (host.now - wait.since).as_millis() as u64);
-            reports.extend(slot.shards.iter().map(|&shard| SlotReport { shard, decider: *decider, age_ms }));
+        for ((decider, _), open) in &self.open {
+            let age_ms = (host.now - open.repeat.since).as_millis() as u64;
+            reports.extend(open.slot.shards.iter().map(|&shard| SlotReport {
+                shard,
+                decider: *decider,
+                age_ms,
+            }));
         }
         reports.sort_by_key(|report| (report.shard, u64::MAX - report.age_ms));
         reports.dedup_by_key(|report| report.shard);

@@ -66,8 +66,8 @@ impl Ends {
             }
             let tip = *host.tip(log.lane);
             let through = *end.slots_through.get_or_insert(tip.clock);
-            let held =
-                log.state.holds().any(|hold| hold.slot <= through && end.selection.contains(hold.shard));
+            let holds = host.store.tip_holds(host.local(log.lane)).expect("a head wrote its newest record");
+            let held = holds.iter().any(|hold| hold.slot <= through && end.selection.contains(hold.shard));
             if !held {
                 self.shares.remove(end.principal, 1);
                 host.respond(end.from, Response::End { id: end.id, summary: Box::new(tip) });

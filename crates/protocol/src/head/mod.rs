@@ -31,7 +31,7 @@ use self::openings::Openings;
 pub(crate) use self::pen::{Pen, Reply};
 use self::pipeline::Pipeline;
 use crate::ConnectionId;
-use crate::atomic::{Decider, Participant, Post, Step, TagQueue, ToDecider, ToParticipant};
+use crate::atomic::{Decider, Participant, Post, Proposal, Step, Steps, TagQueue, ToDecider, ToParticipant};
 use crate::control::Placement;
 use crate::epoch::{News, Opener, Progress, create_topic};
 use crate::host::Host;
@@ -48,6 +48,9 @@ const INQUIRE_EVERY: Duration = Duration::from_millis(2);
 /// and not in front of the records that other heads are waiting for.
 const MAX_UNSYNCED_BYTES: u64 = 12 << 20;
 
+/// With this many proposals waiting for the end of the draft, they are taken at once.
+const MAX_PROPOSALS: usize = 4096;
+
 /// From one head to another.
 #[derive(Clone, Debug, Wire)]
 pub enum HeadMessage {
@@ -56,7 +59,7 @@ pub enum HeadMessage {
     /// The lane that the stamp names never issued it.
     Denial(Stamp),
     /// The sender's clock, and any steps of atomic agreement.
-    News { from: Lane, news: News, steps: Vec<Step> },
+    News { from: Lane, news: News, steps: Steps },
     /// The lane has a new head, which has missed whatever was sent before it opened.
     Opened(Lane),
     /// To the epoch lane.
@@ -80,6 +83,8 @@ pub(crate) struct Head {
     key_clock: KeyClock,
     decider: Decider,
     participant: Participant,
+    /// Those that the draft will take as it becomes a record. See [`Self::reserve_slots`].
+    proposals: Vec<(Lane, Proposal)>,
     tag_queue: TagQueue,
     post: Post,
     trimmer: Trimmer,
@@ -99,7 +104,7 @@ impl Head {
     pub fn open(host: &mut Host, log: &Log, placement: &Placement) -> Self {
         tracing::info!(lane = %log.lane, generation = %placement.generation(), "leading");
         host.totals.generations += 1;
-        let mut pen = Pen::new(host, log, placement.generation());
+        let (mut pen, inherited) = Pen::new(host, log, placement.generation());
         let mut pipeline = Pipeline::new(host, log.lane, placement);
         if pen.state.birth.0 == 0 {
             pen.change(host, Change::Born(host.birth()));
@@ -111,8 +116,9 @@ impl Head {
         }
         Self {
             lane: log.lane,
-            decider: Decider::inherit(host, &mut pen),
-            participant: Participant::inherit(host, &pen),
+            decider: Decider::inherit(host, &mut pen, inherited.decisions),
+            participant: Participant::inherit(host, inherited.slots),
+            proposals: Vec::new(),
             pen,
             pipeline,
             lobby: Lobby::default(),
@@ -212,7 +218,7 @@ impl Head {
                 }
             }
             HeadMessage::Denial(stamp) => self.lobby.hear_denial(stamp),
-            HeadMessage::News { from, news, steps } => self.hear_news(host, log, from, &news, steps),
+            HeadMessage::News { from, news, steps } => self.hear_news(host, from, &news, &steps),
             HeadMessage::Opened(lane) => self.hear_of_new_head(host, lane),
             HeadMessage::Progress(lane, progress) => {
                 if self.opener.as_mut().is_some_and(|opener| opener.hear(host, lane, &progress)) {
@@ -230,11 +236,11 @@ impl Head {
     fn tell_news(&self, host: &mut Host, log: &Log, to: Lane, their_admissions: u64) {
         if self.pipeline.is_active(host) {
             let news = News::since(host, log, their_admissions);
-            host.tell_head(to, HeadMessage::News { from: self.lane, news, steps: Vec::new() });
+            host.tell_head(to, HeadMessage::News { from: self.lane, news, steps: Steps::default() });
         }
     }
 
-    fn hear_news(&mut self, host: &mut Host, log: &Log, from: Lane, news: &News, steps: Vec<Step>) {
+    fn hear_news(&mut self, host: &mut Host, from: Lane, news: &News, steps: &Steps) {
         // A head that cannot commit must not pile up records.
         if self.pipeline.is_choked() {
             return;
@@ -244,15 +250,38 @@ impl Head {
             self.inquire(host, Stamp::new(Epoch(0), 0, from, host.origin));
         }
         self.lobby.stir(Need::News);
-        steps.into_iter().for_each(|step| self.take_step(host, log, from, step));
+        for step in steps.iter() {
+            match step {
+                // A full disk answers at once, since it makes few records.
+                Step::ToParticipant(ToParticipant::Propose(proposal))
+                    if !self.pipeline.is_disk_full(host) =>
+                {
+                    self.proposals.push((from, proposal))
+                }
+                step => self.take_step(host, from, step),
+            }
+        }
+        if self.proposals.len() >= MAX_PROPOSALS {
+            self.reserve_slots(host);
+        }
+    }
+
+    /// A slot holds back readers until the record after the next, so slots are stamped last in their
+    /// record. Then they hold back none of its entries, nor the decisions that were stamped meanwhile.
+    fn reserve_slots(&mut self, host: &mut Host) {
+        for (from, proposal) in std::mem::take(&mut self.proposals) {
+            self.take_step(host, from, Step::ToParticipant(ToParticipant::Propose(proposal)));
+        }
     }
 
     /// A full disk stops an atomic append for as long as it can be stopped: until it is decided.
-    fn take_step(&mut self, host: &mut Host, log: &Log, from: Lane, step: Step) {
+    fn take_step(&mut self, host: &mut Host, from: Lane, step: Step) {
         let Self { pen, post, decider, participant, tag_queue, pipeline, lobby, .. } = self;
         match step {
-            Step::ToParticipant(ToParticipant::Propose { attempt, .. }) if pipeline.is_disk_full(host) => {
-                post.add(from, Step::ToDecider(ToDecider::DiskFull { attempt }))
+            Step::ToParticipant(ToParticipant::Propose(Proposal { attempt, .. }))
+                if pipeline.is_disk_full(host) =>
+            {
+                post.add(from, &Step::ToDecider(ToDecider::DiskFull { attempt }))
             }
             Step::ToParticipant(step) => participant.handle(host, pen, tag_queue, from, step),
             Step::ToDecider(step) => {
@@ -261,12 +290,13 @@ impl Head {
                 {
                     decider.refuse(host, pen, post, attempt, Refusal::DiskFull);
                 }
-                if decider.suspects(from) {
+                if decider.hear_from(host.now, from) {
                     lobby.stir(Need::Lane);
                 }
-                decider.handle(host, pen, post, tag_queue, log, (from, step))
+                decider.handle(host, pen, post, tag_queue, from, step)
             }
         }
+        pen.seal_if_full(host);
         // The store counts only the records that it has been given.
         pipeline.send(host, pen);
     }
@@ -277,7 +307,9 @@ impl Head {
         for waiter in tag_queue.take_woken(host.now) {
             let attempt = waiter.attempt;
             match (&waiter.shards, pipeline.is_disk_full(host)) {
-                (Some(_), true) => post.add(waiter.decider, Step::ToDecider(ToDecider::DiskFull { attempt })),
+                (Some(_), true) => {
+                    post.add(waiter.decider, &Step::ToDecider(ToDecider::DiskFull { attempt }))
+                }
                 (Some(_), false) => participant.reserve_tagged(host, pen, tag_queue, waiter),
                 (None, true) => decider.refuse(host, pen, post, attempt, Refusal::DiskFull),
                 (None, false) => decider.resume(host, pen, post, tag_queue, attempt),
@@ -331,7 +363,7 @@ impl Head {
     pub fn advance(&mut self, host: &mut Host, log: &mut Log, copied: &Links) {
         let epoch = host.tip(self.lane).clock.epoch();
         while let Some(replies) = self.pipeline.commit_next(host, log) {
-            replies.into_iter().for_each(|reply| self.reply(host, log, reply));
+            replies.into_iter().for_each(|reply| self.reply(host, reply));
             self.lobby.stir(Need::News);
         }
         if !self.pipeline.is_choked() {
@@ -351,7 +383,7 @@ impl Head {
         self.post.send(host, log);
     }
 
-    fn reply(&mut self, host: &mut Host, log: &Log, reply: Reply) {
+    fn reply(&mut self, host: &mut Host, reply: Reply) {
         match reply {
             Reply::Client(to, mut response) => {
                 if let Response::Receipt { position, .. } = &mut response {
@@ -359,9 +391,8 @@ impl Head {
                 }
                 host.respond(to, response)
             }
-            Reply::Step(lane, step) => self.post.add(lane, step),
+            Reply::Steps(steps, _) => self.post.merge(steps),
             Reply::Deny(lane, stamp) => host.tell_head(lane, HeadMessage::Denial(stamp)),
-            Reply::Announce(attempt) => self.decider.announce(log, &mut self.post, attempt),
         }
     }
 
@@ -387,6 +418,9 @@ impl Head {
 
     /// Makes a record of the draft unless it is to go on growing, and starts all records on their way.
     pub fn end_round(&mut self, host: &mut Host, is_draft_due: bool) {
+        if is_draft_due && self.pipeline.is_ready(host) {
+            self.reserve_slots(host);
+        }
         if !is_draft_due && !self.pen.is_blank() {
             reached!("a draft waited for its beat");
         } else if !self.pen.is_blank() && self.pipeline.is_ready(host) {
@@ -420,8 +454,8 @@ impl Head {
         self.tag_queue.wake();
         self.tick_keys(host, log);
         if self.pipeline.is_active(host) {
-            self.participant.tick(host, log, &mut self.post);
-            for submission in self.decider.tick(host, log, &mut self.post) {
+            self.participant.tick(host, &self.pen, &mut self.post);
+            for submission in self.decider.tick(host, &self.pen, &mut self.post) {
                 self.submit(host, submission);
             }
         }
@@ -473,6 +507,6 @@ impl Head {
     }
 
     pub fn slot_reports(&self, host: &Host) -> Vec<SlotReport> {
-        self.participant.reports(host, &self.pen)
+        self.participant.reports(host)
     }
 }

@@ -1,16 +1,16 @@
 //! The head's pen: everything that is written goes through it, into the draft of the next record.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use sennit_wire::{
-    Encoder, Epoch, Generation, Header, Hold, Lane, Links, Position, Record, Refusal, Response, RunsBuilder,
-    Shard, Shards, Spread, Stamp, Stream, Summary, Tag, Tagging, TopicDefinition, Trailing, Wire, watermark,
+    Encoder, Epoch, Generation, Header, Lane, Links, Position, Record, Refusal, Response, RunsBuilder, Shard,
+    Shards, Spread, Stamp, Stream, Summary, Tag, Tagging, TopicDefinition, Trailing, Wire, watermark,
 };
 
 use super::clock::Clock;
 use crate::ConnectionId;
-use crate::atomic::{Attempt, Step};
+use crate::atomic::{AgreementWriter, LoggedAt, OpenAgreements, Post, Step, ToParticipant};
 use crate::epoch::{Admission, News, Sources};
 use crate::host::Host;
 use crate::lane::{Change, Log, State, TagChange, TagIndex, TagLocks};
@@ -25,11 +25,10 @@ const BOOKKEEPING_BYTES: usize = 64;
 #[derive(Debug)]
 pub(crate) enum Reply {
     Client(ConnectionId, Response),
-    Step(Lane, Step),
+    /// With about how much they weigh.
+    Steps(Post, usize),
     /// Tell a lane that this one never issued the stamp.
     Deny(Lane, Stamp),
-    /// Tell the participants of a decision.
-    Announce(Attempt),
 }
 
 impl Reply {
@@ -38,6 +37,7 @@ impl Reply {
             Self::Client(_, Response::Fenced { standing, .. }) => {
                 BOOKKEEPING_BYTES + size_of_val(&standing.atomics[..])
             }
+            Self::Steps(_, bytes) => *bytes,
             _ => BOOKKEEPING_BYTES,
         }
     }
@@ -49,8 +49,7 @@ pub(crate) struct Pen {
     pub generation: Generation,
     /// The lane's state as it will be once everything written is committed.
     pub state: State,
-    /// The state's open slots again, by shard.
-    holds: BTreeSet<(Shard, Stamp)>,
+    pub agreements: AgreementWriter,
     tags: TagIndex,
     pub clock: Clock,
     /// The last record's summary, with the draft's entries and links added.
@@ -58,6 +57,9 @@ pub(crate) struct Pen {
     changes: Encoder,
     runs: RunsBuilder,
     replies: Vec<Reply>,
+    /// The steps that wait for the draft to be committed.
+    steps: Post,
+    steps_bytes: usize,
     bookkeeping_bytes: usize,
     /// Whether the draft has entries that were stamped under the present links.
     has_entries: bool,
@@ -66,8 +68,10 @@ pub(crate) struct Pen {
 }
 
 impl Pen {
-    pub fn new(host: &Host, log: &Log, generation: Generation) -> Self {
-        let state = log.state_after_tail(host);
+    /// Also returns what earlier heads have left open.
+    pub fn new(host: &Host, log: &Log, generation: Generation) -> (Self, OpenAgreements) {
+        let mut state = log.state_after_tail(host);
+        let inherited = std::mem::take(&mut state.agreements).into_open();
         let summary = *host.store.tail(log.lane).next_back().map_or(host.tip(log.lane), Record::summary);
         let stream = host.local(log.lane);
         let mut clock = Clock::new(stream, summary.clock, host.now);
@@ -75,10 +79,10 @@ impl Pen {
         if clock.epoch() == Epoch(0) {
             clock.enter(host.now, Epoch(1));
         }
-        Self {
+        let pen = Self {
             stream,
             generation,
-            holds: state.holds().map(|hold| (hold.shard, hold.slot)).collect(),
+            agreements: AgreementWriter::new(&inherited, summary.position.index + 1),
             tags: TagIndex::of(&state.tags),
             state,
             clock,
@@ -86,18 +90,22 @@ impl Pen {
             changes: Encoder::default(),
             runs: RunsBuilder::default(),
             replies: Vec::new(),
+            steps: Post::default(),
+            steps_bytes: 0,
             bookkeeping_bytes: 0,
             has_entries: false,
             sealed: VecDeque::new(),
-        }
+        };
+        (pen, inherited)
     }
 
     pub fn is_blank(&self) -> bool {
-        self.bookkeeping_bytes == 0 && self.clock.newest() == self.summary.clock
+        self.bookkeeping_bytes + self.agreements.bytes() + self.steps_bytes == 0
+            && self.clock.newest() == self.summary.clock
     }
 
     fn draft_bytes(&self) -> usize {
-        self.runs.data_bytes() + self.bookkeeping_bytes
+        self.runs.data_bytes() + self.bookkeeping_bytes + self.agreements.bytes() + self.steps_bytes
     }
 
     pub fn unsent_bytes(&self) -> usize {
@@ -113,19 +121,9 @@ impl Pen {
     }
 
     pub fn change(&mut self, host: &Host, change: Change) {
-        match &change {
-            Change::OpenSlot { slot, .. } => {
-                self.holds.extend(slot.shards.iter().map(|shard| (*shard, slot.stamp)))
-            }
-            Change::CloseSlot { decider, attempt } => {
-                let slot = &self.state.slots[&(*decider, *attempt)];
-                slot.shards.iter().for_each(|shard| _ = self.holds.remove(&(*shard, slot.stamp)));
-            }
-            Change::Tags(change) => {
-                self.tags.follow(&self.state.tags, change);
-                self.bookkeeping_bytes += change.bytes();
-            }
-            _ => {}
+        if let Change::Tags(change) = &change {
+            self.tags.follow(&self.state.tags, change);
+            self.bookkeeping_bytes += change.bytes();
         }
         change.encode(&mut self.changes);
         self.bookkeeping_bytes += BOOKKEEPING_BYTES;
@@ -136,6 +134,21 @@ impl Pen {
     pub fn reply(&mut self, reply: Reply) {
         self.bookkeeping_bytes += reply.weight();
         self.replies.push(reply);
+    }
+
+    /// Like a reply, it makes a record.
+    pub fn send_on_commit(&mut self, to: Lane, step: &Step) {
+        if let Step::ToParticipant(ToParticipant::Commit { entry, .. }) = step {
+            self.steps_bytes += entry.bytes();
+        }
+        self.steps_bytes += BOOKKEEPING_BYTES;
+        self.steps.add(to, step);
+    }
+
+    /// Whether this head has committed that record. Its first record commits all that it inherited.
+    pub fn has_committed(&self, host: &Host, LoggedAt(index): LoggedAt) -> bool {
+        let tip = host.tip(self.stream.lane).position;
+        tip.generation == self.generation && index <= tip.index
     }
 
     pub fn write_batch(&mut self, first: Stamp, count: u64, batch: &Bytes) {
@@ -226,7 +239,14 @@ impl Pen {
     }
 
     pub fn seal(&mut self, host: &Host) {
-        let holds = self.oldest_holds();
+        if let Some(batch) = self.agreements.take_batch() {
+            Change::Agreements(batch).encode(&mut self.changes);
+        }
+        if !self.steps.is_empty() {
+            self.replies
+                .push(Reply::Steps(std::mem::take(&mut self.steps), std::mem::take(&mut self.steps_bytes)));
+        }
+        let holds = self.agreements.oldest_holds();
         let Position { generation: previous, index } = self.summary.position;
         let open = watermark(self.clock.newest(), holds.first().copied()).epoch();
         self.summary = Summary {
@@ -245,18 +265,9 @@ impl Pen {
             holds,
             ..Header::default()
         };
-        let record = Record::build(header, &std::mem::take(&mut self.changes).into_bytes(), &mut self.runs);
+        let record = Record::build(header, &self.changes.take_bytes(), &mut self.runs);
         self.sealed.push_back((record, std::mem::take(&mut self.replies)));
         (self.bookkeeping_bytes, self.has_entries) = (0, false);
-    }
-
-    /// Listing every slot would make records larger the further behind the lane was.
-    fn oldest_holds(&self) -> Vec<Hold> {
-        let next = |(shard, _): &(Shard, Stamp)| self.holds.range((*shard, Stamp::MAX)..).next().copied();
-        let oldest = std::iter::successors(self.holds.first().copied(), next);
-        let mut holds: Vec<_> = oldest.map(|(shard, slot)| Hold { slot, shard }).collect();
-        holds.sort_unstable();
-        holds
     }
 
     pub fn take_sealed(&mut self) -> Option<(Record, Vec<Reply>)> {

@@ -49,6 +49,7 @@ impl Log {
                 log.state = State::from_bytes(state)?;
             }
             records.iter().try_for_each(|record| log.state.apply_record(record, &host.tuning))?;
+            log.state.agreements.read_all()?;
             for (name, body) in attachments {
                 log.state.keys.supply(RunName(name), body);
             }

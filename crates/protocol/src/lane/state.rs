@@ -1,7 +1,6 @@
 //! What a lane remembers besides its entries, and the changes by which records alter it.
 
-use rustc_hash::FxHashMap;
-use sennit_wire::{Added, Append, Decoder, Hold, Lane, Malformed, Principal, Receipt, Record, Stamp, Wire};
+use sennit_wire::{Added, Append, Decoder, Lane, Malformed, Principal, Receipt, Record, Stamp, Wire};
 
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
 
@@ -10,7 +9,7 @@ use super::tags::{TagChange, TagLog};
 use super::writers::{Name, Writers};
 use super::{Known, Lineage, Settlement};
 use crate::Tuning;
-use crate::atomic::{Attempt, Decision, Slot};
+use crate::atomic::{AgreementBatch, AgreementChange, AgreementLog, Attempt, Decision, Slot};
 use crate::epoch::{Admission, Admissions, Catalogue, CatalogueChange};
 use crate::retention::{RetentionChange, RetentionState};
 
@@ -20,10 +19,8 @@ use crate::retention::{RetentionChange, RetentionState};
 pub(crate) struct State {
     pub lineage: Lineage,
     pub writers: Writers,
-    /// Room left for atomic appends that other lanes are deciding.
-    pub slots: FxHashMap<(Lane, Attempt), Slot>,
-    /// This lane's decisions that some slot has yet to hear, kept whatever the retention.
-    pub decisions: FxHashMap<Attempt, Decision>,
+    /// The pen's is empty, since a head keeps these in its decider and its participant.
+    pub agreements: AgreementLog,
     pub admissions: Admissions,
     /// The region's. It is in the map too, but the last disk left may have lost that.
     pub birth: Added<u64>,
@@ -38,9 +35,20 @@ pub(crate) struct State {
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum Change {
     Settle(Settlement),
-    Fence { name: Name, incarnation: u64 },
-    OpenSlot { decider: Lane, attempt: Attempt, slot: Slot },
-    CloseSlot { decider: Lane, attempt: Attempt },
+    Fence {
+        name: Name,
+        incarnation: u64,
+    },
+    /// Only version 0.2 and earlier wrote this and the next three, outside any batch.
+    OpenSlot {
+        decider: Lane,
+        attempt: Attempt,
+        slot: Slot,
+    },
+    CloseSlot {
+        decider: Lane,
+        attempt: Attempt,
+    },
     Decide(Attempt, Decision),
     Finish(Attempt),
     Admit(Box<Admission>),
@@ -50,16 +58,13 @@ pub(crate) enum Change {
     Retention(Box<RetentionChange>),
     Tags(TagChange),
     Catalogue(Box<CatalogueChange>),
+    Agreements(AgreementBatch),
 }
 
 impl Change {
     /// A record's changes, up to the first that is malformed.
     pub fn all_in(record: &Record) -> impl Iterator<Item = Result<Self, Malformed>> + use<> {
-        let mut input = Some(Decoder::new(record.changes()));
-        std::iter::from_fn(move || {
-            let change = Self::decode(input.as_mut().filter(|input| input.remaining() > 0)?);
-            Some(change.inspect_err(|_| input = None))
-        })
+        Decoder::new(record.changes()).into_items()
     }
 }
 
@@ -68,7 +73,10 @@ impl State {
         self.lineage.extend(record.position());
         self.entry_times.0.record(record.summary());
         for change in Change::all_in(record) {
-            self.apply(change?, tuning);
+            match change? {
+                Change::Agreements(batch) => self.agreements.push(record, batch)?,
+                change => self.apply(change, tuning),
+            }
         }
         Ok(())
     }
@@ -77,10 +85,17 @@ impl State {
         match change {
             Change::Settle(settlement) => self.writers.settle(&settlement, tuning.remembered as usize),
             Change::Fence { name, incarnation } => self.writers.fence(name, incarnation),
-            Change::OpenSlot { decider, attempt, slot } => drop(self.slots.insert((decider, attempt), slot)),
-            Change::CloseSlot { decider, attempt } => drop(self.slots.remove(&(decider, attempt))),
-            Change::Decide(attempt, decision) => drop(self.decisions.insert(attempt, decision)),
-            Change::Finish(attempt) => drop(self.decisions.remove(&attempt)),
+            Change::OpenSlot { decider, attempt, slot } => {
+                self.agreements.push_legacy(AgreementChange::OpenSlot { decider, attempt, slot })
+            }
+            Change::CloseSlot { decider, attempt } => {
+                self.agreements.push_legacy(AgreementChange::CloseSlot { decider, attempt })
+            }
+            Change::Decide(attempt, decision) => {
+                self.agreements.push_legacy(AgreementChange::Decide(attempt, decision))
+            }
+            Change::Finish(attempt) => self.agreements.push_legacy(AgreementChange::Finish(attempt)),
+            Change::Agreements(_) => unreachable!("a batch is applied with its record"),
             Change::Admit(admission) => self.admissions.push(*admission),
             Change::Born(birth) => self.birth = Added(birth),
             Change::Retention(change) => self.retention.0.apply(*change),
@@ -115,10 +130,5 @@ impl State {
             KeyStatus::Unused if self.writers.may_be_legacy_key(principal, key) => too_old,
             KeyStatus::Unused => Known::New,
         }
-    }
-
-    /// The open slots as readers see them, in no order.
-    pub fn holds(&self) -> impl Iterator<Item = Hold> {
-        self.slots.values().flat_map(|slot| slot.shards.iter().map(|&shard| Hold { slot: slot.stamp, shard }))
     }
 }

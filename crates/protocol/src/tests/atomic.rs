@@ -112,6 +112,28 @@ fn a_decision_outlives_both_of_the_heads_that_knew_of_it() {
     );
 }
 
+/// The batches behind it are too many to keep, so replicas must decode them.
+#[test]
+fn a_decision_that_stays_open_for_long_outlives_its_head() {
+    let mut region = Region::new(&[&[0, 1], &[2, 3], &[4, 5]]);
+    let stuck = atomic(WRITER, 0, &[0, 1, 2]);
+    region.transcript();
+    region.submit(&stuck);
+    while !region.transcript().contains("Decide") {
+        region.step();
+    }
+    region.paused.insert(4);
+    (1..100).for_each(|serial| _ = region.stamp(&atomic(WRITER, serial, &[0, 1])));
+    assert_eq!(region.truth.receipt(stuck.id), None);
+    kill_head(&mut region, 0);
+    region.run();
+    kill_head(&mut region, 2);
+    region.paused.clear();
+    region.wait(MOMENT);
+    region.truth.check_settled().unwrap();
+    region.stamp(&stuck);
+}
+
 #[test]
 fn a_silent_participant_is_given_up_on_and_frees_the_others() {
     let mut region = Region::new(&[&[0, 1], &[2, 3], &[4, 5]]);

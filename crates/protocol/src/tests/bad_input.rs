@@ -127,7 +127,8 @@ fn a_clock_that_hears_of_a_very_late_tick_lends_no_further_lead() {
     let (host, replicas) = region.nodes[2].server.parts();
     let mut news = crate::epoch::News::since(host, replicas[1].log(), 0);
     news.clock = late;
-    let message = Message::Head(Lane(0), HeadMessage::News { from: Lane(1), news, steps: Vec::new() });
+    let message =
+        Message::Head(Lane(0), HeadMessage::News { from: Lane(1), news, steps: Default::default() });
     region.happen(0, Event::Peer(sennit_wire::NodeId(2), message));
     region.ask(0, Request::Floor { lane: Lane(0), stamp: late.plus(1 << 20) });
     assert!(region.clock(0) < late);

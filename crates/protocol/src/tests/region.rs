@@ -36,6 +36,11 @@ fn name(value: &impl Debug) -> String {
     format!("{value:?}").chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
+fn names(change: &Change) -> Vec<String> {
+    let Change::Agreements(batch) = change else { return vec![name(change)] };
+    batch.changes().map(|change| name(&change.unwrap()).replace("InPlace", "")).collect()
+}
+
 impl Region {
     /// Each lane is on its list of nodes, the head first. There is one spare node.
     pub fn new(lanes: &[&[u16]]) -> Self {
@@ -201,7 +206,7 @@ impl Region {
                 for record in commit.records.iter().filter(|record| record.index() > known) {
                     let mut input = Decoder::new(record.changes());
                     let changes = std::iter::from_fn(|| Change::decode(&mut input).ok());
-                    let mut parts: Vec<_> = changes.map(|change| name(&change)).collect();
+                    let mut parts: Vec<_> = changes.flat_map(|change| names(&change)).collect();
                     parts.extend(record.runs().map(|run| format!("an entry on shard {}", run.shard)));
                     if record.header().previous != record.position().generation {
                         parts.push("a new generation".into());
@@ -211,8 +216,8 @@ impl Region {
                 }
             }
             Effect::Send(_, Message::Head(to, HeadMessage::News { from, steps, .. })) => {
-                for step in steps {
-                    let step = match step {
+                for step in steps.iter() {
+                    let step = match &step {
                         Step::ToParticipant(step) => name(step),
                         Step::ToDecider(step) => name(step),
                     };

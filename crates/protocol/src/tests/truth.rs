@@ -11,7 +11,8 @@ use sennit_wire::{
 use super::process::{Commit, Effect};
 use super::requests::{payload, shards_of};
 use crate::Tuning;
-use crate::lane::State;
+use crate::atomic::OpenAgreements;
+use crate::lane::{Change, State};
 
 /// An error says which promise was broken.
 pub type Verdict = Result<(), String>;
@@ -139,7 +140,23 @@ impl Truth {
             }
         }
         self.logs.entry(lane).or_default().push(record.clone());
+        self.check_agreements(lane)?;
         self.check_receipts()
+    }
+
+    /// Replicas drop old batches unread, on the head's word. That must come to the same as reading them all.
+    fn check_agreements(&self, lane: Lane) -> Verdict {
+        let mut all = OpenAgreements::default();
+        for record in self.log(lane) {
+            for change in Change::all_in(record) {
+                if let Ok(Change::Agreements(batch)) = change {
+                    all.apply_batch(record, &batch).map_err(|error| error.to_string())?;
+                }
+            }
+        }
+        let kept = self.state(lane, usize::MAX).agreements.into_open();
+        require!(kept.to_bytes() == all.to_bytes(), "lane {lane} keeps {kept:?}, but its log has {all:?}");
+        Ok(())
     }
 
     fn answer(&mut self, id: AppendId, receipt: Receipt) -> Verdict {
@@ -238,7 +255,7 @@ impl Truth {
     /// What must come to hold once faults stop, whether or not any client is left.
     pub fn check_settled(&self) -> Verdict {
         for lane in self.logs.keys() {
-            let State { slots, decisions, .. } = self.state(*lane, usize::MAX);
+            let OpenAgreements { slots, decisions } = self.state(*lane, usize::MAX).agreements.into_open();
             require!(
                 slots.is_empty() && decisions.is_empty(),
                 "lane {lane} still has {slots:?} and {decisions:?}"

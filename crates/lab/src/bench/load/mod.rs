@@ -32,6 +32,8 @@ use super::run::{Gate, Run, Worker};
 use super::workload::Harm;
 
 const APPENDS_PER_THREAD: f64 = 750_000.0;
+/// An atomic append is watched alone, and costs a generator about as much as this many others.
+const ATOMIC_WORK: f64 = 7.0;
 const FLAT_OUT_THREADS: usize = 4;
 
 /// Starts every writer of this process, and returns them with the way to prompt those that react.
@@ -61,8 +63,10 @@ fn start_region(run: &Arc<Run>, gate: &Gate, origin: Origin) -> Vec<Worker> {
 
     let shared_out =
         |total: usize| total.div_ceil(run.cluster.regions.len() * usize::from(run.part.count)).max(1);
+    let atomic_share = if load.conditional { 1.0 } else { load.atomic_share };
+    let peak_work = peak_rate * (1.0 + atomic_share * (ATOMIC_WORK - 1.0));
     let wanted =
-        if load.flat_out { FLAT_OUT_THREADS } else { (peak_rate / APPENDS_PER_THREAD).ceil() as usize };
+        if load.flat_out { FLAT_OUT_THREADS } else { (peak_work / APPENDS_PER_THREAD).ceil() as usize };
     let threads = load.threads.map_or(wanted.max(1), shared_out);
     let nodes = run.cluster.regions[usize::from(origin.0)].nodes.len().max(1);
     let clients =

@@ -38,7 +38,7 @@ pub struct Load {
     pub connections: usize,
     /// Overrides `connections`.
     pub clients: Option<usize>,
-    /// By default, one for every 750,000 appends a second.
+    /// By default, one for every 750,000 appends a second, where an atomic one counts as seven.
     pub threads: Option<usize>,
     /// The least time between a generator's looks at its schedule.
     #[serde(with = "humantime_serde")]

@@ -317,9 +317,10 @@ mod guards {
         vec![under_key(rivals()[0].clone()), rivals()[1].clone()]
     }
 
+    /// No time passes here, so it takes the batch to put the guard's stamp above the writer's.
     #[test]
     fn a_guard_meets_a_reserved_writer() {
-        races(vec![wide(1, &[A0], &[]), conditional(2, 2, &[0], &[], &[A0])]);
+        races(vec![wide(1, &[A0], &[]), batch(0, 0), conditional(2, 2, &[0], &[], &[A0])]);
     }
 
     #[test]

@@ -1,0 +1,291 @@
+//! How a lane logs its slots and decisions: one batch in each record, which replicas do not decode.
+//!
+//! Only a head uses them, and nearly all are over within a few records. So each batch also names the
+//! oldest record that began something still open, and a replica just keeps the records from there on.
+//! It reads them if it becomes the head, writes a checkpoint, or has kept too many.
+//!
+//! ```text
+//! record   7: open a, b   8: open c, close a   9: close b, open d   10: close c
+//! oldest   7              7                    8                    9
+//! ```
+//!
+//! See journal/94.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use sennit_wire::{Decoder, Encoder, Hold, Index, Lane, Malformed, Record, Schema, Shard, Stamp, Wire};
+use smallvec::SmallVec;
+
+use super::{Attempt, Decision, Entry, Slot};
+
+/// While something stays open, a replica decodes the oldest records beyond these bounds.
+const MAX_UNREAD_RECORDS: usize = 64;
+const MAX_UNREAD_BYTES: usize = 8 << 20;
+
+/// About what a change weighs without a payload.
+const CHANGE_BYTES: usize = 64;
+
+/// The part of a lane's state that a new head must carry through.
+#[derive(Clone, Debug, Default, Wire)]
+pub(crate) struct OpenAgreements {
+    /// Room left for atomic appends that other lanes are deciding.
+    pub slots: FxHashMap<(Lane, Attempt), Slot>,
+    /// This lane's decisions that some slot has yet to hear, kept whatever the retention.
+    pub decisions: FxHashMap<Attempt, Decision>,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum AgreementChange {
+    OpenSlot {
+        decider: Lane,
+        attempt: Attempt,
+        slot: Slot,
+    },
+    CloseSlot {
+        decider: Lane,
+        attempt: Attempt,
+    },
+    Decide(Attempt, Decision),
+    Finish(Attempt),
+    /// A decision whose entry is in the same record, and is not written a second time.
+    DecideInPlace {
+        attempt: Attempt,
+        stamp: Stamp,
+        slots: SmallVec<[(Lane, Stamp); 2]>,
+    },
+}
+
+/// One record's changes to the open agreements.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct AgreementBatch {
+    /// Everything that was begun in an earlier record than this is over.
+    oldest_open: Index,
+    changes: Bytes,
+}
+
+impl AgreementBatch {
+    /// It stops after the first error.
+    pub fn changes(&self) -> impl Iterator<Item = Result<AgreementChange, Malformed>> + use<> {
+        Decoder::new(self.changes.clone()).into_items()
+    }
+}
+
+impl OpenAgreements {
+    /// The open slots as readers see them, in no order.
+    pub fn holds(&self) -> impl Iterator<Item = Hold> {
+        self.slots.values().flat_map(|slot| slot.shards.iter().map(|&shard| Hold { slot: slot.stamp, shard }))
+    }
+
+    /// Applies the batch that is in `record`.
+    pub fn apply_batch(&mut self, record: &Record, batch: &AgreementBatch) -> Result<(), Malformed> {
+        let mut entries = None;
+        for change in batch.changes() {
+            match change? {
+                AgreementChange::DecideInPlace { attempt, stamp, slots } => {
+                    let entry = entries.get_or_insert_with(|| atomic_entries(record)).remove(&stamp);
+                    let entry = entry.ok_or(Malformed("a decision's entry is not in its record"))?;
+                    self.decisions.insert(attempt, Decision { entry, slots });
+                }
+                change => self.apply(change),
+            }
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, change: AgreementChange) {
+        match change {
+            AgreementChange::OpenSlot { decider, attempt, slot } => {
+                drop(self.slots.insert((decider, attempt), slot))
+            }
+            AgreementChange::CloseSlot { decider, attempt } => drop(self.slots.remove(&(decider, attempt))),
+            AgreementChange::Decide(attempt, decision) => drop(self.decisions.insert(attempt, decision)),
+            AgreementChange::Finish(attempt) => drop(self.decisions.remove(&attempt)),
+            AgreementChange::DecideInPlace { .. } => unreachable!("it is only ever in a batch"),
+        }
+    }
+}
+
+fn atomic_entries(record: &Record) -> FxHashMap<Stamp, Entry> {
+    let entries = record.runs().flat_map(|run| run.entries().map_while(Result::ok));
+    let atomic = entries.filter_map(|it| {
+        let (stamp, shards) = (it.stamp, it.atomic?.shards);
+        Some((stamp, Entry { stamp, shards, data: record.bytes().slice_ref(it.data) }))
+    });
+    atomic.collect()
+}
+
+/// A replica's [`OpenAgreements`], which it works out only on demand. It is encoded as they are.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct AgreementLog {
+    /// As of the record before the first that is unread.
+    read: OpenAgreements,
+    unread: VecDeque<(Record, AgreementBatch)>,
+    unread_bytes: usize,
+}
+
+impl AgreementLog {
+    pub fn push(&mut self, record: &Record, batch: AgreementBatch) -> Result<(), Malformed> {
+        let oldest_open = batch.oldest_open;
+        self.unread_bytes += record.bytes().len();
+        self.unread.push_back((record.clone(), batch));
+        if self.unread[0].0.index() <= oldest_open {
+            self.read = OpenAgreements::default();
+        }
+        while let Some((over, _)) = self.unread.pop_front_if(|(record, _)| record.index() < oldest_open) {
+            self.unread_bytes -= over.bytes().len();
+        }
+        while self.unread.len() > MAX_UNREAD_RECORDS || self.unread_bytes > MAX_UNREAD_BYTES {
+            reached!("a replica decoded the batches behind an agreement that stayed open");
+            self.read_oldest()?;
+        }
+        Ok(())
+    }
+
+    /// Takes a change of version 0.2, which wrote no batches.
+    pub fn push_legacy(&mut self, change: AgreementChange) {
+        self.read.apply(change);
+    }
+
+    fn read_oldest(&mut self) -> Result<(), Malformed> {
+        let (record, batch) = self.unread.pop_front().expect("there is an unread record");
+        self.unread_bytes -= record.bytes().len();
+        self.read.apply_batch(&record, &batch)
+    }
+
+    /// Decodes all that is unread, so that a record from a disk fails here if it is going to.
+    pub fn read_all(&mut self) -> Result<(), Malformed> {
+        (0..self.unread.len()).try_for_each(|_| self.read_oldest())
+    }
+
+    pub fn into_open(mut self) -> OpenAgreements {
+        self.read_all().expect("a head writes only valid changes");
+        self.read
+    }
+}
+
+impl Wire for AgreementLog {
+    fn describe(schema: &mut Schema) {
+        OpenAgreements::describe(schema);
+        AgreementChange::describe(schema);
+    }
+
+    fn encode(&self, out: &mut Encoder) {
+        self.clone().into_open().encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        Ok(Self { read: Wire::decode(input)?, ..Self::default() })
+    }
+}
+
+/// The index of the record in which a slot was opened or a decision made. Zero if it was inherited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LoggedAt(pub Index);
+
+impl LoggedAt {
+    pub const INHERITED: Self = Self(0);
+}
+
+/// The head's side: it gathers the next record's batch, and knows what that record's header must say.
+#[derive(Debug)]
+pub(crate) struct AgreementWriter {
+    /// The next record's index.
+    next: LoggedAt,
+    changes: Encoder,
+    bytes: usize,
+    /// How many open slots and unfinished decisions each record has.
+    open: BTreeMap<LoggedAt, usize>,
+    /// Each shard's open slots, oldest first.
+    holds: BTreeMap<Shard, VecDeque<Stamp>>,
+}
+
+impl AgreementWriter {
+    pub fn new(inherited: &OpenAgreements, next_index: Index) -> Self {
+        let count = inherited.slots.len() + inherited.decisions.len();
+        let open = (count > 0).then_some((LoggedAt::INHERITED, count)).into_iter().collect();
+        let (next, changes, holds) = (LoggedAt(next_index), Encoder::default(), BTreeMap::new());
+        let mut writer = Self { next, changes, bytes: 0, open, holds };
+        let mut holds: Vec<_> = inherited.holds().collect();
+        holds.sort_unstable();
+        holds.into_iter().for_each(|hold| writer.hold(hold.shard, hold.slot));
+        writer
+    }
+
+    /// About how much the batch weighs so far.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn open_slot(&mut self, decider: Lane, attempt: Attempt, slot: &Slot) -> LoggedAt {
+        slot.shards.iter().for_each(|shard| self.hold(*shard, slot.stamp));
+        self.begin(AgreementChange::OpenSlot { decider, attempt, slot: slot.clone() })
+    }
+
+    pub fn close_slot(&mut self, decider: Lane, attempt: Attempt, slot: &Slot, opened: LoggedAt) {
+        for shard in &slot.shards {
+            let holds = self.holds.get_mut(shard).expect("an open slot holds its shards");
+            holds.remove(holds.binary_search(&slot.stamp).expect("an open slot holds its shards"));
+        }
+        self.end(AgreementChange::CloseSlot { decider, attempt }, opened);
+    }
+
+    /// `is_in_place` says that the entry has been written to the same record.
+    pub fn decide(&mut self, attempt: Attempt, decision: &Decision, is_in_place: bool) -> LoggedAt {
+        if is_in_place {
+            let (stamp, slots) = (decision.entry.stamp, decision.slots.clone());
+            return self.begin(AgreementChange::DecideInPlace { attempt, stamp, slots });
+        }
+        self.bytes += decision.entry.data.len();
+        self.begin(AgreementChange::Decide(attempt, decision.clone()))
+    }
+
+    pub fn finish(&mut self, attempt: Attempt, decided: LoggedAt) {
+        self.end(AgreementChange::Finish(attempt), decided);
+    }
+
+    fn hold(&mut self, shard: Shard, slot: Stamp) {
+        let holds = self.holds.entry(shard).or_default();
+        assert!(holds.back().is_none_or(|last| *last <= slot), "a lane's slots rise");
+        holds.push_back(slot);
+    }
+
+    fn begin(&mut self, change: AgreementChange) -> LoggedAt {
+        *self.open.entry(self.next).or_default() += 1;
+        self.write(&change);
+        self.next
+    }
+
+    fn end(&mut self, change: AgreementChange, began: LoggedAt) {
+        let count = self.open.get_mut(&began).expect("what ends was open");
+        *count -= 1;
+        if *count == 0 {
+            self.open.remove(&began);
+        }
+        self.write(&change);
+    }
+
+    fn write(&mut self, change: &AgreementChange) {
+        change.encode(&mut self.changes);
+        self.bytes += CHANGE_BYTES;
+    }
+
+    /// Each shard's oldest hold, oldest first. Listing every slot would make records larger the further
+    /// behind the lane was.
+    pub fn oldest_holds(&mut self) -> Vec<Hold> {
+        self.holds.retain(|_, holds| !holds.is_empty());
+        let mut holds: Vec<_> =
+            self.holds.iter().map(|(&shard, holds)| Hold { slot: holds[0], shard }).collect();
+        holds.sort_unstable();
+        holds
+    }
+
+    /// To be called once for each record. None if nothing has changed.
+    pub fn take_batch(&mut self) -> Option<AgreementBatch> {
+        self.next.0 += 1;
+        let LoggedAt(oldest_open) = self.open.keys().next().copied().unwrap_or(self.next);
+        (std::mem::take(&mut self.bytes) > 0)
+            .then(|| AgreementBatch { oldest_open, changes: self.changes.take_bytes() })
+    }
+}
