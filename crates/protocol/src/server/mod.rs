@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use sennit_storage::{OpenError, Recovered, Store};
 use sennit_wire::{Lane, Links, Outage, Response, RunId, Time, Totals, Wire};
 
@@ -23,6 +24,7 @@ use crate::shipping::{Backlog, Copies, Feeds, Neighbours};
 use crate::{Config, ConnectionId, Now, Output};
 
 const MAINTAIN_EVERY: Duration = Duration::from_millis(100);
+const MEASURE_STATES_INTERVAL: Duration = Duration::from_secs(1);
 /// A store that is given nothing for this long writes down what is committed.
 const RECORD_COMMITS_EVERY: Duration = Duration::from_millis(250);
 
@@ -304,16 +306,24 @@ impl Server {
         }
     }
 
-    fn checkpoint(&mut self) {
+    fn states(&self) -> Vec<(Lane, Bytes)> {
         let logs =
             self.replicas.iter().map(Replica::log).filter(|log| self.host.tip(log.lane).position.index > 0);
-        let states = logs.map(|log| (log.lane, log.state.to_bytes())).collect();
+        logs.map(|log| (log.lane, log.state.to_bytes())).collect()
+    }
+
+    fn checkpoint(&mut self) {
+        let states = self.states();
         self.host.store.checkpoint(states);
         self.host.weigh_backlog();
     }
 
     fn tick(&mut self) {
         self.detect_rollback();
+        if self.host.is_beat(MEASURE_STATES_INTERVAL) && self.host.store.wants_state_bytes() {
+            let bytes = self.states().iter().map(|(_, state)| state.len() as u64).sum();
+            self.host.store.revise_state_bytes(bytes);
+        }
         let host = &mut self.host;
         // Ticks fall on multiples of the wall clock, so nodes whose clocks agree tick together.
         let steady = Duration::from_millis(self.began.wall_ms) + (host.now - self.began.time);

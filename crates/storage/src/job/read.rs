@@ -2,6 +2,7 @@
 
 use sennit_wire::{Index, Record, Selection, bundle};
 
+use crate::format::BLOCK_BYTES;
 use crate::format::index::Spot;
 use crate::query::page_through;
 use crate::span::{Fault, Span};
@@ -135,6 +136,9 @@ impl Reader<'_> {
     fn records(&mut self, start: Cursor, scratch: &mut Scratch) -> Result<Answer, Fault> {
         let (Read { query, spans, .. }, disk) = (self.read, self.disk);
         let (mut records, mut size, mut full) = (Vec::new(), 0, false);
+        // Records may have no entries, and a small page must not take a round trip for each of those.
+        let is_page = matches!(query.want, Want::Runs(_)) && query.max_bytes > 0;
+        let limit_bytes = query.limit_bytes().max(if is_page { BLOCK_BYTES as usize } else { 0 });
         for (number, span) in spans.iter().enumerate().skip(start.span) {
             let first = span.first.max(start.index);
             if full || first > span.last.min(query.until()) {
@@ -146,7 +150,7 @@ impl Reader<'_> {
             while count < spots.len() && !full {
                 size += spots[count].body_bytes as usize;
                 count += 1;
-                full = size >= query.limit_bytes() || records.len() + count >= MAX_PARTS;
+                full = size >= limit_bytes || records.len() + count >= MAX_PARTS;
             }
             span.read_records(disk, scratch, first, &spots[..count], |record| records.push(record))?;
         }

@@ -23,8 +23,10 @@ pub struct Checkpoints {
     pub durable: u64,
     /// The one before that, which a start-up would go back to if it found damage.
     pub fallback: u64,
-    /// The size of the open segment's checkpoint, less the records in it.
+    /// The size of the open segment's checkpoint, less the records in it, or of the next if that is known.
     pub bytes: u64,
+    /// The lanes' states' part of that.
+    state_bytes: u64,
     /// Whether the open segment has had a new record or a trim, and when that was first seen. Records that were
     /// only written again do not count, or an idle store would go on sealing and squeezing them.
     pub is_occupied: bool,
@@ -40,6 +42,7 @@ impl Checkpoints {
             durable,
             fallback: 0,
             bytes: 0,
+            state_bytes: 0,
             is_occupied: false,
             occupied_ms: None,
             strays,
@@ -64,6 +67,18 @@ impl Store {
         open == self.checkpoints.durable && (full || old)
     }
 
+    /// Whether the last checkpoint is so large that it keeps its segment open, and space is short. The
+    /// states may have shrunk since, and then nothing else would free it: see [`Self::revise_state_bytes`].
+    pub fn wants_state_bytes(&self) -> bool {
+        self.space() != Space::Plenty && 2 * self.checkpoints.bytes > self.options.full_segment_bytes()
+    }
+
+    /// Says how large the lanes' states would be in the next checkpoint.
+    pub fn revise_state_bytes(&mut self, bytes: u64) {
+        let before = std::mem::replace(&mut self.checkpoints.state_bytes, bytes);
+        self.checkpoints.bytes = self.checkpoints.bytes.saturating_sub(before) + bytes;
+    }
+
     /// What the tails would take in a checkpoint.
     pub(super) fn tail_bytes(&self) -> u64 {
         let tails = self.catalog.streams.values().flat_map(|log| &log.tail.0);
@@ -86,6 +101,7 @@ impl Store {
         if let Some(note) = &self.note {
             self.writer.put_fact(&Fact::Note(note.clone()));
         }
+        self.checkpoints.state_bytes = states.iter().map(|(_, state)| state.len() as u64).sum();
         let lanes: BTreeSet<Lane> = states.iter().map(|(lane, _)| *lane).collect();
         for (lane, state) in states {
             let tip = self.log(self.local(lane)).tip.clone();

@@ -99,3 +99,14 @@ fn a_store_that_is_full_of_entries_stops_squeezing() {
     (0..20).for_each(|_| rig.pass(100));
     assert_eq!((rig.store.written(), rig.gaps(REMOTE)), (written, vec![]));
 }
+
+#[test]
+fn a_checkpoint_of_states_that_have_shrunk_does_not_keep_the_disk_full() {
+    let mut rig = Rig::new(Options { max_bytes: Some(1 << 20), reserve_bytes: 512 << 10, ..small() });
+    rig.store.checkpoint(vec![(LANE, vec![7; 600 << 10].into())]);
+    rig.settle();
+    assert!(rig.store.space() == Space::Low && rig.store.wants_state_bytes());
+    rig.store.revise_state_bytes(100);
+    rig.pass(100);
+    assert_eq!(rig.store.space(), Space::Plenty);
+}

@@ -147,3 +147,13 @@ fn thousands_of_tiny_records_and_one_huge_one_read_back() {
     rig.settle();
     assert!(rig.crash().read(REMOTE, 1) == all);
 }
+
+#[test]
+fn a_small_page_passes_over_records_that_have_no_entries() {
+    let mut rig = Rig::new(small());
+    for index in 1..=20 {
+        rig.store.add(build(header(REMOTE, index), if index < 19 { &[] } else { &[0] }, 10));
+    }
+    rig.settle();
+    assert_eq!(stamps(&rig.page(REMOTE, from(1), Selection::All, 1)), [clock(REMOTE, 19)]);
+}
