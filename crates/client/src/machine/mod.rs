@@ -125,6 +125,8 @@ impl Client {
             (false, false) => {}
         }
         self.view.see(clock);
+        self.view.count_pong(from, clock);
+        self.update_outage(now);
         if !std::mem::replace(&mut self.view.has_pong, true) {
             self.wake_everything(now);
         }
@@ -137,12 +139,16 @@ impl Client {
     }
 
     fn update_outage(&mut self, now: Time) {
-        if self.view.update_outage(now) {
+        if self.view.update_outage() {
             self.wake_everything(now);
         }
     }
 
     fn handle_routes(&mut self, now: Time, from: NodeId, routes: Routes) {
+        // A process's map never goes back, and its offer ends with its connection.
+        if self.view.offers.get(&from).is_some_and(|newer| newer.version > routes.version) {
+            return;
+        }
         self.view.offers.insert(from, routes);
         self.reroute(now);
     }
@@ -162,9 +168,7 @@ impl Client {
 
     /// Cuts batches, and does whatever is due.
     pub fn advance(&mut self, now: Time) {
-        if self.view.ping(now) {
-            self.update_outage(now);
-        }
+        self.view.ping(now);
         self.appends.advance(now, &mut self.view);
         self.calls.advance(now, &mut self.view);
     }

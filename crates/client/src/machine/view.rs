@@ -1,6 +1,6 @@
 //! The client's view of its region: where the lanes are, who can be reached, and what time it is.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
@@ -15,8 +15,9 @@ use super::{Topic, Tuning};
 
 const PING_EVERY: Duration = Duration::from_secs(1);
 
-/// How long a client waits for `sennit admin found`, which may be on its way.
-const FOUNDING_TIMEOUT: Duration = Duration::from_secs(3);
+/// How many pings a client waits for `sennit admin found`, which may be on its way. It counts answers and
+/// not time, since a client that was paused or cut off would not have heard of the founding.
+const FOUNDING_PINGS: u32 = 3;
 
 /// A floor has no answer, so one that is still needed is repeated this often.
 pub const FLOOR_EVERY: Duration = Duration::from_millis(50);
@@ -63,10 +64,12 @@ pub struct View {
     pub history: History,
     /// Why nothing can be appended, if waiting will not help.
     pub outage: Option<Outage>,
-    /// Since when every node has said that its data folder is empty.
-    unfounded_since: Option<Time>,
     /// Every topic that a node has shown us.
     pub topics: BTreeMap<TopicId, Topic>,
+    /// How many pings each node has answered with no history, while all have said that their folders are empty.
+    empty_pongs: BTreeMap<NodeId, u32>,
+    /// The nodes that have yet to answer the last ping. Some pongs come unasked.
+    pinged: BTreeSet<NodeId>,
     pub has_pong: bool,
     pub ping_at: Time,
     pub outbox: VecDeque<(NodeId, Request)>,
@@ -94,8 +97,9 @@ impl View {
             birth: 0,
             history: History::default(),
             outage: None,
-            unfounded_since: None,
             topics: BTreeMap::new(),
+            empty_pongs: BTreeMap::new(),
+            pinged: BTreeSet::new(),
             has_pong: false,
             ping_at: Time::NEVER,
             outbox: VecDeque::new(),
@@ -153,30 +157,40 @@ impl View {
         birth != 0 && self.birth != 0 && birth != self.birth
     }
 
+    pub fn count_pong(&mut self, from: NodeId, clock: Stamp) {
+        let count = self.empty_pongs.entry(from).or_default();
+        *count =
+            if clock == Stamp::ZERO { count.saturating_add(self.pinged.remove(&from).into()) } else { 0 };
+    }
+
     /// Returns whether the outage has changed. One node may be out of date, so all that answer must agree.
     /// A node that does not answer may have the region's data.
-    pub fn update_outage(&mut self, now: Time) -> bool {
+    pub fn update_outage(&mut self) -> bool {
         let all_say = |outage| self.offers.values().all(|routes| routes.outage == Some(outage));
         let is_stopped = !self.offers.is_empty() && all_say(Outage::Stopped);
         let is_unfounded = self.offers.len() >= self.nodes.len() && all_say(Outage::Unfounded);
-        self.unfounded_since = is_unfounded.then(|| self.unfounded_since.unwrap_or(now));
-        let is_overdue = self.unfounded_since.is_some_and(|since| now >= since + FOUNDING_TIMEOUT);
+        if !is_unfounded {
+            self.empty_pongs.clear();
+        }
+        let is_overdue = is_unfounded
+            && self
+                .offers
+                .keys()
+                .all(|node| self.empty_pongs.get(node).is_some_and(|it| *it >= FOUNDING_PINGS));
         let outage = is_stopped.then_some(Outage::Stopped).or(is_overdue.then_some(Outage::Unfounded));
         let outage = self.history.outage().or(outage);
         std::mem::replace(&mut self.outage, outage) != outage
     }
 
-    /// Returns whether pings were due.
-    pub fn ping(&mut self, now: Time) -> bool {
-        let is_due = now >= self.ping_at;
-        if is_due {
+    pub fn ping(&mut self, now: Time) {
+        if now >= self.ping_at {
             self.ping_at = now + PING_EVERY;
             // A stranger is pinged too, in case its node comes back with the region's own birth.
             let is_open = |reach: Reach| matches!(reach, Reach::Connected | Reach::Stranger);
             let connected = self.nodes.iter().filter(|(_, (_, reach))| is_open(*reach));
-            self.outbox.extend(connected.map(|(node, _)| (*node, Request::Ping)));
+            self.pinged = connected.map(|(node, _)| *node).collect();
+            self.outbox.extend(self.pinged.iter().map(|node| (*node, Request::Ping)));
         }
-        is_due
     }
 
     /// Takes on the best routes on offer if they are newer, and returns the lanes that have moved.

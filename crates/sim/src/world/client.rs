@@ -38,6 +38,8 @@ pub(super) struct Line {
     /// The latest arrival at the node, and at the client.
     pub arrivals: [Time; 2],
     pub failures: u32,
+    /// If all that the node has sent says that its region is unfounded: when it first and last said so.
+    pub unfounded: Option<(Time, Time)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit_protocol::{ConnectionId, Input};
-use sennit_wire::{NodeId, Principal, Request, Response};
+use sennit_wire::{NodeId, Outage, Principal, Request, Response, Stamp};
 
 use super::client::{Line, News};
 use super::{ClientId, Event, Party, World};
@@ -93,6 +93,15 @@ impl World {
         response: Response,
     ) {
         if self.line(client, node).connection == Some(on) {
+            let (now, line) = (self.now, self.line(client, node));
+            line.unfounded = match (&response, line.unfounded) {
+                (Response::Routes(routes), _) if routes.outage != Some(Outage::Unfounded) => None,
+                (Response::Routes(_), None) => Some((now, now)),
+                (Response::Pong { clock, .. }, Some((first, _))) => {
+                    (*clock == Stamp::ZERO).then_some((first, now))
+                }
+                (_, unchanged) => unchanged,
+            };
             self.tell(client, News::Response(node, response));
         }
     }

@@ -10,6 +10,7 @@ use sennit_wire::{Bookmark, Links, Outage, Shard, ShardSet, Stamp, checksum};
 use super::topics::MAX_SHARDS;
 use super::{AppendId, Errand, SessionId};
 use crate::check::starts::{self, Wanted};
+use crate::dice::ms;
 use crate::world::{ClientId, Notice, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -269,7 +270,12 @@ impl World {
         let mut servers =
             self.nodes_of(self.home_of(session)).into_iter().filter_map(|node| self.server(node));
         match outage {
-            Outage::Unfounded => servers.all(|server| !server.report().controller.founded),
+            Outage::Unfounded => {
+                // News of a founding takes time to reach a client.
+                let mut lines = self.clients[self.client_of(session).0].lines.values();
+                servers.all(|server| !server.report().controller.founded)
+                    || lines.all(|line| line.unfounded.is_some_and(|(first, last)| last - first >= ms(1000)))
+            }
             Outage::Stopped | Outage::RolledBack => !self.is_checked,
         }
     }
