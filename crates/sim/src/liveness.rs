@@ -23,7 +23,11 @@ pub fn demand(world: &mut World, faults: &Faults, rest: Duration) {
         .retain(|reader| world.reading(*reader).from_oldest && world.reading(*reader).delivered.is_empty());
     let probes = probe(world, faults);
     converge(world, faults);
-    world.outwait(|world| straggler(world, &probes, &unstarted));
+    // An append whose outcome was unknown may be committed during this wait, and then must be shipped too.
+    world.outwait(|world| {
+        attend(world, faults);
+        straggler(world, &probes, &unstarted).or_else(|| health::obstacle(world))
+    });
     world.declare_settled();
     read_everything(world, faults);
     demand_rest(world, faults, rest);
@@ -33,11 +37,7 @@ pub fn demand(world: &mut World, faults: &Faults, rest: Duration) {
 /// An operator and a supervisor stand by: a failing sync may still be lying in wait.
 fn attend(world: &mut World, faults: &Faults) {
     world.all_nodes().for_each(|node| world.start(node));
-    for region in world.regions() {
-        if !world.checks.commits.has_any(region) {
-            world.order(region, sennit_wire::Order::Found);
-        }
-    }
+    world.repeat_founding();
     faults.repeat_orders(world);
 }
 

@@ -163,6 +163,7 @@ fn complete_recipes(world: &mut World, operator: &mut Operator, faults: &mut Fau
     while !operator.is_done() {
         world.run_for(operator.next_at - world.now());
         operator.supervise(world);
+        world.repeat_founding();
         faults.repeat_orders(world);
         operator.act(world, faults);
     }

@@ -148,6 +148,15 @@ impl World {
         self.notify(Notice::Recovering { node: id, moments: 1 });
     }
 
+    /// Gives the order again wherever no lane has committed a record, since a controller that is lost takes it along.
+    pub(crate) fn repeat_founding(&mut self) {
+        for region in self.regions() {
+            if !self.checks.commits.has_any(region) {
+                self.order(region, Order::Found);
+            }
+        }
+    }
+
     /// Starts the region's spare machine, if it still has one. Only that region's cluster file gains
     /// it, and its running nodes do not read the file again.
     pub fn add_node(&mut self, region: Origin) -> Option<NodeId> {
