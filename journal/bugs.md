@@ -325,3 +325,16 @@ What was wrong, how it was found, and how it was fixed.
   Test: `no_new_generation_names_an_excluded_node`.
 - **C1 (outage): disks stayed full if every member of a lane was a learner with a full disk.** Only a former member had the oldest
   records, and the head asked only members to work out a trim. It now asks every node. Test: seed 18813 in `regressions.txt`.
+- **S4 (outage): a lane could fail to open for ever.** Its uncommitted records took longer than the failure timeout to reach a follower,
+  which was blamed, and the next generation sent them again (seeds 21005574 and 21403366). Each such generation now doubles the next one's time.
+  Test: `a_lane_opens_though_its_uncommitted_records_take_longer_than_a_failure_timeout_to_send`.
+- **S5 (late): a burst of 48 MiB in one epoch was paced as a backlog,** and nothing flowed for over a second (seeds 21501501, 21002813 and 21051965).
+  A feed now finishes an epoch unpaced once it has spent 250 ms on it. Test: `an_epoch_with_a_large_burst_is_not_paced_as_a_backlog_for_long`.
+- **S6 (wrong answer): a client that had been paused or cut off said that a running region's folders were empty** (seed 21357692 and nine more).
+  It timed its wait for `admin found` by the clock, and now counts answered pings. Test: `a_pause_does_not_count_as_waiting_for_the_region_to_be_founded`.
+- **S7 (low): routes that arrived late replaced a node's newer ones,** and appends were then retried for ever (seed 21156179). Only the simulator
+  reorders a connection. Test: `routes_that_arrive_late_do_not_replace_newer_ones`.
+- **S8 (slow): a reader with tiny pages made a round trip for each record without entries** (seed 21204781). A page from the disk now reads at least
+  a block. Test: `a_small_page_passes_over_records_that_have_no_entries`.
+- **S9 (outage): a large checkpoint kept its segment open after the states had shrunk, and a small disk full** (seed 21408046). While space is short,
+  the states are measured again. Test: `a_checkpoint_of_states_that_have_shrunk_does_not_keep_the_disk_full`.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use sennit::{Start, Until};
-use sennit_sim::{AppendId, CpuCost, Limits, SessionId, Shape, World};
+use sennit_sim::{AppendId, CpuCost, Limits, Party, SessionId, Shape, World};
 use sennit_wire::{Lane, Origin};
 
 const EAST: Origin = Origin(0);
@@ -168,4 +168,22 @@ fn known_limit_a_catch_up_on_full_links_stalls_local_delivery() {
     println!("local delivery: {before:?} before, {after:?} after, and {unlimited:?} after without limits");
     assert!(before.max(unlimited) < Duration::from_millis(100));
     assert!(after > Duration::from_millis(300));
+}
+
+#[test]
+fn a_lane_opens_though_its_uncommitted_records_take_longer_than_a_failure_timeout_to_send() {
+    let limits = Limits { node_bytes_per_s: Some(10 * MB), ..Limits::default() };
+    let mut shape = Shape { limits, ..Shape::of(&[3], 1, 1) };
+    (shape.tuning.min_replicas, shape.tuning.failure_timeout) = (3, Duration::from_millis(100));
+    let mut world = World::healthy(shape);
+    let (session, replicas) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
+    // One follower misses two large records, which every later generation must send it.
+    let (follower, began) = (Party::Node(replicas[2]), world.now());
+    world.drop_messages(move |it| it.to == follower && it.replication().is_some());
+    let appends = [(); 2].map(|()| world.append_sized(session, &[0], 1 << 20));
+    world.run_for(Duration::from_secs(1));
+    world.clear_filter();
+    appends.into_iter().for_each(|append| _ = world.await_append(append).unwrap());
+    assert!(world.now() - began < Duration::from_secs(10));
+    world.finish();
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit::{Start, Until};
 use sennit_sim::{Shape, World};
-use sennit_wire::{Origin, Request};
+use sennit_wire::{Lane, Origin, Request, Stream};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -55,5 +55,28 @@ fn a_reader_with_a_small_buffer_does_not_cross_a_stream_again_for_each_large_ato
     assert_eq!(world.replay(EAST, &[0, 1]).len(), APPENDS);
     // Each entry is in two lanes, and a page holds one. So this allows four passes.
     assert!((1..=8 * APPENDS).contains(&reads.count()), "it took {} reads", reads.count());
+    world.finish();
+}
+
+#[test]
+fn an_epoch_with_a_large_burst_is_not_paced_as_a_backlog_for_long() {
+    const WRITERS: usize = 64;
+    let mut shape = Shape::of(&[3, 3], 1, 1);
+    (shape.tuning.epoch, shape.client.timeout) = (Duration::from_millis(500), Duration::from_secs(30));
+    let mut world = World::healthy(shape);
+    let writers: Vec<_> = (0..WRITERS).map(|_| world.new_session(EAST)).collect();
+    world.append(writers[0], &[0]);
+    world.run_for(Duration::from_secs(2));
+
+    // This append closes an epoch, so the next one lasts long enough to hold the whole burst.
+    world.append(writers[0], &[0]);
+    world.run_for(Duration::from_millis(20));
+    writers.iter().for_each(|writer| _ = world.append_sized(*writer, &[0], 1 << 20));
+    let (began, stream) = (world.now(), Stream { lane: Lane(0), origin: EAST });
+    world.run_until("the burst to be copied", |world| {
+        let entries = |node| world.server(node).unwrap().store().tip(stream).entries;
+        world.nodes_of(CENTRAL).into_iter().all(|node| entries(node) == WRITERS as u64 + 2)
+    });
+    assert!(world.now() - began <= Duration::from_secs(1), "it took {:?}", world.now() - began);
     world.finish();
 }

@@ -29,6 +29,10 @@ const RECRUIT_AFTER: Duration = Duration::from_millis(1500);
 /// How long a generation may take to commit its first record before another head is tried.
 const OPEN_WITHIN: Duration = Duration::from_secs(2);
 
+/// A generation cannot open until its members have the last one's uncommitted records, and a new one sends those
+/// again. So each that is replaced for holding up its own opening doubles the time that the next gets, up to this.
+const MAX_OPENING_GRACE: Duration = Duration::from_secs(8);
+
 /// A node that holds a lane up is passed over for this long, and for twice as long each time.
 const FIRST_BENCH: Duration = Duration::from_secs(3);
 const MAX_STRIKES: u32 = 6;
@@ -49,6 +53,8 @@ pub(super) struct Planner {
     orders: Vec<Order>,
     /// When each lane was last given a generation.
     changed: BTreeMap<Lane, Time>,
+    /// How long each lane's generation may take to open before any member is blamed. At first it gets no time.
+    opening_grace: BTreeMap<Lane, Duration>,
     /// Each lane's last complaint: by whom, and when.
     complaints: BTreeMap<Lane, (NodeId, Time)>,
     /// The record at which each lane that is complained of was last seen, and since when.
@@ -60,9 +66,9 @@ pub(super) struct Planner {
 
 impl Planner {
     pub fn new(host: &Host) -> Self {
-        let (changed, complaints, standstills, benched) = Default::default();
+        let (orders, changed, opening_grace, complaints, standstills, benched) = Default::default();
         let balance = Balance::new(host.now, host.cluster.regions.len());
-        Self { began: host.now, orders: Vec::new(), changed, complaints, standstills, benched, balance }
+        Self { began: host.now, orders, changed, opening_grace, complaints, standstills, benched, balance }
     }
 
     pub fn order(&mut self, order: Order) {
@@ -249,7 +255,11 @@ impl Planner {
             return None;
         }
         let age = host.now - self.changed.get(&lane).copied().unwrap_or(self.began);
-        let blamed = self.blame(scene, lane, placement);
+        if placement.is_active() {
+            self.opening_grace.remove(&lane);
+        }
+        let grace = self.opening_grace.get(&lane).copied().unwrap_or_default();
+        let blamed = if age >= grace { self.blame(scene, lane, placement) } else { Vec::new() };
         let stays = |it: &Member| {
             !self.is_gone(scene, map, *it) && !scene.is_leaving(it.node) && !blamed.contains(&it.node)
         };
@@ -270,9 +280,13 @@ impl Planner {
         if members.len() < fewest {
             return None;
         }
+        if !blamed.is_empty() && !placement.is_active() && members != *present {
+            self.opening_grace
+                .insert(lane, MAX_OPENING_GRACE.min(2 * grace.max(host.tuning.failure_timeout)));
+        }
         if members.first() != present.first() {
             self.balance.choose_head(scene, map, lane, placement, &mut members);
-        } else if members == *present && !placement.is_active() && age >= OPEN_WITHIN {
+        } else if members == *present && !placement.is_active() && age >= OPEN_WITHIN.max(grace) {
             reached!("a head that could not open its generation was passed over");
             members.rotate_left(1);
             return Some(members);

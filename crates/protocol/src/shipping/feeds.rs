@@ -27,6 +27,10 @@ const READ_BYTES: u64 = 8 << 20;
 const GATHER_FOR: Duration = Duration::from_millis(20);
 const GATHER_BYTES: u64 = 128 << 10;
 
+/// An epoch that a feed has been sending for this long is finished as live traffic. Nothing of it can be read
+/// until it is whole, and entries must flow within a second however slowly a backlog is paced.
+const MAX_EPOCH_DELAY: Duration = Duration::from_millis(250);
+
 /// Each bundle costs its holders some memory for as long as they keep it, so only a backlog gets them.
 const BACKLOG_RECORDS: Index = 256;
 
@@ -55,6 +59,8 @@ struct Feed {
     sent: u64,
     allowed: u64,
     first_epoch: FirstEpoch,
+    /// The newest epoch that it has sent whole, and when it did.
+    closed: (Epoch, Time),
     /// What it may send as live traffic, and the stream's [`live_growth`] when that was last topped up.
     live_bytes: i64,
     grown_bytes: u64,
@@ -213,6 +219,7 @@ impl Feed {
             sent: pull.received,
             allowed: 0,
             first_epoch: if pull.region == host.origin { FirstEpoch::Closed } else { FirstEpoch::Unknown },
+            closed: (Epoch(0), host.now),
             next: pull.from,
             fetched: VecDeque::new(),
             fetched_bytes: 0,
@@ -237,7 +244,10 @@ impl Feed {
         let growth = grown_bytes.wrapping_sub(std::mem::replace(&mut self.grown_bytes, grown_bytes));
         self.live_bytes = self.live_bytes.saturating_add_unsigned(growth + growth / 4);
         while self.fetch(host, key) {
-            if !(self.is_ready(host) && (self.live_bytes > 0 || self.is_finishing_first_epoch())) {
+            let is_overdue = !key.1.history && host.now - self.closed.1 >= MAX_EPOCH_DELAY;
+            if !(self.is_ready(host)
+                && (self.live_bytes > 0 || is_overdue || self.is_finishing_first_epoch()))
+            {
                 return true;
             }
             let bytes = self.send_message(host, key, MESSAGE_BYTES, true);
@@ -332,7 +342,11 @@ impl Feed {
             records.push(record);
         }
         self.fetched_bytes -= bytes;
-        let next = records.last().expect("the caller has seen a record").index() + 1;
+        let last = records.last().expect("the caller has seen a record");
+        let next = last.index() + 1;
+        if last.summary().closed > self.closed.0 {
+            self.closed = (last.summary().closed, host.now);
+        }
         let from = std::mem::replace(&mut self.next, next);
         let end = self.until.min(host.store.tip(subject.stream).position.index);
         let pacing = Pacing {
