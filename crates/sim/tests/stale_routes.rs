@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use sennit_sim::{Envelope, Message, SessionId, Shape, World};
+use sennit_sim::{Envelope, Fate, Message, SessionId, Shape, World};
 use sennit_wire::{NodeId, Origin, Response, Route};
 
 const EAST: Origin = Origin(0);
@@ -25,13 +25,13 @@ fn unfounded() -> (World, SessionId, Envelope) {
 }
 
 #[test]
-fn a_pause_does_not_count_as_waiting_for_the_region_to_be_founded() {
-    let (mut world, session, routes) = unfounded();
-    let (append, client) = (world.append(session, &[0]), world.client_of(session));
-    world.pause_client(client);
-    world.deliver(routes);
+fn a_stalled_connection_does_not_count_as_waiting_for_the_region_to_be_founded() {
+    let (mut world, session, _) = unfounded();
+    let append = world.append(session, &[0]);
+    world.filter(|it| if it.response().is_some() { Fate::Hold } else { Fate::Deliver });
     world.run_for(Duration::from_secs(5));
-    world.resume_client(client);
+    world.clear_filter();
+    world.take_held().into_iter().for_each(|it| world.deliver(it));
     world.await_append(append).unwrap();
     world.finish();
 }

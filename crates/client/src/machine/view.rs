@@ -16,7 +16,7 @@ use super::{Topic, Tuning};
 const PING_EVERY: Duration = Duration::from_secs(1);
 
 /// How many pings a client waits for `sennit admin found`, which may be on its way. It counts answers and
-/// not time, since a client that was paused or cut off would not have heard of the founding.
+/// not time, since a client whose connections have stalled would not have heard of the founding.
 const FOUNDING_PINGS: u32 = 3;
 
 /// A floor has no answer, so one that is still needed is repeated this often.
