@@ -1,11 +1,13 @@
 //! Readers beside the tails: replays, slow readers, stuck ones, and a history's final reads.
 //!
 //! A replay is as fast as its slowest thread, and checking an entry costs about as much as reading
-//! it. So the connections, the reader and the checks each have a thread.
+//! it. So its connections, its reader and its checks each have a thread.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use sennit::{Entry, Until};
 use sennit_wire::{Origin, Shard};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -15,16 +17,27 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use super::poll::poll;
 use super::{excuse, open};
 use crate::bench::actor::Departure;
-use crate::bench::check::{Inspector, Seen};
-use crate::bench::results::Replay;
+use crate::bench::check::{Inspector, Label, Role, Seen};
+use crate::bench::results::{Meter, Replay, Wait};
 use crate::bench::run::{Gate, Run, Worker};
 use crate::bench::workload::{ExtraReader, Manner};
 
 /// How many batches may wait to be checked.
 const UNCHECKED_BATCHES: usize = 4;
 
+/// Readers come in hundreds, and share this many threads. No more replays than this have their own.
+const SHARED_THREADS: usize = 8;
+
+struct Extra {
+    seen: Seen,
+    kind: Manner,
+    at: Duration,
+    rate: Option<f64>,
+    has_own_threads: bool,
+}
+
 pub fn start_extras(run: &Arc<Run>, gate: &Gate) -> Vec<Worker> {
-    let start = |(number, reader): (usize, &ExtraReader)| {
+    let plan = |(number, reader): (usize, &ExtraReader)| {
         let ExtraReader { kind, region, shards, at, rate, width, .. } = reader.clone();
         let origin =
             Some(run.origin_of(&region)).filter(|origin| run.leads(*origin) && at < run.workload.duration)?;
@@ -34,21 +47,46 @@ pub fn start_extras(run: &Arc<Run>, gate: &Gate) -> Vec<Worker> {
             shards.sort_unstable();
         }
         let name = format!("reader {number} ({kind:?}, {} of the shards)", shards.len()).to_lowercase();
-        let (mut seen, gate) = (Seen::new(name, origin, shards), gate.clone());
+        let mut seen = Seen::new(name, origin, shards);
         seen.from_the_start = kind == Manner::Replay && !run.may_trim;
-        Some(run.spawn("reader", async move |run| {
-            if gate.pass(Ok(())).await.is_some() {
-                run.sleep_until(run.workload.time_us(at)).await;
-                if let (Manner::Poll, Some(rate)) = (kind, rate) {
-                    poll(run, seen, rate).await;
-                } else if let Some(replay) = read_aside(run, seen, kind, rate).await {
-                    run.results().replays.push(replay);
-                }
-            }
-        }))
+        Some(Extra {
+            seen,
+            kind,
+            at,
+            rate,
+            has_own_threads: kind == Manner::Replay && reader.count <= SHARED_THREADS,
+        })
     };
     let readers = run.workload.reader.iter().flat_map(|reader| std::iter::repeat_n(reader, reader.count));
-    (1..).zip(readers).filter_map(start).collect()
+    let mut threads = Vec::from_iter(std::iter::repeat_with(Vec::new).take(SHARED_THREADS));
+    for (number, extra) in (1..).zip(readers).filter_map(plan).enumerate() {
+        match extra.has_own_threads {
+            true => threads.push(vec![extra]),
+            false => threads[number % SHARED_THREADS].push(extra),
+        }
+    }
+    let start = |extras: Vec<Extra>| {
+        let gate = gate.clone();
+        run.spawn("reader", async move |run| {
+            if gate.pass(Ok(())).await.is_some() {
+                let reads: FuturesUnordered<_> = extras.into_iter().map(|extra| extra.read(run)).collect();
+                reads.count().await;
+            }
+        })
+    };
+    threads.into_iter().filter(|extras| !extras.is_empty()).map(start).collect()
+}
+
+impl Extra {
+    async fn read(self, run: &Run) {
+        let Self { seen, kind, at, rate, has_own_threads } = self;
+        run.sleep_until(run.workload.time_us(at)).await;
+        if let (Manner::Poll, Some(rate)) = (kind, rate) {
+            poll(run, seen, rate).await;
+        } else if let Some(replay) = read_aside(run, seen, kind, rate, has_own_threads).await {
+            run.results().replays.push(replay);
+        }
+    }
 }
 
 /// Replays each region whole, once all is over.
@@ -57,23 +95,31 @@ pub fn start_final_reads(run: &Arc<Run>, settled: bool) -> Vec<Worker> {
         let shards = (0..run.cluster.shards).map(Shard::from).collect();
         let mut seen = Seen::new(format!("{}'s final read", run.name_of(*origin)), *origin, shards);
         (seen.from_the_start, seen.to_the_end) = (!run.may_trim, settled && !run.may_trim);
-        run.spawn("reader", async move |run| drop(read_aside(run, seen, Manner::Replay, None).await))
+        run.spawn("reader", async move |run| drop(read_aside(run, seen, Manner::Replay, None, true).await))
     };
     run.origins.iter().filter(|origin| run.leads(**origin)).map(start).collect()
 }
 
 /// Returns the speed of a replay that reached its end.
-async fn read_aside(run: &Run, seen: Seen, manner: Manner, rate: Option<f64>) -> Option<Replay> {
+async fn read_aside(
+    run: &Run,
+    seen: Seen,
+    manner: Manner,
+    rate: Option<f64>,
+    has_own_threads: bool,
+) -> Option<Replay> {
     let (reader, shards, began) = (seen.reader.clone(), seen.shards.len(), Instant::now());
-    let began_ms = run.now_ms();
+    let (began_ms, region) = (run.now_ms(), seen.region);
+    let mut meter = (manner == Manner::Slow && rate.is_none()).then(|| run.meter());
     let replays = manner == Manner::Replay;
     let (from, until) =
         if replays { (Departure::OLDEST, Until::End) } else { (Departure::END, Until::Forever) };
-    let sockets = Sockets::start();
-    let opened = open(run, sockets.handle(), &seen, from, until).await;
+    let sockets = has_own_threads.then(Sockets::start);
+    let handle = sockets.as_ref().map_or_else(Handle::current, |sockets| sockets.handle().clone());
+    let opened = open(run, &handle, &seen, from, until).await;
     let (_, mut reading) =
         opened.map_err(|error| run.violation(format!("{reader} could not start: {error}"))).ok()?;
-    let ((unchecked, checked), mut entries) = (start_checks(Inspector::new(run.tag, seen, &[])), 0);
+    let (mut checks, mut entries) = (Checks::start(Inspector::new(run.tag, seen, &[]), has_own_threads), 0);
     let read_all = async {
         loop {
             let was_loading = run.is_loading();
@@ -88,7 +134,10 @@ async fn read_aside(run: &Run, seen: Seen, manner: Manner, rate: Option<f64>) ->
                 Err(_) => break run.violation(format!("{reader} is stuck after {entries} entries")),
             };
             entries += batch.len() as u64;
-            unchecked.send(batch).await.expect("the checks go on until the reader stops");
+            if let Some(meter) = &mut meter {
+                time_deliveries(run, meter, region, &batch);
+            }
+            checks.check(batch).await;
             if manner == Manner::Stuck {
                 std::future::pending::<()>().await;
             }
@@ -103,23 +152,67 @@ async fn read_aside(run: &Run, seen: Seen, manner: Manner, rate: Option<f64>) ->
         reached_end = read_all => reached_end,
         () = run.sleep_until(run.workload.end_us()), if !replays => false,
     };
-    drop(unchecked);
-    let seen = checked.await.expect("the checks do not panic");
+    let seen = checks.finish().await;
     let (seconds, during_ms) = (began.elapsed().as_secs_f64(), began_ms..run.now_ms());
     run.results().seen.push(seen);
     let entries_per_s = entries as f64 / seconds;
     reached_end.then_some(Replay { reader, shards, entries, seconds, entries_per_s, during_ms })
 }
 
-fn start_checks(mut inspector: Inspector) -> (mpsc::Sender<Vec<Entry>>, JoinHandle<Seen>) {
-    let (unchecked, mut batches) = mpsc::channel::<Vec<Entry>>(UNCHECKED_BATCHES);
-    let check = move || {
-        while let Some(batch) = batches.blocking_recv() {
-            batch.iter().for_each(|entry| _ = inspector.inspect(entry.stamp, entry.shards(), &entry.data));
+/// It times the batch's oldest local entry only, which waited longest.
+fn time_deliveries(run: &Run, meter: &mut Meter, region: Origin, batch: &[Entry]) {
+    let (mut label, now_us) = (Label::default(), run.now_us());
+    let oldest = batch.iter().find(|entry| entry.origin() == region);
+    if oldest.is_some_and(|entry| run.tag.read(&entry.data, &mut label).is_ok())
+        && label.role == Role::Ordinary
+    {
+        meter.set_time(now_us);
+        meter.record(Wait::ExtraDelivery, label.due_us, now_us);
+    }
+}
+
+enum Checks {
+    Inline(Box<Inspector>),
+    Threaded(mpsc::Sender<Vec<Entry>>, JoinHandle<Seen>),
+}
+
+impl Checks {
+    fn start(mut inspector: Inspector, has_thread: bool) -> Self {
+        if !has_thread {
+            return Self::Inline(Box::new(inspector));
         }
-        inspector.finish()
-    };
-    (unchecked, spawn_blocking(check))
+        let (unchecked, mut batches) = mpsc::channel::<Vec<Entry>>(UNCHECKED_BATCHES);
+        let check = move || {
+            while let Some(batch) = batches.blocking_recv() {
+                inspect(&mut inspector, &batch);
+            }
+            inspector.finish()
+        };
+        Self::Threaded(unchecked, spawn_blocking(check))
+    }
+
+    async fn check(&mut self, batch: Vec<Entry>) {
+        match self {
+            Self::Inline(inspector) => inspect(inspector, &batch),
+            Self::Threaded(unchecked, _) => {
+                unchecked.send(batch).await.expect("the checks go on until the reader stops");
+            }
+        }
+    }
+
+    async fn finish(self) -> Seen {
+        match self {
+            Self::Inline(inspector) => inspector.finish(),
+            Self::Threaded(unchecked, checked) => {
+                drop(unchecked);
+                checked.await.expect("the checks do not panic")
+            }
+        }
+    }
+}
+
+fn inspect(inspector: &mut Inspector, batch: &[Entry]) {
+    batch.iter().for_each(|entry| _ = inspector.inspect(entry.stamp, entry.shards(), &entry.data));
 }
 
 /// A thread for a client's connections. Unlike a bare runtime, it may be dropped inside another.

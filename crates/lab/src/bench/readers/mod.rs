@@ -1,6 +1,6 @@
 //! Readers: those that tail every shard and are timed, and those that replay, lag or stick.
 //!
-//! Each has a thread and a client to itself, and every entry that it gets is checked.
+//! Each has a client to itself, and every entry that it gets is checked.
 
 mod aside;
 mod kept;

@@ -36,6 +36,8 @@ pub enum Wait {
     Poll,
     /// From one entry under a contended tag to the next, whichever clients won.
     ContendedGap,
+    /// From when a local append was due until a `[[reader]]` of the kind `tail` had it.
+    ExtraDelivery,
 }
 
 /// Something that is counted.
@@ -62,7 +64,7 @@ pub enum Count {
 }
 
 impl Wait {
-    pub const ALL: [Wait; 13] = {
+    pub const ALL: [Wait; 14] = {
         use Wait::*;
         [
             Append,
@@ -78,6 +80,7 @@ impl Wait {
             Backpressure,
             Poll,
             ContendedGap,
+            ExtraDelivery,
         ]
     };
 }

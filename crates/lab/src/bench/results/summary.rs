@@ -85,6 +85,7 @@ impl Wait {
             Self::Backpressure => "backpressure",
             Self::Poll => "read to the end",
             Self::ContendedGap => "gap between winners",
+            Self::ExtraDelivery => "other tails' delivery",
         }
     }
 }
