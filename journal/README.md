@@ -65,6 +65,8 @@ Sennit differs from it, the entry says so.
 | 91 | [A busy node batches once, at the head](91-batch-once-at-the-head.md) |
 | 93 | [Conditional appends lock their lanes in order, and lanes remember tags in a queue](93-guards-lock-lanes-in-order.md) |
 | 94 | [Atomic agreement is batched by record, and followers do not decode it](94-agreement-is-batched-by-record.md) |
+| 95 | [A replica sends a reader only what the region has admitted](95-readers-get-only-what-is-admitted.md) |
+| 96 | [Tails share a budget of writes, and replays stay off the protocol thread](96-tails-share-a-budget-of-writes.md) |
 | 100 | [The size horizon can lie inside an admission](100-the-size-horizon-enters-admissions.md) |
 | 105 | [The catalogue of topics is a log in the epoch lane, folded into its state](105-the-catalogue-is-in-the-epoch-lane.md) |
 | 106 | [An entry's time is the head's, in its run; its key and headers are the client's, in its payload](106-entry-times-are-in-the-runs.md) |

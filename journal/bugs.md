@@ -338,3 +338,8 @@ What was wrong, how it was found, and how it was fixed.
   a block. Test: `a_small_page_passes_over_records_that_have_no_entries`.
 - **S9 (outage): a large checkpoint kept its segment open after the states had shrunk, and a small disk full** (seed 21408046). While space is short,
   the states are measured again. Test: `a_checkpoint_of_states_that_have_shrunk_does_not_keep_the_disk_full`.
+- **F13, medium: replays delayed appends by up to a second.** Each got a page in every round, on the protocol thread. They are now
+  class 4 work, on the disk's threads. Test: `replays_take_what_appends_leave_of_a_link`.
+- **F14, medium: a poll of a quiet shard got slower with time, and many tails cost many times what a few did.** See
+  [journal 96](96-tails-share-a-budget-of-writes.md). Tests: `a_poll_of_a_quiet_shard_goes_on_from_where_the_last_one_found_nothing`
+  and `many_tails_share_a_budget_of_writes_and_none_waits_long`.

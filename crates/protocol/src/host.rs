@@ -53,6 +53,8 @@ pub(crate) struct Host {
     pub read_slots: ReadSlots,
     /// The disk reads that are under way for clients' [verifications](Verification).
     pub lookups: Shares,
+    /// The lanes whose local streams had readers here at the last tick.
+    pub tailed_lanes: Vec<Lane>,
     pub askers: BTreeMap<Ticket, Asker>,
 }
 
@@ -164,7 +166,12 @@ impl Host {
 
     /// The answer now, or else the ticket under which `asker` will be given it.
     pub fn find(&mut self, query: Query, asker: Asker) -> Result<Answer, Ticket> {
-        match self.store.find(query) {
+        let found = self.store.find(query);
+        self.await_found(found, asker)
+    }
+
+    pub fn await_found(&mut self, found: Found, asker: Asker) -> Result<Answer, Ticket> {
+        match found {
             Found::Now(answer) => Ok(answer),
             Found::Later(ticket) => {
                 self.askers.insert(ticket, asker);

@@ -13,57 +13,93 @@ use crate::replay::ReadKey;
 
 /// Enough to keep the disk's threads busy from one round to the next.
 const MAX_RUNNING: usize = 64;
+/// Replays leave some of the disk's threads idle, so that tails and feeds never queue behind them.
+const MAX_RUNNING_REPLAYS: usize = 2;
 
 /// A place in a queue. It tells a queued read from a later one of the same cursor.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Turn(u64);
+pub(crate) struct Place(u64);
+
+/// Each has slots and queues of its own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Class {
+    Tail,
+    Replay,
+}
 
 #[derive(Default)]
 pub(crate) struct ReadSlots {
-    running: BTreeMap<Ticket, Principal>,
+    pools: [Pool; 2],
+    /// Whose each read is, and what it has reserved with the scheduler.
+    running: BTreeMap<Ticket, (Class, Principal, u64)>,
+    last_place: Place,
+}
+
+#[derive(Default)]
+struct Pool {
     shares: Shares,
     /// No queue is empty.
-    queued: BTreeMap<Principal, VecDeque<(Turn, ReadKey)>>,
-    last_turn: Turn,
+    queued: BTreeMap<Principal, VecDeque<(Place, ReadKey)>>,
+    /// Principals with equally many running take turns.
+    last_served: Option<Principal>,
 }
 
 impl ReadSlots {
-    /// Whether a new read may go to the disk now. It may not pass its own principal's queue.
+    /// Whether a tail's read may go to the disk now. It may not pass its own principal's queue.
     pub fn is_free_for(&self, principal: Principal) -> bool {
-        self.shares.admits(principal, MAX_RUNNING) && !self.queued.contains_key(&principal)
+        let pool = &self.pools[Class::Tail as usize];
+        pool.shares.admits(principal, MAX_RUNNING) && !pool.queued.contains_key(&principal)
     }
 
-    pub fn acquire(&mut self, principal: Principal, ticket: Ticket) {
-        self.running.insert(ticket, principal);
-        self.shares.add(principal, 1);
+    pub fn acquire(&mut self, class: Class, principal: Principal, ticket: Ticket, reserved_bytes: u64) {
+        self.running.insert(ticket, (class, principal, reserved_bytes));
+        self.pools[class as usize].shares.add(principal, 1);
     }
 
-    /// A slot is held until the disk has answered, even if its read was cancelled.
-    pub fn release(&mut self, ticket: Ticket) {
-        let principal = self.running.remove(&ticket).expect("every client's disk read holds a slot");
-        self.shares.remove(principal, 1);
+    /// A slot is held until the disk has answered, even if its read was cancelled. Returns what it reserved.
+    pub fn release(&mut self, ticket: Ticket) -> u64 {
+        let (class, principal, reserved_bytes) =
+            self.running.remove(&ticket).expect("every client's disk read holds a slot");
+        self.pools[class as usize].shares.remove(principal, 1);
+        reserved_bytes
     }
 
-    pub fn enqueue(&mut self, principal: Principal, key: ReadKey) -> Turn {
-        self.last_turn.0 += 1;
-        self.queued.entry(principal).or_default().push_back((self.last_turn, key));
-        self.last_turn
+    pub fn enqueue(&mut self, class: Class, principal: Principal, key: ReadKey) -> Place {
+        self.last_place.0 += 1;
+        self.pools[class as usize].queued.entry(principal).or_default().push_back((self.last_place, key));
+        self.last_place
     }
 
-    /// The oldest queued read of the principal with the fewest running, if there is a slot for it.
-    pub fn dequeue(&mut self) -> Option<(Turn, ReadKey)> {
-        let (&principal, queue) = self.queued.iter_mut().min_by_key(|(it, _)| self.shares.held(**it))?;
-        let next = queue.pop_front_if(|_| self.shares.admits(principal, MAX_RUNNING));
+    /// The waiting principal with the fewest reads running, if there is a slot for it.
+    fn next_principal(&self, class: Class) -> Option<Principal> {
+        let Pool { shares, queued, last_served } = &self.pools[class as usize];
+        let next = queued.keys().min_by_key(|it| (shares.held(**it), Some(**it) <= *last_served))?;
+        let capacity = if class == Class::Replay { MAX_RUNNING_REPLAYS } else { MAX_RUNNING };
+        shares.admits(*next, capacity).then_some(*next)
+    }
+
+    pub fn can_dequeue(&self, class: Class) -> bool {
+        self.next_principal(class).is_some()
+    }
+
+    pub fn dequeue(&mut self, class: Class) -> Option<(Place, ReadKey)> {
+        let principal = self.next_principal(class)?;
+        let pool = &mut self.pools[class as usize];
+        let queue = pool.queued.get_mut(&principal)?;
+        let next = queue.pop_front();
         if queue.is_empty() {
-            self.queued.remove(&principal);
+            pool.queued.remove(&principal);
         }
+        pool.last_served = Some(principal);
         next
     }
 
-    pub fn retain_queued(&mut self, keep: impl Fn(Turn, ReadKey) -> bool) {
-        self.queued.retain(|_, queue| {
-            queue.retain(|(turn, key)| keep(*turn, *key));
-            !queue.is_empty()
-        });
+    pub fn retain_queued(&mut self, keep: impl Fn(Place, ReadKey) -> bool) {
+        for pool in &mut self.pools {
+            pool.queued.retain(|_, queue| {
+                queue.retain(|(place, key)| keep(*place, *key));
+                !queue.is_empty()
+            });
+        }
     }
 }

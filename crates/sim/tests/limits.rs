@@ -106,6 +106,56 @@ fn a_shard_is_held_to_what_its_heads_cpu_can_send() {
     assert_held_to(4.1, Limits { cpu, ..Limits::default() }).finish();
 }
 
+#[test]
+fn the_tails_of_a_hot_shard_spread_over_its_replicas() {
+    let limits = Limits { node_bytes_per_s: Some(60 * MB), ..Limits::default() };
+    let mut world = world_with(&[3], 1, limits);
+    let (writer, sessions) = (world.new_session(EAST), [(); 30].map(|()| world.new_session(EAST)));
+    let tails = sessions.map(|session| world.read(session, &[0], Start::Oldest, Until::Forever));
+    let mut slowest = Duration::ZERO;
+    for count in 1..=100 {
+        let began = world.now();
+        world.append_sized(writer, &[0], ENTRY_BYTES);
+        world.run_until("delivery", |it| tails.iter().all(|tail| it.reading(*tail).delivered.len() == count));
+        slowest = slowest.max(world.now() - began);
+        world.run_for(Duration::from_millis(23));
+    }
+    let sent = Vec::from_iter(world.nodes_of(EAST).into_iter().map(|node| world.sent_bytes(node)));
+    assert!(sent.iter().all(|bytes| *bytes < sent.iter().sum::<u64>() / 2), "{sent:?}");
+    assert!(slowest < Duration::from_millis(10), "a follower's tail waited {slowest:?}");
+    world.finish();
+}
+
+#[test]
+fn replays_take_what_appends_leave_of_a_link() {
+    const ENTRIES: usize = 5000;
+    let limits = Limits { node_bytes_per_s: Some(20 * MB), ..Limits::default() };
+    let mut world = world_with(&[3], 1, limits);
+    let writer = world.new_session(EAST);
+    let append = |world: &mut World| {
+        let (began, append) = (world.now(), world.append_sized(writer, &[0], ENTRY_BYTES));
+        world.await_append(append).unwrap();
+        world.now() - began
+    };
+    (0..ENTRIES).for_each(|_| _ = append(&mut world));
+    let (began, sessions) = (world.now(), [(); 12].map(|()| world.new_session(EAST)));
+    let replays = sessions.map(|session| world.read(session, &[0], Start::Beginning, Until::End));
+    let mut waits = Vec::new();
+    while replays.iter().any(|replay| world.reading(*replay).ending.is_none()) {
+        waits.push(append(&mut world));
+        world.run_for(Duration::from_millis(2));
+    }
+    waits.sort();
+    let (p90, took) = (waits[waits.len() * 9 / 10], world.now() - began);
+    println!(
+        "append p50 {:?}, p90 {p90:?}, slowest {:?}; the replays took {took:?}",
+        waits[waits.len() / 2],
+        waits.last()
+    );
+    assert!(p90 < Duration::from_millis(20) && took < Duration::from_secs(8));
+    world.finish();
+}
+
 /// Steady appends in two regions, and a reader of every shard in far.
 struct Load {
     sessions: [SessionId; 2],

@@ -87,7 +87,7 @@ impl Cache {
 
     /// For a seek that the tip reaches: the records from there on, or else the last index that the
     /// disk needs to be asked about.
-    pub fn seek(&self, seek: &Seek) -> Result<impl Iterator<Item = &Record>, Index> {
+    pub fn seek(&self, seek: &Seek) -> Result<impl Iterator<Item = &Record> + use<'_>, Index> {
         let first = self.records.front().ok_or(Index::MAX)?.0.first_index();
         let reaches = |(record, _): &(Record, Mark)| seek.is_reached_by(record.summary());
         // A reader that keeps up names the very record that it wants.

@@ -7,6 +7,9 @@ use sennit_wire::{Epoch, Hold, Index, Page, Record, Seek, Selection, Stream, Sum
 /// No answer grows past this by more than one record, whatever was asked for.
 const MAX_ANSWER_BYTES: u32 = 16 << 20;
 
+/// Smaller runs are copied into one chunk. Framing would copy them anyway, and each chunk costs both ends.
+const JOIN_BELOW_BYTES: usize = 2048;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Query {
     pub stream: Stream,
@@ -83,7 +86,7 @@ impl Query {
                 Answer::Records(taken)
             }
             Want::Runs(selection) => {
-                let (mut chunks, mut last) = (Vec::new(), None);
+                let (mut chunks, mut joined, mut last) = (Vec::new(), Vec::new(), None);
                 for record in records {
                     let rest = (record.first_index() < self.seek.from).then(|| {
                         reached!("a page began inside a bundle");
@@ -92,7 +95,16 @@ impl Query {
                     let wanted = rest.as_ref().unwrap_or(record);
                     select(wanted, selection, |range| {
                         size += range.len();
-                        chunks.push(wanted.bytes().slice(range));
+                        match selection {
+                            Selection::Only(_) if range.len() < JOIN_BELOW_BYTES => {
+                                joined.extend_from_slice(&wanted.bytes()[range]);
+                            }
+                            _ => {
+                                chunks
+                                    .extend((!joined.is_empty()).then(|| std::mem::take(&mut joined).into()));
+                                chunks.push(wanted.bytes().slice(range));
+                            }
+                        }
                     });
                     last = Some(record.header());
                     if size >= self.limit_bytes() || self.ends_at(record.summary().closed) {
@@ -101,6 +113,7 @@ impl Query {
                 }
                 let Some(last) = last else { return Answer::Missing };
                 let mut page = page_through(&last.summary, &last.holds, selection);
+                chunks.extend((!joined.is_empty()).then(|| joined.into()));
                 page.chunks = chunks;
                 Answer::Page(page)
             }
@@ -123,14 +136,13 @@ fn select(record: &Record, selection: &Selection, mut each: impl FnMut(Range<usi
         }
         Selection::All => {}
         Selection::Only(shards) => {
-            for run in record.runs().take_while(|run| Some(&run.shard) <= shards.last()) {
-                let end = stretch.end + run.bytes.len();
-                if selection.contains(run.shard) {
-                    stretch.end = end;
+            for run in record.find_runs(shards) {
+                if run.start == stretch.end {
+                    stretch.end = run.end;
                 } else if !stretch.is_empty() {
-                    each(std::mem::replace(&mut stretch, end..end));
+                    each(std::mem::replace(&mut stretch, run));
                 } else {
-                    stretch = end..end;
+                    stretch = run;
                 }
             }
         }

@@ -27,7 +27,7 @@ impl Seek {
 }
 
 /// Which runs to return.
-#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
 pub enum Selection {
     /// Every numbered shard of the lane. A page may carry admissions as well, to save cutting them out.
     All,
@@ -84,6 +84,8 @@ pub struct Read {
     pub max_bytes: u32,
     /// Pages follow while less than this is unconfirmed. Zero asks for one page.
     pub window_bytes: u32,
+    /// The reader has been at the stream's end. Otherwise what it needs from the disk is background work.
+    pub is_tailing: bool,
 }
 
 impl Read {
@@ -106,6 +108,10 @@ pub struct Page {
     pub trimmed_links: Option<Links>,
     /// Whether the replica had nothing further, or nothing that the region has admitted.
     pub at_end: bool,
+    /// The replica has several readers of these shards, and asks them to spread over the lane's replicas.
+    pub is_crowded: bool,
+    /// How long the replica held it back to share a write. Asking for the next any sooner is of no use.
+    pub lingered_us: u32,
 }
 
 impl Page {

@@ -9,8 +9,8 @@
 //! can be understood without those before it.
 
 use std::fmt;
-use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::ops::{Range, RangeInclusive};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
@@ -92,14 +92,23 @@ pub fn watermark(clock: Stamp, holds: impl IntoIterator<Item = Hold>) -> Stamp {
 #[derive(Clone, PartialEq, Eq)]
 pub struct Record(Arc<Parsed>);
 
-#[derive(PartialEq, Eq)]
 struct Parsed {
     header: Header,
     bytes: Bytes,
     changes_at: usize,
     runs_at: usize,
     topics_at: usize,
+    /// Each run's shard and offset. It is made for the first reader of only some shards, and serves the rest.
+    directory: OnceLock<Box<[(Shard, u32)]>>,
 }
+
+impl PartialEq for Parsed {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+    }
+}
+
+impl Eq for Parsed {}
 
 impl Record {
     /// Encodes a record, and leaves `runs` empty.
@@ -114,7 +123,14 @@ impl Record {
             bytes.extend_from_slice(part);
         }
         let topics_at = runs.finish(header.summary.wall_ms, &mut bytes);
-        Self(Arc::new(Parsed { header, bytes: bytes.into(), changes_at, runs_at, topics_at }))
+        Self(Arc::new(Parsed {
+            header,
+            bytes: bytes.into(),
+            changes_at,
+            runs_at,
+            topics_at,
+            directory: OnceLock::new(),
+        }))
     }
 
     /// Checks the record's structure. The frame or disk item around it vouches for its contents.
@@ -129,7 +145,14 @@ impl Record {
             let run = run?;
             topics_at += if run.shard <= Shard::ADMISSIONS { run.bytes.len() } else { 0 };
         }
-        Ok(Self(Arc::new(Parsed { header, bytes, changes_at: runs_at - length, runs_at, topics_at })))
+        Ok(Self(Arc::new(Parsed {
+            header,
+            bytes,
+            changes_at: runs_at - length,
+            runs_at,
+            topics_at,
+            directory: OnceLock::new(),
+        })))
     }
 
     pub fn header(&self) -> &Header {
@@ -175,6 +198,29 @@ impl Record {
     /// The runs, in shard order.
     pub fn runs(&self) -> impl Iterator<Item = Run<'_>> {
         runs(&self.0.bytes[self.0.runs_at..]).map_while(Result::ok)
+    }
+
+    /// The shards that it has runs of.
+    pub fn shards(&self) -> impl Iterator<Item = Shard> {
+        self.directory().iter().map(|(shard, _)| *shard)
+    }
+
+    /// Where the runs of these ascending shards are in [`Self::bytes`]. It searches the longer list.
+    pub fn find_runs(&self, shards: &[Shard]) -> impl Iterator<Item = Range<usize>> {
+        let directory = self.directory();
+        let slot = move |step: usize| match shards.len() <= directory.len() {
+            true => directory.binary_search_by_key(&shards[step], |(shard, _)| *shard).ok(),
+            false => shards.binary_search(&directory[step].0).ok().map(|_| step),
+        };
+        let start = |slot: usize| directory.get(slot).map_or(self.0.bytes.len(), |(_, at)| *at as usize);
+        (0..shards.len().min(directory.len())).filter_map(slot).map(move |slot| start(slot)..start(slot + 1))
+    }
+
+    fn directory(&self) -> &[(Shard, u32)] {
+        self.0.directory.get_or_init(|| {
+            let offset = |run: &Run| (run.bytes.as_ptr().addr() - self.0.bytes.as_ptr().addr()) as u32;
+            self.runs().map(|run| (run.shard, offset(&run))).collect()
+        })
     }
 }
 

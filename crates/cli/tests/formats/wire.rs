@@ -116,6 +116,7 @@ fn requests(samples: &mut Samples) {
         need: Stamp::MAX,
         max_bytes: 1 << 19,
         window_bytes: 1 << 22,
+        is_tailing: true,
     };
     let others = [
         Request::Ping,
@@ -158,6 +159,8 @@ fn responses(samples: &mut Samples) {
         chunks,
         trimmed_links: Some(links(1)),
         at_end: true,
+        is_crowded: false,
+        lingered_us: 4000,
     };
     let trimmed = ReadAnswer::Trimmed(summary().into());
     let answers = [

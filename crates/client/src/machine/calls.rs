@@ -19,6 +19,15 @@ const WAITING_READ_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mailbox(u64);
 
+impl Mailbox {
+    /// Rendezvous hashing: readers spread evenly, and each gathers its lanes on few nodes, which then
+    /// send it the pages of several in one write.
+    fn choose(self, replicas: &[NodeId]) -> usize {
+        let rank = |node: NodeId| fastrand::Rng::with_seed(self.0 ^ u64::from(node.0) << 48).u64(..);
+        (0..replicas.len()).min_by_key(|place| rank(replicas[*place])).unwrap_or(0)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CallId(u64);
 
@@ -45,8 +54,10 @@ struct Call {
     sent_to: Option<NodeId>,
     sends: u32,
     due: Time,
-    /// For a read: which replica to try, counted from the gateway.
+    /// For a read: which replica to try, counted from the one that it prefers.
     turn: usize,
+    /// It prefers the gateway, which is the first to have what is new, until a replica says that it is crowded.
+    is_spread: bool,
     flow: Flow,
 }
 
@@ -74,7 +85,11 @@ impl Call {
             Target::Replica(lane) => {
                 let replicas = view.replicas(lane);
                 let origin = if let Request::Read(read) = request { read.stream.origin } else { view.origin };
-                let first = Layout::gateway(view.origin, origin, replicas.len()) + self.turn;
+                let first = self.turn
+                    + match self.is_spread {
+                        true => self.mailbox.choose(replicas),
+                        false => Layout::gateway(view.origin, origin, replicas.len()),
+                    };
                 (0..replicas.len()).map(|step| replicas[(first + step) % replicas.len()]).find(connected)
             }
         };
@@ -142,8 +157,18 @@ impl Calls {
         let id = CallId(self.new_id());
         self.owners.get_mut(&mailbox).expect("the mailbox is open").calls.insert(id);
         let (request, answer, sent_to, due) = (None, None, None, Time::NEVER);
-        let call =
-            Call { mailbox, target, request, answer, sent_to, sends: 0, due, turn: 0, flow: Flow::default() };
+        let call = Call {
+            mailbox,
+            target,
+            request,
+            answer,
+            sent_to,
+            sends: 0,
+            due,
+            turn: 0,
+            is_spread: false,
+            flow: Flow::default(),
+        };
         self.calls.insert(id, call);
         id
     }
@@ -219,9 +244,17 @@ impl Calls {
             {
                 view.see_summary(lane, &page.through);
             }
-            // Any replica is good for history, but the gateway is the first to have what is new.
+            // Any replica is good for history, but at the end it goes back to the one that it prefers.
             if page.at_end && std::mem::take(&mut call.turn) > 0 {
                 call.flow.is_open = false;
+            }
+            if page.is_crowded
+                && !std::mem::replace(&mut call.is_spread, true)
+                && let Target::Replica(lane) = call.target
+                && view.replicas(lane).get(call.mailbox.choose(view.replicas(lane))) != Some(&from)
+            {
+                call.flow.is_open = false;
+                view.outbox.push_back((from, Request::Cancel { cursor: id.cursor, lane }));
             }
         }
         let mailbox = call.mailbox;

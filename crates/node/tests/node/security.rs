@@ -51,6 +51,7 @@ fn read(selection: Selection) -> Request {
         need: Stamp::ZERO,
         max_bytes: 100,
         window_bytes: 0,
+        is_tailing: false,
     }))
 }
 

@@ -86,6 +86,8 @@ struct Peer {
     stood_at: Index,
     nudge_at: Time,
     transfers: u32,
+    /// The last commit that it alone was told of, for its readers.
+    told: Index,
     copied: Links,
     /// When its copies last advanced, or were last level with the head's.
     copied_at: Time,
@@ -103,6 +105,7 @@ impl Pipeline {
             stood_at: 0,
             nudge_at: host.now + NUDGE_AFTER,
             transfers: 0,
+            told: 0,
             copied: Links::default(),
             copied_at: host.now,
             supplied_at: host.now,
@@ -213,7 +216,8 @@ impl Pipeline {
             && self.window.bytes() as f64 >= host.tuning.relay_above_bytes_per_s as f64 * period.as_secs_f64()
     }
 
-    /// Followers ship the lane's records, so they hear at once when an epoch is closed.
+    /// Followers ship the lane's records, so they hear at once when an epoch is closed. One with readers
+    /// hears of every commit that no record has just carried.
     pub fn send_commit(&mut self, host: &mut Host) {
         let tip = *host.tip(self.lane);
         if tip.closed > self.told.closed && host.remote_origins().next().is_some() {
@@ -221,6 +225,13 @@ impl Pipeline {
             self.followers
                 .iter()
                 .for_each(|peer| self.tell(host, peer.node, Kind::Commit(tip.position.index)));
+        }
+        for place in 0..self.followers.len() {
+            let peer = &mut self.followers[place];
+            if peer.synced.has_readers && peer.told.max(self.told.position.index) < tip.position.index {
+                peer.told = tip.position.index;
+                self.tell(host, self.followers[place].node, Kind::Commit(tip.position.index));
+            }
         }
     }
 

@@ -115,6 +115,7 @@ impl Follower {
             self.unsynced.pop_front();
         }
         self.synced.disk_full = host.is_disk_full();
+        self.synced.has_readers = host.tailed_lanes.contains(&log.lane);
         if self.told.replace(self.synced) != Some(self.synced) {
             log.tell(host, self.head, self.generation, Kind::Synced(self.synced));
         }

@@ -111,6 +111,8 @@ pub(crate) struct Synced {
     pub index: Index,
     pub barrier: u64,
     pub disk_full: bool,
+    /// It wants to hear of each commit at once.
+    pub has_readers: bool,
 }
 
 #[derive(Debug)]

@@ -34,7 +34,6 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(100);
 pub(crate) enum Background {
     CatchUp,
     Repair,
-    #[expect(dead_code, reason = "replays are not paced yet")]
     Replay,
 }
 
@@ -143,9 +142,22 @@ impl Scheduler {
     /// Whether a bucket that is ready at this time is ready now. If not, the server wakes when it is.
     pub fn has_come(&mut self, now: Time, ready_at: Time) -> bool {
         if ready_at > now {
-            self.wake_at = Some(self.wake_at.map_or(ready_at, |earlier| earlier.min(ready_at)));
+            self.wake_by(ready_at);
         }
         ready_at <= now
+    }
+
+    pub fn wake_by(&mut self, time: Time) {
+        self.wake_at = Some(self.wake_at.map_or(time, |earlier| earlier.min(time)));
+    }
+
+    /// Takes tokens for what a disk read may bring. They are [refunded](Self::refund) once that is known.
+    pub fn reserve(&mut self, kind: Background, bytes: u64) {
+        self.shares[kind as usize].bucket.spend(bytes);
+    }
+
+    pub fn refund(&mut self, kind: Background, bytes: u64) {
+        self.shares[kind as usize].bucket.refund(bytes);
     }
 
     pub fn record_sent(&mut self, kind: Background, bytes: u64) {

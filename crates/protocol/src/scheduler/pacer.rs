@@ -98,6 +98,10 @@ impl TokenBucket {
     pub fn spend(&mut self, bytes: u64) {
         self.bytes -= bytes as f64;
     }
+
+    pub fn refund(&mut self, bytes: u64) {
+        self.bytes += bytes as f64;
+    }
 }
 
 #[cfg(test)]

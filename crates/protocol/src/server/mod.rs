@@ -110,6 +110,7 @@ impl Server {
             damaged: BTreeMap::new(),
             read_slots: Default::default(),
             lookups: Default::default(),
+            tailed_lanes: Vec::new(),
             askers: BTreeMap::new(),
         };
         let lanes = host.layout.all_lanes();
@@ -375,13 +376,11 @@ impl Server {
         if self.life == Life::Halted {
             return Time::NEVER;
         }
-        if self.replay.has_more() {
-            return self.host.now;
-        }
         let epoch =
             self.replicas.last().and_then(Replica::as_head).map_or(Time::NEVER, |head| head.wake_at());
         let beat = self.batching.until(self.host.now).unwrap_or(Time::NEVER);
-        self.tick_at.min(beat).min(epoch).min(self.control.heartbeat_at()).min(self.host.scheduler.wake_at())
+        let paced = self.replay.wake_at(self.host.now).min(self.host.scheduler.wake_at());
+        self.tick_at.min(beat).min(epoch).min(self.control.heartbeat_at()).min(paced)
     }
 
     #[cfg(test)]

@@ -73,6 +73,14 @@ fn the_wait_queue_of_a_head() {
 
 #[test]
 fn disk_reads() {
+    [false, true].into_iter().for_each(share_disk_reads);
+}
+
+fn share_disk_reads(is_tailing: bool) {
+    let read_as = |cursor, need| match read_as(cursor, need) {
+        Request::Read(read) => Request::Read(Box::new(Read { is_tailing, ..*read })),
+        _ => unreachable!(),
+    };
     let mut region = Region::new(&[&[0, 1]]);
     region.stamp(&batch(0, 0));
     // The second restart finds the entry behind a checkpoint, so it is not in memory.

@@ -110,5 +110,6 @@ pub fn read(lane: u16, selection: Selection) -> Request {
         need: Stamp::ZERO,
         max_bytes: 1 << 20,
         window_bytes: 0,
+        is_tailing: false,
     }))
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use sennit_wire::{Index, LARGE_RECORD_BYTES, MAX_BUNDLED_RECORDS, Record, Seek, Selection};
+use sennit_wire::{Index, LARGE_RECORD_BYTES, MAX_BUNDLED_RECORDS, Record, Seek, Selection, Stream};
 
 use super::Store;
 use crate::catalog::StreamLog;
@@ -52,14 +52,46 @@ impl Store {
         self.begin(ticket, query).map_or(Found::Later(ticket), Found::Now)
     }
 
+    /// Like [`Self::find`], for a reader that is far behind. Picking its runs out of hundreds of cached records
+    /// would take the protocol's thread, so a job finds them by the disk's index, unless few records are left.
+    pub fn find_for_replay(&mut self, query: Query) -> Found {
+        let Some(plan) = self.plan_past_cache(&query) else { return self.find(query) };
+        self.reads.tickets += 1;
+        let ticket = Ticket(self.reads.tickets);
+        self.start(ticket, query, plan).map_or(Found::Later(ticket), Found::Now)
+    }
+
+    fn plan_past_cache(&self, query: &Query) -> Option<Plan> {
+        let (log, seek) = (self.log(query.stream), &query.seek);
+        let is_scattered = matches!(query.want, Want::Runs(Selection::Only(_)));
+        if !is_scattered || seek.is_reached_by(&log.trim.through) || self.reads.count >= MAX_READS {
+            return None;
+        }
+        let first = log.cache.seek(seek).ok()?.next()?.first_index().max(seek.from);
+        let last = log.tip.index().checked_sub(MAX_CACHED_RECORDS as u64 / 2)?;
+        (first < last && log.history.piece_at(first).is_some())
+            .then(|| self.plan_read(log, query, first..=last, false))
+    }
+
+    /// The committed record at `index`, or the bundle that it falls in, if that is in memory.
+    pub fn cached(&self, stream: Stream, index: Index) -> Option<&Record> {
+        let mut records = self.log(stream).cache.seek(&Seek { from: index, ..Seek::default() }).ok()?;
+        records.next().filter(|record| record.first_index() <= index)
+    }
+
     /// Whether [`Self::find`] would make a job of this query.
     pub fn needs_disk(&self, query: &Query) -> bool {
         !matches!(self.plan(query), Plan::Answer(_))
     }
 
     fn begin(&mut self, ticket: Ticket, query: Query) -> Option<Answer> {
+        let plan = self.plan(&query);
+        self.start(ticket, query, plan)
+    }
+
+    fn start(&mut self, ticket: Ticket, query: Query, plan: Plan) -> Option<Answer> {
         let is_busy = self.reads.count >= MAX_READS;
-        let (spans, after_gap, cached) = match self.plan(&query) {
+        let (spans, after_gap, cached) = match plan {
             Plan::Answer(answer) => return Some(self.complete(&query, answer)),
             Plan::Read { .. } if is_busy => return Some(Answer::Missing),
             Plan::Bundle(records) if is_busy => return Some(Answer::Records(records)),

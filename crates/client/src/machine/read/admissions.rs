@@ -133,6 +133,7 @@ impl Admissions {
             need,
             max_bytes,
             window_bytes: 0,
+            is_tailing: true,
         });
         self.is_asking = true;
     }

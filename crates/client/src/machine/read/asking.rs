@@ -12,6 +12,7 @@ use crate::machine::calls::CallId;
 
 /// A read that has had a page is renewed once it is this old, or once a quarter of its window is used.
 const RENEW_AFTER: Duration = Duration::from_millis(50);
+const PAGES_PER_RENEWAL: u32 = Read::WINDOW_PAGES as u32 / 4;
 
 pub struct Asking {
     /// The watermark for which the replica will send even an empty page.
@@ -39,11 +40,12 @@ impl Asking {
         }
     }
 
-    pub fn wants_renewing(&self, desk: &mut Desk, call: CallId) -> bool {
+    /// `linger` is how long the replica holds pages back. One that must do so is spared some renewals too.
+    pub fn wants_renewing(&self, desk: &mut Desk, call: CallId, linger: Duration) -> bool {
         self.pages > 0
             && (!desk.calls.is_flowing(call)
-                || 4 * self.pages >= Read::WINDOW_PAGES
+                || self.pages >= PAGES_PER_RENEWAL as usize
                 || 4 * self.bytes >= self.window_bytes
-                || desk.has_come(self.sent + RENEW_AFTER))
+                || desk.has_come(self.sent + RENEW_AFTER.max(PAGES_PER_RENEWAL * linger)))
     }
 }

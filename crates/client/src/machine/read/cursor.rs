@@ -13,6 +13,8 @@
 //! So however slow the holds, a stream is fetched about twice, unless what ends them overflows the
 //! buffer too. An entry that both passes keep is dropped by the merge, like any repeated stamp.
 
+use std::time::Duration;
+
 use sennit_wire::{
     Anchor, Epoch, Index, NodeId, Page, Position, Read, Seek, Selection, Stamp, Stream, Time, watermark,
 };
@@ -30,6 +32,9 @@ const SEARCH_PAGES: usize = 4;
 /// A search adds at least this many endings to the buffer, however large they are and however many earlier
 /// ones still wait there. With room for only one, it would cross the stream again for each hold.
 const MIN_SEARCH_ENTRIES: usize = 16;
+
+/// A replica that stalled may report a longer linger than it will repeat.
+const MAX_LINGER: Duration = Duration::from_millis(50);
 
 /// A look ahead that is under way.
 #[derive(Clone, Copy)]
@@ -70,6 +75,9 @@ pub struct Cursor {
     limit_bytes: usize,
     asking: Option<Asking>,
     in_the_way_since: Option<Time>,
+    /// When the last page came, and how long the replica had held it back.
+    paged_at: Time,
+    linger: Duration,
 }
 
 impl Cursor {
@@ -100,6 +108,8 @@ impl Cursor {
             limit_bytes,
             asking: None,
             in_the_way_since: None,
+            paged_at: Time::default(),
+            linger: Duration::ZERO,
         }
     }
 
@@ -125,6 +135,7 @@ impl Cursor {
 
     pub fn accept(&mut self, now: Time, node: NodeId, page: Page) {
         self.has_answered = true;
+        (self.paged_at, self.linger) = (now, MAX_LINGER.min(Duration::from_micros(page.lingered_us.into())));
         self.asking.iter_mut().for_each(|asking| asking.hear(now, &page));
         let (index, clock) = (page.through.position.index, page.through.clock);
         if index < self.last_index() {
@@ -179,7 +190,7 @@ impl Cursor {
     /// Asks for more if there is room for it, and presses for it if the merge is waiting.
     /// `newest` is the highest local clock that the reader has seen.
     pub fn ask(&mut self, desk: &mut Desk, newest: Stamp) {
-        self.asking.take_if(|asking| asking.wants_renewing(desk, self.call));
+        self.asking.take_if(|asking| asking.wants_renewing(desk, self.call, self.linger));
         if self.asking.is_none() {
             self.fetch(desk);
         }
@@ -225,13 +236,27 @@ impl Cursor {
         let narrow = |bytes| u32::try_from(bytes).unwrap_or(u32::MAX);
         let (max_bytes, window_bytes) = (narrow(max_bytes).max(1), narrow(window_bytes.min(limit_bytes / 2)));
         let (stream, selection, seen) = (self.stream, self.selection.clone(), self.seen);
-        desk.read(self.call, |id| Read { id, stream, selection, seek, seen, need, max_bytes, window_bytes });
+        let is_tailing = self.first_end.is_some();
+        desk.read(self.call, |id| Read {
+            id,
+            stream,
+            selection,
+            seek,
+            seen,
+            need,
+            max_bytes,
+            window_bytes,
+            is_tailing,
+        });
         self.asking = Some(Asking::new(desk.now, need, window_bytes));
     }
 
     /// A busy stream soon answers by itself, so each step here is taken only after a pause.
     fn press(&mut self, desk: &mut Desk, newest: Stamp) {
         let Some(asking) = &self.asking else { return };
+        if !desk.has_come(self.paged_at + self.linger * 3 / 2) {
+            return;
+        }
         let patience = desk.view.tuning.patience;
         if asking.need > self.need && desk.has_come(asking.quiet_since + patience) {
             self.read(desk, self.need);

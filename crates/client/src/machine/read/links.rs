@@ -37,6 +37,7 @@ impl FindLinks {
             need,
             max_bytes: 0,
             window_bytes: 0,
+            is_tailing: true,
         });
     }
 }

@@ -78,6 +78,7 @@ impl Probe {
             need,
             max_bytes,
             window_bytes: 0,
+            is_tailing: max_bytes == 0,
         });
     }
 

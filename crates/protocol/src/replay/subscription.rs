@@ -1,0 +1,328 @@
+//! One read: how far it has got, and what its next page is.
+//!
+//! A remote stream counts as grown only as far as the region has admitted it. The reader could not
+//! deliver the rest, which would only queue ahead of local entries on its connection (journal/95).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use sennit_storage::{Answer, Query, Ticket, Want};
+use sennit_wire::{
+    Epoch, Index, Page, Principal, Read, ReadAnswer, Selection, Shard, Stamp, Stream, Summary, Time, runs,
+};
+
+use super::searches::{Search, Searches};
+use super::turns::Turns;
+use super::{ReadKey, answer};
+use crate::ConnectionId;
+use crate::host::{Asker, Host};
+use crate::read_slots::{Class, Place};
+use crate::scheduler::Background;
+use crate::shipping::damage_ahead;
+
+/// A read lasts this long. If it has had no page by then, an empty one says that the server is there.
+const LEASE: Duration = Duration::from_secs(2);
+
+const MAX_PAGE_BYTES: u32 = 4 << 20;
+const MAX_WINDOW_BYTES: u32 = 8 << 20;
+
+/// A replay's page is a few milliseconds' worth at the scheduler's rate: long enough for a disk to fill.
+const REPLAY_PAGE_QUANTA: u64 = 4;
+const MIN_REPLAY_PAGE_BYTES: u64 = 32 << 10;
+
+const MAX_FEW_SHARDS: usize = 64;
+
+/// What a read is waiting for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Wait {
+    /// A renewal, to make room in its window.
+    Window,
+    /// Any change in its stream.
+    Record,
+    /// An entry on one of its shards.
+    Entry,
+    /// Its connection's turn.
+    Turn,
+    /// One of the [read slots](crate::read_slots).
+    Slot(Place),
+    Disk(Ticket),
+}
+
+pub(super) struct Subscription {
+    from: ConnectionId,
+    pub principal: Principal,
+    pub wait: Wait,
+    /// Its seek moves on as records are sent, or are found to have nothing for it.
+    read: Read,
+    /// What the next page follows on from.
+    next: Index,
+    /// The newest epoch that the records covered so far have closed.
+    closed: Epoch,
+    /// If its last attempt found nothing and it wants only entries: the last record, and its closed epoch.
+    pub quiet_through: Option<(Index, Epoch)>,
+    /// What it began by looking for, for as long as it has found nothing.
+    search: Option<Search>,
+    /// The pages that the reader has yet to confirm: the index after each, and its size.
+    unconfirmed: VecDeque<(Index, usize)>,
+    renewed: Time,
+    pub was_renewed: bool,
+    /// It has been sent a page since then.
+    is_answered: bool,
+    /// Its `need` may be met already, so it is to be tried even if the stream has not grown.
+    is_untried: bool,
+    /// It is no tail, and needs the disk or more than one page, so the scheduler paces it.
+    is_replay: bool,
+    is_crowded: bool,
+    /// How long its connection waited for its present turn.
+    lingered: Duration,
+}
+
+impl Subscription {
+    pub fn new(now: Time, from: ConnectionId, principal: Principal, read: Read) -> Self {
+        let after = read.seek.after;
+        let closed = Epoch(after.epoch().0.saturating_sub((after < Stamp::end_of(after.epoch())).into()));
+        Self {
+            from,
+            principal,
+            wait: Wait::Window,
+            next: read.seek.from,
+            search: Searches::of(&read),
+            read,
+            closed,
+            quiet_through: None,
+            unconfirmed: VecDeque::new(),
+            renewed: now,
+            was_renewed: false,
+            is_answered: false,
+            is_untried: true,
+            is_replay: false,
+            is_crowded: false,
+            lingered: Duration::ZERO,
+        }
+    }
+
+    pub fn resume_search(&mut self, searches: &Searches) {
+        let next = self.search.as_ref().map_or(0, |search| searches.resume_at(search));
+        self.read.seek.from = self.read.seek.from.max(next);
+    }
+
+    pub fn end_search(self, searches: &mut Searches) {
+        self.search.into_iter().for_each(|search| searches.record(search, self.read.seek.from));
+    }
+
+    /// Its shards, unless it has so many that it is best taken for a reader of the whole lane.
+    pub fn few_shards(&self) -> Option<&[Shard]> {
+        match &self.read.selection {
+            Selection::Only(shards) if shards.len() <= MAX_FEW_SHARDS => Some(shards),
+            _ => None,
+        }
+    }
+
+    pub fn is_newer_than(&self, read: &Read) -> bool {
+        self.read.id.serial > read.id.serial
+    }
+
+    pub fn is_renewed_by(&self, read: &Read) -> bool {
+        self.read.id == read.id && read.seek.from <= self.next
+    }
+
+    pub fn renew(&mut self, now: Time, renewal: &Read, is_crowded: bool) {
+        self.unconfirmed.retain(|(next, _)| *next > renewal.seek.from);
+        (self.read.need, self.read.window_bytes) = (renewal.need, renewal.window_bytes);
+        self.read.is_tailing = renewal.is_tailing;
+        self.is_replay &= !renewal.is_tailing;
+        (self.renewed, self.is_answered, self.is_crowded) = (now, false, is_crowded);
+        if renewal.need != Stamp::MAX {
+            (self.is_untried, self.quiet_through) = (true, None);
+        }
+    }
+
+    /// Passes over records that are known to have nothing for it.
+    pub fn skip_through(&mut self, (index, closed): (Index, Epoch)) {
+        if index >= self.read.seek.from {
+            (self.read.seek.from, self.closed) = (index + 1, self.closed.max(closed));
+            self.quiet_through = Some((index, closed));
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        let bytes: usize = self.unconfirmed.iter().map(|(_, bytes)| bytes).sum();
+        let has_room = self.unconfirmed.len() < Read::WINDOW_PAGES
+            && bytes < self.read.window_bytes.min(MAX_WINDOW_BYTES) as usize;
+        self.unconfirmed.is_empty() || has_room
+    }
+
+    pub fn wants_page(&self, host: &Host) -> bool {
+        (self.is_untried || !self.is_at_tip(host)) && !self.awaits_admission(host)
+    }
+
+    fn is_at_tip(&self, host: &Host) -> bool {
+        self.read.seek.from > host.store.tip(self.read.stream).position.index
+    }
+
+    /// Whether it has had all that is admitted, and is owed no word of the watermark.
+    fn awaits_admission(&self, host: &Host) -> bool {
+        self.read.need == Stamp::MAX && self.last_epoch(host).is_some_and(|last| self.closed >= last)
+    }
+
+    /// How far it may read a remote stream. A reader may hear of an admission before this replica does.
+    fn last_epoch(&self, host: &Host) -> Option<Epoch> {
+        let needed = if self.read.need == Stamp::MAX { Epoch(0) } else { self.read.need.epoch() };
+        admitted(host, self.read.stream).map(|admitted| admitted.max(needed))
+    }
+
+    /// Queues for its next page.
+    pub fn await_page(&mut self, host: &mut Host, turns: &mut Turns) {
+        if self.is_replay {
+            self.await_slot(host);
+        } else {
+            turns.add(host.now, self.from, self.read.stream, self.read.id.cursor);
+            self.wait = Wait::Turn;
+        }
+    }
+
+    fn await_slot(&mut self, host: &mut Host) {
+        self.wait = Wait::Slot(host.read_slots.enqueue(self.class(), self.principal, self.key()));
+    }
+
+    fn class(&self) -> Class {
+        if self.is_replay { Class::Replay } else { Class::Tail }
+    }
+
+    fn key(&self) -> ReadKey {
+        (self.read.stream, self.from, self.read.id.cursor)
+    }
+
+    /// Whether [`Self::tick`] has anything to do.
+    pub fn is_tick_due(&self, host: &Host, is_serving: bool) -> bool {
+        !matches!(self.wait, Wait::Turn | Wait::Slot(_) | Wait::Disk(_))
+            && (!is_serving || host.now - self.renewed >= LEASE)
+    }
+
+    /// Returns whether the read goes on.
+    pub fn tick(&mut self, host: &mut Host, is_serving: bool) -> bool {
+        // A replica that is not up to date finishes what it has, and then sends the reader on.
+        if !is_serving && (self.is_at_tip(host) || self.awaits_admission(host)) {
+            answer(host, self.from, self.read.id, ReadAnswer::Elsewhere);
+            return false;
+        }
+        host.now - self.renewed < LEASE || !self.is_answered && self.has_room() && self.attempt(host)
+    }
+
+    /// Looks for a page, if it wants one. Returns whether the read goes on.
+    pub fn take_turn(&mut self, host: &mut Host, lingered: Duration) -> bool {
+        (self.wait, self.lingered) = (Wait::Window, lingered);
+        !(self.has_room() && self.wants_page(host)) || self.attempt(host)
+    }
+
+    fn attempt(&mut self, host: &mut Host) -> bool {
+        let may_use_disk = self.read.is_tailing && host.read_slots.is_free_for(self.principal);
+        if may_use_disk || !host.store.needs_disk(&self.query(host, 0)) {
+            return self.find(host);
+        }
+        self.is_replay = !self.read.is_tailing;
+        self.await_slot(host);
+        true
+    }
+
+    fn query(&self, host: &Host, max_bytes: u32) -> Query {
+        let (Read { stream, seek, .. }, want) = (&self.read, Want::Runs(self.read.selection.clone()));
+        Query { stream: *stream, seek: *seek, want, max_bytes, last_epoch: self.last_epoch(host) }
+    }
+
+    /// Looks for a page, with leave to use the disk. Returns whether the read goes on.
+    pub fn find(&mut self, host: &mut Host) -> bool {
+        (self.wait, self.is_untried) = (Wait::Window, false);
+        let paced_bytes = (REPLAY_PAGE_QUANTA * host.scheduler.quantum_bytes()).max(MIN_REPLAY_PAGE_BYTES);
+        let max_bytes = self.read.max_bytes.min(MAX_PAGE_BYTES);
+        let max_bytes = if self.is_replay { paced_bytes.min(max_bytes.into()) as u32 } else { max_bytes };
+        let query = self.query(host, max_bytes);
+        let found = if self.is_replay { host.store.find_for_replay(query) } else { host.store.find(query) };
+        match host.await_found(found, Asker::Reader(self.key())) {
+            Ok(answer) => self.handle_answer(host, answer),
+            Err(ticket) => {
+                let reserved_bytes = if self.is_replay { max_bytes.into() } else { 0 };
+                host.scheduler.reserve(Background::Replay, reserved_bytes);
+                host.read_slots.acquire(self.class(), self.principal, ticket, reserved_bytes);
+                self.wait = Wait::Disk(ticket);
+                true
+            }
+        }
+    }
+
+    /// Returns whether the read goes on.
+    pub fn handle_answer(&mut self, host: &mut Host, found: Answer) -> bool {
+        let stream = self.read.stream;
+        (self.wait, self.quiet_through) = (Wait::Window, None);
+        if let Answer::Page(page) = &found {
+            if self.is_replay {
+                host.scheduler.record_sent(Background::Replay, page.bytes() as u64);
+            }
+            self.search.take_if(|(after, selection)| {
+                let mut runs = page.chunks.iter().flat_map(|chunk| runs(chunk)).flatten();
+                runs.any(|run| run.newest > *after && selection.contains(run.shard))
+            });
+            self.closed = self.closed.max(page.through.closed);
+            self.is_replay = !page.at_end && !self.read.is_tailing;
+        }
+        let last_word = match found {
+            Answer::Page(page) if self.is_worth_sending(host, &page) => {
+                self.send(host, page);
+                return self.read.window_bytes > 0;
+            }
+            Answer::Page(page) if !lacks_admitted(host, stream) => {
+                self.read.seek.from = page.next_after(self.read.seek.from);
+                let through = (page.through.position.index, page.through.closed);
+                self.quiet_through = (self.read.need == Stamp::MAX).then_some(through);
+                return true;
+            }
+            Answer::Trimmed => {
+                let trim = host.store.trim(stream);
+                let clock = trim.newest_dropped(&self.read.selection);
+                ReadAnswer::Trimmed(Box::new(Summary { clock, ..trim.through }))
+            }
+            Answer::Missing => damage_ahead(host, stream, self.read.seek.from)
+                .map_or(ReadAnswer::Elsewhere, ReadAnswer::Damaged),
+            _ => ReadAnswer::Elsewhere,
+        };
+        answer(host, self.from, self.read.id, last_word);
+        false
+    }
+
+    fn is_worth_sending(&self, host: &Host, page: &Page) -> bool {
+        !page.chunks.is_empty()
+            || !page.at_end
+            || page.trimmed_links.is_some()
+            || page.watermark() >= self.read.need
+            || !self.is_answered && host.now - self.renewed >= LEASE
+    }
+
+    fn send(&mut self, host: &mut Host, mut page: Box<Page>) {
+        let Read { id, seek, need, .. } = &mut self.read;
+        (page.from, self.next) = (self.next, page.next_after(self.next));
+        (seek.from, seek.after) = (seek.from.max(self.next), seek.after.max(page.watermark()));
+        if page.watermark() >= *need {
+            *need = Stamp::MAX;
+        }
+        self.unconfirmed.push_back((self.next, page.bytes()));
+        if self.unconfirmed.len() == Read::WINDOW_PAGES {
+            reached!("a read had as many pages on their way as it may");
+        }
+        (self.is_answered, page.is_crowded) = (true, self.is_crowded);
+        page.lingered_us = std::mem::take(&mut self.lingered).as_micros().try_into().unwrap_or(u32::MAX);
+        host.totals.read_bytes += page.bytes() as u64;
+        answer(host, self.from, *id, ReadAnswer::Page(page));
+    }
+}
+
+/// The newest admitted epoch of a remote stream. A lane logs only admissions that the epoch lane has
+/// committed, so a follower need not wait for its own lane's commit. Its pages then reach a reader no later
+/// than the head's word of the admission does.
+pub(super) fn admitted(host: &Host, stream: Stream) -> Option<Epoch> {
+    (stream.origin != host.origin).then(|| host.store.last_links(stream.lane)[stream.origin])
+}
+
+/// Whether this replica's copy ends before what the region has admitted.
+pub(super) fn lacks_admitted(host: &Host, stream: Stream) -> bool {
+    host.store.tip(stream).closed < host.tip(stream.lane).links[stream.origin]
+}
