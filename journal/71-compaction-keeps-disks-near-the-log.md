@@ -1,6 +1,6 @@
 # Compaction keeps a disk near the size of its log
 
-2027-01-01. Status: current. Code: `crates/storage/src/store/squeeze.rs`.
+2027-01-01. Status: replaced by [103](103-compact-only-where-it-pays.md), which keeps its rules for trimmed segments and full disks.
 To repeat: `cargo test -p sennit-storage --test store retention`, and `cargo test -p sennit-cli --test processes retention`.
 
 Once [lanes decide what is kept](70-a-lane-commits-its-trim.md), a disk cannot make room by dropping entries. Two things then take

@@ -68,6 +68,8 @@ Sennit differs from it, the entry says so.
 | 95 | [A replica sends a reader only what the region has admitted](95-readers-get-only-what-is-admitted.md) |
 | 96 | [Tails share a budget of writes, and replays stay off the protocol thread](96-tails-share-a-budget-of-writes.md) |
 | 100 | [The size horizon can lie inside an admission](100-the-size-horizon-enters-admissions.md) |
+| 102 | [Packs are blocks of one stream, sorted by shard and compressed](102-packs.md) |
+| 103 | [A segment is compacted only where that pays](103-compact-only-where-it-pays.md) |
 | 105 | [The catalogue of topics is a log in the epoch lane, folded into its state](105-the-catalogue-is-in-the-epoch-lane.md) |
 | 106 | [An entry's time is the head's, in its run; its key and headers are the client's, in its payload](106-entry-times-are-in-the-runs.md) |
 | 107 | [Clients find where a read starts, with ordinary reads](107-clients-find-their-starts.md) |

@@ -73,6 +73,8 @@ pub struct StorageConfig {
     pub cache_bytes: Option<u64>,
     #[serde(deserialize_with = "size")]
     pub reserve_bytes: Option<u64>,
+    #[serde(with = "humantime_serde")]
+    pub compact_after: Option<Duration>,
 }
 
 /// A config that has been checked against its cluster file, with its paths resolved.
@@ -125,12 +127,15 @@ impl StorageConfig {
             max_bytes: self.max_bytes,
             retain_bytes: self.retain_bytes,
             retain_age: self.retain_age,
+            compact_after: self.compact_after.or(usual.compact_after),
         }
     }
 
     fn check(&self) -> Result<(), String> {
         if self.segment_bytes.is_some_and(|bytes| !(4 << 10..=2 << 30).contains(&bytes)) {
             Err("segment_bytes must be from 4KiB to 2GiB".into())
+        } else if self.compact_after.is_some_and(|after| after < Duration::from_millis(100)) {
+            Err("compact_after must be 100ms or more".into())
         } else if self.max_bytes.is_some_and(|max_bytes| max_bytes <= self.reserve_bytes.unwrap_or(0)) {
             Err("max_bytes leaves no room above reserve_bytes".into())
         } else {

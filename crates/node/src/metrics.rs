@@ -177,7 +177,7 @@ impl Scrape {
         ]
     }
 
-    fn gauges(&self) -> [(&str, &str, f64); 23] {
+    fn gauges(&self) -> [(&str, &str, f64); 24] {
         let Report { disk, replicas, routes, controller, scheduler, peak_rss_bytes, .. } = &self.report;
         let wanted = usize::from(controller.replicas_wanted);
         let short = routes.lanes.iter().filter(|route| route.replicas.len() < wanted).count();
@@ -242,6 +242,11 @@ impl Scrape {
                 "background_ingress_bytes_per_second",
                 "What other regions may send of their backlogs",
                 scheduler.ingress_bytes_per_s as f64,
+            ),
+            (
+                "background_compaction_bytes_per_second",
+                "What compaction may read and write",
+                scheduler.compaction_bytes_per_s as f64,
             ),
             (
                 "background_egress_queue_seconds",

@@ -125,6 +125,8 @@ impl Shape {
         shape.disk_job = Duration::from_micros(random.pick(&[300, 2000, 10_000]));
         shape.reaction = Duration::from_micros(random.pick(&[20, 300, 2000]));
         shape.entry_bytes = random.pick(&[8, 64, 64, 3000]);
+        // From a copy of the generator, so that each seed has the faults that it had before there was compaction.
+        shape.storage.compact_after = Some(ms(random.clone().pick(&[100, 100, 500, 20_000])));
         shape
     }
 

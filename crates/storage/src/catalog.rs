@@ -10,15 +10,13 @@ use sennit_wire::{Index, Links, Record, Stream, Summary};
 use crate::cache::Cache;
 use crate::format::index::{Directory, Draft, Extent, MAX_EXTENT_ROWS, Table};
 use crate::format::names::SegmentId;
+use crate::format::pack::{PackDirectory, PackListing};
 use crate::history::{Bound, ExtentId, History, Piece};
 use crate::ranges::RangeSet;
 use crate::span::Span;
 use crate::tail::{Placed, Tail};
 use crate::tip::Tip;
 use crate::{Mark, Options, Trim};
-
-/// Each stream may keep up to an extent more than `retain_bytes` calls for, so extents must be a small part of it.
-const EXTENTS_IN_RETAINED_BYTES: u64 = 256;
 
 #[derive(Debug, Default)]
 pub struct StreamLog {
@@ -45,6 +43,12 @@ impl StreamLog {
         self.history.gaps(self.trim.index() + 1..=self.tip.index())
     }
 
+    /// The damaged pieces that have been neither repaired nor trimmed.
+    pub fn unrepaired(&self) -> impl Iterator<Item = &Piece> {
+        let untrimmed = |piece: &Piece| piece.first.max(self.trim.index() + 1)..=piece.last;
+        self.damaged.iter().filter(move |piece| self.history.gaps(untrimmed(piece)).next().is_some())
+    }
+
     /// Takes on a trim that goes further than the present one, raising the tip to it if need be.
     pub fn raise_trim(&mut self, trim: Trim) {
         if trim.index() > self.trim.index() {
@@ -64,6 +68,7 @@ impl StreamLog {
     }
 }
 
+/// A segment of the log, or a pack.
 #[derive(Debug, Default)]
 pub struct Segment {
     pub id: SegmentId,
@@ -75,12 +80,15 @@ pub struct Segment {
     pub extents: Vec<Extent>,
     /// For each origin, the newest epoch with an entry here.
     pub newest_entry: Links,
+    /// A segment is then scanned again. A pack has lost one of its two directories, and is written again.
     pub index_is_damaged: bool,
     /// A burst can stretch a segment without bound. Its extents stop at this size, since a trim ends where one does.
     pub max_extent_bytes: Option<u64>,
     /// The size of the records that are still read from it. It is counted once the segment is sealed, and
     /// again whenever it may have fallen.
     pub live_bytes: Option<u64>,
+    /// The size of some of its records in a pack, and their size as records. A segment's come from a sample.
+    pub compression: Option<(u64, u64)>,
 }
 
 impl Segment {
@@ -89,7 +97,22 @@ impl Segment {
     }
 
     pub fn with_extents_for(self, options: &Options) -> Self {
-        Self { max_extent_bytes: options.retain_bytes.map(|bytes| bytes / EXTENTS_IN_RETAINED_BYTES), ..self }
+        Self { max_extent_bytes: options.max_extent_bytes(), ..self }
+    }
+
+    pub fn sealed_ms(&self) -> u64 {
+        self.sealed.map_or(0, |(sealed_ms, _)| sealed_ms)
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.log_bytes + self.index_bytes.unwrap_or(0)
+    }
+
+    /// About what the records that are still read from it would take in a pack.
+    pub fn packed_bytes(&self) -> u64 {
+        let (live_bytes, (packed, plain)) =
+            (self.live_bytes.unwrap_or(0), self.compression.unwrap_or((1, 1)));
+        (u128::from(live_bytes) * u128::from(packed) / u128::from(plain.max(1))) as u64
     }
 
     fn note_entries(&mut self, stream: Stream, last: &Summary) {
@@ -169,6 +192,27 @@ impl Catalog {
             self.stream(stream).history.insert(Piece { first, last, extent, bound, bytes });
         }
         self.segments.insert(id.number, segment);
+    }
+
+    /// Adds a pack, whose records take the place of any other copies. They yield to the trims and releases.
+    pub fn load_pack(&mut self, id: SegmentId, file_bytes: u64, directory: &PackDirectory) {
+        let mut pack =
+            Segment { index_bytes: Some(0), ..Segment::sealed(id, file_bytes, directory.sealed_ms) };
+        for (number, listing) in directory.listings.iter().enumerate() {
+            let &PackListing { stream, first, last, ref summary, bytes, table } = listing;
+            let (bytes, table) = (u64::from(bytes), Table::Packed(table));
+            pack.extents.push(Extent { stream, first, last, is_bundle: false, bytes, table });
+            pack.note_entries(stream, summary);
+            self.invalidate_live_bytes(stream, first..=last);
+            let (extent, bound) = (ExtentId { segment: id.number, number }, Bound::new(summary));
+            let StreamLog { history, trim, released, .. } = self.stream(stream);
+            let whole = Piece { first, last, extent, bound, bytes };
+            for kept in released.gaps(first.max(trim.index() + 1)..=last) {
+                history.insert(whole.part(*kept.start(), *kept.end()));
+            }
+        }
+        pack.compression = Some((file_bytes, pack.extents.iter().map(|extent| extent.bytes).sum()));
+        assert!(self.segments.insert(id.number, pack).is_none(), "packs and segments never share a number");
     }
 
     /// Adds a segment that was scanned afresh. It yields to every record that is already here, and

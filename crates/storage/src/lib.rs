@@ -8,7 +8,7 @@
 //! ```
 //!
 //! Nothing on disk is ever cut or changed. What fails its checksum becomes a gap, and the protocol
-//! fills gaps from peers.
+//! fills gaps from peers. Segments that are mostly padding, or that compress well, are rewritten as packs.
 
 /// Notes that a rare branch was taken, so that the simulator can show that it got here.
 macro_rules! reached {
@@ -25,6 +25,7 @@ mod format;
 mod history;
 mod job;
 mod options;
+mod packed;
 mod query;
 mod ranges;
 mod recovery;

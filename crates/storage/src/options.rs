@@ -6,6 +6,9 @@ use crate::format::BLOCK_BYTES;
 
 const DEFAULT_RESERVE_BYTES: u64 = 1 << 30;
 
+/// Each stream may keep up to an extent more than `retain_bytes` calls for, so extents must be a small part of it.
+const EXTENTS_IN_RETAINED_BYTES: u64 = 256;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
     /// Lowered to an eighth of `retain_bytes` or `max_bytes`, since space is freed by the segment.
@@ -21,6 +24,9 @@ pub struct Options {
     pub retain_bytes: Option<u64>,
     /// The region keeps each entry for at least this long after it is appended or admitted there.
     pub retain_age: Option<Duration>,
+    /// A segment is sealed after this long, and compacted when it has been sealed for as long again. None
+    /// turns compaction off.
+    pub compact_after: Option<Duration>,
 }
 
 impl Default for Options {
@@ -32,6 +38,7 @@ impl Default for Options {
             max_bytes: None,
             retain_bytes: None,
             retain_age: None,
+            compact_after: Some(Duration::from_secs(20)),
         }
     }
 }
@@ -48,6 +55,15 @@ impl Options {
         } else {
             self.reserve_bytes
         }
+    }
+
+    pub(crate) fn max_extent_bytes(&self) -> Option<u64> {
+        self.retain_bytes.map(|bytes| bytes / EXTENTS_IN_RETAINED_BYTES)
+    }
+
+    /// Whether `compact_after` lies between two readings of the wall clock, which may have jumped back.
+    pub(crate) fn is_compaction_due(&self, since_ms: u64, wall_ms: u64) -> bool {
+        self.compact_after.is_some_and(|after| Duration::from_millis(wall_ms.abs_diff(since_ms)) >= after)
     }
 
     pub(crate) fn has_retention(&self) -> bool {

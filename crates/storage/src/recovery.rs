@@ -1,8 +1,8 @@
 //! Start-up: walk back to the newest complete checkpoint, and replay from there. Of older segments
-//! only the index's directory is read.
+//! only the index's directory is read, and of packs only theirs.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::{io, vec};
 
 use bytes::Bytes;
 use sennit_wire::{Index, Lane, Origin, Record, Stream, Wire};
@@ -10,9 +10,11 @@ use sennit_wire::{Index, Lane, Origin, Record, Stream, Wire};
 use crate::catalog::{Catalog, Segment};
 use crate::format::index::Directory;
 use crate::format::item::{Fact, Item};
-use crate::format::names::{self, AttachmentId, INDEX_SUFFIX, LOG_SUFFIX, SegmentId};
+use crate::format::names::{self, AttachmentId, INDEX_SUFFIX, LOG_SUFFIX, PACK_SUFFIX, SegmentId};
+use crate::format::pack::PackDirectory;
 use crate::format::scan::Scanner;
 use crate::format::{MAX_NUMBER, VERSION, blob};
+use crate::packed::{Opened, open_pack};
 use crate::replay::Replay;
 use crate::rescan::{rescan, witnesses_opening};
 use crate::{Disk, Identity, OpenError, Options, Trim};
@@ -68,7 +70,12 @@ pub fn recover(
     let mut logs: Vec<_> = logs.collect();
     logs.sort();
     logs.dedup_by_key(|(id, _)| id.number);
-    let newest = logs.last().map_or(0, |(id, _)| id.number);
+    let packs = files.iter().filter_map(|(name, bytes)| Some((SegmentId::parse(name, PACK_SUFFIX)?, *bytes)));
+    let is_unique = |id: &SegmentId| logs.binary_search_by_key(&id.number, |(log, _)| log.number).is_err();
+    let mut packs: Vec<_> = packs.filter(|(id, _)| is_unique(id)).collect();
+    packs.sort();
+    packs.dedup_by_key(|(id, _)| id.number);
+    let newest = logs.iter().chain(&packs).map(|(id, _)| id.number).max().unwrap_or(0);
 
     // Nothing is changed until the folder has had every chance to show that it is someone else's.
     let label_bytes = files.get(names::IDENTITY).copied();
@@ -92,7 +99,7 @@ pub fn recover(
     }
     // A crash loop would otherwise leave one of these behind at every turn.
     for slot in torn.into_iter().filter(|_| base.is_some()) {
-        disk.remove(&logs.remove(slot).0.log_name())?;
+        disk.remove(&logs.remove(slot).0.file_name())?;
     }
 
     // Replay may prove more than an existing index says, so only the older segments keep theirs.
@@ -105,15 +112,22 @@ pub fn recover(
     }
     let sealed = |id, log_bytes| Segment::sealed(id, log_bytes, wall_ms).with_extents_for(options);
     let mut replay = Replay::new(identity.origin, Catalog::default());
+    // The last run may have died between a pack's last write and its sync.
+    packs.last().map_or(Ok(()), |(id, _)| disk.sync(&id.file_name()))?;
+    // Later copies of a record take the place of earlier ones, which may be damaged.
+    let mut packs = PackLoader { disk, identity, files: packs.into_iter(), next: None };
     for (&(id, log_bytes), &next) in older.iter().zip(logs.iter().skip(1)) {
+        packs.load_before(id.number, &mut replay)?;
         let index_bytes = files.get(&id.index_name()).copied();
         load(disk, &mut replay, identity.origin, sealed(id, log_bytes), index_bytes, next)?;
     }
     for &(id, log_bytes) in replayed {
         // The last run may have died between a write and its sync.
-        disk.sync(&id.log_name())?;
+        disk.sync(&id.file_name())?;
+        packs.load_before(id.number, &mut replay)?;
         replay.scan(disk, sealed(id, log_bytes))?;
     }
+    packs.load_before(u64::MAX, &mut replay)?;
     let trims_files: Vec<_> = files.keys().filter_map(|name| names::trims_number(name)).collect();
     for name in trims_files.iter().copied().map(names::trims_name) {
         disk.sync(&name)?;
@@ -127,6 +141,40 @@ pub fn recover(
     settle(&mut replay, identity);
     let checkpointed = base.map_or(0, |slot| logs[slot].0.number);
     Ok(Recovery { replay, checkpointed, newest, trims_files, attachment_files })
+}
+
+/// Adds packs to the catalog in their turn among the segments, with one directory in memory at a time.
+struct PackLoader<'a> {
+    disk: &'a dyn Disk,
+    identity: &'a Identity,
+    files: vec::IntoIter<(SegmentId, u64)>,
+    /// One that has been read, with whether it is sound, and whose turn has yet to come.
+    next: Option<(SegmentId, u64, PackDirectory, bool)>,
+}
+
+impl PackLoader<'_> {
+    fn load_before(&mut self, segment: u64, replay: &mut Replay) -> Result<(), OpenError> {
+        loop {
+            if let Some((id, file_bytes, directory, is_sound)) =
+                self.next.take_if(|next| next.2.precedes <= segment)
+            {
+                replay.catalog.load_pack(id, file_bytes, &directory);
+                replay.catalog.segment(id.number).index_is_damaged = !is_sound;
+            }
+            let Some((id, file_bytes)) = self.next.is_none().then(|| self.files.next()).flatten() else {
+                return Ok(());
+            };
+            let Opened { directory, is_sound, is_unfinished } = open_pack(self.disk, id, file_bytes)?;
+            replay.damage += u64::from(!is_sound && !is_unfinished);
+            if let Some(directory) = directory {
+                self.identity.check(directory.label.clone())?;
+                self.next = Some((id, file_bytes, directory, is_sound));
+            } else {
+                reached!("an unfinished pack was removed");
+                self.disk.remove(&id.file_name())?;
+            }
+        }
+    }
 }
 
 /// Reads the attachments' files, and removes any that is torn or damaged.
@@ -188,7 +236,7 @@ fn load(
     (next, next_bytes): (SegmentId, u64),
 ) -> io::Result<()> {
     let (id, log_bytes) = (segment.id, segment.log_bytes);
-    let mut sealed_ms = segment.sealed.map_or(0, |(sealed_ms, _)| sealed_ms);
+    let mut sealed_ms = segment.sealed_ms();
     if let Some(index_bytes) = index_bytes {
         match Directory::read(disk, id, index_bytes)? {
             Some(directory) if directory.is_current() => {

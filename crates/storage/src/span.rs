@@ -13,6 +13,7 @@ use crate::format::index::{Extent, Posting, ShardEntry, Spot, Table, TableAt, de
 use crate::format::item::{HEADER_BYTES, Item, ItemHeader};
 use crate::format::names::SegmentId;
 use crate::history::ExtentId;
+use crate::packed::PackedSpan;
 
 /// Ranges this close are read as one, since the disk reads whole blocks anyway.
 const NEARBY_BYTES: u64 = 4096;
@@ -30,6 +31,8 @@ const USUAL_HEADER_BYTES: usize = 512;
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
     Record(Stream, Index, ExtentId),
+    /// The first and last records of a block, or of a whole extent, of a pack.
+    Records(Stream, (Index, Index), ExtentId),
     Table(ExtentId),
     /// An error that says nothing about the data, such as having too many files open.
     Passing,
@@ -71,14 +74,48 @@ impl Span {
     pub fn ends_before(&self, place: (u64, u64)) -> bool {
         match &self.extent.table {
             Table::Draft(draft) => (self.segment.number, draft.rows[self.row(self.last)].spot.end()) <= place,
-            Table::Filed(_) => true,
+            Table::Filed(_) | Table::Packed(_) => true,
         }
     }
 
     pub fn prefetch_table(&self, disk: &dyn Disk) {
-        if let Table::Filed(table) = self.extent.table {
-            disk.prefetch(&self.segment.index_name(), table.offset, table.shards_bytes.into());
+        match self.extent.table {
+            Table::Draft(_) => {}
+            Table::Filed(table) => {
+                disk.prefetch(&self.segment.index_name(), table.offset, table.shards_bytes.into())
+            }
+            Table::Packed(table) => {
+                disk.prefetch(&self.segment.file_name(), table.offset, table.stored_bytes.into())
+            }
         }
+    }
+
+    /// Reads and verifies the first records, up to the one that takes them to `max_bytes`. Each counts for
+    /// `min_record_bytes` at least. From a pack it reads whole blocks.
+    pub fn read_front(
+        &self,
+        disk: &dyn Disk,
+        scratch: &mut Scratch,
+        max_bytes: u64,
+        min_record_bytes: u64,
+    ) -> Result<Vec<Record>, Fault> {
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        let mut has_room = |more: u32| {
+            bytes += min_record_bytes.max(more.into());
+            bytes - min_record_bytes.max(more.into()) < max_bytes
+        };
+        if self.segment.is_pack {
+            let packed = PackedSpan::open(self, disk)?;
+            for (_, block) in packed.blocks(self.first).take_while(|(_, block)| has_room(block.bytes)) {
+                records.extend(packed.whole_rows(block)?);
+            }
+        } else {
+            let spots = self.spots(disk)?;
+            let spots = &spots[self.row(self.first)..=self.row(self.last)];
+            let count = spots.iter().take_while(|spot| has_room(spot.body_bytes)).count();
+            self.read_records(disk, scratch, self.first, &spots[..count], |record| records.push(record))?;
+        }
+        Ok(records)
     }
 
     /// Where each of the extent's records is.
@@ -93,6 +130,7 @@ impl Span {
                     .filter(|spots| spots.len() == self.row(self.extent.last) + 1)
                     .ok_or(Fault::Table(self.id))
             }
+            Table::Packed(_) => unreachable!("a pack is read by blocks"),
         }
     }
 
@@ -106,6 +144,10 @@ impl Span {
             }
             Table::Filed(table) => {
                 self.shards(disk, table)?.into_iter().for_each(|entry| each(entry.shard, entry.newest));
+            }
+            Table::Packed(_) => {
+                let shards = PackedSpan::open(self, disk)?.shards(None)?;
+                shards.into_iter().for_each(|entry| each(entry.shard, entry.newest));
             }
         }
         Ok(())
@@ -159,6 +201,7 @@ impl Span {
                     return Err(Fault::Table(self.id));
                 }
             }
+            Table::Packed(_) => unreachable!("a pack is read by blocks"),
         }
         Ok(postings)
     }
@@ -167,7 +210,7 @@ impl Span {
     pub fn header(&self, disk: &dyn Disk, index: Index, spot: Spot) -> Result<Header, Fault> {
         let read = |length: usize| {
             let mut bytes = vec![0; length.min(spot.body_bytes as usize)];
-            read_or_zero(disk, &self.segment.log_name(), spot.body_at(), &mut bytes).map(|()| bytes)
+            read_or_zero(disk, &self.segment.file_name(), spot.body_at(), &mut bytes).map(|()| bytes)
         };
         let mut bytes = read(USUAL_HEADER_BYTES)?;
         let length = take_u32(&mut bytes.get(4..).unwrap_or_default()).unwrap_or(0) as usize;
@@ -241,7 +284,7 @@ impl Span {
                 _ => reads.push((range.clone(), slot..slot + 1)),
             }
         }
-        let name = self.segment.log_name();
+        let name = self.segment.file_name();
         let (mut asked, mut ahead_bytes) = (0, 0);
         for (number, (read, slots)) in reads.iter().cloned().enumerate() {
             while let Some((ahead, _)) = reads.get(asked)

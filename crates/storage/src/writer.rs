@@ -44,6 +44,8 @@ pub struct Batch {
     pub mark: Mark,
     /// How many zeros to write after its last block.
     pub clear_bytes: u64,
+    /// Whether its segment is likely to fill a recycled file, which never shrinks.
+    pub may_reuse_a_file: bool,
 }
 
 /// A batch that has been cut, and is not yet durable.
@@ -64,6 +66,7 @@ pub struct Writer {
     /// How many items follow the open segment's checkpoint.
     pub segment_items: u64,
     in_checkpoint: bool,
+    may_reuse_a_file: bool,
     /// The caller bounds this, by watching `unsynced_bytes`.
     waiting: VecDeque<Batch>,
     /// Whether the last waiting batch takes more items.
@@ -98,7 +101,8 @@ impl Writer {
         self.end.next_multiple_of(BLOCK_BYTES)
     }
 
-    pub fn begin_checkpoint(&mut self, segment: SegmentId) {
+    pub fn begin_checkpoint(&mut self, segment: SegmentId, may_reuse_a_file: bool) {
+        self.may_reuse_a_file = may_reuse_a_file;
         (self.segment, self.end, self.gathering, self.in_checkpoint) = (Some(segment), 0, false, true);
     }
 
@@ -134,6 +138,7 @@ impl Writer {
                 checkpoint_items: 0,
                 mark,
                 clear_bytes: 0,
+                may_reuse_a_file: self.may_reuse_a_file,
             });
         }
         let batch = self.waiting.back_mut().expect("a batch is being gathered");
@@ -172,7 +177,8 @@ impl Writer {
             }
             _ => return self.retry(),
         };
-        let is_small = batch.end - batch.offset <= SMALL_BATCH_BYTES;
+        // A segment that gets nothing but its checkpoint should take no more space than that.
+        let is_small = batch.offset > 0 && batch.end - batch.offset <= SMALL_BATCH_BYTES;
         self.small_batches = if is_small { self.small_batches + 1 } else { 0 };
         let is_due = (batch.segment.number, batch.end) > self.cleared && self.small_batches >= QUIET_BATCHES;
         batch.clear_bytes = if is_due { clear_bytes } else { 0 };

@@ -14,6 +14,8 @@
 //! had some of the records elsewhere can be given exactly the rest. After that it says where
 //! each generation opened, so that a copy which ends inside it can tell whether it is the same log.
 
+use bytes::Bytes;
+
 use crate::{Generation, Header, Index, Record, RunsBuilder, Shard, Trailing, put_varint, take_varint};
 
 /// No bundle stands for more records than this.
@@ -28,14 +30,29 @@ pub const MIN_BUNDLED_RECORDS: usize = 8;
 const FULL_BUNDLE_BYTES: usize = 60 << 10;
 
 /// The same consecutive records, with each stretch of small ones as a bundle.
-pub fn bundle(mut records: &[Record]) -> Vec<Record> {
+pub fn bundle(records: &[Record]) -> Vec<Record> {
+    let is_small = |record: &Record| record.bytes().len() < LARGE_RECORD_BYTES && !record.is_bundle();
+    join_stretches(records, MIN_BUNDLED_RECORDS, is_small)
+}
+
+/// The same consecutive records in as few bundles as they fit in. Bundles are joined too.
+pub fn rebundle(records: &[Record]) -> Vec<Record> {
+    join_stretches(records, 2, |record| record.openings().is_some())
+}
+
+fn join_stretches(
+    mut records: &[Record],
+    min_length: usize,
+    may_join: impl Fn(&Record) -> bool,
+) -> Vec<Record> {
     let mut bundled = Vec::new();
     while !records.is_empty() {
         let stretch;
-        (stretch, records) = records.split_at(stretch_length(records));
-        match stretch.len() {
-            ..MIN_BUNDLED_RECORDS => bundled.extend_from_slice(stretch),
-            _ => bundled.push(join(stretch)),
+        (stretch, records) = records.split_at(stretch_length(records, &may_join));
+        if stretch.len() < min_length {
+            bundled.extend_from_slice(stretch);
+        } else {
+            bundled.push(Record::join(stretch));
         }
     }
     bundled
@@ -44,36 +61,67 @@ pub fn bundle(mut records: &[Record]) -> Vec<Record> {
 /// A bundle has admissions only if it begins with one. So each entry's links are either those of
 /// an admission beside it, or those of the header. It lies within one incarnation of the controller,
 /// so that a copy can tell which epochs each one closed.
-fn stretch_length(records: &[Record]) -> usize {
+fn stretch_length(records: &[Record], may_join: impl Fn(&Record) -> bool) -> usize {
     let admits = |record: &Record| record.runs().any(|run| run.shard == Shard::ADMISSIONS);
-    let (may_admit, mut bytes) = (admits(&records[0]), 0);
+    let (may_admit, mut bytes, mut count) = (admits(&records[0]), 0, 0);
     let fits = |record: &&Record| {
         bytes += record.bytes().len();
+        count += record.header().absorbed.0 + 1;
         bytes <= FULL_BUNDLE_BYTES
-            && record.bytes().len() < LARGE_RECORD_BYTES
-            && !record.is_bundle()
+            && count <= MAX_BUNDLED_RECORDS as u64
+            && may_join(record)
             && record.position().generation.incarnation() == records[0].position().generation.incarnation()
             && (may_admit || !admits(record))
     };
-    records.iter().take(MAX_BUNDLED_RECORDS).take_while(fits).count().max(1)
-}
-
-fn join(records: &[Record]) -> Record {
-    let (first, last) = (&records[0], &records[records.len() - 1]);
-    let mut bundler = Bundler::default();
-    for (record, place) in records.iter().zip(0..) {
-        bundler.add(record, |_| Some(place));
-        if record.position().generation != record.header().previous {
-            bundler.openings.extend([place, record.position().generation.0]);
-        }
-    }
-    let absorbed = Trailing(records.len() as u64 - 1);
-    bundler.finish(Header { previous: first.header().previous, absorbed, ..last.header().clone() })
+    records.iter().take_while(fits).count().max(1)
 }
 
 impl Record {
+    /// One bundle for consecutive records or bundles. [`bundle`] chooses which may go together.
+    pub fn join(records: &[Record]) -> Self {
+        let (first, last) = (&records[0], &records[records.len() - 1]);
+        let mut bundler = Bundler::default();
+        for record in records {
+            let (start, mut place_of) = (record.first_index() - first.first_index(), record.places());
+            bundler.add(record, |shard| Some(start.saturating_add(place_of(shard))));
+            for (place, generation) in record.openings().unwrap_or_default() {
+                bundler.openings.extend([start.saturating_add(place), generation.0]);
+            }
+        }
+        let absorbed = Trailing(last.index() - first.first_index());
+        bundler.finish(Header { previous: first.header().previous, absorbed, ..last.header().clone() })
+    }
+
     pub fn is_bundle(&self) -> bool {
         self.header().absorbed.0 > 0
+    }
+
+    /// Called with each entry's shard in turn, this gives how many of the records come before the entry's own.
+    fn places(&self) -> impl FnMut(Shard) -> u64 {
+        let (steps, mut at) = (if self.is_bundle() { self.changes() } else { Bytes::new() }, 0);
+        let mut last = (None, 0u64);
+        move |shard| {
+            let (before, mut rest) = (if last.0 == Some(shard) { last.1 } else { 0 }, &steps[at..]);
+            last = (Some(shard), before.saturating_add(take_varint(&mut rest).unwrap_or(0)));
+            at = steps.len() - rest.len();
+            last.1
+        }
+    }
+
+    /// The place of each record that opens a generation, and that generation. A bundle from an early
+    /// release may not say.
+    fn openings(&self) -> Option<Vec<(u64, Generation)>> {
+        let generation = self.position().generation;
+        if self.header().previous == generation {
+            return Some(Vec::new());
+        } else if !self.is_bundle() {
+            return Some(vec![(0, generation)]);
+        }
+        let (changes, entries) = (self.changes(), self.runs().flat_map(|run| run.entries()).count());
+        let mut changes = &changes[..];
+        let numbers: Vec<_> = std::iter::from_fn(|| take_varint(&mut changes).ok()).skip(entries).collect();
+        let openings = numbers.chunks_exact(2).map(|opening| (opening[0], Generation(opening[1])));
+        (!numbers.is_empty()).then(|| openings.collect())
     }
 
     /// The generation of one of the records that this stands for, or of the one just before them.
@@ -84,14 +132,11 @@ impl Record {
             return None;
         } else if index == last.index {
             return Some(last.generation);
-        } else if index < self.first_index() || previous == last.generation {
+        } else if index < self.first_index() {
             return Some(previous);
         }
-        let (changes, entries) = (self.changes(), self.runs().flat_map(|run| run.entries()).count());
-        let mut changes = &changes[..];
-        let numbers: Vec<_> = std::iter::from_fn(|| take_varint(&mut changes).ok()).skip(entries).collect();
-        let opening = numbers.chunks_exact(2).rfind(|opening| opening[0] <= index - self.first_index());
-        (!numbers.is_empty()).then(|| opening.map_or(previous, |opening| Generation(opening[1])))
+        let opening = self.openings()?.into_iter().rfind(|(place, _)| *place <= index - self.first_index());
+        Some(opening.map_or(previous, |(_, generation)| generation))
     }
 
     /// This record without the entries of any before `index`. Admissions all stay, since they give
@@ -101,12 +146,9 @@ impl Record {
         if skipped == 0 {
             return self.clone();
         }
-        let (places, mut bundler) = (self.changes(), Bundler::default());
-        let (mut places, mut last) = (&places[..], (None, 0u64));
+        let (mut place_of, mut bundler) = (self.places(), Bundler::default());
         bundler.add(self, |shard| {
-            let before = if last.0 == Some(shard) { last.1 } else { 0 };
-            last = (Some(shard), before.saturating_add(take_varint(&mut places).unwrap_or(0)));
-            last.1.checked_sub(skipped).or((shard == Shard::ADMISSIONS).then_some(0))
+            place_of(shard).checked_sub(skipped).or((shard == Shard::ADMISSIONS).then_some(0))
         });
         let absorbed = Trailing(self.header().absorbed.0 - skipped);
         bundler.finish(Header { absorbed, ..self.header().clone() })
@@ -191,6 +233,16 @@ mod tests {
             assert_eq!(entries(&[rest]), entries(&records[index as usize - 1..]));
             assert_eq!(bundled.generation_at(index), Some(Generation(index / 10)));
         }
+    }
+
+    #[test]
+    fn joining_bundles_is_the_same_as_joining_their_records() {
+        let shards = [Shard(1), Shard(4), Shard(9)];
+        let records: Vec<_> =
+            (1..=300).map(|index| record(index, &shards[index as usize % 4..], 3)).collect();
+        let parts = [&records[..7], &records[7..8], &records[8..150], &records[150..]];
+        let bundles: Vec<_> = parts.into_iter().flat_map(rebundle).collect();
+        assert_eq!((bundles.len(), rebundle(&bundles)), (4, bundle(&records)));
     }
 
     #[test]

@@ -15,8 +15,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 
 use crate::{
-    Epoch, Generation, Index, Links, MAX_BUNDLED_RECORDS, Malformed, Position, Run, RunsBuilder, Shard,
-    Stamp, Stream, Trailing, Wire, checksum, runs, take_slice, take_u32,
+    Epoch, Generation, Index, Links, MAX_BUNDLED_RECORDS, Malformed, Position, Run, RunParts, RunsBuilder,
+    Shard, Stamp, Stream, Trailing, Wire, checksum, runs, take_slice, take_u32,
 };
 
 /// A stream as of one of its records. Every field but the wall clock only ever rises.
@@ -113,16 +113,40 @@ impl Eq for Parsed {}
 impl Record {
     /// Encodes a record, and leaves `runs` empty.
     pub fn build(header: Header, changes: &[u8], runs: &mut RunsBuilder) -> Self {
+        let now_ms = header.summary.wall_ms;
+        Self::encode_with(header, changes, runs.size_hint(), |bytes| runs.finish(now_ms, bytes))
+    }
+
+    /// Puts a record together again from runs that were taken from it, in shard order.
+    pub fn assemble(header: Header, changes: &[u8], runs: &[RunParts]) -> Self {
+        let size_hint = runs.iter().map(|run| RunParts::MAX_HEADER_BYTES + run.entries.len()).sum();
+        Self::encode_with(header, changes, size_hint, |bytes| {
+            let mut topics_at = bytes.len();
+            for run in runs {
+                run.put(bytes, |bytes| bytes.extend_from_slice(run.entries));
+                topics_at = if run.shard <= Shard::ADMISSIONS { bytes.len() } else { topics_at };
+            }
+            topics_at
+        })
+    }
+
+    /// `put_runs` returns where the runs of topics begin.
+    fn encode_with(
+        header: Header,
+        changes: &[u8],
+        size_hint: usize,
+        put_runs: impl FnOnce(&mut Vec<u8>) -> usize,
+    ) -> Self {
         let encoded = header.to_bytes();
         let changes_at = Header::PREFIX_BYTES + encoded.len() + 4;
         let runs_at = changes_at + changes.len();
-        let mut bytes = Vec::with_capacity(runs_at + runs.size_hint());
+        let mut bytes = Vec::with_capacity(runs_at + size_hint);
         bytes.extend_from_slice(&checksum(&encoded).to_le_bytes());
         for part in [&encoded[..], changes] {
             bytes.extend_from_slice(&(part.len() as u32).to_le_bytes());
             bytes.extend_from_slice(part);
         }
-        let topics_at = runs.finish(header.summary.wall_ms, &mut bytes);
+        let topics_at = put_runs(&mut bytes);
         Self(Arc::new(Parsed {
             header,
             bytes: bytes.into(),

@@ -152,6 +152,7 @@ pub struct RegionReport {
 pub struct SchedulerReport {
     pub egress_bytes_per_s: u64,
     pub ingress_bytes_per_s: u64,
+    pub compaction_bytes_per_s: u64,
     pub egress_delay_us: u64,
     pub ingress_delay_us: u64,
     /// How long its heads let appends gather. It is zero while they write them at once.

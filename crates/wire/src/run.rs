@@ -42,6 +42,17 @@ pub struct Run<'a> {
     entries: &'a [u8],
 }
 
+/// A run without its checksum, as compaction keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RunParts<'a> {
+    pub shard: Shard,
+    pub newest: Stamp,
+    /// The first entry's time. None in a run of version 0.2.
+    pub time_ms: Option<u64>,
+    /// Encoded.
+    pub entries: &'a [u8],
+}
+
 /// One entry, borrowed from a run.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RunEntry<'a> {
@@ -82,6 +93,10 @@ impl<'a> Run<'a> {
         Ok(Self { shard, newest, bytes: &whole[..PREFIX_BYTES + length], time_ms, entries })
     }
 
+    pub fn parts(&self) -> RunParts<'a> {
+        RunParts { shard: self.shard, newest: self.newest, time_ms: self.time_ms, entries: self.entries }
+    }
+
     /// The checksum that it carries.
     pub fn sum(&self) -> u32 {
         u32::from_le_bytes(*self.bytes.first_chunk().expect("a run has a prefix"))
@@ -98,6 +113,26 @@ impl<'a> Run<'a> {
         std::iter::from_fn(move || {
             (!input.is_empty()).then(|| take_entry(&mut input, &mut last).inspect_err(|_| input = &[]))
         })
+    }
+}
+
+impl RunParts<'_> {
+    /// No run has more than this before its entries.
+    pub(crate) const MAX_HEADER_BYTES: usize = PREFIX_BYTES + 40;
+
+    /// Encodes the run. It ends with whatever `put_entries` writes.
+    #[inline]
+    pub(crate) fn put(&self, out: &mut Vec<u8>, put_entries: impl FnOnce(&mut Vec<u8>)) {
+        let start = out.len();
+        out.extend_from_slice(&[0; PREFIX_BYTES]);
+        put_varint(out, self.shard.0);
+        self.newest.put(out);
+        self.time_ms.into_iter().for_each(|time_ms| put_varint(out, time_ms));
+        put_entries(out);
+        let word = (out.len() - start - PREFIX_BYTES) as u32 | self.time_ms.map_or(0, |_| TIMED);
+        out[start + 4..start + 8].copy_from_slice(&word.to_le_bytes());
+        let sum = checksum(&out[start + 4..]);
+        out[start..start + 4].copy_from_slice(&sum.to_le_bytes());
     }
 }
 
@@ -248,19 +283,13 @@ impl RunsBuilder {
         let time_of = |entry: &Gathered| self.sources[entry.source as usize].time_ms.unwrap_or(now_ms);
         for run in order.chunk_by(|left, right| shard_of(left) == shard_of(right)) {
             let newest = run.iter().map(|key| entry_of(key).stamp).max().unwrap_or_default();
-            let (start, time_ms) = (out.len(), time_of(entry_of(&run[0])));
-            out.extend_from_slice(&[0; PREFIX_BYTES]);
-            put_varint(out, shard_of(&run[0]));
-            newest.put(out);
-            put_varint(out, time_ms);
-            let mut last = Previous::at_start(newest, Some(time_ms));
-            for entry in run.iter().map(entry_of) {
-                self.put_entry(entry, time_of(entry), &mut last, out);
-            }
-            let length = (out.len() - start - PREFIX_BYTES) as u32;
-            out[start + 4..start + 8].copy_from_slice(&(length | TIMED).to_le_bytes());
-            let sum = checksum(&out[start + 4..]);
-            out[start..start + 4].copy_from_slice(&sum.to_le_bytes());
+            let (shard, time_ms) = (Shard(shard_of(&run[0])), Some(time_of(entry_of(&run[0]))));
+            let mut last = Previous::at_start(newest, time_ms);
+            RunParts { shard, newest, time_ms, entries: &[] }.put(out, |out| {
+                run.iter()
+                    .map(entry_of)
+                    .for_each(|entry| self.put_entry(entry, time_of(entry), &mut last, out));
+            });
         }
     }
 

@@ -85,7 +85,9 @@ async fn read_back_and_write_to(folders: &Path) {
 async fn record(folders: &Path) {
     let scratch = TempDir::new().unwrap();
     let plan = plan(scratch.path(), Duration::from_millis(10));
-    let first_run = LocalCluster::start(plan.clone()).unwrap();
+    let mut compacting = plan.clone();
+    compacting.set("storage", "compact_after", "100ms");
+    let first_run = LocalCluster::start(compacting).unwrap();
     let [east, far] = connect(&first_run).await;
     let (here, there) = (east.session(), far.session());
     here.append(0, "plain").await.unwrap();
@@ -95,6 +97,18 @@ async fn record(folders: &Path) {
     writer.append(1, [1], "numbered").await.unwrap();
     there.follow(&here.context()).await.unwrap();
     there.append_atomic([1, 2], "a reply from far").await.unwrap();
+    // Each folder is to have a pack too.
+    let has_pack = |data: &Path| {
+        fs::read_dir(data).unwrap().flatten().any(|it| it.file_name().to_string_lossy().ends_with(".pack"))
+    };
+    for node in first_run.nodes() {
+        let packed = async {
+            while !has_pack(&node.data) {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), packed).await.expect("nothing was compacted");
+    }
     drop(first_run);
 
     // The restart puts the state so far in a checkpoint, and what follows is found only in records.

@@ -232,8 +232,9 @@ async fn undecided_append() -> Prometheus {
 async fn bad_disk() -> Prometheus {
     let (rig, mut prometheus) = start(1, 1, 1).await;
     let session = rig.client(EAST).session();
+    let noise = || std::iter::repeat_with(|| fastrand::u8(..)).take(512 << 10).collect::<Vec<_>>();
     for _ in 0..40 {
-        session.append(0, vec![7; 512 << 10]).await.unwrap();
+        session.append(0, noise()).await.unwrap();
         prometheus.scrape_for(&rig, 2).await;
     }
     prometheus.assert_firing(&rig, "SennitDiskFilling", "");
@@ -255,7 +256,13 @@ async fn bad_disk() -> Prometheus {
     prometheus.scrape_for(&rig, 65).await;
     prometheus.assert_firing(&rig, "SennitSlowRepair", "");
 
-    while session.append(1, vec![7; 512 << 10]).await.is_ok() {}
+    until("the disk to stay full", async || {
+        while session.append(1, noise()).await.is_ok() {}
+        // Compaction now frees what padding there is, which may let a few more in.
+        sleep(Duration::from_secs(1)).await;
+        session.append(1, noise()).await.is_err()
+    })
+    .await;
     prometheus.scrape_for(&rig, 5).await;
     prometheus.assert_firing(&rig, "SennitDiskFull", "");
     prometheus

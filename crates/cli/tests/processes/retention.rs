@@ -18,7 +18,7 @@ fn keep_by_size(plan: &mut Plan) {
 /// Appends a mebibyte to shard 1.
 async fn pour(rig: &Rig, region: Origin) -> Vec<Result<Stamp, AppendError>> {
     let mut actor = rig.actor(region);
-    actor.entry_bytes = 16 << 10;
+    (actor.entry_bytes, actor.is_incompressible) = (16 << 10, true);
     actor.append_all(&vec![vec![1]; 64]).await
 }
 
@@ -80,7 +80,11 @@ async fn a_full_disk_refuses_appends_and_loses_nothing() {
     .await;
     let mut refusal = None;
     until("the disk to fill", async || {
-        refusal = pour(&rig, EAST).await.into_iter().find_map(Result::err);
+        if pour(&rig, EAST).await.iter().any(Result::is_err) {
+            // Compaction now frees what padding there is, which may let a few more in.
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            refusal = pour(&rig, EAST).await.swap_remove(0).err();
+        }
         refusal.is_some()
     })
     .await;

@@ -5,7 +5,7 @@
 //! | 1 | Heartbeats and acknowledgements | Whatever it needs, on a connection and a thread of its own |
 //! | 2 | Local appends and their replication | Whatever it needs, up to each lane's [`RateWindow`] |
 //! | 3 | Live shipping, and tailing readers | A quarter more than its stream grows by |
-//! | 4 | Backlogs, repair and replays | What is left, as the [`Pacer`]s find it |
+//! | 4 | Backlogs, repair, replays and compaction | What is left, as the [`Pacer`]s find it |
 //!
 //! Only class 4 is paced. Its signal is the standing queue in front of class 2, wherever that is:
 //! on a link, at the disk, or waiting for this thread. docs/FLOW_CONTROL.md has the whole picture.
@@ -54,6 +54,10 @@ pub(crate) struct Scheduler {
     egress: Pacer,
     /// Paces what other regions send it. Nodes of its own region see its queues for themselves.
     ingress: Pacer,
+    /// Paces compaction, which uses no link, and so has a rate of its own.
+    compaction: Pacer,
+    compaction_bucket: TokenBucket,
+    compacted_bytes: u64,
     shares: [Share; 3],
     /// When the first bucket that refused someone in this round will have tokens again.
     wake_at: Option<Time>,
@@ -122,6 +126,7 @@ impl Scheduler {
             }
         }
         self.ingress.tick(now, inbound);
+        self.compaction.tick(now, inbound);
         self.egress.tick(now, outbound);
         for share in &mut self.shares {
             share.was_short = std::mem::take(&mut share.is_short);
@@ -136,6 +141,16 @@ impl Scheduler {
         let share = &mut self.shares[kind as usize];
         let ready_at = share.bucket.ready_at(now, bytes_per_s);
         share.is_short |= ready_at > now;
+        self.has_come(now, ready_at)
+    }
+
+    /// Whether compaction, which has read and written so much in all, may take another step. If not, the
+    /// server wakes when it may.
+    pub fn may_compact(&mut self, now: Time, total_bytes: u64) -> bool {
+        let bytes = total_bytes - std::mem::replace(&mut self.compacted_bytes, total_bytes);
+        self.compaction.record(bytes);
+        self.compaction_bucket.spend(bytes);
+        let ready_at = self.compaction_bucket.ready_at(now, self.compaction.bytes_per_s);
         self.has_come(now, ready_at)
     }
 
@@ -203,6 +218,7 @@ impl Scheduler {
         sennit_wire::SchedulerReport {
             egress_bytes_per_s: self.egress.bytes_per_s,
             ingress_bytes_per_s: self.ingress.bytes_per_s,
+            compaction_bytes_per_s: self.compaction.bytes_per_s,
             egress_delay_us: self.egress.delay.as_micros() as u64,
             ingress_delay_us: self.ingress.delay.as_micros() as u64,
             batch_delay_us: batching.delay().as_micros() as u64,

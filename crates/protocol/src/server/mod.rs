@@ -299,6 +299,8 @@ impl Server {
         if self.host.store.wants_checkpoint() {
             self.checkpoint();
         }
+        let may_compact = self.host.scheduler.may_compact(self.host.now, self.host.store.compaction_bytes());
+        self.host.store.pause_compaction(!may_compact);
         while let Some(job) = self.host.store.poll_job() {
             self.host.outputs.push_back(Output::Disk(job));
         }

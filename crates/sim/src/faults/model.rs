@@ -74,7 +74,12 @@ impl Copy {
         } else {
             disk.revive();
         }
-        let options = Options { retain_bytes: None, retain_age: None, ..world.shape.storage.clone() };
+        let options = Options {
+            retain_bytes: None,
+            retain_age: None,
+            compact_after: None,
+            ..world.shape.storage.clone()
+        };
         let (store, recovered) = Store::open(&disk, world.identity(node), options, 0, 0).ok()?;
         let lacking = recovered.lanes.iter().filter(|(_, lane)| !stored::has_all_keys(lane));
         let lacking_keys = lacking.map(|(lane, _)| *lane).collect();

@@ -27,6 +27,7 @@ use sennit_wire::{
 
 use super::item::HEADER_BYTES;
 use super::names::SegmentId;
+use super::pack::Chunk;
 use super::{MAX_NUMBER, blob};
 use crate::disk::{Disk, is_full};
 
@@ -118,6 +119,8 @@ pub struct TableAt {
 pub enum Table {
     Draft(Arc<Draft>),
     Filed(TableAt),
+    /// It is in a pack, where the extent is made of blocks.
+    Packed(Chunk),
 }
 
 #[derive(Clone, Debug)]

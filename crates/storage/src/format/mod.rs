@@ -5,6 +5,7 @@ pub mod identity;
 pub mod index;
 pub mod item;
 pub mod names;
+pub mod pack;
 pub mod scan;
 
 use sennit_wire::{Schema, Stream, Wire};
@@ -29,4 +30,7 @@ pub fn describe(schema: &mut Schema) {
     Identity::describe(schema);
     item::Fact::describe(schema);
     Vec::<(Stream, Trim)>::describe(schema);
+    pack::PackDirectory::describe(schema);
+    pack::PackTable::describe(schema);
+    pack::PackedShard::describe(schema);
 }

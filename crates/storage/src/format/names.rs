@@ -4,6 +4,7 @@
 //! identity            whose folder this is
 //! NUMBER-SALT.log     a segment
 //! NUMBER-SALT.index   where a sealed segment's records and runs are; it can be rebuilt
+//! NUMBER-SALT.pack    compacted records, with their index; packs and segments are numbered together
 //! NUMBER.trims        what retention has dropped
 //! LANE-NAME.part      an attachment: a large part of a lane's state
 //! spare               a deleted segment, kept to be overwritten by the next
@@ -20,6 +21,7 @@ pub const LOG_BALLAST: &str = "log.ballast";
 pub const TRIMS_BALLAST: &str = "trims.ballast";
 pub const LOG_SUFFIX: &str = ".log";
 pub const INDEX_SUFFIX: &str = ".index";
+pub const PACK_SUFFIX: &str = ".pack";
 const ATTACHMENT_SUFFIX: &str = ".part";
 const TRIMS_SUFFIX: &str = ".trims";
 
@@ -28,11 +30,12 @@ const TRIMS_SUFFIX: &str = ".trims";
 pub struct SegmentId {
     pub number: u64,
     pub salt: u64,
+    pub is_pack: bool,
 }
 
 impl SegmentId {
-    pub fn log_name(self) -> String {
-        self.name(LOG_SUFFIX)
+    pub fn file_name(self) -> String {
+        self.name(if self.is_pack { PACK_SUFFIX } else { LOG_SUFFIX })
     }
 
     pub fn index_name(self) -> String {
@@ -45,7 +48,8 @@ impl SegmentId {
 
     pub fn parse(name: &str, suffix: &str) -> Option<Self> {
         let (number, salt) = name.strip_suffix(suffix)?.split_once('-')?;
-        let id = Self { number: number.parse().ok()?, salt: u64::from_str_radix(salt, 16).ok()? };
+        let (number, salt) = (number.parse().ok()?, u64::from_str_radix(salt, 16).ok()?);
+        let id = Self { number, salt, is_pack: suffix == PACK_SUFFIX };
         (id.number < MAX_NUMBER && id.name(suffix) == name).then_some(id)
     }
 }

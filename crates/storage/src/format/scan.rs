@@ -31,7 +31,7 @@ pub struct Scanner<'a> {
 
 impl<'a> Scanner<'a> {
     pub fn new(disk: &'a dyn Disk, id: SegmentId, file_bytes: u64) -> Self {
-        let (name, salt) = (id.log_name(), id.salt);
+        let (name, salt) = (id.file_name(), id.salt);
         Self { disk, name, salt, file_bytes, offset: 0, window: Vec::new(), window_at: 0, damage: 0 }
     }
 

@@ -4,15 +4,16 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sennit_wire::{Encoder, Index, Origin, Record, Stream, Wire};
+use sennit_wire::{Encoder, Index, Origin, Stream, Wire};
 
-use super::squeeze::Squeeze;
+use super::compact::{Compaction, Limits, Step, sample};
 use super::survey::Survey;
 use crate::catalog::Segment;
 use crate::disk::is_full;
 use crate::format::index::{Directory, Extent};
 use crate::format::names::{self, AttachmentId, SegmentId};
 use crate::format::{BLOCK_BYTES, blob};
+use crate::packed::PackedSpan;
 use crate::rescan::{Witness, rescan};
 use crate::span::{Fault, Span};
 use crate::{Disk, Failure, Scratch, Trim};
@@ -32,7 +33,9 @@ pub enum Chore {
     Rescan(Origin, Segment, Vec<Witness>),
     Survey(Box<Survey>),
     Delete(Deletion),
-    Squeeze(Squeeze),
+    /// Learns how well a segment would compress.
+    Sample(u64, Vec<Span>, Limits),
+    Compact(Box<Compaction>),
     Scrub(Span),
     WriteAttachment(AttachmentId, Bytes),
     DeleteAttachments(Vec<AttachmentId>),
@@ -53,7 +56,8 @@ pub enum Finished {
     Rescanned(Box<Segment>),
     Surveyed(Stream, Result<Box<Trim>, Fault>),
     Deleted,
-    Squeezed(Result<Vec<Record>, Fault>),
+    Sampled(u64, Result<(u64, u64), Fault>),
+    Compacted(Step),
     Scrubbed {
         through: Index,
         bytes: u64,
@@ -104,7 +108,12 @@ impl Chore {
             Self::Delete(deletion) => {
                 deletion.run(disk).map_err(|error| Failure::new("deleting a segment", &error))?
             }
-            Self::Squeeze(squeeze) => Finished::Squeezed(squeeze.run(disk, scratch)),
+            Self::Sample(number, spans, limits) => {
+                Finished::Sampled(number, sample(spans, limits, disk, scratch))
+            }
+            Self::Compact(compaction) => Finished::Compacted(
+                compaction.step(disk, scratch).map_err(|error| Failure::new("compacting", &error))?,
+            ),
             Self::Scrub(span) => scrub(&span, disk, scratch),
             Self::WriteAttachment(id, body) => match blob::write_file(disk, &id.file_name(), &body) {
                 Ok(true) => Finished::AttachmentWritten(id, (blob::PREFIX_BYTES + body.len()) as u64),
@@ -136,10 +145,12 @@ impl Deletion {
                 return Ok(Finished::Postponed);
             }
         }
-        if self.recycle {
-            disk.recycle(&self.id.log_name())?;
+        if self.id.is_pack {
+            disk.remove(&self.id.file_name())?;
+        } else if self.recycle {
+            disk.recycle(&self.id.file_name())?;
         } else {
-            disk.remove(&self.id.log_name())?;
+            disk.remove(&self.id.file_name())?;
             disk.remove(names::SPARE)?;
         }
         disk.remove(&self.id.index_name())?;
@@ -173,26 +184,24 @@ impl Ballast {
     }
 }
 
-/// Verifies the first records of a span, and after its last ones the extent's whole table.
+/// Verifies the first records of a span, and after its last ones the extent's whole index.
 fn scrub(span: &Span, disk: &dyn Disk, scratch: &mut Scratch) -> Finished {
     let (mut through, mut bytes) = (span.last, 0);
     let mut verify = || {
-        let spots = span.spots(disk)?;
-        let spots = &spots[span.row(span.first)..=span.row(span.last)];
-        let mut count = 0;
-        while count < spots.len() && bytes < SCRUB_BYTES {
-            bytes += BLOCK_BYTES.max(spots[count].body_bytes.into());
-            count += 1;
+        let records = span.read_front(disk, scratch, SCRUB_BYTES, BLOCK_BYTES)?;
+        bytes = records.iter().map(|record| BLOCK_BYTES.max(record.bytes().len() as u64)).sum();
+        through = records.last().map_or(through, |last| last.index().min(through));
+        match (through == span.last, span.segment.is_pack) {
+            (false, _) => Ok(()),
+            (true, false) => span.postings(disk, through..=through, |_| true).map(drop),
+            (true, true) => PackedSpan::open(span, disk)?.shards(None).map(drop),
         }
-        if count < spots.len() {
-            through = span.first + count as u64 - 1;
-        }
-        span.read_records(disk, scratch, span.first, &spots[..count], drop)?;
-        if through == span.last { span.postings(disk, through..=through, |_| true).map(drop) } else { Ok(()) }
     };
     let fault = verify().err();
-    if let Some(Fault::Record(_, index, _)) = fault {
-        through = if span.extent.is_bundle { span.last } else { index };
+    match fault {
+        Some(Fault::Record(_, index, _)) if !span.extent.is_bundle => through = index,
+        Some(Fault::Records(_, (_, last), _)) => through = last.min(span.last),
+        _ => {}
     }
     Finished::Scrubbed { through, bytes, fault }
 }

@@ -1,8 +1,9 @@
 //! Jobs: all the work that touches the disk, or copies and checks payloads.
 
 pub mod chore;
+pub mod compact;
 pub mod read;
-pub mod squeeze;
+mod read_packed;
 pub mod survey;
 pub mod write;
 

@@ -2,6 +2,7 @@
 
 use sennit_wire::{Index, Record, Selection, bundle};
 
+use super::read_packed::read_packed;
 use crate::format::BLOCK_BYTES;
 use crate::format::index::Spot;
 use crate::query::page_through;
@@ -15,7 +16,7 @@ const MAX_PARTS: usize = 8192;
 pub struct Read {
     pub ticket: Ticket,
     pub query: Query,
-    /// Consecutive. The seek is not before the first, unless it is in a gap. Only the first may be a
+    /// Consecutive, and all of packs or none. The seek is not before the first, unless it is in a gap. Only the first may be a
     /// bundle that begins before its span, and only the last one that ends after it.
     pub spans: Vec<Span>,
     /// In place of any spans: records from memory, which are too many to bundle on the protocol's thread.
@@ -56,6 +57,9 @@ impl Read {
     pub fn run(&self, disk: &dyn Disk, scratch: &mut Scratch) -> Result<Answer, Fault> {
         if self.spans.is_empty() {
             return Ok(Answer::Records(bundle(&self.cached)));
+        }
+        if self.spans[0].segment.is_pack {
+            return read_packed(self, disk);
         }
         let mut reader = Reader { read: self, disk, spots: None };
         let span = self.spans.len() - 1;

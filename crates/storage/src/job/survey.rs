@@ -1,7 +1,10 @@
 //! Works out a stream's next trim from the indexes of the records that it would drop.
 
-use sennit_wire::{Epoch, Header, Links, Stream};
+use std::collections::BTreeMap;
 
+use sennit_wire::{Epoch, Header, Links, Shard, Stamp, Stream, Summary};
+
+use crate::packed::PackedSpan;
 use crate::span::{Fault, Span};
 use crate::{Disk, Trim};
 
@@ -13,14 +16,29 @@ pub struct Survey {
     pub spans: Vec<Span>,
     /// Ends the trim inside the last span, at the first record that closes this epoch.
     pub closing: Option<Epoch>,
+    /// How many of the spans a trim would take that did not end inside one.
+    pub whole_spans: usize,
     /// The trim stays where it is if its last record would admit more than this.
     pub links: Option<Links>,
     pub has_gap: bool,
 }
 
 impl Survey {
-    pub fn run(mut self, disk: &dyn Disk) -> Result<Trim, Fault> {
-        let end = self.last_header(disk)?;
+    pub fn run(self, disk: &dyn Disk) -> Result<Trim, Fault> {
+        let last = self.spans.last().expect("a survey has a span");
+        let end = match (last.segment.is_pack, self.closing) {
+            (false, _) => self.last_header(disk)?,
+            (true, None) => {
+                let packed = PackedSpan::open(last, disk)?;
+                let row = packed.rows(packed.block_at(last.last), &[])?.pop();
+                row.expect("a block has each of its records").header().clone()
+            }
+            (true, Some(epoch)) => return self.end_inside_pack(epoch, disk),
+        };
+        self.trim_through(end, disk)
+    }
+
+    fn trim_through(mut self, end: Header, disk: &dyn Disk) -> Result<Trim, Fault> {
         if self.links.is_some_and(|links| !links.covers(&end.summary.links)) {
             return Ok(self.trim);
         }
@@ -32,6 +50,43 @@ impl Survey {
             self.trim.assume_the_worst();
         }
         Ok(self.trim)
+    }
+
+    /// A bundle cannot be split, so this may end before the record that closes the epoch, and before some
+    /// of the extent's entries. So it reads the rows that it drops, and not the extent's index.
+    fn end_inside_pack(mut self, epoch: Epoch, disk: &dyn Disk) -> Result<Trim, Fault> {
+        let span = self.spans.pop().expect("a survey has a span");
+        let packed = PackedSpan::open(&span, disk)?;
+        let (mut end, mut newest) = (None, BTreeMap::<Shard, Stamp>::new());
+        'blocks: for (_, block) in packed.blocks(span.first) {
+            for row in packed.whole_rows(block)? {
+                let Summary { closed, links, .. } = row.summary();
+                if (*closed >= epoch && row.is_bundle())
+                    || row.index() > span.last
+                    || self.links.is_some_and(|limit| !limit.covers(links))
+                {
+                    break 'blocks;
+                }
+                for run in row.runs() {
+                    newest.entry(run.shard).and_modify(|it| *it = run.newest.max(*it)).or_insert(run.newest);
+                }
+                end = Some(row.header().clone());
+                if *closed >= epoch {
+                    break 'blocks;
+                }
+            }
+        }
+        let Some(end) = end else {
+            self.spans.truncate(self.whole_spans);
+            return if self.spans.is_empty() {
+                Ok(self.trim)
+            } else {
+                Self { closing: None, ..self }.run(disk)
+            };
+        };
+        let mut trim = self.trim_through(end, disk)?;
+        newest.into_iter().for_each(|(shard, stamp)| trim.account_for(shard, stamp));
+        Ok(trim)
     }
 
     fn last_header(&self, disk: &dyn Disk) -> Result<Header, Fault> {

@@ -23,10 +23,12 @@ pub fn write(batch: &mut Batch, disk: &dyn Disk, scratch: &mut Scratch) -> Resul
     let buffer = scratch.aligned(length as usize);
     encode(batch, buffer);
 
-    let name = batch.segment.log_name();
+    let name = batch.segment.file_name();
     let attempt = || {
-        if batch.offset == 0 {
-            disk.create_or_reuse(&name)?;
+        match (batch.offset, batch.may_reuse_a_file) {
+            (0, true) => disk.create_or_reuse(&name)?,
+            (0, false) => disk.create(&name)?,
+            _ => {}
         }
         disk.write_at(&name, batch.offset, buffer)
     };

@@ -8,12 +8,16 @@ use sennit_wire::{Index, Lane, Record, Stream};
 
 use super::Store;
 use crate::catalog::Segment;
+use crate::format::BLOCK_BYTES;
 use crate::format::item::{Fact, Kind};
 use crate::format::names::SegmentId;
 use crate::{Identity, Space};
 
 /// Each record of the open segment costs memory, and more at start-up, however small it is.
 const FULL_SEGMENT_ITEMS: u64 = 1 << 17;
+
+/// An idle segment has a few blocks of commit marks and notes besides its checkpoint.
+const BARE_SEGMENT_BYTES: u64 = 8 * BLOCK_BYTES;
 
 #[derive(Debug)]
 pub struct Checkpoints {
@@ -28,9 +32,13 @@ pub struct Checkpoints {
     /// The lanes' states' part of that.
     state_bytes: u64,
     /// Whether the open segment has had a new record or a trim, and when that was first seen. Records that were
-    /// only written again do not count, or an idle store would go on sealing and squeezing them.
+    /// only written again do not count, or an idle store would go on sealing and compacting them.
     pub is_occupied: bool,
     pub occupied_ms: Option<u64>,
+    /// When the open segment was begun.
+    opened_ms: u64,
+    /// Whether the one before it was [bulky](Store::is_bulky).
+    follows_bulk: bool,
     strays: Vec<Record>,
 }
 
@@ -45,14 +53,21 @@ impl Checkpoints {
             state_bytes: 0,
             is_occupied: false,
             occupied_ms: None,
+            opened_ms: 0,
+            follows_bulk: false,
             strays,
         }
+    }
+
+    pub fn next_id(&mut self, is_pack: bool) -> SegmentId {
+        self.newest += 1;
+        SegmentId { number: self.newest, salt: self.salts.u64(..), is_pack }
     }
 }
 
 impl Store {
     /// True straight after opening, when the segment is full, and when its records must be sealed
-    /// so that they can expire.
+    /// so that they can expire or be compacted.
     pub fn wants_checkpoint(&self) -> bool {
         let Some(open) = self.writer.open_segment() else { return true };
         // However large the lanes' states and tails grow, they take no more than half of what is
@@ -64,7 +79,19 @@ impl Store {
         let ages = self.options.retain_ms().zip(self.checkpoints.occupied_ms);
         let old = ages.is_some_and(|(retain_ms, since)| self.wall_ms.saturating_sub(since) >= retain_ms / 4);
         let full = is_long || self.writer.segment_items >= FULL_SEGMENT_ITEMS;
-        open == self.checkpoints.durable && (full || old)
+        // The segment before the open one is kept for start-up to fall back on. So a store that goes idle seals
+        // once more, and is left with two that are little more than their checkpoints.
+        let is_due = self.options.is_compaction_due(self.checkpoints.opened_ms, self.wall_ms)
+            && (self.checkpoints.follows_bulk || self.is_bulky());
+        open == self.checkpoints.durable && (full || old || is_due)
+    }
+
+    /// Whether the open segment's file may be much larger than a checkpoint alone would make it.
+    fn is_bulky(&self) -> bool {
+        let bare_bytes = 2 * (self.checkpoints.bytes + self.tail_bytes()) + BARE_SEGMENT_BYTES;
+        self.room.rolled_when_full
+            || self.writer.open_segment().is_none()
+            || self.writer.segment_bytes() > bare_bytes
     }
 
     /// Whether the last checkpoint is so large that it keeps its segment open, and space is short. The
@@ -88,14 +115,14 @@ impl Store {
     /// Begins a new segment. `states` has each lane's state as of its tip, and may leave out only
     /// lanes whose tip is zero.
     pub fn checkpoint(&mut self, states: Vec<(Lane, Bytes)>) {
+        (self.checkpoints.follows_bulk, self.checkpoints.opened_ms) = (self.is_bulky(), self.wall_ms);
         self.room.rolled_when_full = self.writer.segment_bytes() >= self.options.full_segment_bytes();
         self.seal();
-        self.checkpoints.newest += 1;
-        let id = SegmentId { number: self.checkpoints.newest, salt: self.checkpoints.salts.u64(..) };
+        let id = self.checkpoints.next_id(false);
         self.catalog
             .segments
             .insert(id.number, Segment { id, ..Segment::default() }.with_extents_for(&self.options));
-        self.writer.begin_checkpoint(id);
+        self.writer.begin_checkpoint(id, self.room.rolled_when_full);
 
         self.writer.put_fact(&Fact::Opening(self.identity.label()));
         if let Some(note) = &self.note {

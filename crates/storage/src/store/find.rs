@@ -7,7 +7,7 @@ use sennit_wire::{Index, LARGE_RECORD_BYTES, MAX_BUNDLED_RECORDS, Record, Seek, 
 
 use super::Store;
 use crate::catalog::StreamLog;
-use crate::history::Piece;
+use crate::history::ExtentId;
 use crate::job::read::{Basis, Read};
 use crate::query::page_through;
 use crate::span::{Fault, Span};
@@ -187,7 +187,10 @@ impl Store {
         for piece in log.history.overlapping(range.clone()).take(MAX_SPANS) {
             let next = self.catalog.span(piece, &range);
             let adjoins = |span: &Span| {
-                span.last + 1 == next.first && !span.straddles(next.first) && !next.straddles(next.first)
+                span.segment.is_pack == next.segment.is_pack
+                    && span.last + 1 == next.first
+                    && !span.straddles(next.first)
+                    && !next.straddles(next.first)
             };
             if !spans.last().is_none_or(adjoins) {
                 break;
@@ -237,8 +240,8 @@ impl Store {
                 reached!("a read fell short of its seek, and went on");
                 self.begin(ticket, Query { seek: Seek { from: last + 1, ..query.seek }, ..query })
             }
-            // A bundle took the records' place, and their segment went.
-            Err(Fault::Record(.., extent) | Fault::Table(extent))
+            // A bundle or a pack took the records' place, and their segment went.
+            Err(Fault::Record(.., extent) | Fault::Records(.., extent) | Fault::Table(extent))
                 if !self.catalog.segments.contains_key(&extent.segment) =>
             {
                 self.begin(ticket, query)
@@ -258,20 +261,10 @@ impl Store {
                 {
                     let is_bundle = self.catalog.segments[&extent.segment].extents[extent.number].is_bundle;
                     let lost = if is_bundle { piece.first..=piece.last } else { index..=index };
-                    let piece = Piece { first: *lost.start(), last: *lost.end(), ..piece.clone() };
-                    self.catalog.invalidate_live_bytes(stream, lost.clone());
-                    let StreamLog { history, damaged, trim, .. } = self.catalog.stream(stream);
-                    damaged.retain(|old| old.last > trim.index() && history.piece_at(old.first).is_none());
-                    damaged.push(piece);
-                    history.carve(lost);
-                    self.totals.damage_found += 1;
-                    // A failing disk can have millions.
-                    if self.totals.damage_found.is_power_of_two() {
-                        let (lane, origin, so_far) = (stream.lane, stream.origin, self.totals.damage_found);
-                        tracing::warn!(%lane, %origin, index, so_far, "a record is damaged, and will be fetched again");
-                    }
+                    self.lose(stream, lost, extent);
                 }
             }
+            Fault::Records(stream, (first, last), extent) => self.lose(stream, first..=last, extent),
             Fault::Table(extent) => {
                 if let Some(segment) = self.catalog.segments.get_mut(&extent.segment) {
                     self.totals.damage_found += u64::from(!segment.index_is_damaged);
@@ -280,6 +273,27 @@ impl Store {
                 }
             }
             Fault::Passing | Fault::Short(_) => {}
+        }
+    }
+
+    /// Makes a gap of those of the records that are read from this extent.
+    fn lose(&mut self, stream: Stream, records: RangeInclusive<Index>, extent: ExtentId) {
+        let pieces =
+            self.log(stream).history.overlapping(records.clone()).filter(|piece| piece.extent == extent);
+        let lost =
+            pieces.map(|piece| piece.part(piece.first.max(*records.start()), piece.last.min(*records.end())));
+        for piece in lost.collect::<Vec<_>>() {
+            let (first, last) = (piece.first, piece.last);
+            self.catalog.invalidate_live_bytes(stream, first..=last);
+            let log = self.catalog.stream(stream);
+            log.damaged = log.unrepaired().cloned().chain([piece]).collect();
+            log.history.carve(first..=last);
+            self.totals.damage_found += 1;
+            // A failing disk can have millions.
+            if self.totals.damage_found.is_power_of_two() {
+                let (lane, origin, so_far) = (stream.lane, stream.origin, self.totals.damage_found);
+                tracing::warn!(%lane, %origin, index = first, last, so_far, "a record is damaged, and will be fetched again");
+            }
         }
     }
 }

@@ -7,12 +7,12 @@
 
 mod attachments;
 mod checkpoint;
+mod compaction;
 mod find;
 mod release;
 mod retention;
 mod scrub;
 mod space;
-mod squeeze;
 mod upkeep;
 
 use std::ops::RangeInclusive;
@@ -22,6 +22,7 @@ use sennit_wire::{DiskReport, Hold, Index, Lane, Links, Position, Record, Stream
 
 use self::attachments::Attachments;
 use self::checkpoint::Checkpoints;
+use self::compaction::Compactor;
 use self::find::Reads;
 use self::retention::Retention;
 pub use self::retention::{SizeSample, TrimLimit};
@@ -59,6 +60,7 @@ pub struct Store {
     cached_bytes: u64,
     checkpoints: Checkpoints,
     attachments: Attachments,
+    compactor: Compactor,
     reads: Reads,
     retention: Retention,
     room: Room,
@@ -92,6 +94,7 @@ impl Store {
             cached_bytes: 0,
             checkpoints: Checkpoints::new(seed, newest, checkpointed, replay.strays),
             attachments: Attachments::new(attachment_files),
+            compactor: Compactor::default(),
             reads: Reads::default(),
             retention: Retention::new(trims_files),
             scrubber: Scrubber::default(),
@@ -204,14 +207,10 @@ impl Store {
     pub fn repack(&mut self, bundle: Record) {
         let log = self.log(bundle.header().stream);
         if (log.trim.index() + 1..=log.tip.index()).contains(&bundle.index()) {
-            self.rewrite(bundle);
+            let placed = self.writer.put_record(Kind::History, bundle);
+            self.note_replaced(&placed);
+            self.catalog.index_again(placed);
         }
-    }
-
-    fn rewrite(&mut self, record: Record) {
-        let placed = self.writer.put_record(Kind::History, record);
-        self.note_replaced(&placed);
-        self.catalog.index_again(placed);
     }
 
     /// Makes a record its stream's tip.

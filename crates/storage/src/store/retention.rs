@@ -7,12 +7,12 @@
 //! A segment is deleted once nothing is read from it, in whatever order that comes about. Repair
 //! puts old records in new segments, so a segment's place says nothing about the age of its records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{Links, Stamp, Stream, Summary, Wire};
 
 use super::{Space, Store};
-use crate::catalog::Segment;
+use crate::catalog::{Segment, StreamLog};
 use crate::format::item::Fact;
 use crate::format::names::SegmentId;
 use crate::history::Piece;
@@ -150,7 +150,7 @@ impl Store {
     fn survey_within(&self, stream: Stream, limit: TrimLimit) -> Option<Survey> {
         let (log, epoch) = (self.log(stream), limit.stamp.epoch());
         let range = log.trim.index() + 1..=log.tip.index();
-        let (mut spans, mut end, mut first_gap) = (Vec::new(), None, None);
+        let (mut spans, mut whole_spans, mut closing, mut first_gap) = (Vec::new(), 0, None, None);
         // The last record of the spans' extents, and what the record before the next piece had closed.
         let (mut next, mut reach, mut closed) = (*range.start(), 0, log.trim.through.closed);
         for piece in log.history.overlapping(range.clone()).take(MAX_PIECES) {
@@ -167,9 +167,12 @@ impl Store {
             let is_within = limit.links.is_none_or(|it| it.covers(&bound.links)) && bound.closed < epoch;
             if !is_within {
                 // An idle stream's last extent ends in records that no other region has admitted.
-                if closed < epoch && epoch <= bound.closed && !span.extent.is_bundle {
+                // To end inside a pack takes reading it, which is worth it only for entries.
+                let may_split =
+                    if span.segment.is_pack { closed < bound.newest_entry } else { !span.extent.is_bundle };
+                if closed < epoch && epoch <= bound.closed && may_split {
                     spans.push(span);
-                    end = Some((spans.len(), Some(epoch)));
+                    closing = Some(epoch);
                 }
                 break;
             }
@@ -177,13 +180,22 @@ impl Store {
             spans.push(span);
             // An index gives each shard's newest stamp only for a whole extent.
             if reach < next {
-                (end, closed) = (Some((spans.len(), None)), bound.closed);
+                (whole_spans, closed) = (spans.len(), bound.closed);
             }
         }
-        let (count, closing) = end?;
-        spans.truncate(count);
-        let has_gap = first_gap.is_some_and(|before| before < count);
-        Some(Survey { stream, trim: Trim::clone(&log.trim), spans, closing, links: limit.links, has_gap })
+        if closing.is_none() {
+            spans.truncate(whole_spans);
+        }
+        let (trim, has_gap) = (Trim::clone(&log.trim), first_gap.is_some_and(|before| before < spans.len()));
+        (!spans.is_empty()).then_some(Survey {
+            stream,
+            trim,
+            spans,
+            closing,
+            whole_spans,
+            links: limit.links,
+            has_gap,
+        })
     }
 
     pub(super) fn handle_surveyed(&mut self, stream: Stream, trim: Trim) {
@@ -198,7 +210,7 @@ impl Store {
         let segments = self.options.has_retention().then(|| self.catalog.segments.values())?;
         let held = segments.filter(|segment| !self.retention.shipped.covers(&segment.newest_entry));
         let bytes = |segment: &Segment| match segment.sealed {
-            Some(_) => segment.log_bytes + segment.index_bytes.unwrap_or(0),
+            Some(_) => segment.disk_bytes(),
             None => self.writer.segment_bytes(),
         };
         let held_bytes: u64 = held.map(bytes).sum();
@@ -216,14 +228,27 @@ impl Store {
         self.retention.replaced.extend(replaced);
     }
 
-    /// The sealed segments that may be deleted once nothing is read from them. The one that start-up
-    /// would fall back on is among them only if it has trimmed records, or space is short.
+    /// The packs and sealed segments that may be deleted once nothing is read from them. The segment that
+    /// start-up would fall back on is among them only if it has trimmed records, or space is short.
     pub(super) fn deletable_segments(&self) -> impl Iterator<Item = &Segment> {
-        let sealed = self.catalog.segments.range(..self.checkpoints.durable).map(|(_, segment)| segment);
-        let is_short = self.space() != Space::Plenty;
-        sealed.filter(move |it| {
-            is_short || it.id.number < self.checkpoints.fallback || self.catalog.has_trimmed_records(it)
+        let (is_short, pinned) = (self.space() != Space::Plenty, self.segments_with_damage());
+        let (durable, fallback) = (self.checkpoints.durable, self.checkpoints.fallback);
+        self.catalog.segments.values().filter(move |it| {
+            let is_old = || is_short || it.id.number < fallback || self.catalog.has_trimmed_records(it);
+            (it.id.is_pack || (it.id.number < durable && is_old()))
+                && (is_short || !pinned.contains(&it.id.number))
         })
+    }
+
+    /// The segments that have a damaged record of which there is no other copy here. Readers of its other
+    /// shards still use it, and a read error may pass. So they stay, unless space is short.
+    fn segments_with_damage(&self) -> BTreeSet<u64> {
+        self.catalog
+            .streams
+            .values()
+            .flat_map(StreamLog::unrepaired)
+            .map(|piece| piece.extent.segment)
+            .collect()
     }
 
     pub(super) fn plan_deletion(&mut self) -> Option<Chore> {

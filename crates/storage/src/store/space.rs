@@ -3,6 +3,7 @@
 use std::io;
 
 use super::Store;
+use crate::catalog::Segment;
 use crate::format::BLOCK_BYTES;
 use crate::job::Work;
 use crate::job::chore::Ballast;
@@ -26,7 +27,7 @@ pub enum Space {
 pub struct Room {
     /// As last measured, less what has been written since.
     pub capacity: Capacity,
-    /// The sealed segments and their indexes.
+    /// The packs, and the sealed segments with their indexes.
     sealed_bytes: u64,
     pub ballast: Ballast,
     pub ballast_is_laid: bool,
@@ -78,13 +79,11 @@ impl Store {
     }
 
     pub(super) fn used_bytes(&self) -> u64 {
-        self.room.sealed_bytes + self.writer.segment_bytes()
+        self.room.sealed_bytes + self.writer.segment_bytes() + self.compactor.file_bytes
     }
 
     pub(super) fn count_sealed_bytes(&mut self) {
-        let segments = self.catalog.segments.values();
-        self.room.sealed_bytes =
-            segments.map(|segment| segment.log_bytes + segment.index_bytes.unwrap_or(0)).sum();
+        self.room.sealed_bytes = self.catalog.segments.values().map(Segment::disk_bytes).sum();
     }
 
     pub(super) fn poll_write(&mut self) -> Option<Work> {

@@ -59,8 +59,8 @@ impl Store {
             return None;
         }
         let chore = self.plan_deletion().or_else(|| self.plan_index()).or_else(|| self.plan_survey());
-        let chore = chore.or_else(|| self.plan_attachments()).or_else(|| self.plan_squeeze());
-        let chore = chore.or_else(|| self.plan_measure()).or_else(|| self.plan_scrub())?;
+        let chore = chore.or_else(|| self.plan_attachments()).or_else(|| self.plan_measure());
+        let chore = chore.or_else(|| self.plan_compaction()).or_else(|| self.plan_scrub())?;
         self.upkeep.in_flight = true;
         Some(Work::Chore(chore, std::mem::take(&mut self.upkeep.filed)))
     }
@@ -68,7 +68,7 @@ impl Store {
     fn plan_index(&self) -> Option<Chore> {
         // On a full disk the space is better left to the log.
         let has_room = !self.writer.is_stuck() && self.room.capacity.free_bytes > 0;
-        self.catalog.segments.values().find_map(|segment| {
+        self.catalog.segments.values().filter(|segment| !segment.id.is_pack).find_map(|segment| {
             let (id, (sealed_ms, mark)) = (segment.id, segment.sealed?);
             if segment.index_is_damaged {
                 let origin = self.identity.origin;
@@ -126,9 +126,10 @@ impl Store {
                 self.handle_deleted();
                 self.count_sealed_bytes();
             }
-            Finished::Squeezed(Ok(records)) => self.handle_squeezed(records),
+            Finished::Sampled(number, Ok(compression)) => self.handle_sampled(number, compression),
+            Finished::Compacted(step) => self.handle_compaction_step(step),
             // It is tried again at the next maintenance, without whatever was damaged.
-            Finished::Squeezed(Err(fault)) | Finished::Surveyed(_, Err(fault)) => {
+            Finished::Sampled(_, Err(fault)) | Finished::Surveyed(_, Err(fault)) => {
                 self.upkeep.due = false;
                 self.handle_fault(fault);
             }

@@ -46,7 +46,7 @@ fn a_stuck_log_goes_on_when_space_appears() {
 
 #[test]
 fn a_store_opens_and_serves_on_a_full_disk_and_retention_gets_it_out() {
-    let (rig, durable) = stuck(Options { retain_age: Some(Duration::from_secs(8)), ..small() });
+    let (rig, durable) = stuck(Options { retain_age: Some(Duration::from_secs(8)), ..compacting() });
     let mut rig = rig.restart().restart();
     assert_eq!(rig.store.space(), Space::Exhausted);
     assert_eq!(rig.read(REMOTE, 1)[..durable as usize], records(REMOTE, 1..=durable));
@@ -56,14 +56,15 @@ fn a_store_opens_and_serves_on_a_full_disk_and_retention_gets_it_out() {
 }
 
 fn with_nothing_shipped() -> Rig {
-    let mut rig = Rig::new(Options { max_bytes: Some(1 << 20), retain_bytes: Some(512 << 10), ..small() });
+    let mut rig =
+        Rig::new(Options { max_bytes: Some(1 << 20), retain_bytes: Some(512 << 10), ..compacting() });
     rig.shipped = Links::default();
     rig.pass(100);
     rig
 }
 
 #[test]
-fn padding_that_retention_may_not_drop_is_squeezed_out_wherever_it_lies() {
+fn padding_that_retention_may_not_drop_is_compacted_out_wherever_it_lies() {
     let mut rig = with_nothing_shipped();
     let large: Vec<_> = (1..=20).map(|index| build(header(REMOTE, index), &[0], 16 << 10)).collect();
     for record in &large {
@@ -88,7 +89,7 @@ fn padding_that_retention_may_not_drop_is_squeezed_out_wherever_it_lies() {
 }
 
 #[test]
-fn a_store_that_is_full_of_entries_stops_squeezing() {
+fn a_store_that_is_full_of_entries_stops_compacting() {
     let mut rig = with_nothing_shipped();
     while rig.store.space() != Space::Exhausted {
         let next = rig.tip(REMOTE) + 1;

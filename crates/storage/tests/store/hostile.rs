@@ -64,8 +64,8 @@ fn forge_items(bytes: &mut [u8], salt: u64, random: &mut Rng) {
 #[test]
 fn a_forged_folder_never_causes_a_panic_or_a_hang() {
     let options =
-        Options { retain_bytes: Some(160 << 10), retain_age: Some(Duration::from_secs(8)), ..small() };
-    let mut whole = Rig::new(options.clone());
+        Options { retain_bytes: Some(160 << 10), retain_age: Some(Duration::from_secs(8)), ..compacting() };
+    let mut whole = Rig::new(Options { compact_after: None, ..options.clone() });
     for index in (1..90).step_by(3) {
         whole.fill(LOCAL, index..=index + 2);
         whole.fill(REMOTE, index / 3 + 1..=index / 3 + 1);

@@ -3,6 +3,7 @@
 mod attachments;
 mod bundles;
 mod commits;
+mod compaction;
 mod damage;
 mod folder;
 mod full_disk;

@@ -9,11 +9,11 @@ use sennit_wire::*;
 use crate::rig::*;
 
 fn by_size() -> Options {
-    Options { retain_bytes: Some(256 << 10), ..small() }
+    Options { retain_bytes: Some(256 << 10), ..compacting() }
 }
 
 fn by_age() -> Options {
-    Options { retain_age: Some(Duration::from_secs(8)), ..small() }
+    Options { retain_age: Some(Duration::from_secs(8)), ..compacting() }
 }
 
 fn is_trimmed(rig: &mut Rig, stream: Stream, shard: u32, after: Index) -> bool {
@@ -54,7 +54,7 @@ fn a_segment_that_a_burst_stretched_gives_its_space_back() {
     for index in 2..=600 {
         rig.fill(REMOTE, index..=index);
         rig.trim(REMOTE, index.saturating_sub(40));
-        assert!(index < 300 || rig.disk.used_bytes() < 320 << 10);
+        assert!(index < 300 || rig.disk.list().unwrap().iter().all(|(_, bytes)| *bytes <= 40 << 10));
     }
 }
 
@@ -67,7 +67,7 @@ fn a_survey_stops_at_its_limit() {
 }
 
 #[test]
-fn padding_is_squeezed_out_of_a_store_that_is_over_its_size() {
+fn padding_is_compacted_out_of_a_store_that_is_over_its_size() {
     let mut rig = Rig::new(by_size());
     // At a block each, these would take six times the size.
     rig.fill(LOCAL, 1..=400);

@@ -17,8 +17,12 @@ pub const IDENTITY: Identity = Identity {
     layout: Layout { shards: 16, lanes: 2, max_entry_bytes: 1 << 20 },
 };
 
-/// Small segments and no cache, so that a short test rolls often and reads from disk.
+/// Small segments and no cache, so that a short test rolls often and reads from disk. Records stay as they were written.
 pub fn small() -> Options {
+    Options { compact_after: None, ..compacting() }
+}
+
+pub fn compacting() -> Options {
     Options { segment_bytes: 32 << 10, cache_bytes: 0, ..Options::default() }
 }
 

@@ -10,6 +10,8 @@ use super::recorder::{Recorder, digest, id_in, opaque, payload};
 pub struct Actor {
     pub session: Session,
     pub entry_bytes: usize,
+    /// Whether its entries end in noise, and not text, so that they take their whole size on a disk.
+    pub is_incompressible: bool,
     recorder: Recorder,
     number: u64,
     client: u64,
@@ -38,19 +40,30 @@ pub struct Handover(pub Context, u64);
 impl Actor {
     pub fn new(recorder: &Recorder, client: &Client, client_number: u64, region: Origin) -> Self {
         let (session, recorder, number) = (client.session(), recorder.clone(), recorder.number());
-        Self { session, entry_bytes: 200, recorder, number, client: client_number, region }
+        Self {
+            session,
+            entry_bytes: 200,
+            is_incompressible: false,
+            recorder,
+            number,
+            client: client_number,
+            region,
+        }
     }
 
     pub async fn submit(&self, shards: &[u32]) -> Sent {
         let id = self.recorder.number();
-        let data = payload(id, self.entry_bytes);
+        let mut data = payload(id, self.entry_bytes).into_bytes();
+        if self.is_incompressible {
+            fastrand::Rng::with_seed(id).fill(&mut data[format!("{id} ").len()..]);
+        }
         self.recorder.record(Event::AppendBegun {
             id,
             session: self.number,
             client: self.client,
             region: self.region.0,
             shards: shards.iter().map(|shard| u64::from(*shard)).collect(),
-            digest: digest(data.as_bytes()),
+            digest: digest(&data),
             keyed: false,
             writer: None,
         });

@@ -77,7 +77,7 @@ impl World {
     /// The same, with a payload of this size, which must be at least 8.
     pub fn append_sized(&mut self, session: SessionId, shards: &[u32], bytes: usize) -> AppendId {
         let id = self.draft(session, shards);
-        self.book.appends[id.0 as usize].data.resize(bytes, 1);
+        self.book.appends[id.0 as usize].data = payload(id, bytes);
         self.attempt(id, session, None)
     }
 
@@ -210,8 +210,7 @@ impl World {
 
     fn draft(&mut self, session: SessionId, shards: &[u32]) -> AppendId {
         let id = AppendId(self.book.appends.len() as u64);
-        let mut data = vec![id.0 as u8 | 1; self.random.u32(8..=self.shape.entry_bytes as u32) as usize];
-        data[..8].copy_from_slice(&id.0.to_le_bytes());
+        let data = payload(id, self.random.u32(8..=self.shape.entry_bytes as u32) as usize);
         let (region, shards) = (self.home_of(session), shards.iter().map(Shard::from).collect());
         let conditions = Conditions::new();
         self.book.appends.push(Append {
@@ -387,4 +386,14 @@ fn is_deserved(refused: Refused, append: &Append) -> bool {
         Refused::Because(refusal) if refusal.conflict().is_some() => !append.conditions.is_empty(),
         _ => false,
     }
+}
+
+/// It begins with its id. Most cannot be compressed, so that they fill disks.
+fn payload(id: AppendId, bytes: usize) -> Vec<u8> {
+    let mut data = vec![id.0 as u8 | 1; bytes];
+    if !id.0.is_multiple_of(8) {
+        fastrand::Rng::with_seed(id.0).fill(&mut data);
+    }
+    data[..8].copy_from_slice(&id.0.to_le_bytes());
+    data
 }

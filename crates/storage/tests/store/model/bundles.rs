@@ -71,12 +71,19 @@ impl World {
                 assert!(records.first().is_none_or(|record| record.header().indexes().contains(&first)));
                 assert!(records.is_sorted_by(|one, next| one.index() + 1 == next.first_index()));
                 for record in records {
-                    assert_eq!(bundle(truth.slice(record.header().indexes())), std::slice::from_ref(record));
+                    match truth.slice(record.header().indexes()) {
+                        [single] => assert_eq!(single, record),
+                        several => assert_eq!(Record::join(several), *record),
+                    }
                 }
             }
             (Answer::Page(page), Want::Runs(selection)) => {
                 let through = page.through.position.index;
-                assert_eq!((page.through, page.at_end), (truth.summary(through), through >= tip));
+                let is_last_epoch = query.last_epoch.is_some_and(|last| page.through.closed >= last);
+                assert_eq!(
+                    (page.through, page.at_end),
+                    (truth.summary(through), through >= tip || is_last_epoch)
+                );
                 assert!(page.at_end || query.seek.is_reached_by(&page.through), "a page must make progress");
                 let holds = truth.get(through).into_iter().flat_map(|record| &record.header().holds);
                 assert!(page.holds.iter().eq(holds.filter(|hold| selection.contains(hold.shard))));

@@ -73,6 +73,8 @@ impl World {
             assert_eq!(trim.through, truth.summary(trim.through.position.index));
             assert!(trim.index() <= truth.trim.index());
             assert!(trim.through.newest_entry <= self.shipped[truth.stream.origin]);
+            let before_last = truth.summary(trim.index() - 1);
+            assert!(!truth.closes_epochs || before_last.closed < self.shipped[truth.stream.origin]);
             let dropped = truth.records[..trim.through.position.index as usize].iter().flat_map(Record::runs);
             for run in dropped.filter(|run| run.shard != Shard::ADMISSIONS) {
                 assert!(trim.dropped_above(&Selection::Only(vec![run.shard]), run.newest.just_before()));

@@ -45,6 +45,8 @@ struct World {
     has_bundles: bool,
     is_trimmed: bool,
     may_release: bool,
+    /// Whether jobs are run often enough for compactions to finish between crashes.
+    is_eager: bool,
     may_damage: bool,
     damaged: bool,
     scratch: Scratch,
@@ -61,7 +63,7 @@ fn nor_do_they_among_bundles() {
 }
 
 #[test]
-fn nor_do_they_while_segments_are_squeezed() {
+fn nor_do_they_while_space_is_short() {
     for_many_seeds(|seed| {
         let mut world = World::new(seed, true);
         // The store is always inside this reserve.
@@ -79,6 +81,19 @@ fn nor_do_they_while_ranges_are_released() {
         let mut world = World::new(seed, true);
         world.may_release = true;
         (0..STEPS).for_each(|_| world.step_with_bundles());
+        world.heal();
+    });
+}
+
+#[test]
+fn nor_do_they_while_everything_is_compacted() {
+    for_many_seeds(|seed| {
+        let mut world = World::new(seed, true);
+        world.options.compact_after = Some(Duration::from_millis(seed % 4 * 150));
+        (world.may_release, world.is_eager) = (seed % 3 == 0, true);
+        world.truths.iter_mut().for_each(|truth| truth.closes_epochs = seed % 5 < 3);
+        world.crash();
+        (0..2 * STEPS).for_each(|_| world.step_with_bundles());
         world.heal();
     });
 }
@@ -143,9 +158,9 @@ impl World {
             ..Options::default()
         };
         let is_trimmed = options.retain_bytes.is_some() || options.retain_age.is_some();
-        // A store with retention squeezes, which makes bundles.
+        // Compaction makes bundles.
         if !has_bundles {
-            (options.retain_bytes, options.retain_age) = (None, None);
+            (options.retain_bytes, options.retain_age, options.compact_after) = (None, None, None);
         }
         let disk = MemoryDisk::new();
         let (mut store, _) = Store::open(&disk, IDENTITY, options.clone(), seed, 0).unwrap();
@@ -167,6 +182,7 @@ impl World {
             has_bundles,
             is_trimmed,
             may_release: false,
+            is_eager: false,
             damaged: false,
             scratch: Scratch::default(),
         }
@@ -195,6 +211,7 @@ impl World {
             661..675 => self.disk.set_capacity(1 << 30),
             675..690 if self.may_damage => self.damaged |= self.disk.flip_bit(self.random.u64(..)).is_some(),
             690..720 if self.may_release => self.release(any),
+            720..780 if self.is_eager => (0..60).for_each(|_| _ = self.work()),
             _ => (0..self.random.usize(1..6)).for_each(|_| _ = self.work()),
         }
         if self.store.wants_checkpoint() {
@@ -318,7 +335,8 @@ impl World {
             if self.is_trimmed {
                 let epoch =
                     self.shipped[stream.origin].min(Epoch(self.random.u64(..=self.truths[which].last())));
-                let crosses_gaps = self.random.bool();
+                // Nobody can tell which record in a gap closed an epoch.
+                let crosses_gaps = self.random.bool() && !self.truths[which].closes_epochs;
                 self.store.request_survey(stream, TrimLimit { crosses_gaps, ..through(epoch.0) });
             }
         }

@@ -13,12 +13,14 @@ pub struct Truth {
     pub records: Vec<Record>,
     /// The furthest trim so far.
     pub trim: Trim,
+    /// Whether its records close epochs, and it has stretches without entries.
+    pub closes_epochs: bool,
     generation: u64,
 }
 
 impl Truth {
     pub fn new(stream: Stream) -> Self {
-        Self { stream, records: Vec::new(), trim: Trim::default(), generation: 0 }
+        Self { stream, records: Vec::new(), trim: Trim::default(), closes_epochs: false, generation: 0 }
     }
 
     pub fn last(&self) -> Index {
@@ -46,7 +48,14 @@ impl Truth {
         (header.previous, header.committed) =
             (before.generation, self.last().saturating_sub(random.u64(..3)));
         let shards = SHARDS.into_iter().zip([2, 3, 8, 30, 4]).filter(|(_, rarity)| random.u8(..*rarity) == 0);
-        let shards: Vec<_> = shards.map(|(shard, _)| shard).collect();
+        let mut shards: Vec<_> = shards.map(|(shard, _)| shard).collect();
+        if self.closes_epochs {
+            // Each 40 records end with 25 that have no entries. This depends on nothing but the index.
+            let (index, newest) = (before.index + 1, (before.index / 40 * 40 + 15).min(before.index + 1));
+            (header.summary.closed, header.summary.newest_entry) =
+                (Epoch(index.saturating_sub(2)), Epoch(newest));
+            shards.retain(|shard| index == newest || u64::from(*shard) == Shard::ADMISSIONS.0);
+        }
         build(header, &shards, [5, 200, 200, 3000][random.usize(..4)])
     }
 
@@ -75,7 +84,8 @@ impl Truth {
             seek,
             want,
             max_bytes: [0, 1, 1000, 1 << 20][random.usize(..4)],
-            last_epoch: None,
+            last_epoch: (self.closes_epochs && random.u8(..4) == 0)
+                .then(|| Epoch(random.u64(..=self.last()))),
         }
     }
 }

@@ -1,0 +1,167 @@
+//! Turns rows into the bytes of a pack, a block at a time.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use sennit_wire::{Index, Record, Shard, Wire};
+
+use super::chunk::Output;
+use super::{
+    Block, Chunk, MAX_EXTENT_BLOCKS, POINTER_BYTES, PackDirectory, PackListing, PackTable, PackedShard,
+};
+use crate::format::{BLOCK_BYTES, blob};
+
+/// A read of any of a block's rows parses the headers of all.
+const MAX_BLOCK_ROWS: usize = 256;
+
+const SHARDS_IN_A_PAGE: usize = 512;
+
+/// A pack this large spends some padding on keeping its two directories in different disk blocks.
+const PADDED_PACK_BYTES: u64 = 1 << 20;
+
+#[derive(Debug)]
+pub struct PackWriter {
+    block_bytes: usize,
+    out: Output,
+    listings: Vec<PackListing>,
+    /// The extent in hand: its records, its finished blocks and their shards, and the rows of its next block.
+    held: Option<(Record, RangeInclusive<Index>)>,
+    table: PackTable,
+    shards: BTreeMap<Shard, PackedShard>,
+    rows: Vec<Record>,
+    rows_bytes: usize,
+}
+
+/// What is left to write of a pack, in order.
+pub struct Ending {
+    pub directory: PackDirectory,
+    /// The pack is not found without one of `pointers`, so they are to be written once all else is durable.
+    pub body: (u64, Vec<u8>),
+    pub pointers: [(u64, Vec<u8>); 2],
+}
+
+impl PackWriter {
+    pub fn new(block_bytes: usize) -> Self {
+        Self {
+            block_bytes,
+            out: Output { offset: 0, bytes: vec![0; POINTER_BYTES] },
+            listings: Vec::new(),
+            held: None,
+            table: PackTable::default(),
+            shards: BTreeMap::new(),
+            rows: Vec::new(),
+            rows_bytes: 0,
+        }
+    }
+
+    /// The size of the pack so far.
+    pub fn bytes(&self) -> u64 {
+        self.out.end()
+    }
+
+    /// Adds a row, of whose records `held` are to be listed. It must follow the last, unless an extent has just ended.
+    pub fn add(&mut self, row: Record, held: RangeInclusive<Index>) {
+        let is_full =
+            self.rows_bytes + row.bytes().len() > self.block_bytes || self.rows.len() == MAX_BLOCK_ROWS;
+        if is_full {
+            self.end_block();
+        }
+        if self.table.blocks.len() == MAX_EXTENT_BLOCKS || self.extent_bytes() > u64::from(u32::MAX / 2) {
+            self.end_extent();
+        }
+        let first = self.held.take().map_or(*held.start(), |(last, so_far)| {
+            assert_eq!(last.header().stream, row.header().stream, "an extent is of one stream");
+            assert_eq!((last.index() + 1, so_far.end() + 1), (row.first_index(), *held.start()));
+            *so_far.start()
+        });
+        self.held = Some((row.clone(), first..=*held.end()));
+        self.rows_bytes += row.bytes().len();
+        self.rows.push(row);
+    }
+
+    fn extent_bytes(&self) -> u64 {
+        self.table.blocks.iter().map(|block| u64::from(block.bytes)).sum()
+    }
+
+    fn end_block(&mut self) {
+        let (rows, _) = (mem::take(&mut self.rows), mem::take(&mut self.rows_bytes));
+        if rows.is_empty() {
+            return;
+        }
+        let block = Block::write(&rows, &mut self.out);
+        // Every replica runs this code, and then deletes the originals.
+        assert!(self.reads_back(&block, &rows), "a block must give back the rows that it was made from");
+        for run in rows.iter().flat_map(Record::runs) {
+            let packed = self.shards.entry(run.shard).or_default();
+            (packed.shard, packed.newest) = (run.shard, packed.newest.max(run.newest));
+            packed.bytes += run.bytes.len() as u32;
+            packed.blocks |= 1 << self.table.blocks.len();
+        }
+        self.table.blocks.push(block);
+    }
+
+    fn reads_back(&self, block: &Block, rows: &[Record]) -> bool {
+        let open = |chunk: Chunk| chunk.open(self.out.offset, &self.out.bytes);
+        let read = || {
+            let frames = block.frames.all().into_iter().map(open).collect::<Option<_>>()?;
+            block.rows(rows[0].header().stream, &open(block.headers)?, frames)
+        };
+        let is_same = |(one, other): (&Record, &Record)| {
+            (one.header(), one.changes()) == (other.header(), other.changes())
+                && one.runs().map(|run| run.parts()).eq(other.runs().map(|run| run.parts()))
+        };
+        read().is_some_and(|read| read.len() == rows.len() && read.iter().zip(rows).all(is_same))
+    }
+
+    pub fn end_extent(&mut self) {
+        self.end_block();
+        let Some((last, held)) = self.held.take() else { return };
+        let shards: Vec<_> = mem::take(&mut self.shards).into_values().collect();
+        for page in shards.chunks(SHARDS_IN_A_PAGE) {
+            self.table.shard_pages.0.push((page[0].shard, self.out.put(&page.to_vec().to_bytes())));
+        }
+        self.listings.push(PackListing {
+            stream: last.header().stream,
+            first: *held.start(),
+            last: *held.end(),
+            summary: *last.summary(),
+            bytes: self.extent_bytes() as u32,
+            table: self.out.put(&mem::take(&mut self.table).to_bytes()),
+        });
+    }
+
+    pub fn ready_bytes(&self) -> u64 {
+        self.out.bytes.len() as u64
+    }
+
+    /// The bytes that are ready to be written, and their offset.
+    pub fn take_output(&mut self) -> (u64, Vec<u8>) {
+        let (offset, bytes) = (self.out.offset, mem::take(&mut self.out.bytes));
+        self.out.offset += bytes.len() as u64;
+        (offset, bytes)
+    }
+
+    pub fn finish(mut self, label: Bytes, precedes: u64, sealed_ms: u64) -> Ending {
+        self.end_extent();
+        let directory = PackDirectory { label, precedes, sealed_ms, listings: mem::take(&mut self.listings) };
+        let encoded = directory.to_bytes();
+        let first = self.out.put(&encoded);
+        if self.out.end() >= PADDED_PACK_BYTES {
+            let padding = self.out.end().next_multiple_of(BLOCK_BYTES) - self.out.end();
+            self.out.bytes.resize(self.out.bytes.len() + padding as usize, 0);
+        }
+        let second = self.out.put(&encoded);
+        let pointers = [(0, pointer(first)), (self.out.end(), pointer(second))];
+        Ending { directory, body: self.take_output(), pointers }
+    }
+}
+
+fn pointer(directory: Chunk) -> Vec<u8> {
+    let (mut body, mut pointer) = (directory.to_bytes().to_vec(), Vec::new());
+    assert!(blob::PREFIX_BYTES + body.len() <= POINTER_BYTES, "a chunk's numbers fit in a pointer");
+    body.resize(POINTER_BYTES - blob::PREFIX_BYTES, 0);
+    blob::put(&mut pointer, &body);
+    pointer
+}

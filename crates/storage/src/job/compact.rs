@@ -1,0 +1,262 @@
+//! Writes the records that are still read from some segments into one pack, a step at a time.
+//!
+//! ```text
+//! read the sources through once ──▶ for each stream: read, bundle, write blocks ──▶ directory ──▶ pointers
+//! ```
+
+use std::collections::VecDeque;
+use std::ops::{Range, RangeInclusive};
+use std::{io, mem};
+
+use bytes::Bytes;
+use sennit_wire::{Epoch, Index, Record, rebundle};
+
+use crate::disk::{is_full, read_or_zero};
+use crate::format::names::SegmentId;
+use crate::format::pack::{PackDirectory, PackWriter};
+use crate::span::{Fault, Span};
+use crate::{Disk, Scratch};
+
+/// A page for a reader is 512 KiB at most, and should hold whole blocks.
+const MAX_BLOCK_BYTES: u64 = 256 << 10;
+
+/// How much a step reads, which bounds the time that appends can wait behind it at the disk.
+const MAX_STEP_BYTES: u64 = 1 << 20;
+
+/// A record counts for at least this much of a step, since each costs a system call.
+const MIN_RECORD_BYTES: u64 = 256;
+
+/// How much of each span a sample takes.
+const SAMPLED_BYTES: u64 = 64 << 10;
+
+/// The sizes that a compaction works in.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub segment_bytes: u64,
+    /// A trim ends where an extent does, so retention limits an extent's size, and the time that it covers.
+    pub extent_bytes: Option<u64>,
+    pub extent_ms: Option<u64>,
+}
+
+impl Limits {
+    fn step_bytes(&self) -> u64 {
+        MAX_STEP_BYTES.min(self.segment_bytes / 4)
+    }
+}
+
+#[derive(Debug)]
+pub struct Compaction {
+    pub id: SegmentId,
+    pub label: Bytes,
+    pub precedes: u64,
+    pub sealed_ms: u64,
+    /// The parts of the source segments to bring into the page cache first. A stream's records lie scattered
+    /// among the others', and reading them in turn would take a request to the disk for each.
+    pub unread: Vec<(SegmentId, Range<u64>)>,
+    /// In order of stream and index.
+    pub spans: VecDeque<Span>,
+    pub packer: Packer,
+}
+
+pub struct Step {
+    pub progress: Progress,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    /// What could not be read. The rest of its span is left where it is.
+    pub faults: Vec<Fault>,
+}
+
+pub enum Progress {
+    Unfinished(Box<Compaction>),
+    /// The pack is durable, and has this size.
+    Finished(SegmentId, PackDirectory, u64),
+    /// Nothing could be read, and there is no file.
+    Empty,
+    /// The disk filled up, and the file has been removed.
+    NoRoom,
+}
+
+impl Compaction {
+    pub fn step(mut self: Box<Self>, disk: &dyn Disk, scratch: &mut Scratch) -> io::Result<Step> {
+        let mut step =
+            Step { progress: Progress::Empty, read_bytes: 0, written_bytes: 0, faults: Vec::new() };
+        let step_bytes = self.packer.limits.step_bytes();
+        while step.read_bytes < step_bytes {
+            let room = step_bytes - step.read_bytes;
+            if let Some((id, range)) = self.unread.last_mut() {
+                let length = room.min(range.end - range.start);
+                // An error will come again when the records are read.
+                let _ = read_or_zero(disk, &id.file_name(), range.start, scratch.aligned(length as usize));
+                (range.start, step.read_bytes) = (range.start + length, step.read_bytes + length);
+                self.unread.pop_if(|(_, range)| range.is_empty());
+            } else if let Some(span) = self.spans.front_mut() {
+                match self.packer.add_from(span, room, disk, scratch) {
+                    Ok(bytes) => step.read_bytes += bytes,
+                    Err(fault) => {
+                        (span.first, step.read_bytes) = (span.last + 1, step_bytes);
+                        step.faults.push(fault);
+                    }
+                }
+                self.spans.pop_front_if(|span| span.first > span.last);
+            } else {
+                break;
+            }
+        }
+        let name = self.id.file_name();
+        step.progress = match self.write(disk, &mut step.written_bytes) {
+            Err(error) if is_full(&error) => disk.remove(&name).map(|()| Progress::NoRoom)?,
+            progress => progress?,
+        };
+        Ok(step)
+    }
+
+    fn write(mut self: Box<Self>, disk: &dyn Disk, written_bytes: &mut u64) -> io::Result<Progress> {
+        let name = self.id.file_name();
+        let mut write = |(offset, bytes): &(u64, Vec<u8>)| {
+            *written_bytes += bytes.len() as u64;
+            disk.write_at(&name, *offset, bytes)
+        };
+        let mut append = |part: (u64, Vec<u8>)| {
+            if part.0 == 0 {
+                disk.create(&name)?;
+            }
+            write(&part).and_then(|()| disk.sync(&name))
+        };
+        if !self.spans.is_empty() {
+            // Each step syncs its own part, or the last sync would hold up the log's for all of them.
+            if self.packer.writer.ready_bytes() >= self.packer.limits.step_bytes() / 2 {
+                append(self.packer.writer.take_output())?;
+            }
+            return Ok(Progress::Unfinished(self));
+        }
+        self.packer.end_extent();
+        let ending = self.packer.writer.finish(self.label, self.precedes, self.sealed_ms);
+        if ending.directory.listings.is_empty() {
+            return Ok(Progress::Empty);
+        }
+        append(ending.body)?;
+        ending.pointers.iter().try_for_each(write)?;
+        disk.sync(&name)?;
+        disk.sync_folder()?;
+        let (offset, pointer) = &ending.pointers[1];
+        Ok(Progress::Finished(self.id, ending.directory, offset + pointer.len() as u64))
+    }
+}
+
+/// Packs the start of each span in memory. Returns the size of a pack of them, and their size as records, as if
+/// each had been equally large.
+pub fn sample(
+    spans: Vec<Span>,
+    limits: Limits,
+    disk: &dyn Disk,
+    scratch: &mut Scratch,
+) -> Result<(u64, u64), Fault> {
+    let (count, mut packed_bytes) = (spans.len() as u64, 0);
+    for mut span in spans {
+        let mut packer = Packer::new(limits);
+        packer.add_from(&mut span, SAMPLED_BYTES, disk, scratch)?;
+        packer.end_extent();
+        packed_bytes += packer.writer.bytes() * SAMPLED_BYTES / packer.plain_bytes;
+    }
+    Ok((packed_bytes, count * SAMPLED_BYTES))
+}
+
+/// Bundles records, and divides them into extents.
+#[derive(Debug)]
+pub struct Packer {
+    limits: Limits,
+    writer: PackWriter,
+    extent: Option<OpenExtent>,
+    /// The extent's newest records, which have yet to be bundled, and what they count for.
+    waiting: Vec<Record>,
+    waiting_bytes: u64,
+    /// The size of all the records so far.
+    plain_bytes: u64,
+}
+
+#[derive(Debug)]
+struct OpenExtent {
+    held: RangeInclusive<Index>,
+    last: Record,
+    began_ms: u64,
+    bytes: u64,
+}
+
+impl Packer {
+    pub fn new(limits: Limits) -> Self {
+        let writer = PackWriter::new(MAX_BLOCK_BYTES.min(limits.segment_bytes / 16) as usize);
+        Self { limits, writer, extent: None, waiting: Vec::new(), waiting_bytes: 0, plain_bytes: 0 }
+    }
+
+    /// Takes about `max_bytes` from the front of the span, and returns what they count for.
+    fn add_from(
+        &mut self,
+        span: &mut Span,
+        max_bytes: u64,
+        disk: &dyn Disk,
+        scratch: &mut Scratch,
+    ) -> Result<u64, Fault> {
+        let mut bytes = 0;
+        for record in span.read_front(disk, scratch, max_bytes, MIN_RECORD_BYTES)? {
+            let held = span.first.max(record.first_index())..=span.last.min(record.index());
+            // Its checksums are about to be dropped, and would be computed afresh over whatever is there.
+            let is_sound = record.runs().all(|run| run.is_intact() && run.parts().time_ms != Some(u64::MAX))
+                && record.runs().is_sorted_by(|run, next| run.shard < next.shard);
+            if !is_sound {
+                return Err(Fault::Records(span.extent.stream, held.into_inner(), span.id));
+            }
+            bytes += MIN_RECORD_BYTES.max(record.bytes().len() as u64);
+            span.first = held.end() + 1;
+            self.add(record, held);
+        }
+        Ok(bytes)
+    }
+
+    fn add(&mut self, record: Record, held: RangeInclusive<Index>) {
+        let (bytes, wall_ms) = (record.bytes().len() as u64, record.summary().wall_ms);
+        let Limits { extent_bytes, extent_ms, .. } = self.limits;
+        match &mut self.extent {
+            Some(extent)
+                if extent.last.header().stream == record.header().stream
+                    && (extent.last.index() + 1, extent.held.end() + 1)
+                        == (record.first_index(), *held.start())
+                    && *held.start() == record.first_index()
+                    && extent_bytes.is_none_or(|max| extent.bytes + bytes <= max)
+                    && extent_ms.is_none_or(|max| extent.began_ms.abs_diff(wall_ms) <= max) =>
+            {
+                (extent.held, extent.last) = (*extent.held.start()..=*held.end(), record.clone());
+                extent.bytes += bytes;
+            }
+            _ => {
+                self.end_extent();
+                self.extent = Some(OpenExtent { held, last: record.clone(), began_ms: wall_ms, bytes });
+            }
+        }
+        self.waiting.push(record);
+        self.plain_bytes += bytes;
+        self.waiting_bytes += bytes.max(MIN_RECORD_BYTES);
+        if self.waiting_bytes >= 2 * self.limits.step_bytes() {
+            self.bundle_waiting();
+        }
+    }
+
+    fn bundle_waiting(&mut self) {
+        let (records, _) = (mem::take(&mut self.waiting), mem::take(&mut self.waiting_bytes));
+        let Some(OpenExtent { held, last, .. }) = &self.extent else { return };
+        // A trim of the newest entries ends at the record that closes their epoch, and cannot split a bundle.
+        let newest_entry = last.summary().newest_entry;
+        let (open, closed) =
+            records.split_at(records.partition_point(|it| it.summary().closed < newest_entry));
+        let (closing, rest) = closed.split_at(closed.len().min(usize::from(newest_entry > Epoch(0))));
+        for row in [open, closing, rest].into_iter().flat_map(rebundle) {
+            let held = row.first_index().max(*held.start())..=row.index().min(*held.end());
+            self.writer.add(row, held);
+        }
+    }
+
+    fn end_extent(&mut self) {
+        self.bundle_waiting();
+        self.extent = None;
+        self.writer.end_extent();
+    }
+}

@@ -1,0 +1,142 @@
+//! Answers a query from packs, by putting together as much of their rows as it needs.
+
+use sennit_wire::{Index, Record, Selection};
+
+use super::read::Read;
+use crate::format::pack::{Block, Chunk, PackedShard};
+use crate::packed::PackedSpan;
+use crate::query::page_through;
+use crate::span::Fault;
+use crate::{Answer, Disk, Query, Want};
+
+/// Bounds the time that one answer takes, when each block has little for it.
+const MAX_BLOCKS: usize = 64;
+
+/// How many blocks the disk is asked for ahead of the one in hand. Whole ones are large, and the log's writes
+/// wait behind them.
+const WHOLE_BLOCKS_AHEAD: usize = 3;
+const PARTIAL_BLOCKS_AHEAD: usize = 4;
+
+/// The rows for an answer.
+struct Gathering<'a> {
+    query: &'a Query,
+    /// They begin at the seek. Blocks with nothing that is selected are left out.
+    rows: Vec<Record>,
+    bytes: usize,
+    blocks: usize,
+}
+
+pub fn read_packed(read: &Read, disk: &dyn Disk) -> Result<Answer, Fault> {
+    let Read { query, spans, .. } = read;
+    let mut gathering = Gathering { query, rows: Vec::new(), bytes: 0, blocks: 0 };
+    let mut passed: Option<PackedSpan> = None;
+    for (number, span) in spans.iter().enumerate() {
+        if number == 1 {
+            spans[1..].iter().for_each(|span| span.prefetch_table(disk));
+        }
+        let packed = PackedSpan::open(span, disk)?;
+        // Where a span was cut inside a block, a bundle on one side may overlap the rows on the other.
+        let adjoins = |before: &PackedSpan| {
+            before.block_at(before.span.last).last() + 1 == packed.block_at(span.first).first
+        };
+        if !gathering.rows.is_empty() && !passed.as_ref().is_some_and(adjoins) {
+            break;
+        }
+        passed = gathering.add_span(&packed)?.then_some(packed);
+        if passed.is_none() {
+            break;
+        }
+    }
+    let mut rows = gathering.rows;
+    match (rows.first().zip(rows.last()), passed) {
+        (Some((first, _)), _) if read.after_gap && first.first_index() <= spans[0].first => {
+            return Ok(Answer::Missing);
+        }
+        // The last blocks had nothing for it, but the page must say that it covers them.
+        (Some((_, last)), Some(packed)) if last.index() < packed.span.last => {
+            rows.extend(packed.rows(packed.block_at(packed.span.last), &[])?.pop());
+        }
+        (None, Some(packed)) => return answer_short(read, &packed),
+        _ => {}
+    }
+    Ok(query.answer_from(rows.iter()))
+}
+
+/// No row reaches the seek.
+fn answer_short(read: &Read, packed: &PackedSpan) -> Result<Answer, Fault> {
+    let (Read { query, basis, .. }, last) = (read, packed.span.last);
+    let (Want::Runs(selection), Some(_)) = (&query.want, basis.short_tip) else {
+        return Err(Fault::Short(last));
+    };
+    let row = packed.whole_rows(packed.block_at(last))?.pop().expect("a block has each of its records");
+    // After a crash, a bundle can go beyond the tip. Its header must not come without its entries.
+    Ok(if (row.first_index() + 1..=row.index()).contains(&query.seek.from) {
+        query.answer_from([row].iter())
+    } else {
+        Answer::Page(page_through(row.summary(), &row.header().holds, selection))
+    })
+}
+
+impl Gathering<'_> {
+    /// Returns whether it got to the end of the span with room for more.
+    fn add_span(&mut self, packed: &PackedSpan) -> Result<bool, Fault> {
+        let query = self.query;
+        let (shards, ahead) = match &query.want {
+            Want::Runs(Selection::Only(shards)) => (Some(packed.shards(Some(shards))?), PARTIAL_BLOCKS_AHEAD),
+            _ => (None, WHOLE_BLOCKS_AHEAD),
+        };
+        // After a crash the seek can be beyond the span, and still inside its last bundle.
+        let from = query.seek.from.min(packed.span.last);
+        let blocks = packed.blocks(from).filter(|(_, block)| query.seek.is_reached_by(&block.summary));
+        let mut plan: Vec<(&Block, Vec<Chunk>)> = Vec::new();
+        for (number, block) in blocks {
+            let is_first = self.rows.is_empty() && plan.is_empty();
+            let frames = frames_for(shards.as_deref(), number, block, query.seek.from);
+            if is_first || shards.is_none() || !frames.is_empty() || query.ends_at(block.summary.closed) {
+                plan.push((block, frames));
+            }
+        }
+        let mut asked = 1;
+        for (number, (block, frames)) in plan.iter().enumerate() {
+            // To end inside a block would have the next read decompress it again.
+            let is_too_large = shards.is_none() && self.bytes + block.bytes as usize > query.limit_bytes();
+            if !self.rows.is_empty() && (is_too_large || block.first > query.until()) {
+                return Ok(false);
+            }
+            while query.max_bytes > 0 && asked <= number + ahead && asked < plan.len() {
+                packed.prefetch(plan[asked].0, &plan[asked].1);
+                asked += 1;
+            }
+            for row in packed.rows(block, frames)? {
+                if !self.rows.is_empty() || query.seek.is_reached_by(row.summary()) {
+                    self.bytes += size_for(query, &row);
+                    self.rows.push(row);
+                }
+            }
+            self.blocks += 1;
+            let is_full = self.bytes >= query.limit_bytes() || self.blocks >= MAX_BLOCKS;
+            if !self.rows.is_empty() && (is_full || query.ends_at(block.summary.closed)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// The frames of a block that have the wanted `shards`, or else all.
+fn frames_for(shards: Option<&[PackedShard]>, number: usize, block: &Block, from: Index) -> Vec<Chunk> {
+    let Some(shards) = shards else { return block.frames.all() };
+    let frames = block.frames.of(shards.iter().filter(|it| it.blocks >> number & 1 == 1).map(|it| it.shard));
+    // Only a whole bundle can tell which of its entries come before `from`.
+    if !frames.is_empty() && block.first < from { block.frames.all() } else { frames }
+}
+
+/// What a row adds to the answer.
+fn size_for(query: &Query, row: &Record) -> usize {
+    match &query.want {
+        Want::Runs(selection @ Selection::Only(_)) => {
+            row.runs().filter(|run| selection.contains(run.shard)).map(|run| run.bytes.len()).sum()
+        }
+        _ => row.bytes().len(),
+    }
+}

@@ -1,0 +1,136 @@
+//! Reading a pack from disk: its directory, and a span of one of its extents.
+
+use std::io;
+use std::ops::{Range, RangeInclusive};
+
+use sennit_wire::{Index, Record, Shard};
+
+use crate::disk::{Disk, read_or_zero};
+use crate::format::BLOCK_BYTES;
+use crate::format::index::Table;
+use crate::format::names::SegmentId;
+use crate::format::pack::{Block, Chunk, POINTER_BYTES, PackDirectory, PackTable, PackedShard};
+use crate::span::{Fault, Span};
+
+/// What start-up finds at the two ends of a pack.
+pub struct Opened {
+    /// Nothing if the pack was never finished, or both directories are damaged.
+    pub directory: Option<PackDirectory>,
+    /// Whether the first pointer led to a directory. If not, the second is tried.
+    pub is_sound: bool,
+    /// Whether the first pointer is still the zeros that a pack begins with.
+    pub is_unfinished: bool,
+}
+
+pub fn open_pack(disk: &dyn Disk, id: SegmentId, file_bytes: u64) -> io::Result<Opened> {
+    let read = |range| read_range(disk, id, file_bytes, range);
+    let follow = |pointer: &[u8]| -> io::Result<_> {
+        let Some(chunk) = PackDirectory::locate(pointer) else { return Ok(None) };
+        Ok(chunk.value(chunk.offset, &read(chunk.range())?).filter(PackDirectory::is_plausible))
+    };
+    let pointer = read(0..POINTER_BYTES as u64)?;
+    let (mut directory, is_unfinished) = (follow(&pointer)?, pointer.iter().all(|byte| *byte == 0));
+    let is_sound = directory.is_some();
+    if !is_sound {
+        directory = follow(&read(file_bytes.saturating_sub(POINTER_BYTES as u64)..file_bytes)?)?;
+    }
+    Ok(Opened { directory, is_sound, is_unfinished })
+}
+
+/// Reads as much of `range` as lies within the file.
+fn read_range(disk: &dyn Disk, id: SegmentId, file_bytes: u64, range: Range<u64>) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; range.end.min(file_bytes).saturating_sub(range.start) as usize];
+    read_or_zero(disk, &id.file_name(), range.start.min(file_bytes), &mut bytes).map(|()| bytes)
+}
+
+/// A span of a packed extent, with the extent's table.
+pub struct PackedSpan<'a> {
+    pub span: &'a Span,
+    disk: &'a dyn Disk,
+    table: PackTable,
+}
+
+impl<'a> PackedSpan<'a> {
+    pub fn open(span: &'a Span, disk: &'a dyn Disk) -> Result<Self, Fault> {
+        let Table::Packed(chunk) = span.extent.table else { unreachable!("the span is of a pack") };
+        let mut packed = Self { span, disk, table: PackTable::default() };
+        let table = chunk.value::<PackTable>(chunk.offset, &packed.read(chunk.range())?);
+        let table = table.filter(|table| table.covers(span.extent.first, span.extent.last));
+        packed.table = table.ok_or(packed.all_damaged())?;
+        Ok(packed)
+    }
+
+    /// The blocks that have the span's records from `from` on, each with its number.
+    pub fn blocks(&self, from: Index) -> impl Iterator<Item = (usize, &Block)> + Clone {
+        let (first, last) = (self.span.first.max(from), self.span.last);
+        let overlaps = move |block: &Block| first <= last && first <= block.last() && block.first <= last;
+        self.table.blocks.iter().enumerate().filter(move |(_, block)| overlaps(block))
+    }
+
+    /// The block that has one of the extent's records.
+    pub fn block_at(&self, index: Index) -> &Block {
+        &self.table.blocks[self.table.blocks.partition_point(|block| block.last() < index)]
+    }
+
+    /// What the extent has of these shards, which must ascend, or else of all.
+    pub fn shards(&self, only: Option<&[Shard]>) -> Result<Vec<PackedShard>, Fault> {
+        let (pages, mut shards) = (&self.table.shard_pages, Vec::new());
+        for page in only.map_or_else(|| pages.all(), |shards| pages.of(shards.iter().copied())) {
+            let found: Option<Vec<PackedShard>> = page.value(page.offset, &self.read(page.range())?);
+            let is_wanted = |it: &PackedShard| only.is_none_or(|only| only.binary_search(&it.shard).is_ok());
+            shards.extend(found.ok_or(self.all_damaged())?.into_iter().filter(is_wanted));
+        }
+        Ok(shards)
+    }
+
+    /// The block's rows that have any of the span's records, whole.
+    pub fn whole_rows(&self, block: &Block) -> Result<Vec<Record>, Fault> {
+        self.rows(block, &block.frames.all())
+    }
+
+    /// The same rows, with only the runs in these frames.
+    pub fn rows(&self, block: &Block, frames: &[Chunk]) -> Result<Vec<Record>, Fault> {
+        let reads = reads_of(block, frames).into_iter().map(|range| Ok((range.start, self.read(range)?)));
+        let reads = reads.collect::<io::Result<Vec<_>>>()?;
+        let open = |chunk: &Chunk| reads.iter().find_map(|(offset, bytes)| chunk.open(*offset, bytes));
+        let decode = || {
+            let frames = frames.iter().map(open).collect::<Option<_>>()?;
+            block.rows(self.span.extent.stream, &open(&block.headers)?, frames)
+        };
+        let mut rows = decode().ok_or(self.damaged(block.first..=block.last()))?;
+        rows.retain(|row| self.span.first <= row.index() && row.first_index() <= self.span.last);
+        Ok(rows)
+    }
+
+    pub fn prefetch(&self, block: &Block, frames: &[Chunk]) {
+        for range in reads_of(block, frames) {
+            self.disk.prefetch(&self.span.segment.file_name(), range.start, range.end - range.start);
+        }
+    }
+
+    fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        read_range(self.disk, self.span.segment, self.span.log_bytes, range)
+    }
+
+    fn damaged(&self, records: RangeInclusive<Index>) -> Fault {
+        Fault::Records(self.span.extent.stream, records.into_inner(), self.span.id)
+    }
+
+    fn all_damaged(&self) -> Fault {
+        self.damaged(self.span.extent.first..=self.span.extent.last)
+    }
+}
+
+/// The ranges that hold a block's headers and these frames, with those that are close together joined.
+fn reads_of(block: &Block, frames: &[Chunk]) -> Vec<Range<u64>> {
+    let mut reads = vec![block.headers.range()];
+    for range in frames.iter().map(Chunk::range) {
+        match reads.last_mut() {
+            Some(read) if (read.end..=read.end.saturating_add(BLOCK_BYTES)).contains(&range.start) => {
+                read.end = range.end;
+            }
+            _ => reads.push(range),
+        }
+    }
+    reads
+}

@@ -1,0 +1,250 @@
+//! Compaction: which segments to rewrite as a [pack](crate::format::pack), and when.
+//!
+//! Each sync pads the log to a whole disk block, and a quiet region writes dozens of empty records for each entry.
+//! Trims and releases leave records that nobody reads. A pack has none of that, and is compressed. Once it is
+//! durable its records are read from it, and so its sources are unused and are deleted like any other segment.
+//!
+//! Writing everything twice would cost a busy node much of its speed, so a segment is compacted only where
+//! that [pays](Store::pays). See journal/103.
+
+use super::{Space, Store};
+use crate::catalog::Segment;
+use crate::format::BLOCK_BYTES;
+use crate::job::chore::Chore;
+use crate::job::compact::{Compaction, Limits, Packer, Progress, Step};
+use crate::span::{Fault, Span};
+
+/// A trim leaves up to this many segments in part, so a store that far over `retain_bytes` is as it should be.
+const SLACK_SEGMENTS: u64 = 3;
+
+/// How many places of a segment are read to learn how well it compresses.
+const SAMPLES: u64 = 8;
+
+/// A pack, and each of its extents, covers no more than this fraction of `retain_age`.
+const PACKS_IN_RETAINED_AGE: u64 = 8;
+
+#[derive(Debug, Default)]
+pub struct Compactor {
+    /// Between two of its steps.
+    waiting: Option<Box<Compaction>>,
+    sources: Vec<u64>,
+    /// How many indexes had been rebuilt when it was planned. Its spans name extents by their numbers then.
+    rebuilds: u64,
+    /// What it has written so far.
+    pub file_bytes: u64,
+    is_paused: bool,
+    /// Whether there was work when it was last asked for while paused.
+    is_held_up: bool,
+    /// All that has been read and written since the store was opened.
+    moved_bytes: u64,
+}
+
+impl Store {
+    /// Stops compaction from taking further steps, or lets it go on. A store that is short of space takes them anyway.
+    pub fn pause_compaction(&mut self, is_paused: bool) {
+        self.upkeep.due |= self.compactor.is_held_up && !is_paused;
+        self.compactor.is_paused = is_paused;
+    }
+
+    /// How much compaction has read and written since the store was opened.
+    pub fn compaction_bytes(&self) -> u64 {
+        self.compactor.moved_bytes
+    }
+
+    pub(super) fn plan_compaction(&mut self) -> Option<Chore> {
+        self.options.compact_after?;
+        let is_paused = self.compactor.is_paused && self.space() == Space::Plenty;
+        self.compactor.is_held_up = is_paused && self.compactor.waiting.is_some();
+        if self.compactor.waiting.is_some() {
+            return self.compactor.waiting.take_if(|_| !is_paused).map(Chore::Compact);
+        }
+        let candidates = self.candidates();
+        let sources = self.choose_sources(&candidates);
+        let unsampled = candidates.iter().find(|it| it.compression.is_none() && self.is_due(it));
+        let unsampled = unsampled.map(|segment| segment.id.number);
+        if is_paused {
+            self.compactor.is_held_up = !sources.is_empty() || unsampled.is_some();
+            None
+        } else if !sources.is_empty() {
+            Some(Chore::Compact(self.begin_compaction(sources)))
+        } else {
+            unsampled.map(|number| Chore::Sample(number, self.spans_to_sample(number), self.limits()))
+        }
+    }
+
+    /// The segments that are in use, and could be deleted if they were not.
+    fn candidates(&self) -> Vec<&Segment> {
+        let is_readable = |segment: &Segment| segment.id.is_pack || !segment.index_is_damaged;
+        self.deletable_segments()
+            .filter(|it| it.live_bytes.is_some_and(|bytes| bytes > 0) && is_readable(it))
+            .collect()
+    }
+
+    /// Young records are left alone, since retention may be about to take them.
+    fn is_due(&self, segment: &Segment) -> bool {
+        let excess_bytes =
+            self.used_bytes().saturating_sub(SLACK_SEGMENTS * self.options.full_segment_bytes());
+        self.options.is_compaction_due(segment.sealed_ms(), self.wall_ms)
+            || self.options.retain_bytes.is_some_and(|bytes| excess_bytes > bytes)
+            || self.space() != Space::Plenty
+    }
+
+    /// Whether compacting the segment frees enough of it.
+    fn pays(&self, segment: &Segment) -> bool {
+        let frees =
+            |fraction: u64| segment.packed_bytes() <= segment.disk_bytes() - segment.disk_bytes() / fraction;
+        if segment.index_is_damaged {
+            true
+        } else if self.space() != Space::Plenty {
+            // Appends are refused, so even a small gain is worth the writing.
+            frees(16)
+        } else if !frees(5) {
+            // What is left alone takes at most a quarter more than it must.
+            false
+        } else if self.catalog.has_trimmed_records(segment) {
+            // The next trim is likely to take the rest. But the last records of an idle stream, or the new
+            // ones on a rebuilt node, must not pin all that is trimmed.
+            segment.packed_bytes() <= segment.disk_bytes() / 4
+        } else {
+            self.is_due(segment)
+        }
+    }
+
+    /// The emptiest of the segments that pay, as many as make up one, and then some small packs.
+    fn choose_sources(&self, candidates: &[&Segment]) -> Vec<u64> {
+        let (segment_bytes, live) =
+            (self.options.full_segment_bytes(), |it: &Segment| it.live_bytes.unwrap_or(0));
+        let mut paying: Vec<_> = candidates.iter().copied().filter(|it| self.pays(it)).collect();
+        paying.sort_by_key(|segment| segment.packed_bytes() * 16 / segment.disk_bytes().max(1));
+        // The pack takes its space before it frees any, and its size is only an estimate.
+        let mut room_bytes = self.room.capacity.free_bytes.saturating_sub(self.writer.unsynced_bytes) / 2;
+        let mut sources: Vec<&Segment> = Vec::new();
+        let mut take = |sources: &mut Vec<_>, segment: &Segment| {
+            let apart_ms =
+                sources.first().map_or(0, |first: &&Segment| first.sealed_ms().abs_diff(segment.sealed_ms()));
+            let fits = segment.packed_bytes() < room_bytes
+                && self.limits().extent_ms.is_none_or(|max| apart_ms <= max);
+            room_bytes -= if fits { segment.packed_bytes() } else { 0 };
+            fits
+        };
+        let mut read_bytes = 0;
+        for segment in paying {
+            let bytes = if segment.id.is_pack { live(segment) } else { segment.log_bytes };
+            if (sources.is_empty() || read_bytes + bytes <= segment_bytes) && take(&mut sources, segment) {
+                sources.push(segment);
+                read_bytes += bytes;
+            }
+        }
+        // Each pack costs memory and space for every stream. So small ones are merged as in a binary counter
+        // (Bentley and Saxe's logarithmic method): few exist at a time, and each is rewritten only a few times.
+        let mut live_bytes: u64 = sources.iter().copied().map(live).sum();
+        let is_small = |it: &&Segment| live_bytes > 0 && it.id.is_pack && live(it) < segment_bytes / 4;
+        let mut small: Vec<_> = candidates.iter().copied().filter(is_small).collect();
+        small.sort_by_key(|pack| live(pack));
+        for pack in small {
+            let is_new = sources.iter().all(|source| source.id != pack.id);
+            if live(pack) <= 2 * live_bytes
+                && live_bytes < segment_bytes
+                && is_new
+                && take(&mut sources, pack)
+            {
+                reached!("a small pack was merged into the next");
+                sources.push(pack);
+                live_bytes += live(pack);
+            }
+        }
+        sources.iter().map(|segment| segment.id.number).collect()
+    }
+
+    fn limits(&self) -> Limits {
+        Limits {
+            segment_bytes: self.options.full_segment_bytes(),
+            extent_bytes: self.options.max_extent_bytes(),
+            extent_ms: self.options.retain_ms().map(|ms| ms / PACKS_IN_RETAINED_AGE),
+        }
+    }
+
+    fn spans_in(&self, number: u64) -> impl Iterator<Item = Span> {
+        self.catalog.pieces_in(number).map(|(_, piece)| self.catalog.span(piece, &(piece.first..=piece.last)))
+    }
+
+    fn begin_compaction(&mut self, sources: Vec<u64>) -> Box<Compaction> {
+        let (mut spans, mut unread) = (Vec::new(), Vec::new());
+        for &number in &sources {
+            let (segment, start) = (&self.catalog.segments[&number], spans.len());
+            spans.extend(self.spans_in(number));
+            let rows: usize =
+                spans[start..].iter().map(|span| span.row(span.last) - span.row(span.first) + 1).sum();
+            let touched_bytes = segment.live_bytes.unwrap_or(0) + rows as u64 * BLOCK_BYTES;
+            if !segment.id.is_pack && touched_bytes >= segment.log_bytes / 2 {
+                unread.push((segment.id, 0..segment.log_bytes));
+            }
+        }
+        spans.sort_by_key(|span| (span.extent.stream, span.first));
+        let sealed_ms = sources.iter().map(|number| self.catalog.segments[number].sealed_ms()).min();
+        (self.compactor.sources, self.compactor.rebuilds) = (sources, self.reads.rebuilds);
+        let id = self.checkpoints.next_id(true);
+        Box::new(Compaction {
+            id,
+            label: self.identity.label(),
+            precedes: self.writer.open_segment().unwrap_or(id.number),
+            sealed_ms: sealed_ms.expect("a compaction has a source"),
+            unread,
+            spans: spans.into(),
+            packer: Packer::new(self.limits()),
+        })
+    }
+
+    /// Spans that begin at even steps through the segment's records.
+    fn spans_to_sample(&self, number: u64) -> Vec<Span> {
+        let live_bytes: u64 = self.catalog.pieces_in(number).map(|(_, piece)| piece.bytes.max(1)).sum();
+        let mut places = (0..SAMPLES).map(|sample| live_bytes * (2 * sample + 1) / (2 * SAMPLES)).peekable();
+        let (mut spans, mut start) = (Vec::new(), 0);
+        for (_, piece) in self.catalog.pieces_in(number) {
+            let bytes = piece.bytes.max(1);
+            while let Some(place) = places.next_if(|place| *place < start + bytes) {
+                let first = piece.first + (piece.last - piece.first) * (place - start) / bytes;
+                spans.push(self.catalog.span(piece, &(first..=piece.last)));
+            }
+            start += bytes;
+        }
+        spans
+    }
+
+    pub(super) fn handle_sampled(&mut self, number: u64, compression: (u64, u64)) {
+        self.catalog.segment(number).compression = Some(compression);
+    }
+
+    pub(super) fn handle_compaction_step(&mut self, step: Step) {
+        self.totals.written_bytes += step.written_bytes;
+        self.compactor.file_bytes += step.written_bytes;
+        self.compactor.moved_bytes += step.read_bytes + step.written_bytes;
+        // An error that says nothing about the data would come again at once, so it waits for the next maintenance.
+        self.upkeep.due &= !step.faults.iter().any(|fault| matches!(fault, Fault::Passing));
+        if self.compactor.rebuilds == self.reads.rebuilds {
+            step.faults.into_iter().for_each(|fault| self.handle_fault(fault));
+        }
+        match step.progress {
+            Progress::Unfinished(compaction) => return self.compactor.waiting = Some(compaction),
+            Progress::Finished(id, directory, file_bytes) => {
+                reached!("segments were compacted into a pack");
+                let (sources, extents) = (&self.compactor.sources, directory.listings.len());
+                tracing::debug!(pack = id.number, ?sources, extents, file_bytes, "compacted");
+                self.catalog.load_pack(id, file_bytes, &directory);
+            }
+            Progress::Empty => {}
+            Progress::NoRoom => {
+                reached!("a compaction ran out of space");
+                self.upkeep.due = false;
+                // A sample may have promised too much, and must not fill the disk again.
+                for number in &self.compactor.sources {
+                    if let Some(segment) = self.catalog.segments.get_mut(number).filter(|it| !it.id.is_pack) {
+                        segment.compression = Some((1, 1));
+                    }
+                }
+            }
+        }
+        (self.compactor.sources, self.compactor.file_bytes) = (Vec::new(), 0);
+        self.count_sealed_bytes();
+    }
+}

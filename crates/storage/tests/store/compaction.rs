@@ -1,0 +1,263 @@
+//! Compaction frees padding, compresses, and loses nothing whatever interrupts it.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use fastrand::Rng;
+use sennit_storage::*;
+use sennit_wire::*;
+
+use crate::rig::*;
+
+type Entry = (Stamp, Shard, Vec<u8>);
+
+fn entries(records: &[Record]) -> Vec<Entry> {
+    let of = |run: Run| {
+        run.entries().map(Result::unwrap).map(|it| (it.stamp, run.shard, it.data.to_vec())).collect()
+    };
+    let mut entries: Vec<_> = records.iter().flat_map(Record::runs).flat_map::<Vec<_>, _>(of).collect();
+    entries.sort();
+    entries
+}
+
+/// A record whose entries cannot be compressed.
+fn noise(index: Index, shards: impl IntoIterator<Item = u64>, length: usize) -> Record {
+    let (mut runs, mut random) = (RunsBuilder::default(), Rng::with_seed(index));
+    for shard in shards {
+        runs.add(Shard(shard), clock(REMOTE, index), None, (0..length).map(|_| random.u8(..)).collect());
+    }
+    Record::build(header(REMOTE, index), b"", &mut runs)
+}
+
+fn noises(range: RangeInclusive<Index>) -> Vec<Record> {
+    range.map(|index| noise(index, [index % 3], 200)).collect()
+}
+
+impl<D: Disk> Rig<D> {
+    fn add_each(&mut self, records: &[Record], elapsed_ms: u64) {
+        for record in records {
+            self.store.add(record.clone());
+            self.pass(elapsed_ms);
+        }
+    }
+
+    fn pass_a_minute(&mut self) {
+        (0..60).for_each(|_| self.pass(1000));
+    }
+
+    fn bytes(&self, suffix: &str) -> u64 {
+        self.disk
+            .list()
+            .unwrap()
+            .iter()
+            .filter(|(name, _)| name.ends_with(suffix))
+            .map(|(_, bytes)| bytes)
+            .sum()
+    }
+
+    fn kept_bytes(&self) -> u64 {
+        self.bytes("") - self.bytes(".ballast")
+    }
+}
+
+/// One pack with several blocks, and no other copy of its records.
+fn packed(records: &[Record]) -> Rig {
+    let mut rig = Rig::new(compacting());
+    rig.add_each(records, 0);
+    rig.pass_a_minute();
+    assert!(rig.files(".log").len() == 2 && !rig.files(".pack").is_empty());
+    rig
+}
+
+#[test]
+fn within_a_minute_a_quiet_log_takes_little_more_than_its_entries_and_then_it_rests() {
+    let (mut rig, records) = (Rig::new(Options::default()), noises(1..=6000));
+    rig.add_each(&records, 100);
+    rig.pass_a_minute();
+    assert!(rig.kept_bytes() < 6000 * 200 * 11 / 10, "{:?}", rig.disk.list());
+    assert!(rig.files(".pack").len() <= 4, "small packs are merged");
+    let files = rig.disk.list().unwrap();
+    (0..10).for_each(|_| rig.pass_a_minute());
+    assert_eq!(rig.disk.list().unwrap(), files);
+    assert_eq!(entries(&rig.crash().read(REMOTE, 1)), entries(&records));
+}
+
+#[test]
+fn large_records_are_written_again_only_if_they_compress() {
+    let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..compacting() });
+    rig.add_each(&(1..=100).map(|index| noise(index, 0..200, 200)).collect::<Vec<_>>(), 0);
+    rig.pass_a_minute();
+    assert_eq!(rig.files(".pack"), [""; 0]);
+    let before = rig.kept_bytes();
+    rig.add_each(&(101..=200).map(|index| build(header(REMOTE, index), &[0], 40_000)).collect::<Vec<_>>(), 0);
+    rig.pass_a_minute();
+    assert!(rig.kept_bytes() < before + 100_000);
+}
+
+#[test]
+fn a_power_cut_at_any_step_loses_nothing() {
+    let (mut whole, records) = (packed(&noises(1..=20)), noises(1..=80));
+    whole.add_each(&records[20..], 0);
+    for operations in 0.. {
+        let mut rig = Rig::open(whole.disk.clone(), compacting(), whole.wall_ms);
+        rig.disk.fail_after(operations);
+        rig.store.maintain(whole.wall_ms + 60_000, &rig.shipped);
+        while let Some(job) = rig.store.poll_job()
+            && rig.store.handle_done(job.run(&rig.disk, &mut Scratch::default())).is_ok()
+        {}
+        let was_cut = rig.disk.is_dead();
+        for seed in 0..10 {
+            let disk = rig.disk.clone();
+            // The process may die first, and the power go while the next one works.
+            if seed % 2 == 0 {
+                disk.revive();
+                let next = Rig::open(disk, compacting(), 0).disk;
+                check_after_a_cut(next, seed, &records);
+            } else {
+                check_after_a_cut(disk, seed, &records);
+            }
+        }
+        if !was_cut {
+            return assert!(operations > 20 && rig.files(".log").len() == 2);
+        }
+    }
+}
+
+fn check_after_a_cut(disk: MemoryDisk, seed: u64, records: &[Record]) {
+    disk.power_loss(seed);
+    let mut rig = Rig::open(disk, compacting(), 0);
+    assert_eq!(entries(&rig.read(REMOTE, 1)), entries(records));
+    rig.pass_a_minute();
+    assert_eq!(entries(&rig.read(REMOTE, 1)), entries(records));
+    assert!(rig.store.report().damage_found == 0 && rig.kept_bytes() < 45_000, "{:?}", rig.disk.list());
+}
+
+#[test]
+fn damage_anywhere_in_a_pack_is_found_and_its_repair_lasts() {
+    let records = noises(1..=7);
+    let whole = packed(&records);
+    let name = &whole.files(".pack")[0];
+    let mut harmless = 0;
+    for offset in 0..whole.contents(name).len() {
+        let rig = Rig::open(whole.disk.clone(), compacting(), 0);
+        rig.flip(name, offset);
+        let mut rig = rig.restart();
+        (0..5).for_each(|_| rig.pass(100));
+        let lost: Vec<_> = rig.store.gaps(REMOTE).flatten().collect();
+        assert!(lost.is_empty() || rig.store.report().damage_found == 1);
+        harmless += usize::from(lost.is_empty());
+        lost.into_iter().for_each(|index| rig.store.add(records[index as usize - 1].clone()));
+        rig.settle();
+        assert_eq!(entries(&rig.crash().read(REMOTE, 1)), entries(&records));
+    }
+    assert!(harmless > 150, "either directory, or either pointer to one, can be spared");
+}
+
+#[test]
+fn a_pack_that_has_lost_a_directory_is_written_again() {
+    let rig = packed(&noises(1..=7));
+    let names = rig.files(".pack");
+    rig.flip(&names[0], 10);
+    let rig = rig.restart();
+    assert!(rig.store.report().damage_found == 1 && rig.files(".pack") != names);
+    assert_eq!(entries(&rig.restart().read(REMOTE, 1)), entries(&noises(1..=7)));
+}
+
+#[test]
+fn a_damaged_record_keeps_its_segment_until_it_is_repaired() {
+    let mut rig = Rig::new(compacting());
+    rig.fill(REMOTE, 1..=30);
+    rig.spoil_entry(10);
+    (0..2).for_each(|_| rig.pass_a_minute());
+    assert_eq!((rig.gaps(REMOTE), rig.files(".log").len()), (vec![(10, 10)], 3));
+    assert_eq!(stamps(&rig.page(REMOTE, from(10), only(2), 1)), [clock(REMOTE, 10)]);
+    rig.fill(REMOTE, 10..=10);
+    rig.pass_a_minute();
+    assert_eq!((rig.gaps(REMOTE), rig.files(".log").len()), (vec![], 2));
+    assert_eq!(entries(&rig.read(REMOTE, 1)), entries(&records(REMOTE, 1..=30)));
+}
+
+#[test]
+fn a_disk_that_fills_up_meanwhile_is_left_as_it_was() {
+    let (mut rig, records) = (Rig::new(compacting()), noises(1..=30));
+    rig.add_each(&records, 0);
+    rig.store.maintain(60_000, &rig.shipped);
+    let files = rig.disk.list().unwrap();
+    while let Some(job) = rig.store.poll_job() {
+        let begun = rig.store.compaction_bytes() > 0;
+        rig.disk.set_capacity(if begun {
+            files.iter().map(|(_, bytes)| bytes).sum::<u64>() + 100
+        } else {
+            1 << 30
+        });
+        rig.store.handle_done(job.run(&rig.disk, &mut Scratch::default())).unwrap();
+    }
+    assert!(rig.store.compaction_bytes() > 0 && rig.disk.list().unwrap() == files);
+    rig.disk.set_capacity(1 << 30);
+    rig.pass_a_minute();
+    assert!(rig.kept_bytes() < 20_000);
+    assert_eq!(entries(&rig.read(REMOTE, 1)), entries(&records));
+}
+
+#[test]
+fn a_paused_compaction_waits_unless_space_is_short() {
+    let mut rig = Rig::new(Options { max_bytes: Some(1 << 20), ..compacting() });
+    rig.store.pause_compaction(true);
+    rig.add_each(&noises(1..=100), 1000);
+    assert_eq!(rig.store.compaction_bytes(), 0);
+    rig.add_each(&noises(101..=400), 0);
+    assert!(rig.store.compaction_bytes() > 0 && rig.store.space() == Space::Plenty);
+    rig.pass_a_minute();
+    let before = rig.kept_bytes();
+    rig.store.pause_compaction(false);
+    rig.settle();
+    assert!(rig.kept_bytes() < before / 2);
+}
+
+#[test]
+fn a_range_that_is_released_from_a_pack_frees_its_space() {
+    let records = noises(1..=300);
+    let mut rig = packed(&records);
+    let before = rig.bytes(".pack");
+    rig.store.release(REMOTE, 31..=270);
+    rig.pass_a_minute();
+    assert!(rig.bytes(".pack") < before / 2);
+    let mut rig = rig.crash();
+    assert_eq!(rig.held(REMOTE), [(1, 30), (271, 300)]);
+    assert!(entries(&rig.read(REMOTE, 271)).ends_with(&entries(&records[270..])));
+}
+
+#[test]
+fn a_cold_shard_and_a_start_up_each_read_a_small_part_of_the_packs() {
+    let options = Options { cache_bytes: 0, ..Options::default() };
+    let mut rig = Rig::open(MeteredDisk::default(), options, 0);
+    let shards = |index: Index| [index % 20, if index.is_multiple_of(10_000) { 1 << 30 } else { 20 }];
+    rig.add_each(&(1..=50_000).map(|index| noise(index, shards(index), 200)).collect::<Vec<_>>(), 1);
+    rig.pass_a_minute();
+    rig.disk.take_read_bytes();
+    let (store, _) = Store::open(&rig.disk, IDENTITY, rig.options.clone(), 0, 0).unwrap();
+    assert!(rig.disk.take_read_bytes() < 50_000 && store.gaps(REMOTE).next().is_none());
+
+    let (mut next, mut found) = (1, Vec::new());
+    while next <= 50_000 {
+        let page = rig.page(REMOTE, from(next), only(1 << 30), 1 << 20);
+        found.extend(stamps(&page));
+        next = page.next_after(next);
+    }
+    assert_eq!(found, [1, 2, 3, 4, 5].map(|it| clock(REMOTE, it * 10_000)));
+    assert!(rig.disk.take_read_bytes() < rig.bytes(".pack") / 100);
+}
+
+#[test]
+fn the_last_entries_of_an_idle_stream_can_be_trimmed_out_of_a_pack() {
+    let record = |index: Index| {
+        let mut header = header(REMOTE, index);
+        (header.summary.closed, header.summary.newest_entry) = (Epoch(index - 1), Epoch(index.min(10)));
+        build(header, if index <= 10 { &[0] } else { &[] }, 100)
+    };
+    let mut rig = Rig::new(Options { retain_age: Some(Duration::from_secs(3600)), ..compacting() });
+    rig.add_each(&(1..=30).map(record).collect::<Vec<_>>(), 0);
+    rig.pass_a_minute();
+    assert_eq!(rig.survey(REMOTE, through(10)).map(|trim| trim.index()), Some(11));
+    assert!((11..=21).contains(&rig.survey(REMOTE, through(20)).unwrap().index()));
+}

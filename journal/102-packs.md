@@ -1,0 +1,5 @@
+# Packs are blocks of one stream, sorted by shard and compressed
+
+2027-01-01. Status: current. Code: `crates/storage/src/format/pack`, `crates/storage/src/store/compaction.rs`.
+
+[ARCHITECTURE.md](../docs/ARCHITECTURE.md#compaction) describes it.
