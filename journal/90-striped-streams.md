@@ -51,6 +51,9 @@ ticket, count towards [that token's share](74-fair-shares-not-quotas.md), and ar
   before they cut one (planted bug 80).
 - It let a reader that took nothing hold 1.25 MiB for each connection, outside every account.
 - It let added connections take all of `max_clients`, so 1,000 busy clients could have shut out their own token's next one (81).
+- Chaos on connections of 0.5 MB/s found an older bug. Once readers had fallen behind, they got almost nothing, even after the load had
+  ended: fixed windows queued pages for longer than a read's timeout. In the simulator, 69 MB were sent to deliver 6 MB. Windows now
+  follow the link's rate (82).
 
 ## Limits
 

@@ -343,3 +343,6 @@ What was wrong, how it was found, and how it was fixed.
 - **F14, medium: a poll of a quiet shard got slower with time, and many tails cost many times what a few did.** See
   [journal 96](96-tails-share-a-budget-of-writes.md). Tests: `a_poll_of_a_quiet_shard_goes_on_from_where_the_last_one_found_nothing`
   and `many_tails_share_a_budget_of_writes_and_none_waits_long`.
+- **Hang, high: a reader with a backlog behind a slow link made almost no progress.** Its pages queued for longer than a read's timeout,
+  so each arrived after the read had been sent again, and was dropped. A read's window now follows what has lately arrived
+  ([journal 90](90-striped-streams.md#what-went-wrong)). Test: `a_reader_on_a_slow_link_is_not_sent_its_backlog_again_and_again`.

@@ -237,3 +237,24 @@ fn a_lane_opens_though_its_uncommitted_records_take_longer_than_a_failure_timeou
     assert!(world.now() - began < Duration::from_secs(10));
     world.finish();
 }
+
+#[test]
+fn a_reader_on_a_slow_link_is_not_sent_its_backlog_again_and_again() {
+    const ENTRIES: u32 = 1200;
+    let limits = Limits { connection_bytes_per_s: Some(MB / 4), ..Limits::default() };
+    let mut world = world_with(&[3], 12, limits);
+    let session = world.new_session(EAST);
+    for turn in 0..ENTRIES {
+        world.append_sized(session, &[turn % 12], 40_000);
+        world.run_for(Duration::from_millis(20));
+    }
+    world.await_health();
+    let sent_bytes = |world: &World| world.all_nodes().map(|node| world.sent_bytes(node)).sum::<u64>();
+    let (before, reading) = (sent_bytes(&world), world.new_session(EAST));
+    let reader = world.read(reading, &Vec::from_iter(0..12), Start::Oldest, Until::Forever);
+    // It has 48 MB to read, on three streams of 2 MB/s.
+    world.run_for(Duration::from_secs(12));
+    let (delivered, sent_mb) = (world.reading(reader).delivered.len(), (sent_bytes(&world) - before) / MB);
+    assert!(delivered == ENTRIES as usize && sent_mb < 60, "{delivered} entries for {sent_mb} MB");
+    world.finish();
+}

@@ -13,18 +13,17 @@
 mod batching;
 mod delay;
 mod pacer;
-mod window;
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+pub(crate) use sennit_wire::RateWindow;
 use sennit_wire::{NodeId, Stream, Time, Wire};
 
 pub(crate) use self::batching::Batching;
 use self::delay::DelayFilter;
 use self::pacer::Pacer;
 pub(crate) use self::pacer::TokenBucket;
-pub(crate) use self::window::RateWindow;
 
 /// A peer's word on its queues counts for this long.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(100);

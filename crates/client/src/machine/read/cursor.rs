@@ -16,7 +16,8 @@
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Epoch, Index, NodeId, Page, Position, Read, Seek, Selection, Stamp, Stream, Time, watermark,
+    Anchor, Epoch, Index, NodeId, Page, Position, RateWindow, Read, Seek, Selection, Stamp, Stream, Time,
+    watermark,
 };
 
 use super::asking::Asking;
@@ -24,6 +25,11 @@ use super::buffer::{Buffer, Provenance, Sieve};
 use crate::machine::Desk;
 use crate::machine::calls::CallId;
 use crate::machine::view::FLOOR_EVERY;
+
+/// A read's window is twice what lately came in this long. With a fixed one, pages could queue on a slow
+/// link for longer than a read's timeout, and each would then arrive after it had been asked for again.
+const WINDOW_PERIOD: Duration = Duration::from_millis(125);
+const MIN_WINDOW_BYTES: usize = 128 << 10;
 
 /// A search may fill the buffer to this many times its limit before it narrows.
 const SEARCH_ROOM: usize = 4;
@@ -73,6 +79,7 @@ pub struct Cursor {
     /// Holds at or below this have been ended by looking ahead.
     found_through: Stamp,
     limit_bytes: usize,
+    received: RateWindow,
     asking: Option<Asking>,
     in_the_way_since: Option<Time>,
     /// When the last page came, and how long the replica had held it back.
@@ -106,6 +113,7 @@ impl Cursor {
             gleaned: (0, Stamp::ZERO),
             found_through: Stamp::ZERO,
             limit_bytes,
+            received: RateWindow::new(WINDOW_PERIOD),
             asking: None,
             in_the_way_since: None,
             paged_at: Time::default(),
@@ -136,6 +144,7 @@ impl Cursor {
     pub fn accept(&mut self, now: Time, node: NodeId, page: Page) {
         self.has_answered = true;
         (self.paged_at, self.linger) = (now, MAX_LINGER.min(Duration::from_micros(page.lingered_us.into())));
+        self.received.record(now, page.bytes() as u64);
         self.asking.iter_mut().for_each(|asking| asking.hear(now, &page));
         let (index, clock) = (page.through.position.index, page.through.clock);
         if index < self.last_index() {
@@ -228,10 +237,14 @@ impl Cursor {
         let from = self.last_index().saturating_add(1);
         let seek = Seek { from, after: self.watermark, ..Seek::default() };
         let (limit_bytes, page_bytes) = (self.limit_bytes, desk.view.tuning.page_bytes);
+        let carried_bytes = (2 * self.received.bytes() as usize).max(MIN_WINDOW_BYTES);
         let (max_bytes, window_bytes) = match self.search {
             // A search may end with any page, so it asks for one at a time.
-            Some(_) => ((limit_bytes / 2).min(SEARCH_PAGES * page_bytes), 0),
-            None => ((limit_bytes / 4).min(page_bytes), limit_bytes.saturating_sub(self.buffer.bytes())),
+            Some(_) => ((limit_bytes / 2).min(SEARCH_PAGES * page_bytes).min(carried_bytes), 0),
+            None => (
+                (limit_bytes.min(carried_bytes) / 4).min(page_bytes),
+                limit_bytes.saturating_sub(self.buffer.bytes()).min(carried_bytes),
+            ),
         };
         let narrow = |bytes| u32::try_from(bytes).unwrap_or(u32::MAX);
         let (max_bytes, window_bytes) = (narrow(max_bytes).max(1), narrow(window_bytes.min(limit_bytes / 2)));

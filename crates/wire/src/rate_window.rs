@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-use sennit_wire::Time;
+use crate::Time;
 
 #[derive(Debug)]
-pub(crate) struct RateWindow {
+pub struct RateWindow {
     period: Duration,
     /// It changes only as bytes complete, because a stall says nothing of the rate after it.
     bytes: u64,
