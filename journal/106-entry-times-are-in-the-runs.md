@@ -34,3 +34,17 @@ A flag in the run would have to pass through batches, reservations and decisions
 begins with the length of its metadata. No entry of version 0.2 has such a shard, so nothing is ambiguous, and servers are unchanged.
 The price is one byte for a topic's plain entry, and that numbered shards have no keys. That has a use: `--key` meant an idempotency key
 in 0.2, and an old script now gets an error where it would have lost its protection in silence.
+
+## Speed
+
+Plain appends at 1 million a second on a 32-core VM, for 15 s, four times each and alternately. "Before" is commit 2998d3b with
+the runs of 4f3f145, and "after" is 125ba20. Each cell is a median, and then the range.
+
+| | Before | After |
+|---|---|---|
+| Server CPU seconds for a million appends | 8.05 (8.00 to 8.13) | 8.09 (8.07 to 8.11) |
+| Bytes on disk for each byte of payload | 4.54 (4.52 to 4.58) | 4.57 (4.56 to 4.58) |
+| Append p99 | 8.9 ms (8.6 to 24.4) | 8.9 ms (8.7 to 9.6) |
+
+The first two medians are half a percent worse, and inside the old range. For bytes that is likely real: cold shards have runs of
+one entry. Appends to topics were not measured.

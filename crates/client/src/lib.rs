@@ -15,6 +15,8 @@
 //! # Ok(()) }
 //! ```
 //!
+//! A [`Topic`] is a name for some shards, and will do wherever a shard does. The key of a [`NewEntry`] picks one.
+//!
 //! A [`Client`] holds the connections to one region, and batches, routes and retries for all of
 //! its [`Session`]s. An append ends in one of three ways: a [`Stamp`], [`AppendError::Refused`] or
 //! [`AppendError::Unknown`]. To settle an unknown one, even after a restart, use an [`AppendKey`]

@@ -461,3 +461,23 @@ async fn topics_are_created_listed_and_granted_by_name() {
     success(owner.append("topic=orders", "c")).await;
     assert_eq!(events.next().await.unwrap().1["data"], "c");
 }
+
+#[tokio::test]
+#[ignore = "long; .ci/run runs it"]
+async fn a_full_catalogue_refuses_one_more_and_survives_a_restart() {
+    let mut fixture = Fixture::plain(&[("east", 1)]).started();
+    let client = fixture.client("east", &fixture.admin).await;
+    let names: Vec<_> = (0..sennit_wire::MAX_TOPICS).map(|number| format!("t{number:0127}")).collect();
+    for names in names.chunks(500) {
+        futures::future::try_join_all(names.iter().map(|name| client.create_topic(name, 1024)))
+            .await
+            .unwrap();
+    }
+    drop(fixture.take("east-1"));
+    fixture.start("east-1");
+    let port = Port::ready(&fixture, "east-1").await;
+    assert_eq!(success(port.get("/v1/topics")).await["topics"].as_array().unwrap().len(), names.len());
+    let (status, problem) = answer(port.request(Method::PUT, "/v1/topics/another?shards=1")).await;
+    assert_eq!((status, text(&problem["error"])), (409, "too_many_topics"));
+    client.create_topic(&names[0], 1024).await.unwrap();
+}
