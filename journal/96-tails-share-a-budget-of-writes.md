@@ -40,6 +40,25 @@ In the simulator, twelve replays of a 20 MB shard run beside one writer, whose a
 
 The slowest append on the first two links still took 88 and 56 ms, while the scheduler was finding the link's rate.
 
+On a 32-core VM, one short run of each, before heads [batched on a beat](91-batch-once-at-the-head.md):
+
+| Workload | Server cores | Append p50, ms | Append p99, ms | Delivery p99 of the four main tails, ms |
+|---|---|---|---|---|
+| `cost-1m` | 8.9 | 4.8 | 32 | 103 |
+| `many-readers` | 10.7 | 6.9 | 45 | 138 |
+
+Lanes moved during both, which sets those p99s. In their last two seconds append p99 was 9 and 11 ms. The 500 other tails got their
+entries after 56 ms at the median and 122 ms at p99.
+
+| Replay reads at a time, on each node | Append p99 beside 128 replays, ms | Otherwise, ms | The last replay ended after, s |
+|---|---|---|---|
+| 1 | 14 | 6.6 | 4.4 |
+| **2** | 24 | 8.0 | 2.7 |
+| 4 | 21 | 8.0 | 1.8 |
+
+So the target of less than double is missed. The worst second is the first, in which the 128 clients also connect, and we have not
+found its cause. One replay of all shards gets 2.5 million entries a second with two reads at a time, and 3.0 million with sixteen.
+
 ## Wrong guesses
 
 - **That pacing bytes would tame replays.** Append p99 still rose from 5 ms to 30 or 40. The cache holds several seconds of a lane, and a
