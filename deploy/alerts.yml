@@ -37,11 +37,18 @@ groups:
           summary: "{{ $value }} lanes in {{ $labels.region }} have too few replicas. Add or restore a node."
 
       - alert: SennitSlowRepair
-        expr: sennit_learners > 0
+        expr: max by (region) (sennit_short_ranges) > 0
         for: 1h
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has been filling in history for an hour."
+          summary: "Some of {{ $labels.region }}'s history has been short of a copy for an hour."
+
+      - alert: SennitSlowNode
+        expr: sennit_set_aside > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is slow, and is given no lanes. Check its disk and its link."
 
       - alert: SennitSlotStuck
         expr: sennit_oldest_slot_seconds > 5

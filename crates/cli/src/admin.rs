@@ -7,7 +7,7 @@ use clap::{Args, Subcommand};
 use sennit::{Client, Cluster, Lane, NodeId, Order, Origin, Status};
 
 use crate::exit::Exit;
-use crate::progress::{Progress, describe_rebuild};
+use crate::progress::Progress;
 use crate::status::POLL_EVERY;
 use crate::target::{Target, origin_named};
 
@@ -29,7 +29,7 @@ enum Command {
     Found,
     /// Go on without a node that is down, until it returns or is enlisted
     Exclude { node: String },
-    /// Move every replica off a node, without ever having fewer copies
+    /// Move every lane and all history off a node, without ever having fewer copies
     Drain { node: String },
     /// Let a drained node hold replicas again, or wait again for an excluded one
     Enlist { node: String },
@@ -73,7 +73,7 @@ impl Admin {
                 let client = connect(origin).await?;
                 client.order(Order::Drain(id)).await.with_context(|| format!("cannot drain {node}"))?;
                 wait_until_drained(client, node).await?;
-                eprintln!("{node} holds no replica, and may be stopped");
+                eprintln!("{node} holds nothing that is needed, and may be stopped");
             }
             Command::Enlist { node } => {
                 let (origin, id) = node_named(&cluster, node)?;
@@ -228,8 +228,11 @@ async fn wait_until_drained(client: Client, node: &String) -> anyhow::Result<()>
                 "{node} is marked as draining, but its replicas have nowhere to go; add a node, or enlist it"
             );
         }
-        let copying = describe_rebuild(&status).map(|rebuild| format!("; {rebuild}")).unwrap_or_default();
-        progress.report(format!("lanes left on {node}: {left}{copying}"));
+        let bytes = status.nodes.iter().find(|it| it.name == *node).map_or(0, |it| it.needed_bytes);
+        progress.report(format!(
+            "lanes left on {node}: {left}; history left to copy: {}",
+            bytesize::ByteSize(bytes)
+        ));
         tokio::time::sleep(POLL_EVERY).await;
     }
 }

@@ -32,22 +32,19 @@ impl Progress {
     }
 }
 
-/// How far each node that is copying history has come, if any is.
-pub fn describe_rebuild(status: &Status) -> Option<String> {
-    let lanes = || status.lanes.iter().chain(&status.epoch_lanes);
-    let describe = |node: &sennit::status::NodeStatus| {
-        let copying = lanes().filter(|lane| lane.learners.contains(&node.name)).count();
-        let (whole, all, used) =
-            (node.replicas.saturating_sub(copying), node.replicas, ByteSize(node.disk_used_bytes));
-        (copying > 0).then(|| format!("{} has {whole} of {all} lanes whole, and {used} on disk", node.name))
-    };
-    let nodes: Vec<String> = status.nodes.iter().filter_map(describe).collect();
-    (!nodes.is_empty()).then(|| format!("copying history: {}", nodes.join("; ")))
+/// How much history is short of a copy, if any is.
+fn describe_repair(status: &Status) -> Option<String> {
+    let short = status.regions.iter().filter(|region| region.short_ranges > 0 && !region.retired);
+    let regions: Vec<_> = short
+        .map(|it| format!("{} in {} ranges of {}", ByteSize(it.short_bytes), it.short_ranges, it.name))
+        .collect();
+    let is_all_up = status.nodes.iter().all(|node| node.up || node.forgotten);
+    (is_all_up && !regions.is_empty()).then(|| format!("copying history: {}", regions.join("; ")))
 }
 
 /// What keeps a cluster from being healthy.
 pub fn describe_wait(status: &Status) -> String {
-    describe_rebuild(status).unwrap_or_else(|| match &status.problems[..] {
+    describe_repair(status).unwrap_or_else(|| match &status.problems[..] {
         [] => "waiting".into(),
         [only] => format!("waiting: {only}"),
         [first, rest @ ..] => format!("waiting: {first} (and {} more)", rest.len()),

@@ -38,6 +38,7 @@ fn status(change: impl FnOnce(&mut Reports)) -> Status {
                 ..Default::default()
             },
             replicas: cluster.layout().all_lanes().map(replica).collect(),
+            history: sennit_wire::HistoryReport { is_complete: true, ..Default::default() },
             regions: vec![RegionReport { origin: other, reachable: true, ..RegionReport::default() }],
             ..Report::default()
         }
@@ -89,7 +90,7 @@ fn each_kind_of_trouble_is_named() {
     );
     assert_eq!(
         first(with_each(|report| report.replicas[0].learner = !report.replicas[0].head)),
-        "east's lane 0 is filling in history on east-2"
+        "east's lane 0 is catching up on east-2"
     );
     assert_eq!(
         first(with_each(|report| report.regions[0].reachable = false)),

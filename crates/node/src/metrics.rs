@@ -177,8 +177,9 @@ impl Scrape {
         ]
     }
 
-    fn gauges(&self) -> [(&str, &str, f64); 24] {
-        let Report { disk, replicas, routes, controller, scheduler, peak_rss_bytes, .. } = &self.report;
+    fn gauges(&self) -> [(&str, &str, f64); 29] {
+        let Report { disk, replicas, routes, controller, history, scheduler, peak_rss_bytes, .. } =
+            &self.report;
         let wanted = usize::from(controller.replicas_wanted);
         let short = routes.lanes.iter().filter(|route| route.replicas.len() < wanted).count();
         let slots = replicas.iter().flat_map(|replica| &replica.slots);
@@ -188,8 +189,29 @@ impl Scrape {
             ("heads", "Lanes that it leads", replicas.iter().filter(|replica| replica.head).count() as f64),
             (
                 "learners",
-                "Its lanes with history still to fill in",
+                "Its lanes that still lack idempotency keys or the newest remote entries",
                 replicas.iter().filter(|replica| replica.learner).count() as f64,
+            ),
+            (
+                "set_aside",
+                "1 if it has been slow, and gets no lanes",
+                controller.set_aside.contains(&self.report.node).into(),
+            ),
+            (
+                "history_ranges",
+                "Ranges of history that its region's nodes hold between them",
+                history.ranges as f64,
+            ),
+            (
+                "short_ranges",
+                "Ranges of its region's history that are short of a copy",
+                history.short_ranges as f64,
+            ),
+            ("short_bytes", "The size of those ranges", history.short_bytes as f64),
+            (
+                "unavailable_ranges",
+                "Ranges that no running node of its region holds",
+                history.unavailable_ranges as f64,
             ),
             (
                 "keys",

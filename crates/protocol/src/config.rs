@@ -40,6 +40,12 @@ pub struct Tuning {
     /// hear from two of their own disks. docs/PROMISES.md says what that assumes.
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub exclude_after: Option<Duration>,
+    /// How long a node may be down before its history is copied to others. A range with one copy left is
+    /// copied at once.
+    #[serde(with = "humantime_serde")]
+    pub repair_after: Duration,
+    /// How many ranges of one stream the nodes may hold between them before the smallest are merged.
+    pub max_ranges: u32,
     /// How many writers each lane remembers at the least.
     pub remembered: u32,
     /// How many of its newest tags each lane remembers. A guard from before them is refused as stale.
@@ -65,6 +71,8 @@ impl Default for Tuning {
             round: Duration::from_millis(4),
             failure_timeout: Duration::from_millis(400),
             exclude_after: None,
+            repair_after: Duration::from_secs(300),
+            max_ranges: 48,
             remembered: 1 << 16,
             remembered_tags: 1 << 16,
             key_window: Duration::from_secs(600),

@@ -10,10 +10,11 @@ use sennit_wire::{
 };
 
 use crate::addresses::AddressBook;
-use crate::control::{Map, Member};
+use crate::control::{CommitDelays, Map, Member};
 use crate::epoch::Boundaries;
 use crate::head::HeadMessage;
-use crate::lane::ReplicaMessage;
+use crate::history::RangeMap;
+use crate::lane::{Kind, ReplicaMessage, Replicate};
 use crate::message::Message;
 use crate::read_slots::ReadSlots;
 use crate::replay::ReadKey;
@@ -38,9 +39,13 @@ pub(crate) struct Host {
     pub addresses: AddressBook,
     pub remote_copies: RemoteCopies,
     pub boundaries: Boundaries,
+    pub ranges: RangeMap,
     pub store: Store,
     /// What this node's heads had in flight at the end of the last round.
     pub uncommitted_bytes: usize,
+    pub commit_delays: CommitDelays,
+    /// For each lane, how much live traffic this node has sent. The controller balances by it.
+    pub sent_bytes: Vec<u64>,
     pub backlog: Backlog,
     pub scheduler: Scheduler,
     pub random: fastrand::Rng,
@@ -142,7 +147,14 @@ impl Host {
         }
     }
 
+    pub fn record_sent(&mut self, lane: Lane, bytes: u64) {
+        self.sent_bytes[usize::from(lane.0)] += bytes;
+    }
+
     pub fn tell_replica(&mut self, to: NodeId, lane: Lane, message: ReplicaMessage) {
+        if let Kind::Replicate(Replicate { record: Some(record), .. }) = &message.kind {
+            self.record_sent(lane, record.bytes().len() as u64);
+        }
         self.send(to, Message::Replica(lane, message));
     }
 
@@ -166,7 +178,8 @@ impl Host {
 
     /// The answer now, or else the ticket under which `asker` will be given it.
     pub fn find(&mut self, query: Query, asker: Asker) -> Result<Answer, Ticket> {
-        let found = self.store.find(query);
+        let seek = RangeMap::narrow(self, query.stream, query.seek);
+        let found = self.store.find(Query { seek, ..query });
         self.await_found(found, asker)
     }
 
@@ -178,6 +191,11 @@ impl Host {
                 Err(ticket)
             }
         }
+    }
+
+    /// Whether the map gives this node no part in the lane. It may still hold some of its history.
+    pub fn is_outside(&self, lane: Lane) -> bool {
+        self.map.placement(lane).is_some_and(|placement| !placement.has_node(self.me.node))
     }
 
     pub fn local(&self, lane: Lane) -> Stream {

@@ -11,6 +11,7 @@
 //! | `atomic` | How do several lanes agree on one stamp? |
 //! | `epoch` | When does a region admit another's entries? |
 //! | `shipping` | How do committed records reach those who lack them? |
+//! | `history` | Which nodes hold a lane's old records, and are there enough copies? |
 //! | `rollback` | Has this region lost records that another holds? |
 //! | `replay` | When is a reader answered? |
 //! | `retention` | What may a lane drop? |
@@ -32,6 +33,7 @@ mod config;
 mod control;
 mod epoch;
 mod head;
+mod history;
 mod host;
 mod lane;
 mod message;
@@ -59,6 +61,7 @@ pub mod messages {
     pub use crate::atomic::{Step, Steps, ToDecider, ToParticipant};
     pub use crate::control::ControlMessage;
     pub use crate::head::HeadMessage;
+    pub use crate::history::HistoryMessage;
     pub use crate::lane::{Kind, ReplicaMessage};
     pub use crate::message::Message;
     pub use crate::shipping::{Pull, ShippingMessage, Subject};

@@ -5,6 +5,7 @@ use sennit_wire::{Generation, Lane, NodeId, NodeInfo, Origin, Principal, Request
 
 use crate::control::ControlMessage;
 use crate::head::HeadMessage;
+use crate::history::HistoryMessage;
 use crate::lane::{Kind, ReplicaMessage};
 use crate::scheduler::Timing;
 use crate::shipping::ShippingMessage;
@@ -75,6 +76,7 @@ pub enum Message {
     /// To the head of a lane, from another head.
     Head(Lane, HeadMessage),
     Shipping(ShippingMessage),
+    History(HistoryMessage),
 }
 
 /// Messages that should share a connection, so that small urgent ones never queue behind large ones.
@@ -95,8 +97,10 @@ impl PeerMessage {
             Message::Control(_) | Message::Shipping(_) | Message::Head(_, HeadMessage::Copied(..)) => {
                 Some(self.message)
             }
-            Message::Replica(..) | Message::Head(..) if self.birth == birth => Some(self.message),
-            Message::Replica(..) | Message::Head(..) => {
+            Message::Replica(..) | Message::Head(..) | Message::History(_) if self.birth == birth => {
+                Some(self.message)
+            }
+            Message::Replica(..) | Message::Head(..) | Message::History(_) => {
                 reached!("a message came from another life of the region, or before the first map");
                 None
             }
@@ -135,10 +139,11 @@ impl Message {
         match self {
             Message::Replica(_, ReplicaMessage { kind: Kind::KeyRun { .. }, .. }) => Channel::Bulk,
             Message::Replica(..) | Message::Head(..) => Channel::Data,
+            Message::Control(ControlMessage::Probe(_) | ControlMessage::ProbeAck { .. }) => Channel::Bulk,
             Message::Shipping(ShippingMessage::Records { .. } | ShippingMessage::Sent { .. }) => {
                 Channel::Bulk
             }
-            Message::Control(_) | Message::Shipping(_) => Channel::Control,
+            Message::Control(_) | Message::Shipping(_) | Message::History(_) => Channel::Control,
         }
     }
 }

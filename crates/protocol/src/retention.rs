@@ -11,18 +11,21 @@
 mod size;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use sennit_storage::{Answer, Ticket, Trim, TrimLimit};
+use sennit_storage::{Answer, HeldRange, Ticket, Trim, TrimLimit};
 use sennit_wire::{
-    Epoch, Generation, Index, Lane, Links, NodeId, Origin, Stamp, Stream, Summary, Time, Wire,
+    Damage, Epoch, Generation, Index, Lane, Links, NodeId, Origin, Stamp, Stream, Summary, Time, Wire,
 };
 
-use self::size::{Place, SizeHorizon, Sizes, links_before, place_at};
+pub(crate) use self::size::measure;
+use self::size::{Place, SizeHorizon, Sizes, SizesElsewhere, links_before, place_at};
 use crate::head::{HeadMessage, Pen};
+use crate::history::RangeMap;
 use crate::host::Host;
 use crate::lane::{Change, Kind, Log};
-use crate::shipping::{Neighbours, damage_ahead};
+use crate::shipping::Neighbours;
 
 /// How often a head measures its lane, and looks for something to trim.
 const TRIM_INTERVAL: Duration = Duration::from_millis(100);
@@ -108,19 +111,50 @@ pub(crate) struct Holding {
     trim: Trim,
 }
 
-/// Between the replicas of a lane, and its former ones.
+/// Between a lane's head and the nodes that hold its records.
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum RetentionMessage {
-    /// From a former member that still has some of the lane's records.
-    QueryTrims,
-    Trims(BTreeMap<Origin, TrimPoint>),
     /// To the head: another region trimmed this before ours joined the cluster.
     Missed(Origin, Box<TrimPoint>),
-    /// From a head that lacks some history, and so may be unable to work out the next trim itself.
-    Survey(Origin, Box<TrimLimit>),
+    /// From a head that lacks the oldest records, and so cannot work out the next trim itself.
+    Survey(Box<SurveyRequest>),
     Surveyed(Origin, Box<Trim>),
+    /// From a head, about records that it lacks.
+    QuerySizes {
+        origin: Origin,
+        first: Index,
+        last: Index,
+    },
+    Sizes(Origin, Vec<HeldRange>),
     QueryHoldings,
     Holdings(Vec<Holding>),
+}
+
+/// Asks for the furthest trim of a stream that is within a limit.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct SurveyRequest {
+    pub origin: Origin,
+    /// The trim so far.
+    pub trimmed: Index,
+    stamp: Stamp,
+    links: Option<Links>,
+    /// The records that no region has.
+    lost: Vec<Damage>,
+}
+
+impl SurveyRequest {
+    pub fn begin(&self, host: &mut Host, log: &Log) {
+        if !has_uncommitted_trim(host, log, self.origin) {
+            // Only lost records are passed over, so that a trim otherwise says exactly which shards lost entries.
+            let stream = Stream { lane: log.lane, origin: self.origin };
+            let is_lost = |gap: &RangeInclusive<Index>| {
+                self.lost.iter().any(|lost| lost.first <= *gap.start() && *gap.end() <= lost.last)
+            };
+            let gaps_through = host.store.gaps(stream).take_while(is_lost).last().map_or(0, |gap| *gap.end());
+            host.store
+                .request_survey(stream, TrimLimit { stamp: self.stamp, links: self.links, gaps_through });
+        }
+    }
 }
 
 impl RetentionState {
@@ -155,7 +189,7 @@ pub(crate) fn apply_trims(host: &mut Host, lane: Lane, trims: &BTreeMap<Origin, 
 
 /// Whether the disk lacks records that the lane has not trimmed, and takes them to be trimmed.
 pub(crate) fn has_uncommitted_trim(host: &Host, log: &Log, origin: Origin) -> bool {
-    host.store.trim(Stream { lane: log.lane, origin }).index() > log.state.retention.0.trimmed_through(origin)
+    host.store.trim(Stream { lane: log.lane, origin }).index() > log.trimmed_through(origin)
 }
 
 /// For a member that is up to date: turns what only its own disk has trimmed into a gap to be refilled.
@@ -198,6 +232,7 @@ pub(crate) struct Trimmer {
     /// At the epoch lane: up to when the ages have been counted.
     aged_at: Time,
     holdings: BTreeMap<NodeId, Vec<Holding>>,
+    elsewhere: SizesElsewhere,
 }
 
 impl Trimmer {
@@ -212,6 +247,7 @@ impl Trimmer {
             has_new_usage: false,
             size_horizon: SizeHorizon::new(host),
             holdings: BTreeMap::new(),
+            elsewhere: SizesElsewhere::default(),
         }
     }
 
@@ -233,7 +269,12 @@ impl Trimmer {
         if !std::mem::take(&mut self.is_survey_due) && !host.is_beat(TRIM_INTERVAL) {
             return;
         }
-        self.send_usage(host, retain_bytes.map(|_| Sizes::measure(host, self.lane)).unwrap_or_default());
+        let mut sizes = Sizes::default();
+        if retain_bytes.is_some() {
+            self.elsewhere.query(host, log, pen.generation);
+            sizes = Sizes::measure(host, self.lane, &self.elsewhere);
+        }
+        self.send_usage(host, sizes);
 
         let Horizon { stamp, links } = retain_age.map(|_| self.horizons.age).unwrap_or_default();
         let mut horizon = place_at(host.origin, stamp, &links);
@@ -248,25 +289,41 @@ impl Trimmer {
         for origin in host.cluster.origins() {
             let links = (origin == host.origin).then(|| links_before(origin, &horizon));
             let stamp = horizon[origin].min(Stamp::end_of(shipped[origin]));
-            if stamp.epoch() > Epoch(0) && !has_uncommitted_trim(host, log, origin) {
-                // Only lost records are passed over, so that the trim says exactly which shards lost entries.
-                let stream = Stream { lane: self.lane, origin };
-                let limit = TrimLimit { stamp, links, crosses_gaps: damage_ahead(host, stream, 0).is_some() };
-                host.store.request_survey(stream, limit);
-                if !limit.crosses_gaps && host.store.gaps(stream).next().is_some() {
-                    // If every member is a learner with a full disk, only a former one has the records.
-                    for node in
-                        host.map.present_nodes().filter(|node| *node != host.me.node).collect::<Vec<_>>()
-                    {
-                        let message = RetentionMessage::Survey(origin, Box::new(limit));
-                        log.tell(host, node, generation, Kind::Retention(message));
-                    }
+            if stamp.epoch() == Epoch(0) {
+                continue;
+            }
+            let stream = Stream { lane: self.lane, origin };
+            let lost = host.damaged.get(&self.lane).into_iter().flatten().filter(|it| it.stream == stream);
+            let (trimmed, lost) = (log.trimmed_through(origin), lost.copied().collect::<Vec<_>>());
+            let next = lost.iter().find(|it| it.first <= trimmed + 1).map_or(trimmed, |it| it.last) + 1;
+            let request = Box::new(SurveyRequest { origin, trimmed, stamp, links, lost });
+            request.begin(host, log);
+            if !host.store.holds(stream, next..=next) {
+                for node in RangeMap::holders(host, stream, next) {
+                    log.tell(
+                        host,
+                        node,
+                        generation,
+                        Kind::Retention(RetentionMessage::Survey(request.clone())),
+                    );
                 }
             }
         }
     }
 
-    pub fn handle_surveyed(&self, host: &Host, pen: &mut Pen, origin: Origin, trim: Trim) {
+    pub fn handle(&mut self, host: &Host, pen: &mut Pen, from: NodeId, message: RetentionMessage) {
+        match message {
+            RetentionMessage::Missed(origin, point) => self.handle_missed(host, pen, origin, *point),
+            RetentionMessage::Surveyed(origin, trim) => self.handle_surveyed(host, pen, origin, *trim),
+            RetentionMessage::Sizes(origin, parts) => self.elsewhere.handle_sizes(origin, parts),
+            RetentionMessage::Holdings(holdings) => self.handle_holdings(from, holdings),
+            RetentionMessage::Survey(_)
+            | RetentionMessage::QuerySizes { .. }
+            | RetentionMessage::QueryHoldings => {}
+        }
+    }
+
+    fn handle_surveyed(&self, host: &Host, pen: &mut Pen, origin: Origin, trim: Trim) {
         self.commit_trim(host, pen, origin, TrimPoint { trim, regions: host.cluster.regions.len() as u8 });
     }
 
@@ -326,8 +383,8 @@ impl Trimmer {
         }
     }
 
-    pub fn handle_answer(&mut self, ticket: Ticket, answer: Answer) {
-        self.size_horizon.handle_answer(ticket, answer);
+    pub fn handle_answer(&mut self, host: &mut Host, ticket: Ticket, answer: Answer) {
+        self.size_horizon.handle_answer(host, ticket, answer);
         self.has_new_usage = true;
     }
 
@@ -353,7 +410,7 @@ impl Trimmer {
 
     /// A new region can never have what the others trimmed before it joined, so it commits that loss as its
     /// own trim. What it has admitted is on its own replicas, and no source's word takes that.
-    pub fn handle_missed(&self, host: &Host, pen: &mut Pen, origin: Origin, point: TrimPoint) {
+    fn handle_missed(&self, host: &Host, pen: &mut Pen, origin: Origin, point: TrimPoint) {
         let (copied, missed) = (host.store.tip(Stream { lane: self.lane, origin }), &point.trim.through);
         if origin != host.origin
             && copied.position.index < missed.position.index
@@ -365,7 +422,7 @@ impl Trimmer {
         }
     }
 
-    pub fn handle_holdings(&mut self, from: NodeId, holdings: Vec<Holding>) {
+    fn handle_holdings(&mut self, from: NodeId, holdings: Vec<Holding>) {
         self.holdings.insert(from, holdings);
     }
 

@@ -66,6 +66,7 @@ pub(crate) struct Verification {
     pub from: ConnectionId,
     pub principal: Principal,
     pub id: u64,
+    pub origin: Origin,
     pub anchor: Anchor,
 }
 
@@ -117,7 +118,15 @@ impl Verification {
                 records.first().map(|it| it.generation_at(index).is_some_and(|ours| ours != generation))
             }
             Answer::Trimmed => Some(false),
-            Answer::Page(_) | Answer::Missing => None,
+            Answer::Page(_) | Answer::Missing => {
+                // The client asks again.
+                host.ranges.request(
+                    host.now,
+                    Stream { lane: self.anchor.lane, origin: self.origin },
+                    index..=index,
+                );
+                None
+            }
         };
         self.respond(host, has_diverged);
     }

@@ -65,6 +65,8 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     let mut shape = Shape::random(&mut random);
     let is_gentle = shape.cluster.regions.len() > 1 && random.one_in(12) && !Operator::is_in(seed);
     shape.limits = Limits::of(seed);
+    shape.tuning.repair_after = ms([0, 700, 300_000][seed as usize % 3]);
+    shape.tuning.max_ranges = [0, 6, 48, 48, 48][seed as usize % 5];
     // Few shapes have readers that keep up, and only with those is a heal timed as far as a reader.
     if is_gentle && random.bool() {
         (shape.client.reader_bytes, shape.client.page_bytes) = (64 << 20, 512 << 10);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit_sim::{Envelope, Shape, World};
-use sennit_wire::{Lane, NodeId, Order, Origin};
+use sennit_wire::{Lane, NodeId, Order, Origin, Stream};
 
 const EAST: Origin = Origin(0);
 const LANES: u16 = 6;
@@ -13,7 +13,7 @@ const LANES: u16 = 6;
 fn shed_a_lane() -> (World, Lane, NodeId) {
     let mut world = World::new(Shape::of(&[6], LANES, LANES.into()), 1);
     world.await_health();
-    world.drop_messages(Envelope::is_backfill);
+    let copies = world.count_messages(Envelope::is_backfill);
     let (session, slow) = (world.new_session(EAST), world.nodes_of(EAST)[3]);
     let has = |world: &World, lane: &Lane| world.replicas(EAST, *lane).contains(&slow);
     let lanes: Vec<_> = (0..LANES).map(Lane).filter(|lane| has(&world, lane)).collect();
@@ -23,6 +23,8 @@ fn shed_a_lane() -> (World, Lane, NodeId) {
             .for_each(|turn| _ = world.append_sized(session, &[turn % u32::from(LANES)], 24));
         world.run_for(Duration::from_millis(10));
         if let Some(lane) = lanes.iter().find(|lane| !has(&world, lane)) {
+            world.run_for(Duration::from_secs(2));
+            assert_eq!(copies.count(), 0);
             return (world, *lane, slow);
         }
     }
@@ -31,25 +33,23 @@ fn shed_a_lane() -> (World, Lane, NodeId) {
 
 #[test]
 fn a_slow_node_is_relieved_without_waiting_for_history_to_be_copied() {
-    let (mut world, lane, _) = shed_a_lane();
+    let (mut world, lane, slow) = shed_a_lane();
     assert_eq!(world.replicas(EAST, lane).len(), 3);
-    world.clear_filter();
+    world.slow_disk(slow, Duration::ZERO);
+    world.await_health();
     world.finish();
 }
 
 #[test]
 fn a_history_survives_on_the_node_that_was_relieved_of_it() {
     let (mut world, lane, _) = shed_a_lane();
-    world.run_for(Duration::from_millis(200));
-    let is_learner = |node: &NodeId| {
-        world.server(*node).unwrap().report().replicas.iter().any(|it| it.lane == lane && it.learner)
-    };
-    let whole: Vec<_> = world.replicas(EAST, lane).into_iter().filter(|node| !is_learner(node)).collect();
-    assert_eq!(whole.len(), 2);
-    whole.iter().for_each(|node| world.crash(*node));
-    whole.iter().for_each(|node| world.wipe(*node));
-    whole.iter().for_each(|node| world.start(*node));
-    world.clear_filter();
+    let stream = Stream { lane, origin: EAST };
+    let has_history = |node: &NodeId| world.server(*node).unwrap().store().holds(stream, 1..=1);
+    let stayers: Vec<_> = world.replicas(EAST, lane).into_iter().filter(has_history).collect();
+    assert_eq!(stayers.len(), 2);
+    stayers.iter().for_each(|node| world.crash(*node));
+    stayers.iter().for_each(|node| world.wipe(*node));
+    stayers.iter().for_each(|node| world.start(*node));
     world.finish();
 }
 
@@ -66,7 +66,7 @@ fn a_replica_that_leaves_a_busy_node_goes_to_the_least_busy() {
     };
     for _ in 0..1500 {
         for (shard, appends) in (0..).zip(APPENDS_IN_10_MS) {
-            (0..appends).for_each(|_| _ = world.append_sized(session, &[shard], 24));
+            (0..appends).for_each(|_| _ = world.append_sized(session, &[shard], 400));
         }
         world.run_for(Duration::from_millis(10));
         if let Some(newcomer) = newcomer(&world) {

@@ -64,8 +64,10 @@ fn an_epoch_is_not_admitted_on_the_word_of_a_disk_that_has_been_replaced() {
     assert_eq!(world.server(replaced).unwrap().store().tip(copied).entries, 1);
 
     // The new disk gets the late lane, and not the one that the old disk had copied.
+    let stayers: [_; 2] =
+        Vec::from_iter(replicas.into_iter().filter(|node| *node != replaced)).try_into().unwrap();
     let is_for_replaced = move |it: &Envelope, stream| {
-        it.to == Party::Node(replaced) && it.shipment().is_some_and(|it| it.stream == stream)
+        !stayers.map(Party::Node).contains(&it.to) && it.shipment().is_some_and(|it| it.stream == stream)
     };
     world.filter(move |it| match it.shipment() {
         Some(shipment) if shipment.stream == late => Fate::Hold,
@@ -87,7 +89,7 @@ fn an_epoch_is_not_admitted_on_the_word_of_a_disk_that_has_been_replaced() {
         world.server(openers[0]).unwrap().store().tip(Stream { lane: epoch_lane, origin: EAST }).links
             [CENTRAL]
     };
-    assert!(world.replicas(EAST, Lane(1)).contains(&replaced));
+    assert_eq!(world.replicas(EAST, Lane(1)).len(), 3);
     assert_eq!(admitted(&world), Epoch(0));
 
     world.clear_filter();

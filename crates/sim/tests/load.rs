@@ -136,21 +136,24 @@ fn a_node_shares_its_lanes_with_many_others() {
 }
 
 #[test]
-fn a_node_that_comes_back_takes_over_from_a_stand_in_that_is_still_learning() {
+fn a_short_absence_copies_no_history() {
     let mut world = World::healthy(Shape::of(&[4], 1, 1));
     let (session, before) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
-    for _ in 0..1500 {
-        let append = world.append(session, &[0]);
-        world.await_append(append).unwrap();
-    }
-    let stand_in = world.nodes_of(EAST).into_iter().find(|node| !before.contains(node)).unwrap();
-    world.drop_messages(move |it| it.to == Party::Node(stand_in) && it.is_backfill());
+    let append = |world: &mut World| {
+        for _ in 0..1500 {
+            let append = world.append(session, &[0]);
+            world.await_append(append).unwrap();
+        }
+    };
+    append(&mut world);
+    let copies = world.count_messages(Envelope::is_backfill);
     world.crash(before[2]);
-    world.run_until("a stand-in", |world| world.replicas(EAST, Lane(0)).contains(&stand_in));
+    world.run_until("a stand-in", |world| !world.replicas(EAST, Lane(0)).contains(&before[2]));
+    append(&mut world);
+    world.run_for(Duration::from_secs(60));
     world.start(before[2]);
-    world.run_until("the stand-in to go", |world| !world.replicas(EAST, Lane(0)).contains(&stand_in));
-    assert!(world.replicas(EAST, Lane(0)).contains(&before[2]));
-    world.clear_filter();
+    world.await_health();
+    assert_eq!(copies.count(), 0);
     world.finish();
 }
 

@@ -25,6 +25,8 @@ fn an_atomic_append_is_refused_if_any_of_its_lanes_has_a_full_disk() {
     let mut world = World::healthy(Shape::of(&[6], 2, 2));
     let others = world.replicas(EAST, Lane(0));
     let full = world.replicas(EAST, Lane(1)).into_iter().find(|node| !others.contains(node)).unwrap();
+    // Otherwise the lane would move to a node with room.
+    world.drop_messages(|it| it.control().is_some());
     fill(&mut world, full);
     // Some clients have lane 0 decide, and some lane 1.
     for _ in 0..8 {
@@ -35,6 +37,7 @@ fn an_atomic_append_is_refused_if_any_of_its_lanes_has_a_full_disk() {
     assert_eq!(world.replay(EAST, &[0, 1]), []);
 
     world.fill_disk(full, None);
+    world.clear_filter();
     world.await_health();
     let session = world.new_session(EAST);
     let append = world.append(session, &[0, 1]);

@@ -106,11 +106,7 @@ fn trim(store: &mut Store) {
         let index = store.tip(stream).position.index.saturating_sub(kept_records);
         store.request_survey(
             stream,
-            sennit_storage::TrimLimit {
-                stamp: Stamp::end_of(Epoch(index)),
-                links: None,
-                crosses_gaps: false,
-            },
+            sennit_storage::TrimLimit { stamp: Stamp::end_of(Epoch(index)), links: None, gaps_through: 0 },
         );
     }
 }

@@ -46,6 +46,6 @@ pub use job::{Done, Job, Queue, Scratch};
 pub use options::Options;
 pub use query::{Answer, Found, Query, Ticket, Want};
 pub use recovery::{Recovered, RecoveredLane};
-pub use store::{SizeSample, Space, Store, TrimLimit};
+pub use store::{HeldRange, SizeSample, Space, Store, TrimLimit};
 pub use trim::Trim;
 pub use writer::Mark;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Hold, Index, Layout, Links, Position, Shard, Stamp, Stream, Summary, Wire, watermark};
+use crate::{Hold, Index, Layout, Links, NodeId, Position, Shard, Stamp, Stream, Summary, Wire, watermark};
 
 /// Where in a stream to begin: at the first record that meets all three conditions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
@@ -144,6 +144,8 @@ pub enum ReadAnswer {
     RolledBack,
     /// The read needs records of which no region has an intact copy.
     Damaged(Damage),
+    /// This node does not have those records, and these nodes do.
+    HeldBy(Vec<NodeId>),
 }
 
 /// Consecutive records that every node which might hold them has said that it lacks.

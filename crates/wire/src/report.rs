@@ -18,6 +18,7 @@ pub struct Report {
     pub replicas: Vec<ReplicaReport>,
     /// The other regions.
     pub regions: Vec<RegionReport>,
+    pub history: HistoryReport,
     pub scheduler: SchedulerReport,
     pub totals: Totals,
 }
@@ -39,6 +40,8 @@ pub struct ControllerReport {
     /// With no leader: the nodes that must return, or be forgotten, before one can be formed again.
     pub awaited: Vec<NodeId>,
     pub draining: Vec<NodeId>,
+    /// Nodes that have been slow, and get no lanes until they pass probes.
+    pub set_aside: Vec<NodeId>,
     pub forgotten: Vec<NodeId>,
     /// Nodes that are down and are not waited for: on an operator's word, and after `exclude_after`.
     pub excluded: Vec<NodeId>,
@@ -79,9 +82,9 @@ pub struct ReplicaReport {
     pub head: bool,
     /// Why the replica is not serving in this generation, if it is not.
     pub waiting: Option<String>,
-    /// It has history still to fill in.
+    /// It has just joined, and has yet to get the idempotency keys or the newest remote entries.
     pub learner: bool,
-    /// The part of that history which nobody has.
+    /// The lane's records that nobody has.
     pub damaged: Vec<Damage>,
     /// The newest committed local record.
     pub tip: Summary,
@@ -147,6 +150,29 @@ pub struct RegionReport {
     pub disagrees_about: Option<Origin>,
 }
 
+/// The region's history, by this node's range map. A range is consecutive records that the same nodes hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct HistoryReport {
+    /// Whether it has the inventories of every lane's members. If not, it may miss a range that is short.
+    pub is_complete: bool,
+    /// The size of the map: how many ranges the nodes hold between them.
+    pub ranges: u64,
+    /// The ranges that fewer than `replicas` running nodes hold.
+    pub short_ranges: u64,
+    pub short_bytes: u64,
+    /// Those of them that none holds.
+    pub unavailable_ranges: u64,
+    /// The ranges that would be short without the nodes that are draining.
+    pub unkept_ranges: u64,
+    /// This node's ranges that would be short without it. A drain is over when there are none.
+    pub needed_ranges: u64,
+    pub needed_bytes: u64,
+    /// The nodes of its region that it does not hear from. What they hold is not counted.
+    pub unheard: Vec<NodeId>,
+    /// The lanes that have lost records which this node holds.
+    pub diverged_lanes: Vec<Lane>,
+}
+
 /// The rates that backlogs, repair and replays are held to, and the queues that set those rates.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct SchedulerReport {
@@ -170,6 +196,8 @@ pub struct Totals {
     pub duplicates: u64,
     pub read_bytes: u64,
     pub shipped_bytes: u64,
+    /// History that was copied to this node, to repair or to merge it.
+    pub repaired_bytes: u64,
     /// Generations that this node has opened as a head.
     pub generations: u64,
 }

@@ -167,6 +167,7 @@ fn responses(samples: &mut Samples) {
         ReadAnswer::Page(page.into()),
         trimmed,
         ReadAnswer::Elsewhere,
+        ReadAnswer::HeldBy(vec![NodeId(3)]),
         ReadAnswer::Forbidden,
         ReadAnswer::RolledBack,
     ];

@@ -247,7 +247,10 @@ async fn bad_disk() -> Prometheus {
             Some(())
         };
         _ = timeout(Duration::from_secs(1), replay).await;
-        rig.view(EAST).await.reports().any(|report| report.replicas.iter().any(|replica| replica.learner))
+        rig.view(EAST)
+            .await
+            .reports()
+            .any(|report| report.replicas.iter().any(|replica| !replica.damaged.is_empty()))
     })
     .await;
     prometheus.scrape_for(&rig, 5).await;

@@ -58,6 +58,8 @@ struct Call {
     turn: usize,
     /// It prefers the gateway, which is the first to have what is new, until a replica says that it is crowded.
     is_spread: bool,
+    /// For a read of history: the nodes that were named as holding it, and have yet to fail. They come first.
+    holders: Vec<NodeId>,
     flow: Flow,
 }
 
@@ -90,7 +92,8 @@ impl Call {
                         true => self.mailbox.choose(replicas),
                         false => Layout::gateway(view.origin, origin, replicas.len()),
                     };
-                (0..replicas.len()).map(|step| replicas[(first + step) % replicas.len()]).find(connected)
+                let replicas = (0..replicas.len()).map(|step| replicas[(first + step) % replicas.len()]);
+                self.holders.iter().copied().chain(replicas).find(connected)
             }
         };
         let Some(node) = self.sent_to else {
@@ -167,6 +170,7 @@ impl Calls {
             due,
             turn: 0,
             is_spread: false,
+            holders: Vec::new(),
             flow: Flow::default(),
         };
         self.calls.insert(id, call);
@@ -245,8 +249,8 @@ impl Calls {
                 view.see_summary(lane, &page.through);
             }
             // Any replica is good for history, but at the end it goes back to the one that it prefers.
-            if page.at_end && std::mem::take(&mut call.turn) > 0 {
-                call.flow.is_open = false;
+            if page.at_end && (call.turn > 0 || !call.holders.is_empty()) {
+                (call.turn, call.holders, call.flow.is_open) = (0, Vec::new(), false);
             }
             if page.is_crowded
                 && !std::mem::replace(&mut call.is_spread, true)
@@ -261,10 +265,13 @@ impl Calls {
         self.wake(mailbox, view);
     }
 
-    pub fn look_elsewhere(&mut self, now: Time, id: ReadId, view: &mut View) {
+    /// The node has turned a read away, and may have named the nodes that hold its records.
+    pub fn look_elsewhere(&mut self, now: Time, id: ReadId, holders: Option<Vec<NodeId>>, view: &mut View) {
         let call = self.calls.get_mut(&CallId(id.cursor)).filter(|call| call.flow.serial == id.serial);
         let Some(call) = call else { return };
         let Target::Replica(lane) = call.target else { return };
+        call.holders = holders.unwrap_or(std::mem::take(&mut call.holders));
+        call.holders.retain(|node| Some(*node) != call.sent_to);
         if call.request.is_none() {
             call.turn += usize::from(std::mem::take(&mut call.flow.is_open));
             let mailbox = call.mailbox;
@@ -315,6 +322,7 @@ impl Calls {
             }
             for call in self.calls.values_mut().filter(|call| call.due <= now) {
                 call.turn += 1;
+                call.holders.retain(|node| Some(*node) != call.sent_to);
                 call.send(now, view);
             }
             self.next_due = self.calls.values().map(|call| call.due).min().unwrap_or(Time::NEVER);

@@ -105,7 +105,12 @@ impl Client {
             }
             Response::Retry { .. } => {}
             Response::Crowded { lane, id } => self.appends.hear_crowded(lane, id),
-            Response::Read { id, answer: ReadAnswer::Elsewhere } => self.calls.look_elsewhere(now, id, view),
+            Response::Read { id, answer: ReadAnswer::Elsewhere } => {
+                self.calls.look_elsewhere(now, id, None, view)
+            }
+            Response::Read { id, answer: ReadAnswer::HeldBy(nodes) } => {
+                self.calls.look_elsewhere(now, id, Some(nodes), view)
+            }
             Response::Read { id, answer } => self.calls.answer_read(now, from, id, answer, view),
             Response::Fenced { id, .. }
             | Response::Report { id, .. }

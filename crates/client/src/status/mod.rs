@@ -60,6 +60,14 @@ pub struct RegionStatus {
     pub awaited: Vec<String>,
     /// How many of each region's entries retention has dropped here. A region that has lost none is left out.
     pub trimmed: BTreeMap<String, u64>,
+    /// How many ranges of history the nodes hold between them.
+    pub ranges: u64,
+    /// The ranges that are short of a copy, and those of them that no running node has.
+    pub short_ranges: u64,
+    pub short_bytes: u64,
+    pub unavailable_ranges: u64,
+    /// The ranges that would be short without the nodes that are draining.
+    pub unkept_ranges: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -74,6 +82,11 @@ pub struct NodeStatus {
     pub forgotten: bool,
     /// It is down, and its region does not wait for it.
     pub excluded: bool,
+    /// It has been slow, and gets no lanes until it passes probes.
+    pub set_aside: bool,
+    /// The ranges of history that would be short of a copy without it.
+    pub needed_ranges: u64,
+    pub needed_bytes: u64,
     /// How many lanes it is the head of, and how many it is a replica of.
     pub heads: usize,
     pub replicas: usize,
@@ -93,7 +106,7 @@ pub struct LaneStatus {
     pub head: Option<String>,
     /// The head first.
     pub replicas: Vec<String>,
-    /// The replicas that are still filling in history.
+    /// The replicas that have just joined, and still lack idempotency keys or the newest remote entries.
     pub learners: Vec<String>,
     pub under_replicated: bool,
     /// Why it is not serving, if it is not.
@@ -167,8 +180,8 @@ impl Status {
         status
     }
 
-    /// Whether a drain of the node is complete: it is a replica of no lane, and those that took over have
-    /// all of the history. Only a map with a leader behind it counts, since an old one may predate the
+    /// Whether a drain of the node is complete: it is a replica of no lane, and its history has a full set of copies
+    /// without it. Only a map with a leader behind it counts, since an old one may predate the
     /// node's lanes.
     pub fn is_drained(&self, name: &str) -> bool {
         let Some(node) = self.nodes.iter().find(|node| node.name == name) else { return false };
@@ -178,8 +191,9 @@ impl Status {
         let has_moved = |lane: &LaneStatus| {
             !lane.replicas.contains(&node.name) && lane.waiting.is_none() && lane.learners.is_empty()
         };
+        let is_spare = |region: &RegionStatus| region.unkept_ranges == 0 && node.needed_ranges == 0;
         node.draining
-            && self.regions.iter().any(|region| region.name == node.region && region.leader.is_some())
+            && self.regions.iter().any(|it| it.name == node.region && it.leader.is_some() && is_spare(it))
             && lanes.peek().is_some()
             && lanes.all(has_moved)
     }

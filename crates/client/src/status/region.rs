@@ -1,5 +1,6 @@
 //! One region's reports, and what they say about its nodes, its controller and its lanes.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 
@@ -121,6 +122,21 @@ impl<'a> Region<'a> {
             } else if node.disk_full {
                 status.warnings.push(format!("{}'s disk is full, so it is given no lanes", node.name));
             }
+            if node.set_aside && node.up {
+                let remedy = if node.replicas > 0 {
+                    "no other node can take its lanes"
+                } else {
+                    "it is given no lanes"
+                };
+                problems.push(format!("{} has been slow, and {remedy} until it passes probes", node.name));
+            }
+            for lane in report.iter().flat_map(|report| &report.history.diverged_lanes) {
+                let lane = self.lane_name(*lane);
+                status.warnings.push(format!(
+                    "{} holds records that {lane} has gone on without; wipe it once the region is healthy",
+                    node.name
+                ));
+            }
             let (name, errors) = (&node.name, node.disk_read_errors);
             if report.as_ref().is_some_and(|report| report.disk.is_failing_reads) {
                 problems.push(format!("{name}'s disk is failing reads ({errors} so far); replace it"));
@@ -148,12 +164,17 @@ impl<'a> Region<'a> {
                 ));
             }
             self.describe_lanes(&controller, &mut problems, status);
+            self.describe_history(&mut problems);
+            if problems.is_empty() {
+                self.describe_unknown_history(&mut problems);
+            }
         } else if founded {
             problems.push(format!("{}'s lanes have not been placed, or no node can say where", self.name));
         }
         if !retired {
             status.problems.append(&mut problems);
         }
+        let history = self.history().map(|report| report.history.clone()).unwrap_or_default();
         status.regions.push(RegionStatus {
             name: self.name.clone(),
             retired,
@@ -163,7 +184,56 @@ impl<'a> Region<'a> {
             controller: self.node_names(&controller.members),
             awaited,
             trimmed: self.trimmed(),
+            ranges: history.ranges,
+            short_ranges: history.short_ranges,
+            short_bytes: history.short_bytes,
+            unkept_ranges: self.reports().map(|report| report.history.unkept_ranges).max().unwrap_or(0),
+            unavailable_ranges: history.unavailable_ranges,
         });
+    }
+
+    /// Of the nodes that hear the most others, the one with the worst to say. A node is the first to know of its own loss.
+    fn history(&self) -> Option<&'a Report> {
+        self.reports().max_by_key(|it| (Reverse(it.history.unheard.len()), it.history.short_ranges))
+    }
+
+    fn describe_history(&self, problems: &mut Vec<String>) {
+        let Some(Report { history, .. }) = self.history() else { return };
+        if history.short_ranges > 0 {
+            let (count, megabytes) = (history.short_ranges, history.short_bytes.div_ceil(1_000_000));
+            let unavailable = match history.unavailable_ranges {
+                0 => String::new(),
+                count => format!(", and {count} of them are on no running node"),
+            };
+            problems.push(format!(
+                "{count} ranges of {}'s history ({megabytes} MB) are short of a copy{unavailable}",
+                self.name
+            ));
+        }
+        let is_running = |node: &&NodeId| self.report(**node).is_some() && self.has_joined(**node);
+        let mut joined = self.reports().filter(|report| self.has_joined(report.node));
+        if let Some((report, unheard)) =
+            joined.find_map(|it| Some((it, it.history.unheard.iter().find(is_running)?)))
+        {
+            problems.push(format!(
+                "{} does not hear from {}",
+                self.node_name(report.node),
+                self.node_name(*unheard)
+            ));
+        }
+    }
+
+    /// A node that has just lost its disk is the only one to know, and cannot tell what is short until it has a map.
+    fn describe_unknown_history(&self, problems: &mut Vec<String>) {
+        let nodes = self.newest.map(|report| &report.routes.nodes);
+        let is_unsure = |it: &&Report| !it.history.is_complete || Some(&it.routes.nodes) != nodes;
+        if let Some(report) = self.reports().filter(|it| self.has_joined(it.node)).find(is_unsure) {
+            problems.push(format!(
+                "{} has yet to learn where {}'s history is",
+                self.node_name(report.node),
+                self.name
+            ));
+        }
     }
 
     fn why_unfounded(&self) -> String {
@@ -229,6 +299,9 @@ impl<'a> Region<'a> {
             address: info.address.clone(),
             http: info.http.clone(),
             draining: controller.draining.contains(&info.id),
+            set_aside: controller.set_aside.contains(&info.id),
+            needed_ranges: report.map_or(0, |report| report.history.needed_ranges),
+            needed_bytes: report.map_or(0, |report| report.history.needed_bytes),
             forgotten: controller.forgotten.contains(&info.id),
             excluded: controller.excluded.contains(&info.id) || controller.timed_out.contains(&info.id),
             heads: replicas.iter().filter(|replica| replica.head).count(),
@@ -259,7 +332,7 @@ impl<'a> Region<'a> {
                 let (has, wanted) = (described.replicas.len(), controller.replicas_wanted);
                 problems.push(format!("{name} has {has} of {wanted} replicas"));
             } else if !described.learners.is_empty() && damaged.is_empty() {
-                problems.push(format!("{name} is filling in history on {}", described.learners.join(", ")));
+                problems.push(format!("{name} is catching up on {}", described.learners.join(", ")));
             }
             let list = if lane == layout.epoch_lane() { &mut status.epoch_lanes } else { &mut status.lanes };
             list.push(described);

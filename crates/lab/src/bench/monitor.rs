@@ -75,7 +75,7 @@ impl Monitor {
                 results.short_of_replicas_ms.extend(shortages.note(short, picture.asked_ms..now_ms));
                 results
                     .rebuilding_ms
-                    .extend(rebuilds.note(short || picture.learner().is_some(), picture.asked_ms..now_ms));
+                    .extend(rebuilds.note(short || picture.rebuild().is_some(), picture.asked_ms..now_ms));
             }
             self.latest.send_replace(picture);
             run.sleep_until((run.now_us() + 1).next_multiple_of(period_us)).await;
@@ -172,10 +172,15 @@ impl Picture {
         }
     }
 
-    fn learner(&self) -> Option<String> {
+    /// The first node that says that a lane or some history is still being copied.
+    fn rebuild(&self) -> Option<String> {
         self.nodes.iter().find_map(|(node, report)| {
-            let replica = report.as_ref()?.replicas.iter().find(|replica| replica.learner)?;
-            Some(format!("{} is still filling in lane {}", node.name, replica.lane))
+            let Report { replicas, history, .. } = report.as_ref()?;
+            match replicas.iter().find(|replica| replica.learner) {
+                Some(replica) => Some(format!("{} is still catching up on lane {}", node.name, replica.lane)),
+                None => (history.short_ranges > 0)
+                    .then(|| format!("{} sees history that is short of a copy", node.name)),
+            }
         })
     }
 
@@ -191,7 +196,7 @@ impl Picture {
                 self.nodes.iter().find(outsider).map(|(node, _)| format!("{} hears no controller", node.name))
             })
             .or_else(|| self.short_lane())
-            .or_else(|| self.learner())
+            .or_else(|| self.rebuild())
     }
 }
 

@@ -5,17 +5,17 @@ use std::time::Duration;
 
 use sennit_wire::{Lane, NodeId, Time};
 
-use super::load::{Loads, WEIGH_EVERY, Work};
-use super::map::{Map, Member, Placement, Service};
-use super::moves::{MAX_MOVES, Move, OVERLOADED, Search};
+use super::load::{Loads, SAMPLE_INTERVAL};
+use super::map::{Map, Member, Placement};
+use super::moves::Search;
 use super::scene::{Scene, fewest};
 
-const MOVE_EVERY: Duration = Duration::from_millis(250);
+const MOVE_INTERVAL: Duration = Duration::from_millis(250);
 
-/// A move is itself a load, so none is made for an imbalance younger than this unless it is making a
-/// node late, and a lane that has been moved is then left alone for a while.
-const PATIENCE: Duration = Duration::from_secs(5);
-const LANE_REST: Duration = Duration::from_secs(10);
+/// A move copies nothing, but it pauses its lane. So none is made for an imbalance younger than this, and a
+/// lane that has been moved is then left alone until its load has been measured again.
+const MIN_IMBALANCE_AGE: Duration = Duration::from_secs(2);
+const LANE_REST: Duration = Duration::from_secs(5);
 
 pub(super) struct Balance {
     pub loads: Loads,
@@ -26,10 +26,10 @@ pub(super) struct Balance {
 }
 
 impl Balance {
-    pub fn new(now: Time, regions: usize) -> Self {
+    pub fn new(now: Time) -> Self {
         Self {
-            loads: Loads::new(now, regions),
-            move_at: now + 3 * WEIGH_EVERY,
+            loads: Loads::new(now),
+            move_at: now + 3 * SAMPLE_INTERVAL,
             uneven_since: None,
             moved: BTreeMap::new(),
         }
@@ -78,179 +78,88 @@ impl Balance {
         members: &[Member],
         desperate: bool,
     ) -> Option<Member> {
-        let burdens = self.loads.burdens(map);
+        let utilisation = self.loads.utilisation(map);
         let is_willing = |node| scene.roll.alive(scene.host, node).is_some_and(|it| !it.health.leaving);
         let candidates = scene.alive.values().filter(|it| {
             members.iter().all(|member| member.node != it.node)
                 && (scene.fit.contains(&it.node) || (desperate && is_willing(it.node)))
         });
         let was_member = |node| map.placement(lane).is_some_and(|placement| placement.has_node(node));
-        let limit = OVERLOADED * burdens.mean(scene);
         let rank = |it: &&Member| {
-            let clashes = map.zone_clashes(it.node, members);
-            (
-                !scene.fit.contains(&it.node),
-                !was_member(it.node),
-                clashes,
-                !(has_most(scene, lane, it.node) && burdens.of(it.node) <= limit),
-                burdens.of(it.node) as u64,
-            )
+            let (is_fit, clashes) = (scene.fit.contains(&it.node), map.zone_clashes(it.node, members));
+            (!is_fit, !was_member(it.node), clashes, utilisation.of(it.node) as u64)
         };
         candidates.min_by_key(rank).copied()
     }
 
-    /// Puts the best head first: one that stayed, that has the history, and that is least busy.
-    pub fn choose_head(
-        &self,
-        scene: &Scene,
-        map: &Map,
-        lane: Lane,
-        placement: &Placement,
-        members: &mut [Member],
-    ) {
-        let burdens = self.loads.burdens(map);
-        members.sort_by_key(|it| {
-            let is_whole = scene.roll.news(it.node, lane).is_some_and(|news| news.whole);
-            (!placement.includes(*it), !scene.fit.contains(&it.node), !is_whole, burdens.of(it.node) as u64)
-        });
+    /// Gives the seats to these members. Those that stay keep theirs, with its duties, unless one must be the head.
+    pub fn seat(&self, scene: &Scene, map: &Map, lane: Lane, placement: &Placement, members: &mut [Member]) {
+        if members.first() != Some(&placement.head()) {
+            // The best head is one that stayed, that is no learner, and that is least busy.
+            let utilisation = self.loads.utilisation(map);
+            let rank = |it: &Member| {
+                let is_whole = scene.roll.news(it.node, lane).is_some_and(|news| news.whole);
+                (
+                    !placement.includes(*it),
+                    !scene.fit.contains(&it.node),
+                    !is_whole,
+                    utilisation.of(it.node) as u64,
+                )
+            };
+            members.sort_by_key(rank);
+        }
+        for (seat, node) in placement.nodes().enumerate().take(members.len()).skip(1) {
+            if let Some(place) = members.iter().skip(1).position(|member| member.node == node) {
+                members.swap(seat, place + 1);
+            }
+        }
     }
 
-    /// Finishes moves that are ready, and begins one more if all is quiet.
+    /// Makes one move, if all is quiet and one is worthwhile.
     pub fn improve(&mut self, scene: &Scene, map: &mut Map) {
-        let is_steady = |placement: &Placement| {
-            placement.is_active()
-                && placement.roster.members.iter().all(|it| scene.alive.get(&it.node) == Some(it))
-        };
+        let is_steady =
+            |it: &Placement| it.is_active() && it.roster.members.iter().all(|it| scene.is_running(*it));
         if scene.host.now < self.move_at || !map.lanes.iter().all(is_steady) {
             return;
         }
-        let incarnation = map.version.incarnation;
-        let finished = map
-            .placements()
-            .find_map(|(lane, placement)| Some((lane, self.without_surplus(scene, map, lane, placement)?)));
-        if let Some((lane, members)) = finished {
-            return map.lanes[usize::from(lane.0)].reform(incarnation, members);
-        }
-        if let Some((lane, members)) = self.homecoming(scene, map) {
-            reached!("a node that came back took over from its stand-in");
-            self.move_at = scene.host.now + MOVE_EVERY;
+        self.move_at = scene.host.now + MOVE_INTERVAL;
+        if let Some((lane, nodes)) =
+            self.move_for_zones(scene, map).or_else(|| self.move_for_load(scene, map))
+        {
+            reached!("a lane was moved for balance");
+            tracing::info!(%lane, "moving a lane for balance");
             self.moved.insert(lane, scene.host.now);
-            return map.lanes[usize::from(lane.0)].reform(incarnation, members);
+            let members = nodes.iter().map(|node| scene.alive[node]).collect();
+            map.lanes[usize::from(lane.0)].reform(map.version.incarnation, members);
         }
-        let Some(chosen) = self.needed_move(scene, map).or_else(|| self.overdue_move(scene, map)) else {
-            self.move_at = scene.host.now + MOVE_EVERY;
-            return;
-        };
-        reached!("a lane was moved for balance");
-        self.move_at = scene.host.now + MOVE_EVERY;
-        let (Move::Head(lane, _) | Move::Replica { lane, .. }) = chosen;
-        self.moved.insert(lane, scene.host.now);
-        let mut members = map.lanes[usize::from(lane.0)].roster.members.clone();
-        match chosen {
-            Move::Head(_, head) => members.sort_by_key(|member| member.node != head),
-            Move::Replica { from, to, .. } => {
-                members.push(scene.alive[&to]);
-                map.lanes[usize::from(lane.0)].outgoing = Some(from);
-            }
-        }
-        map.lanes[usize::from(lane.0)].reform(incarnation, members);
     }
 
-    /// The lane's members less the outgoing one, once the others can do without it.
-    ///
-    /// A history can take hours to copy, and a member too many is work for the head too. So if either is
-    /// late, the outgoing one goes at once, and keeps what it has for the learner to fall back on. One that
-    /// is draining must wait, since its disk may go.
-    fn without_surplus(
-        &self,
-        scene: &Scene,
-        map: &Map,
-        lane: Lane,
-        placement: &Placement,
-    ) -> Option<Vec<Member>> {
-        let mut members = placement.roster.members.clone();
-        let outgoing = placement.outgoing.or(members.last().map(|member| member.node))?;
-        // The newcomer takes its place, so that the other follower stays the gateway that it was.
-        members.swap_remove(members.iter().position(|member| member.node == outgoing)?);
-        let is_late = [outgoing, placement.head().node].iter().any(|node| self.loads.speeds.is_late(*node));
-        let is_urgent = is_late && map.service(outgoing) == Some(Service::Serving);
-        let learners = members.iter().filter(|member| !scene.is_whole(lane, placement, member.node)).count();
-        let is_ready = members.len() >= usize::from(scene.host.tuning.replicas)
-            && (learners == 0 || (is_urgent && learners == 1 && members.len() > 1));
-        is_ready.then(|| {
-            if learners > 0 {
-                reached!("a replica was let go before its successor was whole");
-            }
-            if placement.head().node == outgoing {
-                self.choose_head(scene, map, lane, placement, &mut members);
-            }
-            members
-        })
-    }
-
-    /// Swaps a learner for a less busy node that has come back with most of the history. Otherwise a
-    /// short absence would cost two copies of the lane: one to the stand-in, and a move for balance.
-    fn homecoming(&self, scene: &Scene, map: &Map) -> Option<(Lane, Vec<Member>)> {
-        let burdens = self.loads.burdens(map);
-        let mut calm =
-            map.placements().filter(|(lane, it)| it.outgoing.is_none() && self.is_rested(scene, *lane));
-        calm.find_map(|(lane, placement)| {
-            let is_learner =
-                |node: &NodeId| scene.news(lane, placement, *node).is_some_and(|news| !news.whole);
-            let learner = placement.nodes().skip(1).find(is_learner)?;
-            let mut members = placement.without(learner);
-            let is_better = |node: &&NodeId| {
-                !placement.has_node(**node)
-                    && scene.roll.news(**node, lane).is_some_and(|news| news.whole)
-                    && has_most(scene, lane, **node)
-                    && burdens.after(**node, Work::default(), self.loads.work(lane).1)
-                        <= OVERLOADED * burdens.of(learner)
-                    && map.zone_clashes(**node, &members) <= map.zone_clashes(learner, &members)
-            };
-            let returned = scene.alive[scene.fit.iter().find(is_better)?];
-            members.push(returned);
-            Some((lane, members))
-        })
-    }
-
-    /// Takes a replica off a draining node, or out of a zone that has another.
-    fn needed_move(&self, scene: &Scene, map: &Map) -> Option<Move> {
-        let may_copy = map.lanes.iter().filter(|placement| placement.outgoing.is_some()).count() < MAX_MOVES;
-        let mut settled = map.placements().filter(|(lane, it)| may_copy && scene.is_settled(*lane, it));
+    /// Takes a follower out of a zone that has another member.
+    fn move_for_zones(&self, scene: &Scene, map: &Map) -> Option<(Lane, Vec<NodeId>)> {
+        let utilisation = self.loads.utilisation(map);
+        let mut settled = map.placements().filter(|(lane, it)| scene.is_settled(*lane, it));
         settled.find_map(|(lane, placement)| {
-            placement.roster.members.iter().rev().find_map(|&Member { node: from, .. }| {
-                Some(Move::Replica { lane, from, to: self.refuge(scene, map, placement, from)? })
+            placement.nodes().skip(1).find_map(|from| {
+                let others = placement.without(from);
+                let outsiders = scene.fit.iter().copied().filter(|it| !placement.has_node(*it));
+                let to = outsiders
+                    .min_by_key(|it| (map.zone_clashes(*it, &others), utilisation.of(*it) as u64))?;
+                let nodes = placement.nodes().map(|node| if node == from { to } else { node });
+                (map.zone_clashes(to, &others) < map.zone_clashes(from, &others))
+                    .then(|| (lane, nodes.collect()))
             })
         })
     }
 
-    /// Where the replica on `from` should go, if it must go anywhere.
-    fn refuge(&self, scene: &Scene, map: &Map, placement: &Placement, from: NodeId) -> Option<NodeId> {
-        let others = placement.without(from);
-        let is_draining = map.service(from) == Some(Service::Draining);
-        let clashes = map.zone_clashes(from, &others);
-        let burdens = (is_draining || clashes > 0).then(|| self.loads.burdens(map))?;
-        let outsiders = scene.fit.iter().copied().filter(|it| !placement.has_node(*it));
-        let to = outsiders.min_by_key(|it| (map.zone_clashes(*it, &others), burdens.of(*it) as u64))?;
-        (is_draining || map.zone_clashes(to, &others) < clashes).then_some(to)
-    }
-
-    fn overdue_move(&mut self, scene: &Scene, map: &Map) -> Option<Move> {
+    fn move_for_load(&mut self, scene: &Scene, map: &Map) -> Option<(Lane, Vec<NodeId>)> {
         let mut search = Search::new(scene, map, &self.loads);
-        for (lane, placement) in
-            map.placements().filter(|(lane, it)| scene.is_full(it) && self.is_rested(scene, *lane))
-        {
-            search.try_lane(lane, placement);
+        for (lane, placement) in map.placements() {
+            if scene.is_settled(lane, placement) && self.is_rested(scene, lane) {
+                search.try_lane(lane, placement);
+            }
         }
         let (best, now) = (search.best, scene.host.now);
         self.uneven_since = best.as_ref().map(|_| self.uneven_since.unwrap_or(now));
-        let is_overdue = self.uneven_since.is_some_and(|since| now - since >= PATIENCE);
-        best.filter(|_| is_overdue || self.loads.speeds.is_any_overloaded())
+        best.filter(|_| self.uneven_since.is_some_and(|since| now - since >= MIN_IMBALANCE_AGE))
     }
-}
-
-/// Whether the node has over half of the lane's local records.
-fn has_most(scene: &Scene, lane: Lane, node: NodeId) -> bool {
-    let tip = |node: &NodeId| scene.roll.news(*node, lane).map(|news| news.tip.index);
-    tip(&node).map(|index| 2 * index) > scene.alive.keys().filter_map(tip).max()
 }

@@ -44,7 +44,8 @@ struct HardStateV1 {
     version: Version,
     controllers: Vec<Member>,
     nodes: BTreeMap<NodeId, (NodeInfo, Service)>,
-    lanes: Vec<Placement>,
+    /// Each with the member that was about to leave it.
+    lanes: Vec<(Placement, Option<NodeId>)>,
     births: Births,
     retired: BTreeSet<Origin>,
     baseline: Trailing<Baseline>,
@@ -53,6 +54,7 @@ struct HardStateV1 {
 impl From<HardStateV1> for HardState {
     fn from(old: HardStateV1) -> Self {
         let HardStateV1 { promised, version, controllers, nodes, lanes, births, retired, baseline } = old;
+        let lanes = lanes.into_iter().map(|(placement, _)| placement).collect();
         let map = Map { version, controllers, nodes, lanes, births, retired, ..Map::default() };
         Self { promised, map, baseline: baseline.0, addresses: LearnedAddresses::default() }
     }

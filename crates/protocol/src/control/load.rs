@@ -1,34 +1,38 @@
-//! How much work each lane is, and so how busy each node is.
+//! How much work each seat of each lane is, and so how busy each node is.
+//!
+//! A *seat* is a place in a lane's replica set. Each has its own duties in replication, shipping and
+//! serving readers, so its work is measured and not assumed. The figure stays with the seat when
+//! another node takes it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use sennit_wire::{Lane, NodeId, Time};
 
-use super::lateness::{Delay, Speeds};
-use super::map::Map;
+use super::map::{Map, Member};
 use super::scene::Scene;
 
-pub(super) const WEIGH_EVERY: Duration = Duration::from_secs(1);
+pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// How much of a lane's load figure is its latest second.
-const RESPONSIVENESS: f64 = 0.2;
+/// How much of a seat's figure is its latest sample.
+const RESPONSIVENESS: f64 = 0.3;
 
-/// Entries a second below which a lane counts as idle.
-const IDLE_LOAD: f64 = 2000.0;
-
-/// Entries a second below which a lane commits too seldom for its delays to tell of the present.
-const TIMED_LOAD: f64 = 200.0;
+/// What a seat counts as when idle, in bytes a second, so that idle lanes are spread too.
+const IDLE_BYTES_PER_S: f64 = 100_000.0;
 
 pub(super) struct Loads {
-    /// Each lane's count of entries when last weighed, and its entries a second.
-    lanes: BTreeMap<Lane, (Option<u64>, f64)>,
-    weighed: Time,
-    pub speeds: Speeds,
-    regions: f64,
+    seats: BTreeMap<(Lane, usize), Seat>,
+    sampled_at: Time,
 }
 
-/// Entries a second, each way. A node can be short of either, so they are not simply added.
+#[derive(Default)]
+struct Seat {
+    /// Who had it at the last sample, and what it had received and sent by then.
+    counted: Option<(Member, u64, u64)>,
+    work: Option<Work>,
+}
+
+/// Bytes a second, each way. A node can be short of either, so they are not simply added.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Work {
     received: f64,
@@ -45,21 +49,17 @@ impl Work {
     }
 }
 
-/// Each node's work, divided by its speed.
-pub(super) struct Burdens<'a> {
-    work: BTreeMap<NodeId, Work>,
-    speeds: &'a Speeds,
-}
+/// Each node's work.
+pub(super) struct Utilisation(BTreeMap<NodeId, Work>);
 
-impl Burdens<'_> {
+impl Utilisation {
     pub fn of(&self, node: NodeId) -> f64 {
         self.after(node, Work::default(), Work::default())
     }
 
     /// What it would be if the node gave up some work, and took other work.
     pub fn after(&self, node: NodeId, given: Work, taken: Work) -> f64 {
-        let work = self.work.get(&node).copied().unwrap_or_default();
-        work.plus(-1.0, given).plus(1.0, taken).size() / self.speeds.of(node)
+        self.0.get(&node).copied().unwrap_or_default().plus(-1.0, given).plus(1.0, taken).size()
     }
 
     pub fn mean(&self, scene: &Scene) -> f64 {
@@ -68,63 +68,57 @@ impl Burdens<'_> {
 }
 
 impl Loads {
-    pub fn new(now: Time, regions: usize) -> Self {
-        Self { lanes: BTreeMap::new(), weighed: now, speeds: Speeds::default(), regions: regions as f64 }
+    pub fn new(now: Time) -> Self {
+        Self { seats: BTreeMap::new(), sampled_at: now }
     }
 
-    pub fn weigh(&mut self, scene: &Scene, map: &Map) {
-        let elapsed = scene.host.now - self.weighed;
-        if elapsed < WEIGH_EVERY {
+    pub fn sample(&mut self, scene: &Scene, map: &Map) {
+        let elapsed = scene.host.now - self.sampled_at;
+        if elapsed < SAMPLE_INTERVAL {
             return;
         }
-        self.weighed = scene.host.now;
-        let (mut rates, mut delays) = (Vec::new(), Vec::new());
+        self.sampled_at = scene.host.now;
+        let mut samples = Vec::new();
         for (lane, placement) in map.placements() {
-            let head = placement.head().node;
-            let news = scene.news(lane, placement, head).filter(|it| it.whole);
-            let before =
-                std::mem::replace(&mut self.lanes.entry(lane).or_default().0, news.map(|it| it.entries));
-            let Some((before, news)) = before.zip(news) else { continue };
-            let rate = news.entries.saturating_sub(before) as f64 / elapsed.as_secs_f64();
-            rates.push((lane, rate));
-            if rate >= TIMED_LOAD {
-                let delay =
-                    |&(follower, took_us)| Delay { head, follower, took: Duration::from_micros(took_us) };
-                delays.extend(news.delays_us.iter().map(delay));
+            for (place, &member) in placement.roster.members.iter().enumerate() {
+                let news = scene.news(lane, placement, member.node).filter(|_| scene.is_running(member));
+                let counted = news.map(|news| (member, news.received_bytes, news.sent_bytes));
+                let before =
+                    std::mem::replace(&mut self.seats.entry((lane, place)).or_default().counted, counted);
+                if let Some((before, now)) = before.zip(counted).filter(|(before, _)| before.0 == member) {
+                    let rate = |now: u64, before| now.saturating_sub(before) as f64 / elapsed.as_secs_f64();
+                    samples.push((
+                        (lane, place),
+                        Work { received: rate(now.1, before.1), sent: rate(now.2, before.2) },
+                    ));
+                }
             }
         }
         // A lull says nothing of where the load will be, and must not undo the moves made for it.
-        if rates.iter().any(|(_, rate)| *rate >= IDLE_LOAD) {
-            for (lane, rate) in rates {
-                let (_, load) = self.lanes.entry(lane).or_default();
+        if samples.iter().any(|(_, work)| work.received >= IDLE_BYTES_PER_S) {
+            for (seat, sample) in samples {
+                let work = &mut self.seats.entry(seat).or_default().work;
                 // A new leader has no figures, and the failure that elected it leaves it lanes to place.
-                *load += if *load == 0.0 { rate } else { RESPONSIVENESS * (rate - *load) };
+                *work = Some(work.map_or(sample, |work| work.plus(RESPONSIVENESS, sample.plus(-1.0, work))));
             }
         }
-        let burdens = self.burdens(map);
-        let mean = burdens.mean(scene);
-        let shares = scene.alive.keys().map(|node| (*node, burdens.of(*node) / mean)).collect();
-        self.speeds.weigh(&delays, &shares);
     }
 
-    /// The work of a lane's head, and of a follower. Every replica receives every region's entries. The
-    /// head sends its own region's to two followers, a reader and the other regions. Each of the rest
-    /// is passed on by one follower, to two replicas and a reader.
-    pub fn work(&self, lane: Lane) -> (Work, Work) {
-        let received = IDLE_LOAD + self.lanes.get(&lane).map_or(0.0, |(_, load)| *load);
-        let (local, others) = (received / self.regions, self.regions - 1.0);
-        (Work { received, sent: local * (3.0 + others) }, Work { received, sent: local * others * 3.0 / 2.0 })
+    /// The head's place is 0.
+    pub fn work(&self, lane: Lane, place: usize) -> Work {
+        let idle =
+            Work { received: IDLE_BYTES_PER_S, sent: if place == 0 { 2.0 * IDLE_BYTES_PER_S } else { 0.0 } };
+        idle.plus(1.0, self.seats.get(&(lane, place)).and_then(|seat| seat.work).unwrap_or_default())
     }
 
-    pub fn burdens(&self, map: &Map) -> Burdens<'_> {
-        let mut work: BTreeMap<_, Work> = BTreeMap::new();
+    pub fn utilisation(&self, map: &Map) -> Utilisation {
+        let mut totals: BTreeMap<_, Work> = BTreeMap::new();
         for (lane, placement) in map.placements() {
-            let (leading, following) = self.work(lane);
-            for node in placement.nodes().filter(|node| placement.outgoing != Some(*node)) {
-                let total = work.entry(node).or_default();
-                *total = total.plus(1.0, if node == placement.head().node { leading } else { following });
+            for (place, node) in placement.nodes().enumerate() {
+                let total = totals.entry(node).or_default();
+                *total = total.plus(1.0, self.work(lane, place));
             }
         }
-        Burdens { work, speeds: &self.speeds }
+        Utilisation(totals)
     }
 }

@@ -74,8 +74,6 @@ pub(crate) struct Placement {
     pub earlier: Vec<Roster>,
     /// An operator has let the lane go on from the best log that can be found.
     pub overruled: bool,
-    /// A member that is to go once the others have all the history.
-    pub outgoing: Option<NodeId>,
 }
 
 impl Placement {
@@ -89,7 +87,7 @@ impl Placement {
         let everyone =
             Roster { generation, members: nodes.map(|node| Member { node, run: RunId(0) }).collect() };
         let roster = Roster { generation, members };
-        Self { roster, active: Generation(0), earlier: vec![everyone], overruled: false, outgoing: None }
+        Self { roster, active: Generation(0), earlier: vec![everyone], overruled: false }
     }
 
     /// Moves the lane to its next generation.
@@ -97,9 +95,8 @@ impl Placement {
         let generation = incarnation.generation_after(self.generation());
         let replaced = std::mem::replace(&mut self.roster, Roster { generation, members });
         // Whoever vouches for the later of two like rosters vouches for the earlier.
-        self.earlier.retain(|roster| !roster.has_same_members(&replaced));
+        self.earlier.retain(|roster| roster.generation == self.active || !roster.has_same_members(&replaced));
         self.earlier.push(replaced);
-        self.outgoing.take_if(|outgoing| self.roster.nodes().all(|node| node != *outgoing));
     }
 
     /// Notes that a generation has committed a record, which settles all before it.
@@ -188,6 +185,8 @@ pub(crate) struct Map {
     pub retired: BTreeSet<Origin>,
     /// Nodes that are down, and are not waited for. A node leaves this list when it returns.
     pub excluded: BTreeMap<NodeId, Exclusion>,
+    /// Nodes that have slowed their lanes down. They get none until they have passed [probes](super::slow).
+    pub set_aside: BTreeSet<NodeId>,
     /// The regions whose copies of our streams have been compared with our logs since this
     /// controller was formed, and are prefixes of them. See [`crate::rollback`].
     pub verified_regions: BTreeSet<Origin>,
@@ -239,6 +238,10 @@ impl Map {
 
     pub fn service(&self, node: NodeId) -> Option<Service> {
         self.nodes.get(&node).map(|(_, service)| *service)
+    }
+
+    pub fn is_serving(&self, node: NodeId) -> bool {
+        self.service(node) == Some(Service::Serving)
     }
 
     pub fn is_forgotten(&self, node: NodeId) -> bool {

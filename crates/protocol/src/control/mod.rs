@@ -7,13 +7,13 @@ mod balance;
 mod consensus;
 mod forming;
 mod hard_state;
-mod lateness;
 mod load;
 mod map;
 mod moves;
 mod planner;
 mod roll;
 mod scene;
+mod slow;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,6 +31,8 @@ pub(crate) use self::map::{Births, Exclusion, Incarnation, Map, Member, Placemen
 use self::map::{Service, Version};
 use self::planner::Planner;
 use self::roll::Roll;
+pub(crate) use self::slow::CommitDelays;
+use self::slow::{Probe, Prober};
 
 use crate::config::TICK;
 use crate::host::Host;
@@ -55,6 +57,12 @@ pub enum ControlMessage {
     /// Asks for a promise to have done with all earlier incarnations.
     Form(Incarnation),
     Promise(Incarnation, RunId, Box<Map>),
+    /// To a node that is set aside: write something, and send this back once it is durable.
+    Probe(Probe),
+    ProbeAck {
+        probe: Probe,
+        sync_us: u64,
+    },
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -77,6 +85,10 @@ pub(crate) struct Health {
     /// How long its present write to disk has taken.
     pub disk_busy_ms: u64,
     pub disk_full: bool,
+    /// For each member of the lanes that it leads, how long that one has lately kept taking to sync records.
+    pub delays_us: Vec<(NodeId, u64)>,
+    /// From the prober: for how long each node that is set aside has passed its probes.
+    pub passing_ms: Vec<(NodeId, u64)>,
     /// Every lane of which it has any records, in order.
     pub lanes: Vec<LaneNews>,
 }
@@ -86,14 +98,13 @@ pub(crate) struct LaneNews {
     pub lane: Lane,
     /// The newest local record that the node knows to be committed.
     pub tip: Position,
-    /// How many entries the lane has had, from all origins.
-    pub entries: u64,
-    /// It has all of the lane's history.
+    /// The lane's live traffic at this node, since its process started.
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
+    /// It is no learner.
     pub whole: bool,
     /// From a head: the members that are holding the lane up.
     pub laggards: Vec<NodeId>,
-    /// From a head: how long each follower has lately taken over a record.
-    pub delays_us: Vec<(NodeId, u64)>,
     /// From a serving member: how each other region's copy of the lane compares with its log.
     pub remote_copies: Vec<(Origin, Comparison)>,
 }
@@ -111,6 +122,7 @@ pub(crate) struct Control {
     planner: Option<Planner>,
     forming: Option<Forming>,
     pending: PendingCommands,
+    prober: Prober,
 }
 
 impl Control {
@@ -127,6 +139,7 @@ impl Control {
             planner: None,
             forming: None,
             pending: PendingCommands::default(),
+            prober: Prober::default(),
         }
     }
 
@@ -176,7 +189,7 @@ impl Control {
             promised: self.promised,
             orphan: leader.is_none(),
             founded: host.knows_of_records(),
-            health,
+            health: Health { passing_ms: self.prober.passing_ms(host.now), ..health },
             births: host.neighbours.births,
         };
         let members = host.map.controllers.iter().map(|member| member.node).chain(leader);
@@ -210,6 +223,13 @@ impl Control {
             }
             ControlMessage::Promise(incarnation, run, map) => {
                 self.hear_promise(host, Member { node: from, run }, incarnation, *map)
+            }
+            ControlMessage::Probe(probe) => {
+                HardState::save(host, self.promised, Map::clone(&host.map));
+                self.prober.handle_probe(host, from, probe);
+            }
+            ControlMessage::ProbeAck { probe, sync_us } => {
+                self.prober.handle_ack(host.now, from, &probe, Duration::from_micros(sync_us))
             }
             ControlMessage::Leading(_) | ControlMessage::Raft(..) | ControlMessage::Form(_) => {}
         }
@@ -252,6 +272,8 @@ impl Control {
             if map.controllers != host.map.controllers {
                 self.hurry(host.now);
             }
+            let is_aside = |node| map.set_aside.contains(&node) || host.map.set_aside.contains(&node);
+            host.commit_delays.forget(|node| is_aside(node) || is_aside(host.me.node));
             host.map = Arc::new(map);
         }
     }
@@ -287,6 +309,7 @@ impl Control {
             consensus.tick();
         }
         self.consider_forming(host);
+        self.prober.tick(host);
         if host.addresses.is_unsaved {
             HardState::save(host, self.promised, Map::clone(&host.map));
         }
@@ -306,6 +329,7 @@ impl Control {
     }
 
     pub fn advance(&mut self, host: &mut Host) {
+        self.prober.advance(host);
         self.agree(host);
         let Some(consensus) = self.consensus.as_mut().filter(|consensus| consensus.is_leader()) else {
             self.planner = None;
@@ -349,6 +373,7 @@ impl Control {
             members: host.map.controllers.iter().map(|member| member.node).collect(),
             awaited: self.required(host, &host.map).into_iter().filter(is_awaited).collect(),
             draining: host.map.nodes_in(Service::Draining).collect(),
+            set_aside: host.map.set_aside.iter().copied().collect(),
             forgotten: host.map.nodes_in(Service::Forgotten).collect(),
             excluded: host.map.excluded_by(Exclusion::Manual).collect(),
             timed_out: host.map.excluded_by(Exclusion::Automatic).collect(),

@@ -13,6 +13,7 @@ use super::balance::Balance;
 use super::map::{Exclusion, Incarnation, Map, Member, Placement, Service};
 use super::roll::Roll;
 use super::scene::{Scene, fewest};
+use super::slow::slow_nodes;
 use crate::host::Host;
 use crate::rollback::Comparison;
 use crate::shipping::Neighbours;
@@ -22,10 +23,6 @@ const MIN_CONTROLLERS: usize = 3;
 const MAX_CONTROLLERS: usize = 5;
 const MAX_ORDERS: usize = 1024;
 
-/// How long a lane that is a replica short waits for the node to return, which saves copying its
-/// history to another.
-const RECRUIT_AFTER: Duration = Duration::from_millis(1500);
-
 /// How long a generation may take to commit its first record before another head is tried.
 const OPEN_WITHIN: Duration = Duration::from_secs(2);
 
@@ -33,15 +30,15 @@ const OPEN_WITHIN: Duration = Duration::from_secs(2);
 /// again. So each that is replaced for holding up its own opening doubles the time that the next gets, up to this.
 const MAX_OPENING_GRACE: Duration = Duration::from_secs(8);
 
-/// A node that holds a lane up is passed over for this long, and for twice as long each time.
-const FIRST_BENCH: Duration = Duration::from_secs(3);
-const MAX_STRIKES: u32 = 6;
+/// A node that is set aside must pass probes for this long, and for twice as long each time.
+const FIRST_PROBATION: Duration = Duration::from_secs(2);
+const MAX_DOUBLINGS: u32 = 5;
 const FORGIVE_AFTER: Duration = Duration::from_secs(60);
 
 /// A head that complains twice within this time is itself the likelier fault.
 const SECOND_COMPLAINT: Duration = Duration::from_secs(6);
 
-/// While one node is passed over, a second that lags is more likely a sign of overload, which
+/// While one node is set aside, a second that lags is more likely a sign of overload, which
 /// replacing it would make worse. It is replaced only if its lane commits nothing for this long.
 const STANDSTILL: Duration = Duration::from_secs(2);
 
@@ -59,16 +56,16 @@ pub(super) struct Planner {
     complaints: BTreeMap<Lane, (NodeId, Time)>,
     /// The record at which each lane that is complained of was last seen, and since when.
     standstills: BTreeMap<Lane, (Position, Time)>,
-    /// Until when each node is passed over, and how many times it has been.
-    benched: BTreeMap<NodeId, (Time, u32)>,
+    /// When each node was last found to be set aside, and how many times in a row it has been.
+    probations: BTreeMap<NodeId, (Time, u32)>,
     balance: Balance,
 }
 
 impl Planner {
     pub fn new(host: &Host) -> Self {
-        let (orders, changed, opening_grace, complaints, standstills, benched) = Default::default();
-        let balance = Balance::new(host.now, host.cluster.regions.len());
-        Self { began: host.now, orders, changed, opening_grace, complaints, standstills, benched, balance }
+        let (orders, changed, opening_grace, complaints, standstills, probations) = Default::default();
+        let balance = Balance::new(host.now);
+        Self { began: host.now, orders, changed, opening_grace, complaints, standstills, probations, balance }
     }
 
     pub fn order(&mut self, order: Order) {
@@ -89,9 +86,10 @@ impl Planner {
         map.retired.extend(Neighbours::retired_elsewhere(host));
         let overruled = self.obey(host, &mut map);
         self.update_exclusions(host, roll, &mut map);
-        let scene = self.scene(host, roll, &map);
+        let mut scene = self.scene(host, roll, &map);
+        self.update_set_aside(&mut scene, &mut map);
         Self::compare_with_other_regions(&scene, &mut map);
-        self.balance.loads.weigh(&scene, &map);
+        self.balance.loads.sample(&scene, &map);
         if map.lanes.is_empty() {
             self.balance.place_all(&scene, &mut map);
         }
@@ -106,12 +104,10 @@ impl Planner {
             placement.overruled |= is_overruled;
             // Other regions admit an epoch only once every lane shows it to be of the same history.
             let is_inherited = Incarnation::of(placement.generation()) != map.version.incarnation;
-            if let Some(members) = self.repair(&scene, &map, lane, &placement, is_overruled || is_inherited) {
+            if let Some(members) =
+                self.repair(&mut scene, &mut map, lane, &placement, is_overruled || is_inherited)
+            {
                 placement.reform(map.version.incarnation, members);
-            }
-            // A move that has lost a member is off. Left marked, it would keep others from beginning.
-            if placement.roster.members.len() <= usize::from(host.tuning.replicas) {
-                placement.outgoing = None;
             }
             map.lanes[usize::from(lane.0)] = placement;
         }
@@ -219,10 +215,50 @@ impl Planner {
         let is_fit = |node: &NodeId| {
             map.service(*node) == Some(Service::Serving)
                 && scene.heartbeat(*node).is_some_and(|it| !it.health.leaving && !it.health.disk_full)
-                && self.benched.get(node).is_none_or(|(until, _)| host.now >= *until)
+                && !map.set_aside.contains(node)
         };
         scene.fit = scene.alive.keys().copied().filter(is_fit).collect();
         scene
+    }
+
+    /// Sets aside the nodes that are slow, and takes back those that have served their probation.
+    fn update_set_aside(&mut self, scene: &mut Scene, map: &mut Map) {
+        let now = scene.host.now;
+        for node in map.set_aside.clone() {
+            let (seen_at, times) = self.probations.entry(node).or_insert((now, 1));
+            *seen_at = now;
+            let probation = FIRST_PROBATION * (1 << (*times - 1).min(MAX_DOUBLINGS));
+            let is_current = |it: &&Heartbeat| it.version == map.version;
+            let heartbeats =
+                scene.alive.keys().filter_map(|prober| scene.heartbeat(*prober)).filter(is_current);
+            let mut results = heartbeats.flat_map(|it| &it.health.passing_ms);
+            let has_passed =
+                results.any(|(probed, ms)| *probed == node && Duration::from_millis(*ms) >= probation);
+            // A node that is down gets no lanes anyway, and must not use up the quarter.
+            let is_down =
+                !scene.alive.contains_key(&node) && now - self.began >= scene.host.tuning.failure_timeout;
+            if has_passed || is_down {
+                reached!("a node that was set aside was taken back");
+                tracing::info!(node = map.name_of(node), "taking back a node that was set aside");
+                map.set_aside.remove(&node);
+            }
+        }
+        let room = (map.present_nodes().count() / 4).max(1).saturating_sub(map.set_aside.len());
+        let slow = slow_nodes(scene, &self.balance.loads.utilisation(map), &map.set_aside);
+        for node in slow.into_iter().take(room) {
+            reached!("a slow node was set aside");
+            self.set_aside(scene, map, node, "it is slow");
+        }
+    }
+
+    fn set_aside(&mut self, scene: &mut Scene, map: &mut Map, node: NodeId, reason: &str) {
+        if map.set_aside.insert(node) {
+            tracing::warn!(node = map.name_of(node), reason, "setting a node aside");
+            let now = scene.host.now;
+            let (seen_at, times) = self.probations.entry(node).or_insert((now, 0));
+            (*seen_at, *times) = (now, if now - *seen_at > FORGIVE_AFTER { 1 } else { *times + 1 });
+            scene.fit.remove(&node);
+        }
     }
 
     /// A leader that has only just begun to hear from a node does not take silence for death, unless the
@@ -242,8 +278,8 @@ impl Planner {
     /// The members for the lane's next generation, if it needs one and could open it.
     fn repair(
         &mut self,
-        scene: &Scene,
-        map: &Map,
+        scene: &mut Scene,
+        map: &mut Map,
         lane: Lane,
         placement: &Placement,
         forced: bool,
@@ -259,23 +295,33 @@ impl Planner {
             self.opening_grace.remove(&lane);
         }
         let grace = self.opening_grace.get(&lane).copied().unwrap_or_default();
-        let blamed = if age >= grace { self.blame(scene, lane, placement) } else { Vec::new() };
+        let blamed = if age >= grace { self.blame(scene, map, lane, placement) } else { Vec::new() };
+        for node in &blamed {
+            reached!("a member was blamed for holding up its lane");
+            self.set_aside(scene, map, *node, "it held up a lane");
+        }
         let stays = |it: &Member| {
             !self.is_gone(scene, map, *it) && !scene.is_leaving(it.node) && !blamed.contains(&it.node)
         };
         let mut members: Vec<_> = present.iter().copied().filter(stays).collect();
         let is_hurt = members.len() < present.len();
 
-        // A node that has history is taken back at once. A stranger is taken at once only if the
-        // lane cannot go on without one.
+        // A new member owes no history, so it is taken at once.
         while members.len() < wanted
+            && (is_hurt || placement.is_active() || members.len() < fewest)
             && let Some(recruit) = self.balance.recruit(scene, map, lane, &members, members.len() < fewest)
-            && (members.len() < fewest
-                || present.iter().any(|it| it.node == recruit.node && !scene.is_running(*it))
-                || (!is_hurt && placement.is_active() && age >= RECRUIT_AFTER))
-            && !(blamed.contains(&recruit.node) && members.len() >= fewest)
         {
             members.push(recruit);
+        }
+        // A member that is slow, full or draining goes as soon as another can take its seat. They go one at a
+        // time, so that some member always has the lane's keys.
+        if members == *present
+            && scene.is_settled(lane, placement)
+            && let Some(unfit) = members.iter().position(|member| !scene.fit.contains(&member.node))
+            && let Some(recruit) = self.balance.recruit(scene, map, lane, &members, false)
+        {
+            reached!("a member that was slow, full or draining was replaced");
+            members[unfit] = recruit;
         }
         if members.len() < fewest {
             return None;
@@ -284,9 +330,9 @@ impl Planner {
             self.opening_grace
                 .insert(lane, MAX_OPENING_GRACE.min(2 * grace.max(host.tuning.failure_timeout)));
         }
-        if members.first() != present.first() {
-            self.balance.choose_head(scene, map, lane, placement, &mut members);
-        } else if members == *present && !placement.is_active() && age >= OPEN_WITHIN.max(grace) {
+        if members != *present {
+            self.balance.seat(scene, map, lane, placement, &mut members);
+        } else if !placement.is_active() && age >= OPEN_WITHIN.max(grace) {
             reached!("a head that could not open its generation was passed over");
             members.rotate_left(1);
             return Some(members);
@@ -295,7 +341,7 @@ impl Planner {
     }
 
     /// The members to drop for holding the lane up, going by the head's complaint.
-    fn blame(&mut self, scene: &Scene, lane: Lane, placement: &Placement) -> Vec<NodeId> {
+    fn blame(&mut self, scene: &Scene, map: &Map, lane: Lane, placement: &Placement) -> Vec<NodeId> {
         let (now, head) = (scene.host.now, placement.head().node);
         let is_current = |heartbeat: &&Heartbeat| heartbeat.version == scene.host.map.version;
         let news = scene.heartbeat(head).filter(is_current).and(scene.roll.news(head, lane));
@@ -322,10 +368,9 @@ impl Planner {
         if standstill.0 != tip {
             *standstill = (tip, now);
         }
-        let is_benched = |node: &NodeId| self.benched.get(node).is_some_and(|(until, _)| now < *until);
         if now - standstill.1 < STANDSTILL
-            && self.benched.keys().any(is_benched)
-            && !blamed.iter().any(|node| is_benched(node) || scene.is_disk_slow(*node))
+            && !map.set_aside.is_empty()
+            && !blamed.iter().any(|node| map.set_aside.contains(node) || scene.is_disk_slow(*node))
         {
             return Vec::new();
         }
@@ -335,15 +380,6 @@ impl Planner {
             blamed.retain(|node| scene.is_disk_slow(*node));
         } else if blamed.len() > 1 || has_complained {
             blamed = vec![head];
-        }
-        for node in &blamed {
-            reached!("a member was blamed for holding up its lane");
-            let (until, strikes) = self.benched.entry(*node).or_insert((now, 0));
-            if now >= *until {
-                tracing::warn!(%node, %lane, "passing over a node that held up a lane");
-                *strikes = if now - *until > FORGIVE_AFTER { 0 } else { MAX_STRIKES.min(*strikes + 1) };
-                *until = now + FIRST_BENCH * (1 << strikes.saturating_sub(1));
-            }
         }
         blamed
     }

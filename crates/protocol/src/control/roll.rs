@@ -42,8 +42,9 @@ impl Roll {
         let orphan_since =
             heartbeat.orphan.then(|| before.and_then(|entry| entry.orphan_since).unwrap_or(now));
         let health = &heartbeat.health;
-        self.stirred |=
-            before.is_none() || health.leaving || health.lanes.iter().any(|lane| !lane.laggards.is_empty());
+        self.stirred |= before.is_none_or(|it| it.heartbeat.health.disk_full != health.disk_full)
+            || health.leaving
+            || health.lanes.iter().any(|lane| !lane.laggards.is_empty());
         self.nodes.insert(node, Entry { heartbeat, heard: now, down: false, orphan_since });
     }
 

@@ -10,6 +10,7 @@ use sennit_wire::{
 };
 
 use super::{Admission, Sources};
+use crate::history::RangeMap;
 use crate::host::{Asker, Host};
 
 /// How far ahead to read a remote region's admissions. It also bounds one step of a catch-up.
@@ -28,18 +29,21 @@ pub(crate) struct Remote {
     pub definitions: Vec<TopicDefinition>,
     /// All of its admissions and topics up to this epoch have been read.
     known_through: Epoch,
+    /// Those up to this one are of no more use.
+    passed: Epoch,
     next: Index,
     reading: Option<Ticket>,
 }
 
 impl Remote {
     pub fn new(origin: Origin) -> Self {
-        let (admissions, sources, definitions) = Default::default();
-        Self { origin, admissions, sources, definitions, known_through: Epoch(0), next: 1, reading: None }
+        let (admissions, sources, definitions, known_through, passed) = Default::default();
+        Self { origin, admissions, sources, definitions, known_through, passed, next: 1, reading: None }
     }
 
     pub fn read_on(&mut self, host: &mut Host, admitted: &Links) {
         let (origin, admitted) = (self.origin, admitted[self.origin]);
+        self.passed = admitted;
         self.admissions.retain(|admission| admission.epoch > admitted);
         self.sources.retain(|(epoch, _)| *epoch > admitted);
         let stream = Stream { lane: host.layout.epoch_lane(), origin };
@@ -47,22 +51,40 @@ impl Remote {
             && self.admissions.len() < WINDOW
             && host.store.tip(stream).position.index >= self.next
         {
-            let seek = Seek { from: self.next, after: Stamp::end_of(admitted), ..Seek::default() };
+            let seek = self.seek();
             let want = Want::Runs(Selection::Only(vec![Shard::CATALOGUE, Shard::ADMISSIONS]));
             match host.find(
                 Query { stream, seek, want, max_bytes: PAGE_BYTES, last_epoch: None },
                 Asker::Opener(origin),
             ) {
-                Ok(answer) => self.take(answer),
+                Ok(answer) => self.take_or_request(host, answer),
                 Err(ticket) => self.reading = Some(ticket),
             }
         }
     }
 
-    pub fn hear_answer(&mut self, ticket: Ticket, answer: Answer) {
+    pub fn hear_answer(&mut self, host: &mut Host, ticket: Ticket, answer: Answer) {
         if self.reading.take_if(|reading| *reading == ticket).is_some() {
-            self.take(answer);
+            self.take_or_request(host, answer);
         }
+    }
+
+    /// Has what is missing copied to this node. The region's own admissions are read from far back. Another's
+    /// are all here, but only the record before them can show that.
+    fn take_or_request(&mut self, host: &mut Host, answer: Answer) {
+        let stream = Stream { lane: host.layout.epoch_lane(), origin: self.origin };
+        if let Some(gap) = host.store.gaps(stream).last().filter(|_| answer == Answer::Missing) {
+            let first = match self.origin == host.origin {
+                true => RangeMap::first_lacking(host, stream, self.seek()),
+                false => *gap.end(),
+            };
+            host.ranges.request(host.now, stream, first..=(first + WINDOW as Index).min(*gap.end()));
+        }
+        self.take(answer);
+    }
+
+    fn seek(&self) -> Seek {
+        Seek { from: self.next, after: Stamp::end_of(self.passed), ..Seek::default() }
     }
 
     fn take(&mut self, answer: Answer) {

@@ -80,7 +80,7 @@ impl Opener {
     pub fn hear_answer(&mut self, host: &mut Host, origin: Origin, ticket: Ticket, answer: Answer) {
         self.provenance.handle_answer(host, ticket, &answer);
         if let Some(remote) = self.remotes.iter_mut().find(|remote| remote.origin() == origin) {
-            remote.hear_answer(ticket, answer);
+            remote.hear_answer(host, ticket, answer);
         }
         self.stirred = true;
     }

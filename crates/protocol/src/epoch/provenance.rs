@@ -109,7 +109,10 @@ impl Provenance {
             Answer::Records(records) => records.first().and_then(|it| it.generation_at(position.index)),
             // Every region had admitted it before it was trimmed.
             Answer::Trimmed => Some(position.generation),
-            Answer::Page(_) | Answer::Missing => None,
+            Answer::Page(_) | Answer::Missing => {
+                let stream = Stream { lane: host.layout.epoch_lane(), origin };
+                return host.ranges.request(host.now, stream, position.index..=position.index);
+            }
         };
         match generation {
             Some(generation) if generation == position.generation => {

@@ -17,10 +17,10 @@ mod pipeline;
 
 use std::time::Duration;
 
-use sennit_storage::{Answer, Ticket, Trim};
+use sennit_storage::{Answer, Ticket};
 use sennit_wire::{
-    Epoch, Generation, Lane, Links, NodeId, Origin, Principal, Refusal, Request, Response, SlotReport, Stamp,
-    Time, Wire, WriterId,
+    Epoch, Generation, Lane, Links, NodeId, Origin, Position, Principal, Refusal, Request, Response,
+    SlotReport, Stamp, Time, Wire, WriterId,
 };
 
 use self::ends::Ends;
@@ -36,7 +36,7 @@ use crate::control::Placement;
 use crate::epoch::{News, Opener, Progress, create_topic};
 use crate::host::Host;
 use crate::lane::{Change, KeyClaim, Log, Sealed, Synced};
-use crate::retention::{Holding, Horizons, TrimPoint, Trimmer, Usage};
+use crate::retention::{Horizons, RetentionMessage, Trimmer, Usage};
 
 /// How often a head repeats its progress to the epoch lane when nothing has changed.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
@@ -101,13 +101,17 @@ pub(crate) struct Head {
 
 impl Head {
     /// Opens a generation on top of a log that has every committed record.
-    pub fn open(host: &mut Host, log: &Log, placement: &Placement) -> Self {
-        tracing::info!(lane = %log.lane, generation = %placement.generation(), "leading");
+    pub fn open(host: &mut Host, log: &Log, placement: &Placement, is_fork: bool) -> Self {
+        tracing::info!(lane = %log.lane, generation = %placement.generation(), is_fork, "leading");
         host.totals.generations += 1;
         let (mut pen, inherited) = Pen::new(host, log, placement.generation());
         let mut pipeline = Pipeline::new(host, log.lane, placement);
         if pen.state.birth.0 == 0 {
             pen.change(host, Change::Born(host.birth()));
+        }
+        if is_fork {
+            let index = host.store.last(log.lane).index + 1;
+            pen.change(host, Change::Fork(Position { generation: placement.generation(), index }));
         }
         pen.seal(host);
         pipeline.send(host, &mut pen);
@@ -323,7 +327,7 @@ impl Head {
         self.pipeline.catch_up(host, log, node, theirs, transfers);
     }
 
-    pub fn hear_synced(&mut self, host: &Host, from: NodeId, synced: Synced) {
+    pub fn hear_synced(&mut self, host: &mut Host, from: NodeId, synced: Synced) {
         self.pipeline.hear_synced(host, from, synced);
     }
 
@@ -333,7 +337,7 @@ impl Head {
 
     pub fn hear_answer(&mut self, host: &mut Host, origin: Origin, ticket: Ticket, answer: Answer) {
         if origin == host.origin {
-            self.trimmer.handle_answer(ticket, answer.clone());
+            self.trimmer.handle_answer(host, ticket, answer.clone());
         }
         if let Some(opener) = &mut self.opener {
             opener.hear_answer(host, origin, ticket, answer);
@@ -435,6 +439,7 @@ impl Head {
     fn has_room(&self, host: &Host) -> bool {
         host.store.unsynced_bytes() < MAX_UNSYNCED_BYTES
             && self.pipeline.has_room(host, self.pen.unsent_bytes())
+            && !self.pipeline.awaits_disk(host)
     }
 
     pub fn uncommitted_bytes(&self) -> usize {
@@ -479,18 +484,10 @@ impl Head {
         }
     }
 
-    pub fn handle_missed(&mut self, host: &Host, origin: Origin, point: TrimPoint) {
-        self.trimmer.handle_missed(host, &mut self.pen, origin, point);
-    }
-
-    pub fn handle_surveyed(&mut self, host: &Host, origin: Origin, trim: Trim) {
+    pub fn handle_retention(&mut self, host: &Host, from: NodeId, message: RetentionMessage) {
         if !self.pipeline.is_choked() {
-            self.trimmer.handle_surveyed(host, &mut self.pen, origin, trim);
+            self.trimmer.handle(host, &mut self.pen, from, message);
         }
-    }
-
-    pub fn handle_holdings(&mut self, from: NodeId, holdings: Vec<Holding>) {
-        self.trimmer.handle_holdings(from, holdings);
     }
 
     /// The members, perhaps the head itself, that have kept the lane waiting for too long.
@@ -500,10 +497,6 @@ impl Head {
 
     pub fn stall(&self, host: &Host) -> Option<String> {
         self.pipeline.stall(host)
-    }
-
-    pub fn delays_us(&self) -> Vec<(NodeId, u64)> {
-        self.pipeline.delays_us()
     }
 
     pub fn slot_reports(&self, host: &Host) -> Vec<SlotReport> {

@@ -8,6 +8,7 @@ use sennit_wire::{Generation, Index, Lane, Layout, Links, NodeId, Record, Summar
 
 use super::{Pen, Reply};
 use crate::control::Placement;
+use crate::history::RangeMap;
 use crate::host::Host;
 use crate::lane::{Kind, Log, Nudge, ReplicaMessage, Replicate, Sealed, Synced};
 use crate::scheduler::RateWindow;
@@ -42,9 +43,6 @@ const FULL_DISK_ROUND: Duration = Duration::from_millis(100);
 /// is at stake.
 const COPY_PATIENCE: u32 = 10;
 
-/// About how many answers a follower's delay is smoothed over.
-const DELAY_MEMORY: u32 = 32;
-
 #[derive(Debug)]
 pub(super) struct Pipeline {
     lane: Lane,
@@ -62,6 +60,10 @@ pub(super) struct Pipeline {
     barrier_sent: Time,
     barrier_wanted: bool,
     own_copies: Links,
+    /// The newest record that the head's own disk has been timed on.
+    timed: Index,
+    /// When every member last had room.
+    had_room_at: Time,
 }
 
 #[derive(Debug)]
@@ -80,8 +82,6 @@ struct Peer {
     node: NodeId,
     synced: Synced,
     heard: Time,
-    /// From sending it a record to hearing that it is synced, smoothed.
-    delay: Duration,
     /// What it had synced at the last tick, and how long it may stay there before a nudge.
     stood_at: Index,
     nudge_at: Time,
@@ -101,7 +101,6 @@ impl Pipeline {
             node,
             synced: Synced::default(),
             heard: host.now,
-            delay: Duration::ZERO,
             stood_at: 0,
             nudge_at: host.now + NUDGE_AFTER,
             transfers: 0,
@@ -124,6 +123,8 @@ impl Pipeline {
             barrier_sent: host.now,
             barrier_wanted: false,
             own_copies: Links::default(),
+            timed: 0,
+            had_room_at: host.now,
         }
     }
 
@@ -173,6 +174,13 @@ impl Pipeline {
 
     pub fn is_disk_full(&self, host: &Host) -> bool {
         host.is_disk_full() || self.followers.iter().any(|peer| peer.synced.disk_full)
+    }
+
+    /// Whether appends should wait, and not be refused, because a member that is full is about to be replaced.
+    pub fn awaits_disk(&self, host: &Host) -> bool {
+        self.is_disk_full(host)
+            && host.now - self.had_room_at < host.tuning.failure_timeout
+            && RangeMap::has_spare_node(host, self.lane)
     }
 
     /// Stages the pen's sealed records, and sends them on.
@@ -251,13 +259,13 @@ impl Pipeline {
         }
     }
 
-    pub fn hear_synced(&mut self, host: &Host, from: NodeId, synced: Synced) {
+    pub fn hear_synced(&mut self, host: &mut Host, from: NodeId, synced: Synced) {
         let began =
             self.in_flight.iter().find(|record| record.index == synced.index).map(|record| record.began);
-        if let Some(Peer { synced: known, heard, delay, .. }) = self.peer(from) {
+        if let Some(Peer { synced: known, heard, .. }) = self.peer(from) {
             *heard = host.now;
             if let Some(began) = began.filter(|_| synced.index > known.index) {
-                *delay = (*delay * (DELAY_MEMORY - 1) + (host.now - began)) / DELAY_MEMORY;
+                host.commit_delays.record(host.now, from, host.now - began);
             }
             *known = Synced {
                 index: synced.index.max(known.index),
@@ -282,6 +290,11 @@ impl Pipeline {
 
     /// Commits the oldest record if every member has synced it, and returns what waited for that.
     pub fn commit_next(&mut self, host: &mut Host, log: &mut Log) -> Option<Vec<Reply>> {
+        let synced = self.in_flight.iter().rfind(|record| record.mark <= host.store.durable());
+        if let Some(record) = synced.filter(|record| record.index > self.timed) {
+            self.timed = record.index;
+            host.commit_delays.record(host.now, host.me.node, host.now - record.began);
+        }
         self.in_flight.front().filter(|oldest| self.awaited(host, oldest).next().is_none())?;
         let InFlight { index, bytes, replies, .. } = self.in_flight.pop_front()?;
         self.window.record(host.now, bytes as u64);
@@ -320,6 +333,9 @@ impl Pipeline {
     }
 
     pub fn tick(&mut self, host: &mut Host) {
+        if !self.is_disk_full(host) {
+            self.had_room_at = host.now;
+        }
         for place in 0..self.in_flight.len() {
             if self.awaited(host, &self.in_flight[place]).count() <= self.followers.len() {
                 self.in_flight[place].first_synced.get_or_insert(host.now);
@@ -358,7 +374,7 @@ impl Pipeline {
     /// What a follower can be expected to copy. Beyond what is admitted, that comes only through the
     /// gateway, which may be new and cut off from the origin.
     fn obtainable_copies(&self, host: &Host) -> Links {
-        let replicas = (self.followers.len() + 1).min(host.tuning.replicas.into());
+        let replicas = self.followers.len() + 1;
         let (mut obtainable, admitted) = (self.own_copies, &host.tip(self.lane).links);
         for origin in host.remote_origins() {
             if let Some(place) = Layout::gateway(host.origin, origin, replicas).checked_sub(1) {
@@ -367,10 +383,6 @@ impl Pipeline {
             }
         }
         obtainable
-    }
-
-    pub fn delays_us(&self) -> Vec<(NodeId, u64)> {
-        self.followers.iter().map(|peer| (peer.node, peer.delay.as_micros() as u64)).collect()
     }
 
     pub fn laggards(&self, host: &Host) -> Vec<NodeId> {

@@ -1,13 +1,20 @@
 //! A replica's log: the records in the store, and the state that the committed ones add up to.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use sennit_storage::RecoveredLane;
-use sennit_wire::{Generation, Index, Lane, Malformed, NodeId, Position, Record, RunId, Summary, Wire};
+use sennit_wire::{
+    Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, RunId, Stream, Summary,
+    Wire,
+};
 
 use super::keys::{RunFetcher, RunName};
 use super::{Change, Kind, Lineage, ReplicaMessage, State};
+use crate::control::Placement;
 use crate::host::Host;
-use crate::retention::apply_trims;
+use crate::retention::{TrimPoint, apply_trims, has_uncommitted_trim};
+use crate::rollback::Comparison;
 
 #[derive(Debug)]
 pub(crate) struct Log {
@@ -17,6 +24,10 @@ pub(crate) struct Log {
     /// The highest commit mark that start-up saw, even if damage cut the log short of it.
     commit_seen: Index,
     diverged: bool,
+    /// For a node outside the lane: what a member last said of it, if this log was a prefix of that.
+    verified: Option<(Lineage, Position)>,
+    /// The trims that a member has told of, which may be newer than the state's.
+    heard_trims: PerOrigin<Index>,
     fetcher: RunFetcher,
 }
 
@@ -39,10 +50,19 @@ pub(crate) struct Transfer {
     tail: Vec<Record>,
 }
 
+/// A member's account of the committed log, for a node outside the lane.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct CommitInfo {
+    lineage: Lineage,
+    tip: Position,
+    trims: BTreeMap<Origin, TrimPoint>,
+}
+
 impl Log {
     pub fn recover(lane: Lane, recovered: Option<RecoveredLane>, host: &Host) -> Result<Self, Malformed> {
-        let (state, fetcher) = Default::default();
-        let mut log = Self { lane, state, commit_seen: 0, diverged: false, fetcher };
+        let (state, heard_trims, fetcher) = Default::default();
+        let mut log =
+            Self { lane, state, commit_seen: 0, diverged: false, verified: None, heard_trims, fetcher };
         if let Some(RecoveredLane { state, records, commit_seen, attachments }) = recovered {
             log.commit_seen = commit_seen;
             if let Some(state) = state {
@@ -76,6 +96,64 @@ impl Log {
 
     pub fn has_diverged(&self) -> bool {
         self.diverged
+    }
+
+    fn diverge(&mut self, host: &mut Host) {
+        if !std::mem::replace(&mut self.diverged, true) {
+            tracing::error!(lane = %self.lane, "this disk has committed records that the lane has lost");
+            host.ranges.is_stale = true;
+        }
+    }
+
+    /// The newest committed log that this one is known to be a prefix of. It may be this one.
+    pub fn verified_log(&self, host: &Host) -> (&Lineage, Position) {
+        let own = host.tip(self.lane).position;
+        let heard = self.verified.as_ref().filter(|(_, tip)| *tip > own);
+        heard.map_or((&self.state.lineage, own), |(lineage, tip)| (lineage, *tip))
+    }
+
+    pub fn verified_generation(&self, host: &Host) -> Generation {
+        self.verified_log(host).1.generation
+    }
+
+    /// How far the lane is known to have committed a trim of the origin's stream.
+    pub fn trimmed_through(&self, origin: Origin) -> Index {
+        self.state.retention.0.trimmed_through(origin).max(self.heard_trims[origin])
+    }
+
+    pub fn commit_info(&self, host: &Host) -> CommitInfo {
+        let (lineage, trims) = (self.state.lineage.clone(), self.state.retention.0.trims.clone());
+        CommitInfo { lineage, tip: host.tip(self.lane).position, trims }
+    }
+
+    /// Settles the tail, verifies the rest of the log, and drops what the lane has trimmed.
+    pub fn handle_commit_info(&mut self, host: &mut Host, CommitInfo { lineage, tip, trims }: CommitInfo) {
+        // An older account could be from a log that the lane has since gone on without.
+        if host.map.placement(self.lane).is_none_or(|placement| tip.generation < placement.active) {
+            return;
+        }
+        let before = (self.verified_generation(host), host.store.tail(self.lane).len());
+        self.end_tail(host, &lineage, tip);
+        match Comparison::of(host.tip(self.lane).position, &lineage, tip) {
+            Comparison::Diverged => return self.diverge(host),
+            Comparison::Newer(_) => return,
+            Comparison::Prefix if tip > self.verified_log(host).1 => self.verified = Some((lineage, tip)),
+            Comparison::Prefix => {}
+        }
+        if tip >= self.verified_log(host).1 {
+            self.heard_trims = PerOrigin::default();
+            trims.iter().for_each(|(origin, point)| self.heard_trims[*origin] = point.trim.index());
+            // Version 0.2 let each disk trim for itself.
+            for (&origin, point) in trims
+                .iter()
+                .filter(|(origin, _)| has_uncommitted_trim(host, self, **origin))
+                .collect::<Vec<_>>()
+            {
+                host.store.lower_trim(Stream { lane: self.lane, origin }, &point.trim);
+            }
+        }
+        apply_trims(host, self.lane, &trims);
+        host.ranges.is_stale |= before != (self.verified_generation(host), host.store.tail(self.lane).len());
     }
 
     pub fn tell(&self, host: &mut Host, to: NodeId, generation: Generation, kind: Kind) {
@@ -149,8 +227,16 @@ impl Log {
         }
     }
 
+    /// Whether the tail is from a generation that the lane no longer remembers, so that its fate cannot be learned.
+    pub fn has_forgotten_tail(&self, host: &Host) -> bool {
+        let first = host.store.tail(self.lane).next();
+        first
+            .zip(self.verified.as_ref())
+            .is_some_and(|(it, (lineage, _))| lineage.generation_at(it.index()).is_none())
+    }
+
     /// Commits what it can of the tail, and drops the rest if a later generation has passed it over.
-    pub fn end_tail(&mut self, host: &mut Host, lineage: &Lineage, tip: Position) {
+    fn end_tail(&mut self, host: &mut Host, lineage: &Lineage, tip: Position) {
         self.settle(host, lineage, tip.index);
         let is_replaced = |first: &Record| lineage.contradicts(first.position());
         if host.store.last(self.lane).generation < tip.generation
@@ -184,16 +270,25 @@ impl Log {
         self.tell(host, to, generation, Kind::Transfer(Box::new(transfer)));
     }
 
+    /// Takes the state and nothing uncommitted, so that this node can hold and verify the lane's old records.
+    pub fn accept_for_repair(&mut self, host: &mut Host, transfer: Transfer) {
+        // H4: a wiped member that took a state of its own generation would pass for one of the lane's own disks.
+        let is_outside = |it: &Placement| {
+            it.is_active() && it.active == transfer.tip.position.generation && !it.has_node(host.me.node)
+        };
+        if host.map.placement(self.lane).is_some_and(is_outside) {
+            reached!("a node took a lane's state in order to repair its history");
+            self.accept(host, Transfer { tail: Vec::new(), ..transfer });
+        }
+    }
+
     /// Only records that the sender's log replaces are dropped, and those were never committed.
     pub fn accept(&mut self, host: &mut Host, transfer: Transfer) {
         let Transfer { lineage, tip, state, tail } = transfer;
         let mine = host.tip(self.lane).position;
         let replaced = |record: &Record| record.index() == mine.index && record.position() != mine;
         if (mine.index <= tip.position.index && lineage.contradicts(mine)) || tail.iter().any(replaced) {
-            if !std::mem::replace(&mut self.diverged, true) {
-                tracing::error!(lane = %self.lane, "this disk has committed records that the lane has lost");
-            }
-            return;
+            return self.diverge(host);
         }
         self.settle(host, &lineage, tip.position.index);
         if host.tip(self.lane).position.index < tip.position.index {
@@ -204,6 +299,7 @@ impl Log {
             self.state = decoded;
             self.store_key_runs(host);
             host.store.install(self.lane, tip, state);
+            host.ranges.is_stale = true;
             self.apply_trims(host);
         }
         for record in tail {

@@ -23,14 +23,14 @@ use bytes::Bytes;
 use sennit_storage::{OpenError, RecoveredLane};
 use sennit_wire::{
     Append, Generation, Index, Lane, Links, NodeId, Origin, Position, ReadAnswer, Record, ReplicaReport,
-    Stream, Wire,
+    Stream, Time, Wire,
 };
 
 use self::follower::Follower;
 use self::keys::RunName;
 pub(crate) use self::keys::{Aging, KeyClaim};
 pub(crate) use self::lineage::Lineage;
-pub(crate) use self::log::{Log, Sealed, Transfer};
+pub(crate) use self::log::{CommitInfo, Log, Sealed, Transfer};
 use self::recovery::Recovery;
 pub(crate) use self::state::{Change, State};
 pub(crate) use self::tags::{TagChange, TagIndex, TagLocks};
@@ -38,12 +38,13 @@ pub(crate) use self::writers::{Known, Name, Settlement};
 use crate::control::LaneNews;
 use crate::control::Placement;
 use crate::head::Head;
+use crate::history::RangeMap;
 use crate::host::Host;
 use crate::retention::{self, RESEND_INTERVAL, RetentionMessage};
 use crate::rollback::Comparison;
 
-/// How often a former member asks what became of its tail.
-const ASK_FATE_EVERY: Duration = Duration::from_millis(500);
+/// How often a node outside the lane repeats a question about it.
+const COMMIT_QUERY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Between the replicas of one lane. A replica ignores generations older than its own.
 #[derive(Clone, Debug, Wire)]
@@ -57,7 +58,7 @@ pub enum Kind {
     /// From a head: take no further part in older generations, and say where your log ends.
     Seal,
     Sealed(Sealed),
-    /// From a recovering head whose log is not the best: send me what I lack.
+    /// From a recovering head whose log is not the best, or a node that is to repair history: send me what I lack.
     Fetch(Sealed),
     /// From a head to a follower that stands still: by now you should have all of this.
     Nudge(Nudge),
@@ -73,10 +74,9 @@ pub enum Kind {
     Synced(Synced),
     /// To the head: the newest epoch of each origin that this follower has wholly on disk.
     Copied(Box<Links>),
-    /// From a former member that still has a tail: what became of it?
-    AskFate,
-    /// Who wrote the committed log, and where it ends.
-    Fate(Lineage, Position),
+    /// From a node outside the lane that holds some of its records: what is committed, and what is trimmed?
+    CommitQuery,
+    CommitInfo(Box<CommitInfo>),
     /// From a member that lacks a run of the lane's idempotency keys, to any node.
     KeyRunRequest(RunName),
     KeyRun {
@@ -134,13 +134,15 @@ pub(crate) struct Replica {
     caught_up: bool,
     /// It has stopped being the head, and has dropped requests that clients are waiting on.
     deposed: bool,
+    commit_query_at: Time,
 }
 
 impl Replica {
     pub fn new(lane: Lane, recovered: Option<RecoveredLane>, host: &mut Host) -> Result<Self, OpenError> {
         let log = Log::recover(lane, recovered, host).map_err(|_| OpenError::State(lane))?;
         log.store_key_runs(host);
-        Ok(Self { log, generation: Generation(0), role: Role::Idle, caught_up: false, deposed: false })
+        let (generation, commit_query_at) = (Generation(0), host.now);
+        Ok(Self { log, generation, role: Role::Idle, caught_up: false, deposed: false, commit_query_at })
     }
 
     pub fn log(&self) -> &Log {
@@ -157,20 +159,24 @@ impl Replica {
         self.caught_up
     }
 
-    /// Whether its disk has the lane's history up to the last known generation. It may then give readers
-    /// what it knows to be committed, even while the lane is not serving.
-    pub fn has_history(&self, host: &Host) -> bool {
-        let (lane, tip) = (self.log.lane, host.tip(self.log.lane).position);
-        let is_own = |it: &Placement| it.has_node(host.me.node) && tip.generation >= it.active;
-        tip.index > 0 && !self.log.has_diverged() && host.map.placement(lane).is_some_and(is_own)
+    /// H1: whether its records are known to be the lane's, as of the last generation known to have committed.
+    /// It may then give out what it knows to be committed, even while the lane is not serving.
+    pub fn is_verified(&self, host: &Host) -> bool {
+        let (generation, birth) = (self.log.verified_generation(host), self.log.state.birth.0);
+        let is_current = |placement: &Placement| generation > Generation(0) && generation >= placement.active;
+        !self.log.has_diverged()
+            && (birth == 0 || birth == host.birth())
+            && (self.caught_up || host.map.placement(self.log.lane).is_some_and(is_current))
     }
 
     /// Turns a reader away unless the last record that it was sent is in this log, or is sure to be.
     /// After a rollback it would otherwise go on from the same index in another history.
     pub fn refuse_reader(&self, host: &Host, seen: Position) -> Option<ReadAnswer> {
-        let (tip, is_active) = (host.tip(self.log.lane).position, self.is_active(host));
-        match Comparison::of(seen, &self.log.state.lineage, tip) {
-            Comparison::Prefix if is_active || seen.index <= tip.index => None,
+        let ((lineage, tip), is_active) = (self.log.verified_log(host), self.is_active(host));
+        // Outside the lane, this node serves only old records, so a reader may have seen any later one.
+        let is_outside = host.is_outside(self.log.lane);
+        match Comparison::of(seen, lineage, tip) {
+            Comparison::Prefix if is_active || is_outside || seen.index <= tip.index => None,
             Comparison::Diverged if is_active => Some(ReadAnswer::RolledBack),
             _ => Some(ReadAnswer::Elsewhere),
         }
@@ -229,6 +235,7 @@ impl Replica {
             reached!("a message from an old generation was refused");
             return;
         }
+        let is_verified = matches!(kind, Kind::CommitQuery) && self.is_verified(host);
         let log = &mut self.log;
         match (kind, &mut self.role) {
             (Kind::Seal, _) => log.tell(host, from, generation, Kind::Sealed(log.sealed(host))),
@@ -249,11 +256,11 @@ impl Replica {
             (Kind::Commit(index), Role::Follower(follower)) => follower.commit(host, log, index),
             (Kind::Synced(synced), Role::Head(head)) => head.hear_synced(host, from, synced),
             (Kind::Copied(closed), Role::Head(head)) => head.hear_copied(host, from, &closed),
-            (Kind::AskFate, _) => {
-                let fate = Kind::Fate(log.state.lineage.clone(), host.tip(log.lane).position);
-                log.tell(host, from, generation, fate)
+            (Kind::Transfer(transfer), Role::Idle) => log.accept_for_repair(host, *transfer),
+            (Kind::CommitQuery, _) if is_verified => {
+                log.tell(host, from, generation, Kind::CommitInfo(Box::new(log.commit_info(host))))
             }
-            (Kind::Fate(lineage, tip), Role::Idle) => log.end_tail(host, &lineage, tip),
+            (Kind::CommitInfo(info), Role::Idle) => log.handle_commit_info(host, *info),
             (Kind::KeyRunRequest(name), _) => log.send_key_run(host, from, generation, name),
             (Kind::KeyRun { name, body }, _) => log.handle_key_run(host, name, body),
             (Kind::Retention(message), _) => self.handle_retention(host, from, message),
@@ -262,61 +269,58 @@ impl Replica {
     }
 
     fn handle_retention(&mut self, host: &mut Host, from: NodeId, message: RetentionMessage) {
-        let (log, generation) = (&self.log, self.generation);
+        let (log, generation, is_verified) = (&self.log, self.generation, self.is_verified(host));
         let reply = match (message, &mut self.role) {
-            (RetentionMessage::QueryTrims, _) => RetentionMessage::Trims(log.state.retention.0.trims.clone()),
             (RetentionMessage::QueryHoldings, _) => {
                 RetentionMessage::Holdings(retention::holdings(host, log.lane))
             }
-            (RetentionMessage::Trims(trims), Role::Idle) => {
-                return retention::apply_trims(host, log.lane, &trims);
-            }
-            (RetentionMessage::Missed(origin, point), Role::Head(head)) => {
-                return head.handle_missed(host, origin, *point);
+            (RetentionMessage::Survey(request), Role::Idle)
+                if request.trimmed > log.trimmed_through(request.origin) =>
+            {
+                return log.tell(host, from, generation, Kind::CommitQuery);
             }
             // The head asks again and again, so each request is answered with the result of the one before.
-            (RetentionMessage::Survey(origin, limit), Role::Follower(_) | Role::Idle)
-                if !retention::has_uncommitted_trim(host, log, origin) =>
-            {
-                let stream = Stream { lane: log.lane, origin };
-                host.store.request_survey(stream, *limit);
-                let Some(trim) = host.store.take_survey(stream) else { return };
-                reached!("a follower worked out a trim for a head that lacked history");
-                RetentionMessage::Surveyed(origin, Box::new(trim))
+            (RetentionMessage::Survey(request), Role::Idle | Role::Follower(_)) if is_verified => {
+                request.begin(host, log);
+                let Some(trim) = host.store.take_survey(Stream { lane: log.lane, origin: request.origin })
+                else {
+                    return;
+                };
+                reached!("a holder worked out a trim for a head that lacked history");
+                RetentionMessage::Surveyed(request.origin, Box::new(trim))
             }
-            (RetentionMessage::Surveyed(origin, trim), Role::Head(head)) => {
-                // A former member may have records that the lane was overruled to go on without.
-                let last = trim.through.position;
-                let standing = Comparison::of(last, &log.state.lineage, host.tip(log.lane).position);
-                if origin != host.origin || standing == Comparison::Prefix {
-                    head.handle_surveyed(host, origin, *trim);
-                }
+            (RetentionMessage::QuerySizes { origin, first, last }, _) if is_verified => {
+                RetentionMessage::Sizes(
+                    origin,
+                    retention::measure(host, Stream { lane: log.lane, origin }, first..=last),
+                )
+            }
+            // A former member may have records that the lane was overruled to go on without.
+            (RetentionMessage::Surveyed(origin, trim), _)
+                if origin == host.origin
+                    && Comparison::of(
+                        trim.through.position,
+                        &log.state.lineage,
+                        host.tip(log.lane).position,
+                    ) != Comparison::Prefix =>
+            {
                 return;
             }
-            (RetentionMessage::Holdings(holdings), Role::Head(head)) => {
-                return head.handle_holdings(from, holdings);
-            }
+            (message, Role::Head(head)) => return head.handle_retention(host, from, message),
             _ => return,
         };
         log.tell(host, from, generation, Kind::Retention(reply));
     }
 
-    /// A head decides trims, and a former member asks for them, since it has no other way to free its disk.
-    /// It drops only what the lane has, so whatever a learner still needs from it stays.
     pub fn tick_retention(&mut self, host: &mut Host) {
-        let (lane, is_active) = (self.log.lane, self.is_active(host));
-        let is_undecided = is_active && retention::undo_uncommitted_trims(host, &self.log);
-        let has_records =
-            || host.cluster.origins().any(|origin| host.store.held_bytes(Stream { lane, origin }) > 0);
-        let message = match &mut self.role {
-            Role::Head(head) => return head.tick_retention(host, &self.log),
-            _ if !host.is_beat(RESEND_INTERVAL) => return,
-            Role::Follower(_) if is_undecided => RetentionMessage::Holdings(retention::holdings(host, lane)),
-            Role::Idle if has_records() => RetentionMessage::QueryTrims,
-            _ => return,
-        };
-        if let Some(head) = host.map.placement(lane).map(|placement| placement.head().node) {
-            self.log.tell(host, head, self.generation, Kind::Retention(message));
+        let is_undecided = self.is_active(host) && retention::undo_uncommitted_trims(host, &self.log);
+        match (&mut self.role, host.map.placement(self.log.lane).map(Placement::head)) {
+            (Role::Head(head), _) => head.tick_retention(host, &self.log),
+            (Role::Follower(_), Some(head)) if is_undecided && host.is_beat(RESEND_INTERVAL) => {
+                let holdings = RetentionMessage::Holdings(retention::holdings(host, self.log.lane));
+                self.log.tell(host, head.node, self.generation, Kind::Retention(holdings));
+            }
+            _ => {}
         }
     }
 
@@ -341,29 +345,54 @@ impl Replica {
             Role::Follower(follower) => follower.advance(host, &self.log, copied),
             Role::Head(head) => head.advance(host, &mut self.log, copied),
         }
-        self.caught_up |= self.is_active(host);
+        if !self.caught_up && self.is_active(host) {
+            (self.caught_up, host.ranges.is_stale) = (true, true);
+        }
     }
 
     pub fn tick(&mut self, host: &mut Host) {
         self.log.tick_keys(host, self.generation);
         match &mut self.role {
-            Role::Idle => self.ask_fate(host),
+            Role::Idle => self.query_commits(host),
             Role::Follower(_) => {}
             Role::Recovering(recovery) => recovery.tick(host, &self.log),
             Role::Head(head) => head.tick(host, &self.log),
         }
     }
 
-    /// Every checkpoint repeats a tail, and retention cannot touch it. Yet a former member may not
-    /// just drop its own, which may be the only copy of some committed records.
-    fn ask_fate(&self, host: &mut Host) {
-        let lane = self.log.lane;
-        let tail_end = host.store.tail(lane).next_back().map(Record::position);
-        if host.is_beat(ASK_FATE_EVERY)
-            && let Some(placement) = host.map.placement(lane)
-            && tail_end.is_some_and(|last| last.generation < placement.active)
+    /// Asks a member about the lane, if the lane has got beyond what this node has verified or trimmed.
+    ///
+    /// That settles a former member's tail too. Every checkpoint repeats a tail, and retention cannot touch it.
+    /// Yet it may not just be dropped, since it may be the only copy of some committed records.
+    fn query_commits(&mut self, host: &mut Host) {
+        let (log, lane) = (&self.log, self.log.lane);
+        let Some(placement) = host.map.placement(lane).filter(|_| host.now >= self.commit_query_at) else {
+            return;
+        };
+        let streams = || host.cluster.origins().map(|origin| Stream { lane, origin });
+        let tail_end =
+            host.store.tail(lane).next_back().map(Record::position).filter(|_| !log.has_forgotten_tail(host));
+        let is_behind = |stream: Stream| {
+            host.store.held_bytes(stream) > 0
+                && (log.verified_generation(host) < placement.active
+                    || log.trimmed_through(stream.origin) < RangeMap::trimmed(host, stream))
+        };
+        if !log.has_diverged()
+            && (tail_end.is_some_and(|last| last.generation < placement.active) || streams().any(is_behind))
         {
-            self.log.tell(host, placement.head().node, self.generation, Kind::AskFate);
+            let members = &placement.roster.members;
+            let member = members[host.random.usize(..members.len())].node;
+            self.commit_query_at = host.now + COMMIT_QUERY_INTERVAL;
+            log.tell(host, member, self.generation, Kind::CommitQuery);
+        }
+    }
+
+    /// Asks for the lane's state, which says what is committed and what is admitted.
+    pub fn request_state(&self, host: &mut Host) {
+        let placement =
+            host.map.placement(self.log.lane).filter(|it| it.is_active() && !it.has_node(host.me.node));
+        if let Some(member) = placement.and_then(|placement| placement.nodes().last()) {
+            self.log.tell(host, member, self.generation, Kind::Fetch(self.log.sealed(host)));
         }
     }
 
@@ -372,7 +401,7 @@ impl Replica {
         !matches!(self.role, Role::Idle) && host.tip(self.log.lane).position.generation == self.generation
     }
 
-    /// What the controller should know. `whole` says that no history is missing.
+    /// What the controller should know. `whole` says that it is no learner.
     pub fn news(&self, host: &Host, whole: bool) -> LaneNews {
         let lane = self.log.lane;
         let is_named_head = host.map.placement(lane).is_some_and(|placement| placement.head() == host.me);
@@ -382,10 +411,11 @@ impl Replica {
             Role::Idle if is_named_head => vec![host.me.node],
             _ => Vec::new(),
         };
-        let entries = host.cluster.origins().map(|origin| host.store.tip(Stream { lane, origin }).entries);
-        let delays_us = self.as_head().map_or_else(Vec::new, Head::delays_us);
+        let received_bytes =
+            host.cluster.origins().map(|origin| host.store.grown_bytes(Stream { lane, origin })).sum();
+        let sent_bytes = host.sent_bytes[usize::from(lane.0)];
         let (tip, remote_copies) = (host.tip(lane).position, self.compare_remote_copies(host).collect());
-        LaneNews { lane, tip, entries: entries.sum(), whole, laggards, delays_us, remote_copies }
+        LaneNews { lane, tip, received_bytes, sent_bytes, whole, laggards, remote_copies }
     }
 
     /// Only a serving member compares. Another's log may be one that the lane went on without.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use sennit_wire::{NodeId, Position, Time};
 
 use super::{Kind, Log, Sealed};
-use crate::control::{Member, Placement, Roster};
+use crate::control::{Placement, Roster};
 use crate::head::Head;
 use crate::host::Host;
 
@@ -50,8 +50,10 @@ impl Recovery {
     fn ask(&mut self, host: &mut Host, log: &Log) {
         self.asked = host.now;
         let rosters = self.placement.earlier.iter().chain([&self.placement.roster]);
+        // If every member is lost, the best log is on some node that holds the lane's history.
+        let holders = host.map.present_nodes().filter(|_| self.placement.overruled);
         let mut nodes: Vec<_> =
-            rosters.flat_map(Roster::nodes).filter(|node| *node != host.me.node).collect();
+            rosters.flat_map(Roster::nodes).chain(holders).filter(|node| *node != host.me.node).collect();
         nodes.sort();
         nodes.dedup();
         for node in nodes {
@@ -82,7 +84,10 @@ impl Recovery {
         let (holder, best) = self.best();
         let overruled = self.placement.overruled && host.now - self.began >= OVERRULE_AFTER;
         if self.is_complete(host, mine.last) || (overruled && mine.last == best) {
-            let mut head = Head::open(host, log, &self.placement);
+            let is_fork = mine.last.generation.incarnation() != self.placement.generation().incarnation()
+                || self.placement.overruled
+                || !self.in_doubt(mine.last).all(|roster| self.is_witnessed(roster, mine.last));
+            let mut head = Head::open(host, log, &self.placement, is_fork);
             for (node, (theirs, _)) in self.answers.iter().filter(|(node, _)| self.joined.contains(node)) {
                 head.catch_up(host, log, *node, theirs, 0);
             }
@@ -113,11 +118,19 @@ impl Recovery {
         self.placement.earlier.iter().filter(move |roster| roster.generation >= last.generation)
     }
 
+    fn no_further(&self, node: NodeId, last: Position) -> Option<&Sealed> {
+        self.answers.get(&node).map(|(sealed, _)| sealed).filter(|sealed| sealed.last <= last)
+    }
+
+    fn is_witnessed(&self, roster: &Roster, last: Position) -> bool {
+        roster
+            .members
+            .iter()
+            .any(|member| self.no_further(member.node, last).is_some_and(|it| it.run == member.run))
+    }
+
     fn vouches(&self, host: &Host, roster: &Roster, last: Position) -> bool {
-        let no_further = |node: NodeId| {
-            self.answers.get(&node).map(|(sealed, _)| sealed).filter(|sealed| sealed.last <= last)
-        };
-        let witnessed = |member: &Member| no_further(member.node).is_some_and(|it| it.run == member.run);
+        let no_further = |node| self.no_further(node, last);
         let accounted_for = |node| {
             host.map.is_forgotten(node) || no_further(node).is_some_and(|it| it.commit_seen <= last.index)
         };
@@ -128,8 +141,10 @@ impl Recovery {
             !self.answers.contains_key(&node)
                 && host.map.excluded.get(&node).is_some_and(|exclusion| own_disks >= exclusion.min_disks())
         };
-        roster.members.iter().any(witnessed)
-            || roster.nodes().all(|node| accounted_for(node) || is_excused(node))
+        // H4: a state that an outsider took for repair says nothing of what its generation committed later.
+        let has_a_disk = own_disks > 0 || roster.generation != self.placement.active;
+        self.is_witnessed(roster, last)
+            || (has_a_disk && roster.nodes().all(|node| accounted_for(node) || is_excused(node)))
     }
 
     /// Why the lane is waiting, in words for an operator.

@@ -1,6 +1,8 @@
 //! What a lane remembers besides its entries, and the changes by which records alter it.
 
-use sennit_wire::{Added, Append, Decoder, Lane, Malformed, Principal, Receipt, Record, Stamp, Wire};
+use sennit_wire::{
+    Added, Append, Decoder, Lane, Malformed, Position, Principal, Receipt, Record, Stamp, Wire,
+};
 
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
 
@@ -59,6 +61,8 @@ pub(crate) enum Change {
     Tags(TagChange),
     Catalogue(Box<CatalogueChange>),
     Agreements(AgreementBatch),
+    /// The generation that opens here may have gone on without some committed records.
+    Fork(Position),
 }
 
 impl Change {
@@ -97,6 +101,7 @@ impl State {
             Change::Finish(attempt) => self.agreements.push_legacy(AgreementChange::Finish(attempt)),
             Change::Agreements(_) => unreachable!("a batch is applied with its record"),
             Change::Admit(admission) => self.admissions.push(*admission),
+            Change::Fork(first) => self.lineage.add_fork(first),
             Change::Born(birth) => self.birth = Added(birth),
             Change::Retention(change) => self.retention.0.apply(*change),
             Change::Tags(change) => self.tags.apply(change),

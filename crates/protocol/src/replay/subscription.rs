@@ -15,10 +15,10 @@ use super::searches::{Search, Searches};
 use super::turns::Turns;
 use super::{ReadKey, answer};
 use crate::ConnectionId;
+use crate::history::RangeMap;
 use crate::host::{Asker, Host};
 use crate::read_slots::{Class, Place};
 use crate::scheduler::Background;
-use crate::shipping::damage_ahead;
 
 /// A read lasts this long. If it has had no page by then, an empty one says that the server is there.
 const LEASE: Duration = Duration::from_secs(2);
@@ -203,7 +203,8 @@ impl Subscription {
     pub fn tick(&mut self, host: &mut Host, is_serving: bool) -> bool {
         // A replica that is not up to date finishes what it has, and then sends the reader on.
         if !is_serving && (self.is_at_tip(host) || self.awaits_admission(host)) {
-            answer(host, self.from, self.read.id, ReadAnswer::Elsewhere);
+            let redirect = RangeMap::redirect(host, self.read.stream, self.read.seek);
+            answer(host, self.from, self.read.id, redirect);
             return false;
         }
         host.now - self.renewed < LEASE || !self.is_answered && self.has_room() && self.attempt(host)
@@ -227,7 +228,13 @@ impl Subscription {
 
     fn query(&self, host: &Host, max_bytes: u32) -> Query {
         let (Read { stream, seek, .. }, want) = (&self.read, Want::Runs(self.read.selection.clone()));
-        Query { stream: *stream, seek: *seek, want, max_bytes, last_epoch: self.last_epoch(host) }
+        Query {
+            stream: *stream,
+            seek: RangeMap::narrow(host, *stream, *seek),
+            want,
+            max_bytes,
+            last_epoch: self.last_epoch(host),
+        }
     }
 
     /// Looks for a page, with leave to use the disk. Returns whether the read goes on.
@@ -251,10 +258,11 @@ impl Subscription {
     }
 
     /// Returns whether the read goes on.
-    pub fn handle_answer(&mut self, host: &mut Host, found: Answer) -> bool {
+    pub fn handle_answer(&mut self, host: &mut Host, mut found: Answer) -> bool {
         let stream = self.read.stream;
         (self.wait, self.quiet_through) = (Wait::Window, None);
-        if let Answer::Page(page) = &found {
+        if let Answer::Page(page) = &mut found {
+            page.at_end &= !host.is_outside(stream.lane);
             if self.is_replay {
                 host.scheduler.record_sent(Background::Replay, page.bytes() as u64);
             }
@@ -281,8 +289,7 @@ impl Subscription {
                 let clock = trim.newest_dropped(&self.read.selection);
                 ReadAnswer::Trimmed(Box::new(Summary { clock, ..trim.through }))
             }
-            Answer::Missing => damage_ahead(host, stream, self.read.seek.from)
-                .map_or(ReadAnswer::Elsewhere, ReadAnswer::Damaged),
+            Answer::Missing => RangeMap::redirect(host, stream, self.read.seek),
             _ => ReadAnswer::Elsewhere,
         };
         answer(host, self.from, self.read.id, last_word);
@@ -298,7 +305,7 @@ impl Subscription {
     }
 
     fn send(&mut self, host: &mut Host, mut page: Box<Page>) {
-        let Read { id, seek, need, .. } = &mut self.read;
+        let Read { id, stream, seek, need, .. } = &mut self.read;
         (page.from, self.next) = (self.next, page.next_after(self.next));
         (seek.from, seek.after) = (seek.from.max(self.next), seek.after.max(page.watermark()));
         if page.watermark() >= *need {
@@ -311,6 +318,7 @@ impl Subscription {
         (self.is_answered, page.is_crowded) = (true, self.is_crowded);
         page.lingered_us = std::mem::take(&mut self.lingered).as_micros().try_into().unwrap_or(u32::MAX);
         host.totals.read_bytes += page.bytes() as u64;
+        host.record_sent(stream.lane, if self.is_replay { 0 } else { page.bytes() as u64 });
         answer(host, self.from, *id, ReadAnswer::Page(page));
     }
 }
@@ -319,7 +327,9 @@ impl Subscription {
 /// committed, so a follower need not wait for its own lane's commit. Its pages then reach a reader no later
 /// than the head's word of the admission does.
 pub(super) fn admitted(host: &Host, stream: Stream) -> Option<Epoch> {
-    (stream.origin != host.origin).then(|| host.store.last_links(stream.lane)[stream.origin])
+    // A node outside the lane holds little that is not admitted, and does not hear of admissions.
+    (stream.origin != host.origin && !host.is_outside(stream.lane))
+        .then(|| host.store.last_links(stream.lane)[stream.origin])
 }
 
 /// Whether this replica's copy ends before what the region has admitted.

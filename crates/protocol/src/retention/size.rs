@@ -5,15 +5,20 @@
 //! appended, and a disk that it had filled would refuse those appends for ever. See journal/100.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use sennit_storage::{Answer, SizeSample, Ticket};
-use sennit_wire::{Epoch, Lane, Links, Origin, PerOrigin, Stamp, Stream, Wire};
+use sennit_storage::{Answer, HeldRange, SizeSample, Ticket};
+use sennit_wire::{Epoch, Generation, Index, Lane, Links, Origin, PerOrigin, Stamp, Stream, Wire};
 
+use super::RetentionMessage;
 use crate::epoch::{Admission, Remote};
+use crate::history::RangeMap;
 use crate::host::Host;
+use crate::lane::{Kind, Log};
 
 /// For each stream.
 const MAX_SAMPLES: usize = 64;
+const SIZE_PARTS_PER_DOUBLING: u64 = 8;
 
 /// A place in the region's order: the last stamp of each origin that comes before it.
 pub(super) type Place = PerOrigin<Stamp>;
@@ -35,13 +40,14 @@ struct SizeAfter {
 }
 
 impl Sizes {
-    pub fn measure(host: &Host, lane: Lane) -> Self {
+    pub fn measure(host: &Host, lane: Lane, elsewhere: &SizesElsewhere) -> Self {
         let mut sizes = Self::default();
         for origin in host.cluster.origins() {
             // What a destroyed region sent in part is never admitted, and must not push out the rest.
             let is_retired = host.map.retired.contains(&origin);
             let through = if is_retired { Stamp::end_of(host.tip(lane).links[origin]) } else { Stamp::MAX };
-            let samples = host.store.sample_sizes(Stream { lane, origin }, through);
+            let stream = Stream { lane, origin };
+            let samples = host.store.sample_sizes(stream, through, &elsewhere.parts(host, stream));
             let spaced = || samples.chunks(samples.len().div_ceil(MAX_SAMPLES).max(1)).flat_map(<[_]>::last);
             let size_after = |it: &SizeSample| SizeAfter { stamp: it.clock, bytes: it.bytes };
             sizes.streams.insert(origin, spaced().map(size_after).collect());
@@ -59,6 +65,77 @@ impl Sizes {
             .filter_map(|(origin, sizes)| sizes.get(sizes.partition_point(|it| it.stamp < place[*origin])));
         next.fold(0, |sum, size| sum.saturating_add(size.bytes))
     }
+}
+
+/// What other nodes have told a head of the records that it lacks. Each answer is under its first record.
+#[derive(Debug, Default)]
+pub(super) struct SizesElsewhere(BTreeMap<(Origin, Index), Vec<HeldRange>>);
+
+impl SizesElsewhere {
+    fn parts(&self, host: &Host, stream: Stream) -> Vec<HeldRange> {
+        let gaps: Vec<_> = host.store.gaps(stream).collect();
+        let parts =
+            self.0.range((stream.origin, 0)..=(stream.origin, Index::MAX)).flat_map(|(_, parts)| parts);
+        parts
+            .filter(|it| gaps.iter().any(|gap| gap.contains(&it.first) && gap.contains(&it.last)))
+            .copied()
+            .collect()
+    }
+
+    /// Asks about the first unknown part of each gap. After a trim that is the front again, in new detail.
+    pub fn query(&mut self, host: &mut Host, log: &Log, generation: Generation) {
+        let stream = |origin| Stream { lane: log.lane, origin };
+        self.0.retain(|(origin, _), parts| {
+            parts.iter().any(|it| it.last > host.store.trim(stream(*origin)).index())
+        });
+        for origin in host.cluster.origins() {
+            for gap in host.store.gaps(stream(origin)).collect::<Vec<_>>() {
+                let (mut first, last) = gap.into_inner();
+                while let Some(known) = self.0.get(&(origin, first)).and_then(|parts| parts.last()) {
+                    first = known.last + 1;
+                }
+                if first <= last
+                    && let Some(&node) = RangeMap::holders(host, stream(origin), first).first()
+                {
+                    let query = RetentionMessage::QuerySizes { origin, first, last };
+                    log.tell(host, node, generation, Kind::Retention(query));
+                }
+            }
+        }
+    }
+
+    /// An answer replaces those that it overlaps, so that no record is counted twice.
+    pub fn handle_sizes(&mut self, origin: Origin, parts: Vec<HeldRange>) {
+        let Some((first, last)) = parts.first().zip(parts.last()).map(|(one, other)| (one.first, other.last))
+        else {
+            return;
+        };
+        self.0.retain(|&(of, start), known| {
+            of != origin || last < start || known.iter().all(|it| it.last < first)
+        });
+        self.0.insert((origin, first), parts);
+    }
+}
+
+/// The sizes of the records that this node holds from the start of `range` on. The parts grow with their
+/// distance from it, because a trim needs detail only at the front.
+pub(crate) fn measure(host: &Host, stream: Stream, range: RangeInclusive<Index>) -> Vec<HeldRange> {
+    let (mut parts, mut earlier_bytes) = (Vec::<HeldRange>::new(), 0);
+    let last =
+        host.store.held(stream).find(|held| held.contains(range.start())).map_or(0, |held| *held.end());
+    let range = *range.start()..=last.min(*range.end());
+    for piece in host.store.pieces(stream, range.clone()) {
+        let (first, last) = (piece.first.max(*range.start()), piece.last.min(*range.end()));
+        // Records differ in size, so a part of an extent counts as nothing. That can only make the lane keep more.
+        let bytes = if (first, last) == (piece.first, piece.last) { piece.bytes } else { 0 };
+        match parts.last_mut().filter(|part| (part.bytes + bytes) * SIZE_PARTS_PER_DOUBLING <= earlier_bytes)
+        {
+            Some(part) => (part.last, part.bytes, part.end) = (last, part.bytes + bytes, piece.end),
+            None => parts.push(HeldRange { first, last, bytes, end: piece.end }),
+        }
+        earlier_bytes += bytes;
+    }
+    parts
 }
 
 /// At the epoch lane's head: moves the horizon as lanes report their sizes.
@@ -82,8 +159,8 @@ impl SizeHorizon {
         self.lanes.insert(lane, sizes);
     }
 
-    pub fn handle_answer(&mut self, ticket: Ticket, answer: Answer) {
-        self.admissions.hear_answer(ticket, answer);
+    pub fn handle_answer(&mut self, host: &mut Host, ticket: Ticket, answer: Answer) {
+        self.admissions.hear_answer(host, ticket, answer);
     }
 
     /// A lane that has not reported counts as empty, so a failure can only make the region keep more.

@@ -4,6 +4,8 @@ use sennit_storage::Done;
 use sennit_wire::{Append, NodeId, Principal, Request, Response, Routes, Stamp};
 
 use super::{Life, Server};
+use crate::control::Incarnation;
+use crate::history::{RangeMap, doubtful_end};
 use crate::host::Asker;
 use crate::lane::Replica;
 use crate::message::Message;
@@ -32,6 +34,7 @@ impl Server {
             Input::PeerDown(node) => {
                 self.control.hear_down(node);
                 self.copies.hear_down(node);
+                self.history.handle_down(&mut self.host, node);
             }
             Input::Connected(client) => {
                 self.clients.insert(client);
@@ -59,6 +62,8 @@ impl Server {
                 self.control.handle(host, from, message);
                 self.follow_map();
             }
+            // It may be a straggler from a controller that was lost in a restore, and would seal this replica for good.
+            Message::Replica(_, message) if Incarnation::of(message.generation) > self.control.promised => {}
             Message::Replica(lane, message) => {
                 if let Some(replica) = self.replicas.get_mut(usize::from(lane.0)) {
                     replica.handle(host, from, message);
@@ -70,6 +75,7 @@ impl Server {
                     head.handle(host, log, message);
                 }
             }
+            Message::History(message) => self.history.handle(host, from, message),
             Message::Shipping(message) => self.hear_shipping(from, message),
         }
     }
@@ -135,7 +141,11 @@ impl Server {
                 host.respond(from, Response::Retry { lane })
             }
             Request::Verify { id, stamp, anchor } => {
-                Verification { from, principal, id, anchor }.begin(host, &self.replicas, stamp)
+                Verification { from, principal, id, origin: stamp.origin(), anchor }.begin(
+                    host,
+                    &self.replicas,
+                    stamp,
+                )
             }
             Request::Append(Append { lane, .. })
             | Request::Fence { lane, .. }
@@ -155,13 +165,18 @@ impl Server {
                 if let Some(answer) = local.and_then(|replica| replica.refuse_reader(host, read.seen)) {
                     return host.respond(from, Response::Read { id: read.id, answer });
                 }
+                let tip = host.store.tip(read.stream);
+                if host.is_outside(read.stream.lane) && !read.seek.is_reached_by(tip) {
+                    let answer = RangeMap::redirect(host, read.stream, read.seek);
+                    return host.respond(from, Response::Read { id: read.id, answer });
+                }
                 // A replica that is not up to date answers only if it need not wait to.
-                let can_answer_now =
-                    read.need == Stamp::ZERO || read.seek.from <= host.store.tip(read.stream).position.index;
+                let can_answer_now = read.need == Stamp::ZERO || read.seek.from <= tip.position.index;
                 let is_serving = replica.is_some_and(|replica| {
                     // Only what the lane has committed may be called trimmed.
-                    (replica.serves_reads() || (can_answer_now && replica.has_history(host)))
+                    (replica.serves_reads() || (can_answer_now && replica.is_verified(host)))
                         && !has_uncommitted_trim(host, replica.log(), read.stream.origin)
+                        && doubtful_end(host, read.stream).is_none()
                 });
                 self.replay.read(host, from, principal, *read, is_serving);
             }

@@ -15,6 +15,7 @@ use crate::addresses::AddressBook;
 use crate::config::TICK;
 use crate::control::{Control, HardState, Map, Member, Placement};
 use crate::head::Head;
+use crate::history::{History, RangeMap};
 use crate::host::Host;
 use crate::lane::Replica;
 use crate::replay::Replay;
@@ -42,6 +43,7 @@ pub struct Server {
     /// One for every lane, whether or not this node is a member.
     replicas: Vec<Replica>,
     copies: Copies,
+    history: History,
     feeds: Feeds,
     replay: Replay,
     clients: BTreeSet<ConnectionId>,
@@ -59,6 +61,7 @@ pub struct Server {
     announced_outage: Option<Outage>,
     /// Until then, appends wait for the other regions to be verified.
     verify_until: Time,
+    was_disk_full: bool,
     life: Life,
 }
 
@@ -92,6 +95,8 @@ impl Server {
             me: Member { node, run },
             origin,
             layout: cluster.layout(),
+            commit_delays: Default::default(),
+            sent_bytes: cluster.layout().all_lanes().map(|_| 0).collect(),
             backlog: Backlog::new(baseline, cluster.regions.len() as u8),
             cluster,
             tuning,
@@ -100,6 +105,7 @@ impl Server {
             addresses: AddressBook::default(),
             remote_copies: RemoteCopies::default(),
             boundaries: Default::default(),
+            ranges: RangeMap::default(),
             store,
             uncommitted_bytes: 0,
             scheduler: Scheduler::default(),
@@ -118,6 +124,7 @@ impl Server {
         let replicas = lanes.map(replica).collect::<Result<_, _>>()?;
         let mut server = Self {
             control: Control::new(&host, info, promised),
+            history: History::new(&mut host),
             replicas,
             // The addresses in this map are not followed, since the cluster file may be newer.
             followed: Arc::new(Map { nodes: host.map.nodes.clone(), ..Map::default() }),
@@ -135,6 +142,7 @@ impl Server {
             was_rolled_back: false,
             announced_outage: None,
             verify_until: now.time,
+            was_disk_full: false,
             life: Life::Serving,
         };
         server.host.restore_addresses(addresses);
@@ -188,6 +196,7 @@ impl Server {
             }
         }
         self.copies.follow_map(host);
+        host.ranges.is_stale = true;
         let (old, new) = (before.routes(&host.cluster), host.map.routes(&host.cluster));
         if before.births.0[host.origin] != host.birth() {
             self.clients.clone().into_iter().for_each(|client| self.pong(client));
@@ -218,6 +227,7 @@ impl Server {
         self.make_records();
         self.host.uncommitted_bytes =
             self.replicas.iter().filter_map(Replica::as_head).map(Head::uncommitted_bytes).sum();
+        self.history.advance(&mut self.host, &self.replicas);
         self.feeds.advance(&mut self.host);
         self.replay.advance(&mut self.host);
         let outage = self.outage();
@@ -271,6 +281,9 @@ impl Server {
         if self.host.remote_copies.take_news() {
             self.detect_rollback();
             self.control.hurry(self.host.now + GATHER_OPENINGS_FOR);
+        }
+        if std::mem::replace(&mut self.was_disk_full, self.host.is_disk_full()) != self.was_disk_full {
+            self.control.hurry(self.host.now);
         }
         if self.control.is_heartbeat_due(self.host.now) {
             let health = self.health();
@@ -338,7 +351,8 @@ impl Server {
         Neighbours::tick(host);
         self.replicas.iter_mut().for_each(|replica| replica.tick(host));
         self.replicas.iter_mut().for_each(|replica| replica.tick_retention(host));
-        self.copies.tick(host, &self.replicas);
+        self.history.tick(host, &self.replicas);
+        self.copies.tick(host, &self.replicas, self.history.repairs());
         self.replay.tick(host, |lane| self.replicas[usize::from(lane.0)].serves_reads());
         // Each record says that those before it are committed. After a power cut nothing would say so
         // of the last, and readers could not have it until every node was back.

@@ -1,7 +1,9 @@
 //! What a server says of itself: to the controller, to an operator, and to a simulator.
 
-use sennit_storage::{Space, Store};
-use sennit_wire::{DiskReport, Epoch, ReplicaReport, Report};
+use std::ops::RangeInclusive;
+
+use sennit_storage::Store;
+use sennit_wire::{DiskReport, Epoch, Index, ReplicaReport, Report, Stream};
 
 use super::{Life, Server};
 use crate::control::Health;
@@ -22,7 +24,9 @@ impl Server {
         Health {
             leaving: self.life != Life::Serving,
             disk_busy_ms: self.disk_busy_ms(),
-            disk_full: host.store.space() != Space::Plenty,
+            disk_full: host.is_disk_full(),
+            delays_us: host.commit_delays.floors_us(host.now),
+            passing_ms: Vec::new(),
             lanes: known.map(|replica| replica.news(host, Copies::is_whole(host, replica.log()))).collect(),
         }
     }
@@ -30,6 +34,11 @@ impl Server {
     /// For a simulator's checks, which judge what a server holds and not only what it says.
     pub fn store(&self) -> &Store {
         &self.host.store
+    }
+
+    /// For a simulator's fault model: the records that this node may be about to delete.
+    pub fn releasing(&self) -> Option<(Stream, RangeInclusive<Index>)> {
+        self.history.releasing(self.host.now)
     }
 
     pub fn report(&self) -> Report {
@@ -59,6 +68,7 @@ impl Server {
             },
             replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
             regions,
+            history: self.history.report(&self.replicas),
             scheduler: host.scheduler.report(&self.batching),
             totals: host.totals.clone(),
             ..Report::default()

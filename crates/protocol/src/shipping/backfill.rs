@@ -1,18 +1,21 @@
-//! Filling the gaps in a replica's streams: a learner's history, and whatever a disk has damaged.
+//! Copying the ranges of one lane that the [plan](crate::history) has given to this node.
 
 use std::time::Duration;
 
-use sennit_wire::{Index, Record, Stamp, Stream, Time};
+use sennit_wire::{Index, Record, Stamp, Time};
 
-use super::damage::DamageDetector;
+use super::damage::{DamageDetector, Gap};
 use super::puller::{Fault, Puller, Source};
 use super::{Neighbours, Subject};
-use crate::control::Placement;
+use crate::history::{RangeMap, Repair};
 use crate::host::Host;
-use crate::lane::Log;
+use crate::lane::{Log, Replica};
 
 /// The rest after a source has failed, so that a gap which no one can fill costs little.
 const PAUSE: Duration = Duration::from_millis(60);
+
+/// A lane's state can be large, so it is asked for no more often than this.
+const STATE_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Works on one gap at a time.
 #[derive(Default)]
@@ -21,24 +24,17 @@ pub(super) struct Backfill {
     /// Chooses the gap and the source. It rises with each failure.
     turn: usize,
     resume_at: Time,
+    /// The lane's state here is too old to verify what is to be copied.
+    needs_state: bool,
+    state_request_at: Time,
     /// Whether it has had its one go at the part that exists in no other region.
     tried_unshipped: bool,
     damage: DamageDetector,
 }
 
-/// Every gap in the lane, local ones first, and newer before older.
-pub(super) fn gaps(host: &Host, log: &Log) -> Vec<(Stream, (Index, Index))> {
-    let mut gaps = Vec::new();
-    for origin in host.remote_origins().chain([host.origin]) {
-        let stream = Stream { lane: log.lane, origin };
-        gaps.extend(host.store.gaps(stream).map(|gap| (stream, gap.into_inner())));
-    }
-    gaps.reverse();
-    gaps
-}
-
 impl Backfill {
-    pub fn tick(&mut self, host: &mut Host, log: &Log, placement: &Placement) {
+    /// `repairs` are the lane's, the most urgent first.
+    pub fn tick(&mut self, host: &mut Host, replica: &Replica, repairs: &[Repair]) {
         if let Some(puller) = &mut self.puller {
             puller.tick(host);
         }
@@ -47,25 +43,42 @@ impl Backfill {
             self.turn += 1;
             self.resume_at = host.now + PAUSE;
         }
-        self.puller.take_if(|puller| puller.next > puller.until);
+        if self.puller.take_if(|puller| puller.next > puller.until).is_some() {
+            (self.turn, host.ranges.is_stale) = (0, true);
+        }
+        // Its holder may have come back, or another node may have been quicker.
+        let is_wanted = |puller: &Puller| {
+            repairs.iter().any(|it| {
+                it.stream == puller.subject.stream && it.first <= puller.until && puller.next <= it.last
+            })
+        };
+        self.puller.take_if(|puller| !is_wanted(puller));
+
+        let tip = host.tip(replica.log().lane).position.index;
+        self.needs_state |=
+            tip == 0 || repairs.iter().any(|it| it.stream.origin == host.origin && it.last > tip);
+        if host.now >= self.state_request_at && std::mem::take(&mut self.needs_state) {
+            self.state_request_at = host.now + STATE_REQUEST_INTERVAL;
+            replica.request_state(host);
+        }
         if self.puller.is_none() && host.now >= self.resume_at {
-            self.begin(host, log, placement);
+            self.begin(host, replica.log(), repairs);
         }
     }
 
-    fn begin(&mut self, host: &mut Host, log: &Log, placement: &Placement) {
-        let mut gaps = gaps(host, log);
-        if gaps.is_empty() {
-            self.damage.judge(host, log.lane, &[], &mut gaps);
-            self.turn = usize::from(host.me.node.0) % 2;
+    fn begin(&mut self, host: &mut Host, log: &Log, repairs: &[Repair]) {
+        let mut gaps: Vec<_> = repairs.iter().flat_map(|repair| lacking(host, repair)).collect();
+        let everyone = all_sources(host);
+        self.damage.judge(host, log.lane, &everyone, &mut gaps);
+        if gaps.is_empty() || everyone.is_empty() {
             return;
         }
-        let sources = sources(host, log, placement);
-        self.damage.judge(host, log.lane, &sources, &mut gaps);
-        if sources.is_empty() {
-            return;
-        }
-        let (stream, range) = gaps[self.turn / sources.len() % gaps.len()];
+        let (stream, range) = gaps[self.turn / everyone.len() % gaps.len()];
+        let holders = RangeMap::holders(host, stream, range.0);
+        let source = match holders.first() {
+            Some(holder) if self.turn % everyone.len() < holders.len() => (host.origin, *holder),
+            _ => everyone[self.turn % everyone.len()],
+        };
         let is_local = stream.origin == host.origin;
         let shipped = Neighbours::shipped(host)[host.origin];
         let unshipped_first = is_local
@@ -73,7 +86,6 @@ impl Backfill {
             && shipped < host.store.tip(stream).newest_entry;
         let after = if unshipped_first { Stamp::end_of(shipped) } else { Stamp::ZERO };
         let committed = is_local.then(|| (log.state.lineage.clone(), host.tip(log.lane).position.index));
-        let source = sources[self.turn % sources.len()];
         let mut puller =
             Puller::new(host, Subject { stream, history: true }, source, range, after).vouching(committed);
         puller.extend_credit(host);
@@ -83,30 +95,44 @@ impl Backfill {
     /// Stores the next records, and returns their size.
     pub fn store_next(&mut self, host: &mut Host, log: &Log) -> u64 {
         let Some(puller) = &mut self.puller else { return 0 };
-        let records = puller.take(host).unwrap_or_default();
-        let is_local = puller.subject.stream.origin == host.origin;
-        if is_local && records.iter().any(|record| log.state.lineage.contradicts(record.position())) {
+        let (stream, records) = (puller.subject.stream, puller.take(host).unwrap_or_default());
+        let tip = host.store.tip(stream).position.index;
+        let is_unfit = if stream.origin == host.origin {
+            records.iter().any(|record| log.state.lineage.contradicts(record.position()))
+        } else {
+            // H3: a node that joins the lane reports its tip as whole, so only admitted records may lie in a gap before that.
+            let admitted = Stamp::end_of(host.tip(stream.lane).links[stream.origin]);
+            let is_early = |record: &Record| record.index() > tip && record.summary().clock > admitted;
+            self.needs_state |= records.iter().any(is_early);
+            records.first().is_some_and(|first| first.first_index() > tip + 1 && is_early(first))
+        };
+        if is_unfit {
             puller.fault = Some(Fault::Missing);
             puller.until = Index::MAX;
             return 0;
         }
         reached!("a gap was filled from a peer");
         let bytes = records.iter().map(Record::bytes).map(|bytes| bytes.len() as u64).sum();
+        host.totals.repaired_bytes += bytes;
         records.into_iter().for_each(|record| host.store.add(record));
         puller.extend_credit(host);
         bytes
     }
 }
 
-/// The members, followers first; then nodes that may once have been members; then other regions.
-fn sources(host: &Host, log: &Log, placement: &Placement) -> Vec<Source> {
-    let mut nodes: Vec<_> = placement.nodes().collect();
-    nodes.reverse();
-    nodes.extend(host.map.present_nodes().filter(|node| !placement.has_node(*node)));
-    let local = nodes.into_iter().filter(|node| *node != host.me.node).map(|node| (host.origin, node));
+/// The parts of the range that are not here, and that the store would take.
+fn lacking(host: &Host, &Repair { stream, first, last, .. }: &Repair) -> Vec<Gap> {
+    let tip = host.store.tip(stream).position.index;
+    let beyond_tip = (stream.origin != host.origin).then_some(tip + 1..=Index::MAX);
+    let gaps = host.store.gaps(stream).chain(beyond_tip);
+    let clipped = gaps.map(|gap| (first.max(*gap.start()), last.min(*gap.end())));
+    clipped.filter(|(first, last)| first <= last).map(|range| (stream, range)).collect()
+}
+
+/// Every other node of this region, and then of the regions that answer.
+fn all_sources(host: &Host) -> Vec<Source> {
+    let local = host.map.present_nodes().filter(|node| *node != host.me.node).map(|node| (host.origin, node));
     let reachable = host.remote_origins().filter(|origin| host.neighbours.is_reachable(host.now, *origin));
-    let remote = reachable.flat_map(|origin| {
-        host.neighbours.replicas(origin, log.lane).iter().map(move |node| (origin, *node))
-    });
+    let remote = reachable.flat_map(|origin| host.neighbours.nodes(origin).map(move |node| (origin, node)));
     local.chain(remote).collect()
 }

@@ -6,13 +6,14 @@ use std::collections::{BTreeMap, VecDeque};
 use sennit_storage::{Answer, Mark, Space, Ticket};
 use sennit_wire::{CopyReport, Index, Lane, Links, NodeId, Origin, Record, Stream};
 
-use super::backfill::{Backfill, gaps};
+use super::backfill::Backfill;
 use super::copy::Copy;
 use super::feeds::size;
 use super::packer::Packer;
 use super::puller::{Fault, Puller};
 use super::{Neighbours, Pacing, Status, Subject};
 use crate::control::Births;
+use crate::history::Repair;
 use crate::host::Host;
 use crate::lane::{Log, Replica};
 
@@ -23,6 +24,8 @@ const THRIFTY_COPY_BYTES: u64 = 64 << 10;
 pub(crate) struct Copies {
     /// The lanes that this node is a member of.
     lanes: BTreeMap<Lane, LaneCopies>,
+    /// The lanes that it has history to copy of.
+    backfills: BTreeMap<Lane, Backfill>,
     /// What has been stored and is not yet on disk. Local appends queue behind it, so it is capped.
     unsynced: VecDeque<(Mark, u64)>,
     unsynced_bytes: u64,
@@ -30,7 +33,6 @@ pub(crate) struct Copies {
 
 struct LaneCopies {
     copies: BTreeMap<Origin, Copy>,
-    backfill: Backfill,
     packer: Packer,
     /// The newest epoch of each origin that is wholly on disk.
     closed: Links,
@@ -43,7 +45,6 @@ impl Copies {
                 self.lanes.entry(lane).or_insert_with(|| LaneCopies::new(host, lane));
             } else {
                 self.lanes.remove(&lane);
-                host.damaged.remove(&lane);
             }
         }
     }
@@ -56,17 +57,14 @@ impl Copies {
         let admitted = host.tip(log.lane).links;
         let has_admitted =
             |(origin, epoch)| host.store.tip(Stream { lane: log.lane, origin }).closed >= epoch;
-        gaps(host, log).is_empty() && admitted.iter().all(has_admitted) && log.has_all_keys()
+        admitted.iter().all(has_admitted) && log.has_all_keys()
     }
 
     fn puller(&mut self, Subject { stream, history }: Subject) -> Option<&mut Puller> {
-        let lane = self.lanes.get_mut(&stream.lane)?;
-        let puller = if history {
-            &mut lane.backfill.puller
-        } else {
-            &mut lane.copies.get_mut(&stream.origin)?.puller
-        };
-        puller.as_mut()
+        match history {
+            true => self.backfills.get_mut(&stream.lane)?.puller.as_mut(),
+            false => self.lanes.get_mut(&stream.lane)?.copies.get_mut(&stream.origin)?.puller.as_mut(),
+        }
     }
 
     pub fn hear_records(
@@ -139,10 +137,9 @@ impl Copies {
     }
 
     fn pullers(&mut self) -> impl Iterator<Item = &mut Puller> {
-        let pullers = self.lanes.values_mut().flat_map(|lane| {
-            lane.copies.values_mut().map(|copy| &mut copy.puller).chain([&mut lane.backfill.puller])
-        });
-        pullers.flatten()
+        let copies =
+            self.lanes.values_mut().flat_map(|lane| lane.copies.values_mut()).map(|copy| &mut copy.puller);
+        copies.chain(self.backfills.values_mut().map(|backfill| &mut backfill.puller)).flatten()
     }
 
     /// Stores what has arrived as far as the disk can take it: the oldest epochs first, so that the
@@ -160,7 +157,7 @@ impl Copies {
         {
             self.unsynced_bytes += copy.store_next(host, stream);
         }
-        for (lane, LaneCopies { backfill, .. }) in &mut self.lanes {
+        for (lane, backfill) in &mut self.backfills {
             if self.unsynced_bytes <= cap / 4
                 && cap > 0
                 && backfill.puller.as_ref().is_some_and(Puller::is_ready)
@@ -194,13 +191,13 @@ impl Copies {
         }
     }
 
-    pub fn tick(&mut self, host: &mut Host, replicas: &[Replica]) {
+    pub fn tick(&mut self, host: &mut Host, replicas: &[Replica], repairs: &[Repair]) {
         let map = host.map.clone();
         host.scheduler.inbound_backlog_bytes =
             self.pullers().map(|it| it.backlog_bytes).fold(0, u64::saturating_add);
         let is_split = Neighbours::is_split(host);
 
-        for (&lane, LaneCopies { copies, backfill, packer, .. }) in &mut self.lanes {
+        for (&lane, LaneCopies { copies, packer, .. }) in &mut self.lanes {
             packer.tick(host, is_split);
             let replica = &replicas[usize::from(lane.0)];
             // Before it has caught up, a replica does not know what its region has admitted.
@@ -208,8 +205,17 @@ impl Copies {
                 copies
                     .iter_mut()
                     .for_each(|(&origin, copy)| copy.tick(host, Stream { lane, origin }, placement));
-                backfill.tick(host, replica.log(), placement);
             }
+        }
+        for (lane, _) in
+            self.backfills.extract_if(.., |lane, _| repairs.iter().all(|it| it.stream.lane != *lane))
+        {
+            host.damaged.remove(&lane);
+        }
+        repairs.iter().for_each(|repair| _ = self.backfills.entry(repair.stream.lane).or_default());
+        for (lane, backfill) in &mut self.backfills {
+            let repairs: Vec<_> = repairs.iter().filter(|it| it.stream.lane == *lane).copied().collect();
+            backfill.tick(host, &replicas[usize::from(lane.0)], &repairs);
         }
     }
 
@@ -219,7 +225,7 @@ impl Copies {
             CopyReport {
                 origin,
                 tip: *host.store.tip(Stream { lane, origin }),
-                offered: puller.map(|puller| puller.offered).unwrap_or_default(),
+                offered: puller.and_then(|puller| puller.offered).unwrap_or_default(),
                 source: puller.map(|puller| puller.source.0),
             }
         };
@@ -247,7 +253,6 @@ impl LaneCopies {
         let copy = |origin| (origin, Copy::new(host, Stream { lane, origin }));
         Self {
             copies: host.remote_origins().map(copy).collect(),
-            backfill: Backfill::default(),
             packer: Packer::new(host, lane),
             closed: Links::default(),
         }

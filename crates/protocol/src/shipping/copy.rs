@@ -39,6 +39,8 @@ pub(super) struct Copy {
     pub unsynced: VecDeque<(Mark, Epoch)>,
     /// When a source last sent records that do not follow on from this copy's.
     diverged: Option<Time>,
+    /// The nodes that a source has named for the next records. They come first until the copy has caught up.
+    holders: VecDeque<Source>,
     /// The lane's trim at the last tick.
     trimmed: Index,
 }
@@ -71,6 +73,7 @@ impl Copy {
             }
             bytes += record.bytes().len() as u64;
             host.boundaries.handle_record(stream, host.store.tip(stream), &record);
+            host.ranges.is_stale |= record.first_index() > host.store.tip(stream).position.index + 1;
             host.store.add(record);
         }
         bytes
@@ -98,7 +101,9 @@ impl Copy {
         if self.diverged.is_some_and(|at| host.now - at < RECONSIDER_AFTER) {
             return;
         }
-        let sources = sources(host, stream, placement);
+        self.follow_redirect(host, stream, placement);
+        let mut sources = sources(host, stream, placement);
+        sources.splice(..0, self.holders.front().copied());
         let best = sources.first().copied();
         if let Some(puller) = &mut self.puller {
             puller.tick(host);
@@ -142,6 +147,27 @@ impl Copy {
         self.choose(host, stream, &sources);
     }
 
+    /// Goes to the nodes that hold a backlog, and comes back to the lane's members afterwards.
+    fn follow_redirect(&mut self, host: &Host, stream: Stream, placement: &Placement) {
+        let Some(puller) = self.puller.as_ref().filter(|puller| !puller.is_ready()) else { return };
+        let (region, is_holder) = (puller.source.0, self.holders.front() == Some(&puller.source));
+        match &puller.fault {
+            Some(Fault::HeldBy(nodes)) => {
+                let usual = sources(host, stream, placement).first().copied();
+                let has_usual = usual.is_some_and(|(_, node)| nodes.contains(&node));
+                let others = nodes.iter().filter(|node| !has_usual && **node != host.me.node);
+                self.holders = others.map(|node| (region, *node)).collect();
+                if !self.holders.is_empty() {
+                    reached!("a copy was sent to a node that holds a backlog");
+                }
+            }
+            Some(_) if is_holder => _ = self.holders.pop_front(),
+            None if is_holder && puller.offered.is_some() && !puller.is_offered() => self.holders.clear(),
+            _ if !is_holder => self.holders.clear(),
+            _ => {}
+        }
+    }
+
     /// Begins to pull from the source whose turn it is.
     fn choose(&mut self, host: &mut Host, stream: Stream, sources: &[Source]) {
         let best = sources.first().copied();
@@ -182,16 +208,14 @@ fn is_behind(host: &Host, stream: Stream, puller: &Puller) -> bool {
     lacks_admitted(host, stream) && host.now - puller.advanced >= STALE_AFTER / 4
 }
 
-/// A member that is only there for a move is passed over, so that the move changes no gateway twice.
 fn gateway(host: &Host, stream: Stream, placement: &Placement) -> NodeId {
     let members = &placement.roster.members;
-    members[Layout::gateway(host.origin, stream.origin, members.len().min(host.tuning.replicas.into()))].node
+    members[Layout::gateway(host.origin, stream.origin, members.len())].node
 }
 
 /// The member before this one, in a ring that begins at the gateway. So each passes a stream on once.
-/// A member that is only there for a move is not in the ring.
 fn upstream(host: &Host, placement: &Placement, gateway: NodeId) -> NodeId {
-    let ring = &placement.roster.members[..placement.roster.members.len().min(host.tuning.replicas.into())];
+    let ring = &placement.roster.members;
     let place = ring.iter().position(|member| member.node == host.me.node);
     place.map_or(gateway, |place| ring[(place + ring.len() - 1) % ring.len()].node)
 }
@@ -224,7 +248,7 @@ fn sources(host: &Host, stream: Stream, placement: &Placement) -> Vec<Source> {
         // Each region has its own follower to pull from. A head's link is kept for appends.
         let replicas = |origin| {
             let nodes = host.neighbours.replicas(origin, stream.lane);
-            let followers = nodes.len().min(host.tuning.replicas.into()).saturating_sub(1).max(1);
+            let followers = nodes.len().saturating_sub(1).max(1);
             let first = 1 + (Layout::gateway(origin, host.origin, usize::MAX) - 1) % followers;
             nodes.iter().cycle().skip(first).take(nodes.len()).map(move |node| (origin, *node))
         };

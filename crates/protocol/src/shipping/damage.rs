@@ -59,15 +59,8 @@ impl DamageDetector {
     }
 }
 
-/// The lost records that a read from `from` has met, if the store could not answer it. While the
-/// stream has other gaps ahead, one of those may have been the cause, and there is no telling.
-pub(crate) fn damage_ahead(host: &Host, stream: Stream, from: Index) -> Option<Damage> {
-    let damaged = host.damaged.get(&stream.lane)?.iter().filter(|it| it.stream == stream && it.last >= from);
-    if let Some(damage) = damaged.clone().find(|damage| damage.first <= from) {
-        return Some(*damage);
-    }
-    let lost: u64 = damaged.clone().map(|damage| damage.last - damage.first + 1).sum();
-    let gaps = host.store.gaps(stream).filter(|gap| *gap.end() >= from);
-    let missing: u64 = gaps.map(|gap| gap.end() - gap.start() + 1).sum();
-    damaged.min_by_key(|damage| damage.first).copied().filter(|_| lost == missing)
+/// The lost records that this one is among, if it is.
+pub(crate) fn damage_at(host: &Host, stream: Stream, index: Index) -> Option<Damage> {
+    let mut damaged = host.damaged.get(&stream.lane)?.iter();
+    damaged.find(|it| it.stream == stream && (it.first..=it.last).contains(&index)).copied()
 }

@@ -10,6 +10,7 @@ use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{Epoch, Index, NodeId, Origin, Record, Seek, Shard, Stream, Time};
 
 use super::{Pacing, Pull, ShippingMessage, Status, Subject, window};
+use crate::history::{RangeMap, doubtful_end};
 use crate::host::{Asker, Host};
 use crate::lane::Replica;
 use crate::message::Message;
@@ -50,6 +51,12 @@ struct Feed {
     /// The next record to send, and the next to read.
     next: Index,
     seek: Seek,
+    /// The next record that the puller wanted when it was last heard from.
+    received: Index,
+    /// It has come to a record that is not here, and will say so once the puller has all before it.
+    is_blocked: bool,
+    /// Whether this node will get the stream's later records.
+    is_member: bool,
     /// The records between those two.
     fetched: VecDeque<Record>,
     fetched_bytes: u64,
@@ -131,9 +138,10 @@ impl Feeds {
             self.0.remove(&key);
             return tell(host, key, pull.region, token, Status::Trimmed(point.clone()));
         }
-        if !replica.serves_reads()
-            && !pull.subject.history
-            && host.store.tip(pull.subject.stream).position.index < pull.from
+        // This region's members may take doubtful history as a last resort. They check local records for themselves.
+        let is_last_resort = pull.subject.history && pull.region == host.origin;
+        if !is_last_resort
+            && (!replica.is_verified(host) || doubtful_end(host, pull.subject.stream).is_some())
         {
             self.0.remove(&key);
             return tell(host, key, pull.region, token, Status::Missing);
@@ -144,6 +152,7 @@ impl Feeds {
         if let Some(feed) = self.0.get_mut(&key) {
             (feed.allowed, feed.heard) = (feed.allowed.max(pull.allowed), host.now);
             feed.granted_bytes_per_s = pull.backlog_bytes_per_s;
+            (feed.received, feed.is_blocked, feed.is_member) = (pull.from, false, replica.serves_reads());
             // Records that were given up for lost have arrived after all.
             if pull.from > feed.next {
                 feed.skip_to(pull.from);
@@ -215,6 +224,9 @@ impl Feed {
             region: pull.region,
             token: pull.token,
             seek: Seek { from: pull.from, after: pull.after, ..Seek::default() },
+            received: pull.from,
+            is_blocked: false,
+            is_member: false,
             until: pull.until,
             sent: pull.received,
             allowed: 0,
@@ -270,13 +282,20 @@ impl Feed {
         let present = Drained::new(host, stream);
         let wanted_bytes = self.allowed.saturating_sub(self.sent).clamp(MESSAGE_BYTES, READ_BYTES);
         if self.reading.is_some()
-            || self.drained.as_ref().is_some_and(|drained| !drained.is_outgrown_by(&present))
+            || self.is_blocked
+            || self
+                .drained
+                .as_ref()
+                .is_some_and(|drained| self.is_member && !drained.is_outgrown_by(&present))
             || self.fetched_bytes >= wanted_bytes / 2
             || self.seek.from > self.until
             || !self.has_credit()
             || !host.may_exchange_with(self.region)
         {
             return true;
+        }
+        if !self.is_member && !history && !self.seek.is_reached_by(host.store.tip(stream)) {
+            return self.take(host, key, Answer::Missing);
         }
         let is_far_behind = !history && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
         let want = if is_far_behind { Want::Bundles } else { Want::Records { until: self.until } };
@@ -298,6 +317,13 @@ impl Feed {
     fn take(&mut self, host: &mut Host, key: FeedKey, answer: Answer) -> bool {
         let (_, subject) = key;
         match answer {
+            // A copy that leaps begins one record early. That proves to later seeks that they are not in its gap.
+            Answer::Records(records)
+                if records.first().is_some_and(|it| self.would_leap_to(host, key, it)) =>
+            {
+                self.seek = Seek { from: records[0].first_index() - 1, ..Seek::default() };
+                true
+            }
             Answer::Records(records) if !records.is_empty() => {
                 let (first, last) = (records[0].first_index(), records[records.len() - 1].index());
                 self.record_bytes = size(&records) / (last + 1 - first);
@@ -307,18 +333,30 @@ impl Feed {
             }
             // What was read before the fault is sent first, and the next read meets it again.
             _ if !self.fetched.is_empty() => true,
+            _ if !subject.history && self.received < self.next => {
+                self.is_blocked = true;
+                true
+            }
             // What is trimmed here may be kept elsewhere, and the puller's own lane says whether it is still wanted.
             _ => {
                 let (first, trimmed) = (self.seek.from, host.store.trim(subject.stream).index());
                 let status = match subject.history {
                     true if first <= trimmed => Status::Lacks { first, last: trimmed },
                     true => describe_missing(host, subject.stream, first),
-                    false => Status::Missing,
+                    false => {
+                        let index = RangeMap::first_lacking(host, subject.stream, self.seek);
+                        Status::HeldBy(RangeMap::holders(host, subject.stream, index))
+                    }
                 };
                 tell(host, key, self.region, self.token, status);
                 false
             }
         }
+    }
+
+    fn would_leap_to(&self, host: &Host, (_, subject): FeedKey, record: &Record) -> bool {
+        let before = record.first_index() - 1;
+        !subject.history && before >= self.seek.from && host.store.holds(subject.stream, before..=before)
     }
 
     fn skip_to(&mut self, index: Index) {
@@ -342,6 +380,7 @@ impl Feed {
             records.push(record);
         }
         self.fetched_bytes -= bytes;
+        host.record_sent(subject.stream.lane, if is_live { bytes } else { 0 });
         let last = records.last().expect("the caller has seen a record");
         let next = last.index() + 1;
         if last.summary().closed > self.closed.0 {

@@ -26,11 +26,13 @@ mod window;
 
 use std::collections::BTreeSet;
 
-use sennit_wire::{Index, Links, NodeInfo, Origin, Position, Record, Routes, Stamp, Stream, Summary, Wire};
+use sennit_wire::{
+    Index, Links, NodeId, NodeInfo, Origin, Position, Record, Routes, Stamp, Stream, Summary, Wire,
+};
 
 pub(crate) use self::backlog::{Backlog, Baseline};
 pub(crate) use self::copies::Copies;
-pub(crate) use self::damage::damage_ahead;
+pub(crate) use self::damage::damage_at;
 pub(crate) use self::feeds::{FeedKey, Feeds};
 pub(crate) use self::neighbours::Neighbours;
 use crate::control::Births;
@@ -141,6 +143,8 @@ pub(crate) enum Status {
         tip: Summary,
     },
     Missing,
+    /// The next records are on these nodes of the source's region.
+    HeldBy(Vec<NodeId>),
     /// For history: the source has none of these records, as opposed to being unable to send them now.
     Lacks {
         first: Index,

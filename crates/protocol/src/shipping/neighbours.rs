@@ -106,6 +106,10 @@ impl Neighbours {
         route.map_or(&[], |route| &route.replicas)
     }
 
+    pub fn nodes(&self, origin: Origin) -> impl Iterator<Item = NodeId> {
+        self.regions.get(&origin).into_iter().flat_map(|it| &it.routes.nodes).map(|node| node.id)
+    }
+
     pub fn tick(host: &mut Host) {
         if !host.is_beat(HAIL_EVERY) {
             return;
@@ -276,6 +280,10 @@ impl Neighbours {
             }
         }
         shipped
+    }
+
+    pub fn admitted_here(host: &Host) -> Links {
+        admitted_by(host, host.origin)
     }
 
     /// Each living region, and what it is known to have admitted.

@@ -27,6 +27,7 @@ pub(super) type Source = (Origin, NodeId);
 pub(super) enum Fault {
     Silent,
     Missing,
+    HeldBy(Vec<NodeId>),
     Trimmed(Box<TrimPoint>),
 }
 
@@ -37,7 +38,7 @@ pub(super) struct Puller {
     pub next: Index,
     pub until: Index,
     /// The source's newest record, when it last said.
-    pub offered: Summary,
+    pub offered: Option<Summary>,
     /// When records were last taken, or else when the pull began.
     pub advanced: Time,
     pub fault: Option<Fault>,
@@ -77,7 +78,7 @@ impl Puller {
             source,
             next: range.0,
             until: range.1,
-            offered: Summary::default(),
+            offered: None,
             advanced: host.now,
             fault: None,
             lacks: None,
@@ -192,8 +193,9 @@ impl Puller {
         self.loss.note_silence(self.silence(host.now));
         self.heard = Some(host.now);
         match status {
-            Status::Feeding { tip } => self.offered = tip,
+            Status::Feeding { tip } => self.offered = Some(tip),
             Status::Missing => self.fault = Some(Fault::Missing),
+            Status::HeldBy(nodes) => self.fault = Some(Fault::HeldBy(nodes)),
             Status::Lacks { first, last } => {
                 (self.fault, self.lacks) = (Some(Fault::Missing), Some(first..=last))
             }
@@ -210,7 +212,7 @@ impl Puller {
 
     /// Whether the source has said that it has the next record.
     pub fn is_offered(&self) -> bool {
-        self.offered.position.index >= self.next
+        self.offered.is_some_and(|tip| tip.position.index >= self.next)
     }
 
     pub fn is_ready(&self) -> bool {

@@ -24,6 +24,13 @@ impl Durability {
             .is_some_and(|nodes| nodes.contains(&node))
     }
 
+    /// It says yes if the generation's members were never seen.
+    pub fn was_member(&self, node: NodeId, stream: Stream, generation: Generation) -> bool {
+        self.members
+            .get(&(stream, generation))
+            .is_none_or(|members| members.is_empty() || members.contains(&node))
+    }
+
     pub fn note_synced(&mut self, node: NodeId, record: &Record) {
         self.synced_by.entry((record.header().stream, record.position())).or_default().push(node);
     }

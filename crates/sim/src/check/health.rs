@@ -21,7 +21,7 @@ fn judge_region(world: &World, region: Origin) -> Result<(), String> {
         world.server(node).map(|it| it.report()).ok_or_else(|| format!("a node is down: n{node}"))
     };
     let reports = world.nodes_of(region).into_iter().map(report).collect::<Result<Vec<_>, _>>()?;
-    for Report { node, controller, routes, disk, .. } in &reports {
+    for Report { node, controller, routes, disk, history, .. } in &reports {
         require(controller.leader.is_some(), || {
             format!("a node has no leader: n{node}, awaiting {:?}", controller.awaited)
         })?;
@@ -33,6 +33,12 @@ fn judge_region(world: &World, region: Origin) -> Result<(), String> {
         require(controller.draining.is_empty(), || format!("a node is draining: {:?}", controller.draining))?;
         require(controller.members.len() >= reports.len().min(3), || {
             format!("the controller is short: {controller:?}")
+        })?;
+        require(controller.set_aside.is_empty(), || {
+            format!("a node is set aside: {:?}", controller.set_aside)
+        })?;
+        require(history.is_complete && history.short_ranges == 0 && history.unheard.is_empty(), || {
+            format!("a node's range map is not whole: n{node} has {history:?}")
         })?;
         require(!disk.full, || format!("a disk is full: n{node}"))?;
     }

@@ -2,13 +2,13 @@
 //!
 //! Whether an entry may go is worked out here from the true time, the true logs and the settings, and
 //! never from what a server has decided. Every trim on every disk is held to that as it happens, and so
-//! is every reader that is told "trimmed". Once the cluster has healed, every other entry must be on every
-//! replica, and be read.
+//! is every reader that is told "trimmed". Once the cluster has healed, every other entry must be on a full
+//! set of nodes, and be read.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sennit_storage::Options;
+use sennit_storage::{Options, Store};
 use sennit_wire::{
     Epoch, Layout, Links, NodeId, Origin, PerOrigin, Record, Shard, Stamp, Stream, Summary, Time,
 };
@@ -186,8 +186,41 @@ pub fn judge_read(world: &World, reader: ReaderId) {
     }
 }
 
-/// The first replica that lacks something beyond its trim, or that differs from its head about what is gone.
-/// With every trim judged as it moved, none means that each replica has each entry that must be kept.
+/// How many of the stream's records the region has committed, or needs for what it has admitted.
+pub fn owed_records(world: &World, region: Origin, stream: Stream) -> u64 {
+    let (records, admitted) =
+        (world.checks.commits.records(stream), world.checks.admissions.admitted_by(region));
+    match admitted[stream.origin] {
+        _ if stream.origin == region => records.len() as u64,
+        Epoch(0) => 0,
+        epoch => {
+            records.len().min(records.partition_point(|record| record.summary().closed < epoch) + 1) as u64
+        }
+    }
+}
+
+/// The first of the stream's records up to `last` that is not trimmed, and is on fewer running nodes than it should be.
+pub fn short_record(world: &World, region: Origin, stream: Stream, last: u64) -> Option<u64> {
+    let nodes = world.nodes_of(region);
+    let stores = || nodes.iter().filter_map(|node| Some(world.server(*node)?.store()));
+    let wanted = usize::from(world.shape.tuning.replicas).min(nodes.len());
+    let first = stores().map(|store| store.trim(stream).index()).max().unwrap_or(0) + 1;
+    let truth = world.checks.commits.records(stream);
+    let has = |store: &&Store, index: u64| {
+        store.holds(stream, index..=index)
+            || store.tail(stream.lane).any(|it| it.index() == index && *it == truth[index as usize - 1])
+    };
+    // The number of copies can fall only where some node's range ends.
+    let ends = stores().flat_map(|store| {
+        let tail_end = store.tail(stream.lane).map(Record::index);
+        store.held(stream).map(|range| *range.end()).chain(tail_end)
+    });
+    let starts = ends.map(|end| end + 1).chain([first]).filter(|index| (first..=last).contains(index));
+    starts.filter(|index| stores().filter(|store| has(store, *index)).count() < wanted).min()
+}
+
+/// The first record that is short of a copy, or replica that differs from its head about what is gone.
+/// With every trim judged as it moved, none means that each entry that must be kept has all of its copies.
 pub fn obstacle(world: &World) -> Option<String> {
     world.regions().into_iter().find_map(|region| {
         let admitted = world.checks.admissions.admitted_by(region);
@@ -197,11 +230,24 @@ pub fn obstacle(world: &World) -> Option<String> {
         streams.find_map(|stream| {
             let replicas = world.replicas(region, stream.lane);
             let stores = || replicas.iter().filter_map(|node| Some((node, world.server(*node)?.store())));
+            if let Some(index) = short_record(world, region, stream, owed_records(world, region, stream)) {
+                return Some(format!(
+                    "a record is short of a copy: {index} of {stream:?} in region {region}"
+                ));
+            }
             let (_, head) = stores().next()?;
+            let holders = world
+                .nodes_of(region)
+                .into_iter()
+                .filter_map(|node| Some((node, world.server(node)?.store())));
+            let is_stale = |store: &Store| {
+                store.first_held(stream).is_some_and(|first| first <= head.trim(stream).index())
+            };
+            if let Some((node, _)) = { holders }.find(|(_, store)| is_stale(store)) {
+                return Some(format!("a node keeps what its lane has trimmed: n{node} of {stream:?}"));
+            }
             let (node, _) = stores().find(|(_, store)| {
-                store.trim(stream) != head.trim(stream)
-                    || store.gaps(stream).next().is_some()
-                    || store.tip(stream).closed < admitted[stream.origin]
+                store.trim(stream) != head.trim(stream) || store.tip(stream).closed < admitted[stream.origin]
             })?;
             Some(format!("a replica lacks entries that its lane keeps, or keeps more: n{node} of {stream:?}"))
         })

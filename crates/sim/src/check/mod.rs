@@ -73,6 +73,11 @@ struct Seen {
 }
 
 impl Checks {
+    /// Whether the node was a member of the newest generation that has committed a record.
+    pub fn was_member(&self, node: NodeId, stream: Stream) -> bool {
+        self.durability.was_member(node, stream, self.commits.newest_generation(stream))
+    }
+
     pub fn new(Shape { cluster, tuning, storage, .. }: &Shape, nodes: usize) -> Self {
         // A region with fewer nodes than `min_replicas` makes do with those that it has.
         let fewest = |region: &Region| region.nodes.len().min(tuning.min_replicas.into());

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! lag       within TOLERANCE of the age of the oldest entry that is not admitted, and 0 if there is none
-//! healthy   every node runs; every lane has its replicas, with room and with all that they should hold;
+//! healthy   every node runs; every lane has its replicas, with room; every record has its copies;
 //!           no entry has been missing anywhere for longer than Status::MAX_HEALTHY_LAG
 //! healthy for NOTICE_WITHIN on end
 //!           no head is cut from a follower, and no record has waited that long to be committed
@@ -19,6 +19,7 @@ use sennit::status::{Lag, LaneStatus};
 use sennit_storage::Space;
 use sennit_wire::{Epoch, Lane, NodeId, Origin, Record, Stream, Time};
 
+use super::kept;
 use crate::dice::ms;
 use crate::world::{DAWN_MS, MAX_WALL_LEAD_MS};
 use crate::{Party, World};
@@ -167,12 +168,16 @@ impl StatusCheck {
             let admitted =
                 due.checked_sub(1).map(|last| world.checks.commits.records(local)[last].summary().links);
             for stream in world.cluster.origins().map(|origin| Stream { lane, origin }) {
-                if let Some(gap) = store.gaps(stream).next() {
-                    return Err(format!("n{node} lacks records {gap:?} of {stream:?}"));
-                }
                 if store.tip(stream).closed < admitted.map_or(Epoch(0), |links| links[stream.origin]) {
                     return Err(format!("n{node} lacks admitted epochs of {stream:?}"));
                 }
+            }
+        }
+        for stream in world.cluster.origins().map(|origin| Stream { lane, origin }) {
+            let due = self.committed_at[&stream].partition_point(|at| world.now() - *at >= NOTICE_WITHIN);
+            let last = kept::owed_records(world, region, stream).min(due as u64);
+            if let Some(index) = kept::short_record(world, region, stream, last) {
+                return Err(format!("record {index} of {stream:?} is short of a copy"));
             }
         }
         Ok(())

@@ -2,45 +2,80 @@
 //!
 //! It assumes that for every committed record, some replica that synced it keeps an undamaged disk
 //! until repair is done. So before a disk is harmed, copies of the region's disks are opened to see
-//! what each would really give back. The harm is allowed if each lane is left one *keeper*: a disk
-//! with all that the lane has committed and admitted. Everything else may go, controller included.
+//! what each would really give back. The harm is allowed if it leaves a *keeper* for each lane's state, and for
+//! each record that the lane has committed or admitted. Everything else may go, controller included.
+//!
+//! A node deletes its copy once `replicas` others vouch for theirs. So it also assumes that a record never has
+//! that many copies with damage that their nodes have not noticed, and a copy that is being released is no keeper.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use sennit_protocol::stored;
 use sennit_storage::{Answer, Found, MemoryDisk, Options, Query, Scratch, Store, Want};
 use sennit_wire::{Index, Lane, Links, NodeId, Origin, Seek, Stream};
 
 use crate::World;
+use crate::check::kept;
 
 /// The scrubber takes a step for each stream of each segment.
 const SCRUB_STEPS: u64 = 400;
 
-/// For each lane, its keepers.
-pub struct Keepers(Vec<Vec<NodeId>>);
+/// The copies of each thing that must be kept.
+pub struct Keepers {
+    copies: BTreeSet<Copies>,
+    replicas: usize,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Copies {
+    keepers: Vec<NodeId>,
+    /// The nodes that may believe that they have it, and do not.
+    deceived: Vec<NodeId>,
+}
 
 impl Keepers {
     /// A disk that may have a `flipped` bit is read through, and not only opened.
     pub fn find(world: &World, region: Origin, flipped: &BTreeSet<NodeId>) -> Self {
-        let mut keepers: Vec<_> = world.cluster.layout().all_lanes().map(|_| Vec::new()).collect();
+        let mut disks = Vec::new();
         for node in world.nodes_of(region).into_iter().filter(|node| !is_undermined(world, *node)) {
             // A power cut can lose what was written, but also bring back a file that was deleted,
             // and a damaged disk may have nothing else. A keeper must do with or without one.
             let is_suspect = flipped.contains(&node);
             let cuts = if is_suspect { &[true, false][..] } else { &[true] };
             let copies = cuts.iter().map(|is_cut| Copy::open(world, node, *is_cut, is_suspect));
-            let Some(mut copies) = copies.collect::<Option<Vec<_>>>() else { continue };
-            for (lane, keepers) in (0..).map(Lane).zip(&mut keepers) {
-                keepers.extend(copies.iter_mut().all(|copy| copy.keeps(world, region, lane)).then_some(node));
+            disks.extend(copies.collect::<Option<Vec<_>>>().map(|copies| (node, copies)));
+        }
+        let mut copies = BTreeSet::new();
+        for lane in world.cluster.layout().all_lanes() {
+            let has_state = |(node, cuts): &&(NodeId, Vec<Copy>)| {
+                world.checks.was_member(*node, Stream { lane, origin: region })
+                    && cuts.iter().all(|it| it.has_state(world, region, lane))
+            };
+            let keepers = disks.iter().filter(has_state).map(|(node, _)| *node).collect();
+            copies.insert(Copies { keepers, deceived: Vec::new() });
+            for stream in world.cluster.origins().map(|origin| Stream { lane, origin }) {
+                copies.extend(copies_of_records(world, region, stream, &mut disks, flipped));
             }
         }
-        Self(keepers)
+        Self { copies, replicas: world.shape.tuning.replicas.into() }
     }
 
-    /// Counts the node's disk as lost, if every lane can spare it.
+    /// Counts the node's disk as lost, if everything can spare it.
     pub fn spare(&mut self, node: NodeId) -> Option<()> {
-        let can = self.0.iter().all(|keepers| keepers.iter().any(|keeper| *keeper != node));
-        can.then(|| self.0.iter_mut().for_each(|keepers| keepers.retain(|keeper| *keeper != node)))
+        let without = |it: &Copies| Copies {
+            keepers: it.keepers.iter().copied().filter(|it| *it != node).collect(),
+            ..it.clone()
+        };
+        let rest: BTreeSet<_> = self.copies.iter().map(without).collect();
+        rest.iter().all(|it| !it.keepers.is_empty()).then(|| self.copies = rest)
+    }
+
+    /// Whether the node's disk may be damaged without its knowing.
+    pub fn may_deceive(&self, node: NodeId) -> bool {
+        self.copies
+            .iter()
+            .all(|it| it.deceived.len() + usize::from(it.keepers.contains(&node)) < self.replicas)
     }
 
     /// A running process goes on committing on top of damage that it has not noticed. So there must
@@ -52,6 +87,47 @@ impl Keepers {
         let fewest = listed.min(world.shape.tuning.min_replicas.into());
         world.server(node).is_none() || undermined + 1 < fewest
     }
+}
+
+/// The copies of each record that the region has committed or admitted, and has not trimmed.
+fn copies_of_records(
+    world: &World,
+    region: Origin,
+    stream: Stream,
+    disks: &mut [(NodeId, Vec<Copy>)],
+    flipped: &BTreeSet<NodeId>,
+) -> Vec<Copies> {
+    let owed = kept::owed_records(world, region, stream);
+    let mut copies = vec![Copies::default(); owed as usize];
+    for (node, cuts) in disks {
+        let kept: Vec<_> = cuts.iter_mut().map(|copy| copy.kept_records(world, stream, owed)).collect();
+        let releasing =
+            world.server(*node).and_then(|server| server.releasing()).filter(|(of, _)| *of == stream);
+        // A release that is not yet durable is as good as done.
+        let is_held = |index| {
+            world.server(*node).is_none_or(|server| {
+                let store = server.store();
+                index <= store.trim(stream).index()
+                    || index > store.tip(stream).position.index
+                    || store.holds(stream, index..=index)
+            })
+        };
+        for (index, copies) in (1..).zip(&mut copies) {
+            let is_staying =
+                is_held(index) && releasing.as_ref().is_none_or(|(_, range)| !range.contains(&index));
+            copies
+                .keepers
+                .extend((is_staying && kept.iter().all(|kept| kept[index as usize - 1])).then_some(*node));
+        }
+    }
+    for node in flipped.iter().filter(|node| world.region_of(**node) == region) {
+        let believes =
+            |index| world.server(*node).is_none_or(|server| server.store().holds(stream, index..=index));
+        for (index, copies) in (1..).zip(&mut copies) {
+            copies.deceived.extend((believes(index) && !copies.keepers.contains(node)).then_some(*node));
+        }
+    }
+    copies
 }
 
 fn is_undermined(world: &World, node: NodeId) -> bool {
@@ -90,19 +166,30 @@ impl Copy {
         Some(copy)
     }
 
-    fn keeps(&mut self, world: &World, region: Origin, lane: Lane) -> bool {
-        let (commits, local) = (&world.checks.commits, Stream { lane, origin: region });
-        let (last, admitted) = (self.store.last(lane), world.checks.admissions.admitted_by(region));
+    fn has_state(&self, world: &World, region: Origin, lane: Lane) -> bool {
+        let (commits, local, last) =
+            (&world.checks.commits, Stream { lane, origin: region }, self.store.last(lane));
         // A member of the newest generation will also have whatever is about to be committed.
         last.generation == commits.newest_generation(local)
             && last.index >= commits.tip(local).position.index
             && !self.lacking_keys.contains(&lane)
-            && world.cluster.origins().all(|origin| {
-                let stream = Stream { lane, origin };
-                self.store.tip(stream).closed >= admitted[origin]
-                    && self.store.gaps(stream).next().is_none()
-                    && (!self.is_suspect || self.can_read(stream))
-            })
+    }
+
+    /// For each of the stream's first records, whether this disk has it or knows it to be trimmed.
+    fn kept_records(&mut self, world: &World, stream: Stream, count: Index) -> Vec<bool> {
+        let (truth, trimmed) = (world.checks.commits.records(stream), self.store.trim(stream).index());
+        let mut kept: Vec<_> = (1..=count).map(|index| index <= trimmed).collect();
+        let mut keep = |index: Index| kept.get_mut(index as usize - 1).into_iter().for_each(|it| *it = true);
+        for range in self.store.held(stream).collect::<Vec<_>>() {
+            let last = if self.is_suspect { self.readable_through(stream, &range) } else { *range.end() };
+            (*range.start()..=last).for_each(&mut keep);
+        }
+        let tail = self
+            .store
+            .tail(stream.lane)
+            .filter(|record| truth.get(record.index() as usize - 1) == Some(record));
+        tail.for_each(|record| keep(record.index()));
+        kept
     }
 
     /// Damage to an index is found only by scrubbing. The index is then rebuilt from the log, which
@@ -118,18 +205,18 @@ impl Copy {
         }
     }
 
-    fn can_read(&mut self, stream: Stream) -> bool {
-        let mut from = self.store.trim(stream).through.position.index + 1;
-        while from <= self.store.tip(stream).position.index {
-            let (seek, want) = (Seek { from, ..Seek::default() }, Want::Records { until: Index::MAX });
+    fn readable_through(&mut self, stream: Stream, range: &RangeInclusive<Index>) -> Index {
+        let mut from = *range.start();
+        while from <= *range.end() {
+            let (seek, want) = (Seek { from, ..Seek::default() }, Want::Records { until: *range.end() });
             match self.find(Query { stream, seek, want, max_bytes: u32::MAX, last_epoch: None }) {
                 Some(Answer::Records(records)) if !records.is_empty() => {
                     from = records[records.len() - 1].index() + 1
                 }
-                _ => return false,
+                _ => break,
             }
         }
-        true
+        (from - 1).min(*range.end())
     }
 
     fn find(&mut self, query: Query) -> Option<Answer> {

@@ -58,9 +58,9 @@ impl Faults {
             }
 
             Fault::BitFlip => {
-                Keepers::find(world, region, &self.flipped)
-                    .spare(node)
-                    .filter(|()| Keepers::may_undermine(world, node))?;
+                let mut keepers = Keepers::find(world, region, &self.flipped);
+                let is_allowed = keepers.may_deceive(node) && Keepers::may_undermine(world, node);
+                keepers.spare(node).filter(|()| is_allowed)?;
                 self.flipped.insert(node);
                 (0..self.random.pick(&[1, 1, 3, 20])).for_each(|_| world.flip_bit(node));
             }

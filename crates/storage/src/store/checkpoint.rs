@@ -116,7 +116,9 @@ impl Store {
     /// lanes whose tip is zero.
     pub fn checkpoint(&mut self, states: Vec<(Lane, Bytes)>) {
         (self.checkpoints.follows_bulk, self.checkpoints.opened_ms) = (self.is_bulky(), self.wall_ms);
-        self.room.rolled_when_full = self.writer.segment_bytes() >= self.options.full_segment_bytes();
+        // One that its checkpoint alone has filled does not count, or an idle store would roll for ever.
+        self.room.rolled_when_full =
+            self.writer.segment_bytes() >= self.options.full_segment_bytes().max(2 * self.checkpoints.bytes);
         self.seal();
         let id = self.checkpoints.next_id(false);
         self.catalog

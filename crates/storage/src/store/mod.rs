@@ -24,6 +24,7 @@ use self::attachments::Attachments;
 use self::checkpoint::Checkpoints;
 use self::compaction::Compactor;
 use self::find::Reads;
+pub use self::release::HeldRange;
 use self::retention::Retention;
 pub use self::retention::{SizeSample, TrimLimit};
 use self::scrub::Scrubber;
@@ -331,6 +332,11 @@ impl Store {
             }
         }
         Ok(None)
+    }
+
+    /// It rises whenever damage may have made a gap.
+    pub fn loss_count(&self) -> u64 {
+        self.totals.damage_found + self.reads.rebuilds
     }
 
     /// Everything but `busy_ms`, which only the driver knows.

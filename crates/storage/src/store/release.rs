@@ -8,16 +8,82 @@
 
 use std::ops::RangeInclusive;
 
-use sennit_wire::{Index, Stream};
+use sennit_wire::{Index, Stream, Summary, Wire};
 
 use super::Store;
 use crate::format::item::Fact;
+use crate::history::Piece;
+
+/// Consecutive records of one stream that a node holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct HeldRange {
+    pub first: Index,
+    pub last: Index,
+    pub bytes: u64,
+    /// The stream as of the last record, or as of a later one if the range [is cut short](Self::is_cut_short).
+    pub end: Summary,
+}
+
+impl HeldRange {
+    pub fn indexes(&self) -> RangeInclusive<Index> {
+        self.first..=self.last
+    }
+
+    /// Whether it ends inside an extent, as it does before a damaged record.
+    pub fn is_cut_short(&self) -> bool {
+        self.end.position.index != self.last
+    }
+
+    /// An estimate, which takes its records to be of one size.
+    pub fn bytes_within(&self, range: RangeInclusive<Index>) -> u64 {
+        let count = |first: Index, last: Index| u128::from((last + 1).saturating_sub(first));
+        let within = count(self.first.max(*range.start()), self.last.min(*range.end()));
+        (u128::from(self.bytes) * within / count(self.first, self.last).max(1)) as u64
+    }
+}
+
+impl From<&Piece> for HeldRange {
+    fn from(piece: &Piece) -> Self {
+        Self { first: piece.first, last: piece.last, bytes: piece.bytes, end: piece.bound.summary() }
+    }
+}
 
 impl Store {
     /// The records between the trim and the tip that are here, ascending. No two ranges touch.
     pub fn held(&self, stream: Stream) -> impl Iterator<Item = RangeInclusive<Index>> {
         let log = self.log(stream);
         log.history.held().within(log.trim.index() + 1..=log.tip.index())
+    }
+
+    /// The same, with each range's size and end.
+    pub fn held_ranges(&self, stream: Stream) -> impl Iterator<Item = HeldRange> {
+        let history = &self.log(stream).history;
+        let is_one = history.held().within(0..=Index::MAX).count() == 1;
+        self.held(stream).map(move |range| {
+            let (first, last) = (*range.start(), *range.end());
+            let bytes =
+                if is_one { history.bytes() } else { history.overlapping(range).map(|it| it.bytes).sum() };
+            let end = history.piece_at(last).expect("the record is held").bound.summary();
+            HeldRange { first, last, bytes, end }
+        })
+    }
+
+    /// Each extent that has some of these records, as far as it is still read from.
+    pub fn pieces(&self, stream: Stream, range: RangeInclusive<Index>) -> impl Iterator<Item = HeldRange> {
+        self.log(stream).history.overlapping(range).map(HeldRange::from)
+    }
+
+    /// Whether all of these records are here, and committed.
+    pub fn holds(&self, stream: Stream, range: RangeInclusive<Index>) -> bool {
+        let log = self.log(stream);
+        range.is_empty() || (*range.end() <= log.tip.index() && log.history.gaps(range).next().is_none())
+    }
+
+    /// Whether they would also be here after a power cut.
+    pub fn holds_durably(&self, stream: Stream, range: RangeInclusive<Index>) -> bool {
+        let mut pieces = self.log(stream).history.overlapping(range.clone());
+        self.holds(stream, range.clone())
+            && pieces.all(|piece| self.catalog.span(piece, &range).ends_before(self.writer.durable_place))
     }
 
     /// Makes a gap of these records, as far as they lie between the trim and the tip, and frees their

@@ -9,13 +9,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{Links, Stamp, Stream, Summary, Wire};
+use sennit_wire::{Index, Links, Stamp, Stream, Summary, Wire};
 
-use super::{Space, Store};
+use super::{HeldRange, Space, Store};
 use crate::catalog::{Segment, StreamLog};
 use crate::format::item::Fact;
 use crate::format::names::SegmentId;
-use crate::history::Piece;
 use crate::job::chore::{Chore, Deletion};
 use crate::job::survey::Survey;
 use crate::tail::Placed;
@@ -46,8 +45,8 @@ pub struct TrimLimit {
     pub stamp: Stamp,
     /// No record that admits more than this is dropped, since readers need it to place remote entries.
     pub links: Option<Links>,
-    /// Whether to go on over a gap, and so to tell every shard's readers that they lost entries.
-    pub crosses_gaps: bool,
+    /// It goes on over the gaps that end at or before this record, and so tells every shard's readers that they lost entries.
+    pub gaps_through: Index,
 }
 
 /// A record of a stream, and the stream's size from there on.
@@ -120,16 +119,25 @@ impl Store {
     }
 
     /// Samples the oldest part of a stream, oldest first. Records with clocks above `through` do not count.
-    pub fn sample_sizes(&self, stream: Stream, through: Stamp) -> Vec<SizeSample> {
+    /// `elsewhere` has the parts that only other nodes hold, ascending.
+    pub fn sample_sizes(&self, stream: Stream, through: Stamp, elsewhere: &[HeldRange]) -> Vec<SizeSample> {
         let log = self.log(stream);
-        let is_counted = |piece: &&Piece| piece.bound.summary().clock <= through;
-        let pieces = || log.history.overlapping(0..=log.tip.index()).take_while(is_counted);
+        let pieces = || {
+            let mut here = self.pieces(stream, 0..=log.tip.index()).peekable();
+            let mut elsewhere = elsewhere.iter().copied().peekable();
+            let merged = std::iter::from_fn(move || {
+                elsewhere
+                    .next_if(|it| here.peek().is_none_or(|here| it.first < here.first))
+                    .or_else(|| here.next())
+            });
+            merged.take_while(|piece| piece.end.clock <= through)
+        };
         let mut newer_bytes = match log.tip.summary.clock <= through {
-            true => log.history.bytes(),
+            true => log.history.bytes() + elsewhere.iter().map(|it| it.bytes).sum::<u64>(),
             false => pieces().map(|piece| piece.bytes).sum(),
         };
-        let sample = |piece: &Piece| {
-            let Summary { clock, links, .. } = piece.bound.summary();
+        let sample = |piece: HeldRange| {
+            let Summary { clock, links, .. } = piece.end;
             newer_bytes -= piece.bytes;
             // Counting a lone record lets it go even if it is larger than all that is to be kept.
             let bytes = newer_bytes + if piece.first == piece.last { piece.bytes } else { 0 };
@@ -158,7 +166,7 @@ impl Store {
             if piece.first > next {
                 first_gap.get_or_insert(spans.len());
             }
-            if (first_gap.is_some() && !limit.crosses_gaps)
+            if (piece.first > next && piece.first - 1 > limit.gaps_through)
                 || bound.clock.min(Stamp::end_of(bound.newest_entry)) > limit.stamp
                 || !span.ends_before(self.writer.durable_place)
             {

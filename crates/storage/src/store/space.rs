@@ -64,6 +64,13 @@ impl Store {
         }
     }
 
+    /// How much more it can take before it is inside its reserve.
+    pub fn spare_bytes(&self) -> u64 {
+        let spare_bytes =
+            self.free_bytes().saturating_sub(self.options.reserve_on(self.room.capacity.total_bytes));
+        if self.writer.is_stuck() { 0 } else { spare_bytes }
+    }
+
     /// How large the store could be before it was inside its reserve.
     pub fn room_bytes(&self) -> u64 {
         let disk_bytes = self.used_bytes().saturating_add(self.free_bytes());

@@ -101,7 +101,7 @@ fn a_forged_folder_never_causes_a_panic_or_a_hang() {
                     rig.ask(stream, seek, want, 1 << 20);
                 }
                 rig.gaps(stream);
-                rig.store.sample_sizes(REMOTE, Stamp::MAX);
+                rig.store.sample_sizes(REMOTE, Stamp::MAX, &[]);
                 rig.trim(stream, elapsed_ms);
             }
             rig.pass(elapsed_ms);

@@ -95,7 +95,7 @@ fn a_survey_crosses_a_gap_only_if_told_to_and_then_assumes_that_every_shard_lost
     let mut rig = Rig::new(small());
     rig.fill(REMOTE, 50..=200);
     assert_eq!(rig.survey(REMOTE, through(100)), None);
-    let trim = rig.survey(REMOTE, TrimLimit { crosses_gaps: true, ..through(100) }).unwrap();
+    let trim = rig.survey(REMOTE, TrimLimit { gaps_through: u64::MAX, ..through(100) }).unwrap();
     assert!(trim.dropped_above(&only(4), clock(REMOTE, 20)));
 }
 

@@ -79,7 +79,7 @@ pub fn from(index: Index) -> Seek {
 
 /// Lets a trim go as far as this record.
 pub fn through(index: Index) -> TrimLimit {
-    TrimLimit { stamp: Stamp::end_of(Epoch(index)), links: None, crosses_gaps: false }
+    TrimLimit { stamp: Stamp::end_of(Epoch(index)), links: None, gaps_through: 0 }
 }
 
 pub fn only(shard: u32) -> Selection {

@@ -106,6 +106,7 @@ impl Rig {
         let (turn, scratch) = (turn().await, Scratch::new());
         let shell = scratch.shell();
         let mut plan = Plan::new(BINARY, shell.path(".sennit"));
+        plan.set("tuning", "repair_after", "1s");
         (plan.shards, plan.lanes, plan.rtt) = (SHARDS, Some(LANES), Duration::from_millis(40));
         plan.node_config.insert("threads".into(), 1.into());
         adjust(&mut plan);

@@ -41,7 +41,7 @@ impl View {
         leader.map(|report| self.name(report.node))
     }
 
-    /// Whether every lane has all of its replicas, each serving and with the whole history.
+    /// Whether every lane has all of its replicas, each serving, and every range of history has its copies.
     pub fn is_whole(&self) -> bool {
         let wanted = self.reports().map(|report| report.controller.replicas_wanted).max().unwrap_or(0);
         let is_whole = |lane: Lane| {
@@ -54,7 +54,12 @@ impl View {
             });
             [route.replicas.len(), serving.count()] == [usize::from(wanted); 2]
         };
-        self.leader().is_some() && self.lanes().count() > 0 && self.lanes().all(is_whole)
+        let mut joined =
+            self.reports().filter(|report| self.routes.nodes.iter().any(|it| it.id == report.node));
+        joined.all(|report| report.history.is_complete && report.history.short_ranges == 0)
+            && self.leader().is_some()
+            && self.lanes().count() > 0
+            && self.lanes().all(is_whole)
     }
 
     fn name(&self, node: NodeId) -> String {

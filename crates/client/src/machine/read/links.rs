@@ -75,7 +75,7 @@ impl Errand for FindLinks {
             ReadAnswer::Trimmed(_) => Err(trimmed(desk, stamp.origin())),
             ReadAnswer::Damaged(damage) => Err(super::damaged(desk, damage)),
             ReadAnswer::RolledBack => Err(ReadError::RolledBack),
-            ReadAnswer::Forbidden | ReadAnswer::Elsewhere => Err(forbidden(desk)),
+            ReadAnswer::Forbidden | ReadAnswer::Elsewhere | ReadAnswer::HeldBy(_) => Err(forbidden(desk)),
         })
     }
 

@@ -319,7 +319,9 @@ impl Reader {
                     ReadAnswer::Trimmed(_) => return Err(trimmed(desk, origin)),
                     ReadAnswer::Damaged(damage) => return Err(damaged(desk, damage)),
                     ReadAnswer::RolledBack => return Err(ReadError::RolledBack),
-                    ReadAnswer::Forbidden | ReadAnswer::Elsewhere => return Err(forbidden(desk)),
+                    ReadAnswer::Forbidden | ReadAnswer::Elsewhere | ReadAnswer::HeldBy(_) => {
+                        return Err(forbidden(desk));
+                    }
                 }
             }
         }
@@ -335,7 +337,9 @@ impl Reader {
             Some(ReadAnswer::Trimmed(_)) => return Err(trimmed(desk, here)),
             Some(ReadAnswer::Damaged(damage)) => return Err(damaged(desk, damage)),
             Some(ReadAnswer::RolledBack) => return Err(ReadError::RolledBack),
-            Some(ReadAnswer::Forbidden | ReadAnswer::Elsewhere) => return Err(forbidden(desk)),
+            Some(ReadAnswer::Forbidden | ReadAnswer::Elsewhere | ReadAnswer::HeldBy(_)) => {
+                return Err(forbidden(desk));
+            }
         }
         Ok(true)
     }

@@ -89,7 +89,9 @@ impl Probe {
             Some(ReadAnswer::Trimmed(last)) => Ok(Some(Probed::Trimmed(last))),
             Some(ReadAnswer::Damaged(damage)) => Err(damaged(desk, damage)),
             Some(ReadAnswer::RolledBack) => Err(ReadError::RolledBack),
-            Some(ReadAnswer::Forbidden | ReadAnswer::Elsewhere) => Err(forbidden(desk)),
+            Some(ReadAnswer::Forbidden | ReadAnswer::Elsewhere | ReadAnswer::HeldBy(_)) => {
+                Err(forbidden(desk))
+            }
         }
     }
 }

@@ -1,0 +1,295 @@
+//! Finding a node that slows down every append it touches, and finding out when it has recovered.
+//!
+//! Signal:   for half a second, its commits keep taking far longer than the other nodes' do.
+//! Unless:   it is much busier than any node that is on time, or most nodes are late. That is overload.
+//! Then:     it is set aside and loses its lanes, which costs no copying. As in LogDevice, at most a quarter are.
+//! Return:   when it has passed probes for a while. Users' appends are never the test.
+//! See:      journal/99.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use sennit_storage::Mark;
+use sennit_wire::{NodeId, Time};
+
+use super::load::Utilisation;
+use super::scene::Scene;
+use super::{ControlMessage, send};
+use crate::host::Host;
+
+/// A node is late if it takes this many times as long as the quicker ones, and this much more.
+const LATE_FACTOR: u32 = 2;
+const LATE_SLACK: Duration = Duration::from_millis(10);
+
+/// Lateness is put down to load if the node has this many times the work of the busiest that is on time.
+const OVERLOAD_FACTOR: f64 = 1.25;
+
+/// A floor is the delay that was exceeded in two thirds of the moments of this long, and of at least so many. One slow
+/// fsync delays many records, but they all end in one moment.
+const FLOOR_WINDOW: Duration = Duration::from_millis(450);
+const FLOOR_MOMENTS: usize = 3;
+const MOMENT: Duration = Duration::from_millis(50);
+const FLOOR_TIMEOUT: Duration = Duration::from_secs(3);
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// It goes both ways, and is large enough to show a slow link.
+const PROBE_BYTES: usize = 128 << 10;
+
+fn late_after(usual: Duration) -> Duration {
+    LATE_FACTOR * usual + LATE_SLACK
+}
+
+/// How long each member of the lanes that this node leads has lately taken to sync a record.
+#[derive(Default)]
+pub(crate) struct CommitDelays(BTreeMap<NodeId, VecDeque<(Time, Duration)>>);
+
+impl CommitDelays {
+    pub fn record(&mut self, now: Time, member: NodeId, took: Duration) {
+        let moments = self.0.entry(member).or_default();
+        match moments.back_mut().filter(|(began, _)| now - *began < MOMENT) {
+            Some((_, highest)) => *highest = took.max(*highest),
+            None => moments.push_back((now, took)),
+        }
+        while moments.len() > FLOOR_MOMENTS && now - moments[0].0 > FLOOR_WINDOW {
+            moments.pop_front();
+        }
+    }
+
+    pub fn floors_us(&self, now: Time) -> Vec<(NodeId, u64)> {
+        let known =
+            self.0.iter().filter(|(_, it)| it.len() >= FLOOR_MOMENTS && now - it[0].0 < FLOOR_TIMEOUT);
+        let floor_us = |moments: &VecDeque<(Time, Duration)>| {
+            let mut delays: Vec<_> = moments.iter().map(|(_, took)| took.as_micros() as u64).collect();
+            *delays.select_nth_unstable((moments.len() - 1) / 3).1
+        };
+        known.map(|(node, moments)| (*node, floor_us(moments))).collect()
+    }
+
+    /// What was measured before a node was set aside says nothing of it afterwards.
+    pub fn forget(&mut self, is_stale: impl Fn(NodeId) -> bool) {
+        self.0.retain(|node, _| !is_stale(*node));
+    }
+}
+
+/// The floor of a head's delays for one member, which may be itself.
+struct Delay {
+    head: NodeId,
+    member: NodeId,
+    took: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    Head(NodeId),
+    Member(NodeId),
+}
+
+/// The nodes whose lateness is not explained by their load. Those already `set_aside` are left out.
+pub(super) fn slow_nodes(
+    scene: &Scene,
+    utilisation: &Utilisation,
+    set_aside: &BTreeSet<NodeId>,
+) -> Vec<NodeId> {
+    let counts = |node: &NodeId| scene.alive.contains_key(node) && !set_aside.contains(node);
+    let mut delays = Vec::new();
+    for &head in scene.alive.keys().filter(|node| counts(node)) {
+        let floors = scene.heartbeat(head).into_iter().flat_map(|it| &it.health.delays_us);
+        let delay = |&(member, took_us)| Delay { head, member, took: Duration::from_micros(took_us) };
+        delays.extend(floors.filter(|(member, _)| counts(member)).map(delay));
+    }
+    let late = late_nodes(&delays);
+    let on_time: BTreeSet<_> =
+        delays.iter().map(|it| it.member).filter(|node| !late.contains(node)).collect();
+    let proven = on_time.iter().map(|node| utilisation.of(*node)).fold(0.0, f64::max);
+    let is_slow =
+        |node: &NodeId| late.len() < on_time.len() && utilisation.of(*node) <= OVERLOAD_FACTOR * proven;
+    late.iter().copied().filter(is_slow).collect()
+}
+
+/// The fewest nodes that account for the long delays. The two roles are judged apart, since a node may
+/// be slow to send and quick to sync, or the reverse.
+fn late_nodes(delays: &[Delay]) -> BTreeSet<NodeId> {
+    // A head's own disk has no link before it, so that delay would make all others seem long.
+    let mut times: Vec<_> = delays.iter().filter(|it| it.head != it.member).map(|it| it.took).collect();
+    times.sort_unstable();
+    let Some(limit) = times.get(times.len() / 4).copied().map(late_after) else { return BTreeSet::new() };
+    let roles = |it: &Delay| {
+        let head = (it.head != it.member).then_some(Role::Head(it.head));
+        (head.into_iter().chain([Role::Member(it.member)]).collect::<Vec<_>>(), it.took > limit)
+    };
+    let (mut pairs, mut late) = (delays.iter().map(roles).collect::<Vec<_>>(), BTreeSet::new());
+    while let Some(role @ (Role::Head(node) | Role::Member(node))) = latest(&pairs) {
+        late.insert(node);
+        pairs.retain(|(roles, _)| !roles.contains(&role));
+    }
+    late
+}
+
+/// Whoever is late with the largest share of its partners, if that is with its only one, or with two
+/// and at least half.
+fn latest(pairs: &[(Vec<Role>, bool)]) -> Option<Role> {
+    let mut tallies: BTreeMap<Role, (u32, u32)> = BTreeMap::new();
+    for (roles, is_late) in pairs {
+        for role in roles {
+            let (late, all) = tallies.entry(*role).or_default();
+            (*late, *all) = (*late + u32::from(*is_late), *all + 1);
+        }
+    }
+    let suspects = tallies.into_iter().filter(|(_, (late, all))| *late >= 2.min(*all) && 2 * late >= *all);
+    suspects.max_by_key(|(_, (late, all))| (100 * late / all, *late)).map(|(role, _)| role)
+}
+
+/// Tries the nodes that are set aside with something like an append: some bytes each way, and an fsync.
+/// The same probe goes to a node in good standing, for comparison.
+#[derive(Default)]
+pub(super) struct Prober {
+    round: Option<ProbeRound>,
+    /// Since when each node has passed every probe.
+    passing_since: BTreeMap<NodeId, Time>,
+    /// The probes that this node is to answer once their writes are durable: from whom, and when they came.
+    unanswered: VecDeque<(Mark, NodeId, Time, Probe)>,
+}
+
+struct ProbeRound {
+    id: u64,
+    began: Time,
+    suspect: NodeId,
+    control: NodeId,
+    /// For each node that was probed, how long its network and its disk took.
+    results: BTreeMap<NodeId, Option<[Duration; 2]>>,
+}
+
+#[derive(Clone, Debug, sennit_wire::Wire)]
+pub(crate) struct Probe {
+    id: u64,
+    padding: Bytes,
+}
+
+impl Prober {
+    pub fn passing_ms(&self, now: Time) -> Vec<(NodeId, u64)> {
+        self.passing_since.iter().map(|(node, since)| (*node, (now - *since).as_millis() as u64)).collect()
+    }
+
+    /// The epoch lane's first member in good standing is the prober, and its last is the control.
+    pub fn tick(&mut self, host: &mut Host) {
+        let map = host.map.clone();
+        let members =
+            map.placement(host.layout.epoch_lane()).into_iter().flat_map(|placement| placement.nodes());
+        let mut members: Vec<_> = members.collect();
+        members.sort_by_key(|node| map.set_aside.contains(node));
+        if map.set_aside.is_empty() || members.first() != Some(&host.me.node) {
+            return (self.round, self.passing_since) = Default::default();
+        }
+        let is_over = |round: &mut ProbeRound| {
+            let is_answered = round.results.values().all(Option::is_some);
+            host.now - round.began >= if is_answered { PROBE_INTERVAL } else { PROBE_TIMEOUT }
+        };
+        let mut last = None;
+        if let Some(round) = self.round.take_if(is_over) {
+            match round.has_passed(host.me.node) {
+                true => _ = self.passing_since.entry(round.suspect).or_insert(round.began),
+                false => _ = self.passing_since.remove(&round.suspect),
+            }
+            last = Some(round.suspect);
+        }
+        self.passing_since.retain(|node, _| map.set_aside.contains(node));
+        // They take turns, or their probes would queue behind each other.
+        let next = map.set_aside.iter().find(|node| Some(**node) > last).or(map.set_aside.first());
+        if let Some(&suspect) = next.filter(|_| self.round.is_none()) {
+            let control =
+                members.into_iter().rfind(|node| !map.set_aside.contains(node)).unwrap_or(host.me.node);
+            // Random, or compression would make it small.
+            let (id, mut padding) = (host.random.u64(..), vec![0; PROBE_BYTES]);
+            host.random.fill(&mut padding);
+            let probe = Probe { id, padding: padding.into() };
+            let results: BTreeMap<_, _> = [(suspect, None), (control, None)].into();
+            results.keys().for_each(|node| send(host, *node, ControlMessage::Probe(probe.clone())));
+            self.round = Some(ProbeRound { id, began: host.now, suspect, control, results });
+        }
+    }
+
+    /// The caller has just given the store something to write.
+    pub fn handle_probe(&mut self, host: &Host, from: NodeId, probe: Probe) {
+        self.unanswered.retain(|(_, _, came, _)| host.now - *came < PROBE_TIMEOUT);
+        self.unanswered.push_back((host.store.written(), from, host.now, probe));
+    }
+
+    pub fn advance(&mut self, host: &mut Host) {
+        let durable = host.store.durable();
+        while let Some((_, from, came, probe)) = self.unanswered.pop_front_if(|(mark, ..)| *mark <= durable) {
+            send(
+                host,
+                from,
+                ControlMessage::ProbeAck { probe, sync_us: (host.now - came).as_micros() as u64 },
+            );
+        }
+    }
+
+    pub fn handle_ack(&mut self, now: Time, from: NodeId, probe: &Probe, sync: Duration) {
+        if let Some(round) = self.round.as_mut().filter(|round| round.id == probe.id) {
+            let network = (now - round.began).saturating_sub(sync);
+            round.results.entry(from).and_modify(|result| _ = result.get_or_insert([network, sync]));
+        }
+    }
+}
+
+impl ProbeRound {
+    /// A prober that is its own control has no link to compare with, and judges only the disk.
+    fn has_passed(&self, prober: NodeId) -> bool {
+        let results = self.results[&self.suspect].zip(self.results[&self.control]);
+        results.is_some_and(|([network, sync], [usual_network, usual_sync])| {
+            sync <= late_after(usual_sync) && (self.control == prober || network <= late_after(usual_network))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn late(pairs: &[(u16, u16, u64)]) -> Vec<u16> {
+        let delay = |&(head, member, took_ms)| Delay {
+            head: NodeId(head),
+            member: NodeId(member),
+            took: Duration::from_millis(took_ms),
+        };
+        late_nodes(&pairs.iter().map(delay).collect::<Vec<_>>()).into_iter().map(|node| node.0).collect()
+    }
+
+    #[test]
+    fn a_late_node_does_not_give_its_partners_a_bad_name() {
+        let calm = [(1, 2, 3), (2, 3, 4), (3, 1, 3)];
+        let slow_to_send = [(1, 4, 3), (4, 2, 90), (4, 5, 90)];
+        let slow_to_sync = [(1, 4, 80), (2, 4, 80), (4, 2, 3)];
+        for pairs in [slow_to_send, slow_to_sync] {
+            assert_eq!(late(&[calm, pairs].concat()), [4]);
+        }
+    }
+
+    #[test]
+    fn one_busy_lane_is_enough_to_find_a_slow_disk() {
+        assert_eq!(late(&[(1, 1, 30), (1, 2, 2), (1, 3, 2)]), [1]);
+        assert_eq!(late(&[(1, 1, 1), (1, 2, 31), (1, 3, 2)]), [2]);
+    }
+
+    #[test]
+    fn no_node_is_late_when_all_are_slow() {
+        assert_eq!(late(&[(1, 2, 300), (2, 3, 400), (3, 1, 500)]), [0; 0]);
+    }
+
+    #[test]
+    fn one_slow_fsync_raises_no_floor() {
+        let (mut delays, at) = (CommitDelays::default(), |ms| Time(0) + Duration::from_millis(ms));
+        let mut floor_ms = |now_ms, took_ms| {
+            (0..16).for_each(|_| delays.record(at(now_ms), NodeId(1), Duration::from_millis(took_ms)));
+            delays.floors_us(at(now_ms)).first().map(|(_, us)| us / 1000)
+        };
+        let floors = [(0, 1), (100, 1), (200, 1), (900, 300), (1100, 200), (1300, 200)];
+        assert_eq!(
+            floors.map(|(now, took)| floor_ms(now, took)),
+            [None, None, Some(1), Some(1), Some(1), Some(200)]
+        );
+    }
+}

@@ -1,0 +1,151 @@
+//! What one node says that it holds.
+
+use std::collections::BTreeMap;
+
+use sennit_storage::HeldRange;
+use sennit_wire::{Generation, Index, Stamp, Stream, Summary, Wire};
+
+use super::RangeMap;
+use crate::host::Host;
+use crate::lane::Replica;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Inventory {
+    pub streams: BTreeMap<Stream, Holding>,
+}
+
+/// One node's part of one stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Holding {
+    /// The newest generation of the lane that these ranges were verified against.
+    pub verified: Generation,
+    /// The node has records that its lane has lost, so it can hold nothing of the lane until it is wiped.
+    pub has_diverged: bool,
+    /// How far the node knows the lane to have trimmed the stream.
+    pub trimmed: Index,
+    /// Ascending.
+    pub ranges: Vec<(HeldRange, RangeState)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub(crate) enum RangeState {
+    Sealed,
+    /// A member's newest range, which will get all later records too. It may be empty so far.
+    Growing,
+    /// The node has yet to learn whether the lane committed and kept these records.
+    Unverified,
+    /// There is no learning that any more. It counts as no copy, and is released once others have these records.
+    Suspect,
+    /// It is being merged into its neighbours, and counts as no copy.
+    Leaving,
+}
+
+impl RangeState {
+    pub fn is_verified(self) -> bool {
+        !matches!(self, Self::Unverified | Self::Suspect)
+    }
+}
+
+impl Holding {
+    /// The range that has this record, or is going to.
+    pub fn range_at(&self, index: Index) -> Option<&(HeldRange, RangeState)> {
+        let mut ranges = self.ranges.iter();
+        ranges.find(|(it, state)| it.first <= index && (index <= it.last || *state == RangeState::Growing))
+    }
+}
+
+impl Inventory {
+    /// `leaving` has a record of each range that this node is giving up in a merge.
+    pub fn take(host: &Host, replicas: &[Replica], leaving: &BTreeMap<Stream, Index>) -> Self {
+        let mut streams = BTreeMap::new();
+        for replica in replicas {
+            for origin in host.cluster.origins() {
+                let stream = Stream { lane: replica.log().lane, origin };
+                let holding = holding(host, replica, stream, leaving.get(&stream).copied());
+                if !holding.ranges.is_empty() || holding.has_diverged {
+                    streams.insert(stream, holding);
+                }
+            }
+        }
+        Self { streams }
+    }
+}
+
+fn holding(host: &Host, replica: &Replica, stream: Stream, leaving: Option<Index>) -> Holding {
+    let log = replica.log();
+    if log.has_diverged() {
+        return Holding { has_diverged: true, ..Holding::default() };
+    }
+    let is_verified = replica.is_verified(host);
+    let state = |range: &HeldRange| match leaving {
+        _ if !is_verified => RangeState::Unverified,
+        Some(index) if range.indexes().contains(&index) => RangeState::Leaving,
+        _ => RangeState::Sealed,
+    };
+    let mut ranges: Vec<_> = host.store.held_ranges(stream).map(|range| (range, state(&range))).collect();
+
+    let tip = *host.store.tip(stream);
+    let beyond_tip = |last| HeldRange { first: tip.position.index + 1, last, bytes: 0, end: tip };
+    if replica.serves_reads() {
+        match ranges.last_mut().filter(|(range, _)| range.last == tip.position.index) {
+            Some((_, state)) => *state = RangeState::Growing,
+            None => ranges.push((beyond_tip(tip.position.index), RangeState::Growing)),
+        }
+    } else if stream.origin == host.origin && host.store.tail(stream.lane).len() > 0 {
+        let state = if log.has_forgotten_tail(host) { RangeState::Suspect } else { RangeState::Unverified };
+        ranges.push((beyond_tip(host.store.last(stream.lane).index), state));
+    } else if let Some((first, state)) = doubtful_end(host, stream).filter(|_| is_verified) {
+        split_off(host, stream, &mut ranges, first, state);
+    }
+    let (verified, trimmed) = (log.verified_generation(host), log.trimmed_through(stream.origin));
+    Holding { verified, has_diverged: false, trimmed, ranges }
+}
+
+/// For a former member's copy of a remote stream: from where on it may be of another history than the region has.
+///
+/// What was not admitted when the node left may since have been lost by its origin, and written again. An origin's
+/// history forks only with a new incarnation of its controller, so there is no doubt while the members have the same.
+pub(crate) fn doubtful_end(host: &Host, stream: Stream) -> Option<(Index, RangeState)> {
+    let admitted = Stamp::end_of(host.tip(stream.lane).links[stream.origin]);
+    if stream.origin == host.origin || !host.is_outside(stream.lane) {
+        return None;
+    }
+    let end = *host.store.held(stream).last()?.end();
+    let last = host.store.pieces(stream, end..=end).next().filter(|piece| piece.end.clock > admitted)?;
+    let others = RangeMap::holdings(host, stream)
+        .filter(|(node, _)| *node != host.me.node)
+        .flat_map(|(_, it)| &it.ranges);
+    let members: Vec<_> =
+        others.filter(|(_, state)| *state == RangeState::Growing).map(|(it, _)| it.end).collect();
+    let state = if members.is_empty() { RangeState::Unverified } else { RangeState::Suspect };
+    // A member that lacks what was admitted even then shows nothing, and may have nobody else to get it from.
+    let mut whole =
+        members.iter().filter(|end| end.position.index > 0 && end.closed >= admitted.epoch()).peekable();
+    let incarnation = |end: &Summary| end.position.generation.incarnation();
+    if !members.is_empty()
+        && (whole.peek().is_none() || whole.any(|end| incarnation(end) == incarnation(&last.end)))
+    {
+        return None;
+    }
+    let first = host.store.pieces(stream, 0..=end).find(|piece| piece.end.clock > admitted)?.first;
+    Some((first, state))
+}
+
+/// Gives this state to all that is held from `first` on, which is where an extent begins.
+fn split_off(
+    host: &Host,
+    stream: Stream,
+    ranges: &mut Vec<(HeldRange, RangeState)>,
+    first: Index,
+    state: RangeState,
+) {
+    if let Some(place) = ranges.iter().position(|(range, _)| range.first < first && first <= range.last) {
+        let (whole, earlier_state) = ranges[place];
+        let end =
+            host.store.pieces(stream, first - 1..=first - 1).next().expect("the range has this record").end;
+        let before = HeldRange { last: first - 1, bytes: whole.bytes_within(0..=first - 1), end, ..whole };
+        ranges[place].0 = HeldRange { first, bytes: whole.bytes - before.bytes, ..whole };
+        ranges.insert(place, (before, earlier_state));
+    }
+    ranges.iter_mut().filter(|(range, _)| range.first >= first).for_each(|range| range.1 = state);
+}

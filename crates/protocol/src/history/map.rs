@@ -1,0 +1,126 @@
+//! The range map: the inventories of all of a region's nodes, as one node has heard them.
+//!
+//! It may be a second out of date. That can cost a reader a hop, or cause a needless copy, but no
+//! deletion rests on it.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use sennit_storage::HeldRange;
+use sennit_wire::{Index, Lane, NodeId, ReadAnswer, RunId, Seek, Stream, Time};
+
+use super::inventory::{Holding, Inventory, RangeState};
+use crate::host::Host;
+use crate::shipping::damage_at;
+
+/// A node whose inventory has not been renewed for this long is taken to be down.
+pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(1600);
+
+#[derive(Default)]
+pub(crate) struct RangeMap {
+    /// This node is among them.
+    pub(super) nodes: BTreeMap<NodeId, Holder>,
+    /// What this node holds has changed in a way that should not wait for the next inventory.
+    pub is_stale: bool,
+    /// Records that this node needs for its own work, and when it last did.
+    pub(super) needed: BTreeMap<Stream, (RangeInclusive<Index>, Time)>,
+}
+
+pub(super) struct Holder {
+    pub version: InventoryVersion,
+    pub inventory: Inventory,
+    /// How much more its disk has room for.
+    pub room_bytes: u64,
+    /// It counts as down from this time, unless it is heard from before.
+    pub down_at: Time,
+}
+
+/// The life of a process, and how many times its inventory has changed.
+pub(super) type InventoryVersion = (RunId, u64);
+
+impl RangeMap {
+    /// The nodes that are up, and not forgotten.
+    pub(super) fn live(host: &Host) -> impl Iterator<Item = (NodeId, &Holder)> {
+        let nodes = host.ranges.nodes.iter().map(|(node, holder)| (*node, holder));
+        nodes.filter(|(node, holder)| host.now < holder.down_at && !host.map.is_forgotten(*node))
+    }
+
+    pub(super) fn holdings(host: &Host, stream: Stream) -> impl Iterator<Item = (NodeId, &Holding)> {
+        Self::live(host)
+            .filter_map(move |(node, holder)| Some((node, holder.inventory.streams.get(&stream)?)))
+    }
+
+    /// The other nodes that can serve this record. Their order is random, to spread the work.
+    pub fn holders(host: &mut Host, stream: Stream, index: Index) -> Vec<NodeId> {
+        let has_it = |holding: &Holding| holding.range_at(index).is_some_and(|it| it.1.is_verified());
+        let others = Self::holdings(host, stream).filter(|(node, it)| *node != host.me.node && has_it(it));
+        let mut nodes: Vec<_> = others.map(|(node, _)| node).collect();
+        host.random.shuffle(&mut nodes);
+        nodes
+    }
+
+    /// How far any node knows the stream to be trimmed.
+    pub fn trimmed(host: &Host, stream: Stream) -> Index {
+        let active = host.map.placement(stream.lane).map(|placement| placement.active).unwrap_or_default();
+        let current = Self::holdings(host, stream).filter(|(_, holding)| holding.verified >= active);
+        current.map(|(_, holding)| holding.trimmed).max().unwrap_or(0)
+    }
+
+    /// Whether the node holds something of the lane that makes it unfit to be given more.
+    pub(super) fn is_tainted(holder: &Holder, lane: Lane) -> bool {
+        let mut holdings = holder.inventory.streams.iter().filter(|(stream, _)| stream.lane == lane);
+        holdings.any(|(_, it)| {
+            it.has_diverged || it.ranges.iter().any(|(_, state)| *state == RangeState::Suspect)
+        })
+    }
+
+    /// Whether some node outside the lane has room to take a seat in it.
+    pub fn has_spare_node(host: &Host, lane: Lane) -> bool {
+        let is_outside = |node| host.map.placement(lane).is_some_and(|placement| !placement.has_node(node));
+        Self::live(host)
+            .any(|(node, holder)| holder.room_bytes > 0 && host.map.is_serving(node) && is_outside(node))
+    }
+
+    /// Moves a seek past every range that is known to fall short of it. Without this, a node could not
+    /// tell a seek that begins at its first record from one that begins in the gap before.
+    pub fn narrow(host: &Host, stream: Stream, seek: Seek) -> Seek {
+        let has_gap_ahead =
+            host.is_outside(stream.lane) || host.store.gaps(stream).any(|gap| *gap.end() >= seek.from);
+        let Some(placement) = host.map.placement(stream.lane).filter(|_| has_gap_ahead) else { return seek };
+        // A range that the lane has since lost would say nothing of the records that took its place.
+        let holdings = host.ranges.nodes.values().filter_map(|holder| holder.inventory.streams.get(&stream));
+        let ranges = holdings.filter(|it| it.verified >= placement.active).flat_map(|it| &it.ranges);
+        let falls_short = |(range, state): &&(HeldRange, RangeState)| {
+            state.is_verified()
+                && range.first <= range.last
+                && !Seek { from: 0, ..seek }.is_reached_by(&range.end)
+        };
+        Seek {
+            from: ranges.filter(falls_short).map(|(range, _)| range.last + 1).fold(seek.from, Index::max),
+            ..seek
+        }
+    }
+
+    /// For a seek that this node could not answer: the first record that it would have needed, and lacks.
+    pub fn first_lacking(host: &Host, stream: Stream, seek: Seek) -> Index {
+        let from = Self::narrow(host, stream, seek).from.max(host.store.trim(stream).index() + 1);
+        host.store.held(stream).find(|range| range.contains(&from)).map_or(from, |range| range.end() + 1)
+    }
+
+    /// What to tell a reader whose seek this node cannot answer.
+    pub fn redirect(host: &mut Host, stream: Stream, seek: Seek) -> ReadAnswer {
+        let index = Self::first_lacking(host, stream, seek);
+        match (damage_at(host, stream, index), Self::holders(host, stream, index)) {
+            (Some(damage), _) => ReadAnswer::Damaged(damage),
+            (None, holders) if holders.is_empty() => ReadAnswer::Elsewhere,
+            (None, holders) => ReadAnswer::HeldBy(holders),
+        }
+    }
+
+    /// Has some records copied to this node, whether or not they are short of a copy.
+    pub fn request(&mut self, now: Time, stream: Stream, indexes: RangeInclusive<Index>) {
+        self.is_stale |=
+            self.needed.insert(stream, (indexes.clone(), now)).is_none_or(|(before, _)| before != indexes);
+    }
+}

@@ -1,0 +1,320 @@
+//! What should be copied, released and merged.
+//!
+//! Every node works this out from its own range map, and does its own part. Nodes whose maps differ
+//! may copy a range twice, or leave it to each other until they agree. Neither can lose a record.
+
+use std::cmp::Reverse;
+use std::ops::RangeInclusive;
+
+use sennit_storage::HeldRange;
+use sennit_wire::{HistoryReport, Index, NodeId, Stamp, Stream, Time, Wire, checksum};
+
+use super::inventory::{Holding, RangeState};
+use super::map::RangeMap;
+use crate::host::Host;
+use crate::shipping::Neighbours;
+
+/// This node's part of the work, and the state of the region's history.
+#[derive(Default)]
+pub(super) struct Plan {
+    /// The most urgent first.
+    pub repairs: Vec<Repair>,
+    /// Ranges of this node's that enough better nodes hold too.
+    pub surpluses: Vec<(Stream, RangeInclusive<Index>)>,
+    /// The last record of each range that this node should give up, to keep the map small.
+    pub merges: Vec<(Stream, Index)>,
+    pub report: HistoryReport,
+}
+
+/// A range that this node should copy.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Repair {
+    pub stream: Stream,
+    pub first: Index,
+    pub last: Index,
+    copies: usize,
+}
+
+/// Consecutive records that the same nodes hold in the same way.
+struct Range {
+    first: Index,
+    last: Index,
+    bytes: u64,
+    /// The nodes that are up and have it.
+    holders: Vec<NodeId>,
+    /// Those of them that are going to keep it.
+    keepers: Vec<NodeId>,
+    /// How many nodes that are up may have it, and will soon know.
+    unverified: usize,
+    /// How many nodes that may have it have been down for less than `repair_after`.
+    absent: usize,
+}
+
+struct StreamPlanner<'a> {
+    host: &'a Host,
+    stream: Stream,
+    holdings: Vec<(NodeId, &'a Holding)>,
+    /// The nodes that are down and are still waited for, with what they held if that is known.
+    absent: Vec<Option<&'a Holding>>,
+    /// How many copies each range should have.
+    wanted: usize,
+}
+
+impl Plan {
+    /// `began` is when this node started, and so began to listen for the others.
+    pub fn make(host: &Host, began: Time) -> Self {
+        let mut plan = Self::default();
+        plan.report.is_complete = !host.map.lanes.is_empty();
+        let is_live = |node: &NodeId| RangeMap::live(host).any(|(live, _)| live == *node);
+        plan.report.unheard = host.map.present_nodes().filter(|node| !is_live(node)).collect();
+        let down_at = |node: NodeId| host.ranges.nodes.get(&node).map_or(began, |holder| holder.down_at);
+        let is_awaited = |node: &&NodeId| {
+            host.map.is_serving(**node) && host.now - down_at(**node) < host.tuning.repair_after
+        };
+        let awaited: Vec<_> = plan.report.unheard.iter().filter(is_awaited).copied().collect();
+        let wanted = usize::from(host.tuning.replicas).min(host.map.present_nodes().count());
+
+        for (lane, _) in host.map.placements() {
+            for stream in host.cluster.origins().map(|origin| Stream { lane, origin }) {
+                let held = |node: &NodeId| match host.ranges.nodes.get(node) {
+                    Some(holder) => holder.inventory.streams.get(&stream).map(Some),
+                    None => Some(None),
+                };
+                let (holdings, absent) =
+                    (RangeMap::holdings(host, stream).collect(), awaited.iter().filter_map(held).collect());
+                StreamPlanner { host, stream, holdings, absent, wanted }.add_to(&mut plan);
+            }
+        }
+        // The newest local records come first among equals, because no other region may have them yet.
+        plan.repairs.sort_by_key(|it| (it.copies, it.stream.origin != host.origin, Reverse(it.last)));
+        plan
+    }
+}
+
+impl Repair {
+    pub fn requested(stream: Stream, indexes: &RangeInclusive<Index>) -> Self {
+        Self { stream, first: *indexes.start(), last: *indexes.end(), copies: 0 }
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.stream == other.stream && self.first <= other.last && other.first <= self.last
+    }
+}
+
+impl StreamPlanner<'_> {
+    fn add_to(&self, plan: &mut Plan) {
+        let (me, stream) = (self.host.me.node, self.stream);
+        let growing = self.all_ranges().filter(|(.., state)| *state == RangeState::Growing);
+        // With no member serving, nothing says how far the history should reach.
+        let frontier = growing.map(|(_, range, _)| range.first).max().unwrap_or(0);
+        let is_open = |(node, _, state): &(NodeId, _, _)| {
+            *node == me && matches!(state, RangeState::Growing | RangeState::Unverified)
+        };
+        plan.report.needed_ranges += self.all_ranges().filter(is_open).count() as u64;
+        let is_growing = |node| self.all_ranges().any(|it| it.0 == node && it.2 == RangeState::Growing);
+        let mut is_settled =
+            self.host.map.placement(stream.lane).is_some_and(|it| it.nodes().all(is_growing));
+        plan.report.is_complete &= is_settled;
+        for range in self.ranges() {
+            self.count_needed(&range, &mut plan.report);
+            // The members have everything from the frontier on, or are getting it.
+            if range.first < frontier {
+                self.count_short(&range, &mut plan.report);
+                is_settled &= range.keepers.len() >= self.wanted;
+                if self.repairers(&range, plan.report.unheard.len()).contains(&me) {
+                    let Range { first, last, .. } = range;
+                    plan.repairs.push(Repair { stream, first, last, copies: range.holders.len() });
+                }
+            }
+            if self.is_surplus_here(&range) {
+                match plan
+                    .surpluses
+                    .last_mut()
+                    .filter(|(of, it)| *of == stream && it.end() + 1 == range.first)
+                {
+                    Some((_, before)) => *before = *before.start()..=range.last,
+                    None => plan.surpluses.push((stream, range.first..=range.last)),
+                }
+            }
+        }
+        plan.report.ranges += self.all_ranges().count() as u64;
+        if let Some((_, range)) = self.range_to_merge().filter(|(node, _)| is_settled && *node == me) {
+            plan.merges.push((stream, range.last));
+        }
+    }
+
+    fn all_ranges(&self) -> impl Iterator<Item = (NodeId, &HeldRange, RangeState)> {
+        self.holdings
+            .iter()
+            .flat_map(|(node, it)| it.ranges.iter().map(|(range, state)| (*node, range, *state)))
+    }
+
+    /// Cuts the stream wherever some node's range begins or ends, from the trim to the last such place.
+    fn ranges(&self) -> Vec<Range> {
+        let start = RangeMap::trimmed(self.host, self.stream) + 1;
+        let mut cuts = vec![start];
+        for (_, range, state) in self.all_ranges() {
+            cuts.push(range.first);
+            cuts.extend((state != RangeState::Growing).then_some(range.last + 1));
+        }
+        cuts.retain(|cut| *cut >= start);
+        cuts.sort_unstable();
+        cuts.dedup();
+        cuts.windows(2).map(|pair| self.describe(pair[0], pair[1] - 1)).collect()
+    }
+
+    fn describe(&self, first: Index, last: Index) -> Range {
+        let may_have = |holding: &&Option<&Holding>| holding.is_none_or(|it| it.range_at(first).is_some());
+        let absent = self.absent.iter().filter(may_have).count();
+        let (holders, keepers) = Default::default();
+        let mut range = Range { first, last, bytes: 0, holders, keepers, unverified: 0, absent };
+        for (node, holding) in &self.holdings {
+            let Some((held, state)) = holding.range_at(first) else { continue };
+            if !state.is_verified() {
+                range.unverified += usize::from(*state == RangeState::Unverified);
+                continue;
+            }
+            range.bytes = held.bytes_within(first..=last);
+            range.holders.push(*node);
+            range
+                .keepers
+                .extend((*state != RangeState::Leaving && self.host.map.is_serving(*node)).then_some(*node));
+        }
+        range
+    }
+
+    fn count_short(&self, range: &Range, report: &mut HistoryReport) {
+        report.unkept_ranges += u64::from(range.keepers.len() < self.host.tuning.replicas.into());
+        if range.holders.len() < self.wanted {
+            report.short_ranges += 1;
+            report.short_bytes += range.bytes;
+            report.unavailable_ranges += u64::from(range.holders.is_empty());
+        }
+    }
+
+    fn count_needed(&self, range: &Range, report: &mut HistoryReport) {
+        let others = range.keepers.iter().filter(|node| **node != self.host.me.node).count();
+        if range.holders.contains(&self.host.me.node) && others < usize::from(self.host.tuning.replicas) {
+            report.needed_ranges += 1;
+            report.needed_bytes += range.bytes;
+        }
+    }
+
+    /// The nodes that should copy the range now.
+    fn repairers(&self, range: &Range, down: usize) -> Vec<NodeId> {
+        let Self { host, wanted, .. } = *self;
+        if range.holders.is_empty() {
+            // A node that is cut off sees no holder of anything, and must not ask other regions for it all.
+            let is_due = 2 * down < host.map.present_nodes().count() && range.unverified == 0;
+            let members = self.all_ranges().filter(|(.., state)| is_due && *state == RangeState::Growing);
+            return members.map(|(node, ..)| node).collect();
+        }
+        let awaited = range.unverified + if range.holders.len() > 1 { range.absent } else { 0 };
+        let missing = wanted.saturating_sub(range.keepers.len() + awaited);
+        let is_merge = range.holders.iter().filter(|node| host.map.is_serving(**node)).count() >= wanted;
+
+        let mut candidates = Vec::new();
+        for (node, holder) in RangeMap::live(host).filter(|_| missing > 0) {
+            let holding = holder.inventory.streams.get(&self.stream);
+            let holds = |index| holding.is_some_and(|it| it.range_at(index).is_some());
+            let (before, after) = (holds(range.first - 1), holds(range.last + 1));
+            let has_room = holder.room_bytes > range.bytes && !host.map.set_aside.contains(&node);
+            let is_member =
+                holding.is_some_and(|it| it.ranges.iter().any(|(_, state)| *state == RangeState::Growing));
+            let is_able =
+                host.map.is_serving(node) && (is_member || !RangeMap::is_tainted(holder, self.stream.lane));
+            // A merge must add no range. Nor should a small hole in a node's own range become one elsewhere.
+            let fit = if is_merge { (before, after) } else { (before && after, false) };
+            if is_able && !holds(range.first) && (!is_merge || (has_room && (before || after))) {
+                candidates.push((!has_room, Reverse((fit, self.rank(node))), node));
+            }
+        }
+        let chosen = self.choose(candidates, &range.keepers, missing);
+        let adds_no_clash = |node: &NodeId| self.clashes(*node, &range.keepers) <= self.leaver_clashes(range);
+        chosen.into_iter().filter(|node| !is_merge || adds_no_clash(node)).collect()
+    }
+
+    fn is_surplus_here(&self, range: &Range) -> bool {
+        let (me, replicas) = (self.host.me.node, usize::from(self.host.tuning.replicas));
+        let state = |node| {
+            let (_, holding) = self.holdings.iter().find(|(holder, _)| *holder == node)?;
+            holding.range_at(range.first)
+        };
+        match state(me) {
+            Some((_, RangeState::Suspect)) => return range.keepers.len() >= replicas,
+            Some((_, RangeState::Sealed | RangeState::Leaving)) if self.host.map.is_serving(me) => {}
+            _ => return false,
+        }
+        // A member cannot release its newest range. Long ranges are kept before short ones, so that the map gets smaller.
+        let rank = |node: &NodeId| {
+            let (held, state) = state(*node)?;
+            Some((
+                *state != RangeState::Growing,
+                Reverse((held.last + 1 - held.first, self.rank(*node))),
+                *node,
+            ))
+        };
+        let kept = self.choose(range.keepers.iter().filter_map(rank).collect(), &[], replicas);
+        kept.len() == replicas && !kept.contains(&me)
+    }
+
+    /// The smallest sealed range, if the stream has too many and none is being merged.
+    fn range_to_merge(&self) -> Option<(NodeId, &HeldRange)> {
+        let is_due = self.all_ranges().count() > self.host.tuning.max_ranges as usize
+            && self.all_ranges().all(|(.., state)| state != RangeState::Leaving);
+        let is_movable = |(node, range, state): &(NodeId, &HeldRange, RangeState)| {
+            is_due
+                && *state == RangeState::Sealed
+                && self.host.map.is_serving(*node)
+                && range.end.clock <= admitted_clock(self.host, self.stream)
+        };
+        let smallest =
+            self.all_ranges().filter(is_movable).min_by_key(|(node, it, _)| (it.bytes, *node, it.first));
+        smallest.map(|(node, range, _)| (node, range))
+    }
+
+    /// Takes `count` of the candidates. Each has a flag that makes it a last resort, and a rank that decides
+    /// among those that share a zone with the fewest nodes so far.
+    fn choose<R: Ord + Copy>(
+        &self,
+        mut candidates: Vec<(bool, R, NodeId)>,
+        given: &[NodeId],
+        count: usize,
+    ) -> Vec<NodeId> {
+        let mut chosen = given.to_vec();
+        while chosen.len() < given.len() + count
+            && let Some(&(.., best)) = candidates
+                .iter()
+                .min_by_key(|&&(is_last, rank, node)| (is_last, self.clashes(node, &chosen), rank, node))
+        {
+            candidates.retain(|(.., node)| *node != best);
+            chosen.push(best);
+        }
+        chosen.split_off(given.len())
+    }
+
+    fn clashes(&self, node: NodeId, others: &[NodeId]) -> usize {
+        others.iter().filter(|other| self.host.map.share_a_zone(node, **other)).count()
+    }
+
+    fn leaver_clashes(&self, range: &Range) -> usize {
+        let leavers = range.holders.iter().filter(|node| !range.keepers.contains(node));
+        leavers.map(|node| self.clashes(*node, &range.keepers)).max().unwrap_or(0)
+    }
+
+    /// Rendezvous hashing: each stream has its own order of the nodes, and every node knows it.
+    fn rank(&self, node: NodeId) -> u64 {
+        fastrand::Rng::with_seed(checksum(&(self.stream, node).to_bytes()).into()).u64(..)
+    }
+}
+
+/// The highest clock of a record that may be released.
+///
+/// H3: a node that joins a lane reports its copy's tip as whole. A gap behind that tip must therefore hold
+/// only what the region has admitted.
+pub(super) fn admitted_clock(host: &Host, stream: Stream) -> Stamp {
+    match stream.origin == host.origin {
+        true => Stamp::MAX,
+        false => Stamp::end_of(Neighbours::admitted_here(host)[stream.origin]),
+    }
+}

@@ -1,0 +1,75 @@
+//! Deleting a surplus copy, which is the only step in this module that could lose a record.
+//!
+//! ```text
+//! releaser: stops vouching for the range ──VouchRequest──▶ each other holder
+//!           deletes it, if `replicas` ◀──────Vouch──────── has it on disk, and is not releasing it
+//! ```
+//!
+//! H2: `replicas` copies remain, however many nodes release at once. Of those that succeed, take the one
+//! that began last. Its vouchers had not begun when they answered, so they are not among them.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use sennit_wire::{Generation, Index, NodeId, Stream, Time, Wire};
+
+/// A voucher's disk may be lost after it has answered, so its word counts only for this long.
+const VOUCH_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Wire)]
+pub(crate) struct VouchRequest {
+    /// Random, so that no answer to an earlier request can pass for one to this.
+    pub id: u64,
+    pub stream: Stream,
+    pub first: Index,
+    pub last: Index,
+    /// A voucher must have verified its copy against this generation, or a later one.
+    pub verified: Generation,
+}
+
+/// One node's releases, of which there is one at a time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Releaser {
+    pending: Option<PendingRelease>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct PendingRelease {
+    request: VouchRequest,
+    deadline: Time,
+    vouchers: Vec<NodeId>,
+}
+
+impl VouchRequest {
+    pub fn indexes(&self) -> RangeInclusive<Index> {
+        self.first..=self.last
+    }
+}
+
+impl Releaser {
+    /// The release that may yet succeed.
+    pub fn pending(&self, now: Time) -> Option<&VouchRequest> {
+        self.pending.as_ref().filter(|pending| now < pending.deadline).map(|pending| &pending.request)
+    }
+
+    /// Gives up any earlier release.
+    pub fn begin(&mut self, now: Time, request: VouchRequest) {
+        self.pending = Some(PendingRelease { request, deadline: now + VOUCH_TIMEOUT, vouchers: Vec::new() });
+    }
+
+    /// Whether a node that holds the range may say so.
+    pub fn may_vouch(&self, now: Time, request: &VouchRequest) -> bool {
+        self.pending(now).is_none_or(|own| {
+            own.stream != request.stream || own.last < request.first || request.last < own.first
+        })
+    }
+
+    /// Returns the range once it may be deleted.
+    pub fn handle_vouch(&mut self, now: Time, from: NodeId, id: u64, replicas: u8) -> Option<VouchRequest> {
+        let pending = self.pending.as_mut().filter(|it| it.request.id == id && now < it.deadline)?;
+        if !pending.vouchers.contains(&from) {
+            pending.vouchers.push(from);
+        }
+        self.pending.take_if(|it| it.vouchers.len() >= replicas.into()).map(|it| it.request)
+    }
+}

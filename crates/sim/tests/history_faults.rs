@@ -1,0 +1,306 @@
+//! Schedules that an independent review of the range map came up with.
+
+use std::time::Duration;
+
+use sennit::machine::{Start, Until};
+use sennit_sim::{AppendId, Death, Party, SessionId, Shape, World};
+use sennit_wire::{Generation, Lane, NodeId, Order, Origin, Stream};
+
+const EAST: Origin = Origin(0);
+const CENTRAL: Origin = Origin(1);
+const LANE: Lane = Lane(0);
+const STREAM: Stream = Stream { lane: LANE, origin: EAST };
+const SECOND: Duration = Duration::from_secs(1);
+
+fn append(world: &mut World, session: SessionId, count: usize) -> Vec<AppendId> {
+    let one = |_| {
+        let append = world.append(session, &[0]);
+        world.await_append(append).unwrap();
+        world.run_for(SECOND / 30);
+        append
+    };
+    (0..count).map(one).collect()
+}
+
+fn give(world: &mut World, region: Origin, order: Order) {
+    for _ in 0..10 {
+        world.order(region, order);
+        world.run_for(SECOND / 5);
+    }
+}
+
+fn name(world: &World, node: NodeId) -> String {
+    let mut nodes = world.shape().cluster.regions.iter().flat_map(|region| &region.nodes);
+    nodes.find(|it| it.id == node).unwrap().name.clone()
+}
+
+fn generation(world: &World, node: NodeId) -> Generation {
+    world.server(node).unwrap().store().tip(STREAM).position.generation
+}
+
+/// Gives the lane at least this many generations, by restarting a follower.
+fn churn(world: &mut World, generations: usize) {
+    for _ in 0..generations {
+        let members = world.replicas(EAST, LANE);
+        let victim = *members.iter().rfind(|node| Some(**node) != world.leader(EAST)).unwrap();
+        world.crash(victim);
+        world.start(victim);
+        world.run_for(SECOND * 7 / 10);
+    }
+}
+
+/// What a new follower from the beginning gets.
+fn visible(world: &mut World, region: Origin) -> Vec<AppendId> {
+    let session = world.new_session(region);
+    let reader = world.read(session, &[0], Start::Beginning, Until::Forever);
+    world.run_for(3 * SECOND);
+    let delivered = world.reading(reader).delivered.clone();
+    world.abandon(reader);
+    delivered
+}
+
+#[test]
+fn a_draining_node_that_misses_one_report_is_not_called_drained() {
+    let mut world = World::healthy(Shape::of(&[7], 1, 1));
+    let session = world.new_session(EAST);
+    append(&mut world, session, 10);
+    let holders = world.replicas(EAST, LANE);
+    // The copy is slow.
+    world.drop_messages(|it| it.is_backfill());
+    holders.iter().for_each(|node| give(&mut world, EAST, Order::Drain(*node)));
+    world.run_for(5 * SECOND);
+    for node in holders.iter().copied() {
+        assert!(!world.status().is_drained(&name(&world, node)));
+    }
+    for node in holders.iter().copied() {
+        world.pause(node, SECOND / 10);
+        let status = world.status();
+        assert!(!status.is_drained(&name(&world, node)), "only {holders:?} have the entries");
+        world.run_for(SECOND);
+    }
+}
+
+/// A node loses power with a record in its tail, is drained, and comes back much later.
+fn return_with_a_tail_after(generations: usize) -> (World, NodeId) {
+    let mut world = World::healthy(Shape::of(&[6], 1, 1));
+    let session = world.new_session(EAST);
+    append(&mut world, session, 5);
+    let away = world.replicas(EAST, LANE)[1];
+    let last = world.append(session, &[0]);
+    world.await_append(last).unwrap();
+    world.kill(away, Death::PowerLoss);
+    world.run_for(3 * SECOND);
+    give(&mut world, EAST, Order::Drain(away));
+    churn(&mut world, generations);
+    world.start(away);
+    world.run_for(60 * SECOND);
+    (world, away)
+}
+
+#[test]
+fn a_node_with_a_tail_can_be_drained_however_long_it_was_away() {
+    for generations in [10, 300] {
+        let (world, away) = return_with_a_tail_after(generations);
+        assert!(world.status().is_drained(&name(&world, away)), "after {generations} generations");
+    }
+}
+
+#[test]
+fn an_old_tail_does_not_stop_the_repair_of_its_records() {
+    for generations in [10, 300] {
+        let (mut world, away) = return_with_a_tail_after(generations);
+        for node in world.nodes_of(EAST).into_iter().filter(|node| *node != away) {
+            world.wipe(node);
+            world.start(node);
+            world.run_for(60 * SECOND);
+        }
+        let (read, problems) = (visible(&mut world, EAST), world.status().problems);
+        assert_eq!(read.len(), 6, "after {generations} generations: {problems:?}");
+    }
+}
+
+fn return_with_lost_records_after(generations: usize) {
+    let mut world = World::healthy(Shape::of(&[6], 1, 1));
+    let session = world.new_session(EAST);
+    let mut history = append(&mut world, session, 3);
+    world.run_for(2 * SECOND);
+    let (backups, members) = (world.back_up_region(EAST), world.replicas(EAST, LANE));
+    let lost = append(&mut world, session, 10);
+    world.run_for(2 * SECOND);
+    let (stray, disk) = (members[1], world.disk(members[1]).clone());
+    world.kill_client(world.client_of(session));
+    world.roll_back(&backups);
+    world.run_for(5 * SECOND);
+    let session = world.new_session(EAST);
+    history.extend(append(&mut world, session, 20));
+    world.crash(stray);
+    world.run_for(3 * SECOND);
+    churn(&mut world, generations);
+    world.restore(stray, &disk);
+    world.start(stray);
+    world.run_for(5 * SECOND);
+    let diverged = world.server(stray).unwrap().report().history.diverged_lanes;
+    for node in [members[0], members[2]] {
+        give(&mut world, EAST, Order::Drain(node));
+    }
+    world.run_for(10 * SECOND);
+    for _ in 0..10 {
+        let read = visible(&mut world, EAST);
+        assert_eq!(read, history, "lost: {lost:?}, known to have diverged: {diverged:?}");
+    }
+    assert_eq!(diverged, [LANE]);
+}
+
+#[test]
+fn lost_records_are_not_served_after_a_few_generations() {
+    return_with_lost_records_after(10);
+}
+
+#[test]
+fn lost_records_are_not_served_after_more_generations_than_the_lineage_remembers() {
+    return_with_lost_records_after(300);
+}
+
+#[test]
+fn a_state_that_was_taken_for_repair_does_not_pass_for_the_whole_log() {
+    let mut tried = 0;
+    for (nodes, victim) in (5..=8).flat_map(|nodes| (0..nodes).map(move |victim| (nodes, victim))) {
+        let mut shape = Shape::of(&[nodes], 1, 1);
+        shape.tuning.repair_after = Duration::ZERO;
+        let mut world = World::healthy(shape);
+        let session = world.new_session(EAST);
+        let mut history = append(&mut world, session, 3);
+        world.crash(NodeId(victim));
+        world.run_for(5 * SECOND);
+        world.start(NodeId(victim));
+        world.run_for(3 * SECOND);
+        let members = world.replicas(EAST, LANE);
+        let is_repairer =
+            |it: &NodeId| !members.contains(it) && generation(&world, *it) == generation(&world, members[0]);
+        if !world.nodes_of(EAST).iter().any(is_repairer) {
+            continue;
+        }
+        tried += 1;
+        history.extend(append(&mut world, session, 3));
+        world.kill_client(world.client_of(session));
+        // The members come up without their disks mounted.
+        let blank = sennit_storage::MemoryDisk::new();
+        world.roll_back(&members.iter().map(|node| (*node, blank.clone())).collect::<Vec<_>>());
+        world.run_for(10 * SECOND);
+        // Any later change of members may bring the repairer in.
+        give(&mut world, EAST, Order::Drain(members[0]));
+        world.crash(members[0]);
+        world.start(members[0]);
+        world.run_for(20 * SECOND);
+        let session = world.new_session(EAST);
+        let next = world.append(session, &[0]);
+        world.run_for(5 * SECOND);
+        if let Some(Ok(_)) = world.result(next) {
+            let (read, status) = (visible(&mut world, EAST), world.status());
+            panic!("it went on by itself, from {history:?} to {read:?}; healthy: {}", status.healthy);
+        }
+    }
+    assert!(tried > 0);
+}
+
+#[test]
+fn a_former_members_unadmitted_copy_is_not_served_once_its_origin_has_written_another() {
+    let mut world = World::healthy(Shape::of(&[3, 6], 1, 1));
+    let session = world.new_session(EAST);
+    let mut history = append(&mut world, session, 3);
+    world.run_for(3 * SECOND);
+    let (backups, members) = (world.back_up_region(EAST), world.replicas(CENTRAL, LANE));
+    // Only central's gateway gets these, so they are not admitted.
+    let east = world.nodes_of(EAST);
+    world.drop_messages(move |it| {
+        let is_from_east = east.iter().any(|node| it.from == Party::Node(*node));
+        it.shipment().is_some_and(|it| it.stream.origin == EAST && !(is_from_east && it.stream == STREAM))
+    });
+    let lost = append(&mut world, session, 3);
+    world.run_for(SECOND / 5);
+    let has_them = |it: &&NodeId| world.server(**it).unwrap().store().tip(STREAM).entries == 6;
+    let holders: Vec<_> = members.iter().filter(has_them).copied().collect();
+    let [gateway] = holders[..] else { panic!("{holders:?}") };
+    world.crash(gateway);
+    world.drop_messages(|it| it.shipment().is_some());
+    world.run_for(2 * SECOND);
+    world.kill_client(world.client_of(session));
+    world.roll_back(&backups);
+    world.run_for(SECOND);
+    world.clear_filter();
+    world.run_for(5 * SECOND);
+    let session = world.new_session(EAST);
+    history.extend(append(&mut world, session, 20));
+    assert_eq!(visible(&mut world, CENTRAL), history);
+
+    give(&mut world, CENTRAL, Order::Drain(gateway));
+    world.start(gateway);
+    for node in world.replicas(CENTRAL, LANE).into_iter().filter(|it| members.contains(it)) {
+        give(&mut world, CENTRAL, Order::Drain(node));
+    }
+    world.run_for(10 * SECOND);
+    for _ in 0..10 {
+        let read = visible(&mut world, CENTRAL);
+        assert_eq!(read, history, "lost: {lost:?}, problems: {:?}", world.status().problems);
+    }
+}
+
+#[test]
+fn another_region_does_not_repair_from_a_disk_that_is_known_to_have_diverged() {
+    let mut world = World::healthy(Shape::of(&[5, 3], 1, 1));
+    let session = world.new_session(EAST);
+    let mut history = append(&mut world, session, 3);
+    world.run_for(3 * SECOND);
+    let (backups, members) = (world.back_up_region(EAST), world.replicas(EAST, LANE));
+    world.drop_messages(|it| it.shipment().is_some());
+    let lost = append(&mut world, session, 5);
+    world.run_for(2 * SECOND);
+    let stray = *members.iter().min().unwrap();
+    let disk = world.disk(stray).clone();
+    world.kill_client(world.client_of(session));
+    world.roll_back(&backups);
+    world.run_for(SECOND);
+    world.clear_filter();
+    world.run_for(5 * SECOND);
+    let session = world.new_session(EAST);
+    history.extend(append(&mut world, session, 20));
+    give(&mut world, EAST, Order::Drain(stray));
+    world.restore(stray, &disk);
+    world.start(stray);
+    world.run_for(5 * SECOND);
+    assert!(world.server(stray).unwrap().report().history.diverged_lanes.contains(&LANE));
+    assert_eq!(visible(&mut world, CENTRAL), history);
+
+    // Central replaces its disks one at a time, and its own nodes are slow to answer repairs.
+    let central = world.nodes_of(CENTRAL);
+    let is_central = move |party| central.iter().any(|node| party == Party::Node(*node));
+    world.drop_messages(move |it| it.is_backfill() && is_central(it.from) && is_central(it.to));
+    for node in world.nodes_of(CENTRAL) {
+        world.wipe(node);
+        world.start(node);
+        world.run_for(40 * SECOND);
+    }
+    world.clear_filter();
+    world.run_for(5 * SECOND);
+    let read = visible(&mut world, CENTRAL);
+    assert_eq!(read, history, "lost: {lost:?}, problems: {:?}", world.status().problems);
+}
+
+#[test]
+fn a_full_node_in_the_best_zone_does_not_hold_up_repair() {
+    let mut shape = Shape::of(&[6], 1, 1);
+    shape.tuning.repair_after = Duration::ZERO;
+    for (number, node) in shape.cluster.regions[0].nodes.iter_mut().enumerate() {
+        node.zone = format!("zone-{}", number % 3);
+    }
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    append(&mut world, session, 10);
+    let dead = world.replicas(EAST, LANE)[1];
+    world.fill_disk(NodeId((dead.0 + 3) % 6), Some(0));
+    world.run_for(5 * SECOND);
+    world.destroy(dead);
+    world.run_for(60 * SECOND);
+    let status = world.status();
+    assert_eq!(status.regions[0].short_ranges, 0, "{:?}", status.problems);
+}

@@ -1,0 +1,39 @@
+# A slow node loses all its lanes, and probes decide when it returns
+
+| | |
+|---|---|
+| Date | 2027-01-01 |
+| Status | In use. It replaces the speeds of [65](65-machines-differ.md). |
+| Code | `crates/protocol/src/control/slow.rs`, `load.rs` and `moves.rs` |
+| Repeat | `cargo test -p sennit-sim --test balance`, and `sennit bench workloads/sick-nodes.toml` |
+
+## The problem
+
+With 200 ms added to one node's syncs, 0.2's slowest append took 785 ms in each of 60 seconds. The node kept 10 of 17 lanes, because each move copied a
+history, so the balancer only lowered its *speed* and shed a little. A node that was passed over was tried again on users' appends, at 0.5 s a time.
+Moves are [free now](98-the-range-map-is-what-disks-report.md), so the speeds, their eight constants and the member that waited to leave are all gone.
+
+## Finding it
+
+| Signal | Why not, or why |
+|---|---|
+| Probe every node all the time | An idle cluster must write nothing. And a probe on its own connection does not wait in the queue that appends wait in. |
+| The node's own fsync time | It misses a slow link. |
+| The lowest commit delay of half a second | Built first. It ignores hiccups, but missed a disk whose syncs took anything from 0 to 30 ms. |
+| **The delay that two thirds of the last half second's 50 ms moments exceeded** | Chosen. One slow fsync ends in one moment, so it still changes nothing. |
+
+A head reports this for each member, itself included. The controller finds the fewest nodes that account for the long delays, as 0.2 did.
+
+An overloaded node looks the same as a sick one, and to take its lanes would overload the rest. So a node is left alone if most are late, or if it has a
+quarter more work than any node that is on time. The balancer relieves that one. A healthy node that is the first to fill its link can still be mistaken.
+It then passes its probes, and is back in 2 s.
+
+## Taking it back
+
+A probe sends 128 KiB each way and waits for an fsync. The same probe goes to a healthy node, and the network and the disk are compared separately, or
+a slow network would hide a slow disk. Suspects take turns, since their probes would otherwise queue behind each other.
+
+## Balancing by measurement
+
+Version 0.2 worked out each member's sending from a formula. [Shared sending](89-replicas-share-the-sending.md) and readers that spread made that false, so each
+member now reports its bytes, and the figure stays with its *seat* in the lane.
