@@ -114,7 +114,8 @@ impl StreamPlanner<'_> {
         let is_growing = |node| self.all_ranges().any(|it| it.0 == node && it.2 == RangeState::Growing);
         let mut is_settled =
             self.host.map.placement(stream.lane).is_some_and(|it| it.nodes().all(is_growing));
-        plan.report.is_complete &= is_settled;
+        // A member that has yet to be given a new region's name reports nothing of its streams.
+        plan.report.is_complete &= is_settled || stream.origin != self.host.origin;
         for range in self.ranges() {
             self.count_needed(&range, &mut plan.report);
             // The members have everything from the frontier on, or are getting it.
