@@ -96,3 +96,20 @@ fn an_epoch_is_not_admitted_on_the_word_of_a_disk_that_has_been_replaced() {
     world.run_until("the admission", |world| admitted(world) > Epoch(0));
     world.finish();
 }
+
+#[test]
+fn a_large_record_is_trimmed_among_many_small_ones() {
+    const RETAIN_BYTES: u64 = 256 << 10;
+    let mut shape = Shape::of(&[3], 1, 1);
+    shape.storage.retain_bytes = Some(RETAIN_BYTES);
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    // Only with the large record's own size is there enough from it on.
+    for bytes in [150_000].into_iter().chain([1000; 200]) {
+        let append = world.append_sized(session, &[0], bytes);
+        world.await_append(append).unwrap();
+    }
+    world.run_for(AMPLE);
+    assert!(held_bytes(&world, NodeId(0)) < RETAIN_BYTES);
+    world.finish();
+}

@@ -16,9 +16,9 @@ use crate::history::RangeMap;
 use crate::host::Host;
 use crate::lane::{Kind, Log};
 
-/// For each stream.
-const MAX_SAMPLES: usize = 64;
 const SIZE_PARTS_PER_DOUBLING: u64 = 8;
+/// Each stream reports this many of its oldest samples, where the horizon usually is, and as many of the rest.
+const SAMPLES: usize = 32;
 
 /// A place in the region's order: the last stamp of each origin that comes before it.
 pub(super) type Place = PerOrigin<Stamp>;
@@ -48,7 +48,9 @@ impl Sizes {
             let through = if is_retired { Stamp::end_of(host.tip(lane).links[origin]) } else { Stamp::MAX };
             let stream = Stream { lane, origin };
             let samples = host.store.sample_sizes(stream, through, &elsewhere.parts(host, stream));
-            let spaced = || samples.chunks(samples.len().div_ceil(MAX_SAMPLES).max(1)).flat_map(<[_]>::last);
+            let (oldest, rest) = samples.split_at(SAMPLES.min(samples.len()));
+            let spacing = rest.len().div_ceil(SAMPLES).max(1);
+            let spaced = || oldest.iter().chain(rest.chunks(spacing).flat_map(<[_]>::last));
             let size_after = |it: &SizeSample| SizeAfter { stamp: it.clock, bytes: it.bytes };
             sizes.streams.insert(origin, spaced().map(size_after).collect());
             if origin == host.origin {
