@@ -346,3 +346,12 @@ What was wrong, how it was found, and how it was fixed.
 - **Hang, high: a reader with a backlog behind a slow link made almost no progress.** Its pages queued for longer than a read's timeout,
   so each arrived after the read had been sent again, and was dropped. A read's window now follows what has lately arrived
   ([journal 90](90-striped-streams.md#what-went-wrong)). Test: `a_reader_on_a_slow_link_is_not_sent_its_backlog_again_and_again`.
+- **S10 (outage): a large record at the front of a stream was never trimmed,** because the sizes that a head reports were thinned past it, and a
+  small disk stayed full (seed 22001523). Test: `a_large_record_is_trimmed_among_many_small_ones`.
+- **S11 (wrong answer): a keyed, conditional append could be given the links of a later epoch.** Its lane stamped it in one record and wrote it in the
+  next, and admitted more in the first (seed 23105196). Test: `an_entry_has_its_own_links_though_it_is_written_after_the_record_that_stamped_it`.
+- **S12 (wrong answer): a topic's count was called final the moment that a region was retired,** and that region's larger one then arrived (seed 23253988
+  and three more). It now waits until the region is written off. Test: `a_topic_is_not_settled_while_a_retired_regions_definition_may_be_on_its_way`.
+- **S13 (slow): a read of the last entries counted them with the client's smallest pages,** and took 0.8 s to begin (seed 23306012).
+- **S14 (low): an idle store wrote checkpoints for ever if one filled a segment,** which it took for a busy log (seed 24008835).
+  Test: `an_idle_store_stops_writing_though_its_checkpoint_is_larger_than_a_segment`.

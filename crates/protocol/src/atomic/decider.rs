@@ -326,6 +326,7 @@ impl Decider {
         let slots: SmallVec<_> = undecided.proposed().collect();
         let stamp =
             pen.stamp(host, slots.iter().map(|(_, slot)| *slot).fold(submission.append.after, Stamp::max), 1);
+        pen.pin_links();
         if !is_participant {
             pen.write_atomic(host, stamp, shards, Stamp::ZERO, data);
             pen.write_tags(host, stamp, tags);

@@ -19,6 +19,7 @@ use sennit_wire::{
 use crate::head::Pen;
 use crate::host::Host;
 use crate::lane::Change;
+use crate::shipping::Neighbours;
 
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct Catalogue {
@@ -58,8 +59,9 @@ impl Catalogue {
 
     /// `clock` is the lane's as of this state.
     pub fn answer(&self, host: &Host, id: u64, clock: Stamp, from: TopicId, limit: u32) -> Response {
-        let living = host.cluster.origins().filter(|origin| !host.map.retired.contains(origin));
-        let everyone = living.fold(0, |bits, origin| bits | bit(origin));
+        // A region that has only just been retired may have a definition on its way, or in a survivor's copy.
+        let awaited = host.cluster.origins().filter(|origin| !Neighbours::is_written_off(host, *origin));
+        let everyone = awaited.fold(0, |bits, origin| bits | bit(origin));
         let listing = |(_, topic): (_, &Topic)| TopicListing {
             definition: topic.definition.clone(),
             settled_among: if topic.logged_by & everyone == everyone { regions(host) } else { 0 },

@@ -195,6 +195,11 @@ impl Pen {
         self.count_entries(stamp, 0);
     }
 
+    /// An entry has been stamped. Its links are this record's, even if only a later one will hold it.
+    pub fn pin_links(&mut self) {
+        self.has_entries = true;
+    }
+
     fn count_entries(&mut self, stamp: Stamp, count: u64) {
         self.has_entries = true;
         self.summary.entries += count;

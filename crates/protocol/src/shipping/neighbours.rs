@@ -274,16 +274,20 @@ impl Neighbours {
             shipped = shipped.lowest(&admitted);
         }
         // A destroyed region's last epochs may be copied only in part. No one will ever admit those.
-        for (origin, neighbour) in &host.neighbours.regions {
-            if neighbour.agreed.is_some_and(|(_, since)| host.now - since >= WRITE_OFF_AFTER) {
-                shipped[*origin] = Epoch(u64::MAX);
-            }
+        for origin in host.remote_origins().filter(|origin| Self::is_written_off(host, *origin)) {
+            shipped[origin] = Epoch(u64::MAX);
         }
         shipped
     }
 
     pub fn admitted_here(host: &Host) -> Links {
         admitted_by(host, host.origin)
+    }
+
+    /// Whether the origin is retired, and no more of it is expected to turn up.
+    pub fn is_written_off(host: &Host, origin: Origin) -> bool {
+        let agreed = host.neighbours.regions.get(&origin).and_then(|neighbour| neighbour.agreed);
+        agreed.is_some_and(|(_, since)| host.now - since >= WRITE_OFF_AFTER)
     }
 
     /// Each living region, and what it is known to have admitted.

@@ -261,3 +261,22 @@ fn the_last_entries_of_an_idle_stream_can_be_trimmed_out_of_a_pack() {
     assert_eq!(rig.survey(REMOTE, through(10)).map(|trim| trim.index()), Some(11));
     assert!((11..=21).contains(&rig.survey(REMOTE, through(20)).unwrap().index()));
 }
+
+#[test]
+fn an_idle_store_stops_writing_though_its_checkpoint_is_larger_than_a_segment() {
+    let mut rig = Rig::new(Options { compact_after: Some(Duration::from_secs(1)), ..small() });
+    let states = || vec![(LANE, vec![7; 40 << 10].into())];
+    rig.store.checkpoint(states());
+    let mut checkpoints = 0;
+    for second in 1..=20 {
+        while let Some(job) = rig.store.poll_job() {
+            rig.store.handle_done(job.run(&rig.disk, &mut Scratch::default())).unwrap();
+        }
+        rig.store.maintain(rig.wall_ms + 2000 * second, &rig.shipped);
+        if rig.store.wants_checkpoint() {
+            rig.store.checkpoint(states());
+            checkpoints += 1;
+        }
+    }
+    assert!(checkpoints <= 3, "{checkpoints} checkpoints");
+}

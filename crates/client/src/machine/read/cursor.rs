@@ -79,6 +79,7 @@ pub struct Cursor {
     /// Holds at or below this have been ended by looking ahead.
     found_through: Stamp,
     limit_bytes: usize,
+    page_bytes: usize,
     received: RateWindow,
     asking: Option<Asking>,
     in_the_way_since: Option<Time>,
@@ -113,12 +114,18 @@ impl Cursor {
             gleaned: (0, Stamp::ZERO),
             found_through: Stamp::ZERO,
             limit_bytes,
+            page_bytes: desk.view.tuning.page_bytes,
             received: RateWindow::new(WINDOW_PERIOD),
             asking: None,
             in_the_way_since: None,
             paged_at: Time::default(),
             linger: Duration::ZERO,
         }
+    }
+
+    /// Lets it fetch pages of this size, however small the client's are.
+    pub fn allow_pages_of(&mut self, bytes: usize) {
+        (self.page_bytes, self.limit_bytes) = (self.page_bytes.max(bytes), self.limit_bytes.max(4 * bytes));
     }
 
     /// No entry that is still to be delivered from here has an earlier epoch.
@@ -236,7 +243,7 @@ impl Cursor {
     fn read(&mut self, desk: &mut Desk, need: Stamp) {
         let from = self.last_index().saturating_add(1);
         let seek = Seek { from, after: self.watermark, ..Seek::default() };
-        let (limit_bytes, page_bytes) = (self.limit_bytes, desk.view.tuning.page_bytes);
+        let (limit_bytes, page_bytes) = (self.limit_bytes, self.page_bytes);
         let carried_bytes = (2 * self.received.bytes() as usize).max(MIN_WINDOW_BYTES);
         let (max_bytes, window_bytes) = match self.search {
             // A search may end with any page, so it asks for one at a time.

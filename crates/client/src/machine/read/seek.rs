@@ -13,7 +13,7 @@ use crate::ReadError;
 use crate::machine::calls::CallId;
 use crate::machine::{Desk, Session};
 
-/// The size of a page that is searched for a time.
+/// The size of a page that is searched for a time. One whose entries are counted is no smaller.
 const SCAN_BYTES: u32 = 32 << 10;
 
 /// How many records the first step back covers.
@@ -305,6 +305,7 @@ impl LastSearch {
         let bookmark = Bookmark { began: start, ..self.bookmark.clone() };
         let mut reader = Reader::new(desk, session, self.scope.clone(), bookmark, Until::End)?;
         (reader.merge.newest, reader.merge.end) = (self.counted, Some(self.counted.clock));
+        reader.merge.cursors().for_each(|cursor| cursor.allow_pages_of(SCAN_BYTES as usize));
         self.stretch = Some(Stretch { from, reader, stamps: Default::default(), start });
         Ok(())
     }

@@ -1,0 +1,61 @@
+//! What a region says of its past must not change.
+
+use std::time::Duration;
+
+use sennit::Conditions;
+use sennit_sim::{Fate, Shape, World};
+use sennit_wire::{Lane, Order, Origin};
+
+const EAST: Origin = Origin(0);
+const CENTRAL: Origin = Origin(1);
+
+#[test]
+fn an_entry_has_its_own_links_though_it_is_written_after_the_record_that_stamped_it() {
+    let mut shape = Shape::of(&[3, 3], 2, 2);
+    (shape.tuning.epoch, shape.reaction) = (Duration::from_millis(2), Duration::from_millis(2));
+    let mut world = World::healthy(shape);
+    let [local, remote] = [EAST, CENTRAL].map(|region| world.new_session(region));
+    // A key's lane that has reserved a slot for a tag only decides at first. With many records uncommitted, its
+    // draft lasts until the next admission.
+    world.delay_messages(Duration::from_millis(80), |it| {
+        it.replication().is_some_and(|(lane, _)| lane == Lane(0))
+    });
+    let mut appends = Vec::new();
+    for number in 0..16 {
+        let conditions = Conditions::new().tag(format!("order-{number}"));
+        let key = world.new_key(local);
+        appends.push(world.append_if(local, Some(key), &[0, 1], conditions));
+        for _ in 0..100 {
+            world.append(remote, &[1]);
+            world.run_for(Duration::from_millis(2));
+        }
+    }
+    world.clear_filter();
+    world.await_health();
+    appends.into_iter().for_each(|append| world.find_links(local, append));
+    world.run_for(Duration::from_secs(1));
+    world.finish();
+}
+
+#[test]
+fn a_topic_is_not_settled_while_a_retired_regions_definition_may_be_on_its_way() {
+    let mut world = World::healthy(Shape::plain(2));
+    let [local, remote] = [EAST, CENTRAL].map(|region| world.new_client(region));
+    world.run_for(Duration::from_secs(1));
+    let delay = Duration::from_secs(1);
+    world.filter(move |it| if it.shipment().is_some() { Fate::Delay(delay) } else { Fate::Deliver });
+    world.create_topic(remote, "orders", 4);
+    world.run_for(delay / 10);
+    world.destroy_region(CENTRAL);
+    world.order(EAST, Order::Retire(CENTRAL));
+    world.run_for(delay / 4);
+    world.create_topic(local, "orders", 2);
+    world.run_for(delay / 4);
+    assert!(!world.topics_of(local)[0].is_settled());
+
+    world.run_for(5 * delay);
+    world.find_topic(local, "orders", false);
+    world.run_for(delay);
+    assert!(world.topics_of(local)[0].is_settled());
+    world.finish();
+}
