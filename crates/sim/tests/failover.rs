@@ -75,3 +75,31 @@ fn a_node_cut_off_from_its_peers_costs_at_most_a_second() {
         }
     });
 }
+
+/// F15. The other region can still reach the node, and so has no silence to tell it that its source is gone.
+#[test]
+fn shipping_goes_on_within_a_second_when_a_node_is_cut_from_its_region_only() {
+    for (victim, seed) in (0..4).flat_map(|node| [0, 5].map(|seed| (NodeId(node), seed))) {
+        let mut world = World::new(Shape::of(&[4, 3], 2, 2), seed);
+        world.await_health();
+        let (writer, follower) = (world.new_session(EAST), world.new_session(Origin(1)));
+        let reader = world.read(follower, &[0, 1], sennit::Start::Beginning, sennit::Until::Forever);
+        let (mut delivered, mut since, mut longest) = (0, world.now(), Duration::ZERO);
+        for beat in 0..400 {
+            let others =
+                world.nodes_of(EAST).into_iter().filter(|node| beat == 100 + 2 * seed && *node != victim);
+            for other in others {
+                world.cut(Party::Node(victim), Party::Node(other));
+                world.cut(Party::Node(other), Party::Node(victim));
+            }
+            world.append(writer, &[beat as u32 % 2]);
+            world.run_for(PACE);
+            if std::mem::replace(&mut delivered, world.reading(reader).delivered.len()) != delivered {
+                since = world.now();
+            }
+            longest = longest.max(world.now() - since);
+        }
+        println!("{longest:?} for node {victim}, seed {seed}");
+        assert!(longest <= Duration::from_secs(1));
+    }
+}

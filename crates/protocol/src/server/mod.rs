@@ -198,6 +198,9 @@ impl Server {
         self.copies.follow_map(host);
         host.ranges.is_stale = true;
         let (old, new) = (before.routes(&host.cluster), host.map.routes(&host.cluster));
+        if old.lanes != new.lanes && host.map.lanes.last().is_some_and(|it| it.head() == host.me) {
+            Neighbours::announce_routes(host);
+        }
         if before.births.0[host.origin] != host.birth() {
             self.clients.clone().into_iter().for_each(|client| self.pong(client));
         }

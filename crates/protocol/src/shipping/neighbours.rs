@@ -184,6 +184,20 @@ impl Neighbours {
         if caller.id == from {
             host.learn_address(origin, &caller);
         }
+        Self::send_answer(host, from, known_routes, &unreachable);
+    }
+
+    /// Tells the other regions that lanes have moved. They may be hailing and pulling from a node that has been cut
+    /// off from this region, which answers them but has nothing new.
+    pub fn announce_routes(host: &mut Host) {
+        let reachable =
+            host.remote_origins().filter(|origin| host.neighbours.is_reachable(host.now, *origin));
+        for node in reachable.flat_map(|origin| host.neighbours.nodes(origin)).collect::<Vec<_>>() {
+            Self::send_answer(host, node, (0, 0), &[]);
+        }
+    }
+
+    fn send_answer(host: &mut Host, to: NodeId, known_routes: (u64, u64), unreachable: &[Origin]) {
         // Until a lane has committed something, a power cut could make the region forget its birth.
         if host.map.has_history() {
             let routes =
@@ -194,9 +208,9 @@ impl Neighbours {
                 links: admitted_by(host, host.origin),
                 routes,
                 retired: host.map.retired.clone(),
-                referrals: unreachable.into_iter().filter_map(|it| Self::referral(host, it)).collect(),
+                referrals: unreachable.iter().filter_map(|it| Self::referral(host, *it)).collect(),
             };
-            host.send(from, Message::Shipping(ShippingMessage::Answer(Box::new(answer))));
+            host.send(to, Message::Shipping(ShippingMessage::Answer(Box::new(answer))));
         }
     }
 
