@@ -2,7 +2,7 @@
 
 2027-01-01. Status: in use. Code: `crates/wire/src/stripe`, `crates/client/src/transport`, `crates/node/src/net/invitations.rs`.
 Repeat with `sennit bench workloads/targets/one-shard.toml`, `sennit bench workloads/model.toml`,
-`cargo test -p sennit-sim --test limits` and `cargo test -p sennit-node --test node -- --include-ignored widening`.
+`cargo test -p sennit-sim --test limits --test deployment -- --include-ignored` and `cargo test -p sennit-node --test node -- --include-ignored widening`.
 
 ## The problem
 
@@ -38,6 +38,38 @@ TUN device delayed the packets, and lost none. Each figure is from one run of 12
 
 So short kernel queues cost no throughput. The stream widened after 0.5 s with BBR and 1.2 s with CUBIC, and passed 100 MB/s in its
 third and fourth second.
+
+## On the model
+
+**One shard meets its target.** In one run of 8 s on a 32-core VM, with 4 KiB chunks and before heads batched on a beat, all 100,000 appends
+a second were acknowledged, with no failover. The load began at once, and remote delivery was 0.8 s behind while the streams widened.
+From the fourth second its p99 was 114 to 117 ms.
+
+**The whole model keeps up on that VM, and misses its latency targets.** Its 24 servers, its proxies and its load want more than 32 cores:
+their threads waited for a core longer than they ran. Each real row is one run of 5 s. Five minutes have not been run.
+
+| Run | Append p99, ms (target 15) | Remote delivery p99, ms (target 150) | Cores in all |
+|---|---|---|---|
+| The model | 35 | 344 | 28 |
+| The model, in the simulator, with a core for each node | 6.3 | 124 | |
+| Half the nodes and half the load | 14.7 | 169 | 21 |
+| The same with no limits, and so no proxies inside a region | 8.6 | 132 | 13 |
+
+The model's run also had one change of head. Starved of CPU, and so with very large batches, the servers carried nearly the same load
+on 4.6 cores. The rest of their cost is wake-ups and small writes.
+
+## The smallest chunk
+
+A machine that is short of CPU looks congested, so its streams widen, and small chunks then cost it more system calls. These are single
+runs of 5 s on a 32-core VM whose host was busy, so only the order means much.
+
+| Smallest chunk, KiB | Half: append p99, ms | Half: remote delivery p99, ms | Whole: append p99, ms |
+|---|---|---|---|
+| 4 | 21.5 | 201 | |
+| 8 | 19.5 | 197 | 102 |
+| **16** | 14.7 | 169 | 35 |
+
+Larger packets in the proxies, another congestion control, and letting the proxies sleep between polls made no clear difference.
 
 ## Bounds
 
