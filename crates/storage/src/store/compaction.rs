@@ -98,7 +98,7 @@ impl Store {
         } else if self.space() != Space::Plenty {
             // Appends are refused, so even a small gain is worth the writing.
             frees(16)
-        } else if segment.id.is_pack && !frees(5) {
+        } else if !frees(5) {
             // What is left alone takes at most a quarter more than it must.
             false
         } else if self.catalog.has_trimmed_records(segment) {
