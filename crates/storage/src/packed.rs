@@ -20,21 +20,26 @@ pub struct Opened {
     pub is_sound: bool,
     /// Whether the first pointer is still the zeros that a pack begins with.
     pub is_unfinished: bool,
+    /// Whether the disk failed a read, which may pass.
+    pub has_read_error: bool,
 }
 
 pub fn open_pack(disk: &dyn Disk, id: SegmentId, file_bytes: u64) -> io::Result<Opened> {
+    let read_errors = disk.read_errors();
     let read = |range| read_range(disk, id, file_bytes, range);
     let follow = |pointer: &[u8]| -> io::Result<_> {
         let Some(chunk) = PackDirectory::locate(pointer) else { return Ok(None) };
         Ok(chunk.value(chunk.offset, &read(chunk.range())?).filter(PackDirectory::is_plausible))
     };
     let pointer = read(0..POINTER_BYTES as u64)?;
-    let (mut directory, is_unfinished) = (follow(&pointer)?, pointer.iter().all(|byte| *byte == 0));
+    let mut directory = follow(&pointer)?;
     let is_sound = directory.is_some();
     if !is_sound {
         directory = follow(&read(file_bytes.saturating_sub(POINTER_BYTES as u64)..file_bytes)?)?;
     }
-    Ok(Opened { directory, is_sound, is_unfinished })
+    let has_read_error = disk.read_errors() > read_errors;
+    let is_unfinished = !has_read_error && pointer.iter().all(|byte| *byte == 0);
+    Ok(Opened { directory, is_sound, is_unfinished, has_read_error })
 }
 
 /// Reads as much of `range` as lies within the file.

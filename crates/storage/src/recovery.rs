@@ -164,12 +164,13 @@ impl PackLoader<'_> {
             let Some((id, file_bytes)) = self.next.is_none().then(|| self.files.next()).flatten() else {
                 return Ok(());
             };
-            let Opened { directory, is_sound, is_unfinished } = open_pack(self.disk, id, file_bytes)?;
+            let Opened { directory, is_sound, is_unfinished, has_read_error } =
+                open_pack(self.disk, id, file_bytes)?;
             replay.damage += u64::from(!is_sound && !is_unfinished);
             if let Some(directory) = directory {
                 self.identity.check(directory.label.clone())?;
                 self.next = Some((id, file_bytes, directory, is_sound));
-            } else {
+            } else if !has_read_error {
                 reached!("an unfinished pack was removed");
                 self.disk.remove(&id.file_name())?;
             }

@@ -213,6 +213,8 @@ impl Store {
 
     pub(super) fn handle_sampled(&mut self, number: u64, compression: (u64, u64)) {
         self.catalog.segment(number).compression = Some(compression);
+        // After a restart every segment is sampled again, which must be paced too.
+        self.compactor.moved_bytes += compression.1;
     }
 
     pub(super) fn handle_compaction_step(&mut self, step: Step) {

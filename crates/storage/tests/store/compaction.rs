@@ -164,6 +164,22 @@ fn a_pack_that_has_lost_a_directory_is_written_again() {
 }
 
 #[test]
+fn read_errors_that_pass_lose_nothing() {
+    let (mut rig, records) = (Rig::open(MeteredDisk::default(), compacting(), 0), noises(1..=60));
+    rig.add_each(&records[..30], 0);
+    rig.pass_a_minute();
+    // First at start-up, and then under compaction.
+    rig.disk.fail_reads(Some(".pack"));
+    let mut rig = rig.restart();
+    assert!(rig.gaps(REMOTE) == [(1, 30)] && rig.store.report().damage_found > 0);
+    rig.add_each(&records[30..], 0);
+    rig.disk.fail_reads(Some(".log"));
+    rig.pass_a_minute();
+    rig.disk.fail_reads(None);
+    assert_eq!(entries(&rig.restart().read(REMOTE, 1)), entries(&records));
+}
+
+#[test]
 fn a_damaged_record_keeps_its_segment_until_it_is_repaired() {
     let mut rig = Rig::new(compacting());
     rig.fill(REMOTE, 1..=30);

@@ -246,11 +246,22 @@ impl<D: Disk> Rig<D> {
     }
 }
 
-/// Counts the bytes that are read.
+/// Counts the bytes that are read, and can fail reads.
 #[derive(Default)]
-pub struct MeteredDisk(MemoryDisk, AtomicU64);
+pub struct MeteredDisk(MemoryDisk, AtomicU64, Failing);
+
+#[derive(Default)]
+struct Failing {
+    suffix: Option<&'static str>,
+    errors: AtomicU64,
+}
 
 impl MeteredDisk {
+    /// Every read of a file with this suffix fails, as on a bad sector.
+    pub fn fail_reads(&mut self, suffix: Option<&'static str>) {
+        self.2.suffix = suffix;
+    }
+
     pub fn take_read_bytes(&self) -> u64 {
         self.1.swap(0, Ordering::Relaxed)
     }
@@ -259,7 +270,15 @@ impl MeteredDisk {
 impl Disk for MeteredDisk {
     fn read_at(&self, name: &str, offset: u64, buffer: &mut [u8]) -> std::io::Result<usize> {
         self.1.fetch_add(buffer.len() as u64, Ordering::Relaxed);
+        if self.2.suffix.is_some_and(|suffix| name.ends_with(suffix)) {
+            self.2.errors.fetch_add(1, Ordering::Relaxed);
+            return Err(rustix::io::Errno::IO.into());
+        }
         self.0.read_at(name, offset, buffer)
+    }
+
+    fn read_errors(&self) -> u64 {
+        self.2.errors.load(Ordering::Relaxed)
     }
 
     fn list(&self) -> std::io::Result<Vec<(String, u64)>> {
