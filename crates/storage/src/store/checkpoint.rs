@@ -70,20 +70,24 @@ impl Store {
     /// so that they can expire or be compacted.
     pub fn wants_checkpoint(&self) -> bool {
         let Some(open) = self.writer.open_segment() else { return true };
-        // However large the lanes' states and tails grow, they take no more than half of what is
-        // written. It is the present tails that count: retention cannot touch the open segment, so
-        // one that began with long tails must not stay open for their sake.
-        let bytes = self.writer.segment_bytes();
-        let is_long = bytes >= self.options.full_segment_bytes()
-            && bytes >= 2 * (self.checkpoints.bytes + self.tail_bytes());
         let ages = self.options.retain_ms().zip(self.checkpoints.occupied_ms);
         let old = ages.is_some_and(|(retain_ms, since)| self.wall_ms.saturating_sub(since) >= retain_ms / 4);
-        let full = is_long || self.writer.segment_items >= FULL_SEGMENT_ITEMS;
+        let full = self.is_long() || self.writer.segment_items >= FULL_SEGMENT_ITEMS;
         // The segment before the open one is kept for start-up to fall back on. So a store that goes idle seals
         // once more, and is left with two that are little more than their checkpoints.
         let is_due = self.options.is_compaction_due(self.checkpoints.opened_ms, self.wall_ms)
             && (self.checkpoints.follows_bulk || self.is_bulky());
         open == self.checkpoints.durable && (full || old || is_due)
+    }
+
+    /// Whether the open segment has its full size.
+    fn is_long(&self) -> bool {
+        // However large the lanes' states and tails grow, they take no more than half of what is
+        // written. It is the present tails that count: retention cannot touch the open segment, so
+        // one that began with long tails must not stay open for their sake.
+        let bytes = self.writer.segment_bytes();
+        bytes >= self.options.full_segment_bytes()
+            && bytes >= 2 * (self.checkpoints.bytes + self.tail_bytes())
     }
 
     /// Whether the open segment's file may be much larger than a checkpoint alone would make it.
@@ -117,8 +121,7 @@ impl Store {
     pub fn checkpoint(&mut self, states: Vec<(Lane, Bytes)>) {
         (self.checkpoints.follows_bulk, self.checkpoints.opened_ms) = (self.is_bulky(), self.wall_ms);
         // One that its checkpoint alone has filled does not count, or an idle store would roll for ever.
-        self.room.rolled_when_full =
-            self.writer.segment_bytes() >= self.options.full_segment_bytes().max(2 * self.checkpoints.bytes);
+        self.room.rolled_when_full = self.is_long();
         self.seal();
         let id = self.checkpoints.next_id(false);
         self.catalog
