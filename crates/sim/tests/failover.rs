@@ -80,7 +80,7 @@ fn a_node_cut_off_from_its_peers_costs_at_most_a_second() {
 #[test]
 fn shipping_goes_on_within_a_second_when_a_node_is_cut_from_its_region_only() {
     for (victim, seed) in (0..4).flat_map(|node| [0, 5].map(|seed| (NodeId(node), seed))) {
-        let mut world = World::new(Shape::of(&[4, 3], 2, 2), seed);
+        let mut world = World::new(Shape::of(&[4, 3], 11, 11), seed);
         world.await_health();
         let (writer, follower) = (world.new_session(EAST), world.new_session(Origin(1)));
         let reader = world.read(follower, &[0, 1], sennit::Start::Beginning, sennit::Until::Forever);
