@@ -98,6 +98,8 @@ impl Backfill {
         let (stream, records) = (puller.subject.stream, puller.take(host).unwrap_or_default());
         let tip = host.store.tip(stream).position.index;
         let is_unfit = if stream.origin == host.origin {
+            // A bundle may go beyond the range that was asked for. It can be stored only behind the tip.
+            self.needs_state |= records.iter().any(|record| record.index() > tip);
             records.iter().any(|record| log.state.lineage.contradicts(record.position()))
         } else {
             // H3: a node that joins the lane reports its tip as whole, so only admitted records may lie in a gap before that.
