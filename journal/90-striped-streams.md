@@ -41,22 +41,30 @@ third and fourth second.
 
 ## On the model
 
-**One shard meets its target.** In one run of 8 s on a 32-core VM, with 4 KiB chunks and before heads batched on a beat, all 100,000 appends
-a second were acknowledged, with no failover. The load began at once, and remote delivery was 0.8 s behind while the streams widened.
-From the fourth second its p99 was 114 to 117 ms.
+Each row is one run on a 32-core VM. The waits are p99, in ms.
 
-**The whole model keeps up on that VM, and misses its latency targets.** Its 24 servers, its proxies and its load want more than 32 cores:
-their threads waited for a core longer than they ran. Each real row is one run of 5 s. Five minutes have not been run.
+**One shard is acknowledged at 100,000 a second.** The load begins at once, so every run is behind for three or four seconds while its
+streams widen. The later runs are slower after that too, and each changed heads three times in its first second. The cause is not known.
 
-| Run | Append p99, ms (target 15) | Remote delivery p99, ms (target 150) | Cores in all |
+| `one-shard` | Acknowledged, a second | Append | Remote delivery | The same for each second from the fifth | Changes of head |
+|---|---|---|---|---|---|
+| 8 s at 07ae37f, with 4 KiB chunks | 99,963 | 224 | 795 | 114 to 117 | 0 |
+| 10 s at 1b16351 | 99,856 | 184 | 1,090 | 164 to 295 | 3 |
+| The same with TLS | 99,788 | 643 | 1,516 | 283 to 1,597 | 3 |
+
+**The whole model keeps up, with no failover, and misses its latency targets.** Its 24 servers, its proxies and its load want more than
+the VM has: their threads waited for a core longer than they ran. Five minutes have not been run.
+
+| `model` | Append (target 15) | Remote delivery (target 150) | Cores in all |
 |---|---|---|---|
-| The model | 35 | 344 | 28 |
-| The model, in the simulator, with a core for each node | 6.3 | 124 | |
-| Half the nodes and half the load | 14.7 | 169 | 21 |
-| The same with no limits, and so no proxies inside a region | 8.6 | 132 | 13 |
+| 40 s at 1b16351 | 136 | 746 | 27 |
+| In the simulator, with a core for each node | 6.3 | 124 | |
+| Half the nodes and half the load, 8 s at 1b16351 | 11.7 | 231 | 21 |
+| The same again | 15.4 | 322 | 21 |
+| Half, with no limits, and so no proxies inside a region; 5 s, earlier | 8.6 | 132 | 13 |
 
-The model's run also had one change of head. Starved of CPU, and so with very large batches, the servers carried nearly the same load
-on 4.6 cores. The rest of their cost is wake-ups and small writes.
+After their first second, the two half runs' remote delivery was 136 to 175. Starved of CPU, and so with very large batches, the servers
+carried nearly the whole load on 4.6 cores. The rest of their cost is wake-ups and small writes.
 
 ## The smallest chunk
 
@@ -85,7 +93,7 @@ ticket, count towards [that token's share](74-fair-shares-not-quotas.md), and ar
 - It let added connections take all of `max_clients`, so 1,000 busy clients could have shut out their own token's next one (81).
 - Chaos on connections of 0.5 MB/s found an older bug. Once readers had fallen behind, they got almost nothing, even after the load had
   ended: fixed windows queued pages for longer than a read's timeout. In the simulator, 69 MB were sent to deliver 6 MB. Windows now
-  follow the link's rate (82).
+  follow the link's rate (82). That may cost short replays: in one run each, 3.8 million entries a second became 2.4 million.
 
 ## Limits
 
