@@ -69,7 +69,7 @@ impl Replay {
                 if !queue.shares.admits(principal, MAX_WAITING_PER_STREAM) {
                     return answer(host, from, read.id, ReadAnswer::Elsewhere);
                 }
-                queue.insert(key, Subscription::new(host.now, from, principal, read));
+                queue.insert(host, key, Subscription::new(host.now, from, principal, read));
                 queue.update(host, &mut self.turns, key, |read, host| read.take_turn(host, Duration::ZERO));
             }
         }

@@ -60,6 +60,12 @@ impl RangeMap {
         nodes
     }
 
+    /// The nodes that can serve any of the stream.
+    pub fn holders_of_any(host: &Host, stream: Stream) -> impl Iterator<Item = NodeId> {
+        let has_some = |holding: &Holding| holding.ranges.iter().any(|(_, state)| state.is_verified());
+        Self::holdings(host, stream).filter(move |(_, holding)| has_some(holding)).map(|(node, _)| node)
+    }
+
     /// How far any node knows the stream to be trimmed.
     pub fn trimmed(host: &Host, stream: Stream) -> Index {
         let active = host.map.placement(stream.lane).map(|placement| placement.active).unwrap_or_default();

@@ -63,8 +63,8 @@ impl Queue {
         self.reads.iter().filter(|(_, read)| wanted(read)).map(|(cursor, _)| *cursor).collect()
     }
 
-    pub fn insert(&mut self, cursor: Cursor, mut read: Subscription) {
-        read.resume_search(&self.searches);
+    pub fn insert(&mut self, host: &Host, cursor: Cursor, mut read: Subscription) {
+        read.resume_search(host, &self.searches);
         self.shares.add(read.principal, 1);
         assert!(self.reads.insert(cursor, read).is_none(), "a cursor has one read of a stream");
     }

@@ -101,8 +101,15 @@ impl Subscription {
         }
     }
 
-    pub fn resume_search(&mut self, searches: &Searches) {
-        let next = self.search.as_ref().map_or(0, |search| searches.resume_at(search));
+    /// It resumes at a record that is here. Only a page tells the reader how far it has got, and without one
+    /// it would be sent to the next range's holders, and by them back to this node.
+    pub fn resume_search(&mut self, host: &Host, searches: &Searches) {
+        let (stream, mut next) =
+            (self.read.stream, self.search.as_ref().map_or(0, |it| searches.resume_at(it)));
+        if host.is_outside(stream.lane) || next <= host.store.tip(stream).position.index {
+            let earlier = host.store.held(stream).take_while(|range| *range.start() <= next).last();
+            next = earlier.map_or(0, |range| next.min(*range.end()));
+        }
         self.read.seek.from = self.read.seek.from.max(next);
     }
 

@@ -13,6 +13,7 @@ use super::Subject;
 use super::puller::{Fault, Puller, Source};
 use super::scout::{Scout, pull_nothing};
 use crate::control::Placement;
+use crate::history::RangeMap;
 use crate::host::Host;
 use crate::lane::{Kind, ReplicaMessage};
 use crate::retention::RetentionMessage;
@@ -236,6 +237,9 @@ fn sources(host: &Host, stream: Stream, placement: &Placement) -> Vec<Source> {
     // No local read may wait on a remote link, so what is admitted is fetched from local peers.
     if is_gateway && !lacks_admitted(host, stream) {
         sources.clear();
+    } else if is_gateway {
+        let former = RangeMap::holders_of_any(host, stream).filter(|node| !placement.has_node(*node));
+        sources.extend(former.map(|node| (host.origin, node)));
     }
     if is_gateway {
         let living = || host.remote_origins().filter(|origin| !host.map.retired.contains(origin));
