@@ -29,6 +29,7 @@ type LinkLabels = [(&'static str, String); 2];
 /// What the network threads count for themselves.
 pub struct Metrics {
     pub clients: Gauge,
+    pub sender_in_use: Gauge,
     pub rejected: Counter,
     pub forbidden: Counter,
     pub dropped: Counter,
@@ -70,6 +71,7 @@ impl Default for Metrics {
     fn default() -> Self {
         Self {
             clients: Gauge::default(),
+            sender_in_use: Gauge::default(),
             rejected: Counter::default(),
             forbidden: Counter::default(),
             dropped: Counter::default(),
@@ -104,6 +106,11 @@ impl Metrics {
         let labels = [("region".into(), scrape.region_name(origin).into())];
         let mut registry = Registry::with_prefix_and_labels("sennit", labels.into_iter());
         registry.register("clients", "Clients connected", self.clients.clone());
+        registry.register(
+            "sender_thread_in_use",
+            "Whether the protocol's thread is too busy to send its own records",
+            self.sender_in_use.clone(),
+        );
         registry.register("rejected_connections", "Callers turned away at the door", self.rejected.clone());
         registry.register(
             "forbidden_requests",

@@ -113,11 +113,11 @@ impl Node {
         let mut engine = Some(move |host| async move {
             end.send(Engine::new(host, server, started, disks).run().await).ok();
         });
-        for Desk { name, is_paced, errands } in desks {
+        for Desk { name, number, is_paced, errands } in desks {
             let engine = engine.take();
-            node.spawn_async(name, is_paced, |host| async move {
+            node.spawn_async(name, is_paced, move |host| async move {
                 engine.map(|engine| tokio::task::spawn_local(engine(host.clone())));
-                dispatch::serve(host, errands).await;
+                dispatch::serve(host, number, errands).await;
             })?;
         }
         let max_clients = config.max_clients.unwrap_or_else(process::room_for_clients);

@@ -5,6 +5,7 @@
 
 pub mod disks;
 pub mod inbox;
+mod offload;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use sennit_wire::Time;
 
 use self::disks::Disks;
 use self::inbox::Delivery;
+use self::offload::Offload;
 use crate::clock::now;
 use crate::host::Host;
 use crate::net::switchboard::Round;
@@ -25,12 +27,13 @@ pub struct Engine {
     server: Server,
     disks: Disks,
     round: Round,
+    offload: Offload,
     started: Instant,
 }
 
 impl Engine {
     pub fn new(host: Arc<Host>, server: Server, started: Instant, disks: Disks) -> Self {
-        Self { round: Round::new(&host.switchboard), host, server, disks, started }
+        Self { round: Round::new(&host.switchboard), offload: Offload::new(), host, server, disks, started }
     }
 
     /// Runs until the server has left or halted.
@@ -73,6 +76,8 @@ impl Engine {
     }
 
     async fn send_outputs(&mut self) -> Option<Result<(), Failure>> {
+        self.round.is_offloading = self.offload.is_on();
+        self.host.metrics.sender_in_use.set(self.round.is_offloading.into());
         let mut ending = None;
         while let Some(output) = self.server.poll_output() {
             match output {

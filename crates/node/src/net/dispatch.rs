@@ -12,8 +12,8 @@ use crate::host::Host;
 use crate::peer::inbound::Inbound;
 use crate::peer::outbound::Outbound;
 
-pub async fn serve(host: Arc<Host>, mut errands: Errands) {
-    let worker = Worker::start(host);
+pub async fn serve(host: Arc<Host>, thread: u8, mut errands: Errands) {
+    let worker = Worker::start(host, thread);
     let clients = Clients::new(worker.clone());
     let mut outbound = Outbound::new(worker.clone());
     let mut inbound = Inbound::new(worker);

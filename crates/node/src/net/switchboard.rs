@@ -1,8 +1,8 @@
 //! Which network thread serves which connection, and how work reaches it.
 //!
-//! With one thread, the engine serves its own sockets and nothing on an append's path wakes another
-//! thread. A second takes over sending records, which is the dearest work and waits for no round.
-//! Any more share the clients.
+//! The engine serves its own sockets while it can, so that nothing on an append's path wakes another
+//! thread. A second takes over sending records once the engine is busy, and waits for no round. Any more
+//! share the clients, once there are many.
 //!
 //! Heartbeats have a thread to themselves, and so does catching up, so neither a busy client nor a
 //! backlog can make a node look dead, and a backlog cannot delay an append.
@@ -58,6 +58,7 @@ pub struct Arrival<Caller> {
 /// A network thread, before it is started. The engine lives on the first.
 pub struct Desk {
     pub name: String,
+    pub number: u8,
     /// Whether it lets its sockets gather for a round.
     pub is_paced: bool,
     pub errands: Errands,
@@ -87,7 +88,7 @@ impl Switchboard {
         let mut add = |name: &str, is_paced| {
             let (line, errands) = mpsc::channel(QUEUED_ROUNDS);
             threads.push(line);
-            desks.push(Desk { name: name.into(), is_paced, errands });
+            desks.push(Desk { name: name.into(), number: desks.len() as u8, is_paced, errands });
             threads.len() - 1
         };
         add("engine", true);
@@ -112,14 +113,18 @@ impl Switchboard {
     }
 
     pub async fn hand_over_peer(&self, node: NodeId, arrival: Arrival<Opening>) {
-        let thread = &self.threads[self.thread_to_hear(arrival.caller.channel)];
+        let thread = &self.threads[self.thread_for(arrival.caller.channel)];
         thread.send(vec![Errand::ServePeer(node, Box::new(arrival))]).await.ok();
     }
 
     /// A hint that may be lost, since the links would soon dial anyway.
     pub fn redial(&self, node: NodeId, channels: &[Channel]) {
         for &channel in channels {
-            self.threads[self.thread_to_send(channel)].try_send(vec![Errand::Redial(node, channel)]).ok();
+            let mut threads = vec![self.thread_to_send(channel, false), self.thread_to_send(channel, true)];
+            threads.dedup();
+            for thread in threads {
+                self.threads[thread].try_send(vec![Errand::Redial(node, channel)]).ok();
+            }
         }
     }
 
@@ -133,13 +138,13 @@ impl Switchboard {
         (id.0 % self.threads.len() as u64) as usize
     }
 
-    fn thread_to_hear(&self, channel: Channel) -> usize {
-        if channel == Channel::Data { ENGINE } else { self.thread_to_send(channel) }
+    fn thread_to_send(&self, channel: Channel, is_offloading: bool) -> usize {
+        if channel == Channel::Data && is_offloading { self.sender } else { self.thread_for(channel) }
     }
 
-    fn thread_to_send(&self, channel: Channel) -> usize {
+    fn thread_for(&self, channel: Channel) -> usize {
         match channel {
-            Channel::Data => self.sender,
+            Channel::Data => ENGINE,
             Channel::Bulk => self.bulk,
             Channel::Control => self.control,
         }
@@ -149,11 +154,13 @@ impl Switchboard {
 /// One round of the engine's messages, sorted by thread, so that each thread is woken once.
 pub struct Round {
     errands: Vec<Vec<Errand>>,
+    /// Whether records and their acknowledgements go to the sender's thread.
+    pub is_offloading: bool,
 }
 
 impl Round {
     pub fn new(switchboard: &Switchboard) -> Self {
-        Self { errands: switchboard.threads.iter().map(|_| Vec::new()).collect() }
+        Self { errands: switchboard.threads.iter().map(|_| Vec::new()).collect(), is_offloading: false }
     }
 
     pub fn respond(&mut self, switchboard: &Switchboard, to: ConnectionId, response: Response) {
@@ -161,7 +168,8 @@ impl Round {
     }
 
     pub fn send(&mut self, switchboard: &Switchboard, to: NodeId, message: PeerMessage) {
-        self.errands[switchboard.thread_to_send(message.channel())].push(Errand::Send(to, message));
+        let thread = switchboard.thread_to_send(message.channel(), self.is_offloading);
+        self.errands[thread].push(Errand::Send(to, message));
     }
 
     pub async fn finish(&mut self, switchboard: &Switchboard) {

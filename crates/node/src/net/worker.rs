@@ -20,6 +20,7 @@ pub type Frame = SmallVec<[Bytes; 3]>;
 
 pub struct Worker {
     pub host: Arc<Host>,
+    pub thread: u8,
     /// It goes to the engine when the bell is answered.
     pub tray: RefCell<Tray>,
     framer: RefCell<Framer>,
@@ -27,9 +28,9 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn start(host: Arc<Host>) -> Rc<Self> {
+    pub fn start(host: Arc<Host>, thread: u8) -> Rc<Self> {
         let (tray, framer) = Default::default();
-        let worker = Rc::new(Self { host, tray, framer, bell: Notify::new() });
+        let worker = Rc::new(Self { host, thread, tray, framer, bell: Notify::new() });
         spawn_local(worker.clone().answer_bell());
         worker
     }

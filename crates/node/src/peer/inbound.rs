@@ -37,8 +37,8 @@ const PULSE_TIMEOUT: Duration = PULSE_INTERVAL.saturating_mul(10);
 /// The links that end on one network thread.
 pub struct Inbound {
     worker: Rc<Worker>,
-    /// For each channel, the one connection that may deliver.
-    newest: FxHashMap<(NodeId, Channel), (Opening, AbortHandle)>,
+    /// For each link, the one connection that may deliver.
+    newest: FxHashMap<(NodeId, Channel, u8), (Opening, AbortHandle)>,
 }
 
 impl Inbound {
@@ -49,7 +49,7 @@ impl Inbound {
     pub fn serve(&mut self, from: NodeId, arrival: Arrival<Opening>) {
         let Arrival { mut socket, caller: opening, seat } = arrival;
         let (worker, channel) = (self.worker.clone(), opening.channel);
-        if let Some((known, task)) = self.newest.get(&(from, channel))
+        if let Some((known, task)) = self.newest.get(&(from, channel, opening.thread))
             && known.run == opening.run
         {
             if known.serial > opening.serial {
@@ -73,7 +73,7 @@ impl Inbound {
             }
             drop(seat);
         });
-        self.newest.insert((from, channel), (opening, task.abort_handle()));
+        self.newest.insert((from, channel, opening.thread), (opening, task.abort_handle()));
     }
 }
 

@@ -208,7 +208,12 @@ impl Link {
         self.drop_stale_messages();
         let (carrier, mut state) = (Rc::new(Carrier::default()), self.state.borrow_mut());
         state.openings += 1;
-        let opening = Opening { channel: self.channel, run: self.worker.host.run, serial: state.openings };
+        let opening = Opening {
+            channel: self.channel,
+            thread: self.worker.thread,
+            run: self.worker.host.run,
+            serial: state.openings,
+        };
         carrier.outbox.push(self.worker.frame(&opening));
         state.carrier = Some(carrier.clone());
         drop(state);

@@ -26,6 +26,8 @@ const PULSE_INTERVAL: Duration = Duration::from_millis(300);
 /// Sent when the caller has chosen a connection to carry messages.
 pub struct Opening {
     pub channel: Channel,
+    /// Which of the caller's threads the link is from. Two may each have one for the same channel.
+    thread: u8,
     run: RunId,
     /// Counts the link's connections, so that a straggler cannot put old messages after new ones.
     serial: u64,
@@ -62,6 +64,7 @@ impl Wire for Opening {
             Channel::Data => 1,
             Channel::Bulk => 2,
         });
+        out.byte(self.thread);
         (self.run, self.serial).encode(out);
     }
 
@@ -72,7 +75,8 @@ impl Wire for Opening {
             2 => Channel::Bulk,
             _ => return Err(Malformed("an unknown channel")),
         };
+        let thread = input.byte()?;
         let (run, serial) = Wire::decode(input)?;
-        Ok(Self { channel, run, serial })
+        Ok(Self { channel, thread, run, serial })
     }
 }
