@@ -246,14 +246,32 @@ fn atomic_appends_that_wait_for_a_dead_lane_block_only_each_other() {
 #[test]
 fn busy_lanes_send_on_the_same_beat_and_a_quiet_one_at_once() {
     let mut script = Script::new(Tuning { linger: Duration::from_millis(10), ..Tuning::default() });
+    let mut sent = Vec::new();
     for shard in [0, 1] {
-        script.send(shard);
+        sent.push(script.send(shard).1);
         script.submit(shard);
         assert_eq!(script.sent(4), []);
     }
-    assert_eq!(script.sent(2).len(), 2);
+    sent.extend(script.sent(2));
+    assert_eq!(sent.len(), 4);
     assert_eq!(script.sent(11), []);
+
+    // A lane is busy for as long as it owes an answer, however many beats have passed.
+    script.submit(1);
+    assert_eq!(script.sent(8), []);
+    assert_eq!(script.sent(1).len(), 1);
+    sent.iter().for_each(|append| script.answer(append, Receipt::Stamped(stamp(10))));
     script.send(0);
+}
+
+#[test]
+fn atomic_appends_wait_for_the_beat_only_behind_another() {
+    let mut script = Script::new(Tuning { linger: Duration::from_millis(10), ..Tuning::default() });
+    let mut send_atomic = |wait_ms| {
+        script.client.submit_atomic(script.now, &script.session, &[0, 1].map(Shard::from), b"data").unwrap();
+        script.sent(wait_ms).len()
+    };
+    assert_eq!([send_atomic(0), send_atomic(4), send_atomic(4), send_atomic(2)], [1, 0, 0, 3]);
 }
 
 #[test]

@@ -12,7 +12,7 @@ pub struct Tuning {
     pub batches_in_flight: usize,
     /// The size of a full batch.
     pub batch_bytes: usize,
-    /// While a batch is in flight to a lane, the next one waits for a beat. They are this far apart.
+    /// While a batch or an atomic append is in flight to a lane, the next one waits for a beat. They are this far apart.
     pub linger: Duration,
     /// Submitting to a lane waits while this much is unacknowledged on it. Atomic appends have an
     /// eighth as much again, and count against every lane that they touch.

@@ -44,8 +44,6 @@ pub struct Pipe {
     pub atomics: Window,
     /// The size of the last batch, which is the best guess at the next.
     last_bytes: usize,
-    /// The first beat since a batch was last cut short.
-    next_beat: Time,
     /// It is on the list for the next advance.
     pub is_stirred: bool,
 }
@@ -58,7 +56,6 @@ impl Pipe {
             batches: Window::new(writer, lane, Sequence::Batches),
             atomics: Window::new(writer, lane, Sequence::Atomics),
             last_bytes: 0,
-            next_beat: Time::default(),
             is_stirred: false,
         }
     }
@@ -147,7 +144,7 @@ impl Pipe {
         if !has_head || !self.batches.is_clear() || in_flight >= tuning.batches_in_flight.max(1) {
             open.opened + tuning.timeout / OPEN_FRACTION
         } else if in_flight > 0 {
-            open.opened.max(self.next_beat)
+            beat_after(open.opened, tuning.linger)
         } else {
             open.opened
         }
@@ -161,10 +158,21 @@ impl Pipe {
         if now >= self.close_at(head.is_some(), &view.tuning) {
             self.close_batch(&view.tuning);
             self.batches.transmit(now, head, view);
-            self.next_beat = beat_after(now, view.tuning.linger);
         }
-        self.atomics.transmit(now, head, view);
-        self.close_at(head.is_some(), &view.tuning).min(self.batches.wake_at()).min(self.atomics.wake_at())
+        let atomics_at = match self.atomics_beat(&view.tuning).filter(|beat| *beat > now) {
+            Some(beat) => beat,
+            None => {
+                self.atomics.transmit(now, head, view);
+                self.atomics.wake_at()
+            }
+        };
+        self.close_at(head.is_some(), &view.tuning).min(self.batches.wake_at()).min(atomics_at)
+    }
+
+    /// The beat that the next atomic append waits for, if the lane is busy with earlier ones.
+    fn atomics_beat(&self, tuning: &Tuning) -> Option<Time> {
+        let next = self.atomics.waiting.front().filter(|_| self.atomics.in_flight() > 0)?;
+        Some(beat_after(Time::default() + (next.deadline - Time::default() - tuning.timeout), tuning.linger))
     }
 }
 
