@@ -355,3 +355,5 @@ What was wrong, how it was found, and how it was fixed.
 - **S13 (slow): a read of the last entries counted them with the client's smallest pages,** and took 0.8 s to begin (seed 23306012).
 - **S14 (low): an idle store wrote checkpoints for ever if one filled a segment,** which it took for a busy log (seed 24008835).
   Test: `an_idle_store_stops_writing_though_its_checkpoint_is_larger_than_a_segment`.
+- **C2 (speed, never released): a busy log under `retain_bytes` compacted the last quarter of every segment** just before its trim took
+  it, for 15% of the servers' CPU. Test: `what_a_moving_trim_is_about_to_take_is_not_written_again`.

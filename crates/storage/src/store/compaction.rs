@@ -103,8 +103,9 @@ impl Store {
             false
         } else if self.catalog.has_trimmed_records(segment) {
             // The next trim is likely to take the rest. But the last records of an idle stream, or the new
-            // ones on a rebuilt node, must not pin all that is trimmed.
-            segment.packed_bytes() <= segment.disk_bytes() / 4
+            // ones on a rebuilt node, must not pin all that is trimmed for long. A busy log's trim passes through
+            // the last quarter of every segment, so compacting that at once would rewrite a quarter of the log.
+            segment.packed_bytes() <= segment.disk_bytes() / 4 && self.is_due(segment)
         } else {
             self.is_due(segment)
         }

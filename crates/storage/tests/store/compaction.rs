@@ -105,6 +105,20 @@ fn large_records_are_written_again_only_if_they_compress() {
 }
 
 #[test]
+fn what_a_moving_trim_is_about_to_take_is_not_written_again() {
+    let mut rig =
+        Rig::new(Options { segment_bytes: 1 << 20, retain_bytes: Some(8 << 20), ..Options::default() });
+    for index in 1..=300 {
+        rig.add_each(&[noise(index, 0..200, 200)], 10);
+        if index > 100 {
+            rig.trim(REMOTE, index - 100);
+        }
+    }
+    assert!(rig.files(".log").len() < 8, "segments were deleted");
+    assert_eq!(rig.store.compaction_bytes(), 0);
+}
+
+#[test]
 fn a_power_cut_at_any_step_loses_nothing() {
     let (mut whole, records) = (packed(&noises(1..=20)), noises(1..=80));
     whole.add_each(&records[20..], 0);
