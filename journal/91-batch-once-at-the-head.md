@@ -40,4 +40,4 @@ records, fsyncs and answers. The beat was 3 ms at a million and 4 ms at 100,000.
 - **That aligned beats would save wake-ups,** since a follower would get all of its heads' records together. A burst is a millisecond of work
   on every node at once, so it spreads over as many rounds as before.
 - **That one long beat suits every load.** At 3 million a second, beats of 4 ms gave a p99 of 55 ms, and 2 ms gave 21. A beat now also ends
-  once the log has grown by 256 KiB.
+  once the log has grown by 384 KiB.

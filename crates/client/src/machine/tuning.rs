@@ -37,7 +37,7 @@ impl Default for Tuning {
             resend_after: Duration::from_millis(400),
             batches_in_flight: 8,
             batch_bytes: 256 << 10,
-            linger: Duration::from_micros(1500),
+            linger: Duration::from_millis(2),
             lane_bytes: 8 << 20,
             client_bytes: 32 << 20,
             reader_bytes: 64 << 20,

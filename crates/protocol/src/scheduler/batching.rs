@@ -15,7 +15,7 @@ use sennit_wire::Time;
 const PROMPT_REQUESTS: u32 = 16;
 
 /// This much takes about a millisecond to handle, which is already several times a beat's overhead.
-const BEAT_BYTES: u64 = 256 << 10;
+const BEAT_BYTES: u64 = 384 << 10;
 
 #[derive(Default)]
 pub(crate) struct Batching {
