@@ -30,7 +30,8 @@ between the first and the last have one thread to a node, where the default is t
 | Aligned, with a second thread for sending | 4.9 | 10.8 | | |
 
 **The plain beat was chosen.** A long round delays an append at each of its four or five hops. A beat delays it once, and saves the same
-records, fsyncs and answers. The beat was 3 ms at a million and 4 ms at 100,000.
+records, fsyncs and answers. The beat was 3 ms at a million and 4 ms at 100,000. The third row is commit a30d150, and was run on a
+busy machine. The aligned rows are commit 7bf277b, whose `PX_` variables choose among them.
 
 ## Wrong guesses
 
@@ -41,3 +42,14 @@ records, fsyncs and answers. The beat was 3 ms at a million and 4 ms at 100,000.
   on every node at once, so it spreads over as many rounds as before.
 - **That one long beat suits every load.** At 3 million a second, beats of 4 ms gave a p99 of 55 ms, and 2 ms gave 21. A beat now also ends
   once the log has grown by 384 KiB.
+- **That leaving appends in their sockets until the beat would pay for its code.** It saved some reads, by less than runs differ, and
+  delayed atomic appends by 4 ms.
+
+## Not built
+
+- **A quiet lane still writes a record in each epoch.** Another region admits an epoch only once every lane has closed it, and closing is a
+  promise that must survive a failover. Under load that record is the beat's own, so it costs nothing more.
+- **More lanes still cost more.** A client's batch belongs to one lane, and has its own receipt in that lane's state on every replica. With
+  48 lanes a batch has about four entries. Closing the gap needs one request and one receipt for all of a node's lanes.
+- **An idle cluster still wakes 4,000 times a second,** at about 100 µs each on this VM. Ticks are 600 of those. The rest are heartbeats, and
+  pulses and pulls on some 300 connections, whose periods are the times in which a failure or a cut is found.

@@ -63,6 +63,7 @@ Sennit differs from it, the entry says so.
 | 89 | [A lane's replicas share its sending](89-replicas-share-the-sending.md) |
 | 90 | [A busy stream is striped over eight connections, below the protocol](90-striped-streams.md) |
 | 91 | [A busy node batches once, at the head](91-batch-once-at-the-head.md) |
+| 92 | [The protocol's thread sends for itself until it is busy](92-the-engine-sends-until-it-is-busy.md) |
 | 93 | [Conditional appends lock their lanes in order, and lanes remember tags in a queue](93-guards-lock-lanes-in-order.md) |
 | 94 | [Atomic agreement is batched by record, and followers do not decode it](94-agreement-is-batched-by-record.md) |
 | 95 | [A replica sends a reader only what the region has admitted](95-readers-get-only-what-is-admitted.md) |

@@ -3,7 +3,7 @@
 //! Signal: the share of a core that the engine's thread has used in the last [`WINDOW`].
 //! Why:    waking another thread for every round costs a node a tenth of a core, which is worth paying only
 //!         when this one is running out. Each thread has its own links, so a change can reorder a few messages.
-//! See:    journal/91 for the measurements, and the gauge `sennit_sender_thread_in_use`.
+//! See:    journal/92 for the measurements, and the gauge `sennit_sender_thread_in_use`.
 
 use std::time::{Duration, Instant};
 
