@@ -22,10 +22,12 @@ Moves are [free now](98-the-range-map-is-what-disks-report.md), so the speeds, t
 | The lowest commit delay of half a second | Built first. It ignores hiccups, but missed a disk whose syncs took anything from 0 to 30 ms. |
 | **The delay that two thirds of the last half second's 50 ms moments exceeded** | Chosen. One slow fsync ends in one moment, so it still changes nothing. |
 
-A head reports this for each member, itself included. The controller finds the fewest nodes that account for the long delays, as 0.2 did.
+A node reports this for its own disk, and for each follower of the lanes that it leads. The controller finds the fewest nodes that account for the long delays, as 0.2 did.
 
 An overloaded node looks the same as a sick one, and to take its lanes would overload the rest. So a node is left alone if most are late, or if it has a
-quarter more work than any node that is on time. The balancer relieves that one. A healthy node that is the first to fill its link can still be mistaken.
+quarter more work than the nodes that are on time. The balancer relieves that one. The first version got this wrong twice, and one hot shard lost three
+heads in its first second. It took each node's work from the balancer's smoothed figures, in which a burst had yet to show. And it compared a head with its own followers,
+which have the same lane. Work is now measured over the same half second, and a late link is compared with the median node, and only a late disk with the busiest. A healthy node that is the first to fill its link can still be mistaken.
 It then passes its probes, and is back in 2 s.
 
 ## Taking it back

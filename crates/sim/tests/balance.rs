@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit_sim::{Envelope, Shape, World};
+use sennit_sim::{Envelope, Limits, Shape, World};
 use sennit_wire::{Lane, NodeId, Order, Origin, Stream};
 
 const EAST: Origin = Origin(0);
@@ -96,5 +96,19 @@ fn a_drain_goes_on_after_the_node_that_was_taking_over_has_restarted() {
     world.clear_filter();
     world.run_until("the drain to end", |world| !rosters(world).concat().contains(&drained));
     world.order(EAST, Order::Enlist(drained));
+    world.finish();
+}
+
+#[test]
+fn a_sudden_burst_on_one_shard_sets_no_node_aside() {
+    let limits = Limits { connection_bytes_per_s: Some(1_000_000), ..Limits::default() };
+    let mut world = World::healthy(Shape { limits, ..Shape::of(&[6], LANES, LANES.into()) });
+    let (sessions, before) = ([(); 4].map(|()| world.new_session(EAST)), world.replicas(EAST, Lane(0)));
+    for step in 0..200 {
+        world.append_sized(sessions[0], &[step % u32::from(LANES)], 24);
+        (0..20).for_each(|turn| _ = world.append_sized(sessions[turn % 4], &[0], 4000));
+        world.run_for(Duration::from_millis(10));
+        assert_eq!(world.replicas(EAST, Lane(0)), before);
+    }
     world.finish();
 }

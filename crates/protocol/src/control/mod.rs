@@ -32,7 +32,7 @@ use self::map::{Service, Version};
 use self::planner::Planner;
 use self::roll::Roll;
 pub(crate) use self::slow::CommitDelays;
-use self::slow::{Probe, Prober};
+use self::slow::{Probe, Prober, RecentWork};
 
 use crate::config::TICK;
 use crate::host::Host;
@@ -75,6 +75,7 @@ pub(crate) struct Heartbeat {
     /// It [knows of records](Host::knows_of_records), so the region has been founded.
     founded: bool,
     health: Health,
+    work_bytes_per_s: u64,
     births: Births,
 }
 
@@ -123,6 +124,7 @@ pub(crate) struct Control {
     forming: Option<Forming>,
     pending: PendingCommands,
     prober: Prober,
+    recent_work: RecentWork,
 }
 
 impl Control {
@@ -140,6 +142,7 @@ impl Control {
             forming: None,
             pending: PendingCommands::default(),
             prober: Prober::default(),
+            recent_work: RecentWork::default(),
         }
     }
 
@@ -189,6 +192,7 @@ impl Control {
             promised: self.promised,
             orphan: leader.is_none(),
             founded: host.knows_of_records(),
+            work_bytes_per_s: self.recent_work.bytes_per_s(host.now, &health.lanes),
             health: Health { passing_ms: self.prober.passing_ms(host.now), ..health },
             births: host.neighbours.births,
         };

@@ -244,7 +244,7 @@ impl Planner {
             }
         }
         let room = (map.present_nodes().count() / 4).max(1).saturating_sub(map.set_aside.len());
-        let slow = slow_nodes(scene, &self.balance.loads.utilisation(map), &map.set_aside);
+        let slow = slow_nodes(scene, &map.set_aside);
         for node in slow.into_iter().take(room) {
             reached!("a slow node was set aside");
             self.set_aside(scene, map, node, "it is slow");

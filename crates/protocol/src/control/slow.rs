@@ -1,7 +1,7 @@
 //! Finding a node that slows down every append it touches, and finding out when it has recovered.
 //!
 //! Signal:   for half a second, its commits keep taking far longer than the other nodes' do.
-//! Unless:   it is much busier than any node that is on time, or most nodes are late. That is overload.
+//! Unless:   it is much busier than the nodes that are on time, or most nodes are late. That is overload.
 //! Then:     it is set aside and loses its lanes, which costs no copying. As in LogDevice, at most a quarter are.
 //! Return:   when it has passed probes for a while. Users' appends are never the test.
 //! See:      journal/99.
@@ -13,17 +13,18 @@ use bytes::Bytes;
 use sennit_storage::Mark;
 use sennit_wire::{NodeId, Time};
 
-use super::load::Utilisation;
 use super::scene::Scene;
-use super::{ControlMessage, send};
+use super::{ControlMessage, LaneNews, send};
 use crate::host::Host;
 
 /// A node is late if it takes this many times as long as the quicker ones, and this much more.
 const LATE_FACTOR: u32 = 2;
 const LATE_SLACK: Duration = Duration::from_millis(10);
 
-/// Lateness is put down to load if the node has this many times the work of the busiest that is on time.
+/// Lateness is put down to load if the node has this many times the work of those that are on time.
 const OVERLOAD_FACTOR: f64 = 1.25;
+/// Less work than this overloads no machine.
+const LIGHT_BYTES_PER_S: u64 = 1 << 20;
 
 /// A floor is the delay that was exceeded in two thirds of the moments of this long, and of at least so many. One slow
 /// fsync delays many records, but they all end in one moment.
@@ -41,7 +42,7 @@ fn late_after(usual: Duration) -> Duration {
     LATE_FACTOR * usual + LATE_SLACK
 }
 
-/// How long each member of the lanes that this node leads has lately taken to sync a record.
+/// How long this node, and each follower of the lanes that it leads, has lately taken to sync a record.
 #[derive(Default)]
 pub(crate) struct CommitDelays(BTreeMap<NodeId, VecDeque<(Time, Duration)>>);
 
@@ -73,6 +74,21 @@ impl CommitDelays {
     }
 }
 
+/// How much a node has sent and received over the same time that its floors cover. The balancer's figures are
+/// smoothed, so by those a burst would look like a sickness.
+#[derive(Default)]
+pub(super) struct RecentWork(VecDeque<(Time, u64)>);
+
+impl RecentWork {
+    pub fn bytes_per_s(&mut self, now: Time, lanes: &[LaneNews]) -> u64 {
+        let total = lanes.iter().map(|lane| lane.received_bytes + lane.sent_bytes).sum();
+        while self.0.pop_front_if(|(at, _)| now - *at > FLOOR_WINDOW).is_some() {}
+        self.0.push_back((now, total));
+        let (since, before) = self.0[0];
+        (total.saturating_sub(before) as f64 / (now - since).max(MOMENT).as_secs_f64()) as u64
+    }
+}
+
 /// The floor of a head's delays for one member, which may be itself.
 struct Delay {
     head: NodeId,
@@ -87,11 +103,7 @@ enum Role {
 }
 
 /// The nodes whose lateness is not explained by their load. Those already `set_aside` are left out.
-pub(super) fn slow_nodes(
-    scene: &Scene,
-    utilisation: &Utilisation,
-    set_aside: &BTreeSet<NodeId>,
-) -> Vec<NodeId> {
+pub(super) fn slow_nodes(scene: &Scene, set_aside: &BTreeSet<NodeId>) -> Vec<NodeId> {
     let counts = |node: &NodeId| scene.alive.contains_key(node) && !set_aside.contains(node);
     let mut delays = Vec::new();
     for &head in scene.alive.keys().filter(|node| counts(node)) {
@@ -99,22 +111,34 @@ pub(super) fn slow_nodes(
         let delay = |&(member, took_us)| Delay { head, member, took: Duration::from_micros(took_us) };
         delays.extend(floors.filter(|(member, _)| counts(member)).map(delay));
     }
-    let late = late_nodes(&delays);
-    let on_time: BTreeSet<_> =
-        delays.iter().map(|it| it.member).filter(|node| !late.contains(node)).collect();
-    let proven = on_time.iter().map(|node| utilisation.of(*node)).fold(0.0, f64::max);
-    let is_slow =
-        |node: &NodeId| late.len() < on_time.len() && utilisation.of(*node) <= OVERLOAD_FACTOR * proven;
+    let Some(limit) = late_limit(&delays) else { return Vec::new() };
+    let late = late_nodes(&delays, limit);
+    let work = |node: &NodeId| scene.heartbeat(*node).map_or(0, |it| it.work_bytes_per_s);
+    let mut on_time: Vec<_> =
+        scene.alive.keys().filter(|node| counts(node) && !late.contains(node)).map(work).collect();
+    on_time.sort_unstable();
+    let is_slow = |node: &NodeId| {
+        // A hot lane's followers show that a disk can take its load. They do not show that its head's links can.
+        let has_late_disk = delays.iter().any(|it| [it.head, it.member] == [*node; 2] && it.took > limit);
+        let proven =
+            on_time.get(if has_late_disk { on_time.len().saturating_sub(1) } else { on_time.len() / 2 });
+        late.len() < on_time.len()
+            && proven
+                .is_some_and(|it| work(node) as f64 <= OVERLOAD_FACTOR * LIGHT_BYTES_PER_S.max(*it) as f64)
+    };
     late.iter().copied().filter(is_slow).collect()
+}
+
+fn late_limit(delays: &[Delay]) -> Option<Duration> {
+    // A node's own disk has no link before it, so that delay would make all others seem long.
+    let mut times: Vec<_> = delays.iter().filter(|it| it.head != it.member).map(|it| it.took).collect();
+    times.sort_unstable();
+    times.get(times.len() / 4).copied().map(late_after)
 }
 
 /// The fewest nodes that account for the long delays. The two roles are judged apart, since a node may
 /// be slow to send and quick to sync, or the reverse.
-fn late_nodes(delays: &[Delay]) -> BTreeSet<NodeId> {
-    // A head's own disk has no link before it, so that delay would make all others seem long.
-    let mut times: Vec<_> = delays.iter().filter(|it| it.head != it.member).map(|it| it.took).collect();
-    times.sort_unstable();
-    let Some(limit) = times.get(times.len() / 4).copied().map(late_after) else { return BTreeSet::new() };
+fn late_nodes(delays: &[Delay], limit: Duration) -> BTreeSet<NodeId> {
     let roles = |it: &Delay| {
         let head = (it.head != it.member).then_some(Role::Head(it.head));
         (head.into_iter().chain([Role::Member(it.member)]).collect::<Vec<_>>(), it.took > limit)
@@ -255,7 +279,8 @@ mod tests {
             member: NodeId(member),
             took: Duration::from_millis(took_ms),
         };
-        late_nodes(&pairs.iter().map(delay).collect::<Vec<_>>()).into_iter().map(|node| node.0).collect()
+        let delays: Vec<_> = pairs.iter().map(delay).collect();
+        late_nodes(&delays, late_limit(&delays).unwrap()).into_iter().map(|node| node.0).collect()
     }
 
     #[test]

@@ -60,8 +60,6 @@ pub(super) struct Pipeline {
     barrier_sent: Time,
     barrier_wanted: bool,
     own_copies: Links,
-    /// The newest record that the head's own disk has been timed on.
-    timed: Index,
     /// When every member last had room.
     had_room_at: Time,
 }
@@ -123,7 +121,6 @@ impl Pipeline {
             barrier_sent: host.now,
             barrier_wanted: false,
             own_copies: Links::default(),
-            timed: 0,
             had_room_at: host.now,
         }
     }
@@ -290,11 +287,6 @@ impl Pipeline {
 
     /// Commits the oldest record if every member has synced it, and returns what waited for that.
     pub fn commit_next(&mut self, host: &mut Host, log: &mut Log) -> Option<Vec<Reply>> {
-        let synced = self.in_flight.iter().rfind(|record| record.mark <= host.store.durable());
-        if let Some(record) = synced.filter(|record| record.index > self.timed) {
-            self.timed = record.index;
-            host.commit_delays.record(host.now, host.me.node, host.now - record.began);
-        }
         self.in_flight.front().filter(|oldest| self.awaited(host, oldest).next().is_none())?;
         let InFlight { index, bytes, replies, .. } = self.in_flight.pop_front()?;
         self.window.record(host.now, bytes as u64);

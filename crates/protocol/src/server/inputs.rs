@@ -226,6 +226,7 @@ impl Server {
         let has_synced = host.store.durable() > durable;
         if let Some(since) = self.writing_since.take_if(|_| has_synced || !host.store.is_writing()) {
             host.scheduler.record_sync(host.now - since);
+            host.commit_delays.record(host.now, host.me.node, host.now - since);
         }
         let Some((ticket, answer)) = answered else { return };
         match host.askers.remove(&ticket) {
