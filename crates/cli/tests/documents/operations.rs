@@ -89,9 +89,14 @@ fn every_recipe_works_as_it_is_written() {
     operator.suffer("destroy", "east-3");
     operator.follow(&relocate);
 
-    let fill = "printf '%030000d\n' {1..100} | sennit append --region central --shard 2 >/dev/null";
-    assert!(operator.terminal.run(&format!("while {fill}; do :; done")).contains("disk is full"));
-    operator.assert_status_says("DISK FULL");
+    // Random, or compaction would make room again.
+    let lines = r"head -c 3000000 /dev/urandom | LC_ALL=C tr -d '\n' | LC_ALL=C fold -b -w 30000";
+    let fill = format!("{lines} | sennit append --region central --shard 2 >/dev/null");
+    // A disk that has only just filled gets a little back, from its padding.
+    let is_full = "(sennit status || true) | grep 'DISK FULL'";
+    assert!(
+        operator.terminal.run(&format!("while {fill} || ! {is_full}; do :; done")).contains("disk is full")
+    );
     operator.follow(&free);
     operator.terminal.run("sennit append --region central --shard 2 'there is room again'");
 
