@@ -204,6 +204,22 @@ async fn slow_follower() -> Prometheus {
     prometheus
 }
 
+/// F11: one disk's syncs take 200 ms, and there is a node to spare.
+async fn slow_disk() -> Prometheus {
+    let (rig, mut prometheus) = start(1, 4, 3).await;
+    let (node, session) = (String::from("east-2"), rig.client(EAST).session());
+    rig.apply(Fault::slow_disk(node.clone(), None, None));
+    until("the slow node to lose its lanes", async || {
+        futures::future::try_join_all((0..8).map(|shard| session.append(shard, "paid"))).await.unwrap();
+        !rig.view(EAST).await.holds_a_replica(&node)
+    })
+    .await;
+    assert!(rig.shell.run("status").await.stdout.contains("east-2 has been slow"));
+    prometheus.scrape_for(&rig, 5).await;
+    prometheus.assert_firing(&rig, "SennitSlowNode", r#", instance="east-2""#);
+    prometheus
+}
+
 /// A lane reserves a stamp for another that can neither commit nor fail over.
 async fn undecided_append() -> Prometheus {
     let (rig, mut prometheus) = start(1, 5, 2).await;
@@ -288,6 +304,7 @@ async fn every_alert_fires_when_its_trouble_is_real() {
         many_keys().await,
         lost_nodes().await,
         slow_follower().await,
+        slow_disk().await,
         undecided_append().await,
         bad_disk().await,
         unreadable_disk().await,
