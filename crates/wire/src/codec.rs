@@ -144,8 +144,16 @@ impl Encoder {
         }
     }
 
-    pub fn reserve(&mut self, bytes: usize) {
-        self.open.reserve(bytes);
+    /// Takes a buffer of this size if the present one is nearly used up.
+    pub fn make_room(&mut self, bytes: usize) {
+        if self.open.capacity() - self.open.len() < bytes / 8 {
+            self.open.reserve(bytes);
+        }
+    }
+
+    /// Hands over all that has been encoded as one piece, which shares its buffer with those that follow.
+    pub fn split(&mut self) -> Bytes {
+        if self.chunks.is_empty() { self.open.split().freeze() } else { std::mem::take(self).into_bytes() }
     }
 
     pub fn is_empty(&self) -> bool {

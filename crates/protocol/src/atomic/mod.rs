@@ -152,7 +152,7 @@ pub enum ToDecider {
 /// Steps for one lane, encoded as they were made. A step is ten times as large in memory, and thousands
 /// may be waiting for a commit.
 #[derive(Clone, Default)]
-pub struct Steps(Vec<Bytes>);
+pub struct Steps(SmallVec<[Bytes; 2]>);
 
 impl Steps {
     pub fn is_empty(&self) -> bool {
@@ -185,50 +185,63 @@ impl Wire for Steps {
     }
 }
 
-/// Gathers steps into one message for each lane.
+/// Encodes steps into a buffer for each lane. Most messages have only a step or two, so a buffer serves many.
 #[derive(Debug, Default)]
-pub(crate) struct Post(BTreeMap<Lane, (Steps, Encoder)>);
+pub(crate) struct StepEncoder {
+    buffers: BTreeMap<Lane, Encoder>,
+    /// The lanes whose buffers have steps.
+    used: Vec<Lane>,
+}
 
-impl Post {
-    /// Enough for a few steps, so that a quiet lane's encoder need not grow.
-    const FIRST_BYTES: usize = 1024;
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
+impl StepEncoder {
+    const BUFFER_BYTES: usize = 8 << 10;
 
     pub fn add(&mut self, to: Lane, step: &Step) {
-        let (_, open) = self.0.entry(to).or_default();
-        if open.is_empty() {
-            open.reserve(Self::FIRST_BYTES);
+        let buffer = self.buffers.entry(to).or_default();
+        if buffer.is_empty() {
+            buffer.make_room(Self::BUFFER_BYTES);
+            self.used.push(to);
         }
-        step.encode(open);
+        step.encode(buffer);
+    }
+
+    /// Each lane's steps since the last call.
+    pub fn drain(&mut self) -> impl Iterator<Item = (Lane, Bytes)> {
+        self.used.drain(..).map(|to| (to, self.buffers.get_mut(&to).expect("it has steps").split()))
+    }
+}
+
+/// Gathers a round's steps into one message for each lane.
+#[derive(Debug, Default)]
+pub(crate) struct Post {
+    encoder: StepEncoder,
+    /// The steps that waited for a commit, in the order that they were made.
+    encoded: Vec<(Lane, Bytes)>,
+}
+
+impl Post {
+    pub fn add(&mut self, to: Lane, step: &Step) {
+        self.encoder.add(to, step);
     }
 
     fn tell_participant(&mut self, to: Lane, step: ToParticipant) {
         self.add(to, &Step::ToParticipant(step));
     }
 
-    /// Takes over another's steps.
-    pub fn merge(&mut self, other: Self) {
-        for (to, steps) in other.into_messages() {
-            self.0.entry(to).or_default().0.0.extend(steps.0);
-        }
-    }
-
-    fn into_messages(self) -> impl Iterator<Item = (Lane, Steps)> {
-        self.0.into_iter().map(|(to, (mut steps, open))| {
-            steps.0.extend((!open.is_empty()).then(|| open.into_bytes()));
-            (to, steps)
-        })
+    pub fn add_encoded(&mut self, to: Lane, steps: Bytes) {
+        self.encoded.push((to, steps));
     }
 
     /// The news that goes along lets the receiver adopt the epoch of any stamp in the steps.
     pub fn send(&mut self, host: &mut Host, log: &Log) {
-        for (to, steps) in std::mem::take(self).into_messages() {
+        self.encoded.extend(self.encoder.drain());
+        self.encoded.sort_by_key(|(to, _)| *to);
+        for pieces in self.encoded.chunk_by_mut(|left, right| left.0 == right.0) {
+            let steps = Steps(pieces.iter_mut().map(|(_, piece)| std::mem::take(piece)).collect());
             let news = News::since(host, log, log.state.admissions.count().saturating_sub(1));
-            host.tell_head(to, HeadMessage::News { from: log.lane, news, steps });
+            host.tell_head(pieces[0].0, HeadMessage::News { from: log.lane, news, steps });
         }
+        self.encoded.clear();
     }
 }
 

@@ -14,7 +14,7 @@ use crate::lane::{Change, TagChange};
 #[derive(Debug)]
 pub(crate) struct Participant {
     /// The lane's open slots, as of the pen's draft.
-    open: FxHashMap<(Lane, Attempt), Box<Reservation>>,
+    open: FxHashMap<(Lane, Attempt), Reservation>,
 }
 
 #[derive(Debug)]
@@ -30,7 +30,7 @@ impl Participant {
             reached!("a new head inherited slots");
         }
         let (logged, repeat) = (LoggedAt::INHERITED, Repeat::hurried(host.now));
-        let open = slots.into_iter().map(|(key, slot)| (key, Box::new(Reservation { slot, logged, repeat })));
+        let open = slots.into_iter().map(|(key, slot)| (key, Reservation { slot, logged, repeat }));
         Self { open: open.collect() }
     }
 
@@ -93,7 +93,7 @@ impl Participant {
         let stamp = pen.stamp(host, Stamp::ZERO, 1);
         let slot = Slot { stamp, shards };
         let logged = pen.agreements.open_slot(decider, attempt, &slot);
-        let reservation = Box::new(Reservation { slot, logged, repeat: Repeat::new(host.now) });
+        let reservation = Reservation { slot, logged, repeat: Repeat::new(host.now) };
         assert!(
             self.open.insert((decider, attempt), reservation).is_none(),
             "an attempt has one open slot in a lane"

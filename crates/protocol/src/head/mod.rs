@@ -395,7 +395,7 @@ impl Head {
                 }
                 host.respond(to, response)
             }
-            Reply::Steps(steps, _) => self.post.merge(steps),
+            Reply::Steps(to, steps) => self.post.add_encoded(to, steps),
             Reply::Deny(lane, stamp) => host.tell_head(lane, HeadMessage::Denial(stamp)),
         }
     }

@@ -10,7 +10,7 @@ use sennit_wire::{
 
 use super::clock::Clock;
 use crate::ConnectionId;
-use crate::atomic::{AgreementWriter, LoggedAt, OpenAgreements, Post, Step, ToParticipant};
+use crate::atomic::{AgreementWriter, LoggedAt, OpenAgreements, Step, StepEncoder, ToParticipant};
 use crate::epoch::{Admission, News, Sources};
 use crate::host::Host;
 use crate::lane::{Change, Log, State, TagChange, TagIndex, TagLocks};
@@ -25,8 +25,8 @@ const BOOKKEEPING_BYTES: usize = 64;
 #[derive(Debug)]
 pub(crate) enum Reply {
     Client(ConnectionId, Response),
-    /// With about how much they weigh.
-    Steps(Post, usize),
+    /// Encoded steps for another lane.
+    Steps(Lane, Bytes),
     /// Tell a lane that this one never issued the stamp.
     Deny(Lane, Stamp),
 }
@@ -37,7 +37,7 @@ impl Reply {
             Self::Client(_, Response::Fenced { standing, .. }) => {
                 BOOKKEEPING_BYTES + size_of_val(&standing.atomics[..])
             }
-            Self::Steps(_, bytes) => *bytes,
+            Self::Steps(_, steps) => BOOKKEEPING_BYTES + steps.len(),
             _ => BOOKKEEPING_BYTES,
         }
     }
@@ -58,7 +58,7 @@ pub(crate) struct Pen {
     runs: RunsBuilder,
     replies: Vec<Reply>,
     /// The steps that wait for the draft to be committed.
-    steps: Post,
+    steps: StepEncoder,
     steps_bytes: usize,
     bookkeeping_bytes: usize,
     /// Whether the draft has entries that were stamped under the present links.
@@ -90,7 +90,7 @@ impl Pen {
             changes: Encoder::default(),
             runs: RunsBuilder::default(),
             replies: Vec::new(),
-            steps: Post::default(),
+            steps: StepEncoder::default(),
             steps_bytes: 0,
             bookkeeping_bytes: 0,
             has_entries: false,
@@ -247,10 +247,7 @@ impl Pen {
         if let Some(batch) = self.agreements.take_batch() {
             Change::Agreements(batch).encode(&mut self.changes);
         }
-        if !self.steps.is_empty() {
-            self.replies
-                .push(Reply::Steps(std::mem::take(&mut self.steps), std::mem::take(&mut self.steps_bytes)));
-        }
+        self.replies.extend(self.steps.drain().map(|(to, steps)| Reply::Steps(to, steps)));
         let holds = self.agreements.oldest_holds();
         let Position { generation: previous, index } = self.summary.position;
         let open = watermark(self.clock.newest(), holds.first().copied()).epoch();
@@ -272,7 +269,7 @@ impl Pen {
         };
         let record = Record::build(header, &self.changes.take_bytes(), &mut self.runs);
         self.sealed.push_back((record, std::mem::take(&mut self.replies)));
-        (self.bookkeeping_bytes, self.has_entries) = (0, false);
+        (self.bookkeeping_bytes, self.steps_bytes, self.has_entries) = (0, 0, false);
     }
 
     pub fn take_sealed(&mut self) -> Option<(Record, Vec<Reply>)> {
