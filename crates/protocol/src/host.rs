@@ -19,7 +19,7 @@ use crate::message::Message;
 use crate::read_slots::ReadSlots;
 use crate::replay::ReadKey;
 use crate::rollback::{RemoteCopies, Verification};
-use crate::scheduler::{Piggyback, Scheduler, Timing};
+use crate::scheduler::{Scheduler, Timing};
 use crate::shipping::{Backlog, FeedKey, Neighbours};
 use crate::{Channel, ConnectionId, Output, PeerMessage, Shares, Tuning};
 
@@ -51,7 +51,6 @@ pub(crate) struct Host {
     pub random: fastrand::Rng,
     pub totals: Totals,
     pub outputs: VecDeque<Output>,
-    pub piggyback: Piggyback,
     /// Messages from this node to itself.
     pub loopback: VecDeque<Message>,
     /// For this node's lanes, the records that no region has.
@@ -162,16 +161,6 @@ impl Host {
     pub fn tell_head(&mut self, lane: Lane, message: HeadMessage) {
         if let Some(placement) = self.map.placement(lane) {
             self.send(placement.head().node, Message::Head(lane, message));
-        }
-    }
-
-    /// Like [`Self::tell_head`], but it may [wait](Piggyback) for company.
-    pub fn tell_head_soon(&mut self, lane: Lane, message: HeadMessage) {
-        match self.map.placement(lane).map(|placement| placement.head().node) {
-            Some(to) if to != self.me.node => {
-                self.piggyback.messages.push((to, Message::Head(lane, message)))
-            }
-            _ => self.tell_head(lane, message),
         }
     }
 

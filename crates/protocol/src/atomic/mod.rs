@@ -239,7 +239,7 @@ impl Post {
         for pieces in self.encoded.chunk_by_mut(|left, right| left.0 == right.0) {
             let steps = Steps(pieces.iter_mut().map(|(_, piece)| std::mem::take(piece)).collect());
             let news = News::since(host, log, log.state.admissions.count().saturating_sub(1));
-            host.tell_head_soon(pieces[0].0, HeadMessage::News { from: log.lane, news, steps });
+            host.tell_head(pieces[0].0, HeadMessage::News { from: log.lane, news, steps });
         }
         self.encoded.clear();
     }

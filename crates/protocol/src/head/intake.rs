@@ -38,11 +38,9 @@ impl Caller {
         Reply::Client(self.connection, Response::Receipt { lane: self.lane, id: self.id, receipt, position })
     }
 
-    /// It may [wait](crate::scheduler::Piggyback) for company.
     pub fn respond(self, host: &mut Host, receipt: Receipt) {
         let position = host.tip(self.lane).position;
-        let response = Response::Receipt { lane: self.lane, id: self.id, receipt, position };
-        host.piggyback.responses.push((self.connection, response));
+        host.respond(self.connection, Response::Receipt { lane: self.lane, id: self.id, receipt, position });
     }
 }
 

@@ -13,7 +13,6 @@
 mod batching;
 mod delay;
 mod pacer;
-mod piggyback;
 
 use std::time::Duration;
 
@@ -25,7 +24,6 @@ pub(crate) use self::batching::Batching;
 use self::delay::DelayFilter;
 use self::pacer::Pacer;
 pub(crate) use self::pacer::TokenBucket;
-pub(crate) use self::piggyback::Piggyback;
 
 /// A peer's word on its queues counts for this long.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(100);

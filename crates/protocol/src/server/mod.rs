@@ -20,7 +20,7 @@ use crate::host::Host;
 use crate::lane::Replica;
 use crate::replay::Replay;
 use crate::rollback::{Comparison, RemoteCopies, VERIFICATION_TIMEOUT};
-use crate::scheduler::{Batching, Piggyback, Scheduler};
+use crate::scheduler::{Batching, Scheduler};
 use crate::shipping::{Backlog, Copies, Feeds, Neighbours};
 use crate::{Config, ConnectionId, Now, Output};
 
@@ -112,7 +112,6 @@ impl Server {
             random: fastrand::Rng::with_seed(run.0),
             totals: Totals::default(),
             outputs: VecDeque::new(),
-            piggyback: Piggyback::default(),
             loopback: VecDeque::new(),
             damaged: BTreeMap::new(),
             read_slots: Default::default(),
@@ -228,8 +227,7 @@ impl Server {
                 self.hear(self.host.me.node, message);
             }
         }
-        let is_due = !self.is_batching();
-        self.make_records(is_due);
+        self.make_records();
         self.host.uncommitted_bytes =
             self.replicas.iter().filter_map(Replica::as_head).map(Head::uncommitted_bytes).sum();
         self.history.advance(&mut self.host, &self.replicas);
@@ -239,7 +237,6 @@ impl Server {
         if std::mem::replace(&mut self.announced_outage, outage) != outage {
             self.clients.clone().into_iter().for_each(|client| self.send_routes(client));
         }
-        Piggyback::release(&mut self.host, is_due);
         self.write();
     }
 
@@ -252,8 +249,8 @@ impl Server {
     }
 
     /// All heads do so together, so that one write to the disk and one to each peer carry them all.
-    fn make_records(&mut self, is_due: bool) {
-        let host = &mut self.host;
+    fn make_records(&mut self) {
+        let (is_due, host) = (!self.is_batching(), &mut self.host);
         self.replicas.iter_mut().filter_map(Replica::head).for_each(|(head, _)| head.end_round(host, is_due));
         if is_due {
             self.batching.record_turn(host.now, host.store.given_bytes(), host.tuning.round);
