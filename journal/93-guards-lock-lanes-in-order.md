@@ -45,11 +45,29 @@ quiet shard it never advances, and a mark for the whole lane would leave its gua
 Our first reading of rule 3 looked at the evicted stamp only if the tag was missing. That is unsound here. Atomic entries are logged out
 of stamp order, so a tag can be evicted under stamp 10 and then logged again under 7. Both are always checked.
 
+## Figures
+
+Six nodes on a 32-core VM (AMD EPYC), with default settings and logs on tmpfs, in three runs of 6 to 9 s.
+
+| | Target | Measured |
+|---|---|---|
+| 100,000 a second that never conflict: p50 (ms) | | 6.2, 5.9, 6.4 |
+| The same: p99 (ms) | 25 | 25.7, 25.9, 26.0 |
+| The same: server cores | | 3.7, 3.6, 3.8 |
+| 100 clients on one tag in two lanes: winners a second | steady | 83, 75, 76 |
+| The same: longest gap between winners (ms) | | 25, 30, 24 |
+
+The p99 misses by a millisecond. It belongs to the tenth of the appends that have tags on three shards, and so take four commits.
+Each winner costs about 65 refusals, since every loser reads and tries again at once.
+
 ## How it is checked
 
 The model checker runs the real server with failovers, and requires every append to end. One simulator seed in eight races for tags. The
 history checker has promise 11. Patches 75 to 77 in `planted/` leave out rule 1, rule 2 and the eviction check. Patch 78 has a new head forget
 the tags, and 79 lets a key's lane check out of turn.
+
+The model checker missed rule 1 at first. No time passes in it, so the guarded entry tied with the reserved one, and sorted below it. That
+search now has a plain append between the two.
 
 The simulator's first run failed 10 seeds of 400, because the checker expected a session's tagged appends to one shard to keep their order.
 They take the atomic path, so like keyed ones they do not. The promises now say so.
