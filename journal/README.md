@@ -68,6 +68,7 @@ Sennit differs from it, the entry says so.
 | 94 | [Atomic agreement is batched by record, and followers do not decode it](94-agreement-is-batched-by-record.md) |
 | 95 | [A replica sends a reader only what the region has admitted](95-readers-get-only-what-is-admitted.md) |
 | 96 | [Tails share a budget of writes, and replays stay off the protocol thread](96-tails-share-a-budget-of-writes.md) |
+| 97 | [The console finds causes by reading each region's tail, and only `dev` injects faults](97-the-console-reads-each-regions-tail.md) |
 | 98 | [The range map is what the disks report, and only deletion needs agreement](98-the-range-map-is-what-disks-report.md) |
 | 99 | [A slow node loses all its lanes, and probes decide when it returns](99-slow-nodes-are-set-aside-and-probed.md) |
 | 100 | [The size horizon can lie inside an admission](100-the-size-horizon-enters-admissions.md) |

@@ -1,4 +1,4 @@
-//! The socket through which `sennit fault` reaches `sennit dev`. A node has nothing like it.
+//! The socket through which `sennit fault` and the console reach `sennit dev`. A node has nothing like it.
 //!
 //! It lies beside the cluster file. The caller sends a fault as a line of JSON, and gets one back.
 
@@ -13,7 +13,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, anyhow};
 use sennit_lab::cluster::{Fault, LocalCluster};
 
-const NAME: &str = "control.sock";
+pub const NAME: &str = "control.sock";
 const MAX_REQUEST_BYTES: u64 = 4096;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 

@@ -98,6 +98,7 @@ impl Dev {
             ..usual
         };
         plan.proxy_all = !self.direct && plan.regions.len().saturating_mul(plan.nodes) <= MAX_PROXIED_NODES;
+        plan.node_config.insert("dev_socket".into(), format!("../{}", control::NAME).into());
         if let Some(age) = self.retain_age {
             plan.set("storage", "retain_age", format_duration(age).to_string());
         }
@@ -119,7 +120,8 @@ impl Dev {
             false => format!("{status}\nRunning, but not healthy yet."),
         };
         // The cluster is worth keeping even if nobody is reading.
-        let _ = writeln!(io::stdout(), "{headline} {}\n\n{}", self.welcome(cluster.plan()), urls(cluster));
+        let (welcome, console) = (self.welcome(cluster.plan()), console(cluster));
+        let _ = writeln!(io::stdout(), "{headline} {welcome}\n\n{console}{}", urls(cluster));
         let mut mourned = BTreeSet::new();
         loop {
             for node in cluster.nodes() {
@@ -167,6 +169,14 @@ impl Dev {
             self.dir.join("*/node.log").display(),
         )
     }
+}
+
+/// The console cannot kill the node that serves it, and the tour kills the first. So this is another's.
+fn console(local: &LocalCluster) -> String {
+    let cluster = local.cluster();
+    let scheme = if cluster.authority.is_some() { "https" } else { "http" };
+    let address = cluster.regions[0].nodes.last().and_then(|node| node.http.as_ref());
+    address.map(|it| format!("Watch it, split it and heal it at {scheme}://{it}/\n\n")).unwrap_or_default()
 }
 
 /// A URL for each region.

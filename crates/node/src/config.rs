@@ -30,6 +30,8 @@ pub struct NodeConfig {
     pub max_clients: Option<usize>,
     /// The [tokens file](crate::TokensFile). Without one, any client may do anything.
     pub tokens: Option<PathBuf>,
+    /// Set by `sennit dev` alone: its socket, to which the console passes requests for faults.
+    pub dev_socket: Option<PathBuf>,
     pub log: Option<LogFormat>,
     pub tls: Option<TlsConfig>,
     /// Where to reach a node from here, by name, if not at its listed address.
@@ -149,8 +151,8 @@ impl Settings {
         let mut config: NodeConfig =
             toml::from_str(&read_text(path)?).map_err(|error| NodeError::mistake(path, error))?;
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        for named in [&mut config.cluster, &mut config.data].into_iter().chain(&mut config.tokens).chain(tls)
-        {
+        let optional = config.tokens.iter_mut().chain(&mut config.dev_socket).chain(tls);
+        for named in [&mut config.cluster, &mut config.data].into_iter().chain(optional) {
             *named = beside(path, named);
         }
         let mut cluster = read_cluster(&config.cluster)?;

@@ -1,5 +1,6 @@
 //! What all of a node's threads share.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -32,6 +33,8 @@ pub struct Host {
     pub directory: Directory,
     pub tls: Option<Tls>,
     pub tokens: Tokens,
+    /// See [`NodeConfig::dev_socket`](crate::NodeConfig::dev_socket).
+    pub dev_socket: Option<PathBuf>,
     pub metrics: Metrics,
     /// Set once the node has begun to hand over its lanes.
     pub leaving: AtomicBool,

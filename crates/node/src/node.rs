@@ -97,6 +97,7 @@ impl Node {
             switchboard,
             tls,
             tokens,
+            dev_socket: config.dev_socket,
             metrics,
             leaving: false.into(),
             stopping: watch::Sender::new(false),

@@ -11,7 +11,7 @@ use axum::http::request::Parts;
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use sennit::{Client, ClientOptions, Refusal, Session, ShardSet, TopicError, TopicId};
-use sennit_wire::ShardRanges;
+use sennit_wire::{Origin, ShardRanges};
 use tokio::sync::OnceCell;
 
 use super::Gateway;
@@ -64,7 +64,8 @@ impl Caller {
 
     pub async fn client(&self) -> Result<Client, Problem> {
         let cell = self.gateway.sdk.clients.lock().entry(self.pass.fingerprint).or_default().clone();
-        cell.get_or_try_init(|| Client::connect(self.options())).await.cloned().map_err(Problem::unavailable)
+        let connect = || Client::connect(self.with_detours(self.options(self.gateway.host.origin)));
+        cell.get_or_try_init(connect).await.cloned().map_err(Problem::unavailable)
     }
 
     /// A session for this request alone, which has seen all that the context has.
@@ -97,13 +98,16 @@ impl Caller {
         if sets.iter().all(is_granted) { Ok(sets) } else { Err(Refusal::Forbidden.into()) }
     }
 
-    fn options(&self) -> ClientOptions {
+    /// Has a client reach other nodes as this node does, by its `[dial]` table.
+    pub fn with_detours(&self, options: ClientOptions) -> ClientOptions {
+        let detours = self.gateway.host.directory.detours().iter();
+        detours.fold(options, |options, (node, address)| options.dial(node, address))
+    }
+
+    pub fn options(&self, origin: Origin) -> ClientOptions {
         let host = &self.gateway.host;
-        let region = &host.cluster.region(host.origin).expect("a node is in its own cluster").name;
+        let region = &host.cluster.region(origin).expect("the region is in the cluster file").name;
         let mut options = ClientOptions::new(host.cluster.clone()).region(region).timeout(REQUEST_TIMEOUT);
-        for (node, address) in host.directory.detours() {
-            options = options.dial(node, address);
-        }
         if let Some(token) = &self.token {
             options = options.token(token);
         }

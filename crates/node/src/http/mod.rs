@@ -1,9 +1,10 @@
-//! The HTTP port: the log for callers without an SDK, and metrics and health for operators.
+//! The HTTP port: the log for callers without an SDK, and the console, metrics and health for operators.
 //!
 //! It has a thread of its own, and reaches the log as any client does, with the caller's token.
 
 mod append;
 mod caller;
+mod console;
 mod health;
 mod problem;
 mod read;
@@ -29,6 +30,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use self::caller::{Caller, Sdk};
+use self::console::RegionClients;
 use self::health::Health;
 use self::problem::Problem;
 use crate::host::Host;
@@ -52,6 +54,7 @@ const MAX_BODY_BYTES: usize = 256 << 20;
 struct Gateway {
     host: Arc<Host>,
     sdk: Sdk,
+    console: RegionClients,
     health: Health,
     connections: Arc<Pool>,
     readers: Arc<Pool>,
@@ -62,6 +65,7 @@ pub async fn serve(host: Arc<Host>, listener: TcpListener) {
     let max_connections = MAX_CONNECTIONS.min(process::file_limit() / 16) as usize;
     let gateway = Arc::new(Gateway {
         sdk: Sdk::default(),
+        console: RegionClients::default(),
         health: Health::default(),
         connections: Pool::new(max_connections, host.metrics.pool("http_connections")),
         readers: Pool::new(MAX_READERS, host.metrics.pool("http_readers")),
@@ -76,7 +80,7 @@ pub async fn serve(host: Arc<Host>, listener: TcpListener) {
             gateway.sdk.forget_revoked(&gateway.host);
         }
     };
-    tokio::join!(callers, upkeep);
+    tokio::join!(callers, upkeep, gateway.console.close_idle());
 }
 
 fn routes() -> Router<Arc<Gateway>> {
@@ -95,6 +99,7 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/healthz", get(health::alive))
         .route("/readyz", get(health::ready))
         .route("/openapi.json", get(description))
+        .merge(console::routes())
         .method_not_allowed_fallback(astray(StatusCode::METHOD_NOT_ALLOWED, "wrong_method"))
         .fallback(astray(StatusCode::NOT_FOUND, "no_such_path"))
 }

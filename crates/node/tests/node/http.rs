@@ -355,7 +355,7 @@ async fn every_path_that_is_described_is_served() {
 }
 
 #[tokio::test]
-async fn metrics_count_appends_and_include_all_that_the_alerts_use() {
+async fn metrics_count_appends_and_include_all_that_the_alerts_and_the_dashboard_use() {
     let fixture = Fixture::secure(&[("east", 1), ("far", 1)]).started();
     let port = Port::ready(&fixture, "east-1").await;
     success(port.append("shards=0", "counted")).await;
@@ -364,10 +364,50 @@ async fn metrics_count_appends_and_include_all_that_the_alerts_use() {
     let page = scrape().await;
     assert!(page.contains("sennit_append_seconds_count{region=\"east\"} 1"), "{page}");
     assert!(page.contains("sennit_lag_seconds{region=\"east\",from=\"east\",to=\"far\"}"), "{page}");
-    let words = include_str!("../../../../deploy/alerts.yml")
-        .split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    let dashboard = include_str!("../../../../deploy/grafana.json");
+    assert!(dashboard.parse::<Value>().unwrap()["panels"].is_array());
+    let words = [include_str!("../../../../deploy/alerts.yml"), dashboard]
+        .into_iter()
+        .flat_map(|text| text.split(|letter: char| !letter.is_alphanumeric() && letter != '_'));
     for name in words.filter(|word| word.starts_with("sennit_")) {
         assert!(page.contains(&format!("\n{name}{{")), "{name} is not in\n{page}");
+    }
+}
+
+/// crates/cli/tests/console tests the rest of the console, in a browser.
+#[tokio::test]
+async fn the_console_injects_no_faults_outside_dev() {
+    let fixture = Fixture::secure(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    assert_eq!(success(port.get("/console/status")).await["may_inject_faults"], false);
+    let requests = [("fault", json!({"fault": "heal"})), ("sample", json!({"region": "east", "text": "no"}))];
+    for (path, body) in requests {
+        let request = port.request(Method::POST, &format!("/console/dev/{path}"));
+        let (status, body) = answer(request.header("Origin", &port.url).json(&body)).await;
+        assert_eq!((status, text(&body["error"])), (404, "not_dev"));
+    }
+}
+
+#[tokio::test]
+async fn the_console_passes_on_faults_only_from_an_admin_on_its_own_page() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    fixture.configure("east-1", |config| config.dev_socket = Some("absent.sock".into()));
+    let token = fixture.add_token("application", "all", "all");
+    let fixture = fixture.started();
+    let (admin, other) = (Port::ready(&fixture, "east-1").await, Port::of(&fixture, "east-1", &token));
+    let heal = |port: &Port, origin: &str| {
+        let request = port.request(Method::POST, "/console/dev/fault");
+        request.header("Origin", origin).json(&json!({"fault": "heal"}))
+    };
+    let requests = [
+        (heal(&other, &other.url), "forbidden"),
+        (heal(&admin, "https://evil.example"), "cross_site"),
+        (heal(&admin, "https://evil.example").header("Host", "evil.example"), "cross_site"),
+        // The setting alone does nothing, with no `dev` behind the socket.
+        (heal(&admin, &admin.url), "unavailable"),
+    ];
+    for (request, error) in requests {
+        assert_eq!(answer(request).await.1["error"], error);
     }
 }
 
