@@ -44,6 +44,8 @@ struct Range {
     holders: Vec<NodeId>,
     /// Those of them that are going to keep it.
     keepers: Vec<NodeId>,
+    /// How many of the holders are members that have nothing yet. They may leap over it.
+    promised: usize,
     /// How many nodes that are up may have it, and will soon know.
     unverified: usize,
     /// How many nodes that may have it have been down for less than `repair_after`.
@@ -168,7 +170,7 @@ impl StreamPlanner<'_> {
         let may_have = |holding: &&Option<&Holding>| holding.is_none_or(|it| it.range_at(first).is_some());
         let absent = self.absent.iter().filter(may_have).count();
         let (holders, keepers) = Default::default();
-        let mut range = Range { first, last, bytes: 0, holders, keepers, unverified: 0, absent };
+        let mut range = Range { first, last, bytes: 0, holders, keepers, promised: 0, unverified: 0, absent };
         for (node, holding) in &self.holdings {
             let Some((held, state)) = holding.range_at(first) else { continue };
             if !state.is_verified() {
@@ -177,6 +179,7 @@ impl StreamPlanner<'_> {
             }
             range.bytes = held.bytes_within(first..=last);
             range.holders.push(*node);
+            range.promised += usize::from(held.last < held.first);
             range
                 .keepers
                 .extend((*state != RangeState::Leaving && self.host.map.is_serving(*node)).then_some(*node));
@@ -184,9 +187,15 @@ impl StreamPlanner<'_> {
         range
     }
 
+    /// The holders that are not draining. One that is merging the range away keeps it until enough others have
+    /// it, which may be never, so a drain must not wait for that.
+    fn staying(&self, range: &Range) -> impl Iterator<Item = NodeId> {
+        range.holders.iter().copied().filter(|node| self.host.map.is_serving(*node))
+    }
+
     fn count_short(&self, range: &Range, report: &mut HistoryReport) {
-        report.unkept_ranges += u64::from(range.keepers.len() < self.host.tuning.replicas.into());
-        if range.holders.len() < self.wanted {
+        report.unkept_ranges += u64::from(self.staying(range).count() < self.host.tuning.replicas.into());
+        if range.holders.len() - range.promised < self.wanted {
             report.short_ranges += 1;
             report.short_bytes += range.bytes;
             report.unavailable_ranges += u64::from(range.holders.is_empty());
@@ -194,7 +203,7 @@ impl StreamPlanner<'_> {
     }
 
     fn count_needed(&self, range: &Range, report: &mut HistoryReport) {
-        let others = range.keepers.iter().filter(|node| **node != self.host.me.node).count();
+        let others = self.staying(range).filter(|node| *node != self.host.me.node).count();
         if range.holders.contains(&self.host.me.node) && others < usize::from(self.host.tuning.replicas) {
             report.needed_ranges += 1;
             report.needed_bytes += range.bytes;

@@ -72,6 +72,8 @@ impl Copy {
                 self.puller = None;
                 break;
             }
+            // The last inventory promised the records that a leap passes over.
+            host.ranges.is_stale |= record.first_index() > host.store.tip(stream).position.index + 1;
             bytes += record.bytes().len() as u64;
             host.boundaries.handle_record(stream, host.store.tip(stream), &record);
             host.ranges.is_stale |= record.first_index() > host.store.tip(stream).position.index + 1;

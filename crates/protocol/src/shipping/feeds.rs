@@ -343,6 +343,7 @@ impl Feed {
                 let status = match subject.history {
                     true if first <= trimmed => Status::Lacks { first, last: trimmed },
                     true => describe_missing(host, subject.stream, first),
+                    false if answer == Answer::Trimmed => Status::Missing,
                     false => {
                         let index = RangeMap::first_lacking(host, subject.stream, self.seek);
                         Status::HeldBy(RangeMap::holders(host, subject.stream, index))
