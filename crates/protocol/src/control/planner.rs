@@ -42,6 +42,10 @@ const SECOND_COMPLAINT: Duration = Duration::from_secs(6);
 /// replacing it would make worse. It is replaced only if its lane commits nothing for this long.
 const STANDSTILL: Duration = Duration::from_secs(2);
 
+/// A node whose disk was full is given no lanes for this long. In a split, nodes hover at their share of the disk,
+/// and lanes would otherwise move dozens of times a second.
+const FULL_DISK_HOLD_DOWN: Duration = Duration::from_secs(3);
+
 /// How long a silent member keeps its seat in the controller.
 const UNSEAT_AFTER: Duration = Duration::from_secs(2);
 
@@ -58,6 +62,8 @@ pub(super) struct Planner {
     standstills: BTreeMap<Lane, (Position, Time)>,
     /// When each node was last found to be set aside, and how many times in a row it has been.
     probations: BTreeMap<NodeId, (Time, u32)>,
+    /// When each node last said that its disk was full.
+    full_at: BTreeMap<NodeId, Time>,
     balance: Balance,
 }
 
@@ -65,7 +71,17 @@ impl Planner {
     pub fn new(host: &Host) -> Self {
         let (orders, changed, opening_grace, complaints, standstills, probations) = Default::default();
         let balance = Balance::new(host.now);
-        Self { began: host.now, orders, changed, opening_grace, complaints, standstills, probations, balance }
+        Self {
+            began: host.now,
+            full_at: BTreeMap::new(),
+            orders,
+            changed,
+            opening_grace,
+            complaints,
+            standstills,
+            probations,
+            balance,
+        }
     }
 
     pub fn order(&mut self, order: Order) {
@@ -81,6 +97,7 @@ impl Planner {
                 map.nodes.entry(member.node).or_insert((heartbeat.info.clone(), Service::Serving));
             info.clone_from(&heartbeat.info);
             map.births.fill_from(&heartbeat.births);
+            self.full_at.extend(heartbeat.health.disk_full.then_some((member.node, host.now)));
         }
         self.add_nodes_to_forget(host, &mut map);
         map.retired.extend(Neighbours::retired_elsewhere(host));
@@ -214,7 +231,8 @@ impl Planner {
             Scene { host, roll, alive: alive.map(|(it, _)| (it.node, it)).collect(), fit: BTreeSet::new() };
         let is_fit = |node: &NodeId| {
             map.service(*node) == Some(Service::Serving)
-                && scene.heartbeat(*node).is_some_and(|it| !it.health.leaving && !it.health.disk_full)
+                && scene.heartbeat(*node).is_some_and(|it| !it.health.leaving)
+                && self.full_at.get(node).is_none_or(|at| host.now - *at >= FULL_DISK_HOLD_DOWN)
                 && !map.set_aside.contains(node)
         };
         scene.fit = scene.alive.keys().copied().filter(is_fit).collect();
