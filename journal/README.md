@@ -77,3 +77,4 @@ Sennit differs from it, the entry says so.
 | 105 | [The catalogue of topics is a log in the epoch lane, folded into its state](105-the-catalogue-is-in-the-epoch-lane.md) |
 | 106 | [An entry's time is the head's, in its run; its key and headers are the client's, in its payload](106-entry-times-are-in-the-runs.md) |
 | 107 | [Clients find where a read starts, with ordinary reads](107-clients-find-their-starts.md) |
+| 101 | [Fresh seeds for 0.3: what each run found](101-fresh-seeds-for-0.3.md) |

@@ -353,7 +353,14 @@ What was wrong, how it was found, and how it was fixed.
 - **S12 (wrong answer): a topic's count was called final the moment that a region was retired,** and that region's larger one then arrived (seed 23253988
   and three more). It now waits until the region is written off. Test: `a_topic_is_not_settled_while_a_retired_regions_definition_may_be_on_its_way`.
 - **S13 (slow): a read of the last entries counted them with the client's smallest pages,** and took 0.8 s to begin (seed 23306012).
-- **S14 (low): an idle store wrote checkpoints for ever if one filled a segment,** which it took for a busy log (seed 24008835).
-  Test: `an_idle_store_stops_writing_though_its_checkpoint_is_larger_than_a_segment`.
 - **C2 (speed, never released): a busy log under `retain_bytes` compacted the last quarter of every segment** just before its trim took
   it, for 15% of the servers' CPU. Test: `what_a_moving_trim_is_about_to_take_is_not_written_again`.
+- **S15 (short of a copy): a former member could not store a bundle that went beyond its tip,** and asked for the same range for ever (seed 25652442 and
+  about 17 more). It now fetches the lane's state first. S15 to S20 have only their seeds for tests.
+- **S16 (hang): a resumed search began in a gap,** so its reader never heard of the records before that, and two nodes sent it to each other (seed 25351726).
+- **S17 (outage): a feed answered a trimmed seek with a redirect,** and a new replica went round two remote nodes while its own region had the records
+  (seeds 25251146 and 26352267).
+- **S18 (misleading): `status` was healthy while a range was short of a copy.** An inventory promised records that its member then leapt over (seed 26700761).
+- **S19 (hang): a drain waited for a merge that no node could take** (seed 26451395).
+- **S20 (late): in a split, lanes moved dozens of times a second** among nodes that hovered at their share of the disk (seed 26351223). A node that was full
+  is now given no lanes for three seconds.
