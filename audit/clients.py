@@ -21,6 +21,7 @@ from record import Recorder
 # Few shards, so that clients meet. They cover every lane, and some share one.
 SHARDS = [*range(20), 35, 199, 398, 399]
 EVERY_SHARD = list(range(400))
+TELLERS_SHARD = 5
 WRITER_WINDOW = 24
 FLOOD_BYTES = 100_000
 
@@ -151,6 +152,63 @@ class Role:
         while self.running(0.01):
             luggage.context = None
             self.recorder.read(door, luggage, self.name, EVERY_SHARD, follow_s=3)
+
+    def witness(self):
+        """Retention leaves no whole log to replay at the last, so this reader takes down the region's order as it is made."""
+        door, luggage, reader = Python(self.cluster, self.region), Luggage(), f"last-{self.region}"
+        while not (self.folder / "settled").exists():
+            self.recorder.read(door, luggage, reader, EVERY_SHARD, follow_s=3)
+        assert self.recorder.read(door, luggage, reader, EVERY_SHARD), f"{self.region} is healthy, but cannot be read"
+
+    def replay(self):
+        """Reads history while faults move it: from the beginning, the oldest entry, a stamp, or the last few."""
+        door, stamps = Python(self.cluster, self.region), {}
+        while self.running(0.2):
+            shard, (name, data) = self.random.choice(SHARDS), self.entry()
+            self.recorder.send(name, self.name, door, [shard], data)
+            self.recorder.answer(name, outcome := door.append(Luggage(), [shard], data))
+            stamps.setdefault(shard, []).append(outcome[1] or "oldest")
+            start = self.random.choice(["beginning", "oldest", self.random.choice(stamps[shard]), self.random.randint(1, 500)])
+            self.recorder.replay(door, name, shard, start)
+
+    def tell(self):
+        """Reads a shard, and appends unless it has changed. Each region's tellers compete for one tag."""
+        door, luggage, newest = Python(self.cluster, self.region), Luggage(), None
+
+        def deliver(entries):
+            nonlocal newest
+            for data, _, origin, _ in entries:
+                if origin == self.region and b"-tell" in (name := data.split(b" ")[0]):
+                    newest = name.decode()
+
+        while self.running(0.02):
+            if door.read(luggage, [TELLERS_SHARD], deliver):
+                name, data = self.entry()
+                shards = {TELLERS_SHARD, *self.random.sample(SHARDS, self.random.choice([0, 0, 2]))}
+                self.recorder.send(name, self.name, door, shards, data, guard=("account", newest))
+
+                def append():
+                    try:
+                        return door.client.session().append(shards, data, tag="account", unless_changed=luggage.bookmark)
+                    except sennit.Conflict as error:
+                        self.recorder.note("conflict", name=name, stamp=str(error.conflict))
+                        raise
+
+                self.recorder.answer(name, outcome_of(append))
+
+    def create_topics(self):
+        """All regions create the same name at about the same time, each with its own count of shards."""
+        client = Python(self.cluster, self.region).client
+        while self.running(0.5):
+            name, count = f"topic-{int(time.monotonic()) // 3}", self.random.randint(1, 6)
+            self.recorder.note("topic_asked", topic=name, count=count)
+            with suppress(sennit.TopicError):
+                client.create_topic(name, count)
+                self.recorder.note("topic_created", topic=name, count=count)
+            with suppress(sennit.TopicError):
+                topic, (entry, _) = client.topic(name), self.entry()
+                outcome = outcome_of(lambda: client.session().append(topic, entry))[0]
+                self.recorder.note("topic_append", topic=name, name=entry, outcome=outcome)
 
     def roam(self):
         """Carries a bookmark, and no context, between doors and regions."""

@@ -15,6 +15,10 @@ class Stuck(Exception):
     """The cluster did not do what was asked of it, so the run cannot go on."""
 
 
+class Unhealthy(Stuck):
+    """The cluster was not healthy within a minute."""
+
+
 class Cluster:
     """The cluster whose files are in `folder`. Any process may use it; `with` runs it."""
 
@@ -64,7 +68,7 @@ class Cluster:
     def await_health(self):
         done = self.run("status", "--wait", 60)
         if done.returncode != 0:
-            raise Stuck(f"not healthy after 60 s:\n{done.stdout.decode()}{done.stderr.decode()}")
+            raise Unhealthy(f"not healthy after 60 s:\n{done.stdout.decode() or done.stderr.decode()}")
 
     def disk(self, node):
         return self.folder / node / "data"

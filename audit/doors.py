@@ -94,6 +94,16 @@ class Python:
                     deliver([from_python(entry) for entry in batch])
         return False
 
+    def replay(self, shard, start, deliver):
+        """Says how the read ended: at the "end", as "trimmed", or "failed"."""
+        try:
+            with self.client.session().read(shard, **{"last" if isinstance(start, int) else "start": start}) as reader:
+                while batch := reader.batch():
+                    deliver([from_python(entry) for entry in batch])
+        except sennit.ReadError as error:
+            return "trimmed" if isinstance(error, sennit.Trimmed) else "failed"
+        return "end"
+
 
 class Http:
     name = "http"

@@ -95,6 +95,23 @@ def fences_hold(record):
     answer[1] = not answer[1]
 
 
+def replays_are_whole(record):
+    del next(leg for leg in record.replays if leg.start == "oldest" and len(leg.deliveries) > 1).deliveries[0]
+
+
+def guards_hold(record):
+    last_acknowledged(record, "tell").guard[1] = None
+
+
+def topics_are_one(record):
+    record.marks["catalogue"][-1]["entries"].clear()
+
+
+def starts_are_exact(record):
+    legs = (leg for leg in record.replays if isinstance(leg.start, int) and leg.reached_end)
+    del next(leg for leg in legs if len(leg.deliveries) > 1).deliveries[0]
+
+
 def clients_meet_no_surprise(record):
     record.marks["surprise"].append({"what": "a panic"})
 

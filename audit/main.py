@@ -19,7 +19,6 @@ from record import Record
 from trial import FAULTS, ORDEALS, Trial
 
 CHECKS = safety.CHECKS + timing.CHECKS
-ORDEAL_SEED = 4
 
 
 def circumstances(record, began, seconds):
@@ -68,16 +67,20 @@ def report(folder, forge):
     loads = [sample["load"] for sample in record.marks["machine"]]
     print(f"  appends {dict(outcomes)}, {sum(len(leg.deliveries) for leg in record.legs)} deliveries; "
           f"load {min(loads):.0f} to {max(loads):.0f}")
+    print(f"  faults: {', '.join(mark['what'] for mark in record.marks['fault'])}")
+    for mark in record.marks["unhealthy"]:
+        print(f"  LATE     the last of those faults ended the run: {mark['what']}")
+        passed = False
     for check, chances, remark, count, complaints in judge_all(record):
-        verdict = "BROKEN" if count else "kept" if chances else "untested"
+        verdict = ("BROKEN" if check in safety.CHECKS else "LATE") if count else "kept" if chances else "untested"
         print(f"  {verdict:8} {check.__doc__.split(':')[0]:8} {check.__name__:30} {chances:8} chances  {remark}")
         for complaint in complaints:
             print(f"      {complaint[:1500]}")
         passed &= not count
-    if forge and passed:
+    if forge and not record.marks["unhealthy"]:
         missed = [check.__name__ for check, _, _, count, _ in judge_all(record, forge=True) if not count]
         print(f"  {len(CHECKS) - len(missed)} of {len(CHECKS)} forgeries were caught", *missed)
-        passed = not missed
+        passed &= not missed
     return passed
 
 
@@ -103,13 +106,15 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="*", default=[1, 2, 3], help="one run for each")
     parser.add_argument("--rate", type=int, default=1000, help="pipelined appends a second in each region")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, metavar="FAULT", help=", ".join(FAULTS))
-    parser.add_argument("--ordeals", nargs="*", choices=ORDEALS, default=list(ORDEALS), help="further runs, with seed 4")
+    parser.add_argument("--ordeals", nargs="*", choices=ORDEALS, default=list(ORDEALS), help="further runs")
+    parser.add_argument("--ordeal-seed", type=int, default=4, metavar="SEED")
+    parser.add_argument("--no-probes", action="store_true", help="leave out the probes of the interface and of tokens")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge the evidence that a run left")
     options = parser.parse_args()
     if options.judge:
         return report(options.judge, forge=False)
 
-    results = [in_a_folder("The interface", interface.check), in_a_folder("Tokens", security.check)]
+    results = [] if options.no_probes else [in_a_folder("The interface", interface.check), in_a_folder("Tokens", security.check)]
     for seed in options.seeds:
         def trial(folder):
             Trial(folder, seed, options.rate).run(options.faults)
@@ -118,7 +123,7 @@ def main():
     for name in options.ordeals:
         def ordeal(folder):
             dev_options, faults = ORDEALS[name]
-            Trial(folder, ORDEAL_SEED, options.rate, dev_options).run(faults)
+            Trial(folder, options.ordeal_seed, options.rate, dev_options).run(faults)
             return report(folder, forge=False)
         results.append(in_a_folder(f"The ordeal {name}", ordeal))
     print("Every check passed." if all(results) else "The audit FAILED.")

@@ -11,6 +11,7 @@ import zlib
 from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import chain
 from math import inf
 
 
@@ -42,6 +43,13 @@ class Recorder:
         self.note("stop", reader=reader, reached_end=reached_end)
         return reached_end
 
+    def replay(self, door, reader, shard, start):
+        """Reads one shard to its end through the Python door, with no context and no bookmark."""
+        self.note("read", reader=reader, door=door.name, region=door.region, shards=[shard], start=start)
+        ending = door.replay(shard, start, lambda entries: self.deliver(reader, entries))
+        self.note("stop", reader=reader, reached_end=ending == "end", trimmed=ending == "trimmed")
+        return ending
+
 
 @dataclass(slots=True)
 class Attempt:
@@ -63,6 +71,7 @@ class Append:
     pipelined: bool = False
     travels: bool = False
     writer: list | None = None  # The writer's name, which opening of it, and the append's number.
+    guard: list | None = None  # The tag that it carries and guards, and the last entry with that tag that its writer had read.
     attempts: list = field(default_factory=list)
 
     @property
@@ -98,6 +107,9 @@ class Leg:
     ended: float = inf
     reached_end: bool = False
     deliveries: list = field(default_factory=list)
+    # A replay is a reader of one leg. It starts at "beginning", at "oldest", at a stamp, or with the last so many.
+    start: str | int | None = None
+    trimmed: bool = False
 
 
 class Record:
@@ -109,6 +121,8 @@ class Record:
             # What follows the last newline is empty, or was being written when its process was killed.
             for line in path.read_bytes().split(b"\n")[:-1]:
                 self.add(**json.loads(line))
+        self.replays = [self.readers.pop(reader)[0] for reader, legs in list(self.readers.items()) if legs[0].start]
+        self.retain_age_s = min((mark["age_s"] for mark in self.marks["retention"]), default=inf)
 
     def add(self, event, at, **fields):
         if event == "send":
@@ -126,18 +140,19 @@ class Record:
         elif event == "stop":
             leg = self.readers[fields["reader"]][-1]
             leg.ended, leg.reached_end = at, fields["reached_end"]
+            leg.trimmed = fields.get("trimmed", False)
         else:
             self.marks[event].append({"at": at, **fields})
 
     @property
     def legs(self):
-        return (leg for legs in self.readers.values() for leg in legs)
+        return chain(*self.readers.values(), self.replays)
 
     @cached_property
     def order(self):
-        """Each region's order, as its last replay of every shard gave it. Stamps play no part in this."""
-        last = (legs[0] for reader, legs in self.readers.items() if reader.startswith("last-"))
-        return {leg.region: [each.name for each in leg.deliveries if each.name in self.appends] for leg in last}
+        """Each region's order, as its last replay of every shard gave it, or with retention its witness. Stamps play no part."""
+        last = (legs for reader, legs in self.readers.items() if reader.startswith("last-"))
+        return {legs[0].region: [got.name for leg in legs for got in leg.deliveries if got.name in self.appends] for legs in last}
 
     @cached_property
     def place(self):

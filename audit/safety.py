@@ -7,8 +7,10 @@ writers were told.
 
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from itertools import accumulate
+from itertools import accumulate, chain, repeat
 from math import inf
+
+from doors import TIMEOUT_S
 
 
 def nothing_is_lost(record):
@@ -215,6 +217,78 @@ def fences_hold(record):
                 yield told != (number in committed) and f"{who} was wrongly told {told} of number {number}"
 
 
+def replays_are_whole(record):
+    """10: A replay skips nothing after its start, and lacks or is told "trimmed" of only what retention may have dropped."""
+    for leg in record.replays:
+        order, known = record.on_shard[leg.region, leg.shards[0]], record.known[leg.region]
+        got = [each.name for each in leg.deliveries]
+        had, who = set(got), f"{leg.reader}, from {leg.start} on shard {leg.shards[0]} in {leg.region} at {leg.at:.3f},"
+        expired = lambda name: record.appends[name].sent + record.retain_age_s < leg.ended
+        if leg.start == "oldest":
+            # Each origin's chain is trimmed apart, so it may begin anywhere that retention allows.
+            begun, due = set(), []
+            for name in order:
+                origin = record.appends[name].region
+                if origin in begun or name in had or not expired(name):
+                    begun.add(origin)
+                    due.append(name)
+        else:
+            due = order if leg.start == "beginning" else order[order.index(got[0]):] if got and got[0] in order else []
+        wrong = next(((a, b) for a, b in zip(got, chain(due, repeat(None))) if a != b), None)
+        yield wrong and f"{who} got {wrong[0]} when {wrong[1]} was due"
+        rest = due[len(got):]
+        if leg.reached_end:
+            lacked = next((name for name in rest if known.get(name, inf) < leg.at), None)
+            yield lacked and f"{who} ended without {lacked}"
+        if leg.trimmed:
+            ahead = rest if due else order
+            yield not any(map(expired, ahead)) and f"{who} was told trimmed, though nothing ahead of it had expired"
+
+
+def starts_are_exact(record):
+    """13: A read from one of the region's own stamps begins with that entry, and a read of the last N gives N."""
+    for leg in record.replays:
+        if leg.reached_end and isinstance(leg.start, int):
+            is_all = [got.name for got in leg.deliveries[:1]] == record.on_shard[leg.region, leg.shards[0]][:1]
+            count = len(leg.deliveries)
+            yield count != leg.start and not (count < leg.start and is_all) and f"{leg.reader} got {count} of the last {leg.start}"
+        elif (leg.reached_end or leg.deliveries) and isinstance(leg.start, str) and leg.start[0].isdigit():
+            first = [got.stamp for got in leg.deliveries[:1]]
+            yield first != [leg.start] and f"{leg.reader} began with {first}, not {leg.start}"
+
+
+def guards_hold(record):
+    """11: A guarded entry directly follows the last with its tag that its writer had read, and a conflict names a later one."""
+    for region, order in record.order.items():
+        newest = {}
+        for append in (record.appends[name] for name in order if record.appends[name].guard):
+            tag, since = append.guard
+            before = newest.get((append.region, tag))
+            yield before != since and f"{append.name} was guarded from {since}, but follows {before} in {region}"
+            newest[append.region, tag] = append.name
+    names = {got.stamp: got.name for leg in record.legs if leg.reader.startswith("last-") for got in leg.deliveries}
+    for conflict in record.marks["conflict"]:
+        append, rival = record.appends[conflict["name"]], record.appends.get(names.get(conflict["stamp"]))
+        place = record.place[append.region]
+        is_fair = rival and rival.guard and rival.region == append.region and place[rival.name] > place.get(append.guard[1], -1)
+        yield not is_fair and f"{append} was refused for {conflict['stamp']}, which is {rival}"
+
+
+def topics_are_one(record):
+    """12: In the end every region has every topic that was created, with one count of shards, and all of its entries."""
+    for catalogue in record.marks["catalogue"]:
+        counts, entries, region = catalogue["counts"], catalogue["entries"], catalogue["region"]
+        yield counts != record.marks["catalogue"][0]["counts"] and f"{region} has other topics than the first region"
+        asked = {(each["topic"], each["count"]) for each in record.marks["topic_asked"]}
+        yield from (each not in asked and f"{region} has {each}, which no one asked for" for each in counts.items())
+        for created in record.marks["topic_created"]:
+            yield counts.get(created["topic"], 0) < created["count"] and f"{region} has lost or shrunk {created}"
+        for append in record.marks["topic_append"]:
+            copies = entries.get(append["topic"], []).count(append["name"])
+            is_owed = append["outcome"] == "acknowledged" and append["at"] - TIMEOUT_S + record.retain_age_s > catalogue["at"]
+            yield not is_owed <= copies <= (append["outcome"] != "refused") and f"{region} has {copies} of {append}"
+
+
 def clients_meet_no_surprise(record):
     """6: Every error, status code and exit code is one of those documented, and fits what was printed."""
     yield None
@@ -224,5 +298,6 @@ def clients_meet_no_surprise(record):
 CHECKS = [
     nothing_is_lost, nothing_is_altered, nothing_is_doubled, refused_means_absent, readers_agree,
     regions_agree_on_each_origin, time_is_respected, pipelines_keep_order, causes_come_first, contexts_are_honoured,
-    ends_are_fresh, tails_start_at_the_end, fences_hold, clients_meet_no_surprise,
+    ends_are_fresh, tails_start_at_the_end, fences_hold, replays_are_whole, guards_hold, topics_are_one, starts_are_exact,
+    clients_meet_no_surprise,
 ]

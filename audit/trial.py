@@ -14,8 +14,8 @@ from itertools import combinations
 from pathlib import Path
 from random import Random
 
-from clients import EVERY_SHARD
-from cluster import REGIONS, Cluster, Stuck
+from clients import EVERY_SHARD, SHARDS
+from cluster import REGIONS, Cluster, Stuck, Unhealthy
 from doors import TIMEOUT_S, Luggage, Python
 from record import Recorder
 
@@ -25,12 +25,22 @@ FAULTS = [
     "fail_over_alone", "kill_and_freeze_clients", "fence_writers", "everything_at_once",
 ]
 
+# Sick nodes and the operator's recipes, which move lanes away from their history, among faults that then destroy copies of it.
+UPKEEP = [
+    "isolate_a_node", "cut_a_node_from_its_region", "slow_a_disk", "fill_a_disk", "add_a_node", "drain_and_forget",
+    "replace_a_machine", "replace_every_disk", "go_on_without_a_node", "restart_in_turn", "drain_a_node", "pause_a_head",
+    "wipe_all_but_one", "roll_back_disks", "corrupt_a_disk", "kill_every_node", "isolate_a_region", "everything_at_once",
+]
+RETAIN_AGE_S = 40
+
 # Further runs, each with its own options for `sennit dev`. A thin link makes a catch-up last long enough to be hit.
 THIN_LINKS = [f"--link={a},{b},mbit=30" for a, b in combinations(REGIONS, 2)]
 ORDEALS = {
     "tls": (["--tls"], FAULTS + ["isolate_for_long", "restart_in_turn", "drain_a_node"]),
     "catch_up": (THIN_LINKS, ["harm_the_receivers", "harm_the_senders", "split_again", "kill_all_in_a_catch_up"]),
     "overload": ([], ["flood_and_kill", "flood_and_pause", "flood_and_kill_all"]),
+    "moves": (["--nodes", "6"], UPKEEP),
+    "retention": (["--nodes", "5", "--retain-age", f"{RETAIN_AGE_S}s"], UPKEEP),
 }
 
 
@@ -41,19 +51,21 @@ class Trial:
         self.recorder = Recorder(folder / "record", "trial")
         self.cluster = Cluster(folder / "cluster", *options)
         self.processes, self.writers, self.over = [], {}, threading.Event()
+        self.witnesses, self.forgotten = [], set()
 
     def run(self, faults):
         with self.cluster:
             try:
+                self.members = self.listed_nodes()
                 self.start_load()
                 for node in self.nodes():
                     self.copy_disk(node)
-                for fault in self.random.sample(faults, len(faults)):
-                    self.recorder.note("fault", what=fault)
-                    self.region = self.random.choice(REGIONS)
-                    getattr(self, fault)()
-                    self.cluster.await_health()
-                    self.reopen_writers()
+                try:
+                    for fault in self.random.sample(faults, len(faults)):
+                        self.suffer(fault)
+                except Unhealthy as unhealthy:
+                    # The run has failed, and another fault might destroy a last copy. Its answers can still be judged.
+                    self.recorder.note("unhealthy", what=str(unhealthy))
                 self.stop_load()
                 self.replay_everything()
             finally:
@@ -61,6 +73,15 @@ class Trial:
                 for process in self.processes:
                     process.kill()
                     process.wait()
+
+    def suffer(self, fault):
+        self.region = self.random.choice(REGIONS)
+        self.recorder.note("fault", what=fault, region=self.region)
+        getattr(self, fault)()
+        self.cluster.await_health()
+        if self.witnesses:
+            self.replay_what_is_left(Python(self.cluster, self.region))
+        self.reopen_writers()
 
     # The load.
 
@@ -87,6 +108,10 @@ class Trial:
             self.start(f"{region}-b", region, ["follow"])
             self.start(f"{region}-c", region, ["trade", False], ["trade", False], ["reread"], ["reread"])
             self.start(f"{region}-d", region, ["trade", True], ["roam"], ["tail"], ["repeat_keys"], ["pipe_lines"])
+            self.start(f"{region}-e", region, ["replay"], ["tell"], ["tell"], ["create_topics"])
+        if "--retain-age" in self.cluster.options:
+            self.recorder.note("retention", age_s=RETAIN_AGE_S)
+            self.witnesses = [self.start(f"{region}-g", region, ["witness"]) for region in REGIONS]
         self.reopen_writers()
         time.sleep(1)
 
@@ -111,7 +136,10 @@ class Trial:
         # If the last fault was a split, its backlog should be timed by the followers.
         time.sleep(1)
         (self.folder / "stop").touch()
-        for process in self.processes:
+        self.await_exits(process for process in self.processes if process not in self.witnesses)
+
+    def await_exits(self, processes):
+        for process in processes:
             try:
                 process.wait(60)
             except subprocess.TimeoutExpired:
@@ -135,14 +163,36 @@ class Trial:
         self.cluster.await_health()
         if self.cluster.options == tuple(THIN_LINKS):
             self.await_backlogs()
+        (self.folder / "settled").touch()
+        self.await_exits(self.witnesses)
         for region in REGIONS:
-            if not self.recorder.read(Python(self.cluster, region), Luggage(), f"last-{region}", EVERY_SHARD):
+            door = Python(self.cluster, region)
+            if self.witnesses:
+                self.replay_what_is_left(door)
+            elif not self.recorder.read(door, Luggage(), f"last-{region}", EVERY_SHARD):
                 raise Stuck(f"{region} is healthy, but cannot be replayed")
+            topics = door.client.topics()
+            entries = {each.name: [got.data.decode() for got in door.client.session().read(each, start="oldest")] for each in topics}
+            self.recorder.note("catalogue", region=region, counts={each.name: len(each.shards) for each in topics}, entries=entries)
+
+    def replay_what_is_left(self, door):
+        for shard in SHARDS:
+            # A trim may overtake a reader that starts at its edge.
+            endings = (self.recorder.replay(door, f"left-{time.monotonic()}", shard, "oldest") for _ in range(5))
+            if next((ending for ending in endings if ending != "trimmed"), None) != "end":
+                raise Stuck(f"{door.region} is healthy, but what is left of shard {shard} cannot be replayed")
 
     # Nodes and disks. Each fault begins in a healthy cluster, and leaves every lane at least one whole disk.
 
     def nodes(self, region=None):
-        return [f"{each}-{number}" for each in ([region] if region else REGIONS) for number in range(1, 5)]
+        return [node for node in self.members if node not in self.forgotten and node.startswith(region or "")]
+
+    def listed_nodes(self):
+        return [node["name"] for node in self.cluster.status()["nodes"]]
+
+    def admin(self, *order):
+        if (done := self.cluster.run("admin", *order)).returncode != 0:
+            raise Stuck(f"admin {order}: {done.stderr.decode()}")
 
     def lane(self):
         return self.random.choice([lane for lane in self.cluster.status()["lanes"] if lane["region"] == self.region])
@@ -197,7 +247,7 @@ class Trial:
     def corrupt_a_disk(self):
         node = self.random.choice(self.nodes(self.region))
         self.cluster.fault("kill", node)
-        for path in sorted(self.cluster.disk(node).glob("*.log")):
+        for path in sorted(path for kind in ("log", "pack") for path in self.cluster.disk(node).glob(f"*.{kind}")):
             data = bytearray(path.read_bytes())
             used = len(data.rstrip(b"\0"))
             for _ in range(20 if used else 0):
@@ -208,13 +258,14 @@ class Trial:
     def kill_every_node(self):
         """In each region, one disk comes back empty and another old."""
         for node in self.cluster.status()["nodes"]:
-            os.kill(node["pid"], signal.SIGKILL)
+            if node["name"] not in self.forgotten:
+                os.kill(node["pid"], signal.SIGKILL)
         self.each("kill", self.nodes())
         wiped, old = zip(*(self.random.sample(self.nodes(region), 2) for region in REGIONS))
         for node in old:
             self.roll_back(node)
         self.pause(TIMEOUT_S)
-        for node in self.random.sample(self.nodes(), 12):
+        for node in self.random.sample(self.nodes(), len(self.nodes())):
             self.cluster.fault("restart", node, *(["--wipe"] if node in wiped else []))
 
     def restart_in_turn(self):
@@ -226,8 +277,71 @@ class Trial:
     def drain_a_node(self):
         node = self.random.choice(self.nodes(self.region))
         for order in "drain", "enlist":
-            if (done := self.cluster.run("admin", order, node)).returncode != 0:
-                raise Stuck(f"admin {order} {node}: {done.stderr.decode()}")
+            self.admin(order, node)
+
+    # Sick nodes. Each is the head of a lane, and stays sick for long enough to lose it.
+
+    def sicken(self, fault, *options):
+        self.cluster.fault(fault, self.lane()["head"], *options)
+        self.pause(4)
+        self.cluster.fault("heal")
+
+    def isolate_a_node(self):
+        self.sicken("isolate")
+
+    def cut_a_node_from_its_region(self):
+        self.sicken("isolate", "--own-region-only")
+
+    def slow_a_disk(self):
+        self.sicken("slow-disk")
+
+    def fill_a_disk(self):
+        self.sicken("fill-disk")
+
+    # The recipes of docs/OPERATIONS.md. A node that is forgotten is never started again.
+
+    def add_a_node(self):
+        self.cluster.fault("add-node", self.region)
+        self.await_the_new_node()
+
+    def await_the_new_node(self):
+        self.cluster.await_health()
+        added, = set(self.listed_nodes()) - set(self.members)
+        self.members.append(added)
+        self.copy_disk(added)
+
+    def forget(self, node):
+        self.admin("forget", node, "--yes")
+        self.forgotten.add(node)
+
+    def drain_and_forget(self):
+        node = self.lane()["head"]
+        self.admin("drain", node)
+        self.cluster.fault("stop", node)
+        self.forget(node)
+
+    def replace_a_machine(self):
+        node = self.lane()["head"]
+        self.cluster.fault("kill", node)
+        self.cluster.fault("add-node", self.region)
+        self.pause(2)
+        self.forget(node)
+        self.await_the_new_node()
+
+    def replace_every_disk(self):
+        for node in self.nodes(self.region):
+            self.cluster.fault("restart", node, "--wipe")
+            self.cluster.await_health()
+
+    def go_on_without_a_node(self):
+        """Every node of the region dies, and one returns only after the others have gone on."""
+        missing, *others = self.random.sample(self.nodes(self.region), len(self.nodes(self.region)))
+        self.each("kill", [missing, *others])
+        self.each("restart", others)
+        self.pause(2)
+        self.admin("exclude", missing, "--yes")
+        self.pause(2)
+        self.cluster.fault("restart", missing)
 
     # Links.
 
