@@ -22,6 +22,8 @@ class Unhealthy(Stuck):
 class Cluster:
     """The cluster whose files are in `folder`. Any process may use it; `with` runs it."""
 
+    excuses_slow_nodes = False
+
     def __init__(self, folder, *options):
         self.folder = Path(folder)
         self.file = self.folder / "cluster.toml"
@@ -66,7 +68,12 @@ class Cluster:
         return json.loads(self.run("status", "--json").stdout)
 
     def await_health(self):
-        done = self.run("status", "--wait", 60)
+        deadline = time.monotonic() + 60
+        while self.excuses_slow_nodes and time.monotonic() < deadline:
+            if all("it is given no lanes until it passes probes" in problem for problem in self.status()["problems"]):
+                return
+            time.sleep(0.2)
+        done = self.run("status", "--wait", 1 if self.excuses_slow_nodes else 60)
         if done.returncode != 0:
             raise Unhealthy(f"not healthy after 60 s:\n{done.stdout.decode() or done.stderr.decode()}")
 

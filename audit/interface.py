@@ -151,6 +151,26 @@ def a_key_outlasts_a_flood_and_stands_for_one_entry(cluster):
         assert http(cluster, "/v1/append?shards=25", b"new", fresh, node=node)[0] == 200, "a new key is too old"
 
 
+def a_key_beyond_the_window_is_too_old(cluster):
+    with Cluster(cluster.folder.parent / "forgetful", "--regions", "east") as small:
+        for node in small.status()["nodes"]:
+            with open(small.folder / node["name"] / "node.toml", "a") as config:
+                config.write('\n[tuning]\nkey_window = "5s"\n')
+            small.fault("restart", node["name"])
+        small.await_health()
+        key, began = http(small, "/v1/keys", b"")[1]["key"], time.monotonic()
+        first = http(small, "/v1/append?shards=9", b"once", key)[1]["stamp"]
+        while (reply := http(small, "/v1/append?shards=9", b"once", key))[0] == 200:
+            assert reply[1]["stamp"] == first and time.monotonic() < began + 60, reply
+            time.sleep(0.2)
+        assert (reply[0], reply[1]["outcome"]) == (410, "unknown") and time.monotonic() > began + 5, reply
+        expect(small, 3, "append", "--shard", 9, "--idempotency-key", key, "once")
+        assert [each["data"] for each in lines(small, "read", "--shard", 9)] == ["once"]
+        for node in 0, 1, 2, 3:
+            fresh = http(small, "/v1/keys", b"", node=node)[1]["key"]
+            assert http(small, "/v1/append?shards=25", b"new", fresh, node=node)[0] == 200, "a new key is too old"
+
+
 def one_replica_acknowledges_nothing(cluster):
     """A writer that is already connected cannot know the outcome, so it must exit with 3."""
     head = next(lane["head"] for lane in cluster.status()["lanes"] if lane["region"] == "east" and 10 in lane["shards"])
@@ -218,7 +238,9 @@ def a_trimmed_bookmark_is_an_error(cluster):
             session.append(3, "filler")
             time.sleep(0.2)
         text = bookmark.read_text().strip()
-        # Replicas trim at their own pace, so one may still have the entry. None may skip it.
+        # Replicas apply a trim at their own pace, so one may still have the entry. None may skip it.
+        done = small.run("read", "--shard", 3)
+        assert done.stdout.count(b"read\n") == 2 or (done.returncode, done.stdout) == (1, b""), done
         done = small.run("read", "--shard", 3, "--bookmark", bookmark)
         assert done.stdout.startswith(b"unread") or (done.returncode, done.stdout) == (1, b""), done
         code, page = http(small, f"/v1/read?shards=3&bookmark={text}")
@@ -229,8 +251,8 @@ PROBES = [
     status_has_its_fields, append_and_read_have_their_fields, the_cluster_is_found_by_flag_then_variable_then_folder,
     bad_input_is_refused_and_changes_nothing, the_limits_themselves_are_allowed, a_node_answers_its_operator,
     a_split_shows_in_status_and_holds_back_contexts, a_key_outlasts_a_flood_and_stands_for_one_entry,
-    one_replica_acknowledges_nothing, a_second_writer_fences_the_first, bench_and_check_have_their_fields,
-    dev_stops_everything_and_resumes, a_trimmed_bookmark_is_an_error,
+    a_key_beyond_the_window_is_too_old, one_replica_acknowledges_nothing, a_second_writer_fences_the_first,
+    bench_and_check_have_their_fields, dev_stops_everything_and_resumes, a_trimmed_bookmark_is_an_error,
 ]
 
 

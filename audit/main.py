@@ -14,7 +14,7 @@ import interface
 import safety
 import security
 import timing
-from cluster import Stuck
+from cluster import Cluster, Stuck
 from record import Record
 from trial import FAULTS, ORDEALS, Trial
 
@@ -110,7 +110,9 @@ def main():
     parser.add_argument("--ordeal-seed", type=int, default=4, metavar="SEED")
     parser.add_argument("--no-probes", action="store_true", help="leave out the probes of the interface and of tokens")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge the evidence that a run left")
+    parser.add_argument("--excuse-slow-nodes", action="store_true", help="on a busy machine, go on though a node is set aside")
     options = parser.parse_args()
+    Cluster.excuses_slow_nodes = options.excuse_slow_nodes
     if options.judge:
         return report(options.judge, forge=False)
 
