@@ -27,9 +27,9 @@ FAULTS = [
 
 # Sick nodes and the operator's recipes, which move lanes away from their history, among faults that then destroy copies of it.
 UPKEEP = [
-    "isolate_a_node", "cut_a_node_from_its_region", "slow_a_disk", "fill_a_disk", "add_a_node", "drain_and_forget",
-    "replace_a_machine", "replace_every_disk", "go_on_without_a_node", "restart_in_turn", "drain_a_node", "pause_a_head",
-    "wipe_all_but_one", "roll_back_disks", "corrupt_a_disk", "kill_every_node", "isolate_a_region", "everything_at_once",
+    "slow_a_disk", "fill_a_disk", "add_a_node", "drain_and_forget", "replace_a_machine", "replace_every_disk",
+    "go_on_without_a_node", "restart_in_turn", "drain_a_node", "pause_a_head", "wipe_all_but_one", "roll_back_disks",
+    "corrupt_a_disk", "kill_every_node", "isolate_a_region", "everything_at_once",
 ]
 RETAIN_AGE_S = 40
 
@@ -39,8 +39,9 @@ ORDEALS = {
     "tls": (["--tls"], FAULTS + ["isolate_for_long", "restart_in_turn", "drain_a_node"]),
     "catch_up": (THIN_LINKS, ["harm_the_receivers", "harm_the_senders", "split_again", "kill_all_in_a_catch_up"]),
     "overload": ([], ["flood_and_kill", "flood_and_pause", "flood_and_kill_all"]),
-    "moves": (["--nodes", "6"], UPKEEP),
-    "retention": (["--nodes", "5", "--retain-age", f"{RETAIN_AGE_S}s"], UPKEEP),
+    "moves": (["--nodes", "6", "--direct"], UPKEEP),
+    "retention": (["--nodes", "5", "--direct", "--retain-age", f"{RETAIN_AGE_S}s"], UPKEEP),
+    "isolation": ([], ["isolate_a_node", "cut_a_node_from_its_region", "wipe_all_but_one"] * 2),
 }
 
 
