@@ -364,3 +364,7 @@ What was wrong, how it was found, and how it was fixed.
 - **S19 (hang): a drain waited for a merge that no node could take** (seed 26451395).
 - **S20 (late): in a split, lanes moved dozens of times a second** among nodes that hovered at their share of the disk (seed 26351223). A node that was full
   is now given no lanes for three seconds.
+- **A1 (outage, never released): after a power cut, a region admitted no remote entry for 70 s,** until an empty disk had been repaired
+  (the audit's seed 1). That node led the epoch lane, and needed one old record to check an admission's source. Its request waited behind the lane's
+  whole repair, which on a large log takes hours. A request now interrupts a repair, and is stored first.
+  Test: `admission_does_not_wait_for_the_repair_of_an_empty_disk`.

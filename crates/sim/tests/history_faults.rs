@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use sennit::machine::{Start, Until};
-use sennit_sim::{AppendId, Death, Party, SessionId, Shape, World};
+use sennit_protocol::messages::ShippingMessage;
+use sennit_sim::{AppendId, Death, Envelope, Party, SessionId, Shape, World};
 use sennit_wire::{Generation, Lane, NodeId, Order, Origin, Stream};
 
 const EAST: Origin = Origin(0);
@@ -303,4 +304,42 @@ fn a_full_node_in_the_best_zone_does_not_hold_up_repair() {
     world.run_for(60 * SECOND);
     let status = world.status();
     assert_eq!(status.regions[0].short_ranges, 0, "{:?}", status.problems);
+}
+
+/// After a power cut, the epoch lane's head must look up one old record before it admits anything.
+#[test]
+fn admission_does_not_wait_for_the_repair_of_an_empty_disk() {
+    let mut world = World::healthy(Shape::of(&[3, 3], 1, 1));
+    let (east, central) = (world.new_session(EAST), world.new_session(CENTRAL));
+    let mut expected = append(&mut world, central, 10);
+    world.await_health();
+    let is_from_east = |it: &Envelope| it.shipment().is_some_and(|it| it.stream.origin == EAST);
+    world.drop_messages(is_from_east);
+    expected.extend(append(&mut world, central, 10));
+    world.run_for(SECOND);
+    expected.extend(append(&mut world, east, 1));
+
+    // The repair's source answers, but the history is so long that it never ends.
+    let is_repair = |it: &Envelope| {
+        it.is_backfill() && matches!(it.shipping(), Some(ShippingMessage::Records { from: 1, .. }))
+    };
+    world.drop_messages(move |it| is_from_east(it) && !it.is_backfill() || is_repair(it));
+    let (nodes, epoch_lane) = (world.nodes_of(CENTRAL), world.shape().cluster.layout().epoch_lane());
+    nodes.iter().for_each(|node| world.kill(*node, Death::PowerLoss));
+    world.wipe(nodes[0]);
+    nodes.iter().for_each(|node| world.start(*node));
+    world.run_for(5 * SECOND);
+    for node in nodes[1..].iter().copied().cycle().take(4) {
+        if world.replicas(CENTRAL, epoch_lane)[0] != nodes[0] {
+            world.crash(node);
+            world.run_for(2 * SECOND);
+            world.start(node);
+            world.run_for(2 * SECOND);
+        }
+    }
+    assert_eq!(world.replicas(CENTRAL, epoch_lane)[0], nodes[0]);
+
+    world.drop_messages(is_repair);
+    world.run_for(SECOND);
+    assert_eq!(visible(&mut world, CENTRAL), expected);
 }

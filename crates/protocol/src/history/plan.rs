@@ -27,11 +27,13 @@ pub(super) struct Plan {
 }
 
 /// A range that this node should copy.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Repair {
     pub stream: Stream,
     pub first: Index,
     pub last: Index,
+    /// Something on this node waits for it, such as the admission of remote entries.
+    pub is_requested: bool,
     copies: usize,
 }
 
@@ -95,7 +97,7 @@ impl Plan {
 
 impl Repair {
     pub fn requested(stream: Stream, indexes: &RangeInclusive<Index>) -> Self {
-        Self { stream, first: *indexes.start(), last: *indexes.end(), copies: 0 }
+        Self { stream, first: *indexes.start(), last: *indexes.end(), is_requested: true, copies: 0 }
     }
 
     pub fn overlaps(&self, other: &Self) -> bool {
@@ -126,7 +128,8 @@ impl StreamPlanner<'_> {
                 is_settled &= range.keepers.len() >= self.wanted;
                 if self.repairers(&range, plan.report.unheard.len()).contains(&me) {
                     let Range { first, last, .. } = range;
-                    plan.repairs.push(Repair { stream, first, last, copies: range.holders.len() });
+                    let copies = range.holders.len();
+                    plan.repairs.push(Repair { stream, first, last, is_requested: false, copies });
                 }
             }
             if self.is_surplus_here(&range) {

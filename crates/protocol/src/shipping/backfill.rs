@@ -24,6 +24,8 @@ pub(super) struct Backfill {
     /// Chooses the gap and the source. It rises with each failure.
     turn: usize,
     resume_at: Time,
+    /// The requested ranges that were lacking at the last tick.
+    requests: Vec<Repair>,
     /// The lane's state here is too old to verify what is to be copied.
     needs_state: bool,
     state_request_at: Time,
@@ -53,6 +55,7 @@ impl Backfill {
             })
         };
         self.puller.take_if(|puller| !is_wanted(puller));
+        self.yield_to_new_requests(host, repairs);
 
         let tip = host.tip(replica.log().lane).position.index;
         self.needs_state |=
@@ -64,6 +67,26 @@ impl Backfill {
         if self.puller.is_none() && host.now >= self.resume_at {
             self.begin(host, replica.log(), repairs);
         }
+    }
+
+    /// A repair can take hours, so it is interrupted for records that something waits for. Those come first
+    /// among the gaps.
+    fn yield_to_new_requests(&mut self, host: &Host, repairs: &[Repair]) {
+        let is_awaited = |it: &Repair| it.is_requested && !lacking(host, it).is_empty();
+        let earlier =
+            std::mem::replace(&mut self.requests, repairs.iter().copied().filter(is_awaited).collect());
+        if self.requests.iter().any(|request| !earlier.contains(request)) {
+            self.puller = None;
+            self.turn %= all_sources(host).len().max(1);
+        }
+    }
+
+    /// Whether requested records have arrived, and are ready to be stored.
+    pub fn has_requested_records(&self) -> bool {
+        self.puller.as_ref().filter(|puller| puller.is_ready()).is_some_and(|puller| {
+            let mut requests = self.requests.iter().filter(|it| it.stream == puller.subject.stream);
+            requests.any(|it| (it.first..=it.last).contains(&puller.next))
+        })
     }
 
     fn begin(&mut self, host: &mut Host, log: &Log, repairs: &[Repair]) {

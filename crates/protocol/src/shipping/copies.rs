@@ -143,7 +143,7 @@ impl Copies {
     }
 
     /// Stores what has arrived as far as the disk can take it: the oldest epochs first, so that the
-    /// region's view advances during a catch-up, and history last.
+    /// region's view advances during a catch-up, and history last, but for what this node has requested.
     pub fn advance(&mut self, host: &mut Host, replicas: &[Replica]) {
         self.note_synced(host);
         let cap = match host.store.space() {
@@ -152,6 +152,11 @@ impl Copies {
             _ => host.tuning.unsynced_copy_bytes + self.fair_share_bytes(host),
         };
         let before = self.unsynced_bytes;
+        for (lane, backfill) in &mut self.backfills {
+            if self.unsynced_bytes < cap && backfill.has_requested_records() {
+                self.unsynced_bytes += backfill.store_next(host, replicas[usize::from(lane.0)].log());
+            }
+        }
         while self.unsynced_bytes < cap
             && let Some((stream, copy)) = oldest_ready(&mut self.lanes, host)
         {
