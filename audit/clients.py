@@ -38,9 +38,9 @@ class Role:
         return not (self.folder / "stop").exists()
 
     def doors(self, regions):
-        addresses = json.loads((self.folder / "http.json").read_text())
+        addresses = lambda region: json.loads((self.folder / "http.json").read_text())[region]
         return [door for region in regions for door in (
-            Python(self.cluster, region), Http(self.cluster, addresses[region], region, self.random),
+            Python(self.cluster, region), Http(self.cluster, addresses, region, self.random),
             CommandLine(self.cluster, region),
         )]
 

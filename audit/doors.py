@@ -118,7 +118,7 @@ class Http:
 
     @contextmanager
     def request(self, method, path, query, body=None, headers=None, timeout=TIMEOUT_S):
-        connection = self.connect(self.random.choice(self.addresses), timeout=timeout)
+        connection = self.connect(self.random.choice(self.addresses(self.region)), timeout=timeout)
         try:
             query = urlencode({name: value for name, value in query.items() if value})
             connection.request(method, f"{path}?{query}", body, {k: v for k, v in (headers or {}).items() if v} | self.headers)

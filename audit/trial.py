@@ -99,10 +99,14 @@ class Trial:
             if not select.select([process.stdout], [], [], 60)[0] or not process.stdout.readline():
                 raise Stuck(f"{process.name} could not begin in a healthy cluster")
 
-    def start_load(self):
-        nodes = self.cluster.status()["nodes"]
+    def publish_addresses(self):
+        nodes = [node for node in self.cluster.status()["nodes"] if node["name"] not in self.forgotten]
         addresses = {region: [node["http"] for node in nodes if node["region"] == region] for region in REGIONS}
-        (self.folder / "http.json").write_text(json.dumps(addresses))
+        (self.folder / "http.new").write_text(json.dumps(addresses))
+        (self.folder / "http.new").replace(self.folder / "http.json")
+
+    def start_load(self):
+        self.publish_addresses()
         threading.Thread(target=self.watch_the_machine, daemon=True).start()
         for region in REGIONS:
             self.start(f"{region}-a", region, ["pipeline", self.rate, 0.1])
@@ -248,7 +252,7 @@ class Trial:
     def corrupt_a_disk(self):
         node = self.random.choice(self.nodes(self.region))
         self.cluster.fault("kill", node)
-        for path in sorted(path for kind in ("log", "pack") for path in self.cluster.disk(node).glob(f"*.{kind}")):
+        for path in sorted([*self.cluster.disk(node).glob("*.log"), *self.cluster.disk(node).glob("*.pack")]):
             data = bytearray(path.read_bytes())
             used = len(data.rstrip(b"\0"))
             for _ in range(20 if used else 0):
@@ -310,10 +314,12 @@ class Trial:
         added, = set(self.listed_nodes()) - set(self.members)
         self.members.append(added)
         self.copy_disk(added)
+        self.publish_addresses()
 
     def forget(self, node):
         self.admin("forget", node, "--yes")
         self.forgotten.add(node)
+        self.publish_addresses()
 
     def drain_and_forget(self):
         node = self.lane()["head"]
