@@ -60,7 +60,7 @@ class Client:
     def new_key(self) -> str:
         """An idempotency key for one append. Store it before appending, and a restarted program can safely try again.
 
-        A lane remembers only its newest keys. A repeat that comes too late raises OutcomeUnknown if its
+        A key is remembered for ten minutes. A repeat that comes later raises OutcomeUnknown if its
         key was made here, whereas one whose key is any other string is appended again.
         """
         return self._native.new_key()

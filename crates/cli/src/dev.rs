@@ -51,7 +51,7 @@ pub struct Dev {
     /// Drop entries older than this, such as 10m
     #[arg(long, value_name = "AGE", value_parser = parse_duration)]
     retain_age: Option<Duration>,
-    /// Drop a node's oldest entries when it holds more than this, such as 1GiB
+    /// Drop a region's oldest entries when its log is larger than this, such as 1GiB
     #[arg(long, value_name = "SIZE")]
     retain_bytes: Option<ByteSize>,
     /// Give each node a disk of only this size
