@@ -19,7 +19,9 @@ So an arrow means "its region already had this", and the page says so. The first
 three regions. It now leaves out those that others imply.
 
 The page polls for the last 48 entries and does not follow. A follower of a busy log would be sent every entry, and a browser allows six
-connections to a host where a cluster may have eight regions. The price is that a busy log is only sampled.
+connections to a host where a cluster may have eight regions. The price is that a busy log is only sampled, and
+that its samples are concurrent, so they have no arrows. An open page added 0.1 to 0.4 cores over the twelve nodes of `dev`, idle or at 75,000 appends a second
+(a debug build on a busy machine, one run each).
 
 ## Faults
 

@@ -77,9 +77,10 @@ function regionBadges(region) {
 
 function lagRow(lag, readings) {
   const { from, to } = lag;
-  const tone = !lag.reachable ? "bad" : lag.lag_ms >= NOTABLE_LAG_MS ? "warn" : "good";
+  const isUnknown = lag.estimated && lag.lag_ms === 0;
+  const tone = !lag.reachable ? "bad" : isUnknown || lag.lag_ms >= NOTABLE_LAG_MS ? "warn" : "good";
   const behind = `${lag.estimated ? "~" : ""}${duration(lag.lag_ms)}`;
-  const amount = lag.estimated && lag.lag_ms === 0 ? "unknown" : lag.caught_up ? "caught up" : behind;
+  const amount = isUnknown ? "unknown" : lag.caught_up ? "caught up" : behind;
   const note = [lag.entries > 0 && `${plural(lag.entries, "entry", "entries")} to copy`, lag.cause];
   const series = readings.map((it) => it.lag.find((old) => old.from === from && old.to === to)?.lag_ms ?? 0);
   return html(

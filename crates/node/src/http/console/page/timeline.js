@@ -14,7 +14,8 @@ const STEP = { any: 16, row: ENTRY.width + 8, effect: ENTRY.width * 0.75 };
 export function drawTimeline({ entries, unread }, regions, selected) {
   const canvas = byId("timeline");
   const width = canvas.clientWidth;
-  const places = layOut(inDrawingOrder(entries), regions, width);
+  const share = Math.floor((width - LABEL_WIDTH) / STEP.row / new Set(entries.map((it) => it.origin)).size);
+  const places = layOut(withShortBursts(inDrawingOrder(entries), Math.max(1, share - 1)), regions, width);
   const empty = "Nothing has been appended to these shards yet.";
   canvas.setAttribute("height", regions.length * ROW_HEIGHT);
   render(
@@ -49,6 +50,25 @@ function inDrawingOrder(entries) {
     newestOf.set(origin, times.get(stamp));
   }
   return entries.toSorted((a, b) => times.get(a.stamp) - times.get(b.stamp));
+}
+
+/**
+ * Keeps a burst from one region from pushing the others out of view. Of a run of entries it keeps the last `limit`, and
+ * any with an arrow. The entry after a gap gets `skipped`, which is how many were left out.
+ */
+function withShortBursts(entries, limit) {
+  const causes = new Set(entries.flatMap((entry) => entry.causes));
+  let skipped = 0;
+  return entries.flatMap((entry, index) => {
+    const followers = entries.slice(index + 1, index + 1 + limit).filter((next) => next.origin === entry.origin);
+    if (followers.length === limit && entry.causes.length === 0 && !causes.has(entry.stamp)) {
+      skipped += 1;
+      return [];
+    }
+    const kept = { ...entry, skipped };
+    skipped = 0;
+    return [kept];
+  });
 }
 
 /** The places of the newest entries that fit, by stamp. */
@@ -106,6 +126,7 @@ function box({ entry, x, row }, selected) {
     svg("title", {}, whereabouts(entry)),
     svg("rect", { x, y: middleOf(row) - ENTRY.height / 2, width: ENTRY.width, height: ENTRY.height, rx: 7 }),
     svg("text", { x: x + ENTRY.width / 2, y: middleOf(row) }, label.join("")),
+    entry.skipped > 0 && svg("text", { class: "gap", x, y: middleOf(row) - ENTRY.height + 4 }, `after ${entry.skipped}+ more`),
   );
 }
 
