@@ -78,3 +78,5 @@ Sennit differs from it, the entry says so.
 | 106 | [An entry's time is the head's, in its run; its key and headers are the client's, in its payload](106-entry-times-are-in-the-runs.md) |
 | 107 | [Clients find where a read starts, with ordinary reads](107-clients-find-their-starts.md) |
 | 101 | [Fresh seeds for 0.3: what each run found](101-fresh-seeds-for-0.3.md) |
+| 109 | [One tag fences every member of a consumer group](109-one-tag-fences-a-group.md) |
+| 110 | [A group's places are merged across regions, and repeated in each plan](110-places-are-merged-and-repeated.md) |

@@ -379,6 +379,63 @@ impl TopicError {
     }
 }
 
+/// A consumer group could not be joined or described, or a member could not read or commit.
+///
+/// After a commit fails in any way, or after [`Self::Replaced`], discard all work since the last commit. The member
+/// goes on from the group's stored place.
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum GroupError {
+    #[error(
+        "this member was replaced on some of its shards, so nothing since its last commit was stored; \
+         discard that work, and read on"
+    )]
+    Replaced,
+    #[error(
+        "a result needs an entry to be the result of, and this member has had none since its last commit"
+    )]
+    NothingToCommit,
+    #[error(
+        "a group's name begins with a letter, and has up to 121 ASCII letters, digits, dots, dashes and underscores"
+    )]
+    BadName,
+    #[error("this region has no group called {0}")]
+    Unknown(String),
+    #[error("the group reads the topic {0}; a group has one topic for good")]
+    OtherTopic(String),
+    #[error(
+        "the group was idle for so long that retention has dropped its place; \
+         join it from `oldest`, which may repeat entries, or use another name"
+    )]
+    Expired,
+    #[error("the group could not be described in time")]
+    TimedOut,
+    #[error("the member has left its group")]
+    Left,
+    #[error(transparent)]
+    Topic(#[from] TopicError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    /// If a commit's outcome is unknown, its result and its place were both stored or neither was.
+    #[error(transparent)]
+    Append(#[from] AppendError),
+}
+
+impl GroupError {
+    /// Whether to go on: with the member's next entry, or else by joining or asking again.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Replaced | Self::TimedOut => true,
+            Self::Topic(error) => error.is_retryable(),
+            Self::Read(error) => error.is_retryable(),
+            Self::Append(error) => {
+                error.is_retryable()
+                    || matches!(error, AppendError::Unknown(Unknown::TimedOut(_) | Unknown::TooOld))
+            }
+            _ => false,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 pub enum OrderError {
     #[error("the order has not been seen to take effect, though it still may; see `sennit status`")]

@@ -24,6 +24,8 @@
 //!
 //! To append only if nothing has changed since a read, see [`Conditions`].
 //!
+//! To share a topic among processes, and process each entry exactly once, see [`Member`].
+//!
 //! Every decision is made in [`machine`], which has no sockets, clocks or threads. The rest of the
 //! crate carries its messages.
 
@@ -32,6 +34,7 @@ mod connection;
 mod discovery;
 mod driver;
 mod error;
+mod group;
 pub mod json;
 pub mod machine;
 mod metadata;
@@ -48,7 +51,11 @@ mod writer;
 pub use client::Client;
 pub use discovery::ClusterUrl;
 pub use error::*;
-pub use machine::{AppendKey, Conditions, Entry, KeyedPending, NoRoom, Pending, Start, Topic, Tuning, Until};
+pub use group::{GroupStatus, Member, MemberStatus, ShardLag};
+pub use machine::{
+    AppendKey, COMMIT_HEADER, Conditions, Entry, GroupOptions, KeyedPending, MemberId, NoRoom, Pending,
+    Start, Topic, Tuning, Until,
+};
 #[doc(hidden)]
 pub use metadata::Addressed;
 pub use metadata::{

@@ -33,6 +33,10 @@ impl Session {
         Self { client, seen }
     }
 
+    pub(crate) fn state(&self) -> &machine::Session {
+        &self.seen
+    }
+
     pub fn client(&self) -> &Client {
         &self.client
     }

@@ -1,6 +1,6 @@
 //! Topics by name, and shards as people write them: `3`, `orders`, `orders/2`.
 
-use sennit_wire::{Refusal, Shard, ShardRanges, ShardSet, TopicId};
+use sennit_wire::{GROUP_PREFIX, Refusal, Shard, ShardRanges, ShardSet, TopicId};
 
 use crate::machine::{CreateTopic, FindTopics};
 use crate::{Client, Topic, TopicError};
@@ -18,9 +18,10 @@ impl Client {
         found.filter(|topic| topic.name() == name).ok_or_else(|| TopicError::Unknown(name.into()))
     }
 
-    /// Every topic that this region knows of, by name.
+    /// Every topic that this region knows of, by name, but for those that hold [groups](Self::groups).
     pub async fn topics(&self) -> Result<Vec<Topic>, TopicError> {
         let mut topics = self.shared().run(FindTopics::all()).await?;
+        topics.retain(|topic| !topic.name().starts_with(GROUP_PREFIX));
         topics.sort_by(|one, other| one.name().cmp(other.name()));
         Ok(topics)
     }

@@ -129,6 +129,26 @@ impl Bookmark {
         }
     }
 
+    /// Moves each shard on past all that `other` has had of it. No shard goes back, and none is added.
+    pub fn advance_to(&mut self, other: &Self) {
+        let (others, mut parts) = (other.parts(), Vec::new());
+        for mut rest in self.parts() {
+            for other in &others {
+                let outside = difference(&rest.shards, &other.shards);
+                let mut shared = BookmarkPart { shards: difference(&rest.shards, &outside), ..rest.clone() };
+                shared.merge_delivered(&other.delivered, &other.anchors);
+                shared.began.merge(&other.began);
+                parts.push(shared);
+                rest.shards = outside;
+            }
+            parts.push(rest);
+        }
+        let parts = parts.into_iter().filter(|part| !part.shards.is_empty());
+        if let Ok(advanced) = Self::from_parts(self.cluster, parts) {
+            *self = advanced;
+        }
+    }
+
     fn from_parts(
         cluster: ClusterId,
         parts: impl Iterator<Item = BookmarkPart>,
@@ -275,6 +295,15 @@ mod tests {
         assert_eq!(joined.clone().simplified().split([1]).unwrap().simplified(), at(&[1], 9));
         joined.delivered[EAST] = stamp(9);
         assert_eq!(joined.simplified(), at(&[0, 1], 9));
+    }
+
+    #[test]
+    fn advancing_takes_the_later_place_of_each_shared_shard() {
+        let mut places = Bookmark::join(&[at(&[0, 1], 3), at(&[2, 3], 9)]).unwrap();
+        places.advance_to(&at(&[1, 2, 4], 5));
+        let expected = [3, 5, 9, 9].map(|epoch| Some(stamp(epoch)));
+        assert_eq!([0, 1, 2, 3].map(|shard| places.place_on(Shard(shard), EAST)), expected);
+        assert_eq!(places.place_on(Shard(4), EAST), None);
     }
 
     #[test]

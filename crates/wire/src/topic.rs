@@ -9,6 +9,9 @@ pub const MAX_TOPICS: usize = 10_000;
 
 pub const MAX_TOPIC_NAME_BYTES: usize = 128;
 
+/// A consumer group keeps its log in the topic of this prefix and its name. No other name begins with `_`.
+pub const GROUP_PREFIX: &str = "_group.";
+
 /// The most topics in one answer.
 pub const TOPICS_PER_PAGE: u32 = 256;
 
@@ -37,13 +40,18 @@ pub enum BadTopic {
     Name,
     #[error("a topic has 1 to {MAX_TOPIC_SHARDS} shards")]
     ShardCount,
+    #[error("a consumer group's own topic has one shard")]
+    GroupShardCount,
 }
 
 impl TopicId {
     /// The first 52 bits of the name's SHA-256.
     pub fn of(name: &str) -> Result<Self, BadTopic> {
         let is_valid = name.len() <= MAX_TOPIC_NAME_BYTES
-            && name.starts_with(|first: char| first.is_ascii_alphabetic())
+            && name
+                .strip_prefix(GROUP_PREFIX)
+                .unwrap_or(name)
+                .starts_with(|first: char| first.is_ascii_alphabetic())
             && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))
             && !matches!(name, "all" | "none");
         let hash = digest(&SHA256, name.as_bytes());
@@ -111,6 +119,9 @@ impl TopicDefinition {
     /// Checks the definition, and returns its topic's id.
     pub fn validate(&self) -> Result<TopicId, BadTopic> {
         let id = TopicId::of(&self.name)?;
+        if self.name.starts_with(GROUP_PREFIX) && self.shards != 1 {
+            return Err(BadTopic::GroupShardCount);
+        }
         if (1..=MAX_TOPIC_SHARDS).contains(&self.shards) { Ok(id) } else { Err(BadTopic::ShardCount) }
     }
 }

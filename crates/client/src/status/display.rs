@@ -31,6 +31,13 @@ impl fmt::Display for Status {
             let more = if self.topics.len() > MAX_LINES { ", and more; see `sennit topic list`" } else { "" };
             writeln!(f, "topics, with their shards\n  {}{more}\n", shown.collect::<Vec<_>>().join(", "))?;
         }
+        if !self.groups.is_empty() {
+            writeln!(f, "groups")?;
+            self.groups.iter().take(MAX_LINES).try_for_each(|group| writeln!(f, "  {group}"))?;
+            let more =
+                if self.groups.len() > MAX_LINES { "  and more; see `sennit group list`\n" } else { "" };
+            writeln!(f, "{more}")?;
+        }
         write!(f, "{}", if self.healthy { "healthy" } else { "not healthy" })?;
         for lines in [&self.problems, &self.warnings] {
             lines.iter().take(MAX_LINES).try_for_each(|line| write!(f, "\n  {line}"))?;

@@ -13,11 +13,14 @@ use serde::Serialize;
 
 pub use self::lag::Lag;
 use self::region::Region;
-use crate::Client;
 use crate::json::TopicJson;
+use crate::{Client, GroupError, GroupStatus};
 
 /// Status must not wait long for a catalogue whose lane is not serving.
 const TOPICS_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// For all of a region's consumer groups, whose lag is found by reading it.
+const GROUPS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Follows a node's name, among the problems.
 const REFUSING: &str = "'s disk is full, so appends to its lanes are refused";
@@ -43,6 +46,8 @@ pub struct Status {
     pub lag: Vec<Lag>,
     /// Those that any region knows of, by name.
     pub topics: Vec<TopicJson>,
+    /// Each consumer group, as the region that it was last active in sees it.
+    pub groups: Vec<GroupStatus>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -142,13 +147,37 @@ impl Status {
         clients.first().map_or_else(Self::default, |client| Self::from_reports(client.cluster(), &reports))
     }
 
-    /// Lists the topics, which reports do not carry. A region that is slow to answer is left out.
+    /// Lists the topics and consumer groups, which reports do not carry. A region that is slow to answer is left out.
     pub async fn gather_topics(&mut self, clients: &[Client]) {
         let lists = clients.iter().map(|client| tokio::time::timeout(TOPICS_TIMEOUT, client.topics()));
-        let lists = join_all(lists).await.into_iter().flatten().flatten();
+        let groups = clients.iter().map(async |client| {
+            let names = tokio::time::timeout(TOPICS_TIMEOUT, client.groups()).await.into_iter().flatten();
+            client.describe_groups(names.flatten().collect(), GROUPS_TIMEOUT).await
+        });
+        let (lists, groups) = tokio::join!(join_all(lists), join_all(groups));
+        self.add_groups(groups.into_iter().flatten().collect());
+        let lists = lists.into_iter().flatten().flatten();
         self.topics = lists.flatten().map(|topic| TopicJson::from(&topic)).collect();
         self.topics.sort_by(|a, b| (&a.name, b.shards, b.settled).cmp(&(&b.name, a.shards, a.settled)));
         self.topics.dedup_by(|next, kept| next.name == kept.name);
+    }
+
+    /// A group is listed for each region in which its last record is a local one. One that no region describes gets a warning.
+    fn add_groups(&mut self, mut described: Vec<(String, Result<GroupStatus, GroupError>)>) {
+        described.sort_by(|one, other| one.0.cmp(&other.0));
+        for views in described.chunk_by(|one, other| one.0 == other.0) {
+            let found = || views.iter().filter_map(|(_, view)| view.as_ref().ok());
+            let is_home = |view: &&GroupStatus| view.active_in.as_ref() == Some(&view.region);
+            match (found().next(), &views[0]) {
+                (Some(_), _) if found().any(|view| is_home(&view)) => {
+                    self.groups.extend(found().filter(is_home).cloned())
+                }
+                (Some(view), _) => self.groups.push(view.clone()),
+                (None, (name, view)) => self.warnings.extend(
+                    view.as_ref().err().map(|error| format!("the lag of group {name} is unknown: {error}")),
+                ),
+            }
+        }
     }
 
     pub fn from_reports(cluster: &Cluster, reports: &[(Origin, Reports)]) -> Self {

@@ -27,9 +27,13 @@ pub(super) struct Client {
     pub lines: BTreeMap<NodeId, Line>,
     pub appends: Vec<(AppendId, SessionId, Attempt)>,
     pub errands: Vec<(Arc<Bell>, Errand)>,
+    programs: Vec<(Arc<Bell>, Program)>,
     inbox: Vec<News>,
     life: Life,
 }
+
+/// An application, which is polled whenever its waker has been woken.
+type Program = Box<dyn FnMut(&mut machine::Client, Time, &Waker)>;
 
 /// One client's way to one node.
 #[derive(Default)]
@@ -73,8 +77,17 @@ impl World {
             self.shape.client.clone(),
             self.random.u64(..),
         );
-        let (lines, appends, errands, inbox) = Default::default();
-        self.clients.push(Client { region, machine, lines, appends, errands, inbox, life: Life::Awake });
+        let (lines, appends, errands, programs, inbox) = Default::default();
+        self.clients.push(Client {
+            region,
+            machine,
+            lines,
+            appends,
+            errands,
+            programs,
+            inbox,
+            life: Life::Awake,
+        });
         self.alarms.push(self.now);
         ClientId(self.clients.len() - 1)
     }
@@ -146,6 +159,36 @@ impl World {
         self.rouse(client);
     }
 
+    /// Runs an application in the client's process, and returns its waker. Its appends and reads are not in the
+    /// history, so this ends the world's own checks, and the script must judge the outcome.
+    pub fn run_program(
+        &mut self,
+        client: ClientId,
+        program: impl FnMut(&mut machine::Client, Time, &Waker) + 'static,
+    ) -> Waker {
+        let bell = Arc::new(Bell(AtomicBool::new(true)));
+        self.clients[client.0].programs.push((bell.clone(), Box::new(program)));
+        self.is_checked = false;
+        self.rouse(client);
+        bell.into()
+    }
+
+    /// Has a program polled, as a timer of its own would.
+    pub fn wake_program(&mut self, client: ClientId, waker: &Waker) {
+        waker.wake_by_ref();
+        self.rouse(client);
+    }
+
+    fn poll_programs(&mut self, id: ClientId) {
+        let Client { machine, programs, .. } = &mut self.clients[id.0];
+        for (bell, program) in programs {
+            while bell.0.swap(false, Ordering::Relaxed) {
+                program(machine, self.now, &bell.clone().into());
+                machine.take_wakers().into_iter().for_each(Waker::wake);
+            }
+        }
+    }
+
     pub(super) fn run_client(&mut self, id: ClientId) {
         let (now, Client { machine, inbox, .. }) = (self.now, &mut self.clients[id.0]);
         for news in inbox.drain(..) {
@@ -158,6 +201,7 @@ impl World {
         machine.advance(now);
         self.poll_appends(id);
         self.poll_errands(id);
+        self.poll_programs(id);
 
         while let Some(node) = self.clients[id.0].machine.poll_new_node() {
             let hop = self.hop(Party::Client(id), Party::Node(node.id));

@@ -223,7 +223,7 @@ impl World {
     }
 
     /// For faults that are drawn at random, of which some are bound to meet nothing.
-    pub(crate) fn allow_unfired_faults(&mut self) {
+    pub fn allow_unfired_faults(&mut self) {
         self.script.allows_unfired = true;
     }
 }

@@ -184,6 +184,14 @@ impl Reader {
         Some(Ok(entries))
     }
 
+    /// Like [`Self::take_batch`], but adds at most `limit` to `entries`. It adds none at the end.
+    pub(super) fn take_up_to(&mut self, limit: usize, entries: &mut Vec<Entry>) -> Result<(), ReadError> {
+        let count = limit.min(self.ready.len()).max(1);
+        (0..count)
+            .map_while(|_| self.take_entry())
+            .try_for_each(|entry| entry.map(|entry| entries.push(entry)))
+    }
+
     fn take_error(&mut self) -> Option<ReadError> {
         let error = std::mem::replace(self.ending.as_mut()?, Ok(())).err()?;
         if error.is_retryable() {

@@ -1,0 +1,356 @@
+//! Consumer groups: a member as an application uses it, and a group's lag.
+
+use std::fmt;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Poll, Wake, Waker};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use sennit_wire::{GROUP_PREFIX, Shard, ShardSet, Stamp, Time, TopicId};
+use serde::Serialize;
+
+use crate::machine::{self, FindTopics, GroupLog, GroupState};
+use crate::{
+    AsEntry, Client, Entry, GroupError, GroupOptions, MemberId, ReadError, Session, Start, Topic, TopicError,
+    Until,
+};
+
+/// Counting a group's lag means reading it, so it stops after this many entries or bytes.
+const MAX_LAG_ENTRIES: u64 = 100_000;
+const MAX_LAG_BYTES: usize = 8 << 20;
+
+const MAX_DESCRIBED_AT_ONCE: usize = 8;
+
+/// One member of a consumer group. The members in a region share a topic's shards, store their places in the log, and
+/// take over from one that dies.
+///
+/// ```no_run
+/// # async fn example(client: sennit::Client) -> Result<(), Box<dyn std::error::Error>> {
+/// let (orders, invoices) = (client.topic("orders").await?, client.topic("invoices").await?);
+/// let mut member = client.session().join_group("billing", &orders, Default::default()).await?;
+/// loop {
+///     let outcome = match member.next().await {
+///         Some(Ok(order)) => member.commit_with([&invoices], order.data).await.map(drop),
+///         Some(Err(error)) => Err(error),
+///         None => return Ok(()),
+///     };
+///     // A member that was replaced has stored nothing, and goes on from the group's place.
+///     outcome.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })?;
+/// }
+/// # }
+/// ```
+///
+/// A task of its own sends its heartbeats. Dropping it leaves the group in the background, and commits nothing.
+pub struct Member(Arc<Driver>);
+
+struct Driver {
+    client: Client,
+    machine: Mutex<machine::Member>,
+    tasks: Arc<Tasks>,
+}
+
+/// The machine takes one waker, and either task may be the one to act on it.
+#[derive(Default)]
+struct Tasks {
+    background: AtomicWaker,
+    application: AtomicWaker,
+}
+
+impl Wake for Tasks {
+    fn wake(self: Arc<Self>) {
+        self.background.wake();
+        self.application.wake();
+    }
+}
+
+impl Driver {
+    fn with<T>(&self, act: impl FnOnce(&mut machine::Member, &mut machine::Client, Time, &Waker) -> T) -> T {
+        let (mut member, waker) = (self.machine.lock(), Waker::from(self.tasks.clone()));
+        let had_ended = member.has_ended();
+        let output =
+            self.client.shared().with(|state, now| act(&mut member, &mut state.machine, now, &waker));
+        if member.has_ended() && !had_ended {
+            waker.wake();
+        }
+        output
+    }
+
+    async fn wait<T>(
+        &self,
+        task: &AtomicWaker,
+        mut poll: impl FnMut(&mut machine::Member, &mut machine::Client, Time, &Waker) -> Poll<T>,
+    ) -> T {
+        tokio::task::coop::consume_budget().await;
+        poll_fn(|context| {
+            task.register(context.waker());
+            self.with(&mut poll)
+        })
+        .await
+    }
+
+    async fn run_to_end(&self, task: &AtomicWaker) {
+        self.wait(task, |member, client, now, waker| {
+            member.advance(client, now, waker);
+            if member.has_ended() { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await
+    }
+}
+
+impl Session {
+    /// Joins the consumer group of this name, and creates it if there is none. A group has one topic for good.
+    ///
+    /// The token must grant reading the topic, and both reading and appending to the topic `_group.NAME`.
+    pub async fn join_group(
+        &self,
+        name: &str,
+        topic: &Topic,
+        options: GroupOptions,
+    ) -> Result<Member, GroupError> {
+        let client = self.client().clone();
+        let log = client.create_topic(&log_name(name)?, 1).await?;
+        let machine = client.shared().with(|state, now| {
+            machine::Member::new(&mut state.machine, now, self.state(), &log, topic.clone(), options)
+        });
+        let driver = Arc::new(Driver { client, machine: Mutex::new(machine), tasks: Arc::default() });
+        let member = Member(driver.clone());
+        tokio::spawn(async move { driver.run_to_end(&driver.tasks.background).await });
+        member.0.wait(&member.0.tasks.application, machine::Member::poll_joined).await?;
+        Ok(member)
+    }
+}
+
+impl Member {
+    /// The next entry of its shards, in the region's order. Dropping the call loses no entry.
+    ///
+    /// After an error that is [retryable](GroupError::is_retryable), it goes on. Any other error is given again.
+    pub async fn next(&mut self) -> Option<Result<Entry, GroupError>> {
+        Some(self.next_batch(1).await?.map(|mut entries| entries.remove(0)))
+    }
+
+    /// At least one entry, and up to `limit` if they are ready.
+    pub async fn next_batch(&mut self, limit: usize) -> Option<Result<Vec<Entry>, GroupError>> {
+        let poll = |member: &mut machine::Member, client: &mut _, now, waker: &_| {
+            member.poll_entries(client, now, waker, limit)
+        };
+        self.0.wait(&self.0.tasks.application, poll).await.transpose()
+    }
+
+    /// Stores the place after every entry that it has returned. If this fails, they come again, here or to another member.
+    pub async fn commit(&mut self) -> Result<(), GroupError> {
+        self.0.with(|member, client, _, _| member.begin_commit(client, None::<(_, &&[u8])>));
+        self.0.wait(&self.0.tasks.application, machine::Member::poll_commit).await.map(drop)
+    }
+
+    /// Appends a result to up to 15 shards and [commits](Self::commit), in one atomic append. So each entry counts
+    /// in exactly one result, whichever members die.
+    ///
+    /// The result also has the group's own shard, and the header [`COMMIT_HEADER`](crate::COMMIT_HEADER).
+    pub async fn commit_with(
+        &mut self,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        result: impl AsEntry,
+    ) -> Result<Stamp, GroupError> {
+        let sets = shards.into_iter().map(Into::into).collect();
+        self.0.with(|member, client, _, _| member.begin_commit(client, Some((sets, &result))));
+        self.0
+            .wait(&self.0.tasks.application, machine::Member::poll_commit)
+            .await?
+            .ok_or(GroupError::NothingToCommit)
+    }
+
+    /// Goes back to the stored place, so that the entries since the last commit come again.
+    pub fn rewind(&mut self) {
+        self.0.with(|member, client, _, _| member.rewind(client));
+    }
+
+    /// Hands its shards to the other members at once. Without this, they wait a few seconds for a process that exits.
+    pub async fn leave(&mut self) {
+        self.0.machine.lock().leave();
+        self.0.run_to_end(&self.0.tasks.application).await;
+    }
+
+    /// As `describe_group` shows it. It changes after a commit whose outcome was unknown.
+    pub fn id(&self) -> MemberId {
+        self.0.machine.lock().id()
+    }
+
+    /// The shards that it owns, as far as it has heard.
+    pub fn shards(&self) -> Vec<Shard> {
+        self.0.machine.lock().shards().into()
+    }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        self.0.machine.lock().leave();
+        self.0.tasks.background.wake();
+    }
+}
+
+impl fmt::Debug for Member {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Member({})", self.id())
+    }
+}
+
+/// A consumer group as one region sees it.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct GroupStatus {
+    pub name: String,
+    pub topic: String,
+    pub region: String,
+    /// Those in this region's last plan. If all have died, they stay there until another joins.
+    pub members: Vec<MemberStatus>,
+    /// The region of the group's last heartbeat or commit, and how long ago that was.
+    pub active_in: Option<String>,
+    pub idle_seconds: Option<f64>,
+    /// How many of the topic's entries in this region follow the stored places.
+    pub lag_entries: u64,
+    /// False if there were too many to count, so that `lag_entries` and each shard's are lower bounds.
+    pub lag_is_exact: bool,
+    /// The age of the oldest of those entries.
+    pub lag_seconds: f64,
+    pub shards: Vec<ShardLag>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct MemberStatus {
+    pub id: String,
+    /// By their numbers in the topic.
+    pub shards: Vec<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ShardLag {
+    pub shard: u32,
+    pub lag_entries: u64,
+}
+
+impl Client {
+    /// The name of every consumer group that this region knows of, in order.
+    pub async fn groups(&self) -> Result<Vec<String>, GroupError> {
+        let topics = self.shared().run(FindTopics::all()).await?;
+        let names = topics.iter().filter_map(|topic| topic.name().strip_prefix(GROUP_PREFIX));
+        let mut names: Vec<_> = names.map(String::from).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    /// A group's members and lag. The token must grant reading its topic and `_group.NAME`.
+    pub async fn describe_group(&self, name: &str) -> Result<GroupStatus, GroupError> {
+        let state = self.load_group(name).await?;
+        let topic = self.topic(&state.topic).await?;
+        let member = |(id, shards): (&MemberId, &Vec<Shard>)| MemberStatus {
+            id: id.to_string(),
+            shards: shards.iter().map(|shard| shard.number()).collect(),
+        };
+        let mut status = GroupStatus {
+            name: name.into(),
+            topic: state.topic.clone(),
+            region: self.region_name(self.origin()),
+            members: state.owners.iter().map(member).collect(),
+            active_in: state.last_active.map(|(origin, _)| self.region_name(origin)),
+            idle_seconds: state.last_active.map(|(_, time)| age(time).as_secs_f64()),
+            lag_entries: 0,
+            lag_is_exact: true,
+            lag_seconds: 0.0,
+            shards: (0..topic.shard_count()).map(|shard| ShardLag { shard, lag_entries: 0 }).collect(),
+        };
+        self.count_lag(&topic, &state, &mut status).await?;
+        Ok(status)
+    }
+
+    /// Describes several groups, a few at a time. Those that are not done within `timeout` are errors.
+    pub async fn describe_groups(
+        &self,
+        names: Vec<String>,
+        timeout: Duration,
+    ) -> Vec<(String, Result<GroupStatus, GroupError>)> {
+        let deadline = tokio::time::Instant::now() + timeout;
+        let describe = |name: String| async move {
+            let described = tokio::time::timeout_at(deadline, self.describe_group(&name)).await;
+            (name, described.unwrap_or(Err(GroupError::TimedOut)))
+        };
+        futures::stream::iter(names).map(describe).buffered(MAX_DESCRIBED_AT_ONCE).collect().await
+    }
+
+    async fn load_group(&self, name: &str) -> Result<GroupState, GroupError> {
+        /// Closes the log even if the future is dropped.
+        struct Loading<'a>(&'a Client, GroupLog);
+        impl Drop for Loading<'_> {
+            fn drop(&mut self) {
+                self.0.shared().with(|state, _| self.1.close(&mut state.machine));
+            }
+        }
+        let shard = match self.topic(&log_name(name)?).await {
+            Err(TopicError::Unknown(_)) => return Err(GroupError::Unknown(name.into())),
+            found => found?.id().shard(0),
+        };
+        let mut loading = Loading(self, GroupLog::new(self.session().state(), shard, false));
+        let log = &mut loading.1;
+        poll_fn(|context| {
+            self.shared().with(|state, now| log.poll_load(&mut state.machine, now, context.waker()))
+        })
+        .await?;
+        log.state.take().ok_or_else(|| GroupError::Unknown(name.into()))
+    }
+
+    async fn count_lag(
+        &self,
+        topic: &Topic,
+        state: &GroupState,
+        status: &mut GroupStatus,
+    ) -> Result<(), ReadError> {
+        let start = Start::Bookmark(state.places.clone());
+        let (mut reader, mut bytes) = (self.session().read([topic], start, Until::End).await?, 0);
+        while let Some(entry) = reader.next().await.transpose()? {
+            if status.lag_entries == MAX_LAG_ENTRIES || bytes >= MAX_LAG_BYTES {
+                status.lag_is_exact = false;
+                break;
+            }
+            (status.lag_entries, bytes) = (status.lag_entries + 1, bytes + entry.bytes());
+            status.lag_seconds =
+                entry.time().map_or(0.0, |time| age(time).as_secs_f64()).max(status.lag_seconds);
+            let is_unread = |shard: &&Shard| {
+                state.places.place_on(**shard, entry.origin()).is_some_and(|place| place < entry.stamp)
+            };
+            for shard in entry.shards().iter().filter(is_unread) {
+                status
+                    .shards
+                    .get_mut(shard.number() as usize)
+                    .into_iter()
+                    .for_each(|lag| lag.lag_entries += 1);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for GroupStatus {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { name, topic, region, lag_entries, lag_seconds, .. } = self;
+        let bound = if self.lag_is_exact { "" } else { "over " };
+        write!(
+            f,
+            "{name} reads {topic}; in {region} its lag is {bound}{lag_entries} entries and {lag_seconds:.1} s"
+        )?;
+        match (&self.active_in, self.idle_seconds) {
+            (Some(region), Some(idle)) => write!(f, "; last active in {region}, {idle:.0} s ago"),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn log_name(group: &str) -> Result<String, GroupError> {
+    let name = format!("{GROUP_PREFIX}{group}");
+    TopicId::of(&name).map(|_| name).map_err(|_| GroupError::BadName)
+}
+
+/// To the millisecond, as an entry's time is.
+fn age(time: std::time::SystemTime) -> Duration {
+    Duration::from_millis(time.elapsed().unwrap_or_default().as_millis() as u64)
+}

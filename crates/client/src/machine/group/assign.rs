@@ -1,0 +1,63 @@
+//! Sharing shards among members: evenly, and moving as few as possible.
+
+use sennit_wire::Shard;
+
+use super::log::{MemberId, Owners};
+
+/// Gives every shard that no live member owns to the live members with the fewest. Of the other shards, only those of
+/// `giver` move, since only their owner knows when it has no uncommitted work on them.
+pub fn assign(
+    owners: &Owners,
+    live: impl Iterator<Item = MemberId>,
+    shards: impl Iterator<Item = Shard>,
+    giver: Option<MemberId>,
+) -> Owners {
+    let mut next: Owners = live.map(|id| (id, owners.get(&id).cloned().unwrap_or_default())).collect();
+    let mut free: Vec<_> =
+        shards.filter(|shard| next.values().all(|own| own.binary_search(shard).is_err())).collect();
+    let mut counts: Vec<_> = next.values().map(Vec::len).collect();
+    let fewest = |counts: &[usize]| (0..counts.len()).min_by_key(|member| counts[*member]);
+    for _ in &free {
+        fewest(&counts).into_iter().for_each(|member| counts[member] += 1);
+    }
+    if let Some(giver) = next.keys().position(|id| Some(*id) == giver) {
+        while let Some(taker) = fewest(&counts).filter(|taker| counts[*taker] + 1 < counts[giver]) {
+            (counts[giver], counts[taker]) = (counts[giver] - 1, counts[taker] + 1);
+        }
+    }
+    // Shards are handed out in runs, which keeps plans and bookmarks short.
+    for (own, count) in next.values_mut().zip(&counts) {
+        free.extend(own.drain(own.len().min(*count)..));
+    }
+    for (own, count) in next.values_mut().zip(&counts) {
+        own.extend(free.drain(..count - own.len()));
+        own.sort_unstable();
+    }
+    next
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn members_that_come_and_go_settle_evenly_and_lose_only_what_they_give() {
+        let (mut random, mut owners) = (fastrand::Rng::with_seed(1), Owners::new());
+        let shards = || (0..13).map(Shard);
+        for _ in 0..500 {
+            let live: Vec<_> = (0..16).filter(|id| *id == 0 || random.bool()).map(MemberId).collect();
+            for giver in live.iter().cycle().take(3 * live.len()) {
+                let next = assign(&owners, live.iter().copied(), shards(), Some(*giver));
+                for id in live.iter().filter(|id| *id != giver) {
+                    assert!(owners.get(id).into_iter().flatten().all(|shard| next[id].contains(shard)));
+                }
+                let mut all: Vec<_> = next.values().flatten().copied().collect();
+                all.sort_unstable();
+                assert!(all.into_iter().eq(shards()));
+                owners = next;
+            }
+            let counts = || owners.values().map(Vec::len);
+            assert!(counts().max().unwrap() <= counts().min().unwrap() + 1, "{owners:?}");
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! A group's log, which is the one shard of the topic `_group.NAME`, and the state that it adds up to.
+//!
+//! | Record | Says | Tag and guard |
+//! |---|---|---|
+//! | Heartbeat | The member is alive | none |
+//! | Commit | The place of the member's shards. It is a header, so the entry's data can be a result. | guards `plan` |
+//! | Plan | Who owns which shard in this region, and every place as of some point in this log | has and guards `plan` |
+//!
+//! Places from all regions are merged, by taking the highest stamp of each origin. Owners count only in
+//! the region whose plan names them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::task::{Poll, Waker, ready};
+
+use sennit_wire::{Bookmark, Decoder, Encoder, Malformed, Origin, Ranges, Shard, Time, Wire};
+
+use super::feed::Feed;
+use crate::machine::{Client, Entry, Session, Start, Until};
+use crate::{GroupError, ReadError};
+
+/// The header that makes an entry a commit. Its value is the member's id, a space, and a bookmark.
+pub const COMMIT_HEADER: &str = "sennit.commit";
+
+/// How many of the newest records are first searched for a plan. Each further search takes four times as many.
+const FIRST_SEARCH_RECORDS: u64 = 64;
+
+/// One life of one member of a group. It is chosen at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
+pub struct MemberId(pub u64);
+
+impl fmt::Display for MemberId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// Each member's shards, ascending. A member may have none.
+pub type Owners = BTreeMap<MemberId, Vec<Shard>>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub enum Record {
+    Heartbeat(MemberId),
+    Plan(Box<Plan>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub struct Plan {
+    /// It is leaving unless it is among the owners.
+    pub author: MemberId,
+    pub topic: String,
+    pub owners: Vec<(MemberId, Ranges)>,
+    /// The place of every shard that the topic could have.
+    pub places: Framed,
+    /// `places` covers the group's log up to here, so a newcomer need read nothing earlier.
+    pub as_of: Framed,
+}
+
+/// A bookmark with its length. Its last fields are optional, so it cannot otherwise be followed by anything.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Framed(pub Bookmark);
+
+impl Wire for Framed {
+    fn encode(&self, out: &mut Encoder) {
+        self.0.to_bytes().encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        Bookmark::from_bytes(Wire::decode(input)?).map(Self)
+    }
+}
+
+/// What a record meant, beyond what it did to the [`GroupState`].
+pub enum Event {
+    /// A heartbeat or a commit in this region.
+    Heard(MemberId),
+    /// A plan for this region, by this member.
+    Planned(MemberId),
+    /// Another region's record, or one that this version does not know.
+    Other,
+}
+
+/// What the log's records add up to, as one region sees them.
+#[derive(Clone, Debug)]
+pub struct GroupState {
+    pub topic: String,
+    pub places: Bookmark,
+    /// As of this region's last plan.
+    pub owners: Owners,
+    /// The region and time of the last record.
+    pub last_active: Option<(Origin, std::time::SystemTime)>,
+}
+
+impl GroupState {
+    fn new(plan: &Plan) -> Self {
+        let (topic, places) = (plan.topic.clone(), plan.places.0.clone());
+        Self { topic, places, owners: Owners::new(), last_active: None }
+    }
+}
+
+/// Reads a group's log from its last plan on. One that is dropped must be [closed](Self::close).
+pub struct GroupLog {
+    /// None if there has been no plan.
+    pub state: Option<GroupState>,
+    session: Session,
+    shard: Shard,
+    feed: Feed,
+    stage: Stage,
+    /// If retention has dropped the last plan, go on with what is left.
+    takes_what_is_left: bool,
+}
+
+enum Stage {
+    /// Reads the last `wanted` records, or all that retention has left.
+    Searching {
+        wanted: Option<u64>,
+        read: u64,
+        plan: Option<Box<Plan>>,
+    },
+    Replaying,
+    Following,
+}
+
+impl GroupLog {
+    pub fn new(session: &Session, shard: Shard, takes_what_is_left: bool) -> Self {
+        let feed = Feed::new(session, vec![shard.into()], Start::Last(FIRST_SEARCH_RECORDS), Until::End);
+        let stage = Stage::Searching { wanted: Some(FIRST_SEARCH_RECORDS), read: 0, plan: None };
+        Self { state: None, session: session.clone(), shard, feed, stage, takes_what_is_left }
+    }
+
+    /// Waits until the state covers all that was acknowledged in the region before this was made.
+    pub fn poll_load(
+        &mut self,
+        client: &mut Client,
+        now: Time,
+        waker: &Waker,
+    ) -> Poll<Result<(), GroupError>> {
+        while !self.is_loaded() {
+            let next = ready!(self.feed.poll(client, now, waker)).transpose();
+            match (&mut self.stage, next) {
+                (Stage::Searching { read, plan, .. }, Ok(Some(entry))) => {
+                    *read += 1;
+                    if let Some(Record::Plan(found)) = decode(&entry) {
+                        *plan = Some(found);
+                    }
+                }
+                (Stage::Searching { plan: Some(plan), .. }, Ok(None)) => {
+                    let start = Start::Bookmark(plan.as_of.0.clone());
+                    self.state = Some(GroupState::new(plan));
+                    self.replay(client, start);
+                }
+                (&mut Stage::Searching { wanted: Some(wanted), read, .. }, Ok(None)) if read == wanted => {
+                    self.search(client, Some(4 * wanted))
+                }
+                (Stage::Searching { .. }, Ok(None)) => self.replay(client, Start::Beginning),
+                (Stage::Searching { wanted: Some(_), .. }, Err(ReadError::Trimmed { .. })) => {
+                    self.search(client, None)
+                }
+                (Stage::Replaying, Err(ReadError::Trimmed { .. })) if self.takes_what_is_left => {
+                    self.replay(client, Start::Oldest)
+                }
+                (_, Err(ReadError::Trimmed { .. })) => return Poll::Ready(Err(GroupError::Expired)),
+                (_, Err(error)) => return Poll::Ready(Err(error.into())),
+                (_, Ok(Some(entry))) => _ = self.apply(client.view.origin, &entry),
+                (_, Ok(None)) => {
+                    self.feed.follow();
+                    self.stage = Stage::Following;
+                }
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        matches!(self.stage, Stage::Following)
+    }
+
+    /// Applies the next record of a log that is loaded.
+    pub fn poll_event(
+        &mut self,
+        client: &mut Client,
+        now: Time,
+        waker: &Waker,
+    ) -> Poll<Result<Event, ReadError>> {
+        let entry = ready!(self.feed.poll(client, now, waker)).expect("a follower ends only with an error");
+        Poll::Ready(entry.map(|entry| self.apply(client.view.origin, &entry)))
+    }
+
+    /// The place after the last record that was applied, in a log that is loaded.
+    pub fn bookmark(&self) -> Bookmark {
+        self.feed.bookmark().expect("a loaded log is open")
+    }
+
+    pub fn close(&self, client: &mut Client) {
+        self.feed.close(client);
+    }
+
+    fn search(&mut self, client: &mut Client, wanted: Option<u64>) {
+        self.read(client, wanted.map_or(Start::Oldest, Start::Last));
+        self.stage = Stage::Searching { wanted, read: 0, plan: None };
+    }
+
+    fn replay(&mut self, client: &mut Client, start: Start) {
+        self.read(client, start);
+        self.stage = Stage::Replaying;
+    }
+
+    fn read(&mut self, client: &mut Client, start: Start) {
+        self.feed.close(client);
+        self.feed = Feed::new(&self.session, vec![self.shard.into()], start, Until::End);
+    }
+
+    fn apply(&mut self, here: Origin, entry: &Entry) -> Event {
+        let is_local = entry.origin() == here;
+        let event = match (entry.header(COMMIT_HEADER).and_then(parse_commit), decode(entry)) {
+            (Some((member, place)), _) => {
+                self.state.iter_mut().for_each(|state| state.places.advance_to(&place));
+                Event::Heard(member)
+            }
+            (_, Some(Record::Heartbeat(member))) => Event::Heard(member),
+            (_, Some(Record::Plan(plan))) => {
+                let state = self.state.get_or_insert_with(|| GroupState::new(&plan));
+                state.places.advance_to(&plan.places.0);
+                if is_local {
+                    state.owners = plan.owners.iter().map(|(id, ranges)| (*id, spell_out(ranges))).collect();
+                }
+                Event::Planned(plan.author)
+            }
+            (None, None) => Event::Other,
+        };
+        if let Some(state) = &mut self.state {
+            state.last_active = entry.time().map(|time| (entry.origin(), time));
+        }
+        if is_local { event } else { Event::Other }
+    }
+}
+
+/// None for a commit, whose data is the application's.
+fn decode(entry: &Entry) -> Option<Record> {
+    entry.header(COMMIT_HEADER).is_none().then(|| Record::from_bytes(entry.data.clone()).ok())?
+}
+
+pub fn format_commit(member: MemberId, place: &Bookmark) -> String {
+    format!("{member} {place}")
+}
+
+fn parse_commit(text: &str) -> Option<(MemberId, Bookmark)> {
+    let (member, place) = text.split_once(' ')?;
+    Some((MemberId(u64::from_str_radix(member, 16).ok()?), place.parse().ok()?))
+}
+
+fn spell_out(ranges: &Ranges) -> Vec<Shard> {
+    let shards = ranges.iter().flat_map(|(first, last)| (first.0..=last.0).map(Shard));
+    shards.take(sennit_wire::MAX_TOPIC_SHARDS as usize).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_wire::{BookmarkPart, ClusterId};
+
+    use super::*;
+
+    #[test]
+    fn the_encoding_never_changes() {
+        let shards = vec![(Shard(2), Shard(3))];
+        let place =
+            Bookmark::new(ClusterId(1), BookmarkPart { shards: shards.clone(), ..Default::default() });
+        let (author, topic) = (MemberId(7), "orders".to_string());
+        let plan = Plan {
+            author,
+            topic,
+            owners: vec![(author, shards)],
+            places: Framed(place.clone()),
+            as_of: Framed(place),
+        };
+        let plan = Record::Plan(Box::new(plan));
+        assert_eq!(Record::from_bytes(plan.to_bytes()), Ok(plan.clone()));
+        assert_eq!(
+            format!("{:x} {:x}", Record::Heartbeat(author).to_bytes(), plan.to_bytes()),
+            "0007 0107066f726465727301070102030601010203000006010102030000"
+        );
+    }
+}

@@ -1,0 +1,675 @@
+//! Consumer groups. Servers know nothing of them: members agree through the group's [`log`].
+//!
+//! G1. A commit is appended only if its member has read the region's last plan, and owns the shards in it. The
+//!     guard on the tag `plan` sees to that, so no clock is trusted.
+//! G2. A new owner starts from the places as of the plan that names it. By G1, no commit of an earlier owner follows.
+//! G3. A member whose commit has an unknown outcome takes a new id. It then owns nothing until a new plan, and the
+//!     commit is either before that plan or refused.
+//!
+//! Timeouts decide only when to write a plan. See journal/109.
+
+mod assign;
+mod feed;
+mod log;
+
+use std::collections::BTreeMap;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+
+use sennit_wire::{Bookmark, Shard, ShardSet, Stamp, Time, Wire, shard_ranges};
+
+use self::assign::assign;
+use self::feed::Feed;
+pub use self::log::{COMMIT_HEADER, GroupLog, GroupState, MemberId};
+use self::log::{Event, Framed, Owners, Plan, Record, format_commit};
+use super::{Client, Conditions, Entry, FindTopics, Mailbox, Pending, Running, Session, Start, Topic, Until};
+use crate::{Addressed, AppendError, AsEntry, GroupError, NewEntry, choose_shards};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A member is dead once another has appended a heartbeat this long after it last heard from it, and has read that
+/// heartbeat back. So a member that is itself paused or cut off, or whose log is stalled, suspects nobody.
+const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A plan is repeated this often, or after this many records. That bounds what a newcomer reads, and keeps the
+/// places ahead of retention.
+const PLAN_INTERVAL: Duration = Duration::from_secs(5);
+const PLAN_INTERVAL_RECORDS: u64 = 1024;
+
+const PLAN_TAG: &str = "plan";
+
+/// How a member joins its group.
+#[derive(Clone, Debug)]
+pub struct GroupOptions {
+    /// Where the group starts, if it has no stored place. The default is [`Start::Beginning`]. Only with
+    /// [`Start::Oldest`] can a group be joined whose place retention has dropped.
+    pub start: Start,
+    /// With [`Until::End`], the member's entries end once it has reached the end of its shards, and every other
+    /// shard has an owner that is alive. The default is [`Until::Forever`].
+    pub until: Until,
+    /// A member that is not asked for entries for this long stops its heartbeats, so that a stuck application
+    /// loses its shards. The default is five minutes.
+    pub max_idle: Duration,
+}
+
+impl Default for GroupOptions {
+    fn default() -> Self {
+        Self { start: Start::Beginning, until: Until::Forever, max_idle: Duration::from_secs(300) }
+    }
+}
+
+/// One member of a group. Its driver calls [`Self::advance`] whenever the waker is woken, until [`Self::has_ended`].
+pub struct Member {
+    id: MemberId,
+    session: Session,
+    topic: Topic,
+    options: GroupOptions,
+    log_shard: Shard,
+    log: GroupLog,
+    /// Holds its alarm.
+    mailbox: Mailbox,
+    life: Life,
+    /// It has read a plan that names it.
+    has_joined: bool,
+
+    /// When each member was last heard from, this one included.
+    heard_at: BTreeMap<MemberId, Time>,
+    /// When this member read the log's end, and when its application last wanted something.
+    joined_at: Time,
+    used_at: Time,
+    /// When its last heartbeat was sent, and when the last was sent that it has read back.
+    heartbeat_at: Time,
+    echoed_at: Time,
+    planned_at: Time,
+    records_since_plan: u64,
+    /// A heartbeat or a plan. There is one at a time.
+    write: Option<Write>,
+    /// Something has happened that may call for a plan.
+    needs_review: bool,
+    /// Since when it has had more than its share, and uncommitted work that keeps it from giving any away.
+    surplus_since: Option<Time>,
+    /// It finds where a new group starts.
+    start_search: Option<Feed>,
+    /// While the topic is unsettled, another region can give it more shards.
+    lookup: Option<Running<FindTopics>>,
+
+    shards: Vec<Shard>,
+    /// Reads `shards`. It is opened when an entry is wanted.
+    input: Option<Feed>,
+    work: Work,
+    commit: Option<Commit>,
+    /// The outcome of the last commit, until it is taken.
+    committed: Option<Result<Option<Stamp>, GroupError>>,
+}
+
+enum Life {
+    Active,
+    Leaving,
+    Ended(GroupError),
+}
+
+/// What the application has been given since its last commit.
+enum Work {
+    None,
+    /// If the input has been opened again since, this is the place that it had reached.
+    Uncommitted(Option<Box<Bookmark>>),
+    /// It cannot be committed. Until the next entry, a commit is told so again.
+    Lost {
+        is_reported: bool,
+    },
+}
+
+struct Write {
+    is_plan: bool,
+    /// It takes shards from this member, which hands out no entries meanwhile.
+    is_giving: bool,
+    append: Append,
+}
+
+struct Commit {
+    shards: Vec<Shard>,
+    payload: Vec<u8>,
+    place: Bookmark,
+    append: Append,
+}
+
+enum Append {
+    Unsent,
+    Sent(Pending),
+    /// It was appended with this stamp or refused because of it, and the member has yet to read that far.
+    Behind(Stamp),
+}
+
+impl Member {
+    /// `log` is the group's own topic.
+    pub fn new(
+        client: &mut Client,
+        now: Time,
+        session: &Session,
+        log: &Topic,
+        topic: Topic,
+        options: GroupOptions,
+    ) -> Self {
+        let log_shard = log.id().shard(0);
+        Self {
+            id: MemberId(client.view.random.u64(..)),
+            session: session.clone(),
+            log: GroupLog::new(session, log_shard, matches!(options.start, Start::Oldest)),
+            topic,
+            options,
+            log_shard,
+            mailbox: client.calls.open(),
+            life: Life::Active,
+            has_joined: false,
+            heard_at: BTreeMap::new(),
+            joined_at: now,
+            used_at: now,
+            heartbeat_at: now,
+            echoed_at: now,
+            planned_at: now,
+            records_since_plan: 0,
+            write: None,
+            needs_review: true,
+            surplus_since: None,
+            start_search: None,
+            lookup: None,
+            shards: Vec::new(),
+            input: None,
+            work: Work::None,
+            commit: None,
+            committed: None,
+        }
+    }
+
+    pub fn id(&self) -> MemberId {
+        self.id
+    }
+
+    /// The shards that it owns, as far as it has heard.
+    pub fn shards(&self) -> &[Shard] {
+        &self.shards
+    }
+
+    /// Whether it has left or failed, and holds nothing of the client's.
+    pub fn has_ended(&self) -> bool {
+        matches!(self.life, Life::Ended(_))
+    }
+
+    /// Waits until a plan names this member, perhaps with no shards yet.
+    pub fn poll_joined(
+        &mut self,
+        client: &mut Client,
+        now: Time,
+        waker: &Waker,
+    ) -> Poll<Result<(), GroupError>> {
+        self.used_at = now;
+        self.advance(client, now, waker);
+        self.check_alive()?;
+        if self.has_joined { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// Up to `limit` entries, and at least one. None is the end, which comes only with [`Until::End`].
+    pub fn poll_entries(
+        &mut self,
+        client: &mut Client,
+        now: Time,
+        waker: &Waker,
+        limit: usize,
+    ) -> Poll<Result<Option<Vec<Entry>>, GroupError>> {
+        self.used_at = now;
+        // An application that reads on and never commits must not keep other members idle for ever.
+        if self.surplus_since.is_some_and(|since| now - since >= SESSION_TIMEOUT) && self.commit.is_none() {
+            self.lose_work(client);
+        }
+        self.advance(client, now, waker);
+        self.check_alive()?;
+        if self.commit.is_some() || self.write.as_ref().is_some_and(|write| write.is_giving) {
+            return Poll::Pending;
+        } else if let Some(Err(error)) = self.committed.take() {
+            // Nobody waited for this commit.
+            return Poll::Ready(Err(error));
+        } else if let Work::Lost { is_reported: is_reported @ false } = &mut self.work {
+            *is_reported = true;
+            return Poll::Ready(Err(GroupError::Replaced));
+        }
+        let entries = ready!(self.poll_input(client, now, waker, limit))?;
+        if entries.is_empty() {
+            return if self.is_all_attended() { Poll::Ready(Ok(None)) } else { Poll::Pending };
+        } else if !matches!(self.work, Work::Uncommitted(_)) {
+            self.work = Work::Uncommitted(None);
+        }
+        Poll::Ready(Ok(Some(entries)))
+    }
+
+    /// Gives no entries at the input's end, or if it owns no shard.
+    fn poll_input(
+        &mut self,
+        client: &mut Client,
+        now: Time,
+        waker: &Waker,
+        limit: usize,
+    ) -> Poll<Result<Vec<Entry>, GroupError>> {
+        let mut entries = Vec::new();
+        if self.shards.is_empty() {
+            return Poll::Ready(Ok(entries));
+        }
+        if self.input.is_none() {
+            let (shards, start) = (self.shards.iter().map(|shard| ShardSet::One(*shard)), self.place());
+            self.input =
+                Some(Feed::new(&self.session, shards.collect(), Start::Bookmark(start), self.options.until));
+        }
+        let input = self.input.as_mut().expect("it was just opened");
+        let error = loop {
+            match ready!(input.poll_output(client, now, waker))
+                .and_then(|reader| reader.take_up_to(limit, &mut entries))
+            {
+                Ok(()) => return Poll::Ready(Ok(entries)),
+                Err(error) if error.is_retryable() && self.options.until == Until::Forever => {}
+                Err(error) => break GroupError::from(error),
+            }
+        };
+        if !error.is_retryable() {
+            self.end(client, error.clone());
+        }
+        Poll::Ready(Err(error))
+    }
+
+    /// The place after all that was stored or handed out, for the shards that it owns.
+    fn place(&self) -> Bookmark {
+        let mut places = self.log.state.as_ref().expect("an owner has read a plan").places.clone();
+        if let Work::Uncommitted(Some(reached)) = &self.work {
+            places.advance_to(reached);
+        }
+        places.split(self.shards.iter().copied()).expect("its shards are the topic's").simplified()
+    }
+
+    fn is_all_attended(&self) -> bool {
+        let owners = || self.log.state.iter().flat_map(|state| &state.owners);
+        let is_alive =
+            |id: &MemberId| *id == self.id || self.heard_at.get(id).is_some_and(|at| *at > self.joined_at);
+        self.options.until == Until::End
+            && owners().filter(|(id, _)| is_alive(id)).map(|(_, shards)| shards.len()).sum::<usize>()
+                >= self.topic.shard_count() as usize
+    }
+
+    /// Begins to store the place after every entry that was handed out. With a result, the same atomic append puts
+    /// that on `sets`. [`Self::poll_commit`] gives the outcome.
+    pub fn begin_commit(&mut self, client: &mut Client, result: Option<(Vec<ShardSet>, &impl AsEntry)>) {
+        if self.commit.is_some() {
+            // The caller stopped waiting for the last one, and has had no entry since.
+            return;
+        }
+        let place = match (&self.life, &mut self.work) {
+            (Life::Ended(error), _) => return self.committed = Some(Err(error.clone())),
+            (_, Work::Lost { is_reported }) => {
+                *is_reported = true;
+                return self.committed = Some(Err(GroupError::Replaced));
+            }
+            (_, Work::None) => {
+                let outcome = if result.is_some() { Err(GroupError::NothingToCommit) } else { Ok(None) };
+                self.committed.get_or_insert(outcome);
+                return;
+            }
+            (_, Work::Uncommitted(_)) => {
+                self.input.as_ref().and_then(Feed::bookmark).unwrap_or_else(|| self.place())
+            }
+        };
+        let (mut shards, mut entry) = (vec![self.log_shard], NewEntry::new(&[][..]));
+        if let Some((sets, result)) = &result {
+            shards.extend(choose_shards(sets.iter().copied(), *result));
+            entry =
+                NewEntry { data: result.data(), metadata: result.metadata().cloned().unwrap_or_default() };
+            // It may have been copied from an entry that was another group's result.
+            entry.metadata.headers.retain(|(name, _)| name != COMMIT_HEADER);
+        }
+        let entry = entry.header(COMMIT_HEADER, format_commit(self.id, &place));
+        match Addressed::new(shards.iter().copied(), &entry) {
+            Ok(Addressed { payload, .. }) => {
+                self.commit = Some(Commit { shards, payload: payload.into(), place, append: Append::Unsent })
+            }
+            Err(mistake) => self.fail_commit(client, AppendError::from(mistake).into()),
+        }
+    }
+
+    /// The stamp of the commit that was begun, or None if there was nothing to store.
+    pub fn poll_commit(
+        &mut self,
+        client: &mut Client,
+        now: Time,
+        waker: &Waker,
+    ) -> Poll<Result<Option<Stamp>, GroupError>> {
+        self.used_at = now;
+        self.advance(client, now, waker);
+        self.committed.take().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    /// Forgets what was handed out since the last commit, so that it comes again.
+    pub fn rewind(&mut self, client: &mut Client) {
+        if self.commit.is_none() && !matches!(self.work, Work::None) {
+            self.lose_work(client);
+            self.work = Work::Lost { is_reported: true };
+        }
+    }
+
+    /// Begins to hand its shards to the others. It commits nothing by itself.
+    pub fn leave(&mut self) {
+        if matches!(self.life, Life::Active) {
+            (self.life, self.needs_review) = (Life::Leaving, true);
+        }
+    }
+
+    /// Reads the group's log, and writes whatever is due.
+    pub fn advance(&mut self, client: &mut Client, now: Time, waker: &Waker) {
+        if !self.has_ended()
+            && let Poll::Ready(Err(error)) = self.step(client, now, waker)
+        {
+            self.end(client, error);
+        }
+        if self.has_ended() {
+            // A commit that was sent still gets its own outcome.
+            self.drive_commit(client, now, waker);
+        }
+    }
+
+    fn step(&mut self, client: &mut Client, now: Time, waker: &Waker) -> Poll<Result<(), GroupError>> {
+        if !self.log.is_loaded() {
+            if matches!(self.life, Life::Leaving) {
+                return Poll::Ready(Err(GroupError::Left));
+            }
+            ready!(self.log.poll_load(client, now, waker))?;
+            (self.joined_at, self.used_at) = (now, now);
+            self.handle_plan(client, now)?;
+        }
+        while let Poll::Ready(event) = self.log.poll_event(client, now, waker) {
+            self.handle_event(client, now, event?)?;
+        }
+        self.look_up_topic(client, now, waker);
+        self.drive_commit(client, now, waker);
+        self.finish_write(waker)?;
+        if self.write.is_none() {
+            self.begin_write(client, now, waker)?;
+        }
+        client.wake_on_mail(self.mailbox, waker);
+        Poll::Pending
+    }
+
+    fn handle_event(&mut self, client: &mut Client, now: Time, event: Event) -> Result<(), GroupError> {
+        self.records_since_plan += 1;
+        self.needs_review |= self.records_since_plan >= PLAN_INTERVAL_RECORDS;
+        match event {
+            Event::Heard(id) => self.needs_review |= self.heard_at.insert(id, now).is_none(),
+            Event::Planned(author) => {
+                self.heard_at.insert(author, now);
+                return self.handle_plan(client, now);
+            }
+            Event::Other => {}
+        }
+        Ok(())
+    }
+
+    fn handle_plan(&mut self, client: &mut Client, now: Time) -> Result<(), GroupError> {
+        (self.planned_at, self.records_since_plan, self.needs_review) = (now, 0, true);
+        let Some(state) = self.checked_state()? else { return Ok(()) };
+        let members: Vec<_> = state.owners.keys().copied().collect();
+        let mut shards = state.owners.get(&self.id).cloned().unwrap_or_default();
+        shards.retain(|shard| state.places.split([*shard]).is_ok());
+        self.has_joined |= members.contains(&self.id);
+        // A member that the plan leaves out has left or was taken for dead. If it is alive, it will be heard again.
+        self.heard_at.retain(|id, _| *id == self.id || members.contains(id));
+        members.into_iter().for_each(|id| _ = self.heard_at.entry(id).or_insert(now));
+        if shards == self.shards {
+            return Ok(());
+        }
+        tracing::debug!(member = %self.id, topic = self.topic.name(), shards = shards.len(), "a group's plan changed its shards");
+        if !self.shards.iter().all(|shard| shards.contains(shard)) {
+            self.lose_work(client);
+        } else if let Some(input) = self.input.take() {
+            if let (Work::Uncommitted(reached), Some(place)) = (&mut self.work, input.bookmark()) {
+                *reached = Some(Box::new(place));
+            }
+            input.close(client);
+        }
+        self.shards = shards;
+        Ok(())
+    }
+
+    fn checked_state(&self) -> Result<Option<&GroupState>, GroupError> {
+        match &self.log.state {
+            Some(state) if state.topic != self.topic.name() => {
+                Err(GroupError::OtherTopic(state.topic.clone()))
+            }
+            state => Ok(state.as_ref()),
+        }
+    }
+
+    /// Goes back to the stored place.
+    fn lose_work(&mut self, client: &mut Client) {
+        self.input.take().inspect(|input| input.close(client));
+        if matches!(self.work, Work::Uncommitted(_)) {
+            self.work = Work::Lost { is_reported: false };
+        }
+        (self.surplus_since, self.needs_review) = (None, true);
+    }
+
+    fn has_read(&self, stamp: Stamp) -> bool {
+        self.log.bookmark().place_on(self.log_shard, stamp.origin()) >= Some(stamp)
+    }
+
+    fn drive_commit(&mut self, client: &mut Client, now: Time, waker: &Waker) {
+        while let Some(mut commit) = self.commit.take() {
+            if let (Life::Ended(error), Append::Unsent | Append::Behind(_)) = (&self.life, &commit.append) {
+                return self.committed = Some(Err(error.clone()));
+            }
+            commit.append = match commit.append {
+                Append::Behind(plan) if self.has_read(plan) => Append::Unsent,
+                Append::Unsent if matches!(self.work, Work::Lost { .. }) => {
+                    return self.fail_commit(client, GroupError::Replaced);
+                }
+                Append::Unsent => {
+                    let (shards, payload) = (&commit.shards, &commit.payload);
+                    let conditions = Conditions::new().guard(PLAN_TAG).unless_changed(&self.log.bookmark());
+                    match client.submit_if(now, &self.session, shards, payload, &conditions) {
+                        Ok(pending) => Append::Sent(pending),
+                        Err(full) => {
+                            client.wake_on_room(full, waker);
+                            return self.commit = Some(commit);
+                        }
+                    }
+                }
+                Append::Sent(ref mut pending) => match poll_append(pending, waker) {
+                    Poll::Pending => return self.commit = Some(commit),
+                    Poll::Ready(Ok(stamp)) => {
+                        self.log.state.iter_mut().for_each(|state| state.places.advance_to(&commit.place));
+                        self.needs_review |= self.surplus_since.take().is_some();
+                        return (self.work, self.committed) = (Work::None, Some(Ok(Some(stamp))));
+                    }
+                    Poll::Ready(Err(error)) => match error.conflict() {
+                        Some(plan) => Append::Behind(plan),
+                        None => return self.fail_commit(client, error.into()),
+                    },
+                },
+                Append::Behind(_) => return self.commit = Some(commit),
+            };
+            self.commit = Some(commit);
+        }
+    }
+
+    fn fail_commit(&mut self, client: &mut Client, error: GroupError) {
+        self.lose_work(client);
+        if matches!(error, GroupError::Append(AppendError::Unknown(_))) {
+            // G3.
+            self.heard_at.remove(&self.id);
+            (self.id, self.shards) = (MemberId(client.view.random.u64(..)), Vec::new());
+        }
+        (self.work, self.committed) = (Work::Lost { is_reported: true }, Some(Err(error)));
+    }
+
+    fn finish_write(&mut self, waker: &Waker) -> Result<(), GroupError> {
+        let keeps_trying = matches!(self.life, Life::Active) && self.has_joined;
+        let Some(write) = &mut self.write else { return Ok(()) };
+        if let Append::Sent(pending) = &mut write.append {
+            let Poll::Ready(outcome) = poll_append(pending, waker) else { return Ok(()) };
+            write.append = match outcome.or_else(|error| error.conflict().ok_or(GroupError::from(error))) {
+                Ok(stamp) => Append::Behind(stamp),
+                Err(error) if error.is_retryable() && keeps_trying => Append::Unsent,
+                Err(error) => return Err(error),
+            };
+        }
+        let write = self.write.as_ref().expect("it is still there");
+        match write.append {
+            Append::Behind(stamp) if !self.has_read(stamp) => return Ok(()),
+            Append::Behind(_) if !write.is_plan => {
+                (self.echoed_at, self.needs_review) = (self.heartbeat_at, true)
+            }
+            Append::Behind(_) => self.needs_review = true,
+            // A plan that failed is tried again after the next heartbeat, and not at once.
+            _ => self.needs_review = false,
+        }
+        self.write = None;
+        Ok(())
+    }
+
+    fn begin_write(&mut self, client: &mut Client, now: Time, waker: &Waker) -> Result<(), GroupError> {
+        let is_leaving = matches!(self.life, Life::Leaving);
+        let is_idle = !is_leaving && now - self.used_at >= self.options.max_idle;
+        let is_due = client.desk(self.mailbox, now).has_come(self.heartbeat_at + HEARTBEAT_INTERVAL);
+        if is_idle || is_leaving && self.commit.is_some() {
+            return Ok(());
+        }
+        let plan = if self.needs_review || is_leaving { self.review(client, now, waker)? } else { None };
+        let (record, conditions) = match plan {
+            Some(plan) => {
+                let conditions = Conditions::new().tag(PLAN_TAG).unless_changed(&plan.as_of.0);
+                (Record::Plan(Box::new(plan)), conditions)
+            }
+            None if is_leaving => return Err(GroupError::Left),
+            None if is_due => {
+                self.heartbeat_at = now;
+                (Record::Heartbeat(self.id), Conditions::new())
+            }
+            None => return Ok(()),
+        };
+        let is_plan = matches!(record, Record::Plan(_));
+        let is_giving = matches!(&record, Record::Plan(plan) if plan.takes_from(self.id, &self.shards));
+        let bytes = record.to_bytes();
+        let entry = Addressed::new([self.log_shard], &bytes).expect("it has no key or headers");
+        match client.submit_if(now, &self.session, &entry.shards, &entry.payload, &conditions) {
+            Ok(mut pending) => {
+                if poll_append(&mut pending, waker).is_ready() {
+                    waker.wake_by_ref();
+                }
+                self.write = Some(Write { is_plan, is_giving, append: Append::Sent(pending) });
+            }
+            Err(full) => {
+                self.needs_review = true;
+                client.wake_on_room(full, waker);
+            }
+        }
+        Ok(())
+    }
+
+    /// The plan that this member should write now, if any.
+    fn review(&mut self, client: &mut Client, now: Time, waker: &Waker) -> Result<Option<Plan>, GroupError> {
+        let is_leaving = matches!(self.life, Life::Leaving);
+        let (owners, places) = match self.checked_state()? {
+            Some(state) => (state.owners.clone(), state.places.clone()),
+            None if is_leaving => return Ok(None),
+            None => match self.poll_start(client, now, waker)? {
+                Poll::Ready(start) => (Owners::new(), start),
+                Poll::Pending => return Ok(None),
+            },
+        };
+        self.needs_review = false;
+        let others = self
+            .heard_at
+            .iter()
+            .filter(|(id, at)| **id != self.id && self.echoed_at - **at < SESSION_TIMEOUT);
+        let live: Vec<_> = others.map(|(id, _)| *id).chain((!is_leaving).then_some(self.id)).collect();
+        // Another member may know of shards that this one has yet to hear of.
+        let count = owners
+            .values()
+            .flatten()
+            .map(|shard| shard.number() + 1)
+            .fold(self.topic.shard_count(), u32::max);
+        let share = |giver| {
+            assign(
+                &owners,
+                live.iter().copied(),
+                (0..count).map(|number| self.topic.id().shard(number)),
+                giver,
+            )
+        };
+        let (mut next, kept) = (share(Some(self.id)), share(None));
+        let is_held_up = next != kept && (self.commit.is_some() || matches!(self.work, Work::Uncommitted(_)));
+        self.surplus_since = is_held_up.then(|| self.surplus_since.unwrap_or(now));
+        if is_held_up {
+            next = kept;
+        }
+        let is_due = (now - self.planned_at >= PLAN_INTERVAL
+            || self.records_since_plan >= PLAN_INTERVAL_RECORDS)
+            && owners.keys().next() == Some(&self.id);
+        let is_wanted = if is_leaving { owners.contains_key(&self.id) } else { next != owners || is_due };
+        Ok(is_wanted.then(|| Plan {
+            author: self.id,
+            topic: self.topic.name().into(),
+            owners: next.iter().map(|(id, shards)| (*id, shard_ranges(shards))).collect(),
+            places: Framed(places),
+            as_of: Framed(self.log.bookmark()),
+        }))
+    }
+
+    /// Turns the options' start into a bookmark. That of `Oldest` is known only once the reader has some output.
+    fn poll_start(
+        &mut self,
+        client: &mut Client,
+        now: Time,
+        waker: &Waker,
+    ) -> Poll<Result<Bookmark, GroupError>> {
+        let Self { session, topic, options, .. } = self;
+        let open = || Feed::new(session, vec![(&*topic).into()], options.start.clone(), Until::End);
+        let reader = ready!(self.start_search.get_or_insert_with(open).poll_output(client, now, waker))?;
+        let start = reader.bookmark();
+        let first = reader.take_entry().transpose();
+        self.start_search.take().inspect(|search| search.close(client));
+        Poll::Ready(Ok(first.map(|_| start)?))
+    }
+
+    fn look_up_topic(&mut self, client: &mut Client, now: Time, waker: &Waker) {
+        // Once for each plan, which is often enough.
+        if !self.topic.is_settled() && self.lookup.is_none() && self.planned_at == now {
+            self.lookup = Some(client.begin(now, FindTopics::one(self.topic.id())));
+        }
+        let Some(lookup) = &mut self.lookup else { return };
+        let Some(found) = lookup.poll(client, now) else {
+            return client.wake_on_mail(lookup.mailbox(), waker);
+        };
+        self.lookup = None;
+        if let Some(topic) = found.into_iter().flatten().next() {
+            (self.topic, self.needs_review) = (topic, true);
+        }
+    }
+
+    fn check_alive(&self) -> Result<(), GroupError> {
+        if let Life::Ended(error) = &self.life { Err(error.clone()) } else { Ok(()) }
+    }
+
+    fn end(&mut self, client: &mut Client, error: GroupError) {
+        self.log.close(client);
+        [self.input.take(), self.start_search.take()].iter().flatten().for_each(|feed| feed.close(client));
+        self.lookup.take().inspect(|lookup| client.close(lookup.mailbox()));
+        client.close(self.mailbox);
+        (self.life, self.shards) = (Life::Ended(error), Vec::new());
+    }
+}
+
+impl Plan {
+    fn takes_from(&self, member: MemberId, shards: &[Shard]) -> bool {
+        let kept = self.owners.iter().find(|(id, _)| *id == member).map_or(&[][..], |(_, ranges)| ranges);
+        !shards.iter().all(|shard| sennit_wire::has_shard(kept, *shard))
+    }
+}
+
+fn poll_append(pending: &mut Pending, waker: &Waker) -> Poll<Result<Stamp, AppendError>> {
+    Pin::new(pending).poll(&mut Context::from_waker(waker))
+}
