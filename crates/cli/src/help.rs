@@ -43,12 +43,14 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         &[
             "sennit read --shard 3,7",
             "sennit read --topic orders --last 10",
+            "sennit read --topic orders --group billing --follow",
             "sennit read --topic orders,ledger --from 2027-01-31T09:30:00Z",
             "sennit read --shard 0-399 --follow --bookmark indexer.bookmark --json",
             "sennit read --shard 3 --region far --context ann.context",
         ],
     ),
     ("topic", &["sennit topic create orders --shards 8", "sennit topic describe orders --key account-17"]),
+    ("group", &["sennit group list", "sennit group describe billing --region far"]),
     (
         "bookmark",
         &[

@@ -14,6 +14,7 @@ mod control;
 mod dev;
 mod exit;
 mod fault;
+mod group;
 mod help;
 mod init;
 mod kept;
@@ -72,6 +73,9 @@ enum Command {
     /// Create, list or describe topics
     #[command(subcommand)]
     Topic(topic::Topic),
+    /// List or describe consumer groups
+    #[command(subcommand)]
+    Group(group::Group),
     /// Split or join bookmarks by shard
     #[command(subcommand)]
     Bookmark(bookmark::Bookmark),
@@ -112,6 +116,7 @@ fn main() -> ExitCode {
         Command::Read(read) => block_on(read.run(&target)),
         Command::Tail(tail) => block_on(tail.run(&target)),
         Command::Topic(topic) => block_on(topic.run(&target)),
+        Command::Group(group) => block_on(group.run(&target)),
         Command::Bookmark(bookmark) => bookmark.run(),
         Command::Status(status) => block_on(status.run(&target)),
         Command::Fault(fault) => fault.run(&target),

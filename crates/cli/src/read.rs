@@ -2,6 +2,7 @@
 //!
 //! Each batch is flushed to stdout before the bookmark and context files move past it. So after
 //! Ctrl-C a bookmark resumes exactly, and after a kill it may repeat entries but never skips one.
+//! The same goes for a group's stored place.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
@@ -11,20 +12,23 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::Args;
 use sennit::json::EntryJson;
-use sennit::{Client, Entry, Epoch, Origin, ReadError, Stamp, Start, Until};
+use sennit::{Client, Entry, Epoch, GroupOptions, Origin, ReadError, Stamp, Start, Until};
 use sennit_wire::Malformed;
 use serde::Serialize;
 
-use crate::exit;
+use crate::exit::{self, Exit};
 use crate::kept::{Kept, Seen};
 use crate::shards::Shards;
 use crate::target::Target;
+
+/// The most entries that a member prints between two commits.
+const GROUP_BATCH_ENTRIES: usize = 10_000;
 
 #[derive(Args)]
 pub struct Read {
     #[command(flatten)]
     reading: Tail,
-    /// Where to start, unless the bookmark file has a place
+    /// Where to start, unless the bookmark file or the group has a place
     ///
     /// `beginning` fails if retention has dropped any of these shards' history, and `oldest` takes what is left.
     /// The others are `end`, a stamp that `append` printed, a time such as 2027-01-31T09:30:00Z, and '10m ago'
@@ -39,6 +43,11 @@ pub struct Read {
     /// Resume from this file's place, which may come from any region, and keep it up to date
     #[arg(long, value_name = "FILE")]
     bookmark: Option<PathBuf>,
+    /// Read a share of one topic as a member of this consumer group, from its stored place
+    ///
+    /// The place is stored after each batch is printed. Without --follow, it stops at the end of its own shards
+    #[arg(long, value_name = "NAME", conflicts_with = "bookmark")]
+    group: Option<String>,
 }
 
 fn parse_start(text: &str) -> Result<Start, &'static str> {
@@ -68,7 +77,10 @@ impl Read {
         let bookmark = Kept(self.bookmark);
         bookmark.check_exists("--bookmark", "nothing is resumed", self.reading.no_create)?;
         let start = bookmark.load()?.map(Start::Bookmark).or(self.last.map(Start::Last)).unwrap_or(self.from);
-        self.reading.replay(target, start, self.follow, bookmark).await
+        match self.group {
+            Some(group) => self.reading.consume(target, &group, start, self.follow).await,
+            None => self.reading.replay(target, start, self.follow, bookmark).await,
+        }
     }
 }
 
@@ -124,6 +136,51 @@ impl Tail {
             seen.save(&session.context())?;
             bookmark.save(&reader.bookmark())?;
         }
+    }
+
+    async fn consume(self, target: &Target, group: &str, start: Start, follow: bool) -> anyhow::Result<()> {
+        let topic = self
+            .shards
+            .only_topic()
+            .ok_or_else(|| Exit::usage("a group reads one whole topic; give --topic NAME"))?;
+        let client = target.connect().await?;
+        let (session, until) = (client.session(), if follow { Until::Forever } else { Until::End });
+        let mut seen = Seen::follow(self.context, self.no_create, &session).await?;
+        let options = GroupOptions { start, until, ..GroupOptions::default() };
+        let mut member = session.join_group(group, &client.topic(topic).await?, options).await?;
+        let mut interrupted = exit::interruption(Duration::from_secs(5), exit::FAILED)?;
+        let mut printer = Printer::new(client, self.json, self.links);
+        let consume = async {
+            loop {
+                let batch = tokio::select! {
+                    biased;
+                    () = &mut interrupted => {
+                        ensure!(follow, "interrupted before the end");
+                        return Ok(());
+                    }
+                    batch = member.next_batch(GROUP_BATCH_ENTRIES) => batch,
+                };
+                let outcome = match batch {
+                    Some(Ok(entries)) => {
+                        printer.print(&entries).await?;
+                        entries.iter().for_each(|entry| seen.note(entry.stamp));
+                        seen.save(&session.context())?;
+                        member.commit().await
+                    }
+                    Some(Err(error)) => Err(error),
+                    None => return Ok(()),
+                };
+                match outcome {
+                    Err(error) if follow && error.is_retryable() => {
+                        eprintln!("entries may come again: {error}")
+                    }
+                    outcome => outcome?,
+                }
+            }
+        };
+        let outcome: anyhow::Result<()> = consume.await;
+        member.leave().await;
+        outcome.or_else(|error| if is_closed_pipe(&error) { Ok(()) } else { Err(error) })
     }
 }
 

@@ -34,6 +34,11 @@ impl Shards {
         Ok(client.resolve(&parts.join(",")).await?)
     }
 
+    /// The topic's name, if they are one whole topic.
+    pub fn only_topic(&self) -> Option<&str> {
+        if let (None, [topic]) = (&self.shard, &self.topic[..]) { Some(topic) } else { None }
+    }
+
     /// Every shard that they could come to. This needs no cluster.
     pub fn ranges(&self) -> Vec<(Shard, Shard)> {
         let topics = self.topic.iter().flat_map(|name| TopicId::of(name)).map(TopicId::shard_range);

@@ -11,6 +11,7 @@ mod damage;
 mod dev;
 mod disks;
 mod failover;
+mod groups;
 mod operations;
 mod regions;
 mod retention;

@@ -1,0 +1,161 @@
+//! Consumer groups, through the SDK and the command line. The simulator's tests have the rarer moments.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use sennit::{Client, GroupError, GroupOptions, NewEntry, Start, Until};
+use serde_json::json;
+
+use crate::rig::{CENTRAL, EAST, Rig, patiently, until};
+
+async fn lag(client: &Client) -> u64 {
+    client.describe_group("billing").await.map_or(u64::MAX, |group| group.lag_entries)
+}
+
+async fn bill(client: Client) -> Result<(), GroupError> {
+    let (orders, invoices) = (client.topic("orders").await?, client.topic("invoices").await?);
+    let mut member = client.session().join_group("billing", &orders, GroupOptions::default()).await?;
+    loop {
+        let outcome = match member.next().await.expect("it follows") {
+            Ok(order) => {
+                member.commit_with([&invoices], NewEntry::new(order.data).key("all")).await.map(drop)
+            }
+            Err(error) => Err(error),
+        };
+        outcome.or_else(|error| if error.is_retryable() { Ok(()) } else { Err(error) })?;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_order_gets_one_invoice_while_members_and_nodes_die_and_the_group_changes_region() {
+    let rig = Rig::three_regions(|_| {}).await;
+    let (east, central) = (rig.client(EAST).clone(), rig.client(CENTRAL).clone());
+    let (orders, invoices) =
+        (east.create_topic("orders", 6).await.unwrap(), east.create_topic("invoices", 2).await.unwrap());
+    let (session, mut placed) = (east.session(), 0);
+    let mut place_orders = async || {
+        for _ in 0..50 {
+            session.append(&orders, placed.to_string()).await.unwrap();
+            placed += 1;
+        }
+    };
+    let mut members = Vec::from([(); 3].map(|()| tokio::spawn(bill(east.clone()))));
+    for node in rig.nodes(EAST).iter().take(2) {
+        place_orders().await;
+        rig.kill(node);
+        members.remove(0).abort();
+        members.push(tokio::spawn(bill(east.clone())));
+        place_orders().await;
+        rig.restart(node);
+        rig.until_whole(EAST).await;
+    }
+    until("the lag to clear", async || lag(&east).await == 0).await;
+    for member in members {
+        member.abort();
+        assert!(member.await.unwrap_err().is_cancelled());
+    }
+    until("the members to leave", async || east.describe_group("billing").await.unwrap().members.is_empty())
+        .await;
+
+    place_orders().await;
+    let arrived = central.session();
+    arrived.follow(&session.context()).await.unwrap();
+    assert_eq!(lag(&central).await, 50);
+    let member = tokio::spawn(bill(central.clone()));
+    until("the lag to clear", async || lag(&central).await == 0).await;
+    member.abort();
+
+    let (mut reader, mut billed) =
+        (arrived.read([&invoices], Start::Beginning, Until::End).await.unwrap(), Vec::new());
+    while let Some(invoice) = reader.next().await {
+        billed.push(str::from_utf8(&invoice.unwrap().data).unwrap().parse::<u32>().unwrap());
+    }
+    billed.sort_unstable();
+    assert_eq!(billed, Vec::from_iter(0..250));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stale_members_commit_is_refused_and_changes_nothing() {
+    let rig = Rig::one_region(|_| {}).await;
+    let (client, session) = (rig.client(EAST), rig.client(EAST).session());
+    let orders = client.create_topic("orders", 1).await.unwrap();
+    session.append(&orders, "order").await.unwrap();
+    let options = GroupOptions { max_idle: Duration::from_millis(100), ..GroupOptions::default() };
+    let mut stuck = session.join_group("billing", &orders, options).await.unwrap();
+    assert_eq!(stuck.commit_with([3], "early").await, Err(GroupError::NothingToCommit));
+    stuck.next().await.unwrap().unwrap();
+
+    let mut heir = session.join_group("billing", &orders, GroupOptions::default()).await.unwrap();
+    assert_eq!(patiently("the takeover", heir.next()).await.unwrap().unwrap().data, "order");
+    for _ in 0..2 {
+        assert_eq!(stuck.commit_with([3], "stale").await, Err(GroupError::Replaced));
+    }
+    assert_eq!(lag(client).await, 1);
+    heir.commit_with([3], "invoice").await.unwrap();
+    let results = rig.shell.run("read --shard 3 --json").await.json();
+    assert_eq!((results.len(), &results[0]["data"], lag(client).await), (1, &json!("invoice"), 0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_command_line_reads_from_the_stored_place_and_shows_the_lag() {
+    let rig = Rig::one_region(|_| {}).await;
+    let run = async |words| rig.shell.run(words).await;
+    let read = async || run("read --topic orders --group billing").await.succeeds().lines().count();
+    run("topic create orders --shards 4").await.succeeds();
+    run("topic create other --shards 1").await.succeeds();
+    rig.shell.feed("append --topic orders", b"a\nb\nc\n").await.succeeds();
+    assert_eq!((read().await, read().await), (3, 0));
+    assert_eq!(run("read --topic orders --group late --from end").await.succeeds(), "");
+
+    rig.shell.feed("append --topic orders --key k", b"d\ne\n").await.succeeds();
+    assert_eq!(run("group list").await.succeeds(), "billing\nlate\n");
+    assert_eq!(run("topic list").await.succeeds(), "orders\t4\nother\t1\n");
+    let described = run("group describe billing --json").await.json().remove(0);
+    assert_eq!(
+        json!([described["topic"], described["lag_entries"], described["members"]]),
+        json!(["orders", 2, []])
+    );
+    assert!(run("group describe billing").await.succeeds().contains("no member\tlag 2"));
+    assert!(run("status").await.succeeds().contains("late reads orders; in east its lag is 2 entries"));
+
+    run("read --topic other --group billing").await.fails(1, "reads the topic orders");
+    run("read --topic orders --group 7up").await.fails(1, "begins with a letter");
+    run("read --shard 3 --group billing").await.fails(2, "one whole topic");
+    run("read --topic orders --group billing --bookmark file").await.fails(2, "cannot be used with");
+    run("group describe nobody").await.fails(1, "no group called nobody");
+    run("topic create _group.mine --shards 2").await.fails(1, "has one shard");
+    assert_eq!(read().await, 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_takes_over_from_a_paused_process() {
+    let rig = Rig::one_region(|_| {}).await;
+    rig.shell.run("topic create orders --shards 4").await.succeeds();
+    let follow = || rig.shell.spawn("read --topic orders --group billing --follow");
+    let (paused, mut heir) = (follow(), follow());
+    let shares = async || {
+        Some(
+            rig.client(EAST)
+                .describe_group("billing")
+                .await
+                .ok()?
+                .members
+                .iter()
+                .map(|it| it.shards.len())
+                .collect(),
+        )
+    };
+    until("the shards to be shared", async || shares().await == Some(vec![2, 2])).await;
+    paused.signal(Signal::STOP);
+    let lines: String = (0..20).map(|number| format!("{number}\n")).collect();
+    rig.shell.feed("append --topic orders", lines.as_bytes()).await.succeeds();
+    let mut seen = BTreeSet::new();
+    while seen.len() < 20 {
+        assert!(seen.insert(heir.line().await.unwrap()));
+    }
+    paused.signal(Signal::CONT);
+    until("the shards to be shared again", async || shares().await == Some(vec![2, 2])).await;
+    heir.signal(Signal::INT);
+    assert_eq!((heir.status().await, lag(rig.client(EAST)).await), (Some(0), 0));
+}
