@@ -3,6 +3,7 @@
 //! Most are read from the server's [`Report`] at each scrape, so they cost nothing in between.
 
 use std::fmt;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use prometheus_client::collector::Collector;
@@ -14,6 +15,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use sennit::transport::Stream;
+use sennit::{GroupError, GroupStatus};
 use sennit_protocol::Channel;
 use sennit_wire::{AppendId, Cluster, CopyReport, Lane, Origin, Receipt, Report, Request, Response};
 
@@ -65,6 +67,34 @@ impl Drop for LinkMetrics {
     fn drop(&mut self) {
         self.connections.dec_by(self.own_connections);
     }
+}
+
+/// The page of `/metrics/groups`. Every node of a region gives the same.
+pub fn render_groups(region: String, groups: &[(String, Result<GroupStatus, GroupError>)]) -> String {
+    let mut registry =
+        Registry::with_prefix_and_labels("sennit_group", [("region".into(), region.into())].into_iter());
+    let mut add = |name, help, value: fn(Option<&GroupStatus>) -> Option<f64>| {
+        let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+        for (group, status) in groups {
+            value(status.as_ref().ok())
+                .inspect(|value| _ = family.get_or_create(&[("group", group.clone())]).set(*value));
+        }
+        registry.register(name, help, family);
+    };
+    add(
+        "readable",
+        "0 if the token may not read the group, its place was trimmed, or it did not answer",
+        |it| Some(it.is_some().into()),
+    );
+    add("lag_entries", "Entries after the stored places. Counting stops at 100,000 or 8 MiB", |it| {
+        Some(it?.lag_entries as f64)
+    });
+    add("lag_seconds", "Age of the oldest entry after the stored places", |it| Some(it?.lag_seconds));
+    add("members", "Members in the last plan of this region", |it| Some(it?.members.len() as f64));
+    add("idle_seconds", "Time since the last heartbeat or commit, in any region", |it| it?.idle_seconds);
+    let mut page = String::new();
+    text::encode(&mut page, &registry).expect("a string takes any text");
+    page
 }
 
 impl Default for Metrics {

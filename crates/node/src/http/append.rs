@@ -76,8 +76,7 @@ pub async fn append(
         let Query(Parameters { shards, topic, key: entry_key, context, conditions }) = parameters?;
         let (key, metadata) = (key.map(parse_key).transpose()?, parse_metadata(entry_key, &headers)?);
         let shards = caller.shards(shards, topic, &caller.pass.grants.append).await?;
-        let _permit = reserve(&caller, body.size_hint().upper()).await?;
-        let data = read_entry(body, caller.gateway.host.cluster.max_entry_bytes).await?;
+        let (data, _permit) = read_body(&caller, body).await?;
         let data = WithMetadata(&data, &metadata);
         let session = caller.session(context.as_deref()).await?;
         let stamp = match (key, &shards[..]) {
@@ -92,6 +91,11 @@ pub async fn append(
 
 pub async fn new_key(caller: Caller) -> Result<Json<Value>, Problem> {
     Ok(Json(json!({ "key": caller.client().await?.new_key().to_string() })))
+}
+
+pub async fn read_body(caller: &Caller, body: Body) -> Result<(Bytes, Option<Permit>), Problem> {
+    let permit = reserve(caller, body.size_hint().upper()).await?;
+    Ok((read_entry(body, caller.gateway.host.cluster.max_entry_bytes).await?, permit))
 }
 
 /// Waits for room for the whole body, since bodies that each held a part could wait for one another.
@@ -119,7 +123,7 @@ async fn read_entry(body: Body, limit_bytes: u32) -> Result<Bytes, Problem> {
 }
 
 /// HTTP folds the case of its own headers' names, so an entry's go in the values: `Sennit-Header: NAME=VALUE`.
-fn parse_metadata(key: Option<String>, headers: &HeaderMap) -> Result<Metadata, Problem> {
+pub fn parse_metadata(key: Option<String>, headers: &HeaderMap) -> Result<Metadata, Problem> {
     let parse = |header: &HeaderValue| {
         let (name, value) = str::from_utf8(header.as_bytes()).ok()?.split_once('=')?;
         Some((name.into(), value.into()))

@@ -24,7 +24,7 @@ const ENGINE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A write that takes this long means that the disk has hung.
 const HUNG_MS: u64 = 30_000;
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(Default)]
 pub struct Health {

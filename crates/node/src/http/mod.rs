@@ -5,6 +5,7 @@
 mod append;
 mod caller;
 mod console;
+mod groups;
 mod health;
 mod problem;
 mod read;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::header::{CONNECTION, CONTENT_TYPE};
 use axum::http::{HeaderValue, Request, StatusCode};
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use futures::TryFutureExt;
 use futures::future::{AbortHandle, Abortable};
 use hyper::server::conn::http1;
@@ -55,6 +56,7 @@ struct Gateway {
     host: Arc<Host>,
     sdk: Sdk,
     console: RegionClients,
+    members: groups::Members,
     health: Health,
     connections: Arc<Pool>,
     readers: Arc<Pool>,
@@ -66,6 +68,7 @@ pub async fn serve(host: Arc<Host>, listener: TcpListener) {
     let gateway = Arc::new(Gateway {
         sdk: Sdk::default(),
         console: RegionClients::default(),
+        members: groups::Members::default(),
         health: Health::default(),
         connections: Pool::new(max_connections, host.metrics.pool("http_connections")),
         readers: Pool::new(MAX_READERS, host.metrics.pool("http_readers")),
@@ -93,9 +96,16 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/follow", get(read::follow))
         .route("/v1/topics", get(topics::list))
         .route("/v1/topics/{name}", get(topics::describe).put(topics::create))
+        .route("/v1/groups", get(groups::list))
+        .route("/v1/groups/{name}", get(groups::describe))
+        .route("/v1/groups/{name}/members", post(groups::join))
+        .route("/v1/groups/{name}/members/{member}", delete(groups::leave))
+        .route("/v1/groups/{name}/members/{member}/read", post(groups::read))
+        .route("/v1/groups/{name}/members/{member}/commit", post(groups::commit))
         .route("/v1/bookmarks/split", get(topics::split_bookmark))
         .route("/v1/bookmarks/join", get(topics::join_bookmarks))
         .route("/metrics", get(health::metrics))
+        .route("/metrics/groups", get(groups::metrics))
         .route("/healthz", get(health::alive))
         .route("/readyz", get(health::ready))
         .route("/openapi.json", get(description))

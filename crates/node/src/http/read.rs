@@ -60,7 +60,7 @@ struct Reading {
 /// A page's JSON. It holds its permits until it has been sent, since the caller need not take it.
 struct PageBody {
     json: Vec<u8>,
-    _permits: [Permit; 2],
+    _permits: Vec<Permit>,
 }
 
 impl AsRef<[u8]> for PageBody {
@@ -87,7 +87,8 @@ pub async fn read(
         match reading.reader.next().await.transpose()? {
             Some(entry) => {
                 // A page has at least one entry, so only the first has to wait for room.
-                let reserved = if entries == 0 { reserve(&reading.caller, &entry).await? } else { None };
+                let reserved =
+                    if entries == 0 { reserve_json(&reading.caller, entry.bytes()).await? } else { None };
                 reading.session.client().learn_names(entry.shards()).await.ok();
                 let before = json.len();
                 json.extend((entries > 0).then_some(b','));
@@ -103,8 +104,11 @@ pub async fn read(
     // Both are made of letters, digits and punctuation that JSON does not escape.
     json.extend(format!(r#"],"bookmark":"{bookmark}","context":"{context}","at_end":{at_end}}}"#).bytes());
     json.shrink_to_fit();
-    let body = Bytes::from_owner(PageBody { json, _permits: [reading.permit, memory] });
-    Ok(([(CONTENT_TYPE, "application/json")], body))
+    Ok(([(CONTENT_TYPE, "application/json")], page_body(json, [reading.permit, memory])))
+}
+
+pub fn page_body(json: Vec<u8>, permits: impl IntoIterator<Item = Permit>) -> Bytes {
+    Bytes::from_owner(PageBody { json, _permits: permits.into_iter().collect() })
 }
 
 pub async fn follow(
@@ -134,12 +138,12 @@ pub async fn follow(
     Ok(Sse::new(events).keep_alive(KeepAlive::default()))
 }
 
-/// Waits for room for a large entry's JSON.
-async fn reserve(caller: &Caller, entry: &Entry) -> Result<Option<Permit>, Problem> {
-    if entry.bytes() <= SMALL_ENTRY_BYTES {
+/// Waits for room for the JSON of entries of this size, if it is large.
+pub async fn reserve_json(caller: &Caller, bytes: usize) -> Result<Option<Permit>, Problem> {
+    if bytes <= SMALL_ENTRY_BYTES {
         return Ok(None);
     }
-    let permit = caller.gateway.bodies.acquire(&caller.holder, entry.bytes() * MAX_JSON_EXPANSION);
+    let permit = caller.gateway.bodies.acquire(&caller.holder, bytes * MAX_JSON_EXPANSION);
     timeout(CALLER_TIMEOUT, permit).await.map(Some).map_err(|_| Problem::crowded())
 }
 
@@ -179,7 +183,7 @@ impl Reading {
         };
         if let Some(entry) = &next {
             self.session.client().learn_names(entry.shards()).await.ok();
-            self.event_memory = reserve(&self.caller, entry).await?;
+            self.event_memory = reserve_json(&self.caller, entry.bytes()).await?;
         }
         Ok(next.map(|entry| {
             let mut described = self.describe(&entry);

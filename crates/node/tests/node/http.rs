@@ -335,6 +335,62 @@ async fn tokens_that_use_the_same_key_learn_nothing_of_each_other() {
 }
 
 #[tokio::test]
+async fn a_member_reads_commits_once_and_is_replaced_when_its_caller_goes_quiet() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let worker = fixture.add_token("worker", "3,_group.billing", "orders,_group.billing");
+    let stranger = fixture.add_token("stranger", "3", "orders");
+    let fixture = fixture.started();
+    let admin = Port::ready(&fixture, "east-1").await;
+    let [port, stranger] = [worker, stranger].map(|token| Port::of(&fixture, "east-1", &token));
+    success(admin.request(Method::PUT, "/v1/topics/orders?shards=1")).await;
+    for order in ["a", "b"] {
+        success(admin.append("topic=orders", order)).await;
+    }
+    let join = |port: &Port, more: &str| {
+        port.request(Method::POST, &format!("/v1/groups/billing/members?topic=orders{more}"))
+    };
+    let post = |port: &Port, member: &Value, action: &str| {
+        port.request(
+            Method::POST,
+            &format!("/v1/groups/billing/members/{}/{action}", text(&member["member"])),
+        )
+    };
+    let next = async |member: &Value| loop {
+        let page = success(post(&port, member, "read?limit=1")).await;
+        if let Some(data) = page["entries"][0]["data"].as_str() {
+            return (data.to_owned(), format!("commit?shards=3&batch={}", page["batch"]));
+        }
+    };
+    let error = async |request| answer(request).await.1["error"].clone();
+    assert_eq!(error(join(&stranger, "")).await, "forbidden");
+
+    let first = success(join(&port, "")).await;
+    let ((lost, stale), (again, commit)) = (next(&first).await, next(&first).await);
+    assert_eq!((&*lost, &*again), ("a", "a"));
+    assert_eq!(error(post(&port, &first, &stale).body("stale")).await, "stale_batch");
+    assert_eq!(error(post(&stranger, &first, &commit).body("stolen")).await, "unknown_member");
+    let committed = success(post(&port, &first, &commit).body("A")).await;
+    assert_eq!(success(post(&port, &first, &commit).body("A")).await, committed);
+    assert_eq!(success(port.get("/v1/groups/billing")).await["lag_entries"], 1);
+    let scrape = async |port: &Port| port.get("/metrics/groups").send().await.unwrap().text().await.unwrap();
+    assert!(scrape(&port).await.contains(r#"sennit_group_lag_entries{region="east",group="billing"} 1"#));
+    assert!(scrape(&stranger).await.contains(r#"sennit_group_readable{region="east",group="billing"} 0"#));
+
+    let ((_, late), second) = (next(&first).await, success(join(&port, "")).await);
+    let (data, commit) = patiently(next(&second)).await;
+    assert_eq!(
+        (&*data, error(post(&port, &first, &late).body("late")).await),
+        ("b", json!("unknown_member"))
+    );
+    success(post(&port, &second, &commit).body("B")).await;
+    let results = success(admin.get("/v1/read?shards=3")).await;
+    assert_eq!(
+        Vec::from_iter(results["entries"].as_array().unwrap().iter().map(|it| text(&it["data"]))),
+        ["A", "B"]
+    );
+}
+
+#[tokio::test]
 async fn every_path_that_is_described_is_served() {
     let fixture = Fixture::plain(&[("east", 1)]).started();
     let port = Port::ready(&fixture, "east-1").await;
@@ -343,6 +399,17 @@ async fn every_path_that_is_described_is_served() {
     for (path, methods) in success(port.get("/openapi.json")).await["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
             let target = match path.as_str() {
+                _ if path.starts_with("/v1/groups/") => {
+                    success(port.request(Method::PUT, "/v1/topics/orders?shards=1")).await;
+                    let joined =
+                        success(port.request(Method::POST, "/v1/groups/billing/members?topic=orders")).await;
+                    let query = match path.rsplit('/').next() {
+                        Some("members") => "?topic=orders",
+                        Some("commit") => "?batch=0",
+                        _ => "",
+                    };
+                    path.replace("{name}", "billing").replace("{member}", text(&joined["member"])) + query
+                }
                 "/v1/topics/{name}" => "/v1/topics/orders?shards=1".into(),
                 "/v1/bookmarks/split" => format!("{path}?shards=0&bookmark={}", text(&page["bookmark"])),
                 "/v1/bookmarks/join" => format!("{path}?bookmarks={}", text(&page["bookmark"])),

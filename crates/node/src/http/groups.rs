@@ -1,0 +1,245 @@
+//! `/v1/groups` and `/metrics/groups`. A caller's member is an SDK member that lives on this node, so all of its
+//! requests must come here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
+use sennit::json::EntryJson;
+use sennit::{GroupError, GroupOptions, GroupStatus, Member, Start, WithMetadata};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::{sleep, timeout};
+
+use super::caller::Caller;
+use super::health::OPEN_METRICS;
+use super::problem::Problem;
+use super::{append, read};
+use crate::metrics;
+use crate::net::pool::Permit;
+use crate::security::pass::Fingerprint;
+
+/// A member that has had no request for this long leaves, so a dead caller is replaced within 5 s.
+const DEFAULT_MAX_IDLE_MS: u64 = 4000;
+const MAX_MAX_IDLE_MS: u64 = 300_000;
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// How long a read waits for an entry.
+const READ_WAIT: Duration = Duration::from_millis(500);
+const DEFAULT_BATCH_ENTRIES: usize = 100;
+const MAX_BATCH_ENTRIES: usize = 10_000;
+
+/// Once expanded as JSON is, this covers an entry's stamp, shards and time.
+const ENTRY_OVERHEAD_BYTES: usize = 32;
+
+/// Less than Prometheus allows a scrape by default.
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
+
+type Name<T> = Result<Path<T>, PathRejection>;
+type Parameters<T> = Result<Query<T>, QueryRejection>;
+
+/// A token, a group's name, and the member's first id.
+type Key = (Fingerprint, String, String);
+
+/// The pool of readers bounds how many there are.
+#[derive(Default)]
+pub struct Members(parking_lot::Mutex<BTreeMap<Key, Arc<Mutex<Hosted>>>>);
+
+struct Hosted {
+    member: Member,
+    used_at: Instant,
+    /// The number of the last read. Only that one can be committed.
+    batch: u64,
+    /// The answer to that batch's commit, for a caller that repeats it.
+    committed: Option<Value>,
+    _permit: Permit,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Join {
+    topic: String,
+    start: Option<String>,
+    max_idle_ms: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Read {
+    limit: Option<usize>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Commit {
+    batch: u64,
+    shards: Option<String>,
+    topic: Option<String>,
+    key: Option<String>,
+}
+
+pub async fn list(caller: Caller) -> Result<Json<Value>, Problem> {
+    let names = caller.client().await?.groups().await?;
+    Ok(Json(json!({ "groups": names.iter().map(|name| json!({ "name": name })).collect::<Vec<_>>() })))
+}
+
+pub async fn describe(caller: Caller, name: Name<String>) -> Result<Json<GroupStatus>, Problem> {
+    let Path(name) = name.map_err(Problem::bad_request)?;
+    let _permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+    Ok(Json(caller.client().await?.describe_group(&name).await?))
+}
+
+/// These are apart from `/metrics` because they read the log, which needs grants and a region that is serving.
+pub async fn metrics(caller: Caller) -> Result<impl IntoResponse, Problem> {
+    let _permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+    let client = caller.client().await?;
+    let groups = client.describe_groups(client.groups().await?, SCRAPE_TIMEOUT).await;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], metrics::render_groups(client.region_name(client.origin()), &groups)))
+}
+
+pub async fn join(
+    caller: Caller,
+    name: Name<String>,
+    parameters: Parameters<Join>,
+) -> Result<Json<Value>, Problem> {
+    let (Path(name), Query(parameters)) = (name.map_err(Problem::bad_request)?, parameters?);
+    let max_idle = match parameters.max_idle_ms.unwrap_or(DEFAULT_MAX_IDLE_MS) {
+        ms @ 1..=MAX_MAX_IDLE_MS => Duration::from_millis(ms),
+        _ => return Err(Problem::bad_request(format!("max_idle_ms must be from 1 to {MAX_MAX_IDLE_MS}"))),
+    };
+    let start = parameters.start.map_or(Ok(Start::Beginning), |start| start.parse())?;
+    let _permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+    let session = caller.session(None).await?;
+    let topic = session.client().topic(&parameters.topic).await?;
+    let member = session.join_group(&name, &topic, GroupOptions { start, ..GroupOptions::default() }).await?;
+    let id = member.id().to_string();
+    let hosted =
+        Arc::new(Mutex::new(Hosted { member, used_at: Instant::now(), batch: 0, committed: None, _permit }));
+    let (key, gateway) = ((caller.pass.fingerprint, name, id.clone()), caller.gateway);
+    gateway.members.0.lock().insert(key.clone(), hosted.clone());
+    let hosted = Arc::downgrade(&hosted);
+    tokio::spawn(async move {
+        let is_in_use =
+            |hosted: Arc<Mutex<Hosted>>| hosted.try_lock().map_or(true, |it| it.used_at.elapsed() < max_idle);
+        while hosted.upgrade().is_some_and(is_in_use) {
+            sleep(IDLE_CHECK_INTERVAL).await;
+        }
+        gateway.members.0.lock().remove(&key);
+    });
+    Ok(Json(json!({ "member": id })))
+}
+
+/// Every read starts from the stored place, so an answer that is lost skips nothing.
+pub async fn read(
+    caller: Caller,
+    name: Name<(String, String)>,
+    parameters: Parameters<Read>,
+) -> Result<impl IntoResponse, Problem> {
+    let limit = parameters?.limit.unwrap_or(DEFAULT_BATCH_ENTRIES);
+    if !(1..=MAX_BATCH_ENTRIES).contains(&limit) {
+        return Err(Problem::bad_request(format!("limit must be from 1 to {MAX_BATCH_ENTRIES}")));
+    }
+    let (mut hosted, client) = (find(&caller, name).await?, caller.client().await?);
+    (hosted.batch, hosted.committed) = (hosted.batch + 1, None);
+    hosted.member.rewind();
+    let entries = match timeout(READ_WAIT, hosted.member.next_batch(limit)).await {
+        Ok(Some(Err(error))) if !error.is_retryable() => return Err(error.into()),
+        Ok(Some(Ok(entries))) => entries,
+        _ => Vec::new(),
+    };
+    let memory =
+        read::reserve_json(&caller, entries.iter().map(|entry| entry.bytes() + ENTRY_OVERHEAD_BYTES).sum())
+            .await?;
+    for entry in &entries {
+        client.learn_names(entry.shards()).await.ok();
+    }
+    let entries: Vec<_> = entries.iter().map(|entry| EntryJson::new(&client, entry)).collect();
+    let json = json!({ "batch": hosted.batch, "entries": entries }).to_string().into_bytes();
+    hosted.used_at = Instant::now();
+    Ok(([(CONTENT_TYPE, "application/json")], read::page_body(json, memory)))
+}
+
+/// With `shards` or `topic`, the body is a result that goes in the same atomic append.
+pub async fn commit(
+    caller: Caller,
+    name: Name<(String, String)>,
+    parameters: Parameters<Commit>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Value>, Problem> {
+    let Query(Commit { batch, shards, topic, key }) = parameters?;
+    let metadata = append::parse_metadata(key, &headers)?;
+    let shards = match (shards, topic) {
+        (None, None) => None,
+        (shards, topic) => Some(caller.shards(shards, topic, &caller.pass.grants.append).await?),
+    };
+    let (data, _permit) = append::read_body(&caller, body).await?;
+    let mut hosted = find(&caller, name).await?;
+    if batch != hosted.batch {
+        return Err(Problem::new(
+            StatusCode::CONFLICT,
+            "stale_batch",
+            "only a member's last read can be committed",
+        ));
+    } else if let Some(answer) = &hosted.committed {
+        return Ok(Json(answer.clone()));
+    }
+    let outcome = match shards {
+        Some(shards) => hosted
+            .member
+            .commit_with(shards, WithMetadata(&data, &metadata))
+            .await
+            .map(|stamp| json!({ "stamp": stamp.to_string() })),
+        None if data.is_empty() && metadata.is_empty() => hosted.member.commit().await.map(|()| json!({})),
+        None => return Err(Problem::bad_request("a result needs shards or a topic")),
+    };
+    hosted.used_at = Instant::now();
+    Ok(Json(hosted.committed.insert(outcome?).clone()))
+}
+
+pub async fn leave(caller: Caller, name: Name<(String, String)>) -> Result<Json<Value>, Problem> {
+    let Path((group, id)) = name.map_err(Problem::bad_request)?;
+    let hosted = caller.gateway.members.0.lock().remove(&(caller.pass.fingerprint, group, id));
+    if let Some(hosted) = hosted {
+        hosted.lock().await.member.leave().await;
+    }
+    Ok(Json(json!({})))
+}
+
+async fn find(caller: &Caller, name: Name<(String, String)>) -> Result<OwnedMutexGuard<Hosted>, Problem> {
+    let Path((group, id)) = name.map_err(Problem::bad_request)?;
+    let hosted = caller.gateway.members.0.lock().get(&(caller.pass.fingerprint, group, id)).cloned();
+    let message = "this node has no such member; it left, was idle for too long, or joined at another node, so join again";
+    let mut hosted = hosted
+        .ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "unknown_member", message))?
+        .lock_owned()
+        .await;
+    hosted.used_at = Instant::now();
+    Ok(hosted)
+}
+
+impl From<GroupError> for Problem {
+    fn from(error: GroupError) -> Self {
+        let (status, code) = match error {
+            GroupError::Topic(error) => return error.into(),
+            GroupError::Read(error) => return error.into(),
+            GroupError::Append(error) => return Self::from(error).of_append(false),
+            GroupError::Replaced => (StatusCode::CONFLICT, "replaced"),
+            GroupError::NothingToCommit | GroupError::BadName => (StatusCode::BAD_REQUEST, "bad_request"),
+            GroupError::Unknown(_) => (StatusCode::NOT_FOUND, "unknown_group"),
+            GroupError::Left => (StatusCode::NOT_FOUND, "unknown_member"),
+            GroupError::OtherTopic(_) => (StatusCode::CONFLICT, "other_topic"),
+            GroupError::TimedOut => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            GroupError::Expired => (StatusCode::GONE, "expired"),
+        };
+        Self::new(status, code, error)
+    }
+}
