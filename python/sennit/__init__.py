@@ -3,17 +3,20 @@
 Begin with `sennit.connect`, or with `sennit.aio.connect` under asyncio.
 """
 
+from ._base import GroupStatus
 from ._native import Entry, Stamp, Topic, join_bookmarks, split_bookmark
-from .blocking import Client, Pending, Reader, Session, Writer, connect
+from .blocking import Client, Member, Pending, Reader, Session, Writer, connect
 from .errors import (
     Conflict,
     ConnectError,
     ContextError,
     Fenced,
+    GroupError,
     KeyReused,
     OutcomeUnknown,
     ReadError,
     Refused,
+    Replaced,
     SennitError,
     TopicError,
     Trimmed,
@@ -28,12 +31,16 @@ __all__ = [
     "ContextError",
     "Entry",
     "Fenced",
+    "GroupError",
+    "GroupStatus",
     "KeyReused",
+    "Member",
     "OutcomeUnknown",
     "Pending",
     "ReadError",
     "Reader",
     "Refused",
+    "Replaced",
     "SennitError",
     "Session",
     "Stamp",

@@ -132,3 +132,43 @@ class Reader:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+
+@dataclass(eq=False, repr=False)
+class Member:
+    _native: _native.Member
+
+    @property
+    def id(self) -> str:
+        """As `describe_group` shows it. It changes after a commit whose outcome was unknown."""
+        return self._native.id()
+
+    @property
+    def shards(self) -> tuple[int, ...]:
+        """The shards that it owns, as far as it has heard."""
+        return tuple(self._native.shards())
+
+    def rewind(self) -> None:
+        """Goes back to the stored place, so that the entries since the last commit come again."""
+        self._native.rewind()
+
+
+@dataclass(frozen=True)
+class GroupStatus:
+    """A consumer group as one region sees it."""
+
+    name: str
+    topic: str
+    region: str
+    members: dict[str, list[int]]
+    """The numbers of each member's shards, by its id, in this region's last plan."""
+    active_in: str | None
+    """The region of the last heartbeat or commit, which was `idle_seconds` ago."""
+    idle_seconds: float | None
+    lag_entries: int
+    """How many entries follow the stored places. It is a lower bound unless `lag_is_exact`."""
+    lag_is_exact: bool
+    lag_seconds: float
+    """The age of the oldest of them."""
+    shards: list[int]
+    """Each shard's lag in entries, by its number."""

@@ -12,10 +12,10 @@ from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
 from . import _base
-from ._base import Data, Guards, Headers, Path, Shards, Start, Tags
+from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, Tags
 from ._native import Bell, Entry, Stamp, Task, Topic
 
-__all__ = ["Client", "Pending", "Reader", "Session", "Writer", "connect"]
+__all__ = ["Client", "Member", "Pending", "Reader", "Session", "Writer", "connect"]
 
 _T = TypeVar("_T")
 
@@ -50,6 +50,14 @@ class Client(_base.Client):
     async def topics(self) -> list[Topic]:
         """Every topic that this region knows of, by name."""
         return await _finish(self._native.topics())
+
+    async def groups(self) -> list[str]:
+        """The name of every consumer group that this region knows of."""
+        return await _finish(self._native.groups())
+
+    async def describe_group(self, name: str) -> GroupStatus:
+        """A group's members and lag in this region. Raises GroupError."""
+        return GroupStatus(**await _finish(self._native.describe_group(name)))
 
     async def writer(self, name: str) -> Writer:
         """Opens a named writer, and fences all who opened that name in this region before."""
@@ -114,6 +122,12 @@ class Session(_base.Session):
         """Replays shards and topics, to their end or for ever. For `start` and `last`, see `sennit.Session.read`."""
         return Reader(await _finish(self._native.read(shards, _base.start_text(start), last, follow)))
 
+    async def join_group(
+        self, name: str, topic: Topic, *, start: Start | None = None, follow: bool = True, max_idle: float = 300
+    ) -> Member:
+        """Joins a consumer group. See `sennit.Session.join_group`."""
+        return Member(await _finish(self._native.join_group(name, topic, _base.start_text(start), follow, max_idle)))
+
     async def follow(self, context: str) -> None:
         """Takes on a context from any session in any region, waiting until this region has all of it."""
         await _finish(self._native.follow(context))
@@ -169,6 +183,45 @@ class Reader(_base.Reader):
     async def batch(self) -> list[Entry]:
         """Waits for an entry, and returns all that are ready: none at the end."""
         return await _finish(self._native.take(True))
+
+
+class Member(_base.Member):
+    """A member of a consumer group, and an asynchronous iterator of its shards' entries.
+
+    After an error that is `retryable`, such as Replaced, discard all work since the last commit, and read on.
+    """
+
+    def __aiter__(self) -> Member:
+        return self
+
+    async def __anext__(self) -> Entry:
+        for entry in await _finish(self._native.take(1)):
+            return entry
+        raise StopAsyncIteration
+
+    async def batch(self, *, limit: int = 1000) -> list[Entry]:
+        """Waits for an entry, and returns up to `limit` that are ready: none at the end."""
+        return await _finish(self._native.take(limit))
+
+    async def commit(self) -> None:
+        """Stores the place after every entry that it has returned. If this fails, they come again."""
+        await _finish(self._native.commit())
+
+    async def commit_with(
+        self, shards: Shards, data: Data, *, key: Data | None = None, headers: Headers | None = None
+    ) -> Stamp:
+        """Appends a result and commits, in one atomic append. So each entry counts in exactly one result."""
+        return await _finish(self._native.commit_with(shards, data, key, _base.pairs(headers)))
+
+    async def leave(self) -> None:
+        """Hands its shards to the other members at once. It commits nothing."""
+        await _finish(self._native.leave())
+
+    async def __aenter__(self) -> Member:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.leave()
 
 
 class _Waiters:

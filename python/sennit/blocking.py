@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from . import _base
-from ._base import Data, Guards, Headers, Path, Shards, Start, Tags
+from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, Tags
 from ._native import Entry, Stamp, Topic
 
 
@@ -42,6 +42,14 @@ class Client(_base.Client):
     def topics(self) -> list[Topic]:
         """Every topic that this region knows of, by name."""
         return self._native.topics().wait()
+
+    def groups(self) -> list[str]:
+        """The name of every consumer group that this region knows of."""
+        return self._native.groups().wait()
+
+    def describe_group(self, name: str) -> GroupStatus:
+        """A group's members and lag in this region. Raises GroupError."""
+        return GroupStatus(**self._native.describe_group(name).wait())
 
     def writer(self, name: str) -> Writer:
         """Opens a named writer, and fences all who opened that name in this region before."""
@@ -117,6 +125,16 @@ class Session(_base.Session):
         """
         return Reader(self._native.read(shards, _base.start_text(start), last, follow).wait())
 
+    def join_group(
+        self, name: str, topic: Topic, *, start: Start | None = None, follow: bool = True, max_idle: float = 300
+    ) -> Member:
+        """Joins the consumer group of this name, and creates it if there is none.
+
+        `start` is as for `read`, and counts only if the group has no stored place. Without `follow`, the member's
+        entries end with those of its shards. If it is not used for `max_idle` seconds, others take its shards.
+        """
+        return Member(self._native.join_group(name, topic, _base.start_text(start), follow, max_idle).wait())
+
     def follow(self, context: str) -> None:
         """Takes on a context from any session in any region, waiting until this region has all of it."""
         self._native.follow(context).wait()
@@ -176,3 +194,42 @@ class Reader(_base.Reader):
     def batch(self, timeout: float | None = None) -> list[Entry]:
         """Waits for an entry, and returns all that are ready: none at the end. TimeoutError loses nothing."""
         return self._native.take(True).wait(timeout)
+
+
+class Member(_base.Member):
+    """A member of a consumer group, and an iterator of its shards' entries.
+
+    After an error that is `retryable`, such as Replaced, discard all work since the last commit, and read on.
+    """
+
+    def __iter__(self) -> Member:
+        return self
+
+    def __next__(self) -> Entry:
+        for entry in self._native.take(1).wait():
+            return entry
+        raise StopIteration
+
+    def batch(self, timeout: float | None = None, *, limit: int = 1000) -> list[Entry]:
+        """Waits for an entry, and returns up to `limit` that are ready: none at the end."""
+        return self._native.take(limit).wait(timeout)
+
+    def commit(self) -> None:
+        """Stores the place after every entry that it has returned. If this fails, they come again."""
+        self._native.commit().wait()
+
+    def commit_with(
+        self, shards: Shards, data: Data, *, key: Data | None = None, headers: Headers | None = None
+    ) -> Stamp:
+        """Appends a result and commits, in one atomic append. So each entry counts in exactly one result."""
+        return self._native.commit_with(shards, data, key, _base.pairs(headers)).wait()
+
+    def leave(self) -> None:
+        """Hands its shards to the other members at once. It commits nothing."""
+        self._native.leave().wait()
+
+    def __enter__(self) -> Member:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.leave()

@@ -80,3 +80,11 @@ class TopicError(SennitError):
 
 class UnknownTopic(TopicError):
     """This region has no topic of that name. Another may have created it, and not yet been heard."""
+
+
+class GroupError(SennitError):
+    """The consumer group could not be joined or described, or its member was used wrongly."""
+
+
+class Replaced(GroupError):
+    """The member has lost shards, so nothing since its last commit was stored. Discard that work, and read on."""

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use futures::future::{FutureExt, Shared};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use sennit::{AppendKey, ClientOptions, Malformed, Shard, ShardSet, Start, Until};
+use sennit::{AppendKey, ClientOptions, GroupOptions, Malformed, Shard, ShardSet, Start, Until};
 
 use crate::error::{self, ConnectError, ContextError, WriterError};
+use crate::group::{self, Member};
 use crate::reader::Reader;
 use crate::task::{Task, Threads};
 use crate::topic::Topic;
@@ -73,6 +74,19 @@ impl Client {
         let client = self.0.clone();
         self.1.task(async move {
             Ok(client.topics().await.map_err(error::from_topic)?.into_iter().map(Topic).collect::<Vec<_>>())
+        })
+    }
+
+    fn groups(&self) -> PyResult<Task> {
+        let client = self.0.clone();
+        self.1.task(async move { client.groups().await.map_err(error::from_group) })
+    }
+
+    fn describe_group(&self, name: String) -> PyResult<Task> {
+        let client = self.0.clone();
+        self.1.task(async move {
+            let status = client.describe_group(&name).await.map_err(error::from_group)?;
+            Python::attach(|py| group::describe(py, status))
         })
     }
 
@@ -144,6 +158,27 @@ impl Session {
         threads.task(async move {
             let reader = session.read(shards.0, start, until).await.map_err(error::from_read)?;
             Ok(Reader::new(reader, session.client().clone(), threads))
+        })
+    }
+
+    fn join_group(
+        &self,
+        name: String,
+        topic: &Topic,
+        start: Option<&str>,
+        follow: bool,
+        max_idle: Seconds,
+    ) -> PyResult<Task> {
+        let start = start
+            .unwrap_or("beginning")
+            .parse()
+            .map_err(|error: Malformed| PyValueError::new_err(error.0))?;
+        let until = if follow { Until::Forever } else { Until::End };
+        let (session, threads, topic) = (self.0.clone(), self.1, topic.0.clone());
+        threads.task(async move {
+            let options = GroupOptions { start, until, max_idle: max_idle.0 };
+            let member = session.join_group(&name, &topic, options).await.map_err(error::from_group)?;
+            Ok(Member::new(member, session.client().clone(), threads))
         })
     }
 

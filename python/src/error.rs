@@ -10,10 +10,12 @@ import_exception!(sennit.errors, Conflict);
 import_exception!(sennit.errors, ConnectError);
 import_exception!(sennit.errors, ContextError);
 import_exception!(sennit.errors, Fenced);
+import_exception!(sennit.errors, GroupError);
 import_exception!(sennit.errors, KeyReused);
 import_exception!(sennit.errors, OutcomeUnknown);
 import_exception!(sennit.errors, ReadError);
 import_exception!(sennit.errors, Refused);
+import_exception!(sennit.errors, Replaced);
 import_exception!(sennit.errors, TopicError);
 import_exception!(sennit.errors, Trimmed);
 import_exception!(sennit.errors, UnknownTopic);
@@ -45,6 +47,20 @@ pub fn from_read(error: sennit::ReadError) -> PyErr {
     match error {
         sennit::ReadError::Trimmed { .. } => Trimmed::new_err(error.to_string()),
         _ => ReadError::new_err((error.to_string(), error.is_retryable())),
+    }
+}
+
+pub fn from_group(error: sennit::GroupError) -> PyErr {
+    let arguments = (error.to_string(), error.is_retryable());
+    match error {
+        sennit::GroupError::Topic(error) => from_topic(error),
+        sennit::GroupError::Read(error) => from_read(error),
+        // Unlike another append's, it is safe to go on from.
+        sennit::GroupError::Append(AppendError::Unknown(_)) => OutcomeUnknown::new_err(arguments),
+        sennit::GroupError::Append(error) => from_append(error),
+        sennit::GroupError::BadName => PyValueError::new_err(arguments.0),
+        sennit::GroupError::Replaced => Replaced::new_err(arguments),
+        _ => GroupError::new_err(arguments),
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod client;
 mod error;
+mod group;
 mod reader;
 mod task;
 mod topic;
@@ -16,6 +17,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         client::{Client, Pending, Session, Writer, connect},
+        group::Member,
         reader::Reader,
         task::{Bell, Task},
         topic::{Topic, join_bookmarks, split_bookmark},

@@ -17,7 +17,7 @@ def contents(entries):
     return [entry.data for entry in entries]
 
 
-@pytest.mark.parametrize(("readme", "count"), [("README.md", 8), ("../README.md", 1)])
+@pytest.mark.parametrize(("readme", "count"), [("README.md", 9), ("../README.md", 1)])
 def test_the_readme_runs(cluster, monkeypatch, readme, count):
     monkeypatch.setenv("SENNIT_CLUSTER", str(cluster.file))
     snippets = re.findall(r"```python\n(.*?)```", (Path(__file__).parents[1] / readme).read_text(), re.S)

@@ -1,0 +1,71 @@
+"""Consumer groups."""
+
+import asyncio
+
+import pytest
+
+import sennit
+import sennit.aio
+
+
+@pytest.fixture
+def client(cluster):
+    return cluster.connect()
+
+
+@pytest.fixture
+def orders(client, shard):
+    orders = client.create_topic(f"orders-{shard}", 1)
+    for order in "abc":
+        client.session().append(orders, order)
+    return orders
+
+
+def test_a_group_goes_on_from_its_last_commit(client, orders, shard):
+    session, name = client.session(), f"billing-{shard}"
+    with session.join_group(name, orders) as member:
+        member.commit_with(shard, next(member).data.upper())
+        assert (next(member).data, member.shards) == (b"b", orders.shards)
+        assert client.describe_group(name).members == {member.id: [0]}
+    described = client.describe_group(name)
+    assert (described.topic, described.lag_entries, described.shards, described.members) == (orders.name, 2, [2], {})
+    with session.join_group(name, orders, follow=False) as member:
+        assert [entry.data for entry in member] == [b"b", b"c"]
+        member.rewind()
+        assert member.batch(limit=1)[0].data == b"b"
+        member.commit()
+    assert [entry.data for entry in session.read(shard)] == [b"A"]
+    assert name in client.groups() and client.describe_group(name).lag_entries == 1
+
+
+def test_a_replaced_member_commits_nothing(client, orders, shard):
+    session, name = client.session(), f"billing-{shard}"
+    with session.join_group(name, orders, max_idle=0.1) as stuck:
+        next(stuck)
+        with session.join_group(name, orders) as heir:
+            assert heir.batch(timeout=30)[0].data == b"a"
+            with pytest.raises(sennit.Replaced) as raised:
+                stuck.commit_with(shard, "stale")
+    assert raised.value.retryable and list(session.read(shard)) == []
+
+
+def test_mistakes_are_named(client, orders, shard):
+    session = client.session()
+    with pytest.raises(ValueError, match="begins with a letter"):
+        session.join_group("7up", orders)
+    with pytest.raises(sennit.GroupError, match="no group called"):
+        client.describe_group("nobody")
+    with session.join_group(f"billing-{shard}", orders) as member, pytest.raises(sennit.GroupError, match="needs an entry"):
+        member.commit_with(shard, "early")
+
+
+def test_asyncio_has_the_same_calls(cluster, orders, shard):
+    async def main():
+        client = await sennit.aio.connect(cluster.file)
+        async with await client.session().join_group(f"billing-{shard}", orders, follow=False) as member:
+            async for order in member:
+                await member.commit_with(shard, order.data.upper())
+        assert (await client.describe_group(f"billing-{shard}")).lag_entries == 0
+        assert [entry.data async for entry in await client.session().read(shard)] == [b"A", b"B", b"C"]
+
+    asyncio.run(main())
