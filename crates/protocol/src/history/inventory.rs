@@ -1,6 +1,6 @@
 //! What one node says that it holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_storage::HeldRange;
 use sennit_wire::{Generation, Index, Stamp, Stream, Summary, Wire};
@@ -49,19 +49,19 @@ impl RangeState {
 impl Holding {
     /// The range that has this record, or is going to.
     pub fn range_at(&self, index: Index) -> Option<&(HeldRange, RangeState)> {
-        let mut ranges = self.ranges.iter();
-        ranges.find(|(it, state)| it.first <= index && (index <= it.last || *state == RangeState::Growing))
+        let begun = &self.ranges[..self.ranges.partition_point(|(it, _)| it.first <= index)];
+        begun.last().filter(|(it, state)| index <= it.last || *state == RangeState::Growing)
     }
 }
 
 impl Inventory {
     /// `leaving` has a record of each range that this node is giving up in a merge.
-    pub fn take(host: &Host, replicas: &[Replica], leaving: &BTreeMap<Stream, Index>) -> Self {
+    pub fn take(host: &Host, replicas: &[Replica], leaving: &BTreeSet<(Stream, Index)>) -> Self {
         let mut streams = BTreeMap::new();
         for replica in replicas {
             for origin in host.cluster.origins() {
                 let stream = Stream { lane: replica.log().lane, origin };
-                let holding = holding(host, replica, stream, leaving.get(&stream).copied());
+                let holding = holding(host, replica, stream, leaving);
                 if !holding.ranges.is_empty() || holding.has_diverged {
                     streams.insert(stream, holding);
                 }
@@ -71,16 +71,16 @@ impl Inventory {
     }
 }
 
-fn holding(host: &Host, replica: &Replica, stream: Stream, leaving: Option<Index>) -> Holding {
+fn holding(host: &Host, replica: &Replica, stream: Stream, leaving: &BTreeSet<(Stream, Index)>) -> Holding {
     let log = replica.log();
     if log.has_diverged() {
         return Holding { has_diverged: true, ..Holding::default() };
     }
     let is_verified = replica.is_verified(host);
-    let state = |range: &HeldRange| match leaving {
+    let state = |range: &HeldRange| match leaving.range((stream, range.first)..=(stream, range.last)).next() {
         _ if !is_verified => RangeState::Unverified,
-        Some(index) if range.indexes().contains(&index) => RangeState::Leaving,
-        _ => RangeState::Sealed,
+        Some(_) => RangeState::Leaving,
+        None => RangeState::Sealed,
     };
     let mut ranges: Vec<_> = host.store.held_ranges(stream).map(|range| (range, state(&range))).collect();
 

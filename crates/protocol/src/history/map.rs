@@ -66,6 +66,16 @@ impl RangeMap {
         Self::holdings(host, stream).filter(move |(_, holding)| has_some(holding)).map(|(node, _)| node)
     }
 
+    /// The other nodes that can serve some of these records.
+    pub(super) fn holders_within(host: &Host, stream: Stream, indexes: RangeInclusive<Index>) -> Vec<NodeId> {
+        let overlaps = |(it, state): &(HeldRange, RangeState)| {
+            let reaches = *indexes.start() <= it.last || *state == RangeState::Growing;
+            state.is_verified() && it.first <= *indexes.end() && reaches
+        };
+        let holders = Self::holdings(host, stream).filter(|(_, it)| it.ranges.iter().any(overlaps));
+        holders.map(|(node, _)| node).filter(|node| *node != host.me.node).collect()
+    }
+
     /// How far any node knows the stream to be trimmed.
     pub fn trimmed(host: &Host, stream: Stream) -> Index {
         let active = host.map.placement(stream.lane).map(|placement| placement.active).unwrap_or_default();

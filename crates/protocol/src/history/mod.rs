@@ -15,7 +15,7 @@ mod map;
 mod plan;
 mod release;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -23,13 +23,13 @@ use sennit_storage::{HeldRange, Mark};
 use sennit_wire::{HistoryReport, Index, NodeId, Stream, Time, Wire};
 
 pub(crate) use self::inventory::doubtful_end;
-use self::inventory::{Holding, Inventory, RangeState};
+use self::inventory::{Inventory, RangeState};
 pub(crate) use self::map::RangeMap;
 use self::map::{Holder, InventoryVersion, SILENCE_TIMEOUT};
 use self::plan::Plan;
 pub(crate) use self::plan::Repair;
 use self::plan::admitted_clock;
-pub(crate) use self::release::{Releaser, VouchRequest};
+pub(crate) use self::release::{Releaser, Vouch, VouchRequest};
 use crate::host::Host;
 use crate::lane::Replica;
 use crate::message::Message;
@@ -43,7 +43,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 pub enum HistoryMessage {
     Inventory(Box<InventoryUpdate>),
     VouchRequest(VouchRequest),
-    Vouch { id: u64 },
+    Vouch(Vouch),
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -67,7 +67,7 @@ pub(crate) struct History {
     is_send_due: bool,
     acknowledged: BTreeMap<NodeId, InventoryVersion>,
     /// A record of each range that this node is giving up in a merge.
-    leaving: BTreeMap<Stream, Index>,
+    leaving: BTreeSet<(Stream, Index)>,
     releaser: Releaser,
     /// Requests to answer once all that had been written when they came is durable.
     vouch_requests: VecDeque<(Mark, NodeId, VouchRequest)>,
@@ -85,7 +85,7 @@ impl History {
             is_plan_stale: true,
             is_send_due: true,
             acknowledged: BTreeMap::new(),
-            leaving: BTreeMap::new(),
+            leaving: BTreeSet::new(),
             releaser: Releaser::default(),
             vouch_requests: VecDeque::new(),
             loss_count: 0,
@@ -113,8 +113,8 @@ impl History {
             HistoryMessage::VouchRequest(request) => {
                 self.vouch_requests.push_back((host.store.written(), from, request))
             }
-            HistoryMessage::Vouch { id } => {
-                if let Some(range) = self.releaser.handle_vouch(host.now, from, id, host.tuning.replicas) {
+            HistoryMessage::Vouch(vouch) => {
+                if let Some(range) = self.releaser.handle_vouch(host.now, from, vouch, host.tuning.replicas) {
                     self.release(host, range);
                 }
             }
@@ -153,8 +153,8 @@ impl History {
     pub fn advance(&mut self, host: &mut Host, replicas: &[Replica]) {
         let durable = host.store.durable();
         while let Some((_, from, request)) = self.vouch_requests.pop_front_if(|(mark, ..)| *mark <= durable) {
-            if self.can_vouch(host, replicas, &request) {
-                host.send(from, Message::History(HistoryMessage::Vouch { id: request.id }));
+            if let Some(vouch) = self.vouch(host, replicas, &request) {
+                host.send(from, Message::History(HistoryMessage::Vouch(vouch)));
             }
         }
         // A report must not call the history whole once this node knows better.
@@ -189,9 +189,10 @@ impl History {
     fn take_inventory(&mut self, host: &mut Host, replicas: &[Replica]) -> bool {
         let inventory = Inventory::take(host, replicas, &self.leaving);
         let room_bytes = if host.is_disk_full() { 0 } else { host.store.spare_bytes() };
-        let is_leaving =
-            |holding: &Holding| holding.ranges.iter().any(|(_, state)| *state == RangeState::Leaving);
-        self.leaving.retain(|stream, _| inventory.streams.get(stream).is_some_and(is_leaving));
+        self.leaving.retain(|(stream, index)| {
+            let range = inventory.streams.get(stream).and_then(|holding| holding.range_at(*index));
+            range.is_some_and(|(_, state)| *state == RangeState::Leaving)
+        });
         let own = host.ranges.nodes.get(&host.me.node);
         let has_changed = own.is_none_or(|own| own.inventory != inventory);
         let version = (host.me.run, own.map_or(0, |own| own.version.1) + u64::from(has_changed));
@@ -225,10 +226,15 @@ impl History {
     }
 
     fn begin_merges(&mut self, host: &mut Host) {
+        for (stream, indexes) in std::mem::take(&mut self.plan.blocked_merges) {
+            reached!("a merge that could not go on was given up");
+            self.leaving.retain(|(of, index)| *of != stream || !indexes.contains(index));
+            host.ranges.is_stale = true;
+        }
         for (stream, index) in std::mem::take(&mut self.plan.merges) {
             reached!("a small range was merged into its neighbours");
             tracing::debug!(lane = %stream.lane, origin = %stream.origin, index, "giving up a small range");
-            self.leaving.insert(stream, index);
+            self.leaving.insert((stream, index));
             host.ranges.is_stale = true;
         }
     }
@@ -242,25 +248,27 @@ impl History {
             let verified = host.map.placement(stream.lane).expect("only placed lanes are planned").active;
             let request = VouchRequest { id: host.random.u64(..), stream, first, last, verified };
             self.releaser.begin(host.now, request);
-            for node in RangeMap::holders(host, stream, first) {
+            for node in RangeMap::holders_within(host, stream, first..=last) {
                 host.send(node, Message::History(HistoryMessage::VouchRequest(request)));
             }
             return;
         }
     }
 
-    fn can_vouch(&self, host: &Host, replicas: &[Replica], request: &VouchRequest) -> bool {
+    fn vouch(&self, host: &Host, replicas: &[Replica], request: &VouchRequest) -> Option<Vouch> {
         let is_verified =
             |it: &Replica| it.is_verified(host) && it.log().verified_generation(host) >= request.verified;
-        let Some(replica) = replicas.get(usize::from(request.stream.lane.0)).filter(|it| is_verified(it))
-        else {
-            return false;
-        };
-        let first = request.first.max(replica.log().trimmed_through(request.stream.origin) + 1);
-        host.map.is_serving(host.me.node)
-            && self.releaser.may_vouch(host.now, request)
-            && doubtful_end(host, request.stream).is_none_or(|(doubtful, _)| request.last < doubtful)
-            && host.store.holds_durably(request.stream, first..=request.last)
+        let (stream, id) = (request.stream, request.id);
+        let replica = replicas.get(usize::from(stream.lane.0)).filter(|it| is_verified(it))?;
+        if !host.map.is_serving(host.me.node) || !self.releaser.may_vouch(host.now, request) {
+            return None;
+        }
+        let trimmed = (0, replica.log().trimmed_through(stream.origin));
+        let end = doubtful_end(host, stream).map_or(request.last, |(first, _)| request.last.min(first - 1));
+        let held = host.store.held(stream).map(|it| (request.first.max(*it.start()), end.min(*it.end())));
+        let is_durable = |&(first, last): &(Index, Index)| host.store.holds_durably(stream, first..=last);
+        let parts = held.filter(|(first, last)| first <= last).filter(is_durable).chain([trimmed]).collect();
+        Some(Vouch { id, parts })
     }
 
     fn release(&mut self, host: &mut Host, VouchRequest { stream, first, last, .. }: VouchRequest) {
@@ -297,13 +305,16 @@ fn releasable(host: &Host, stream: Stream, surplus: RangeInclusive<Index>) -> Op
         return surplus.contains(&last).then_some(tip + 1..=last);
     }
     let suspect = doubtful_end(host, stream).map_or(Index::MAX, |(first, _)| first);
+    let untrimmed = host.store.trim(stream).index() + 1;
     let follows_a_cut = |it: &HeldRange| {
-        host.store.pieces(stream, it.first - 1..=it.first - 1).any(|before| before.is_cut_short())
+        it.first > untrimmed
+            && host.store.pieces(stream, it.first - 1..=it.first - 1).any(|before| before.is_cut_short())
     };
     let is_within =
         |it: &HeldRange| surplus.contains(&it.last) && (it.end.clock <= admitted || it.first >= suspect);
     let pieces = host.store.pieces(stream, surplus.clone());
     let mut whole = pieces
+        .map(|it| HeldRange { first: it.first.max(untrimmed), ..it })
         .skip_while(|it| it.first < *surplus.start() || (it.first < suspect && follows_a_cut(it)))
         .take_while(is_within);
     let first = whole.next()?;

@@ -10,7 +10,7 @@ use sennit_storage::HeldRange;
 use sennit_wire::{HistoryReport, Index, NodeId, Stamp, Stream, Time, Wire, checksum};
 
 use super::inventory::{Holding, RangeState};
-use super::map::RangeMap;
+use super::map::{Holder, RangeMap};
 use crate::host::Host;
 use crate::shipping::Neighbours;
 
@@ -23,6 +23,8 @@ pub(super) struct Plan {
     pub surpluses: Vec<(Stream, RangeInclusive<Index>)>,
     /// The last record of each range that this node should give up, to keep the map small.
     pub merges: Vec<(Stream, Index)>,
+    /// The ranges that it was giving up and should keep, since no neighbour can take them.
+    pub blocked_merges: Vec<(Stream, RangeInclusive<Index>)>,
     pub report: HistoryReport,
 }
 
@@ -46,6 +48,8 @@ struct Range {
     holders: Vec<NodeId>,
     /// Those of them that are going to keep it.
     keepers: Vec<NodeId>,
+    /// The holders that are sure to have it. A range is still called growing for a while after its node has left the lane.
+    sure_holders: Vec<NodeId>,
     /// How many of the holders are members that have nothing yet. They may leap over it.
     promised: usize,
     /// How many nodes that are up may have it, and will soon know.
@@ -120,19 +124,20 @@ impl StreamPlanner<'_> {
             self.host.map.placement(stream.lane).is_some_and(|it| it.nodes().all(is_growing));
         // A member that has yet to be given a new region's name reports nothing of its streams.
         plan.report.is_complete &= is_settled || stream.origin != self.host.origin;
-        for range in self.ranges() {
-            self.count_needed(&range, &mut plan.report);
+        let ranges = self.ranges();
+        for range in &ranges {
+            self.count_needed(range, &mut plan.report);
             // The members have everything from the frontier on, or are getting it.
             if range.first < frontier {
-                self.count_short(&range, &mut plan.report);
+                self.count_short(range, &mut plan.report);
                 is_settled &= range.keepers.len() >= self.wanted;
-                if self.repairers(&range, plan.report.unheard.len()).contains(&me) {
-                    let Range { first, last, .. } = range;
+                if self.repairers(range, plan.report.unheard.len()).contains(&me) {
+                    let Range { first, last, .. } = *range;
                     let copies = range.holders.len();
                     plan.repairs.push(Repair { stream, first, last, is_requested: false, copies });
                 }
             }
-            if self.is_surplus_here(&range) {
+            if self.is_surplus_here(range) {
                 match plan
                     .surpluses
                     .last_mut()
@@ -144,9 +149,12 @@ impl StreamPlanner<'_> {
             }
         }
         plan.report.ranges += self.all_ranges().count() as u64;
-        if let Some((_, range)) = self.range_to_merge().filter(|(node, _)| is_settled && *node == me) {
-            plan.merges.push((stream, range.last));
+        if is_settled {
+            plan.merges.extend(self.ranges_to_merge(&ranges).into_iter().map(|range| (stream, range.last)));
         }
+        let leaving = self.all_ranges().filter(|it| it.0 == me && it.2 == RangeState::Leaving);
+        let blocked = leaving.filter(|(_, held, _)| !self.can_merge(me, held, &ranges));
+        plan.blocked_merges.extend(blocked.map(|(_, held, _)| (stream, held.indexes())));
     }
 
     fn all_ranges(&self) -> impl Iterator<Item = (NodeId, &HeldRange, RangeState)> {
@@ -172,8 +180,18 @@ impl StreamPlanner<'_> {
     fn describe(&self, first: Index, last: Index) -> Range {
         let may_have = |holding: &&Option<&Holding>| holding.is_none_or(|it| it.range_at(first).is_some());
         let absent = self.absent.iter().filter(may_have).count();
-        let (holders, keepers) = Default::default();
-        let mut range = Range { first, last, bytes: 0, holders, keepers, promised: 0, unverified: 0, absent };
+        let (holders, keepers, sure_holders) = Default::default();
+        let mut range = Range {
+            first,
+            last,
+            bytes: 0,
+            holders,
+            keepers,
+            sure_holders,
+            promised: 0,
+            unverified: 0,
+            absent,
+        };
         for (node, holding) in &self.holdings {
             let Some((held, state)) = holding.range_at(first) else { continue };
             if !state.is_verified() {
@@ -186,14 +204,16 @@ impl StreamPlanner<'_> {
             range
                 .keepers
                 .extend((*state != RangeState::Leaving && self.host.map.is_serving(*node)).then_some(*node));
+            let is_member = self.host.map.placement(self.stream.lane).is_some_and(|it| it.has_node(*node));
+            range.sure_holders.extend((last <= held.last || is_member).then_some(*node));
         }
         range
     }
 
     /// The holders that are not draining. One that is merging the range away keeps it until enough others have
-    /// it, which may be never, so a drain must not wait for that.
+    /// it, so a drain need not wait for that.
     fn staying(&self, range: &Range) -> impl Iterator<Item = NodeId> {
-        range.holders.iter().copied().filter(|node| self.host.map.is_serving(*node))
+        range.sure_holders.iter().copied().filter(|node| self.host.map.is_serving(*node))
     }
 
     fn count_short(&self, range: &Range, report: &mut HistoryReport) {
@@ -231,11 +251,7 @@ impl StreamPlanner<'_> {
             let holding = holder.inventory.streams.get(&self.stream);
             let holds = |index| holding.is_some_and(|it| it.range_at(index).is_some());
             let (before, after) = (holds(range.first - 1), holds(range.last + 1));
-            let has_room = holder.room_bytes > range.bytes && !host.map.set_aside.contains(&node);
-            let is_member =
-                holding.is_some_and(|it| it.ranges.iter().any(|(_, state)| *state == RangeState::Growing));
-            let is_able =
-                host.map.is_serving(node) && (is_member || !RangeMap::is_tainted(holder, self.stream.lane));
+            let (has_room, is_able) = (self.has_room(node, holder, range), self.may_copy(node, holder));
             // A merge must add no range. Nor should a small hole in a node's own range become one elsewhere.
             let fit = if is_merge { (before, after) } else { (before && after, false) };
             if is_able && !holds(range.first) && (!is_merge || (has_room && (before || after))) {
@@ -245,6 +261,16 @@ impl StreamPlanner<'_> {
         let chosen = self.choose(candidates, &range.keepers, missing);
         let adds_no_clash = |node: &NodeId| self.clashes(*node, &range.keepers) <= self.leaver_clashes(range);
         chosen.into_iter().filter(|node| !is_merge || adds_no_clash(node)).collect()
+    }
+
+    fn has_room(&self, node: NodeId, holder: &Holder, range: &Range) -> bool {
+        holder.room_bytes > range.bytes && !self.host.map.set_aside.contains(&node)
+    }
+
+    fn may_copy(&self, node: NodeId, holder: &Holder) -> bool {
+        let mut ranges = holder.inventory.streams.get(&self.stream).into_iter().flat_map(|it| &it.ranges);
+        let is_member = ranges.any(|(_, state)| *state == RangeState::Growing);
+        self.host.map.is_serving(node) && (is_member || !RangeMap::is_tainted(holder, self.stream.lane))
     }
 
     fn is_surplus_here(&self, range: &Range) -> bool {
@@ -271,19 +297,58 @@ impl StreamPlanner<'_> {
         kept.len() == replicas && !kept.contains(&me)
     }
 
-    /// The smallest sealed range, if the stream has too many and none is being merged.
-    fn range_to_merge(&self) -> Option<(NodeId, &HeldRange)> {
-        let is_due = self.all_ranges().count() > self.host.tuning.max_ranges as usize
-            && self.all_ranges().all(|(.., state)| state != RangeState::Leaving);
+    /// If the stream has too many ranges and none is being merged, the smallest must go. One node gives up its share
+    /// of them at a time, so that each has a full set of neighbours. This is that share, if the node is this one.
+    fn ranges_to_merge(&self, ranges: &[Range]) -> Vec<&HeldRange> {
+        let excess = self.all_ranges().count().saturating_sub(self.host.tuning.max_ranges as usize);
+        if excess == 0 || self.all_ranges().any(|(.., state)| state == RangeState::Leaving) {
+            return Vec::new();
+        }
+        let admitted = admitted_clock(self.host, self.stream);
         let is_movable = |(node, range, state): &(NodeId, &HeldRange, RangeState)| {
-            is_due
-                && *state == RangeState::Sealed
-                && self.host.map.is_serving(*node)
-                && range.end.clock <= admitted_clock(self.host, self.stream)
+            *state == RangeState::Sealed && self.host.map.is_serving(*node) && range.end.clock <= admitted
         };
-        let smallest =
-            self.all_ranges().filter(is_movable).min_by_key(|(node, it, _)| (it.bytes, *node, it.first));
-        smallest.map(|(node, range, _)| (node, range))
+        let mut movable: Vec<_> =
+            self.all_ranges().filter(is_movable).map(|(node, it, _)| (node, it)).collect();
+        movable.sort_by_key(|(node, it)| (it.bytes, *node, it.first));
+        let mut smallest = movable
+            .into_iter()
+            .filter(|(node, held)| self.can_merge(*node, held, ranges))
+            .take(excess)
+            .peekable();
+        let me = self.host.me.node;
+        if smallest.peek().is_none_or(|(node, _)| *node != me) {
+            return Vec::new();
+        }
+        smallest.filter(|(node, _)| *node == me).map(|(_, held)| held).collect()
+    }
+
+    /// Whether neighbours can take all of a node's range, working from one end or the other, and leave each
+    /// record in as many zones as before.
+    fn can_merge(&self, leaver: NodeId, held: &HeldRange, ranges: &[Range]) -> bool {
+        let parts = ranges.iter().filter(|it| held.first <= it.first && it.last <= held.last);
+        let take = |earlier: Vec<NodeId>, part: &Range| self.heirs(leaver, part, &earlier);
+        parts.clone().try_fold(Vec::new(), take).or_else(|| parts.rev().try_fold(Vec::new(), take)).is_some()
+    }
+
+    /// The nodes that could take the leaver's place for this part, if `earlier` could for the one next to it.
+    /// It is empty if the part needs no more copies, and None if it needs one that no node can take.
+    fn heirs(&self, leaver: NodeId, part: &Range, earlier: &[NodeId]) -> Option<Vec<NodeId>> {
+        let keepers: Vec<_> = part.keepers.iter().copied().filter(|node| *node != leaver).collect();
+        if keepers.len() >= self.wanted {
+            return Some(Vec::new());
+        }
+        let is_heir = |&(node, holder): &(NodeId, &Holder)| {
+            let holding = holder.inventory.streams.get(&self.stream);
+            let holds = |index| holding.is_some_and(|it| it.range_at(index).is_some());
+            (earlier.contains(&node) || holds(part.first - 1) || holds(part.last + 1))
+                && !holds(part.first)
+                && self.clashes(node, &keepers) <= self.clashes(leaver, &keepers)
+                && self.has_room(node, holder, part)
+                && self.may_copy(node, holder)
+        };
+        let heirs: Vec<_> = RangeMap::live(self.host).filter(is_heir).map(|(node, _)| node).collect();
+        (keepers.len() + heirs.len() >= self.wanted).then_some(heirs)
     }
 
     /// Takes `count` of the candidates. Each has a flag that makes it a last resort, and a rank that decides

@@ -2,12 +2,16 @@
 //!
 //! ```text
 //! releaser: stops vouching for the range ──VouchRequest──▶ each other holder
-//!           deletes it, if `replicas` ◀──────Vouch──────── has it on disk, and is not releasing it
+//!           deletes it, if each record ◀─────Vouch──────── names the parts that it has on disk,
+//!           has `replicas` vouchers                        unless it is releasing some of them
 //! ```
+//!
+//! The records need not all have the same vouchers. A node releases whole extents, and other nodes' ranges end anywhere.
 //!
 //! H2: `replicas` copies remain, however many nodes release at once. Of those that succeed, take the one
 //! that began last. Its vouchers had not begun when they answered, so they are not among them.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -27,6 +31,13 @@ pub(crate) struct VouchRequest {
     pub verified: Generation,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Wire)]
+pub(crate) struct Vouch {
+    pub id: u64,
+    /// The first and last index of each part that the voucher has, or knows to be trimmed.
+    pub parts: Vec<(Index, Index)>,
+}
+
 /// One node's releases, of which there is one at a time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Releaser {
@@ -37,7 +48,7 @@ pub(crate) struct Releaser {
 struct PendingRelease {
     request: VouchRequest,
     deadline: Time,
-    vouchers: Vec<NodeId>,
+    vouched: BTreeMap<NodeId, Vec<(Index, Index)>>,
 }
 
 impl VouchRequest {
@@ -54,7 +65,8 @@ impl Releaser {
 
     /// Gives up any earlier release.
     pub fn begin(&mut self, now: Time, request: VouchRequest) {
-        self.pending = Some(PendingRelease { request, deadline: now + VOUCH_TIMEOUT, vouchers: Vec::new() });
+        self.pending =
+            Some(PendingRelease { request, deadline: now + VOUCH_TIMEOUT, vouched: BTreeMap::new() });
     }
 
     /// Whether a node that holds the range may say so.
@@ -65,11 +77,28 @@ impl Releaser {
     }
 
     /// Returns the range once it may be deleted.
-    pub fn handle_vouch(&mut self, now: Time, from: NodeId, id: u64, replicas: u8) -> Option<VouchRequest> {
-        let pending = self.pending.as_mut().filter(|it| it.request.id == id && now < it.deadline)?;
-        if !pending.vouchers.contains(&from) {
-            pending.vouchers.push(from);
-        }
-        self.pending.take_if(|it| it.vouchers.len() >= replicas.into()).map(|it| it.request)
+    pub fn handle_vouch(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        vouch: Vouch,
+        replicas: u8,
+    ) -> Option<VouchRequest> {
+        let pending = self.pending.as_mut().filter(|it| it.request.id == vouch.id && now < it.deadline)?;
+        pending.vouched.insert(from, vouch.parts);
+        self.pending.take_if(|it| it.fewest_vouchers() >= replicas.into()).map(|it| it.request)
+    }
+}
+
+impl PendingRelease {
+    /// Of any one record. Their number can fall only where some part ends.
+    fn fewest_vouchers(&self) -> usize {
+        let vouchers = |index: Index| {
+            let has_it = |&(first, last): &(Index, Index)| first <= index && index <= last;
+            self.vouched.values().filter(|parts| parts.iter().any(has_it)).count()
+        };
+        let after_ends = self.vouched.values().flatten().map(|(_, last)| last.saturating_add(1));
+        let later = after_ends.filter(|index| self.request.indexes().contains(index));
+        later.map(vouchers).fold(vouchers(self.request.first), usize::min)
     }
 }
