@@ -30,6 +30,14 @@ heads in its first second. It took each node's work from the balancer's smoothed
 which have the same lane. Work is now measured over the same half second, and a late link is compared with the median node, and only a late disk with the busiest. A healthy node that is the first to fill its link can still be mistaken.
 It then passes its probes, and is back in 2 s.
 
+Scripts for the targets (`crates/sim/tests/history.rs`) found three more faults.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Syncs of 200 ms were not found within 1 s | A busy disk then answers a head every 400 ms, and all of three moments had to be slow. | Two of three are enough. |
+| When all disks slowed at once, one node was set aside | Some floor is the first to rise. | The usual delay goes by each node's latest delay too. |
+| When all links were overloaded, a head was set aside for holding up its lane | Any follower that was `failure_timeout` behind was blamed. | If that is usual in the region, the lane must also have stopped. |
+
 ## Taking it back
 
 A probe sends 128 KiB each way and waits for an fsync. The same probe goes to a healthy node, and the network and the disk are compared separately, or

@@ -32,7 +32,7 @@ use self::map::{Service, Version};
 use self::planner::Planner;
 use self::roll::Roll;
 pub(crate) use self::slow::CommitDelays;
-use self::slow::{Probe, Prober, RecentWork};
+use self::slow::{MemberDelay, Probe, Prober, RecentWork};
 
 use crate::config::TICK;
 use crate::host::Host;
@@ -87,7 +87,7 @@ pub(crate) struct Health {
     pub disk_busy_ms: u64,
     pub disk_full: bool,
     /// For each member of the lanes that it leads, how long that one has lately kept taking to sync records.
-    pub delays_us: Vec<(NodeId, u64)>,
+    pub delays_us: Vec<MemberDelay>,
     /// From the prober: for how long each node that is set aside has passed its probes.
     pub passing_ms: Vec<(NodeId, u64)>,
     /// Every lane of which it has any records, in order.

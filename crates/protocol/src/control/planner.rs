@@ -13,7 +13,7 @@ use super::balance::Balance;
 use super::map::{Exclusion, Incarnation, Map, Member, Placement, Service};
 use super::roll::Roll;
 use super::scene::{Scene, fewest};
-use super::slow::slow_nodes;
+use super::slow::{is_usual, slow_nodes};
 use crate::host::Host;
 use crate::rollback::Comparison;
 use crate::shipping::Neighbours;
@@ -387,7 +387,8 @@ impl Planner {
             *standstill = (tip, now);
         }
         if now - standstill.1 < STANDSTILL
-            && !map.set_aside.is_empty()
+            && (!map.set_aside.is_empty()
+                || is_usual(scene, &map.set_aside, scene.host.tuning.failure_timeout))
             && !blamed.iter().any(|node| map.set_aside.contains(node) || scene.is_disk_slow(*node))
         {
             return Vec::new();

@@ -46,6 +46,14 @@ fn late_after(usual: Duration) -> Duration {
 #[derive(Default)]
 pub(crate) struct CommitDelays(BTreeMap<NodeId, VecDeque<(Time, Duration)>>);
 
+/// What a head reports of one member, which may be itself.
+#[derive(Clone, Copy, Debug, sennit_wire::Wire)]
+pub(crate) struct MemberDelay {
+    member: NodeId,
+    floor_us: u64,
+    latest_us: u64,
+}
+
 impl CommitDelays {
     pub fn record(&mut self, now: Time, member: NodeId, took: Duration) {
         let moments = self.0.entry(member).or_default();
@@ -58,14 +66,18 @@ impl CommitDelays {
         }
     }
 
-    pub fn floors_us(&self, now: Time) -> Vec<(NodeId, u64)> {
+    pub fn report(&self, now: Time) -> Vec<MemberDelay> {
         let known =
             self.0.iter().filter(|(_, it)| it.len() >= FLOOR_MOMENTS && now - it[0].0 < FLOOR_TIMEOUT);
         let floor_us = |moments: &VecDeque<(Time, Duration)>| {
             let mut delays: Vec<_> = moments.iter().map(|(_, took)| took.as_micros() as u64).collect();
-            *delays.select_nth_unstable((moments.len() - 1) / 3).1
+            *delays.select_nth_unstable(moments.len() / 3).1
         };
-        known.map(|(node, moments)| (*node, floor_us(moments))).collect()
+        let describe = |(member, moments): (&NodeId, &VecDeque<(Time, Duration)>)| {
+            let latest_us = moments.back().map_or(0, |(_, took)| took.as_micros() as u64);
+            MemberDelay { member: *member, floor_us: floor_us(moments), latest_us }
+        };
+        known.map(describe).collect()
     }
 
     /// What was measured before a node was set aside says nothing of it afterwards.
@@ -94,6 +106,7 @@ struct Delay {
     head: NodeId,
     member: NodeId,
     took: Duration,
+    latest: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,12 +118,7 @@ enum Role {
 /// The nodes whose lateness is not explained by their load. Those already `set_aside` are left out.
 pub(super) fn slow_nodes(scene: &Scene, set_aside: &BTreeSet<NodeId>) -> Vec<NodeId> {
     let counts = |node: &NodeId| scene.alive.contains_key(node) && !set_aside.contains(node);
-    let mut delays = Vec::new();
-    for &head in scene.alive.keys().filter(|node| counts(node)) {
-        let floors = scene.heartbeat(head).into_iter().flat_map(|it| &it.health.delays_us);
-        let delay = |&(member, took_us)| Delay { head, member, took: Duration::from_micros(took_us) };
-        delays.extend(floors.filter(|(member, _)| counts(member)).map(delay));
-    }
+    let delays = reported_delays(scene, set_aside);
     let Some(limit) = late_limit(&delays) else { return Vec::new() };
     let late = late_nodes(&delays, limit);
     let work = |node: &NodeId| scene.heartbeat(*node).map_or(0, |it| it.work_bytes_per_s);
@@ -129,9 +137,30 @@ pub(super) fn slow_nodes(scene: &Scene, set_aside: &BTreeSet<NodeId>) -> Vec<Nod
     late.iter().copied().filter(is_slow).collect()
 }
 
+/// Whether the whole region's commits are so slow that a member which keeps its lane waiting for `delay` is not late.
+pub(super) fn is_usual(scene: &Scene, set_aside: &BTreeSet<NodeId>, delay: Duration) -> bool {
+    late_limit(&reported_delays(scene, set_aside)).is_some_and(|limit| delay <= limit)
+}
+
+fn reported_delays(scene: &Scene, set_aside: &BTreeSet<NodeId>) -> Vec<Delay> {
+    let counts = |node: &NodeId| scene.alive.contains_key(node) && !set_aside.contains(node);
+    let mut delays = Vec::new();
+    for &head in scene.alive.keys().filter(|node| counts(node)) {
+        let floors = scene.heartbeat(head).into_iter().flat_map(|it| &it.health.delays_us);
+        let delay = |&MemberDelay { member, floor_us, latest_us }| {
+            let [took, latest] = [floor_us, latest_us].map(Duration::from_micros);
+            Delay { head, member, took, latest }
+        };
+        delays.extend(floors.filter(|it| counts(&it.member)).map(delay));
+    }
+    delays
+}
+
 fn late_limit(delays: &[Delay]) -> Option<Duration> {
     // A node's own disk has no link before it, so that delay would make all others seem long.
-    let mut times: Vec<_> = delays.iter().filter(|it| it.head != it.member).map(|it| it.took).collect();
+    let others = delays.iter().filter(|it| it.head != it.member);
+    // When all slow down at once, some floor is the first to rise. By then the latest delays all have.
+    let mut times: Vec<_> = others.map(|it| it.took.max(it.latest)).collect();
     times.sort_unstable();
     times.get(times.len() / 4).copied().map(late_after)
 }
@@ -278,6 +307,7 @@ mod tests {
             head: NodeId(head),
             member: NodeId(member),
             took: Duration::from_millis(took_ms),
+            latest: Duration::from_millis(took_ms),
         };
         let delays: Vec<_> = pairs.iter().map(delay).collect();
         late_nodes(&delays, late_limit(&delays).unwrap()).into_iter().map(|node| node.0).collect()
@@ -309,12 +339,12 @@ mod tests {
         let (mut delays, at) = (CommitDelays::default(), |ms| Time(0) + Duration::from_millis(ms));
         let mut floor_ms = |now_ms, took_ms| {
             (0..16).for_each(|_| delays.record(at(now_ms), NodeId(1), Duration::from_millis(took_ms)));
-            delays.floors_us(at(now_ms)).first().map(|(_, us)| us / 1000)
+            delays.report(at(now_ms)).first().map(|it| it.floor_us / 1000)
         };
-        let floors = [(0, 1), (100, 1), (200, 1), (900, 300), (1100, 200), (1300, 200)];
+        let floors = [(0, 1), (100, 1), (200, 1), (900, 300), (1000, 1), (1100, 1), (1500, 200), (1900, 200)];
         assert_eq!(
             floors.map(|(now, took)| floor_ms(now, took)),
-            [None, None, Some(1), Some(1), Some(1), Some(200)]
+            [None, None, Some(1), Some(1), Some(1), Some(1), Some(1), Some(200)]
         );
     }
 }

@@ -25,7 +25,7 @@ impl Server {
             leaving: self.life != Life::Serving,
             disk_busy_ms: self.disk_busy_ms(),
             disk_full: host.is_disk_full(),
-            delays_us: host.commit_delays.floors_us(host.now),
+            delays_us: host.commit_delays.report(host.now),
             passing_ms: Vec::new(),
             lanes: known.map(|replica| replica.news(host, Copies::is_whole(host, replica.log()))).collect(),
         }
