@@ -22,6 +22,8 @@ pub enum Event {
     /// Everything written so far reaches the disk.
     Sync,
     Wait(Duration),
+    /// It asks for the lane's state, as it would if the range map gave it some history to copy.
+    Repair(Lane),
 }
 
 #[derive(Clone, Debug)]
@@ -129,6 +131,10 @@ impl Process {
                 }
             }
             Event::Wait(duration) => self.now.time = self.now.time + duration,
+            Event::Repair(lane) => {
+                let (host, replicas) = self.server.parts();
+                replicas[usize::from(lane.0)].request_state(host);
+            }
         }
         self.server.advance(self.now);
         let mut effects: Vec<_> =

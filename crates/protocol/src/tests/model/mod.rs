@@ -5,6 +5,7 @@
 //! the region is healed, and must then finish all that was begun.
 
 mod memo;
+mod release;
 mod world;
 
 use rustc_hash::FxHashSet;
@@ -30,6 +31,9 @@ pub struct Bounds {
     any_order: bool,
     faults: Faults,
     exclusions: Option<Exclusions>,
+    /// Whether all of a generation's disks may be wiped, once the controller knows that it has committed. The lane may
+    /// then wait for ever, so healing demands only that it loses nothing.
+    wipes_all: bool,
     tuning: Tuning,
 }
 
@@ -59,13 +63,26 @@ pub struct Faults {
     retries: u8,
     ends: u8,
     timeouts: u8,
+    /// A node outside the lane takes its state, as it would to repair history.
+    repairs: u8,
 }
 
 impl Faults {
-    /// So many, of any kinds.
+    /// So many, of any kinds but repairs.
     const fn any(count: u8) -> Self {
         let [delays, repeats, pauses, restarts, generations, retries, ends, timeouts] = [count; 8];
-        Self { in_all: count, delays, repeats, pauses, restarts, generations, retries, ends, timeouts }
+        Self {
+            in_all: count,
+            delays,
+            repeats,
+            pauses,
+            restarts,
+            generations,
+            retries,
+            ends,
+            timeouts,
+            repairs: 0,
+        }
     }
 
     /// For listing the kinds that are wanted.
@@ -82,6 +99,7 @@ impl Faults {
             Action::Retry(_) => &mut self.retries,
             Action::AskEnd { .. } => &mut self.ends,
             Action::Timeout(_) => &mut self.timeouts,
+            Action::Repair(_) => &mut self.repairs,
         } -= 1;
         self.in_all -= 1;
         if self.in_all == 0 {
@@ -160,6 +178,7 @@ fn lane(faults: Faults) -> Bounds {
         any_order: false,
         faults,
         exclusions: None,
+        wipes_all: false,
         tuning: Tuning::default(),
     }
 }
@@ -175,6 +194,7 @@ fn wide_lane(faults: Faults) -> Bounds {
         any_order: false,
         faults,
         exclusions: None,
+        wipes_all: false,
         tuning: Tuning::default(),
     }
 }
@@ -190,6 +210,7 @@ fn two_lanes(faults: Faults) -> Bounds {
         any_order: false,
         faults,
         exclusions: None,
+        wipes_all: false,
         tuning: Tuning::default(),
     }
 }
@@ -231,6 +252,13 @@ fn a_lane_survives_two_new_generations_and_a_pause() {
 #[test]
 fn a_deposed_head_gives_no_stale_end() {
     check(lane(Faults { pauses: 1, generations: 1, ends: 1, ..Faults::NO_OTHERS }));
+}
+
+/// H4.
+#[test]
+fn a_state_that_was_taken_for_repair_does_not_open_a_lane_whose_members_are_all_wiped() {
+    let faults = Faults { repairs: 1, restarts: 2, generations: 1, ..Faults::NO_OTHERS };
+    check(Bounds { wipes_all: true, rosters: vec![vec![vec![2, 0], vec![1, 2]]], ..lane(faults) });
 }
 
 /// Only rosters with no member in common can show that a seal is needed.
@@ -455,6 +483,21 @@ mod large {
             (it.missing, it.forms_controller) = (rosters(5, 1..=2), false);
             it.missing.retain(|nodes| nodes.is_sorted());
         }));
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_state_that_was_taken_for_repair_is_survived_with_a_repeat_two_restarts_and_a_new_generation() {
+        let faults = Faults { repairs: 1, repeats: 1, restarts: 2, generations: 1, ..Faults::NO_OTHERS };
+        check(Bounds { wipes_all: true, ..lane(faults) });
+    }
+
+    /// H4.
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_state_that_was_taken_for_repair_is_survived_around_restarts_and_a_new_generation() {
+        check(lane(Faults { repairs: 1, restarts: 2, generations: 1, ..Faults::NO_OTHERS }));
+        check(lane(Faults { repairs: 1, delays: 1, restarts: 1, generations: 1, ..Faults::NO_OTHERS }));
     }
 
     #[test]

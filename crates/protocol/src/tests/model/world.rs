@@ -20,6 +20,9 @@ const TIMEOUTS: [Duration; 2] = [Duration::from_millis(100), Duration::from_mill
 /// How many short timeouts a healed region has in which to finish.
 const HEALING_ROUNDS: usize = 30;
 
+/// How many a lane that should wait is given in which to go on.
+const WAITING_ROUNDS: usize = 3;
+
 /// An event, and the node that it is for.
 type Pending = (u16, Id);
 
@@ -78,6 +81,8 @@ pub enum Action {
         lane: u16,
     },
     Timeout(Pending),
+    /// The node hears which generation of lane 0 has committed, and asks for its state.
+    Repair(u16),
 }
 
 pub struct Model {
@@ -124,6 +129,9 @@ impl Model {
             .zip(empty)
             .map(|(local, empty)| [model.memo.locals[*local].disk, empty])
             .collect();
+        if bounds.wipes_all {
+            model.confirm(&mut world);
+        }
         model.submit(&mut world);
         model.tidy(&mut world);
         (model, world)
@@ -158,10 +166,15 @@ impl Model {
             if left.restarts > 0 {
                 // The promise is for a generation that keeps one member's disk.
                 let may_lose = self.keeps_a_disk(world, world.lost | 1 << node, world.missing);
-                let disks =
-                    if may_lose { &[Disk::Whole, Disk::Old, Disk::Empty][..] } else { &[Disk::Whole] };
+                let disks = match may_lose {
+                    _ if self.bounds.wipes_all => &[Disk::Whole, Disk::Empty][..],
+                    true => &[Disk::Whole, Disk::Old, Disk::Empty],
+                    false => &[Disk::Whole],
+                };
                 actions.extend(disks.iter().map(|disk| Action::Restart(node, *disk)));
             }
+            let is_outside = !self.maps[world.map].0.lanes[0].has_node(NodeId(node));
+            actions.extend((left.repairs > 0 && is_outside).then_some(Action::Repair(node)));
             let lanes = (0..).zip(&self.memo.locals[*local].lanes);
             for lane in lanes.filter(|(_, (_, leads))| *leads).map(|(lane, _)| lane) {
                 let appends = self.bounds.appends.iter().zip(&self.appends);
@@ -279,6 +292,11 @@ impl Model {
                 self.place(world, lane, &self.bounds.rosters[usize::from(lane)][roster].clone(), informed)
             }
             Action::Exclude { missing, roster } => self.exclude(world, missing, roster)?,
+            Action::Repair(node) => {
+                self.confirm(world);
+                let events = [self.maps[world.map].1, self.memo.event(Event::Repair(Lane(0)))];
+                events.into_iter().try_for_each(|event| self.happen(world, (node, event)))?;
+            }
             Action::AskEnd { node, lane } => {
                 let request =
                     self.memo.event(Event::Request(self.memo.truths[world.truth].ask_end(Lane(lane))));
@@ -345,6 +363,15 @@ impl Model {
         world.queue.extend(others.map(|node| (node, self.maps[world.map].1)));
     }
 
+    /// The controller hears which generation of lane 0 has committed.
+    fn confirm(&mut self, world: &mut World) {
+        let (mut map, _, rosters) = self.maps[world.map].clone();
+        map.lanes[0].confirm(self.memo.truths[world.truth].active(Lane(0)));
+        map.version.number += 1;
+        let event = self.memo.event(announcement(&map));
+        world.map = self.maps.id((map.to_bytes(), rosters.clone()), (map, event, rosters));
+    }
+
     fn submit(&mut self, world: &mut World) {
         for (append, event) in self.bounds.appends.iter().zip(&self.appends) {
             world
@@ -369,6 +396,9 @@ impl Model {
     /// Replaces restarted members and lets time pass. All that was begun must end with no help from
     /// a client, and then every retry must be acknowledged, or lose to an entry that was.
     pub fn heal(&mut self, mut world: World) -> Verdict {
+        if self.bounds.wipes_all {
+            self.confirm(&mut world);
+        }
         for (lane, placement) in (0..).zip(self.maps[world.map].0.lanes.clone()) {
             let is_running = |it: &Member| self.memo.locals[world.locals[usize::from(it.node.0)]].me == *it;
             if !placement.roster.members.iter().all(is_running) {
@@ -383,6 +413,12 @@ impl Model {
         world.queue.extend(
             (0..self.bounds.nodes).flat_map(|node| [(node, self.maps[world.map].1), (node, self.sync)]),
         );
+        if self.bounds.wipes_all {
+            return (0..WAITING_ROUNDS).try_for_each(|_| {
+                world.queue.extend((0..self.bounds.nodes).map(|node| (node, self.timeouts[0])));
+                self.drain(&mut world)
+            });
+        }
         self.await_that(&mut world, |model, world| {
             let (truth, mut lanes) =
                 (&model.memo.truths[world.truth], (0..).zip(&model.maps[world.map].0.lanes));
