@@ -6,7 +6,7 @@ use std::time::Duration;
 use sennit::{ReadError, Start, Until};
 use sennit_wire::{Origin, Stream};
 
-use crate::check::{health, kept};
+use crate::check::{health, holdings, kept};
 use crate::dice::ms;
 use crate::faults::Faults;
 use crate::{AppendId, ReaderId, SessionId, World};
@@ -175,7 +175,7 @@ fn demand_rest(world: &mut World, faults: &Faults, rest: Duration) {
         }
         match world.now() - since < rest {
             true => Some(format!("an idle cluster keeps writing: node {writer:?}")),
-            false => health::obstacle(world).or_else(|| {
+            false => health::obstacle(world).or_else(|| holdings::untidy_stream(world)).or_else(|| {
                 world.status().problems.first().map(|problem| format!("status is not healthy: {problem}"))
             }),
         }

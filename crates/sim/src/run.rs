@@ -13,7 +13,7 @@ use sennit_wire::Time;
 
 use crate::check::flow::Flow;
 use crate::dice::{Dice, ms};
-use crate::faults::{Fault, Faults, Operator, Recipe};
+use crate::faults::{Fault, Faults, Operator, Recipe, Roaming};
 use crate::surge::{self, Surge};
 use crate::topics::TopicWork;
 use crate::workload::Workload;
@@ -79,14 +79,20 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
         surge.tune(&mut shape.tuning);
         length = length.max(ms(5000));
     }
+    let is_roaming = Roaming::is_in(seed) && !is_gentle;
+    if is_roaming {
+        Roaming::prepare(&mut random, &mut shape, &mut mix);
+        length = Roaming::LENGTH;
+    }
     let has_operator = Operator::is_in(seed);
     let mut operator = has_operator.then(|| Operator::new(random.fork(), seed));
     operator.iter_mut().for_each(|operator| operator.prepare(&mut shape, &mut mix));
-    if surge.is_some() || has_operator {
+    if surge.is_some() || has_operator || is_roaming {
         // More clients than a lane remembers would rightly be told "too old" for ever.
         shape.tuning.remembered = shape.tuning.remembered.max(64);
     }
     *choices = format!("{shape}\n{length:?} of {mix:?}, surge: {surge:?}, operator: {has_operator}");
+    choices.push_str(if is_roaming { ", and its lanes roam" } else { "" });
 
     let mut world = World::new(shape, random.u64(..));
     world.allow_unfired_faults();
@@ -99,6 +105,9 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     let mut workload = Workload::new(&mut world, random.fork(), length);
     workload.topics = TopicWork::of(seed);
     let mut faults = Faults::new(&world, random.fork(), mix, length);
+    if is_roaming {
+        faults.begin_roaming(&mut world);
+    }
     let surge = surge.map(|kind| Surge::new(&mut world, random.fork(), kind, length));
     let mut flow = Flow::default();
     torment(&mut world, &mut workload, surge, operator.as_mut(), &mut faults, &mut flow, length);
@@ -119,7 +128,10 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
         (Duration::from_nanos(world.now().0), world.steps, faults.counts);
     let status_check = world.status_check.take().unwrap_or_default();
     (tally.healthy_statuses, tally.lags) = (status_check.healthy_looks, status_check.lags_judged);
+    let releases = world.checks.holdings.releases_judged;
     tally.evidence = world.finish().evidence.iter().map(|it| ((it.promise, it.what), it.count)).collect();
+    tally.evidence.insert((Promise::Durable, "copies released"), releases);
+    tally.evidence.insert((Promise::Durable, "drains called complete"), status_check.drains_judged);
     tally.evidence.insert((Promise::Splits, "admissions awaited during a cut"), flow.waits_judged);
 }
 

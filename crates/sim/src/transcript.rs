@@ -94,6 +94,16 @@ pub fn take_moments() -> u32 {
     MOMENTS.take()
 }
 
+fn moment_of(words: &dyn fmt::Debug) -> u32 {
+    1 << (format!("{words:?}").bytes().map(u32::from).sum::<u32>() % u32::BITS)
+}
+
+/// The bit that [`take_moments`] has for the mark.
+pub fn moment_of_mark(mark: &str) -> u32 {
+    assert!(MARKS.contains(&mark), "no `reached!` mark says {mark:?}");
+    moment_of(&mark)
+}
+
 struct Listener;
 
 impl Subscriber for Listener {
@@ -129,8 +139,7 @@ impl Visit for Words {
 
     fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {
         if matches!(field.name(), "mark" | "message") {
-            let sum = format!("{value:?}").bytes().map(u32::from).sum::<u32>();
-            MOMENTS.set(MOMENTS.get() | 1 << (sum % u32::BITS));
+            MOMENTS.set(MOMENTS.get() | moment_of(&value));
         }
         if is_tracing() {
             write!(self.0, " {field}={value:?}").expect("a string takes anything");

@@ -47,9 +47,11 @@ fn a_history_survives_on_the_node_that_was_relieved_of_it() {
     let has_history = |node: &NodeId| world.server(*node).unwrap().store().holds(stream, 1..=1);
     let stayers: Vec<_> = world.replicas(EAST, lane).into_iter().filter(has_history).collect();
     assert_eq!(stayers.len(), 2);
+    let history = world.replay(EAST, &[lane.0.into()]);
     stayers.iter().for_each(|node| world.crash(*node));
     stayers.iter().for_each(|node| world.wipe(*node));
     stayers.iter().for_each(|node| world.start(*node));
+    assert_eq!(world.replay(EAST, &[lane.0.into()]), history);
     world.finish();
 }
 
@@ -93,8 +95,10 @@ fn a_drain_goes_on_after_the_node_that_was_taking_over_has_restarted() {
         world.run_for(Duration::from_secs(1));
         world.start(node);
     }
+    assert!(!world.status().is_drained("east-1"));
     world.clear_filter();
-    world.run_until("the drain to end", |world| !rosters(world).concat().contains(&drained));
+    world.outwait(|world| (!world.status().is_drained("east-1")).then(|| world.status().to_string()));
+    assert!(!rosters(&world).concat().contains(&drained));
     world.order(EAST, Order::Enlist(drained));
     world.finish();
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use sennit_storage::Store;
-use sennit_wire::{DiskReport, Epoch, Index, ReplicaReport, Report, Stream};
+use sennit_wire::{DiskReport, Epoch, Index, Lane, ReplicaReport, Report, Stream};
 
 use super::{Life, Server};
 use crate::control::Health;
@@ -39,6 +39,16 @@ impl Server {
     /// For a simulator's fault model: the records that this node may be about to delete.
     pub fn releasing(&self) -> Option<(Stream, RangeInclusive<Index>)> {
         self.history.releasing(self.host.now)
+    }
+
+    /// For a simulator's checks: whether it is a member of the lane that has seen its generation commit.
+    pub fn is_member(&self, lane: Lane) -> bool {
+        self.replicas[usize::from(lane.0)].serves_reads()
+    }
+
+    /// For a simulator's checks: whether it would give out what it holds of the lane.
+    pub fn is_verified(&self, lane: Lane) -> bool {
+        self.replicas[usize::from(lane.0)].is_verified(&self.host)
     }
 
     pub fn report(&self) -> Report {

@@ -1,8 +1,9 @@
 //! What a cluster must come to once nothing is wrong with it: every lane whole and serving on all
-//! its replicas, no slot open, and every entry admitted everywhere.
+//! its replicas, every record with its copies, no slot open, and every entry admitted everywhere.
 
 use sennit_wire::{Epoch, Lane, NodeId, Origin, Report, Stream};
 
+use super::kept;
 use crate::World;
 
 /// The first thing that is still amiss.
@@ -68,7 +69,10 @@ fn judge_lane(world: &World, region: Origin, lane: Lane, reports: &[Report]) -> 
     })?;
     require(route.replicas.len() == wanted, || {
         format!("a lane has too few or too many replicas: lane {lane} on {:?}", route.replicas)
-    })
+    })?;
+    // A region that has been rolled back owes nothing of its first history.
+    let is_short = |head: &NodeId| kept::unserved_record(world, (region, *head), lane);
+    route.replicas.first().filter(|_| world.is_checked).and_then(is_short).map_or(Ok(()), Err)
 }
 
 fn judge_admissions(world: &World, region: Origin, living: &[Origin]) -> Result<(), String> {

@@ -8,9 +8,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use sennit_protocol::Server;
 use sennit_storage::{Options, Store};
 use sennit_wire::{
-    Epoch, Layout, Links, NodeId, Origin, PerOrigin, Record, Shard, Stamp, Stream, Summary, Time,
+    Epoch, Lane, Layout, Links, NodeId, Origin, PerOrigin, Record, Shard, Stamp, Stream, Summary, Time,
 };
 
 use crate::{AppendId, ReaderId, World};
@@ -199,28 +200,41 @@ pub fn owed_records(world: &World, region: Origin, stream: Stream) -> u64 {
     }
 }
 
-/// The first of the stream's records up to `last` that is not trimmed, and is on fewer running nodes than it should be.
-pub fn short_record(world: &World, region: Origin, stream: Stream, last: u64) -> Option<u64> {
+/// The first record that the region has committed or admitted, that its lane's head has not trimmed, and that is on
+/// fewer running nodes than it should be. `counts` says whether a node stands for a copy of a record.
+pub fn short_record(
+    world: &World,
+    (region, head): (Origin, NodeId),
+    stream: Stream,
+    counts: impl Fn(NodeId, &Server, u64) -> bool,
+) -> Option<u64> {
     let nodes = world.nodes_of(region);
-    let stores = || nodes.iter().filter_map(|node| Some(world.server(*node)?.store()));
+    let servers = || nodes.iter().filter_map(|node| Some((*node, world.server(*node)?)));
     let wanted = usize::from(world.shape.tuning.replicas).min(nodes.len());
-    let first = stores().map(|store| store.trim(stream).index()).max().unwrap_or(0) + 1;
-    let truth = world.checks.commits.records(stream);
-    let has = |store: &&Store, index: u64| {
-        store.holds(stream, index..=index)
-            || store.tail(stream.lane).any(|it| it.index() == index && *it == truth[index as usize - 1])
-    };
+    let first = world.server(head).map_or(0, |head| head.store().trim(stream).index()) + 1;
     // The number of copies can fall only where some node's range ends.
-    let ends = stores().flat_map(|store| {
-        let tail_end = store.tail(stream.lane).map(Record::index);
-        store.held(stream).map(|range| *range.end()).chain(tail_end)
+    let ends = servers().flat_map(|(_, server)| {
+        let tail = server.store().tail(stream.lane).map(Record::index);
+        server.store().held(stream).map(|range| *range.end()).chain(tail)
     });
-    let starts = ends.map(|end| end + 1).chain([first]).filter(|index| (first..=last).contains(index));
-    starts.filter(|index| stores().filter(|store| has(store, *index)).count() < wanted).min()
+    let owed = first..=owed_records(world, region, stream);
+    let starts = ends.map(|end| end + 1).chain([first]).filter(|index| owed.contains(index));
+    starts.filter(|index| servers().filter(|(node, it)| counts(*node, it, *index)).count() < wanted).min()
 }
 
-/// The first record that is short of a copy, or replica that differs from its head about what is gone.
-/// With every trim judged as it moved, none means that each entry that must be kept has all of its copies.
+/// The first record of the lane that fewer nodes would give to a reader than should.
+pub fn unserved_record(world: &World, (region, head): (Origin, NodeId), lane: Lane) -> Option<String> {
+    world.cluster.origins().map(|origin| Stream { lane, origin }).find_map(|stream| {
+        let serves = |_, server: &Server, index| {
+            server.is_verified(lane) && server.store().holds(stream, index..=index)
+        };
+        let index = short_record(world, (region, head), stream, serves)?;
+        Some(format!("a record is short of a copy: {index} of {stream:?} in region {region}"))
+    })
+}
+
+/// The first node that differs from its lane's head about what is gone. Every trim is judged as it moves, so in a
+/// [healthy](super::health) cluster none means that each entry that must be kept has all of its copies.
 pub fn obstacle(world: &World) -> Option<String> {
     world.regions().into_iter().find_map(|region| {
         let admitted = world.checks.admissions.admitted_by(region);
@@ -230,11 +244,6 @@ pub fn obstacle(world: &World) -> Option<String> {
         streams.find_map(|stream| {
             let replicas = world.replicas(region, stream.lane);
             let stores = || replicas.iter().filter_map(|node| Some((node, world.server(*node)?.store())));
-            if let Some(index) = short_record(world, region, stream, owed_records(world, region, stream)) {
-                return Some(format!(
-                    "a record is short of a copy: {index} of {stream:?} in region {region}"
-                ));
-            }
             let (_, head) = stores().next()?;
             let holders = world
                 .nodes_of(region)

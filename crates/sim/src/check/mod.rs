@@ -11,6 +11,7 @@
 //! admissions   an epoch is admitted only when it is copied, and what it links to is admitted
 //! retention    nothing is trimmed that some region has yet to admit
 //! kept         nothing is trimmed, called trimmed or lost that the settings say to keep
+//! holdings     no copy is false, no needed one is deleted, and a settled cluster keeps no surplus
 //! starts       a read from a stamp, a time, the last entries or a joined bookmark gives exactly what it should
 //! flow         entries find their way round a cut, and cross soon after a heal
 //! health       what a healed cluster must come to
@@ -28,6 +29,7 @@ mod entries;
 mod fencing;
 pub mod flow;
 pub mod health;
+pub mod holdings;
 pub mod kept;
 mod retention;
 pub mod starts;
@@ -45,6 +47,7 @@ use self::durability::Durability;
 use self::ends::Ends;
 use self::entries::Entries;
 use self::fencing::Fencing;
+use self::holdings::Holdings;
 use self::kept::Kept;
 use crate::Shape;
 
@@ -55,6 +58,7 @@ pub struct Checks {
     pub fencing: Fencing,
     pub admissions: Admissions,
     pub kept: Kept,
+    pub holdings: Holdings,
     durability: Durability,
     /// For each node.
     unsynced: Vec<Unsynced>,
@@ -89,6 +93,7 @@ impl Checks {
             ends: Ends::default(),
             admissions: Admissions::new(cluster.layout(), fewest.clone()),
             kept: Kept::new(cluster.layout(), storage),
+            holdings: Holdings::default(),
             durability: Durability::new(fewest),
             fencing: Fencing::default(),
             unsynced: vec![Unsynced::default(); nodes],

@@ -7,6 +7,7 @@
 //!           no entry has been missing anywhere for longer than Status::MAX_HEALTHY_LAG
 //! healthy for NOTICE_WITHIN on end
 //!           no head is cut from a follower, and no record has waited that long to be committed
+//! drained   every record that the node holds has a full set of copies on nodes that are not drained
 //! ```
 //!
 //! That a healed cluster is called healthy is demanded with the rest of [liveness](crate::liveness).
@@ -16,12 +17,14 @@ use std::time::Duration;
 
 use sennit::Status;
 use sennit::status::{Lag, LaneStatus};
+use sennit_protocol::Server;
 use sennit_storage::Space;
 use sennit_wire::{Epoch, Lane, NodeId, Origin, Record, Stream, Time};
 
-use super::kept;
+use super::{holdings, kept};
 use crate::dice::ms;
-use crate::world::{DAWN_MS, MAX_WALL_LEAD_MS};
+use crate::faults::durable_records;
+use crate::world::{DAWN_MS, MAX_WALL_LEAD_MS, Standing};
 use crate::{Party, World};
 
 const LOOK_EVERY: Duration = ms(100);
@@ -29,6 +32,8 @@ const LOOK_EVERY: Duration = ms(100);
 const TOLERANCE: Duration = ms(MAX_WALL_LEAD_MS + 2);
 /// How long the servers have to notice a fault that no node's own state shows.
 const NOTICE_WITHIN: Duration = ms(2000);
+/// How long a lost disk can pass for a whole one, if its node stays down. Its last inventory may be 3 s on its way.
+const LOSS_NOTICED_WITHIN: Duration = ms(5500);
 
 #[derive(Default)]
 pub struct StatusCheck {
@@ -42,6 +47,7 @@ pub struct StatusCheck {
     pub jumped: BTreeSet<Origin>,
     pub healthy_looks: u64,
     pub lags_judged: u64,
+    pub drains_judged: u64,
 }
 
 /// The true age of the oldest missing entry lies between the time since its commit and since its writing.
@@ -57,6 +63,7 @@ impl StatusCheck {
         self.look_at = now + LOOK_EVERY;
         self.record_commits_and_cuts(world);
         status.lag.iter().for_each(|lag| self.judge_lag(world, &status, lag));
+        world.regions().into_iter().for_each(|region| self.judge_drains(world, &status, region));
         self.healthy_since = status.healthy.then(|| self.healthy_since.unwrap_or(now));
         let Some(since) = self.healthy_since else { return };
         self.healthy_looks += 1;
@@ -143,6 +150,56 @@ impl StatusCheck {
         );
     }
 
+    fn judge_drains(&mut self, world: &World, status: &Status, region: Origin) {
+        if !status.nodes.iter().any(|node| node.draining) {
+            return;
+        }
+        let (file, holdings) = (world.cluster_file(region), &world.checks.holdings);
+        let is_drained =
+            |node: &NodeId| file.nodes().any(|(_, it)| it.id == *node && status.is_drained(&it.name));
+        let (drained, mut others): (Vec<_>, Vec<_>) =
+            world.nodes_of(region).into_iter().partition(is_drained);
+        self.drains_judged += drained.len() as u64;
+        others.extend(world.all_nodes().filter(|node| {
+            world.region_of(*node) == region
+                && world.node(*node).standing == Standing::Destroyed
+                && holdings.has_lost_within(world.now(), *node, LOSS_NOTICED_WITHIN)
+        }));
+        for stream in holdings::streams(world).filter(|_| !drained.is_empty()) {
+            let name = &world.cluster.regions[usize::from(region.0)].name;
+            let mut lanes = status.lanes.iter().chain(&status.epoch_lanes);
+            let told = lanes.find(|it| it.region == *name && it.lane == stream.lane.0).expect("it has lanes");
+            let members = replicas_of(world, region, told);
+            for index in holdings.boundaries(world, region, stream) {
+                let counts = |node: &&NodeId| {
+                    let tip = world.server(**node).map(|server| server.store().tip(stream).position.index);
+                    let is_copying = stream.origin != region && tip.is_some_and(|tip| tip < index);
+                    let is_unnoticed = !world.answers(**node)
+                        && holdings.has_lost_within(world.now(), **node, LOSS_NOTICED_WITHIN);
+                    world
+                        .server(**node)
+                        .is_some_and(|it| holdings::has_record(world, it.store(), stream, index))
+                        || is_unnoticed
+                        || (members.contains(node) && (is_copying || tip.is_none()))
+                };
+                let mut copies: Vec<_> = others.iter().filter(counts).collect();
+                if copies.len() < members.len() {
+                    let is_down = |node: &&NodeId| world.server(**node).is_none() && !counts(node);
+                    let has_it =
+                        |node: &&NodeId| durable_records(world, **node, stream, index)[index as usize - 1];
+                    copies.extend(others.iter().filter(is_down).filter(has_it));
+                }
+                let needed = drained.iter().find(|node| holdings.holds(world, **node, stream, index));
+                if let Some(node) = needed.filter(|_| copies.len() < members.len()) {
+                    panic!(
+                        "status calls a node drained that is needed: \
+                         n{node} has {index} of {stream:?}, and so do only {copies:?}\n{status}"
+                    );
+                }
+            }
+        }
+    }
+
     fn judge_replicas(
         &self,
         world: &World,
@@ -174,9 +231,13 @@ impl StatusCheck {
             }
         }
         for stream in world.cluster.origins().map(|origin| Stream { lane, origin }) {
-            let due = self.committed_at[&stream].partition_point(|at| world.now() - *at >= NOTICE_WITHIN);
-            let last = kept::owed_records(world, region, stream).min(due as u64);
-            if let Some(index) = kept::short_record(world, region, stream, last) {
+            // An epoch is admitted once `min_replicas` members have it. The others were judged above.
+            let counts = |node, server: &Server, index| {
+                let is_copying = stream.origin != region && server.store().tip(stream).position.index < index;
+                holdings::has_record(world, server.store(), stream, index)
+                    || (is_copying && replicas.contains(&node))
+            };
+            if let Some(index) = kept::short_record(world, (region, replicas[0]), stream, counts) {
                 return Err(format!("record {index} of {stream:?} is short of a copy"));
             }
         }

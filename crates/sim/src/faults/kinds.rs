@@ -60,6 +60,13 @@ pub enum Fault {
     NodeDestroyed,
     /// The operator then retires it, and someone may make it anew under the same name.
     RegionDestroyed,
+
+    // Only seeds whose lanes [roam](super::roaming) have these.
+    /// All of a lane's members are drained.
+    Evacuation,
+    /// Every sync of one node is slow, for long enough that it is set aside.
+    SickDisk,
+    SickLink,
 }
 
 use Fault::*;

@@ -4,6 +4,7 @@
 //! kinds    what can go wrong, and which of it a seed chooses
 //! strike   how each is done
 //! usurp    those that replace a head without its knowing
+//! roaming  those that move lanes again and again, in some seeds
 //! model    which disks may be damaged without breaking what Sennit assumes
 //! recipes  the steps of what operators do
 //! operator follows them, in some seeds
@@ -13,6 +14,7 @@ mod kinds;
 mod model;
 mod operator;
 mod recipes;
+mod roaming;
 mod strike;
 mod usurp;
 
@@ -24,11 +26,13 @@ use sennit_storage::MemoryDisk;
 use sennit_wire::{Lane, NodeId, Order, Origin, Time};
 
 pub use self::kinds::Fault;
+pub use self::model::durable_records;
 pub use self::operator::Operator;
 pub use self::recipes::Recipe;
+pub use self::roaming::Roaming;
 use crate::dice::{Dice, ms};
 use crate::world::Agenda;
-use crate::{ClientId, Notice, Party, Scope, Shape, World};
+use crate::{ClientId, Notice, Party, Scope, SessionId, Shape, World};
 
 const REPEAT_ORDERS_EVERY: Duration = ms(200);
 /// How long before a fault the workload may be stirred.
@@ -62,6 +66,8 @@ enum Deed {
     Strike(Fault, NodeId),
     /// Has the client use a lane whose head is being usurped.
     Tempt(ClientId, Lane),
+    Move,
+    Append(SessionId),
     Backup,
     RepeatOrders,
     Start(NodeId),
@@ -74,6 +80,7 @@ enum Deed {
     Clear(Scope),
     MakeRoom(NodeId),
     Quicken(NodeId),
+    Cure(NodeId),
     Wake(ClientId),
     Enlist(NodeId),
 }
@@ -121,6 +128,8 @@ impl Faults {
             Deed::Draw => return Some(self.draw(world)),
             Deed::Strike(fault, node) => self.strike(world, fault, node),
             Deed::Tempt(client, lane) => self.tempt(world, client, lane),
+            Deed::Move => self.force_a_move(world),
+            Deed::Append(session) => self.keep_appending(world, session),
             Deed::Backup => {
                 for node in world.all_nodes() {
                     if self.random.bool() {
@@ -193,6 +202,7 @@ impl Faults {
     fn undo(&mut self, world: &mut World, deed: Deed) {
         match deed {
             Deed::Draw | Deed::Strike(..) | Deed::Tempt(..) | Deed::Backup | Deed::RepeatOrders => {}
+            Deed::Move | Deed::Append(_) => {}
             Deed::Start(node) => world.start(node),
             Deed::Evict(node) => {
                 world.crash(node);
@@ -209,6 +219,10 @@ impl Faults {
             Deed::Clear(scope) => world.set_weather(scope, None),
             Deed::MakeRoom(node) => world.fill_disk(node, None),
             Deed::Quicken(node) => world.slow_disk(node, Duration::ZERO),
+            Deed::Cure(node) => {
+                world.delay_syncs(node, Duration::ZERO);
+                world.delay_link(node, Duration::ZERO);
+            }
             Deed::Wake(client) => world.resume_client(client),
             Deed::Enlist(node) => {
                 let drains = self.orders.iter_mut().filter(|(_, order)| *order == Order::Drain(node));

@@ -11,12 +11,12 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use sennit_protocol::stored;
+use sennit_protocol::{Server, stored};
 use sennit_storage::{Answer, Found, MemoryDisk, Options, Query, Scratch, Store, Want};
 use sennit_wire::{Index, Lane, Links, NodeId, Origin, Seek, Stream};
 
 use crate::World;
-use crate::check::kept;
+use crate::check::{holdings, kept};
 
 /// The scrubber takes a step for each stream of each segment.
 const SCRUB_STEPS: u64 = 400;
@@ -32,6 +32,23 @@ struct Copies {
     keepers: Vec<NodeId>,
     /// The nodes that may believe that they have it, and do not.
     deceived: Vec<NodeId>,
+    /// The nodes that have it whole on a disk with a flipped bit. They need not be keepers.
+    unharmed: Vec<NodeId>,
+}
+
+/// What a node believes that it has, and what it has.
+struct FlippedDisk {
+    node: NodeId,
+    /// For a node that is down: what it will find at start-up, which reads no old record.
+    at_start: Option<Copy>,
+    scrubbed: Option<Copy>,
+}
+
+impl FlippedDisk {
+    fn open(world: &World, node: NodeId) -> Self {
+        let at_start = world.server(node).is_none().then(|| Copy::open(world, node, false, false)).flatten();
+        Self { node, at_start, scrubbed: Copy::open(world, node, false, true) }
+    }
 }
 
 impl Keepers {
@@ -46,6 +63,8 @@ impl Keepers {
             let copies = cuts.iter().map(|is_cut| Copy::open(world, node, *is_cut, is_suspect));
             disks.extend(copies.collect::<Option<Vec<_>>>().map(|copies| (node, copies)));
         }
+        let flipped = world.nodes_of(region).into_iter().filter(|node| flipped.contains(node));
+        let mut flipped: Vec<_> = flipped.map(|node| FlippedDisk::open(world, node)).collect();
         let mut copies = BTreeSet::new();
         for lane in world.cluster.layout().all_lanes() {
             let has_state = |(node, cuts): &&(NodeId, Vec<Copy>)| {
@@ -53,9 +72,9 @@ impl Keepers {
                     && cuts.iter().all(|it| it.has_state(world, region, lane))
             };
             let keepers = disks.iter().filter(has_state).map(|(node, _)| *node).collect();
-            copies.insert(Copies { keepers, deceived: Vec::new() });
+            copies.insert(Copies { keepers, ..Copies::default() });
             for stream in world.cluster.origins().map(|origin| Stream { lane, origin }) {
-                copies.extend(copies_of_records(world, region, stream, &mut disks, flipped));
+                copies.extend(copies_of_records(world, region, stream, &mut disks, &mut flipped));
             }
         }
         Self { copies, replicas: world.shape.tuning.replicas.into() }
@@ -73,9 +92,8 @@ impl Keepers {
 
     /// Whether the node's disk may be damaged without its knowing.
     pub fn may_deceive(&self, node: NodeId) -> bool {
-        self.copies
-            .iter()
-            .all(|it| it.deceived.len() + usize::from(it.keepers.contains(&node)) < self.replicas)
+        let is_whole_here = |it: &&Copies| it.keepers.contains(&node) || it.unharmed.contains(&node);
+        self.copies.iter().filter(is_whole_here).all(|it| it.deceived.len() + 1 < self.replicas)
     }
 
     /// A running process goes on committing on top of damage that it has not noticed. So there must
@@ -95,7 +113,7 @@ fn copies_of_records(
     region: Origin,
     stream: Stream,
     disks: &mut [(NodeId, Vec<Copy>)],
-    flipped: &BTreeSet<NodeId>,
+    flipped: &mut [FlippedDisk],
 ) -> Vec<Copies> {
     let owed = kept::owed_records(world, region, stream);
     let mut copies = vec![Copies::default(); owed as usize];
@@ -120,14 +138,23 @@ fn copies_of_records(
                 .extend((is_staying && kept.iter().all(|kept| kept[index as usize - 1])).then_some(*node));
         }
     }
-    for node in flipped.iter().filter(|node| world.region_of(**node) == region) {
-        let believes =
-            |index| world.server(*node).is_none_or(|server| server.store().holds(stream, index..=index));
+    for FlippedDisk { node, at_start, scrubbed } in flipped {
+        let store = world.server(*node).map(Server::store).or(at_start.as_ref().map(|copy| &copy.store));
+        let readable = scrubbed.as_mut().map(|copy| copy.kept_records(world, stream, owed));
         for (index, copies) in (1..).zip(&mut copies) {
-            copies.deceived.extend((believes(index) && !copies.keepers.contains(node)).then_some(*node));
+            if store.is_some_and(|store| holdings::has_record(world, store, stream, index)) {
+                let is_readable = readable.as_ref().is_some_and(|readable| readable[index as usize - 1]);
+                if is_readable { &mut copies.unharmed } else { &mut copies.deceived }.push(*node);
+            }
         }
     }
     copies
+}
+
+/// For each of the stream's first records, whether the node's disk would have it, or its trim, after a power cut.
+pub fn durable_records(world: &World, node: NodeId, stream: Stream, count: Index) -> Vec<bool> {
+    let copy = Copy::open(world, node, true, false);
+    copy.map_or_else(|| vec![false; count as usize], |mut copy| copy.kept_records(world, stream, count))
 }
 
 fn is_undermined(world: &World, node: NodeId) -> bool {
@@ -156,7 +183,9 @@ impl Copy {
             compact_after: None,
             ..world.shape.storage.clone()
         };
-        let (store, recovered) = Store::open(&disk, world.identity(node), options, 0, 0).ok()?;
+        // The first attempt may meet a failing sync that is lying in wait.
+        let open = |_| Store::open(&disk, world.identity(node), options.clone(), 0, 0).ok();
+        let (store, recovered) = (0..2).find_map(open)?;
         let lacking = recovered.lanes.iter().filter(|(_, lane)| !stored::has_all_keys(lane));
         let lacking_keys = lacking.map(|(lane, _)| *lane).collect();
         let mut copy = Self { disk, store, is_suspect, lacking_keys };

@@ -160,10 +160,14 @@ impl Faults {
                 self.later(world, Deed::Wake(client?));
             }
 
-            Fault::Drain => {
-                self.orders.retain(|(_, order)| *order != Order::Enlist(node));
-                self.orders.push((region, Order::Drain(node)));
-                self.later(world, Deed::Enlist(node));
+            Fault::Drain => self.drain(world, node),
+            Fault::Evacuation => self.evacuate(world, node),
+            Fault::SickDisk | Fault::SickLink => {
+                match fault {
+                    Fault::SickDisk => world.delay_syncs(node, ms(self.random.pick(&[30, 80, 200, 1000]))),
+                    _ => world.delay_link(node, ms(self.random.pick(&[15, 40]))),
+                }
+                self.agenda.push(world.now() + ms(700) + self.random.up_to(ms(1500)), Deed::Cure(node));
             }
             Fault::NodeAdded => drop(world.add_node(region)?),
             Fault::NodeDestroyed => {
@@ -188,6 +192,12 @@ impl Faults {
             }
         }
         Some(())
+    }
+
+    pub(super) fn drain(&mut self, world: &World, node: NodeId) {
+        self.orders.retain(|(_, order)| *order != Order::Enlist(node));
+        self.orders.push((world.region_of(node), Order::Drain(node)));
+        self.later(world, Deed::Enlist(node));
     }
 
     fn kill(&mut self, world: &mut World, node: NodeId, death: Death) {

@@ -4,8 +4,8 @@ use std::io;
 use std::sync::Mutex;
 
 use sennit_protocol::Input;
-use sennit_storage::{Capacity, Disk, Job, MemoryDisk, Queue};
-use sennit_wire::{NodeId, Record};
+use sennit_storage::{Capacity, Disk, Job, MemoryDisk, Queue, Store};
+use sennit_wire::{Lane, NodeId, Record};
 
 use super::{Event, World};
 use crate::dice::Dice;
@@ -14,7 +14,7 @@ use crate::limits::transfer_time;
 impl World {
     pub(super) fn begin_job(&mut self, id: NodeId, job: Job) {
         let usual = self.shape.disk_job / 4 + self.random.up_to(self.shape.disk_job * 3 / 4);
-        let delay = usual + self.random.up_to(self.node(id).disk_delay);
+        let delay = usual + self.node(id).sync_delay + self.random.up_to(self.node(id).disk_delay);
         let number = self.random.u64(..);
         self.node_mut(id).process.as_mut().expect("the job has an owner").jobs.push((number, job));
         self.schedule(delay, Event::Disk(id, number));
@@ -51,6 +51,16 @@ impl World {
             process.transfers.push((number, done));
             self.agenda.push(node.disk_free_at, Event::DiskTransfer(id, number));
         }
+    }
+
+    /// The size of the lane's stored state on the node's disk, and how many bytes a start-up would read from it.
+    pub fn start_up_cost(&self, id: NodeId, lane: Lane) -> (u64, u64) {
+        let disk = self.disk(id).clone();
+        let watched = Watched { disk: &disk, awaited: Vec::new(), seen: Mutex::default() };
+        let (_, recovered) = Store::open(&watched, self.identity(id), self.shape.storage.clone(), 0, 0)
+            .expect("the disk opens");
+        let state_bytes = recovered.lanes[&lane].state.as_ref().map_or(0, |state| state.len() as u64);
+        (state_bytes, watched.seen.into_inner().expect("nothing panicked").read_bytes)
     }
 
     pub(super) fn finish_transfer(&mut self, id: NodeId, number: u64) {

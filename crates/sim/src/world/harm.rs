@@ -34,6 +34,7 @@ impl World {
         trace!("n{id} dies: {death:?}");
         self.alarms[usize::from(id.0)] = Time::NEVER;
         self.drop_unsent(id);
+        self.checks.holdings.note_stopped(self.now, id);
         let node = &mut self.nodes[usize::from(id.0)];
         let (jobs, connections) = node.process.take().map(|it| (it.jobs, it.connections)).unwrap_or_default();
         for (_, job) in jobs {
@@ -90,6 +91,7 @@ impl World {
     /// Takes the machine away for good.
     pub fn destroy(&mut self, node: NodeId) {
         self.kill(node, Death::PowerLoss);
+        self.checks.holdings.note_lost(self.now, node);
         self.node_mut(node).standing = Standing::Destroyed;
     }
 
@@ -144,6 +146,7 @@ impl World {
     pub fn restore(&mut self, node: NodeId, backup: &MemoryDisk) {
         self.crash(node);
         trace!("n{node} has its disk replaced");
+        self.checks.holdings.note_lost(self.now, node);
         self.disk(node).restore(backup);
         self.disk(node).power_loss(node.0.into());
         self.fill_disk(node, None);
@@ -163,6 +166,7 @@ impl World {
     }
 
     pub fn flip_bit(&mut self, id: NodeId) {
+        self.checks.holdings.note_flipped(id);
         let node = &mut self.nodes[usize::from(id.0)];
         let flipped = node.disk.flip_bit(self.random.u64(..));
         trace!("n{id} has a bit flipped: {flipped:?}");
@@ -193,6 +197,16 @@ impl World {
     /// Makes each new job take up to this much longer.
     pub fn slow_disk(&mut self, node: NodeId, delay: Duration) {
         self.node_mut(node).disk_delay = delay;
+    }
+
+    /// Makes every new job take this much longer.
+    pub fn delay_syncs(&mut self, node: NodeId, delay: Duration) {
+        self.node_mut(node).sync_delay = delay;
+    }
+
+    /// Makes every message to or from the node take this much longer.
+    pub fn delay_link(&mut self, node: NodeId, delay: Duration) {
+        self.node_mut(node).link_delay = delay;
     }
 
     pub fn jump_wall_clock(&mut self, node: NodeId, by_ms: i64) {

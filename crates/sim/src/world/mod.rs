@@ -65,7 +65,7 @@ pub struct World {
     pub(crate) status_check: Option<StatusCheck>,
     pub(crate) steps: u64,
     /// False once a region has a second history, or a client runs a program. The checks cannot follow either.
-    is_checked: bool,
+    pub(crate) is_checked: bool,
     now: Time,
     random: Rng,
     agenda: Agenda<Event>,

@@ -164,7 +164,10 @@ impl World {
     }
 
     pub(super) fn hop(&mut self, from: Party, to: Party) -> Duration {
-        let local = self.shape.local_hop / 2 + self.random.up_to(self.shape.local_hop / 2);
+        let delay =
+            |party| if let Party::Node(it) = party { self.node(it).link_delay } else { Duration::ZERO };
+        let least = self.shape.local_hop / 2 + delay(from) + delay(to);
+        let local = least + self.random.up_to(self.shape.local_hop / 2);
         if self.scope(from, to) == Scope::BetweenRegions { self.shape.remote_hop + local } else { local }
     }
 

@@ -9,6 +9,7 @@ use sennit_storage::{Done, Identity, Job, MemoryDisk, Store};
 use sennit_wire::{Cluster, NodeId, NodeInfo, Order, Origin, RunId, Time};
 
 use super::{ClientId, Death, Message, Notice, Party, Trigger, World};
+use crate::check::holdings::Holdings;
 use crate::dice::{Dice, ms};
 use crate::transcript;
 
@@ -29,6 +30,9 @@ pub struct Node {
     pub standing: Standing,
     /// How much longer than usual each of its disk's jobs may take.
     pub disk_delay: Duration,
+    /// How much longer than usual every one of its disk's jobs takes, and every message to or from it.
+    pub sync_delay: Duration,
+    pub link_delay: Duration,
     /// When its disk will have moved all the bytes of the jobs so far.
     pub disk_free_at: Time,
     /// How it is to die when its disk's [fuse](World::light_fuse) runs out.
@@ -76,6 +80,8 @@ impl Node {
             is_silent: true,
             standing,
             disk_delay: Duration::ZERO,
+            sync_delay: Duration::ZERO,
+            link_delay: Duration::ZERO,
             disk_free_at: Time(0),
             fuse: None,
 
@@ -221,6 +227,7 @@ impl World {
             self.now + (server.wake_at() - now.time).max(Duration::from_micros(1));
         if node.standing == Standing::Member && self.is_checked {
             self.checks.observe(self.now, id, node.region, server);
+            Holdings::observe(self, id);
         }
         if let moments @ 1.. = transcript::take_moments() {
             self.notify(Notice::Recovering { node: id, moments });

@@ -240,7 +240,7 @@ impl World {
                 Ending::Trimmed
             }
             Err(ReadError::Unavailable(_) | ReadError::EndUnknown(_)) => Ending::Failed,
-            Err(ReadError::RolledBack) if !self.is_checked => Ending::Failed,
+            Err(ReadError::RolledBack | ReadError::Damaged { .. }) if !self.is_checked => Ending::Failed,
             Err(ReadError::Outage(outage)) if self.is_in_outage(self.reading(id).session, *outage) => {
                 Ending::Failed
             }
