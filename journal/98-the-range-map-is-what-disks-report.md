@@ -5,7 +5,7 @@
 | Date | 2027-01-01 |
 | Status | In use. It ends the learners of [01](01-members-are-runs.md) and the slow moves of [65](65-machines-differ.md). |
 | Code | `crates/protocol/src/history` |
-| Repeat | `cargo test -p sennit-sim --test history_faults --test balance` |
+| Repeat | `cargo test -p sennit-sim --test history --test history_faults --test overrule --test balance` |
 
 ## The problem
 
@@ -45,12 +45,13 @@ node that ranks first for its stream, by room, zone and a rendezvous hash. Strea
 remain and the third may be on a node that is down, repair waits for `repair_after`. A node that takes a range of a local stream first takes the lane's state, so that it can verify it. It takes
 only admitted records of a remote stream, so that it never seems to have a whole epoch that it holds in part. If no node has a range, the lane's members ask the other regions.
 
-**Release.** A node with a surplus copy first stops vouching for it. It then asks the other holders, and deletes the copy only if `replicas` of them vouch for theirs within half a second.
+**Release.** A node with a surplus copy first stops vouching for it. It then asks the other holders, and deletes the copy only if `replicas` of them vouch for each record within half a second.
 Take the last of any set of nodes to begin a release that succeeds. Its vouchers had not begun theirs when they answered, so they are not in the set. So `replicas` copies remain, whatever
 the map said and however many nodes release at once.
 
-**Merging.** When a stream has over `max_ranges` ranges, the holder of the smallest marks it as *leaving*. It then counts as no copy, and is repaired only by nodes that hold a record next to it.
-Such a node always exists, since the neighbouring records have a full set of copies without the leaver. Each merge removes a range and adds none.
+**Merging.** When a stream has over `max_ranges` ranges, the smallest must go, and one node at a time marks its share of them as *leaving*. Such a range counts as no copy, and is repaired only by nodes that hold a record next to it.
+Such a node always exists, since the neighbouring records have a full set of copies without the leaver. Each merge removes a range and adds none. A range stays if no neighbour has room, or if
+each would put its records in fewer zones.
 
 **Retention** still commits one trim in the lane's log. The head asks holders for the sizes and the indexes of the ranges that it lacks, and they learn of a trim from the map.
 
@@ -60,7 +61,7 @@ Such a node always exists, since the neighbouring records have a full set of cop
 |---|---|
 | H1 | A node serves or vouches for a range only if its log is a prefix of the newest generation that it knows to have committed. |
 | H2 | A node deletes an untrimmed record only if `replicas` others have it durably, and said so after it stopped vouching for its own. |
-| H3 | A member holds every record of a remote stream from the first that is not admitted to the end of the newest epoch that it reports as copied. |
+| H3 | A member holds every record of a remote stream from the first that is not admitted to the end of the newest epoch that it reports as copied. The exception is a suspect end that it released as an outsider, under H2. |
 | H4 | A node takes a lane's state for repair only from a committed generation of which it is not a member, and that state never stands in for a member's disk. |
 
 ## What an independent review found in the first draft
@@ -80,7 +81,25 @@ The draft passed 800 simulator seeds. A reviewer then reproduced seven faults in
 The simulator then found two more. `status` was healthy for a moment after an outsider's disk was wiped, since only that node knew and it had no map yet; two
 disks were then replaced in a row, and records were lost. And two members that each lacked a remote stream were sent to each other for it.
 
+## What stronger checks found
+
+The first checks of the range map were weaker than those that they replaced, and few seeds moved a lane off its first nodes. Now one seed in four
+[roams](../docs/SIMULATOR.md#what-a-seed-does), H2 is judged against the disks at each release, and `is_drained` ten times a second. No record was lost, in the simulator or in the
+model of the release protocol. But 15 of the first 200 seeds never finished tidying up.
+
+| Fault | Wrong guess | Fix |
+|---|---|---|
+| A surplus was never released, and a merge that waited for it never ended | The holders of a range's first record hold all of it. But a node releases whole extents, and others' ranges end anywhere. | A voucher names the parts that it has, and each record needs `replicas` vouchers. |
+| A range stayed *leaving* for ever, which stopped the stream's merges | Some neighbour can always take it. None may, if it is the only copy in its zone. | Only a range that can be merged is chosen, and a merge that cannot go on is given up. |
+| A drain counted a dead node as a copy of records that were written after it left the lane | A growing range will get all later records. It is still called that for up to 1.6 s. | For a drain, it counts beyond its end only while its node is a member. |
+| 500 quick failovers left 442 ranges | One merge at a time is enough. Each takes over a second. | A node gives up all of its share at once. |
+| H3 was false (seed 1589, as it then was) | Only admitted records are released. A suspect end need not be. | None. H2 has put those records on `replicas` other nodes, so the invariant now says so. |
+
+With 10,000 failovers in bursts of 100, the map of one lane and the epoch lane stays at or below 300 ranges, and returns to 96 between bursts. The lane's state
+stays below 5 KB, and start-up reads 535 KB, which is two segments.
+
 ## Not done
 
+- Ranges are merged only while all of a lane's members are serving, so the map grows for as long as it fails over several times a second.
 - A voucher does not read its copy back. That would triple the reading of every merge, against a loss that needs three unnoticed faults in one record.
 - A node that *rejoins* a lane with an unadmitted copy from a lost history, and leaps over the end of it, does not notice. Version 0.2 did not either.

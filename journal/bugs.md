@@ -368,3 +368,12 @@ What was wrong, how it was found, and how it was fixed.
   (the audit's seed 1). That node led the epoch lane, and needed one old record to check an admission's source. Its request waited behind the lane's
   whole repair, which on a large log takes hours. A request now interrupts a repair, and is stored first.
   Test: `admission_does_not_wait_for_the_repair_of_an_empty_disk`.
+- **R1 (high, never released): a merge could stay unfinished for ever, and then none of its stream's other ranges was merged.** Either no neighbour could take the range without
+  losing a zone, or its records had different holders and so no `replicas` nodes could vouch for them all. The second also kept surplus copies for ever. Found by seeds
+  whose lanes roam. See [journal 98](98-the-range-map-is-what-disks-report.md#what-stronger-checks-found), and planted 132 and 133.
+- **R2 (medium, never released): a drain could be called complete on the word of a node that had just died,** for records written after it left the lane. Found by holding
+  `is_drained` to the disks.
+- **R3 (medium, never released): ranges were merged more slowly than a run of failovers made them.** Test: `ten_thousand_failovers_leave_the_range_map_and_start_up_bounded`.
+- **R4 (medium, never released): a healthy node was set aside when all were slow or overloaded,** and one with syncs of 200 ms kept its lanes for over a second. See
+  [journal 99](99-slow-nodes-are-set-aside-and-probed.md). Tests: `no_node_is_set_aside_when_all_are_slow`, `no_node_is_set_aside_when_all_are_overloaded` and
+  `a_node_whose_syncs_take_200_ms_is_set_aside_until_it_is_cured`.
