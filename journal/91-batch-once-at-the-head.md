@@ -33,6 +33,21 @@ between the first and the last have one thread to a node, where the default is t
 records, fsyncs and answers. The beat was 3 ms at a million and 4 ms at 100,000. The third row is commit a30d150, and was run on a
 busy machine. The aligned rows are commit 7bf277b, whose `PX_` variables choose among them.
 
+## Against the targets
+
+These are single 4 s runs with default settings, on several VMs of one kind. They were made before beats grew from 256 KiB to 384 and
+`linger` from 1.5 ms to 2, and each of those changes saved about 0.4 core by itself. The final settings have not been measured together.
+
+| Workload | Target | Version 0.2's data path | With beats |
+|---|---|---|---|
+| `cost-1m`, cores | 2.5 | 8.4 | 5.2 to 5.5 |
+| `cost-1m`, p99 (ms) | 10 | 11.8 | 9.9 to 11.1 |
+| `cost-100k`, cores | 1.5 | 9.0 | 2.4 to 2.5 |
+| `cost-1k`, p50 (ms) | 1.5 | | 0.7 |
+| `cost-3m`, p99 (ms) | 10 | 19.6 | 12.4 to 18.9 |
+| `lanes-48` over `lanes-6` | 15% | | 49% |
+| `connections`, p99 (ms) | 10 | 46, with six threads | 37 with 20 generator threads, and 108 with 12 on a busy host |
+
 ## Wrong guesses
 
 - **That a round's length should follow its CPU time.** At 1,000 appends a second, readers' floors and epochs keep a node a fifth busy, so
