@@ -115,13 +115,13 @@ pub async fn timeline(
     Ok(Json(Timeline { entries: entries.into_values().collect(), unread }))
 }
 
-/// The numbered shards and the topics that the token may read, without Sennit's own, which begin with `_`.
+/// The numbered shards and the topics that the token may read.
 async fn readable_shards(caller: &Caller, clients: &[Client]) -> Vec<ShardSet> {
     let granted = &caller.pass.grants.read;
     let lists = join_all(clients.iter().map(|client| timeout(TAIL_TIMEOUT, client.topics()))).await;
     let topics: BTreeMap<_, _> =
         lists.iter().flatten().flatten().flatten().map(|topic| (topic.name(), topic)).collect();
-    let topics = topics.into_values().filter(|topic| !topic.name().starts_with('_')).map(ShardSet::from);
+    let topics = topics.into_values().map(ShardSet::from);
     let topics =
         topics.filter(|set| matches!(*set, ShardSet::Topic { id, .. } if granted.contains_topic(id)));
     let numbered = (0..caller.gateway.host.cluster.shards).map(Shard::from);

@@ -21,8 +21,7 @@ export function drawStatus(readings) {
   render(byId("regions"), status.regions.map((region, index) => regionCard(region, index, readings, earlier)));
   render(byId("problems"), problems(status));
   render(byId("topics"), html("h2", {}, "Topics"), topics(status.topics));
-  byId("groups").hidden = !status.groups;
-  render(byId("groups"), html("h2", {}, "Consumer groups"), groups(status.groups ?? []));
+  render(byId("groups"), html("h2", {}, "Consumer groups"), groups(status.groups));
 }
 
 const badge = (tone, text) => html("span", { class: `badge ${tone}` }, text);
