@@ -62,6 +62,7 @@ pub async fn wait_for_health(
         }
         if status.healthy || start.elapsed() >= wait {
             status.gather_topics(&clients).await;
+            status.gather_groups(&clients).await;
             return Ok(status);
         }
         progress.report(describe_wait(&status));

@@ -14,7 +14,7 @@ use serde::Serialize;
 pub use self::lag::Lag;
 use self::region::Region;
 use crate::json::TopicJson;
-use crate::{Client, GroupError, GroupStatus};
+use crate::{Client, GroupStatus};
 
 /// Status must not wait long for a catalogue whose lane is not serving.
 const TOPICS_TIMEOUT: Duration = Duration::from_millis(250);
@@ -147,23 +147,25 @@ impl Status {
         clients.first().map_or_else(Self::default, |client| Self::from_reports(client.cluster(), &reports))
     }
 
-    /// Lists the topics and consumer groups, which reports do not carry. A region that is slow to answer is left out.
+    /// Lists the topics, which reports do not carry. A region that is slow to answer is left out.
     pub async fn gather_topics(&mut self, clients: &[Client]) {
         let lists = clients.iter().map(|client| tokio::time::timeout(TOPICS_TIMEOUT, client.topics()));
-        let groups = clients.iter().map(async |client| {
-            let names = tokio::time::timeout(TOPICS_TIMEOUT, client.groups()).await.into_iter().flatten();
-            client.describe_groups(names.flatten().collect(), GROUPS_TIMEOUT).await
-        });
-        let (lists, groups) = tokio::join!(join_all(lists), join_all(groups));
-        self.add_groups(groups.into_iter().flatten().collect());
-        let lists = lists.into_iter().flatten().flatten();
+        let lists = join_all(lists).await.into_iter().flatten().flatten();
         self.topics = lists.flatten().map(|topic| TopicJson::from(&topic)).collect();
         self.topics.sort_by(|a, b| (&a.name, b.shards, b.settled).cmp(&(&b.name, a.shards, a.settled)));
         self.topics.dedup_by(|next, kept| next.name == kept.name);
     }
 
-    /// A group is listed for each region in which its last record is a local one. One that no region describes gets a warning.
-    fn add_groups(&mut self, mut described: Vec<(String, Result<GroupStatus, GroupError>)>) {
+    /// Lists the consumer groups. It reads their backlogs to count them, so it is too expensive to poll.
+    ///
+    /// A group is listed for each region in which its last record is a local one. One that no region can
+    /// describe gets a warning.
+    pub async fn gather_groups(&mut self, clients: &[Client]) {
+        let groups = clients.iter().map(async |client| {
+            let names = tokio::time::timeout(TOPICS_TIMEOUT, client.groups()).await.into_iter().flatten();
+            client.describe_groups(names.flatten().collect(), GROUPS_TIMEOUT).await
+        });
+        let mut described: Vec<_> = join_all(groups).await.into_iter().flatten().collect();
         described.sort_by(|one, other| one.0.cmp(&other.0));
         for views in described.chunk_by(|one, other| one.0 == other.0) {
             let found = || views.iter().filter_map(|(_, view)| view.as_ref().ok());

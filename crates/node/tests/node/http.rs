@@ -400,7 +400,6 @@ async fn every_path_that_is_described_is_served() {
         for method in methods.as_object().unwrap().keys() {
             let target = match path.as_str() {
                 _ if path.starts_with("/v1/groups/") => {
-                    success(port.request(Method::PUT, "/v1/topics/orders?shards=1")).await;
                     let joined =
                         success(port.request(Method::POST, "/v1/groups/billing/members?topic=orders")).await;
                     let query = match path.rsplit('/').next() {

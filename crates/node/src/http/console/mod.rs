@@ -109,7 +109,7 @@ fn clients(caller: &Caller) -> Result<Vec<Client>, Problem> {
 
 #[derive(Serialize)]
 struct Overview {
-    /// What `sennit status --json` prints.
+    /// What `sennit status --json` prints, but with no consumer groups.
     #[serde(flatten)]
     status: Status,
     /// For each node that answered, by name.
