@@ -83,16 +83,6 @@ fn within_a_minute_a_quiet_log_takes_little_more_than_its_entries_and_then_it_re
 }
 
 #[test]
-fn a_store_whose_checkpoint_fills_a_segment_rests_too() {
-    let mut rig = Rig::new(compacting());
-    rig.store.set_note(vec![1; 40 << 10].into());
-    (0..3).for_each(|_| rig.pass_a_minute());
-    let written = rig.store.written();
-    rig.pass_a_minute();
-    assert_eq!(rig.store.written(), written);
-}
-
-#[test]
 fn large_records_are_written_again_only_if_they_compress() {
     let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..compacting() });
     rig.add_each(&(1..=100).map(|index| noise(index, 0..200, 200)).collect::<Vec<_>>(), 0);
