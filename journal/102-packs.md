@@ -10,7 +10,7 @@ replica, and a third for JSON. With entries of 200 bytes, that leaves 60 bytes f
 |---|---|---|
 | Padding to 4 KiB | Nearly all of it | A pack has none. |
 | Records without entries | One in each lane of each region, for each append | They become bundles, which keep one header. |
-| Admissions | 36 for each append, with three regions and 16 lanes | A delta filter takes them from 8 bytes each to under one. |
+| Admissions | 37 for each append, with three regions and 16 lanes | A delta filter takes them from 8 bytes each to under one. |
 | The newest segments, zeros written ahead, and a recycled file | Up to 768 MiB, at any rate | Segments are sealed by age, and an idle store seals once more. |
 
 ## What a replica keeps
@@ -29,7 +29,7 @@ One run each, since the sizes do not depend on the machine. They leave out each 
 | 1 | 20,000 | 30 s | | 0.18 |
 | 1 | 500,000 | 6 s | 1.09, not compacted | |
 
-The two in bold miss. A node has two checkpoints of 16 KiB whatever it holds, which are 0.19 of the first and 0.04 of the second.
+The two in bold miss. A node has two checkpoints of 16 KiB whatever it holds, which are 0.19 in the first and 0.04 in the second.
 
 ## The layout
 
