@@ -50,6 +50,9 @@ const FILES: [(&str, &str, &str); 8] = [
 /// A console's clients connect to every node of every region, so they are closed soon after its page is.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Counting a group's lag reads its backlog, so it is done less often than the page polls.
+const GROUPS_FRESH_FOR: Duration = Duration::from_secs(3);
+
 pub fn routes() -> Router<Arc<Gateway>> {
     let mut router = Router::new()
         .route("/console/status", get(status))
@@ -77,6 +80,8 @@ pub struct RegionClients(Mutex<BTreeMap<Fingerprint, OpenConsole>>);
 struct OpenConsole {
     clients: Vec<Client>,
     last_used: Instant,
+    /// When the groups were last described, and a status that has only them and their warnings.
+    groups: Option<(Instant, Status)>,
 }
 
 impl RegionClients {
@@ -103,13 +108,16 @@ fn clients(caller: &Caller) -> Result<Vec<Client>, Problem> {
     };
     let clients: Result<Vec<_>, _> = host.cluster.origins().map(start).collect();
     let clients = clients.map_err(Problem::unavailable)?;
-    open.insert(caller.pass.fingerprint, OpenConsole { clients: clients.clone(), last_used: Instant::now() });
+    open.insert(
+        caller.pass.fingerprint,
+        OpenConsole { clients: clients.clone(), last_used: Instant::now(), groups: None },
+    );
     Ok(clients)
 }
 
 #[derive(Serialize)]
 struct Overview {
-    /// What `sennit status --json` prints, but with no consumer groups.
+    /// What `sennit status --json` prints.
     #[serde(flatten)]
     status: Status,
     /// For each node that answered, by name.
@@ -126,12 +134,26 @@ struct Counters {
     entries: u64,
 }
 
+async fn groups(caller: &Caller, clients: &[Client]) -> Status {
+    let (open, token) = (&caller.gateway.console.0, &caller.pass.fingerprint);
+    let cached = open.lock().get(token).and_then(|console| console.groups.clone());
+    if let Some((_, status)) = cached.filter(|(at, _)| at.elapsed() < GROUPS_FRESH_FOR) {
+        return status;
+    }
+    let mut status = Status::default();
+    status.gather_groups(clients).await;
+    open.lock().entry(*token).and_modify(|console| console.groups = Some((Instant::now(), status.clone())));
+    status
+}
+
 async fn status(caller: Caller) -> Result<Json<Overview>, Problem> {
     let (host, clients) = (&caller.gateway.host, clients(&caller)?);
     let reports =
         join_all(clients.iter().map(async |client| (client.origin(), client.reports().await))).await;
     let mut status = Status::from_reports(&host.cluster, &reports);
-    status.gather_topics(&clients).await;
+    let ((), groups) = tokio::join!(status.gather_topics(&clients), groups(&caller, &clients));
+    status.groups = groups.groups;
+    status.warnings.extend(groups.warnings);
     let counters = reports.iter().flat_map(|(_, nodes)| nodes).filter_map(|(node, report)| {
         let report = report.as_ref()?;
         let (wall_ms, cpu_ms, entries) = (report.wall_ms, report.cpu_ms, report.totals.entries);
