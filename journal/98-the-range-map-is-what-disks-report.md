@@ -101,5 +101,7 @@ stays below 5 KB, and start-up reads 535 KB, which is two segments.
 ## Not done
 
 - Ranges are merged only while all of a lane's members are serving, so the map grows for as long as it fails over several times a second.
+- A drain does not end while another node is down, until that returns or `repair_after` has passed, since its ranges count as short too.
+- No test fails if a node takes an unadmitted record beyond a gap for repair, or a member takes a state for repair. Those halves of H3 and H4 rest on the argument.
 - A voucher does not read its copy back. That would triple the reading of every merge, against a loss that needs three unnoticed faults in one record.
 - A node that *rejoins* a lane with an unadmitted copy from a lost history, and leaps over the end of it, does not notice. Version 0.2 did not either.

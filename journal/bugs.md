@@ -372,7 +372,7 @@ What was wrong, how it was found, and how it was fixed.
   losing a zone, or its records had different holders and so no `replicas` nodes could vouch for them all. The second also kept surplus copies for ever. Found by seeds
   whose lanes roam. See [journal 98](98-the-range-map-is-what-disks-report.md#what-stronger-checks-found), and planted 132 and 133.
 - **R2 (medium, never released): a drain could be called complete on the word of a node that had just died,** for records written after it left the lane. Found by holding
-  `is_drained` to the disks.
+  `is_drained` to the disks. Test: `a_drain_does_not_count_a_dead_node_for_what_was_written_after_it_left`.
 - **R3 (medium, never released): ranges were merged more slowly than a run of failovers made them.** Test: `ten_thousand_failovers_leave_the_range_map_and_start_up_bounded`.
 - **R4 (medium, never released): a healthy node was set aside when all were slow or overloaded,** and one with syncs of 200 ms kept its lanes for over a second. See
   [journal 99](99-slow-nodes-are-set-aside-and-probed.md). Tests: `no_node_is_set_aside_when_all_are_slow`, `no_node_is_set_aside_when_all_are_overloaded` and

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use sennit::machine::{Start, Until};
 use sennit_history as history;
-use sennit_sim::{AppendId, Envelope, Limits, Party, ReaderId, SessionId, Shape, Transcript, World};
+use sennit_sim::{AppendId, Death, Envelope, Limits, Party, ReaderId, SessionId, Shape, Transcript, World};
 use sennit_wire::{Lane, NodeId, Order, Origin, Stream, Time};
 
 const EAST: Origin = Origin(0);
@@ -436,4 +436,43 @@ fn ten_thousand_failovers_leave_the_range_map_and_start_up_bounded() {
     assert!(samples.iter().all(|it| it[2] <= 4 * SEGMENT_BYTES), "start-up reads too much: {samples:?}");
     assert_eq!(world.replay(EAST, &[0]), written);
     world.finish();
+}
+
+#[test]
+fn status_is_not_healthy_for_a_moment_after_a_former_member_is_wiped() {
+    let mut world = World::healthy(Shape::of(&[9], 1, 1));
+    let session = world.new_session(EAST);
+    append(&mut world, session, 10, 64);
+    replace_all_members(&mut world);
+    world.await_health();
+    let is_idle = |node: &NodeId| !has_a_seat(&world, *node) && world.leader(EAST) != Some(*node);
+    let wiped = holders(&world, 5).into_iter().find(is_idle).unwrap();
+    world.wipe(wiped);
+    world.start(wiped);
+    while holders(&world, 5).len() < 3 {
+        assert!(!world.status().healthy);
+        world.run_for(Duration::from_micros(200));
+    }
+    world.finish();
+}
+
+#[test]
+fn a_drain_does_not_count_a_dead_node_for_what_was_written_after_it_left() {
+    for phase in (0..500).step_by(100).map(ms) {
+        let mut world = World::healthy(Shape::of(&[7], 1, 1));
+        let (session, leader) = (world.new_session(EAST), world.leader(EAST).unwrap());
+        world.run_for(SECOND + phase);
+        let mut members = world.replicas(EAST, LANE);
+        members.retain(|node| *node != leader);
+        world.watch_status();
+        world.kill(members[0], Death::PowerLoss);
+        append(&mut world, session, 5, 64);
+        world.order(EAST, Order::Drain(members[1]));
+        // The check of `status` judges the drain meanwhile. It cannot end while the dead node's ranges await repair.
+        world.run_for(3 * SECOND);
+        world.start(members[0]);
+        world.outwait(|world| (!world.status().is_drained(&name(world, members[1]))).then(String::new));
+        world.run_for(SECOND / 5);
+        world.finish();
+    }
 }
