@@ -35,18 +35,22 @@ busy machine. The aligned rows are commit 7bf277b, whose `PX_` variables choose 
 
 ## Against the targets
 
-These are single 4 s runs with default settings, on several VMs of one kind. They were made before beats grew from 256 KiB to 384 and
-`linger` from 1.5 ms to 2, and each of those changes saved about 0.4 core by itself. The final settings have not been measured together.
+These are runs of 3 to 5 s with default settings, on one 32-core VM. A cell has one figure for each run. "Before" is commit 53be198, which
+has version 0.2's data path. **Only one target is met, and latency under load is worse than it was.**
 
-| Workload | Target | Version 0.2's data path | With beats |
+| Workload | Target | Before | With beats |
 |---|---|---|---|
-| `cost-1m`, cores | 2.5 | 8.4 | 5.2 to 5.5 |
-| `cost-1m`, p99 (ms) | 10 | 11.8 | 9.9 to 11.1 |
-| `cost-100k`, cores | 1.5 | 9.0 | 2.4 to 2.5 |
+| `cost-1m`, cores | 2.5 | 8.1 | 4.2, 3.8, 4.2 |
+| `cost-1m`, p99 (ms) | 10 | 8.0 | 11.0, 10.2, 11.5 |
+| `cost-100k`, cores | 1.5 | 9.1 | 2.2, 2.1, 2.4 |
 | `cost-1k`, p50 (ms) | 1.5 | | 0.7 |
-| `cost-3m`, p99 (ms) | 10 | 19.6 | 12.4 to 18.9 |
-| `lanes-48` over `lanes-6` | 15% | | 49% |
-| `connections`, p99 (ms) | 10 | 46, with six threads | 37 with 20 generator threads, and 108 with 12 on a busy host |
+| `cost-3m`, cores | | 9.2 | 8.0, 8.1, 8.1 |
+| `cost-3m`, p99 (ms) | 10 | 10.0 | 13.2, 16.4, 20.4 |
+| `cost-3m`, atomic p99 (ms) | 15 | 25 | 34, 43, 52 |
+| `cost-3m`, delivery p99 (ms) | 20 | 28 | 36, 44, 56 |
+| `lanes-48` over `lanes-6`, more CPU | 15% | | 56% |
+| `connections`, p99 (ms) | 10 | | 71 |
+| `idle`, cores | 0.05 | | 0.45 |
 
 ## Wrong guesses
 
