@@ -28,4 +28,4 @@ is owed only what began after it opened.
 
 **Evidence.** 200,000 random histories from a simple correct model (139 million events, with trimming, moved bookmarks,
 skewed clocks and lost regions) raised no alarm. The tests keep 5,000 such seeds, and catch every one of six kinds of
-mutation. The costs are in [HISTORY.md](../docs/HISTORY.md#cost).
+mutation. The costs are in [CHECKER.md](../docs/CHECKER.md#cost).

@@ -1,6 +1,6 @@
 //! Writes a long correct history to a file, or judges one, and says how long that took.
 //!
-//! `large_history write FILE STEPS` and `large_history check FILE` make the figures in `docs/HISTORY.md`.
+//! `large_history write FILE STEPS` and `large_history check FILE` make the figures in `docs/CHECKER.md`.
 
 #[path = "../tests/checker/model.rs"]
 mod model;

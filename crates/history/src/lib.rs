@@ -1,7 +1,7 @@
 //! What clients sent and got, and a checker that judges it against Sennit's promises.
 //!
 //! The checker knows nothing of servers. Stamps are opaque to it, and it derives causality from the
-//! history alone. `docs/HISTORY.md` gives the file format, the rules for recorders, and every check.
+//! history alone. `docs/CHECKER.md` gives the file format, the rules for recorders, and every check.
 //!
 //! ```
 //! use sennit_history::{Checker, Event, Header, Outcome, Stamp};

@@ -26,7 +26,7 @@ fn concatenated_files_read_back_as_one_history() {
 
 #[test]
 fn the_documented_example_gives_the_documented_counterexample() {
-    let page = include_str!("../../../../docs/HISTORY.md");
+    let page = include_str!("../../../../docs/CHECKER.md");
     let example = page.split("```json\n").nth(1).unwrap().split("```").next().unwrap();
     let report = judge(example.as_bytes()).unwrap();
     assert!(page.contains(&report.violations[0].to_string()), "{report}");
