@@ -50,6 +50,9 @@ pub mod stored;
 #[cfg(test)]
 mod tests;
 
+/// So that a script can exceed it.
+#[doc(hidden)]
+pub use atomic::MAX_UNDER_WAY as MAX_ATOMICS_UNDER_WAY;
 pub use config::{Config, Tuning};
 pub use message::{Channel, ConnectionId, Input, Now, Output, PeerMessage};
 pub use server::Server;

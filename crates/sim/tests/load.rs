@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use sennit_protocol::MAX_ATOMICS_UNDER_WAY;
 use sennit_protocol::messages::{HeadMessage, Kind, Step, ToParticipant};
 use sennit_sim::{Envelope, Party, Shape, World};
 use sennit_wire::{Lane, Order, Origin, Response};
@@ -86,9 +87,13 @@ fn a_crowded_head_asks_for_less_and_loses_nothing() {
     let mut world = World::healthy(Shape::of(&[3], 2, 2));
     let asked = world.count_messages(|it| matches!(it.response(), Some(Response::Crowded { .. })));
     world.delay_messages(Duration::from_millis(10), |it| it.peer().is_some());
-    let sessions = [(); 5].map(|()| world.new_session(EAST));
+    // A client has about 1,000 in flight at most. One of the two lanes decides for over half of the clients, and so
+    // gets nearly half as much again as it has room for.
+    let clients = 3 * MAX_ATOMICS_UNDER_WAY / 1000 - 1;
+    let sessions: Vec<_> = (0..clients).map(|_| world.new_session(EAST)).collect();
     world.run_for(Duration::from_millis(100));
-    let appends: Vec<_> = (0..5000).map(|turn| world.append(sessions[turn % 5], &[0, 1])).collect();
+    let appends: Vec<_> =
+        (0..1000 * clients).map(|turn| world.append(sessions[turn % clients], &[0, 1])).collect();
     appends.into_iter().for_each(|append| _ = world.await_append(append).unwrap());
     assert!(asked.count() > 0);
     world.finish();

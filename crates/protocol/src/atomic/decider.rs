@@ -16,7 +16,7 @@ use crate::host::Host;
 use crate::lane::Known;
 
 /// At 25 ms each, this lets one lane decide 160,000 a second.
-const MAX_UNDER_WAY: usize = 4096;
+pub const MAX_UNDER_WAY: usize = 4096;
 const MAX_BYTES: usize = 16 << 20;
 
 /// How long an attempt may keep some lanes' readers waiting for another lane's slot.

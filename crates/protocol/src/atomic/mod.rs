@@ -36,6 +36,7 @@ use sennit_wire::{
 use smallvec::SmallVec;
 
 pub(crate) use self::decider::Decider;
+pub use self::decider::MAX_UNDER_WAY;
 pub(crate) use self::guards::TagQueue;
 pub(crate) use self::log::{
     AgreementBatch, AgreementChange, AgreementLog, AgreementWriter, LoggedAt, OpenAgreements,
