@@ -1,6 +1,6 @@
 //! What a region's nodes say about themselves, at about one moment.
 
-use sennit_wire::{Lane, NodeId, NodeInfo, Report, Routes};
+use sennit_wire::{HistoryReport, Lane, NodeId, NodeInfo, Report, Routes};
 
 pub struct View {
     nodes: Vec<(NodeInfo, Option<Report>)>,
@@ -54,9 +54,16 @@ impl View {
             });
             [route.replicas.len(), serving.count()] == [usize::from(wanted); 2]
         };
-        let mut joined =
-            self.reports().filter(|report| self.routes.nodes.iter().any(|it| it.id == report.node));
-        joined.all(|report| report.history.is_complete && report.history.short_ranges == 0)
+        let members = || self.routes.nodes.iter().map(|node| node.id);
+        let silent: Vec<_> = members().filter(|node| self.reports().all(|it| it.node != *node)).collect();
+        // Until a node has noticed that another is silent, it counts that one's copies.
+        let has_copies = |history: &HistoryReport| {
+            history.is_complete
+                && history.short_ranges == 0
+                && silent.iter().all(|node| history.unheard.contains(node))
+        };
+        let mut joined = self.reports().filter(|report| members().any(|node| node == report.node));
+        joined.all(|report| has_copies(&report.history))
             && self.leader().is_some()
             && self.lanes().count() > 0
             && self.lanes().all(is_whole)
