@@ -377,3 +377,5 @@ What was wrong, how it was found, and how it was fixed.
 - **R4 (medium, never released): a healthy node was set aside when all were slow or overloaded,** and one with syncs of 200 ms kept its lanes for over a second. See
   [journal 99](99-slow-nodes-are-set-aside-and-probed.md). Tests: `no_node_is_set_aside_when_all_are_slow`, `no_node_is_set_aside_when_all_are_overloaded` and
   `a_node_whose_syncs_take_200_ms_is_set_aside_until_it_is_cured`.
+- **U1 (low, never released): `status` was unhealthy for 0.1 s at each move of a lane,** and said that a range was short of a copy. The member that
+  left had its copy, and had yet to verify it. Test: `a_move_for_balance_leaves_no_range_looking_short`.

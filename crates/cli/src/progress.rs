@@ -36,7 +36,10 @@ impl Progress {
 fn describe_repair(status: &Status) -> Option<String> {
     let short = status.regions.iter().filter(|region| region.short_ranges > 0 && !region.retired);
     let regions: Vec<_> = short
-        .map(|it| format!("{} in {} ranges of {}", ByteSize(it.short_bytes), it.short_ranges, it.name))
+        .map(|it| {
+            let ranges = if it.short_ranges == 1 { "range" } else { "ranges" };
+            format!("{} in {} {ranges} of {}", ByteSize(it.short_bytes), it.short_ranges, it.name)
+        })
         .collect();
     let is_all_up = status.nodes.iter().all(|node| node.up || node.forgotten);
     (is_all_up && !regions.is_empty()).then(|| format!("copying history: {}", regions.join("; ")))

@@ -13,6 +13,9 @@ use crate::target::Target;
 
 pub const POLL_EVERY: Duration = Duration::from_millis(100);
 
+/// How long a lane may take to move before it counts against the cluster's health.
+const MOVE_TIMEOUT: Duration = Duration::from_secs(2);
+
 #[derive(Args)]
 #[command(after_help = "It covers every region, and exits with 0 only if all are healthy.")]
 pub struct Status {
@@ -60,7 +63,8 @@ pub async fn wait_for_health(
         if excuse_full_disks {
             status.excuse_full_disks();
         }
-        if status.healthy || start.elapsed() >= wait {
+        let timeout = if status.may_be_moving_lanes() { wait.max(MOVE_TIMEOUT) } else { wait };
+        if status.healthy || start.elapsed() >= timeout {
             status.gather_topics(&clients).await;
             status.gather_groups(&clients).await;
             return Ok(status);

@@ -170,3 +170,24 @@ fn a_lane_that_cannot_commit_and_cannot_fail_over_is_not_healthy() {
     assert!(world.status().to_string().contains("has yet to be synced"), "{}", world.status());
     world.finish();
 }
+
+#[test]
+fn a_move_for_balance_leaves_no_range_looking_short() {
+    let mut world = watched(Shape::of(&[4], 8, 8));
+    let node = world.nodes_of(EAST)[0];
+    world.order(EAST, Order::Drain(node));
+    let name = world.status().nodes.remove(0).name;
+    world.run_until("the drain", |world| world.status().is_drained(&name));
+    world.run_for(Duration::from_secs(2));
+
+    world.order(EAST, Order::Enlist(node));
+    let mut looks_during_moves = 0;
+    for _ in 0..5000 {
+        world.run_for(Duration::from_millis(2));
+        let status = world.status();
+        assert!(status.healthy || status.may_be_moving_lanes(), "{status}");
+        looks_during_moves += usize::from(!status.healthy);
+    }
+    assert!(looks_during_moves > 0 && world.status().healthy);
+    world.finish();
+}

@@ -153,7 +153,8 @@ pub struct RegionReport {
 /// The region's history, by this node's range map. A range is consecutive records that the same nodes hold.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct HistoryReport {
-    /// Whether it has the inventories of every lane's members. If not, it may miss a range that is short.
+    /// Whether it has the inventories of every lane's members, and every copy that a range needs is verified.
+    /// If not, it may miss a range that is short.
     pub is_complete: bool,
     /// The size of the map: how many ranges the nodes hold between them.
     pub ranges: u64,

@@ -28,6 +28,11 @@ const REFUSING: &str = "'s disk is full, so appends to its lanes are refused";
 /// Follows a region's name, among the problems.
 const LAGGING: &str = " lacks entries that ";
 
+/// Each is part of a problem that any move of a lane causes for a moment.
+const WAITING: &str = " is waiting: ";
+const CATCHING_UP: &str = " is catching up on ";
+const UNSURE: &str = " has yet to learn where ";
+
 /// What `sennit status` prints. Regions and nodes go by their names.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
@@ -227,6 +232,14 @@ impl Status {
             && self.regions.iter().any(|it| it.name == node.region && it.leader.is_some() && is_spare(it))
             && lanes.peek().is_some()
             && lanes.all(has_moved)
+    }
+
+    /// Whether nothing is wrong but what a move of a lane causes, for about a tenth of a second. The controller
+    /// moves lanes to balance a healthy region, so look again before you believe such a status.
+    pub fn may_be_moving_lanes(&self) -> bool {
+        let is_transient =
+            |problem: &String| [WAITING, CATCHING_UP, UNSURE].iter().any(|it| problem.contains(it));
+        !self.problems.is_empty() && self.problems.iter().all(is_transient)
     }
 
     /// Counts full disks, and the lag that they cause, only as warnings, for a rolling restart that is meant to make room.

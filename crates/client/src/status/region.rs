@@ -9,7 +9,9 @@ use sennit_wire::{
     Route,
 };
 
-use super::{HeldShard, LaneStatus, NodeStatus, REFUSING, RegionStatus, Reports, Status};
+use super::{
+    CATCHING_UP, HeldShard, LaneStatus, NodeStatus, REFUSING, RegionStatus, Reports, Status, UNSURE, WAITING,
+};
 use crate::machine::region_name;
 
 /// A slot younger than this is just an atomic append under way.
@@ -201,12 +203,15 @@ impl<'a> Region<'a> {
         let Some(Report { history, .. }) = self.history() else { return };
         if history.short_ranges > 0 {
             let (count, megabytes) = (history.short_ranges, history.short_bytes.div_ceil(1_000_000));
+            let (ranges, are) = if count == 1 { ("range", "is") } else { ("ranges", "are") };
             let unavailable = match history.unavailable_ranges {
                 0 => String::new(),
+                1 if count == 1 => ", and is on no running node".into(),
+                1 => ", and one of them is on no running node".into(),
                 count => format!(", and {count} of them are on no running node"),
             };
             problems.push(format!(
-                "{count} ranges of {}'s history ({megabytes} MB) are short of a copy{unavailable}",
+                "{count} {ranges} of {}'s history ({megabytes} MB) {are} short of a copy{unavailable}",
                 self.name
             ));
         }
@@ -228,11 +233,7 @@ impl<'a> Region<'a> {
         let nodes = self.newest.map(|report| &report.routes.nodes);
         let is_unsure = |it: &&Report| !it.history.is_complete || Some(&it.routes.nodes) != nodes;
         if let Some(report) = self.reports().filter(|it| self.has_joined(it.node)).find(is_unsure) {
-            problems.push(format!(
-                "{} has yet to learn where {}'s history is",
-                self.node_name(report.node),
-                self.name
-            ));
+            problems.push(format!("{}{UNSURE}{}'s history is", self.node_name(report.node), self.name));
         }
     }
 
@@ -327,12 +328,12 @@ impl<'a> Region<'a> {
                 ));
             }
             if let Some(reason) = &described.waiting {
-                problems.push(format!("{name} is waiting: {reason}"));
+                problems.push(format!("{name}{WAITING}{reason}"));
             } else if described.under_replicated {
                 let (has, wanted) = (described.replicas.len(), controller.replicas_wanted);
                 problems.push(format!("{name} has {has} of {wanted} replicas"));
             } else if !described.learners.is_empty() && damaged.is_empty() {
-                problems.push(format!("{name} is catching up on {}", described.learners.join(", ")));
+                problems.push(format!("{name}{CATCHING_UP}{}", described.learners.join(", ")));
             }
             let list = if lane == layout.epoch_lane() { &mut status.epoch_lanes } else { &mut status.lanes };
             list.push(described);

@@ -178,8 +178,8 @@ impl Picture {
             let Report { replicas, history, .. } = report.as_ref()?;
             match replicas.iter().find(|replica| replica.learner) {
                 Some(replica) => Some(format!("{} is still catching up on lane {}", node.name, replica.lane)),
-                None => (history.short_ranges > 0)
-                    .then(|| format!("{} sees history that is short of a copy", node.name)),
+                None => (history.short_ranges > 0 || (!history.is_complete && history.unheard.is_empty()))
+                    .then(|| format!("{} sees history that may be short of a copy", node.name)),
             }
         })
     }

@@ -218,7 +218,10 @@ impl StreamPlanner<'_> {
 
     fn count_short(&self, range: &Range, report: &mut HistoryReport) {
         report.unkept_ranges += u64::from(self.staying(range).count() < self.host.tuning.replicas.into());
-        if range.holders.len() - range.promised < self.wanted {
+        let copies = range.holders.len() - range.promised;
+        // A member that has just left still has its copy, and needs a round trip to learn that the lane kept it.
+        report.is_complete &= copies >= self.wanted || range.unverified == 0;
+        if copies + range.unverified < self.wanted {
             report.short_ranges += 1;
             report.short_bytes += range.bytes;
             report.unavailable_ranges += u64::from(range.holders.is_empty());
