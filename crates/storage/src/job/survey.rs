@@ -12,7 +12,7 @@ pub struct Survey {
     pub stream: Stream,
     /// The present trim.
     pub trim: Trim,
-    /// What follows it. There is at least one.
+    /// What follows it, perhaps with gaps between. There is at least one.
     pub spans: Vec<Span>,
     /// Ends the trim inside the last span, at the first record that closes this epoch.
     pub closing: Option<Epoch>,
@@ -20,7 +20,6 @@ pub struct Survey {
     pub whole_spans: usize,
     /// The trim stays where it is if its last record would admit more than this.
     pub links: Option<Links>,
-    pub has_gap: bool,
 }
 
 impl Survey {
@@ -35,18 +34,43 @@ impl Survey {
             }
             (true, Some(epoch)) => return self.end_inside_pack(epoch, disk),
         };
-        self.trim_through(end, disk)
+        if self.may_be_past_closing(&end) {
+            return self.end_before_last_span(disk);
+        }
+        let spans = self.spans.len();
+        self.trim_through(end, spans, disk)
     }
 
-    fn trim_through(mut self, end: Header, disk: &dyn Disk) -> Result<Trim, Fault> {
+    fn follows_gap(&self, span: usize) -> bool {
+        let before = span.checked_sub(1).map_or(self.trim.index(), |before| self.spans[before].last);
+        before + 1 < self.spans[span].first
+    }
+
+    /// Whether the epoch may have been closed in a gap just before `end`. A region that has admitted it may have
+    /// nothing after that record, and could never go on if the next were dropped.
+    fn may_be_past_closing(&self, end: &Header) -> bool {
+        let last = self.spans.len() - 1;
+        self.closing.is_some_and(|epoch| end.summary.closed >= epoch)
+            && *end.indexes().start() <= self.spans[last].first
+            && self.follows_gap(last)
+    }
+
+    fn end_before_last_span(mut self, disk: &dyn Disk) -> Result<Trim, Fault> {
+        self.spans.truncate(self.whole_spans);
+        if self.spans.is_empty() { Ok(self.trim) } else { Self { closing: None, ..self }.run(disk) }
+    }
+
+    /// Accounts for the entries of the first `indexed_spans` by their indexes.
+    fn trim_through(mut self, end: Header, indexed_spans: usize, disk: &dyn Disk) -> Result<Trim, Fault> {
         if self.links.is_some_and(|links| !links.covers(&end.summary.links)) {
             return Ok(self.trim);
         }
+        let has_gap = (0..self.spans.len()).any(|span| self.follows_gap(span));
         (self.trim.through, self.trim.holds) = (end.summary, Some(end.holds));
-        for span in &self.spans {
+        for span in &self.spans[..indexed_spans] {
             span.newest_stamps(disk, |shard, stamp| self.trim.account_for(shard, stamp))?;
         }
-        if self.has_gap {
+        if has_gap {
             self.trim.assume_the_worst();
         }
         Ok(self.trim)
@@ -54,9 +78,10 @@ impl Survey {
 
     /// A bundle cannot be split, so this may end before the record that closes the epoch, and before some
     /// of the extent's entries. So it reads the rows that it drops, and not the extent's index.
-    fn end_inside_pack(mut self, epoch: Epoch, disk: &dyn Disk) -> Result<Trim, Fault> {
-        let span = self.spans.pop().expect("a survey has a span");
-        let packed = PackedSpan::open(&span, disk)?;
+    fn end_inside_pack(self, epoch: Epoch, disk: &dyn Disk) -> Result<Trim, Fault> {
+        let last = self.spans.len() - 1;
+        let span = &self.spans[last];
+        let packed = PackedSpan::open(span, disk)?;
         let (mut end, mut newest) = (None, BTreeMap::<Shard, Stamp>::new());
         'blocks: for (_, block) in packed.blocks(span.first) {
             for row in packed.whole_rows(block)? {
@@ -76,15 +101,10 @@ impl Survey {
                 }
             }
         }
-        let Some(end) = end else {
-            self.spans.truncate(self.whole_spans);
-            return if self.spans.is_empty() {
-                Ok(self.trim)
-            } else {
-                Self { closing: None, ..self }.run(disk)
-            };
+        let Some(end) = end.filter(|end| !self.may_be_past_closing(end)) else {
+            return self.end_before_last_span(disk);
         };
-        let mut trim = self.trim_through(end, disk)?;
+        let mut trim = self.trim_through(end, last, disk)?;
         newest.into_iter().for_each(|(shard, stamp)| trim.account_for(shard, stamp));
         Ok(trim)
     }

@@ -158,14 +158,11 @@ impl Store {
     fn survey_within(&self, stream: Stream, limit: TrimLimit) -> Option<Survey> {
         let (log, epoch) = (self.log(stream), limit.stamp.epoch());
         let range = log.trim.index() + 1..=log.tip.index();
-        let (mut spans, mut whole_spans, mut closing, mut first_gap) = (Vec::new(), 0, None, None);
+        let (mut spans, mut whole_spans, mut closing) = (Vec::new(), 0, None);
         // The last record of the spans' extents, and what the record before the next piece had closed.
         let (mut next, mut reach, mut closed) = (*range.start(), 0, log.trim.through.closed);
         for piece in log.history.overlapping(range.clone()).take(MAX_PIECES) {
             let (span, bound) = (self.catalog.span(piece, &range), piece.bound.summary());
-            if piece.first > next {
-                first_gap.get_or_insert(spans.len());
-            }
             if (piece.first > next && piece.first - 1 > limit.gaps_through)
                 || bound.clock.min(Stamp::end_of(bound.newest_entry)) > limit.stamp
                 || !span.ends_before(self.writer.durable_place)
@@ -194,7 +191,7 @@ impl Store {
         if closing.is_none() {
             spans.truncate(whole_spans);
         }
-        let (trim, has_gap) = (Trim::clone(&log.trim), first_gap.is_some_and(|before| before < spans.len()));
+        let trim = Trim::clone(&log.trim);
         (!spans.is_empty()).then_some(Survey {
             stream,
             trim,
@@ -202,7 +199,6 @@ impl Store {
             closing,
             whole_spans,
             links: limit.links,
-            has_gap,
         })
     }
 

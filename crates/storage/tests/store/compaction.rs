@@ -292,6 +292,29 @@ fn the_last_entries_of_an_idle_stream_can_be_trimmed_out_of_a_pack() {
     assert!((11..=21).contains(&rig.survey(REMOTE, through(20)).unwrap().index()));
 }
 
+/// Another region may have nothing after the closing record, and could never go on if the next were dropped.
+#[test]
+fn a_trim_does_not_cross_a_gap_that_may_hold_the_record_that_closes_its_epoch() {
+    let record = |index: Index| {
+        let mut header = header(REMOTE, index);
+        (header.summary.closed, header.summary.newest_entry) = (Epoch(index - 1), Epoch(index.min(10)));
+        build(header, if index <= 10 { &[0] } else { &[] }, 100)
+    };
+    for is_packed in [false, true] {
+        let mut rig = Rig::new(Options { retain_age: Some(Duration::from_secs(3600)), ..compacting() });
+        rig.add_each(&(1..=5).chain(12..=30).map(record).collect::<Vec<_>>(), 0);
+        if is_packed {
+            rig.pass_a_minute();
+        }
+        let mut survey =
+            |epoch| rig.survey(REMOTE, TrimLimit { gaps_through: 11, ..through(epoch) }).unwrap();
+        let short = survey(10);
+        assert_eq!((short.index(), short.dropped_above(&only(4), Stamp::ZERO)), (5, false));
+        let across = survey(30);
+        assert!(across.index() > 11 && across.dropped_above(&only(4), Stamp::ZERO));
+    }
+}
+
 #[test]
 fn an_idle_store_stops_writing_though_its_checkpoint_is_larger_than_a_segment() {
     let mut rig = Rig::new(Options { compact_after: Some(Duration::from_secs(1)), ..small() });

@@ -335,9 +335,7 @@ impl World {
             if self.is_trimmed {
                 let epoch =
                     self.shipped[stream.origin].min(Epoch(self.random.u64(..=self.truths[which].last())));
-                // Nobody can tell which record in a gap closed an epoch.
-                let crosses_gaps = self.random.bool() && !self.truths[which].closes_epochs;
-                let gaps_through = if crosses_gaps { u64::MAX } else { 0 };
+                let gaps_through = if self.random.bool() { u64::MAX } else { 0 };
                 self.store.request_survey(stream, TrimLimit { gaps_through, ..through(epoch.0) });
             }
         }
