@@ -101,7 +101,7 @@ impl Settings {
         let began = self.start_at.unwrap_or_else(SystemTime::now).duration_since(SystemTime::UNIX_EPOCH);
         let heading = Heading {
             name: self.name.clone(),
-            tag: Tag(mix(began.unwrap_or_default().as_nanos() as u64) as u32),
+            tag: Tag::new(mix(began.unwrap_or_default().as_nanos() as u64) as u32, workload.load.filler),
             seed: workload.seed,
             warm_up_s: workload.warm_up.as_secs() as usize,
             duration_s: workload.duration.as_secs() as usize,

@@ -13,7 +13,7 @@ mod tests;
 
 pub use audit::audit;
 use numbers::Numbers;
-pub use payload::{Label, MIN_PAYLOAD_BYTES, Place, Places, Role, Source, Tag, Unreadable, mix};
+pub use payload::{Filler, Label, MIN_PAYLOAD_BYTES, Place, Places, Role, Source, Tag, Unreadable, mix};
 pub use seen::{Inspector, Seen};
 pub use sent::{Failure, Sent};
 use serde::{Deserialize, Serialize};

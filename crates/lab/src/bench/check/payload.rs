@@ -1,11 +1,12 @@
-//! Payloads that say what they are, and that no compressor can shrink.
+//! Payloads that say what they are. By default no compressor can shrink them.
 //!
 //! ```text
 //! tag (4) │ seal (8) │ label, then zeros: all masked by a random stream that the seal starts
 //! ```
 //!
 //! The seal is a hash of the label and the length, so it is both the checksum and a fresh seed.
-//! The tag tells this run's entries from whatever else the log holds.
+//! The tag tells this run's entries from whatever else the log holds. With [`Filler::Json`], text takes the place of
+//! the masked zeros, and the stream chooses only its digits.
 
 use sennit_wire::{MAX_ATOMIC_SHARDS, Origin, Shard};
 use serde::{Deserialize, Serialize};
@@ -97,11 +98,45 @@ pub enum Unreadable {
     Damaged,
 }
 
-/// Marks the payloads of one run.
+/// What follows a payload's label.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Filler {
+    #[default]
+    Random,
+    /// A payload of 200 bytes compresses to about a third.
+    Json,
+}
+
+/// Each word of an order, and the bits that turn its zeros into random digits.
+const JSON_WORDS: [(u64, u64); 32] = {
+    let text: &[u8; 256] = br#"{"event":"order_placed","order_id":"00000000","account":"acct-000000","symbol":"KST-000","side":"buy","type":"limit","quantity":100,"price_cents":10000,"currency":"EUR","venue":"kestrel-east","time_in_force":"good_until_cancel","placed_ms":1798761600000}  "#;
+    let (mut words, mut at) = ([(0, 0); 32], 0);
+    while at < text.len() {
+        words[at / 8].0 |= (text[at] as u64) << (at % 8 * 8);
+        words[at / 8].1 |= if text[at] == b'0' { 7 << (at % 8 * 8) } else { 0 };
+        at += 1;
+    }
+    words
+};
+
+/// Marks the payloads of one run. Its top bit says which [`Filler`] they have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tag(pub u32);
 
 impl Tag {
+    pub fn new(random: u32, filler: Filler) -> Self {
+        Self(random >> 1 | u32::from(filler == Filler::Json) << 31)
+    }
+
+    /// The filler's word at this place.
+    #[inline]
+    fn filler_word(self, place: usize, mask: &mut Mask) -> u64 {
+        let (text, digits) =
+            if self.0 >> 31 == 1 { JSON_WORDS[place % JSON_WORDS.len()] } else { (0, u64::MAX) };
+        text | mask.next() & digits
+    }
+
     /// Makes `out` a payload of `bytes` bytes, or of as many more as the label needs.
     pub fn write(self, label: &Label, bytes: usize, out: &mut Vec<u8>) {
         let mut words = [0; MAX_LABEL_WORDS];
@@ -114,7 +149,9 @@ impl Tag {
         let (head, filler) = out[PREFIX_BYTES..].as_chunks_mut().0.split_at_mut(count);
         let mut mask = Mask(seal);
         head.iter_mut().zip(words).for_each(|(chunk, word)| *chunk = (word ^ mask.next()).to_le_bytes());
-        filler.iter_mut().for_each(|chunk| *chunk = mask.next().to_le_bytes());
+        for (place, chunk) in filler.iter_mut().enumerate() {
+            *chunk = self.filler_word(place, &mut mask).to_le_bytes();
+        }
         out.truncate(bytes);
     }
 
@@ -149,9 +186,12 @@ impl Tag {
         for word in words.get_mut(1..count)? {
             *word = plain.next()?;
         }
-        let stray_bits = plain.fold(0, |bits, word| bits | word);
+        let filler = &chunks[count..];
+        let stray_bits = filler.iter().enumerate().fold(0, |bits, (place, chunk)| {
+            bits | u64::from_le_bytes(*chunk) ^ self.filler_word(place, &mut mask)
+        });
         let intact = stray_bits == 0
-            && tail.iter().zip(mask.next().to_le_bytes()).all(|(found, expected)| *found == expected)
+            && self.filler_word(filler.len(), &mut mask).to_le_bytes().starts_with(tail)
             && seal == self.seal(&words[..count], body.len() + PREFIX_BYTES);
         intact.then(|| label.set_from_words(&words))?
     }
@@ -234,15 +274,17 @@ mod tests {
     #[test]
     fn a_label_comes_back_and_any_changed_byte_is_noticed() {
         let (mut payload, mut found) = (Vec::new(), Label::default());
-        for (width, bytes) in [(1, MIN_PAYLOAD_BYTES), (1, 203), (2, 200), (16, 40)] {
-            Tag(5).write(&label(width, 1), bytes, &mut payload);
+        let sizes = [(1, MIN_PAYLOAD_BYTES), (1, 203), (2, 200), (16, 40)];
+        let tags = [Filler::Random, Filler::Json].map(|filler| Tag::new(10, filler));
+        for (tag, (width, bytes)) in tags.into_iter().flat_map(|tag| sizes.map(|size| (tag, size))) {
+            tag.write(&label(width, 1), bytes, &mut payload);
             assert!(payload.len() == bytes || width == 16);
-            assert_eq!((Tag(5).read(&payload, &mut found), &found), (Ok(()), &label(width, 1)));
+            assert_eq!((tag.read(&payload, &mut found), &found), (Ok(()), &label(width, 1)));
             assert_eq!(Tag(6).read(&payload, &mut found), Err(Unreadable::Foreign));
             for at in 4..payload.len() {
-                assert_eq!(Tag(5).read(&payload[..at], &mut found), Err(Unreadable::Damaged));
+                assert_eq!(tag.read(&payload[..at], &mut found), Err(Unreadable::Damaged));
                 payload[at] ^= 0x10;
-                assert_eq!(Tag(5).read(&payload, &mut found), Err(Unreadable::Damaged));
+                assert_eq!(tag.read(&payload, &mut found), Err(Unreadable::Damaged));
                 payload[at] ^= 0x10;
             }
         }

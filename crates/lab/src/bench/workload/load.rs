@@ -6,6 +6,8 @@ use std::time::Duration;
 use sennit_wire::Shard;
 use serde::Deserialize;
 
+use crate::bench::check::Filler;
+
 /// The main load. Its rate, sessions, connections and threads are totals over all regions.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -26,6 +28,7 @@ pub struct Load {
     #[serde(with = "humantime_serde")]
     pub skew_moves_every: Option<Duration>,
     pub payloads: Vec<Payload>,
+    pub filler: Filler,
     pub atomic_share: f64,
     /// An atomic append's width is picked evenly from these.
     pub atomic_shards: Vec<usize>,
@@ -157,6 +160,7 @@ impl Default for Load {
             zipf: 0.0,
             skew_moves_every: None,
             payloads: vec![Payload { bytes: 200, share: 1.0 }],
+            filler: Filler::Random,
             atomic_share: 0.0,
             atomic_shards: vec![2, 3],
             atomic_includes: None,
