@@ -41,6 +41,21 @@ region of four in halves. The half with the controller's majority moves a lane t
 lane's old disks, excludes them and opens the lane too. So a controller is formed without at most `min_replicas - 1` nodes, who cannot
 commit by themselves. A controller that is running knows every replica set, and may exclude any number.
 
+## A member that has no record yet
+
+When nodes crash one after another, a lane can be left on the last of its old members and a recruit, in a generation that never opened. If that
+old member is then excluded, only the recruit can say that the generation committed nothing. Its disk has no record of the lane, so the first
+rule took it for an empty one, and the lane waited (C4).
+
+| Option | |
+|---|---|
+| Tell the operator to overrule the lane | Not chosen. The command's assumption was true, and `overrule` trusts empty disks too. |
+| Trust any disk for a generation that is not known to have opened | Not chosen. It may have opened, and the recruit may have been wiped since. |
+| Trust a disk that had a map at start-up | Not chosen. A wiped disk has one after its second start. |
+| **Trust a disk that has served the run which the generation names** | Each disk keeps the ids of its last 16 runs beside the map. An empty disk never passes. |
+
+A copy that was made during that run does pass, as one made during the lane's last known generation always did. Neither rule assumes that it is noticed.
+
 ## Evidence
 
 The model checker has a new step. Some nodes are cut off and keep running, the others promise, and the map falls back to the newest that

@@ -379,3 +379,9 @@ What was wrong, how it was found, and how it was fixed.
   `a_node_whose_syncs_take_200_ms_is_set_aside_until_it_is_cured`.
 - **U1 (low, never released): `status` was unhealthy for 0.1 s at each move of a lane,** and said that a range was short of a copy. The member that
   left had its copy, and had yet to verify it. Test: `a_move_for_balance_leaves_no_range_looking_short`.
+- **C3 (outage, never released): a trim that crossed lost records could end one record beyond the one that closes its epoch,** if that one was among them. It dropped no
+  entry that had to be kept, since the survey checks each extent's newest. But a region that had copied nothing further would have asked for the dropped record for ever.
+  A survey that stopped short of a gap could also tell every shard that it had lost entries. Test: `a_trim_does_not_cross_a_gap_that_may_hold_the_record_that_closes_its_epoch`,
+  and storage's model now crosses gaps in every stream. Planted 195.
+- **C4 (outage, never released): `admin exclude` left a lane waiting if it had just been placed on the excluded node and one that had never held it.** That node's disk had no
+  record of the lane, and was taken for an empty one. See [journal 86](86-going-on-without-a-node.md#a-member-that-has-no-record-yet), and planted 196 and 197.

@@ -10,7 +10,7 @@ use sennit_wire::{
 };
 
 use crate::addresses::AddressBook;
-use crate::control::{CommitDelays, Map, Member};
+use crate::control::{CommitDelays, Map, Member, RecentBoots};
 use crate::epoch::Boundaries;
 use crate::head::HeadMessage;
 use crate::history::RangeMap;
@@ -29,6 +29,7 @@ pub(crate) struct Host {
     /// The tick before this one, and this one, by a steady clock that began with the wall clock.
     pub ticked_ms: (u64, u64),
     pub me: Member,
+    pub boots: RecentBoots,
     pub origin: Origin,
     pub cluster: Cluster,
     pub layout: Layout,

@@ -174,6 +174,65 @@ fn a_lane_waits_for_an_excluded_node_if_its_other_disks_are_empty() {
     world.finish();
 }
 
+/// Two members of lane 0 crash in turn, which leaves it on the third and on a node that has never held it. That
+/// generation does not open. Returns those two nodes.
+fn leave_a_move_unfinished(world: &mut World) -> (NodeId, NodeId) {
+    let mut members = world.replicas(EAST, Lane(0));
+    let recruit = world.nodes_of(EAST).into_iter().find(|node| !members.contains(node)).unwrap();
+    world.drop_messages(|it| matches!(it.replication(), Some((Lane(0), _))));
+    let survivor = members.pop().unwrap();
+    for node in &members {
+        world.crash(*node);
+        world.run_for(AMPLE);
+    }
+    let roster = world.replicas(EAST, Lane(0));
+    assert!(roster.len() == 2 && roster.contains(&survivor) && roster.contains(&recruit), "{roster:?}");
+    [survivor, recruit].iter().for_each(|node| world.kill(*node, Death::PowerLoss));
+    world.clear_filter();
+    (survivor, recruit)
+}
+
+#[test]
+fn a_lane_goes_on_without_an_excluded_node_whose_only_partner_had_yet_to_get_a_record() {
+    let mut world = World::healthy(Shape::of(&[4], 4, 4));
+    let session = world.new_session(EAST);
+    let mut history = append_everywhere(&mut world, session);
+    let (survivor, _) = leave_a_move_unfinished(&mut world);
+    // The partner's disk must be recognised after more than one restart.
+    for _ in 0..2 {
+        cut_power(&mut world, &[survivor]);
+        world.run_for(AMPLE);
+    }
+    give(&mut world, Order::Exclude(survivor));
+    assert!(is_serving(&world, Lane(0)));
+    history.extend(append_everywhere(&mut world, session));
+    assert_eq!(world.replay(EAST, &SHARDS), history);
+    world.finish();
+}
+
+/// For all that the others can tell, that generation committed records, and only the excluded node has them now.
+#[test]
+fn it_waits_if_that_partner_has_lost_its_disk() {
+    let mut world = World::healthy(Shape::of(&[4], 4, 4));
+    let session = world.new_session(EAST);
+    let history = append_everywhere(&mut world, session);
+    let (survivor, recruit) = leave_a_move_unfinished(&mut world);
+    // The nodes that crashed first learn of the move.
+    cut_power(&mut world, &[survivor]);
+    world.run_for(AMPLE);
+    world.wipe(recruit);
+    // The second time, its disk has a map and some repaired history.
+    for _ in 0..2 {
+        cut_power(&mut world, &[survivor]);
+        give(&mut world, Order::Exclude(survivor));
+        assert!(world.leader(EAST).is_some() && !is_serving(&world, Lane(0)));
+    }
+    world.start(survivor);
+    world.await_health();
+    assert_eq!(world.replay(EAST, &SHARDS), history);
+    world.finish();
+}
+
 #[test]
 fn the_setting_excludes_a_node_after_its_delay() {
     for missing in (0..4).map(NodeId) {

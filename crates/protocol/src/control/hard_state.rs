@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use sennit_wire::{Malformed, NodeId, NodeInfo, Origin, Trailing, Wire};
+use sennit_wire::{Malformed, NodeId, NodeInfo, Origin, RunId, Trailing, Wire};
 
 use super::map::{Births, Incarnation, Map, Member, Placement, Service, Version};
 use crate::addresses::LearnedAddresses;
@@ -17,15 +17,36 @@ const FORMAT: u8 = 1;
 pub(crate) struct HardState {
     pub promised: Incarnation,
     pub map: Map,
-    /// These two are not the controller's, but the store keeps only one note.
+    /// These three are not the controller's, but the store keeps only one note.
     pub baseline: Baseline,
     pub addresses: LearnedAddresses,
+    pub boots: RecentBoots,
+}
+
+/// The last few runs of a node that have used one disk, oldest first. An empty disk begins afresh.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct RecentBoots(Vec<RunId>);
+
+impl RecentBoots {
+    /// Forgetting one is safe: a lane may then wait where it need not.
+    const MAX: usize = 16;
+
+    pub fn and(mut self, run: RunId) -> Self {
+        self.0.drain(..self.0.len().saturating_sub(Self::MAX - 1));
+        self.0.push(run);
+        self
+    }
+
+    pub fn contains(&self, run: RunId) -> bool {
+        self.0.contains(&run)
+    }
 }
 
 impl HardState {
     pub(super) fn save(host: &mut Host, promised: Incarnation, map: Map) {
         let (baseline, addresses) = (host.backlog.baseline, host.addresses.learned.clone());
-        host.store.set_note((FORMAT, Self { promised, map, baseline, addresses }).to_bytes());
+        let boots = host.boots.clone();
+        host.store.set_note((FORMAT, Self { promised, map, baseline, addresses, boots }).to_bytes());
         host.addresses.is_unsaved = false;
     }
 
@@ -56,6 +77,6 @@ impl From<HardStateV1> for HardState {
         let HardStateV1 { promised, version, controllers, nodes, lanes, births, retired, baseline } = old;
         let lanes = lanes.into_iter().map(|(placement, _)| placement).collect();
         let map = Map { version, controllers, nodes, lanes, births, retired, ..Map::default() };
-        Self { promised, map, baseline: baseline.0, addresses: LearnedAddresses::default() }
+        Self { promised, map, baseline: baseline.0, ..Self::default() }
     }
 }

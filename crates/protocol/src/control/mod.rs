@@ -26,7 +26,7 @@ use self::consensus::{Consensus, RaftMessage};
 #[cfg(test)]
 pub(crate) use self::forming::may_exclude_automatically;
 use self::forming::{Forming, PendingCommands};
-pub(crate) use self::hard_state::HardState;
+pub(crate) use self::hard_state::{HardState, RecentBoots};
 pub(crate) use self::map::{Births, Exclusion, Incarnation, Map, Member, Placement, Roster};
 use self::map::{Service, Version};
 use self::planner::Planner;

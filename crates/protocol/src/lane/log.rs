@@ -12,6 +12,7 @@ use sennit_wire::{
 use super::keys::{RunFetcher, RunName};
 use super::{Change, Kind, Lineage, ReplicaMessage, State};
 use crate::control::Placement;
+use crate::control::RecentBoots;
 use crate::host::Host;
 use crate::retention::{TrimPoint, apply_trims, has_uncommitted_trim};
 use crate::rollback::Comparison;
@@ -32,9 +33,10 @@ pub(crate) struct Log {
 }
 
 /// A replica's account of its log, given once it has left all older generations.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub(crate) struct Sealed {
     pub run: RunId,
+    pub boots: RecentBoots,
     pub last: Position,
     pub committed: Index,
     pub commit_seen: Index,
@@ -250,7 +252,13 @@ impl Log {
     pub fn sealed(&self, host: &Host) -> Sealed {
         let committed = host.tip(self.lane).position.index;
         let commit_seen = self.commit_seen.max(committed);
-        Sealed { run: host.me.run, last: host.store.last(self.lane), committed, commit_seen }
+        Sealed {
+            run: host.me.run,
+            boots: host.boots.clone(),
+            last: host.store.last(self.lane),
+            committed,
+            commit_seen,
+        }
     }
 
     pub fn send_transfer(&self, host: &mut Host, to: NodeId, generation: Generation, theirs: &Sealed) {

@@ -6,7 +6,7 @@
 //! copy of a disk looks whole. Without a witness, the head must hear from every member.
 //!
 //! The one exception is a member that has been *excluded*, by an operator or after `exclude_after`.
-//! The head then trusts the disks of the other members, provided that enough of them hold the lane.
+//! The head then trusts the disks of the other members, provided that enough of them are their own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use sennit_wire::{NodeId, Position, Time};
 
 use super::{Kind, Log, Sealed};
-use crate::control::{Placement, Roster};
+use crate::control::{Member, Placement, Roster};
 use crate::head::Head;
 use crate::host::Host;
 
@@ -80,7 +80,7 @@ impl Recovery {
     /// Becomes the head once this replica's own log is known to be complete.
     pub fn advance(&mut self, host: &mut Host, log: &Log) -> Option<Head> {
         let mine = log.sealed(host);
-        self.hear(host, host.me.node, mine);
+        self.hear(host, host.me.node, mine.clone());
         let (holder, best) = self.best();
         let overruled = self.placement.overruled && host.now - self.began >= OVERRULE_AFTER;
         if self.is_complete(host, mine.last) || (overruled && mine.last == best) {
@@ -135,8 +135,14 @@ impl Recovery {
             host.map.is_forgotten(node) || no_further(node).is_some_and(|it| it.commit_seen <= last.index)
         };
         // An empty disk, or a copy from before the lane's last known generation, is not the lane's own.
-        let is_own_disk = |it: &&Sealed| it.last.index > 0 && it.last.generation >= self.placement.active;
-        let own_disks = roster.nodes().filter_map(no_further).filter(is_own_disk).count();
+        let holds_lane = |it: &Sealed| it.last.index > 0 && it.last.generation >= self.placement.active;
+        // But a member of a later generation may never have had a record. Its disk is known by having served its run.
+        let is_unconfirmed = roster.generation > self.placement.active;
+        let has_own_disk = |member: &&Member| {
+            no_further(member.node)
+                .is_some_and(|it| holds_lane(it) || is_unconfirmed && it.boots.contains(member.run))
+        };
+        let own_disks = roster.members.iter().filter(has_own_disk).count();
         let is_excused = |node| {
             !self.answers.contains_key(&node)
                 && host.map.excluded.get(&node).is_some_and(|exclusion| own_disks >= exclusion.min_disks())

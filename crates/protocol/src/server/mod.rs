@@ -86,13 +86,14 @@ impl Server {
         let (origin, info) =
             cluster.nodes().find(|(_, info)| info.id == node).expect("the node is in the cluster");
         let info = info.clone();
-        let HardState { promised, map, baseline, addresses } =
+        let HardState { promised, map, baseline, addresses, boots } =
             recovered.note.and_then(|note| HardState::load(note).ok()).unwrap_or_default();
         let mut host = Host {
             now: now.time,
             wall_ms: now.wall_ms,
             ticked_ms: (0, 0),
             me: Member { node, run },
+            boots: boots.and(run),
             origin,
             layout: cluster.layout(),
             commit_delays: Default::default(),
