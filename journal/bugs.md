@@ -385,3 +385,6 @@ What was wrong, how it was found, and how it was fixed.
   and storage's model now crosses gaps in every stream. Planted 195.
 - **C4 (outage, never released): `admin exclude` left a lane waiting if it had just been placed on the excluded node and one that had never held it.** That node's disk had no
   record of the lane, and was taken for an empty one. See [journal 86](86-going-on-without-a-node.md#a-member-that-has-no-record-yet), and planted 196 and 197.
+- **C5 (short of a copy): a member reported a remote stream as copied up to its tip, although a power cut had torn a hole behind that.** An epoch could so be admitted
+  without a copy on that member, or on any if all had the same hole. A member that starts with a gap that may not be admitted now fetches the gap's end first. Found by seed 248.
+  Test: `a_copy_with_a_hole_reports_no_epoch_until_that_is_filled`, and planted 198.

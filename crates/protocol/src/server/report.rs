@@ -46,6 +46,11 @@ impl Server {
         self.replicas[usize::from(lane.0)].serves_reads()
     }
 
+    /// For a simulator's checks: the newest epoch of a remote stream that it reports as copied.
+    pub fn reported_copy(&self, stream: Stream) -> Epoch {
+        self.copies.closed(stream.lane).map_or(Epoch(0), |closed| closed[stream.origin])
+    }
+
     /// For a simulator's checks: whether it would give out what it holds of the lane.
     pub fn is_verified(&self, lane: Lane) -> bool {
         self.replicas[usize::from(lane.0)].is_verified(&self.host)

@@ -4,14 +4,16 @@
 //! answers. The others pass it round, so each byte crosses to a region once.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sennit_storage::Mark;
 use sennit_wire::{Epoch, Index, Layout, NodeId, Origin, Position, Record, Stamp, Stream, Time};
 
-use super::Subject;
+use super::damage::damage_at;
 use super::puller::{Fault, Puller, Source};
 use super::scout::{Scout, pull_nothing};
+use super::{Neighbours, Subject};
 use crate::control::Placement;
 use crate::history::RangeMap;
 use crate::host::Host;
@@ -25,6 +27,9 @@ const STALE_AFTER: Duration = Duration::from_secs(1);
 const DOUBT_AFTER: Duration = Duration::from_millis(350);
 /// How long to stay with a second-best source before looking for a better.
 const RECONSIDER_AFTER: Duration = Duration::from_secs(10);
+
+/// How many records of a hole are asked for at a time.
+const HOLE_STEP: Index = 1024;
 
 #[derive(Default)]
 pub(super) struct Copy {
@@ -44,11 +49,13 @@ pub(super) struct Copy {
     holders: VecDeque<Source>,
     /// The lane's trim at the last tick.
     trimmed: Index,
+    /// It began with a [hole](end_of_hole), and reports no epoch as copied until that is filled.
+    has_hole: bool,
 }
 
 impl Copy {
     pub fn new(host: &Host, stream: Stream) -> Self {
-        let mut copy = Self::default();
+        let mut copy = Self { has_hole: end_of_hole(host, stream).is_some(), ..Self::default() };
         copy.note_stored(host, stream);
         copy
     }
@@ -83,7 +90,19 @@ impl Copy {
     }
 
     fn note_stored(&mut self, host: &Host, stream: Stream) {
-        self.unsynced.push_back((host.store.written(), host.store.tip(stream).closed));
+        if !self.has_hole {
+            self.unsynced.push_back((host.store.written(), host.store.tip(stream).closed));
+        }
+    }
+
+    fn fill_hole(&mut self, host: &mut Host, stream: Stream) {
+        if let Some(indexes) = end_of_hole(host, stream) {
+            reached!("a member filled a hole before it reported its copy");
+            host.ranges.request(host.now, stream, indexes);
+        } else {
+            self.has_hole = false;
+            self.note_stored(host, stream);
+        }
     }
 
     /// A trim can pass a copy that is behind, which then goes on from beyond it.
@@ -101,6 +120,9 @@ impl Copy {
     /// Keeps the puller while its source serves, and otherwise replaces it.
     pub fn tick(&mut self, host: &mut Host, stream: Stream, placement: &Placement) {
         self.follow_trim(host, stream);
+        if self.has_hole {
+            self.fill_hole(host, stream);
+        }
         if self.diverged.is_some_and(|at| host.now - at < RECONSIDER_AFTER) {
             return;
         }
@@ -197,6 +219,19 @@ impl Copy {
     }
 }
 
+/// H3: the last records of a *hole*, which is a gap that may reach beyond what the region has admitted.
+///
+/// A power cut can keep the end of a write and lose its middle. That looks like a leap over admitted records,
+/// and only the gap's own last record can tell them apart.
+fn end_of_hole(host: &Host, stream: Stream) -> Option<RangeInclusive<Index>> {
+    let (first, last) = host.store.gaps(stream).last()?.into_inner();
+    let next = host.store.pieces(stream, last + 1..=last + 1).next();
+    let bound = next.map_or(host.store.tip(stream).clock, |piece| piece.end.clock);
+    let is_admitted = bound <= Stamp::end_of(Neighbours::admitted_here(host)[stream.origin]);
+    let is_lost = || damage_at(host, stream, last).is_some();
+    (!is_admitted && !is_lost()).then(|| first.max(last.saturating_sub(HOLE_STEP))..=last)
+}
+
 /// Whether the record is from a log that has some other record in the place of `tip`.
 fn contradicts(record: &Record, tip: Position) -> bool {
     record.generation_at(tip.index).is_some_and(|generation| generation != tip.generation)
@@ -290,7 +325,8 @@ mod tests {
         let generation = |index| Generation(if index < opening { 1 } else { 2 });
         let record = |index| {
             let position = Position { generation: generation(index), index };
-            let summary = Summary { position, ..Summary::default() };
+            let clock = Stamp::new(Epoch(index), 0, STREAM.lane, STREAM.origin);
+            let summary = Summary { position, clock, closed: Epoch(index - 1), ..Summary::default() };
             let header =
                 Header { stream: STREAM, summary, previous: generation(index - 1), ..Header::default() };
             Record::build(header, &[], &mut RunsBuilder::default())
@@ -298,15 +334,35 @@ mod tests {
         (1..=40).map(record).collect()
     }
 
-    /// How far a copy of the first 20 records of generation 1 gets, when it is sent these.
-    fn tip_after(records: &[Record]) -> Index {
+    fn start() -> Process {
         let mut cluster = cluster(1, 1);
         cluster.regions.push(Region { name: "far".into(), nodes: Vec::new() });
-        let (mut process, _) = Process::start(&cluster, member(0, 0), MemoryDisk::new());
+        Process::start(&cluster, member(0, 0), MemoryDisk::new()).0
+    }
+
+    /// How far a copy of the first 20 records of generation 1 gets, when it is sent these.
+    fn tip_after(records: &[Record]) -> Index {
+        let mut process = start();
         let (host, mut copy) = (process.server.parts().0, Copy::default());
         log(Index::MAX).into_iter().take(20).for_each(|record| host.store.add(record));
         copy.store(host, STREAM, records.iter().filter(|record| record.index() > 20).cloned().collect());
         host.store.tip(STREAM).position.index
+    }
+
+    #[test]
+    fn a_copy_with_a_hole_reports_no_epoch_until_that_is_filled() {
+        let mut process = start();
+        let (host, mut records) = (process.server.parts().0, log(Index::MAX));
+        let torn: Vec<_> = records.drain(10..15).collect();
+        records.into_iter().for_each(|record| host.store.add(record));
+        let mut copy = Copy::new(host, STREAM);
+        for record in torn.into_iter().rev() {
+            copy.fill_hole(host, STREAM);
+            assert!(copy.unsynced.is_empty());
+            host.store.add(record);
+        }
+        copy.fill_hole(host, STREAM);
+        assert_eq!(copy.unsynced, [(host.store.written(), Epoch(39))]);
     }
 
     #[test]

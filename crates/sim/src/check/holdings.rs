@@ -189,13 +189,17 @@ fn judge_truth(world: &World, node: NodeId, store: &Store, stream: Stream) {
 }
 
 /// H3. A record from before its origin's last incarnation may have been suspect, and so released under H2 alone.
+/// A torn write may leave a gap anywhere, and the member must then report nothing that could be admitted.
 fn judge_gaps(world: &World, node: NodeId, store: &Store, stream: Stream) {
     let Some(gap) = store.gaps(stream).last() else { return };
     let admitted = world.checks.admissions.admitted_by(world.region_of(node))[stream.origin];
+    let reported = world.server(node).expect("it has just run").reported_copy(stream);
     let last = world.checks.commits.records(stream)[*gap.end() as usize - 1].summary();
     let incarnation = world.checks.commits.tip(stream).position.generation.incarnation();
     assert!(
-        last.newest_entry <= admitted || last.position.generation.incarnation() != incarnation,
+        last.newest_entry <= admitted
+            || reported <= admitted
+            || last.position.generation.incarnation() != incarnation,
         "H3: a member has a gap above what is admitted: \
          n{node} lacks {gap:?} of {stream:?}, with entries of epoch {}, and {admitted} is admitted",
         last.newest_entry
