@@ -388,3 +388,5 @@ What was wrong, how it was found, and how it was fixed.
 - **C5 (short of a copy): a member reported a remote stream as copied up to its tip, although a power cut had torn a hole behind that.** An epoch could so be admitted
   without a copy on that member, or on any if all had the same hole. A member that starts with a gap that may not be admitted now fetches the gap's end first. Found by seed 248.
   Test: `a_copy_with_a_hole_reports_no_epoch_until_that_is_filled`, and planted 198.
+- **U2 (medium, never released): in a quiet region, a healthy node was set aside as lanes moved to another.** The time that a new member took to join
+  was counted as a slow commit, and there were no others to outweigh it. The same test.

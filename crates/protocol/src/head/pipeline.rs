@@ -257,8 +257,10 @@ impl Pipeline {
     }
 
     pub fn hear_synced(&mut self, host: &mut Host, from: NodeId, synced: Synced) {
-        let began =
-            self.in_flight.iter().find(|record| record.index == synced.index).map(|record| record.began);
+        // The opening record waits for members to join, which says nothing of their disks or links.
+        let is_sample = self.is_active(host);
+        let record = self.in_flight.iter().find(|record| is_sample && record.index == synced.index);
+        let began = record.map(|record| record.began);
         if let Some(Peer { synced: known, heard, .. }) = self.peer(from) {
             *heard = host.now;
             if let Some(began) = began.filter(|_| synced.index > known.index) {
