@@ -52,6 +52,9 @@ pub struct Bench {
     /// Write a page with plots
     #[arg(long, value_name = "FILE.html")]
     report: Option<PathBuf>,
+    /// Write a picture of the throughput and the p99 in each second
+    #[arg(long, value_name = "FILE.svg")]
+    plot: Option<PathBuf>,
 }
 
 impl Bench {
@@ -74,10 +77,8 @@ impl Bench {
         let text = if self.json { serde_json::to_string(&figures)? } else { figures.to_string() };
         writeln!(io::stdout(), "{text}")?;
         self.out.iter().try_for_each(|path| results.save(path))?;
-        if let Some(path) = &self.report {
-            let written = std::fs::write(path, results.report(&figures));
-            written.with_context(|| format!("cannot write {}", path.display()))?;
-        }
+        self.report.iter().try_for_each(|path| write(path, results.report(&figures)))?;
+        self.plot.iter().try_for_each(|path| write(path, results.picture()))?;
         ensure!(figures.violations == 0, "the run found {} violations", figures.violations);
         Ok(())
     }
@@ -100,6 +101,10 @@ impl Bench {
             history: self.history.clone(),
         })
     }
+}
+
+fn write(path: &Path, text: String) -> anyhow::Result<()> {
+    std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn classify(error: BenchError) -> anyhow::Error {

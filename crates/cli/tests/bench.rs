@@ -48,7 +48,10 @@ fn figures(run: Child) -> Value {
 fn a_run_with_faults_is_measured_checked_and_plotted() {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("smoke.toml"), [PLAIN, TROUBLES].concat()).unwrap();
-    let figures = figures(start(folder.path(), "smoke.toml --history history.jsonl --report report.html"));
+    let figures = figures(start(
+        folder.path(),
+        "smoke.toml --history history.jsonl --report report.html --plot plot.svg",
+    ));
 
     assert_eq!(figures["offered_per_s"], 1100.0);
     assert_eq!(figures["violations"], 0);
@@ -61,6 +64,7 @@ fn a_run_with_faults_is_measured_checked_and_plotted() {
     assert!(sennit_history::check_file(folder.path().join("history.jsonl")).unwrap().is_clean());
     let report = fs::read_to_string(folder.path().join("report.html")).unwrap();
     assert!(report.contains("<svg") && report.contains("split far from east"));
+    assert!(fs::read_to_string(folder.path().join("plot.svg")).unwrap().contains("acknowledged"));
 }
 
 #[test]
