@@ -1,13 +1,14 @@
-"""Turns FOLDER/runs/SYSTEM-RATE-RUN.json into FOLDER/table.md and FOLDER/latency.svg."""
+"""Turns FOLDER/runs/SYSTEM-RATE-RUN.json into FOLDER/table.md and FOLDER/kafka.toml."""
 
 import json
 import math
-import statistics
 import sys
 from pathlib import Path
 
-COLOURS = {"kafka": "#d55e00", "sennit": "#0072b2"}
-LEFT, RIGHT, TOP, BOTTOM = 70, 730, 40, 370
+HEADING = '''title = "Sennit and Kafka, in turn on one machine"
+notes = ["Name the versions and the machine here."]
+runs = [
+'''
 
 
 def read(folder):
@@ -35,40 +36,17 @@ def table(runs):
     return "".join(f"| {' | '.join(row)} |\n" for row in rows)
 
 
-def plot(runs):
-    """A dot for each run, hollow if it was flat out, and a line through the medians of the others."""
-    points = {key: [(run["acked_per_s"] / 1e6, max(run["append_p99_ms"], 0.1)) for run in repeats if run]
-              for key, repeats in runs.items()}
-    loads, waits = zip(*(point for repeats in points.values() for point in repeats))
-    widest = math.ceil(max(loads))
-    low, high = math.floor(math.log10(min(waits))), math.floor(math.log10(max(waits))) + 1
-
-    def x(load):
-        return round(LEFT + (RIGHT - LEFT) * load / widest, 1)
-
-    def y(wait):
-        return round(BOTTOM - (BOTTOM - TOP) * (math.log10(wait) - low) / (high - low), 1)
-
-    parts = [
-        '<rect width="760" height="420" fill="white"/>',
-        f'<text x="{LEFT}" y="22">append p99 in ms (hollow: flat out, on tmpfs)</text>',
-        '<text x="400" y="410" text-anchor="middle">million appends acknowledged a second</text>',
-    ]
-    for wait in (10.0**power for power in range(low, high + 1)):
-        parts.append(f'<path d="M{LEFT} {y(wait)}H{RIGHT}" stroke="#ddd"/>')
-        parts.append(f'<text x="{LEFT - 8}" y="{y(wait) + 4}" text-anchor="end">{wait:g}</text>')
-    parts += [f'<text x="{x(load)}" y="388" text-anchor="middle">{load}</text>' for load in range(widest + 1)]
-    for place, (system, colour) in enumerate(COLOURS.items()):
-        parts.append(f'<text x="{610 + 65 * place}" y="22" fill="{colour}">{system.title()}</text>')
-        own = {rate: repeats for (rate, whose), repeats in points.items() if whose == system and repeats}
-        medians = [map(statistics.median, zip(*repeats)) for rate, repeats in own.items() if rate != math.inf]
-        line = " ".join(f"{x(load)},{y(wait)}" for load, wait in medians)
-        parts.append(f'<polyline points="{line}" fill="none" stroke="{colour}" stroke-width="2"/>')
-        for rate, repeats in own.items():
-            style = f'r="4" stroke="{colour}" fill="{"white" if rate == math.inf else colour}"'
-            parts += [f'<circle cx="{x(load)}" cy="{y(wait)}" {style}/>' for load, wait in repeats]
-    opening = '<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 760 420" font-family="sans-serif" font-size="14">'
-    return "\n".join([opening, *parts, "</svg>\n"])
+def chart_data(runs):
+    """In the form of docs/kafka.toml, from which the README's chart is drawn."""
+    lines = [HEADING]
+    for (rate, system), repeats in runs.items():
+        offered = "" if rate == math.inf else f"offered_per_s = {rate}, "
+        for run in filter(None, repeats):
+            lines.append(
+                f'  {{ system = "{system.title()}", {offered}acked_per_s = {run["acked_per_s"]:.0f}, '
+                f'p99_ms = {run["append_p99_ms"]:.1f}, cpu_s_per_million = {run["server_cpu_s_per_million"]:.2f} }},\n'
+            )
+    return "".join(lines) + "]\n"
 
 
 if __name__ == "__main__":
@@ -76,4 +54,4 @@ if __name__ == "__main__":
     runs = read(folder)
     (folder / "table.md").write_text(table(runs))
     print(table(runs))
-    (folder / "latency.svg").write_text(plot(runs))
+    (folder / "kafka.toml").write_text(chart_data(runs))

@@ -72,7 +72,6 @@ def session(cluster):
     return cluster.connect().session()
 
 
-# The README has the shards below these.
 unused_shards = itertools.count(20)
 
 

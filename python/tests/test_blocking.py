@@ -2,11 +2,9 @@
 
 import os
 import pickle
-import re
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
@@ -15,14 +13,6 @@ import sennit
 
 def contents(entries):
     return [entry.data for entry in entries]
-
-
-@pytest.mark.parametrize(("readme", "count"), [("README.md", 9), ("../README.md", 1)])
-def test_the_readme_runs(cluster, monkeypatch, readme, count):
-    monkeypatch.setenv("SENNIT_CLUSTER", str(cluster.file))
-    snippets = re.findall(r"```python\n(.*?)```", (Path(__file__).parents[1] / readme).read_text(), re.S)
-    assert len(snippets) == count
-    exec("\n".join(snippets), {})
 
 
 def test_an_entry_comes_back_as_it_was_appended(session, shard, other):

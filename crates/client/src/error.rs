@@ -182,6 +182,7 @@ pub enum Unknown {
     Outage(Outage),
 }
 
+/// The client could not connect.
 #[derive(Debug, Error)]
 pub enum ConnectError {
     #[error("cannot read {}: {reason}", path.display())]
@@ -248,6 +249,7 @@ impl ContextError {
     }
 }
 
+/// A read could not begin or go on. The entries that it gave before are good, and so is its bookmark.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum ReadError {
     #[error("a read must name at least one shard")]
@@ -436,6 +438,7 @@ impl GroupError {
     }
 }
 
+/// A command of `sennit admin` failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 pub enum OrderError {
     #[error("the order has not been seen to take effect, though it still may; see `sennit status`")]

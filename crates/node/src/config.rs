@@ -18,23 +18,27 @@ use crate::error::{NodeError, read_text};
 pub struct NodeConfig {
     /// The node's name in the cluster file.
     pub name: String,
+    /// The cluster file.
     pub cluster: PathBuf,
+    /// The folder for its log. Give it a filesystem of its own.
     pub data: PathBuf,
-    /// By default, the node's `address` in the cluster file.
+    /// Where it listens for clients and nodes. By default, its `address` in the cluster file.
     pub listen: Option<String>,
-    /// By default, the node's `http` address in the cluster file, if it has one.
+    /// Where it listens for HTTP. By default, its `http` address in the cluster file, if it has one.
     pub http_listen: Option<String>,
     /// The threads that serve clients and replication. By default 1 to 6, by the number of cores.
     pub threads: Option<usize>,
-    /// By default 50,000, or what the limit on open files allows.
+    /// The most client connections. By default 50,000, or what the limit on open files allows.
     pub max_clients: Option<usize>,
     /// The [tokens file](crate::TokensFile). Without one, any client may do anything.
     pub tokens: Option<PathBuf>,
     /// Set by `sennit dev` alone: its socket, to which the console passes requests for faults.
     pub dev_socket: Option<PathBuf>,
+    /// The format of its messages: `"text"`, which is the default, or `"json"`.
     pub log: Option<LogFormat>,
+    /// Required if the cluster file names an authority.
     pub tls: Option<TlsConfig>,
-    /// Where to reach a node from here, by name, if not at its listed address.
+    /// A table of `NODE = "host:port"`, for nodes that this one must reach at another address than their listed one.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub dial: BTreeMap<String, String>,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -55,7 +59,9 @@ pub enum LogFormat {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsConfig {
+    /// Its certificate, in PEM, from the cluster's authority.
     pub certificate: PathBuf,
+    /// Its private key, in PEM.
     pub key: PathBuf,
 }
 

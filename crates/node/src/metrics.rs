@@ -141,7 +141,11 @@ impl Metrics {
             "Whether the protocol's thread is too busy to send its own records",
             self.sender_in_use.clone(),
         );
-        registry.register("rejected_connections", "Callers turned away at the door", self.rejected.clone());
+        registry.register(
+            "rejected_connections",
+            "Connections refused in their handshake",
+            self.rejected.clone(),
+        );
         registry.register(
             "forbidden_requests",
             "Requests that a token did not grant",
@@ -149,7 +153,7 @@ impl Metrics {
         );
         registry.register(
             "dropped_peer_messages",
-            "Messages for a link that was down or full",
+            "Messages to other nodes that were dropped because the link was down or full",
             self.dropped.clone(),
         );
         registry.register(
@@ -163,19 +167,15 @@ impl Metrics {
             "Connections closed to give another token its share",
             self.pool_evictions.clone(),
         );
-        registry.register(
-            "link_connections",
-            "Connections that a link to a peer has",
-            self.link_connections.clone(),
-        );
+        registry.register("link_connections", "TCP connections to the peer", self.link_connections.clone());
         registry.register(
             "link_connection_bytes_per_second",
-            "What one of them carried when one was last the bottleneck, or 0 if none has been",
+            "What one connection to the peer carried when it was last the bottleneck, or 0 if it has not been",
             self.link_connection_rate.clone(),
         );
         registry.register(
             "link_delivered_bytes",
-            "Bytes that the peer has read from it",
+            "Bytes that the peer has read from this node",
             self.link_delivered_bytes.clone(),
         );
         registry.register_collector(Box::new(scrape));
@@ -198,17 +198,29 @@ impl Scrape {
     fn counters(&self) -> [(&str, &str, f64); 13] {
         let Report { totals, disk, cpu_ms, .. } = &self.report;
         [
-            ("entries", "Entries stamped by this node's heads", totals.entries as f64),
-            ("entry_bytes", "Bytes of those entries", totals.entry_bytes as f64),
-            ("atomic_entries", "Atomic entries among them", totals.atomic_entries as f64),
+            ("entries", "Entries appended in the lanes that this node leads", totals.entries as f64),
+            (
+                "entry_bytes",
+                "Bytes of the entries appended in the lanes that it leads",
+                totals.entry_bytes as f64,
+            ),
+            (
+                "atomic_entries",
+                "Atomic entries appended in the lanes that it leads",
+                totals.atomic_entries as f64,
+            ),
             ("refusals", "Appends refused", totals.refusals as f64),
             ("duplicates", "Retries answered without appending", totals.duplicates as f64),
             ("read_bytes", "Bytes sent to readers", totals.read_bytes as f64),
             ("shipped_bytes", "Bytes sent to other regions", totals.shipped_bytes as f64),
-            ("generations", "Generations opened as a head", totals.generations as f64),
+            (
+                "generations",
+                "Times that it has opened a lane as its head, after a failover or a move",
+                totals.generations as f64,
+            ),
             ("disk_written_bytes", "Bytes written to disk", disk.written_bytes as f64),
-            ("disk_syncs", "Syncs of the disk", disk.syncs as f64),
-            ("disk_damage", "Places found damaged", disk.damage_found as f64),
+            ("disk_syncs", "Calls of fsync", disk.syncs as f64),
+            ("disk_damage", "Places on its disk that failed their checksum", disk.damage_found as f64),
             ("disk_read_errors", "Reads that the disk failed", disk.read_errors as f64),
             ("cpu_seconds", "Processor time used", seconds(*cpu_ms)),
         ]
@@ -223,7 +235,11 @@ impl Scrape {
         let waiting = replicas.iter().filter(|replica| replica.waiting.is_some()).count();
         [
             ("replicas", "Lanes that this node holds", replicas.len() as f64),
-            ("heads", "Lanes that it leads", replicas.iter().filter(|replica| replica.head).count() as f64),
+            (
+                "heads",
+                "Lanes that this node leads",
+                replicas.iter().filter(|replica| replica.head).count() as f64,
+            ),
             (
                 "learners",
                 "Its lanes that still lack idempotency keys or the newest remote entries",
@@ -244,7 +260,7 @@ impl Scrape {
                 "Ranges of its region's history that are short of a copy",
                 history.short_ranges as f64,
             ),
-            ("short_bytes", "The size of those ranges", history.short_bytes as f64),
+            ("short_bytes", "The size of the ranges that are short of a copy", history.short_bytes as f64),
             (
                 "unavailable_ranges",
                 "Ranges that no running node of its region holds",
@@ -257,7 +273,7 @@ impl Scrape {
             ),
             (
                 "key_capacity_ratio",
-                "How full the fullest of their key tables is",
+                "How full its fullest lane's table of idempotency keys is, from 0 to 1",
                 replicas.iter().map(|it| it.keys as f64 / it.key_capacity as f64).fold(0.0, f64::max),
             ),
             (
@@ -289,7 +305,7 @@ impl Scrape {
             ),
             (
                 "oldest_slot_seconds",
-                "The age of the oldest tentative slot",
+                "The age of the oldest reservation for an undecided atomic append",
                 seconds(slots.map(|slot| slot.age_ms).max().unwrap_or(0)),
             ),
             (
@@ -309,12 +325,12 @@ impl Scrape {
             ),
             (
                 "background_egress_queue_seconds",
-                "The standing queue behind what it sends",
+                "The queueing delay of what it sends",
                 scheduler.egress_delay_us as f64 / 1e6,
             ),
             (
                 "background_ingress_queue_seconds",
-                "The standing queue before it, or at its disk",
+                "The queueing delay of what it receives, or at its disk",
                 scheduler.ingress_delay_us as f64 / 1e6,
             ),
             (
@@ -323,7 +339,7 @@ impl Scrape {
                 scheduler.batch_delay_us as f64 / 1e6,
             ),
             ("disk_used_bytes", "The size of the log", disk.used_bytes as f64),
-            ("disk_free_bytes", "Room left for it", disk.free_bytes as f64),
+            ("disk_free_bytes", "Room left for the log", disk.free_bytes as f64),
             ("disk_full", "Whether appends are refused for want of space", disk.full.into()),
             ("disk_busy_seconds", "How long the write in progress has taken", seconds(disk.busy_ms)),
             ("peak_memory_bytes", "The most memory that the process has held", *peak_rss_bytes as f64),
@@ -336,11 +352,15 @@ impl Scrape {
             ("region_reachable", "Whether the other region answers", |report, from| {
                 report.regions.iter().any(|region| region.origin == from && region.reachable).into()
             }),
-            ("lag_entries", "Entries known to exist there that this node's heads lack", |report, from| {
-                copies(report, from)
-                    .map(|copy| copy.offered.entries.saturating_sub(copy.tip.entries))
-                    .sum::<u64>() as f64
-            }),
+            (
+                "lag_entries",
+                "Entries known to exist in the other region that the lanes led by this node lack",
+                |report, from| {
+                    copies(report, from)
+                        .map(|copy| copy.offered.entries.saturating_sub(copy.tip.entries))
+                        .sum::<u64>() as f64
+                },
+            ),
         ]
     }
 

@@ -27,7 +27,7 @@ pub struct Tuning {
     /// A lane that writes more than this sends each record to one follower, which passes it on. That
     /// halves what its head sends, and adds a hop.
     pub relay_above_bytes_per_s: u64,
-    /// The least time between epochs.
+    /// The least time between epochs. Longer is cheaper, and makes other regions lag more.
     #[serde(with = "humantime_serde")]
     pub epoch: Duration,
     /// The longest that a busy node lets appends gather before it writes them. Longer is cheaper, and slower.
@@ -46,11 +46,11 @@ pub struct Tuning {
     pub repair_after: Duration,
     /// How many ranges of one stream the nodes may hold between them before the smallest are merged.
     pub max_ranges: u32,
-    /// How many writers each lane remembers at the least.
+    /// How many recent clients each lane remembers, to deduplicate their retries of appends without a key.
     pub remembered: u32,
     /// How many of its newest tags each lane remembers. A guard from before them is refused as stale.
     pub remembered_tags: u32,
-    /// How long an idempotency key is remembered at the least.
+    /// An idempotency key is remembered for at least this long.
     #[serde(with = "humantime_serde")]
     pub key_window: Duration,
     /// How many idempotency keys the region has room for, at 50 bytes each. The lanes have equal

@@ -11,21 +11,21 @@ const EXTENTS_IN_RETAINED_BYTES: u64 = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// Lowered to an eighth of `retain_bytes` or `max_bytes`, since space is freed by the segment.
+    /// The size of a log file. It is lowered to an eighth of `retain_bytes` or `max_bytes`, since space is freed by the segment.
     pub segment_bytes: u64,
     /// Memory for the newest committed records of all streams together.
     pub cache_bytes: u64,
-    /// Appends are refused once less than this is free. The default, 1 GiB, is lowered to a
+    /// The disk counts as full once less than this is free. The default is lowered to a
     /// twentieth of a small disk or quota.
     pub reserve_bytes: u64,
-    /// A quota: the store reports on its space as if the disk were this size.
+    /// A quota: the node behaves as if the disk were this size.
     pub max_bytes: Option<u64>,
     /// The region keeps at least this much of its newest log, counting each record once and no padding.
     pub retain_bytes: Option<u64>,
     /// The region keeps each entry for at least this long after it is appended or admitted there.
     pub retain_age: Option<Duration>,
-    /// A segment is sealed after this long, and compacted when it has been sealed for as long again. None
-    /// turns compaction off.
+    /// A segment is sealed after this long, and compacted when it has been sealed for as long again.
+    // None turns compaction off, which only tests do.
     pub compact_after: Option<Duration>,
 }
 

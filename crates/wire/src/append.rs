@@ -110,6 +110,7 @@ pub enum Receipt {
     TooOld,
 }
 
+/// The rule that a request broke, or the resource that it lacked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, thiserror::Error)]
 pub enum Refusal {
     #[error("there is no shard {0}")]

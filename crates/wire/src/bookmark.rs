@@ -33,6 +33,7 @@ pub struct BookmarkPart {
     pub anchors: PerOrigin<Anchor>,
 }
 
+/// Bookmarks could not be split or joined.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BookmarkError {
     #[error("name at least one shard or bookmark")]

@@ -104,10 +104,13 @@ impl Layout {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Wire)]
 #[serde(deny_unknown_fields)]
 pub struct NodeInfo {
+    /// A number that no other node of the cluster has ever had.
     pub id: NodeId,
+    /// Unique in the cluster, such as `east-1`.
     pub name: String,
     /// Where clients and other nodes reach it, as `host:port`.
     pub address: String,
+    /// Where it serves HTTP, the console and metrics, as `host:port`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub http: Option<String>,
     /// Nodes that may fail together share a zone. Empty means a zone of its own.
@@ -118,6 +121,7 @@ pub struct NodeInfo {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Region {
+    /// What clients and commands call it. A retired region's name is not used again.
     pub name: String,
     pub nodes: Vec<NodeInfo>,
 }
@@ -126,15 +130,19 @@ pub struct Region {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cluster {
+    /// Chosen at random, so that the cluster's disks and bookmarks fit no other.
     pub id: ClusterId,
+    /// How many numbered shards there are, besides those of topics. `sennit init` gives 400.
     pub shards: u32,
+    /// How many lanes hold the shards. Allow three or four for each node of a region. `sennit init` gives 16.
     pub lanes: u16,
+    /// The size of the largest entry. The default is 1 MiB.
     #[serde(default = "Cluster::default_max_entry_bytes")]
     pub max_entry_bytes: u32,
     /// The certificate authority's PEM file, relative to this one. With it, everything speaks TLS.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub authority: Option<PathBuf>,
-    /// Only ever add to the end: a region's place here is its [`Origin`].
+    /// Only ever add to the end: stamps identify a region by its position here, which is its [`Origin`].
     pub regions: Vec<Region>,
 }
 

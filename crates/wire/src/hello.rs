@@ -80,6 +80,7 @@ impl Hello {
     }
 }
 
+/// Why a node refused a connection.
 #[derive(Clone, Debug, PartialEq, Eq, Wire, thiserror::Error)]
 pub enum Rejection {
     #[error("the node speaks protocol version {0}; upgrade the older side")]

@@ -31,6 +31,7 @@ pub struct TopicListing {
     pub settled_among: u8,
 }
 
+/// A name or a count of shards that no topic can have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadTopic {
     #[error(

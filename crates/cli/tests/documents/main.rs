@@ -1,4 +1,5 @@
-//! The snippets in the README and in `docs/`, cut out of those files and run.
+//! The snippets in the README and in `docs/`, cut out of those files and run. Also their links, and the pages
+//! that are generated from the code.
 //!
 //! The tests that need more than Rust and bash are ignored by default. CI runs them, with
 //!
@@ -8,6 +9,8 @@
 //!
 //! `python/check` runs the snippets that are in Python.
 
+mod generated;
+mod links;
 mod operations;
-mod readme;
+mod pages;
 mod terminal;

@@ -16,10 +16,9 @@ struct Operator {
 
 impl Operator {
     fn new() -> Self {
-        let mut terminal = Terminal::new();
+        let terminal = Terminal::new();
         terminal.add_program("target/release/ssh", include_str!("ssh"));
         symlink(in_repository("deploy"), terminal.folder().join("deploy")).unwrap();
-        terminal.profile = "PATH=$PWD/target/release:$PATH\n".into();
         Self { terminal, network: format!("127.{}.", fastrand::u8(1..)), recipes_done: 0 }
     }
 

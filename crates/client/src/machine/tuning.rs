@@ -12,7 +12,7 @@ pub struct Tuning {
     pub batches_in_flight: usize,
     /// The size of a full batch.
     pub batch_bytes: usize,
-    /// While a batch or an atomic append is in flight to a lane, the next one waits for a beat. They are this far apart.
+    /// While a batch or an atomic append is in flight to a lane, the next one waits for up to this long.
     pub linger: Duration,
     /// Submitting to a lane waits while this much is unacknowledged on it. Atomic appends have an
     /// eighth as much again, and count against every lane that they touch.
@@ -23,7 +23,7 @@ pub struct Tuning {
     pub reader_bytes: usize,
     /// The size of a page. A replica sends several without waiting for the reader.
     pub page_bytes: usize,
-    /// How long a reader lets a lane that is in its way catch up unasked, as a busy one will.
+    /// How long a reader waits for a lane that holds up its merge, before it asks that lane to advance its clock.
     pub patience: Duration,
     /// Whether the client stops for good if its region loses records that it has seen. Only one whose
     /// sessions are all brief, and begin by following a context, can do without.

@@ -1,0 +1,61 @@
+//! Metrics: what a running node gives Prometheus, and the rules in `deploy/alerts.yml` that watch them.
+
+use std::collections::BTreeSet;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use super::table;
+use crate::terminal::{Dev, Terminal, read};
+
+pub fn all() -> String {
+    let terminal = Terminal::new();
+    let _dev = Dev::start(&terminal, "dev --regions east,far --nodes 1 --lanes 1 --rtt 2ms");
+    terminal.run("sennit topic create orders --shards 1; sennit read --topic orders --group billing");
+    let status: serde_json::Value =
+        serde_json::from_str(&terminal.run("sennit status --wait 60 --json 2>/dev/null")).unwrap();
+    let address = status["nodes"][0]["http"].as_str().unwrap();
+    let section = |path| format!("## `{path}`\n\n{}", describe(&get(address, path)));
+    ["/metrics", "/metrics/groups"].map(section).concat()
+}
+
+fn get(address: &str, path: &str) -> String {
+    let (mut socket, mut page) = (TcpStream::connect(address).unwrap(), String::new());
+    write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    socket.read_to_string(&mut page).unwrap();
+    page
+}
+
+fn describe(page: &str) -> String {
+    let alerts = read("deploy/alerts.yml");
+    let row = |family: &str| {
+        let mut lines = family.lines();
+        let (name, help) = lines.next().unwrap().split_once(' ').unwrap();
+        let kind = lines.next().unwrap().rsplit(' ').next().unwrap();
+        let name = if kind == "counter" { format!("{name}_total") } else { name.into() };
+
+        let pairs = lines.filter_map(|sample| Some(sample.split_once('{')?.1.split(','))).flatten();
+        let labels = pairs.filter_map(|pair| Some(pair.split_once('=')?.0));
+        let labels = labels.filter(|label| !["region", "le"].contains(label));
+
+        let is_word = |it: char| it.is_alphanumeric() || it == '_';
+        let is_watching =
+            |rule: &&str| rule.split(|it| !is_word(it)).any(|word| word.trim_end_matches("_bucket") == name);
+        let rules =
+            alerts.split("- alert: ").skip(1).filter(is_watching).filter_map(|rule| rule.lines().next());
+        [
+            format!("`{name}`"),
+            kind.into(),
+            code_list(labels),
+            help.trim_end_matches('.').into(),
+            code_list(rules),
+        ]
+    };
+    table(
+        ["Metric", "Type", "Labels", "Meaning", "Alert"],
+        page.split("# HELP ").skip(1).map(row).collect::<BTreeSet<_>>(),
+    )
+}
+
+fn code_list<'a>(names: impl Iterator<Item = &'a str>) -> String {
+    Vec::from_iter(BTreeSet::from_iter(names).iter().map(|name| format!("`{name}`"))).join(", ")
+}

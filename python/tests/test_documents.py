@@ -1,0 +1,55 @@
+"""The Python snippets in the documents. Each page gets a new cluster, as its reader would have."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from conftest import BINARY, Cluster, running
+
+ROOT = Path(__file__).parents[2]
+
+
+def snippets(page, language):
+    return re.findall(rf"```{language}\n(.*?)```", (ROOT / page).read_text(), re.S)
+
+
+@pytest.fixture
+def dev(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.delenv("SENNIT_CLUSTER", raising=False)
+    with running("dev", "--nodes", "3", "--lanes", "4"):
+        Cluster(tmp_path / ".sennit").run("status", "--wait", "60")
+        yield
+
+
+@pytest.mark.parametrize("page", ["python/README.md", "docs/CONCEPTS.md"])
+def test_a_page_runs_from_top_to_bottom(dev, page):
+    assert snippets(page, "python")
+    exec("\n".join(snippets(page, "python")), {})
+
+
+def test_the_readme_prints_what_it_says(dev, capsys):
+    (application,) = snippets("README.md", "python")
+    assert len([line for line in application.splitlines() if line]) <= 10
+    exec(application, {})
+    assert f"# {capsys.readouterr().out.strip()}, never" in application
+
+
+def test_the_guides_workers_write_each_invoice_once(dev):
+    page = "docs/guides/consumer-group.md"
+    (worker,) = snippets(page, "python")
+    Path("billing.py").write_text(worker)
+    path = os.pathsep.join([os.path.dirname(BINARY), os.path.dirname(sys.executable), os.defpath])
+    command = ["/bin/bash", "-ec", "".join(snippets(page, "sh"))]
+    with open("printed", "w") as printed:
+        shell = subprocess.Popen(command, env={"PATH": path}, stdout=printed, start_new_session=True)
+    try:
+        assert shell.wait(120) == 0
+    except BaseException:
+        os.killpg(shell.pid, signal.SIGKILL)
+        raise
+    assert Path("printed").read_text().splitlines()[-1] == "200"
