@@ -3,7 +3,7 @@
 import os
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 from typing import TypeAlias, TypeVar
 
 from . import _native
@@ -14,6 +14,7 @@ Tags: TypeAlias = str | tuple[int, str] | Iterable[str | tuple[int, str]]
 Guards: TypeAlias = str | tuple[int, str, _native.Stamp] | Iterable[str | tuple[int, str, _native.Stamp]]
 Headers: TypeAlias = Mapping[str, str]
 Start: TypeAlias = str | _native.Stamp | datetime
+Retain: TypeAlias = str | timedelta
 Path: TypeAlias = str | os.PathLike[str]
 
 _Reader = TypeVar("_Reader", bound="Reader")
@@ -31,6 +32,12 @@ def connect(
 
 def pairs(headers: Headers | None) -> list[tuple[str, str]] | None:
     return None if headers is None else list(dict(headers).items())
+
+
+def retain_text(retain: Retain | None) -> str:
+    if isinstance(retain, timedelta):
+        return f"{retain // timedelta(milliseconds=1)}ms"
+    return "default" if retain is None else retain
 
 
 def start_text(start: Start | None) -> str | None:

@@ -31,9 +31,20 @@ class Client(_base.Client):
         """A session that has seen nothing yet. It is cheap: make one for each user or request."""
         return Session(self._native.session())
 
-    def create_topic(self, name: str, shards: int) -> Topic:
-        """Creates a topic, unless it exists with this many shards. Raises TopicError."""
-        return self._native.create_topic(name, shards).wait()
+    def create_topic(self, name: str, shards: int, retain: _base.Retain | None = None) -> Topic:
+        """Creates a topic, unless it exists with this many shards and this retention. Raises TopicError.
+
+        `retain` is an age such as "30d", or "forever", which means until it is trimmed. Without it the cluster's applies.
+        """
+        return self._native.create_topic(name, shards, _base.retain_text(retain)).wait()
+
+    def set_retention(self, name: str, retain: _base.Retain) -> Topic:
+        """Changes how long a topic keeps entries, in every region. "default" is the cluster's retention."""
+        return self._native.set_retention(name, _base.retain_text(retain)).wait()
+
+    def describe_topic(self, name: str) -> Topic:
+        """Like `topic`, but it never answers from memory, and so has the present retention."""
+        return self._native.describe_topic(name).wait()
 
     def topic(self, name: str) -> Topic:
         """Looks a topic up, or raises UnknownTopic."""
@@ -134,6 +145,10 @@ class Session(_base.Session):
         entries end with those of its shards. If it is not used for `max_idle` seconds, others take its shards.
         """
         return Member(self._native.join_group(name, topic, _base.start_text(start), follow, max_idle).wait())
+
+    def trim(self, shards: Shards, before: str) -> None:
+        """Lets go of all that the bookmark's reader had of these shards, in this region only. Raises TrimError."""
+        self._native.trim(shards, before).wait()
 
     def follow(self, context: str) -> None:
         """Takes on a context from any session in any region, waiting until this region has all of it."""

@@ -67,7 +67,11 @@ class ReadError(SennitError):
 
 
 class Trimmed(ReadError):
-    """Retention has dropped entries that the reader had yet to get."""
+    """Retention or a trim has dropped entries that the reader had yet to get."""
+
+
+class TrimError(SennitError):
+    """The trim did not finish. If it is `retryable`, some shards may be trimmed already. Otherwise none is."""
 
 
 class WriterError(SennitError):

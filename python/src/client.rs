@@ -58,11 +58,23 @@ impl Client {
         Session(self.0.session(), self.1)
     }
 
-    fn create_topic(&self, name: String, shards: i64) -> PyResult<Task> {
-        let (client, shards) = (self.0.clone(), shards.try_into().unwrap_or(0));
+    fn create_topic(&self, name: String, shards: i64, retain: &str) -> PyResult<Task> {
+        let (client, shards, retain) = (self.0.clone(), shards.try_into().unwrap_or(0), parse(retain)?);
+        self.1.task(async move {
+            client.create_topic_with(&name, shards, retain).await.map(Topic).map_err(error::from_topic)
+        })
+    }
+
+    fn set_retention(&self, name: String, retain: &str) -> PyResult<Task> {
+        let (client, retain) = (self.0.clone(), parse(retain)?);
         self.1.task(
-            async move { client.create_topic(&name, shards).await.map(Topic).map_err(error::from_topic) },
+            async move { client.set_retention(&name, retain).await.map(Topic).map_err(error::from_topic) },
         )
+    }
+
+    fn describe_topic(&self, name: String) -> PyResult<Task> {
+        let client = self.0.clone();
+        self.1.task(async move { client.describe_topic(&name).await.map(Topic).map_err(error::from_topic) })
     }
 
     fn topic(&self, name: String) -> PyResult<Task> {
@@ -184,6 +196,11 @@ impl Session {
 
     fn context(&self) -> String {
         self.0.context().to_string()
+    }
+
+    fn trim(&self, shards: Shards, before: &str) -> PyResult<Task> {
+        let (session, before) = (self.0.clone(), parse(before)?);
+        self.1.task(async move { session.trim(shards.0, &before).await.map_err(error::from_trim) })
     }
 
     fn follow(&self, context: &str) -> PyResult<Task> {

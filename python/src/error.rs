@@ -17,6 +17,7 @@ import_exception!(sennit.errors, ReadError);
 import_exception!(sennit.errors, Refused);
 import_exception!(sennit.errors, Replaced);
 import_exception!(sennit.errors, TopicError);
+import_exception!(sennit.errors, TrimError);
 import_exception!(sennit.errors, Trimmed);
 import_exception!(sennit.errors, UnknownTopic);
 import_exception!(sennit.errors, WriterError);
@@ -70,4 +71,8 @@ pub fn from_topic(error: sennit::TopicError) -> PyErr {
         sennit::TopicError::Unknown(_) => UnknownTopic::new_err(error.to_string()),
         _ => TopicError::new_err((error.to_string(), error.is_retryable())),
     }
+}
+
+pub fn from_trim(error: sennit::TrimError) -> PyErr {
+    TrimError::new_err((error.to_string(), error.is_retryable()))
 }

@@ -33,6 +33,11 @@ impl Topic {
         self.0.is_settled()
     }
 
+    #[getter]
+    fn retain(&self) -> String {
+        self.0.retain().to_string()
+    }
+
     fn shard(&self, number: u32) -> PyResult<u64> {
         let missing = || PyIndexError::new_err(format!("{} has no shard {number}", self.name()));
         self.0.shard(number).map(|shard| shard.0).ok_or_else(missing)

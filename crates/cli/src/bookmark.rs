@@ -36,6 +36,6 @@ impl Bookmark {
     }
 }
 
-fn load(file: PathBuf) -> anyhow::Result<sennit::Bookmark> {
+pub fn load(file: PathBuf) -> anyhow::Result<sennit::Bookmark> {
     Kept(Some(file.clone())).load()?.with_context(|| format!("there is no bookmark in {}", file.display()))
 }

@@ -49,7 +49,22 @@ const EXAMPLES: &[(&str, &[&str])] = &[
             "sennit read --shard 3 --region far --context ann.context",
         ],
     ),
-    ("topic", &["sennit topic create orders --shards 8", "sennit topic describe orders --key account-17"]),
+    (
+        "trim",
+        &[
+            "sennit trim --shard 0-399 --before snapshot.bookmark",
+            "sennit trim --topic ledger --before snapshot.bookmark --region far",
+        ],
+    ),
+    (
+        "topic",
+        &[
+            "sennit topic create orders --shards 8",
+            "sennit topic create ledger --shards 4 --retain forever",
+            "sennit topic set-retention orders 30d",
+            "sennit topic describe orders --key account-17",
+        ],
+    ),
     ("group", &["sennit group list", "sennit group describe billing --region far"]),
     (
         "bookmark",

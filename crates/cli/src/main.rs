@@ -26,6 +26,7 @@ mod status;
 mod target;
 mod token;
 mod topic;
+mod trim;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -70,7 +71,9 @@ enum Command {
     Read(Box<read::Read>),
     /// Follow shards from their present end
     Tail(read::Tail),
-    /// Create, list or describe topics
+    /// Let go of shards' history up to a bookmark, in one region
+    Trim(trim::Trim),
+    /// Create, list or describe topics, or set their retention
     #[command(subcommand)]
     Topic(topic::Topic),
     /// List or describe consumer groups
@@ -115,6 +118,7 @@ fn main() -> ExitCode {
         Command::Append(append) => block_on(append.run(&target)),
         Command::Read(read) => block_on(read.run(&target)),
         Command::Tail(tail) => block_on(tail.run(&target)),
+        Command::Trim(trim) => block_on(trim.run(&target)),
         Command::Topic(topic) => block_on(topic.run(&target)),
         Command::Group(group) => block_on(group.run(&target)),
         Command::Bookmark(bookmark) => bookmark.run(),

@@ -19,7 +19,10 @@ pub enum Token {
         /// The shards and topics that it may read
         #[arg(long, value_name = "SHARDS", default_value = "none")]
         read: Granted,
-        /// Let it use `sennit admin`
+        /// The shards and topics that it may trim. It may change those topics' retention
+        #[arg(long, value_name = "SHARDS", default_value = "none")]
+        trim: Granted,
+        /// Let it use `sennit admin`, and trim anything
         #[arg(long)]
         admin: bool,
     },
@@ -45,17 +48,30 @@ impl Token {
     pub fn run(self, target: &Target) -> anyhow::Result<()> {
         let path = target.file()?.with_file_name(TOKENS_FILE);
         match self {
-            Self::Add { name, append: Granted(append, appends), read: Granted(read, reads), admin } => {
+            Self::Add {
+                name,
+                append: Granted(append, appends),
+                read: Granted(read, reads),
+                trim: Granted(trim, trims),
+                admin,
+            } => {
                 let shards = read_cluster(&target.file()?)?.shards;
                 let last = |ranges: &ShardRanges| {
                     let numbered = ranges.0.iter().filter(|(_, last)| last.topic().is_none());
                     numbered.map(|(_, last)| last.number()).max().filter(|_| !ranges.is_all())
                 };
-                if let Some(last) = last(&append).max(last(&read)).filter(|last| *last >= shards) {
+                if let Some(last) =
+                    last(&append).max(last(&read)).max(last(&trim)).filter(|last| *last >= shards)
+                {
                     return Err(Exit::usage(format!("there is no shard {last}; the cluster has {shards}")));
                 }
-                let note = format!("append {appends}; read {reads}{}", if admin { "; admin" } else { "" });
-                println!("{}", TokensFile::add_noted(&path, &name, Grants { append, read, admin }, note)?);
+                let trims = if trim.is_empty() { String::new() } else { format!("; trim {trims}") };
+                let note =
+                    format!("append {appends}; read {reads}{trims}{}", if admin { "; admin" } else { "" });
+                println!(
+                    "{}",
+                    TokensFile::add_noted(&path, &name, Grants { append, read, trim, admin }, note)?
+                );
             }
             Self::Revoke { name } => TokensFile::revoke(&path, &name)?,
             Self::List => {

@@ -1,9 +1,10 @@
-//! `sennit topic`: creates, lists and describes named sets of shards.
+//! `sennit topic`: creates, lists and describes named sets of shards, and sets their retention.
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 
 use clap::{Subcommand, value_parser};
+use sennit::Retain;
 use sennit::json::TopicJson;
 use sennit_wire::MAX_TOPIC_SHARDS;
 use serde_json::json;
@@ -20,7 +21,21 @@ pub enum Topic {
         /// How many shards it has, for good
         #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MAX_TOPIC_SHARDS)))]
         shards: u32,
-        /// Print {"name": "…", "shards": 8, "settled": true}
+        /// How long it keeps entries: an age such as 12h or 30d, `forever` (until trimmed), or the cluster's `default`
+        #[arg(long, value_name = "AGE", default_value = "default")]
+        retain: Retain,
+        /// Print {"name": "…", "shards": 8, "settled": true, "retain": "30d"}
+        #[arg(long)]
+        json: bool,
+    },
+    /// Change how long a topic keeps entries, in every region
+    SetRetention {
+        #[arg(value_parser = topic_name)]
+        name: String,
+        /// An age such as 12h or 30d, `forever` (until trimmed), or the cluster's `default`
+        #[arg(value_name = "AGE")]
+        retain: Retain,
+        /// Print the topic as one JSON object
         #[arg(long)]
         json: bool,
     },
@@ -47,7 +62,12 @@ impl Topic {
     pub async fn run(self, target: &Target) -> anyhow::Result<()> {
         let client = target.connect().await?;
         match self {
-            Self::Create { name, shards, json } => print(&client.create_topic(&name, shards).await?, json),
+            Self::Create { name, shards, retain, json } => {
+                print(&client.create_topic_with(&name, shards, retain).await?, json)
+            }
+            Self::SetRetention { name, retain, json } => {
+                print(&client.set_retention(&name, retain).await?, json)
+            }
             Self::List { json } => client.topics().await?.iter().for_each(|topic| print(topic, json)),
             Self::Describe { name, key, json } => {
                 let (topic, layout) = (client.topic(&name).await?, client.cluster().layout());
@@ -60,6 +80,11 @@ impl Topic {
                     return Ok(());
                 }
                 println!("{name} has {} shards", topic.shard_count());
+                match topic.retain() {
+                    Retain::Default => {}
+                    Retain::Forever => println!("it keeps entries until they are trimmed"),
+                    age => println!("it keeps entries for {age}"),
+                }
                 if !topic.is_settled() {
                     println!("some region has yet to hear of it, and could still create it with more");
                 }
@@ -77,6 +102,7 @@ impl Topic {
 fn print(topic: &sennit::Topic, json: bool) {
     match json {
         true => println!("{}", json!(TopicJson::from(topic))),
-        false => println!("{}\t{}", topic.name(), topic.shard_count()),
+        false if topic.retain() == Retain::Default => println!("{}\t{}", topic.name(), topic.shard_count()),
+        false => println!("{}\t{}\t{}", topic.name(), topic.shard_count(), topic.retain()),
     }
 }

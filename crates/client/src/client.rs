@@ -71,6 +71,7 @@ impl Client {
         let seed = ring::rand::generate(&SystemRandom::new()).expect("the system has randomness").expose();
         let mut machine = machine::Client::new(cluster.clone(), origin, tuning, u64::from_le_bytes(seed));
         if let Some(Ok(Token { grants, .. })) = token.as_deref().map(str::parse) {
+            machine.limit_trims_to(grants.trimmable());
             machine.limit_appends_to(grants.append);
         }
         let shared = Arc::new(Shared::new(machine));

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use sennit_wire::{BadTopic, Lane, Malformed, Outage, Refusal, Rejection, Shard, Stamp};
+use sennit_wire::{BadTopic, Lane, Malformed, Outage, Refusal, Rejection, Retain, Shard, Stamp};
 use thiserror::Error;
 
 use crate::{MAX_HEADERS, MAX_HEADERS_BYTES, MAX_KEY_BYTES};
@@ -263,7 +263,7 @@ pub enum ReadError {
     #[error("the bookmark or stamp cannot be used: {0}")]
     Bookmark(ContextError),
     #[error(
-        "retention has dropped entries from {region} that this read asked for; \
+        "a trim or retention has dropped entries from {region} that this read asked for; \
          state built from the entries that are left would be incomplete, so restore it from a snapshot"
     )]
     Trimmed { region: String },
@@ -331,6 +331,48 @@ impl From<Outage> for ReadError {
     }
 }
 
+/// A trim did not finish. After a [retryable](Self::is_retryable) error some of its lanes may have carried it out.
+/// After a mistake none has.
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum TrimError {
+    #[error("a trim must name at least one shard")]
+    NoShards,
+    #[error("the bookmark is not for all of those shards, so it does not say how far to trim them")]
+    OtherShards,
+    #[error("the bookmark cannot be used: {0}")]
+    Bookmark(ContextError),
+    #[error("the bookmark is beyond the end of this region's log")]
+    BeyondEnd,
+    #[error("the token does not grant trimming these shards")]
+    Forbidden,
+    #[error("lane {0} did not answer in time; try again, or see `sennit status`")]
+    Unavailable(Lane),
+    #[error(transparent)]
+    Outage(Outage),
+    #[error(transparent)]
+    Refused(Refusal),
+}
+
+impl TrimError {
+    /// Whether the cause passes. A trim is always safe to repeat.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Bookmark(error) => error.is_retryable(),
+            other => matches!(other, Self::Unavailable(_)),
+        }
+    }
+}
+
+impl From<Refusal> for TrimError {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Forbidden => Self::Forbidden,
+            Refusal::BeyondEnd => Self::BeyondEnd,
+            other => Self::Refused(other),
+        }
+    }
+}
+
 /// A named writer could not be opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 pub enum WriterError {
@@ -364,6 +406,8 @@ pub enum TopicError {
     NoSuchShard { name: String, shards: u32 },
     #[error("the topic {name} exists, with {shards} shards")]
     Exists { name: String, shards: u32 },
+    #[error("the topic {name} exists, and its retention is {retain}; set its retention to change that")]
+    OtherRetention { name: String, retain: Retain },
     #[error("the name has the same hash as the topic {0}; choose another")]
     Collision(String),
     #[error("the catalogue of topics did not answer in time; try again, or see `sennit status`")]

@@ -43,6 +43,8 @@ pub struct TopicJson {
     pub shards: u32,
     /// See [`Topic::is_settled`].
     pub settled: bool,
+    /// `default`, `forever`, or an age such as `30d`.
+    pub retain: String,
 }
 
 impl<'a> EntryJson<'a> {
@@ -89,6 +91,11 @@ impl fmt::Display for ShardJson {
 
 impl From<&Topic> for TopicJson {
     fn from(topic: &Topic) -> Self {
-        Self { name: topic.name().into(), shards: topic.shard_count(), settled: topic.is_settled() }
+        Self {
+            name: topic.name().into(),
+            shards: topic.shard_count(),
+            settled: topic.is_settled(),
+            retain: topic.retain().to_string(),
+        }
     }
 }

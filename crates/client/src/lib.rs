@@ -65,7 +65,7 @@ pub use options::ClientOptions;
 pub use reader::Reader;
 pub use sennit_wire::{
     BadTopic, Bookmark, BookmarkError, Cluster, Context, Epoch, Lane, Links, Malformed, NodeId, NodeInfo,
-    Order, Origin, Outage, Refusal, Report, Shard, ShardSet, Stamp, TopicId,
+    Order, Origin, Outage, Refusal, Report, Retain, Shard, ShardSet, Stamp, TopicId,
 };
 pub use session::Session;
 pub use status::Status;

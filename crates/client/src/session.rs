@@ -2,12 +2,12 @@
 
 use std::convert::identity;
 
-use sennit_wire::{Context, ShardSet, Stamp};
+use sennit_wire::{Bookmark, Context, ShardSet, Stamp};
 
-use crate::machine::{self, Follow, OpenReader};
+use crate::machine::{self, Follow, OpenReader, Trim};
 use crate::{
     Addressed, AppendError, AppendKey, AsEntry, Client, Conditions, ContextError, KeyedError, KeyedPending,
-    NoRoom, Pending, ReadError, Reader, Start, Until,
+    NoRoom, Pending, ReadError, Reader, Start, TrimError, Until,
 };
 
 /// Appends and reads. What it appends comes, in every region, after all that it has read or had
@@ -191,6 +191,16 @@ impl Session {
     ) -> Result<Reader, ReadError> {
         let open = OpenReader::new(&self.seen, shards.into_iter().collect(), start, until);
         Ok(Reader::new(self.client.clone(), self.client.shared().run(open).await?))
+    }
+
+    /// Lets go of these shards' history up to a bookmark, **in this region only**. What the bookmark's reader had is
+    /// gone, and a read from the bookmark still works. The bookmark may be for other shards too.
+    pub async fn trim(
+        &self,
+        shards: impl IntoIterator<Item = impl Into<ShardSet>>,
+        before: &Bookmark,
+    ) -> Result<(), TrimError> {
+        self.client.shared().run(Trim::new(&self.seen, shards.into_iter().collect(), before.clone())).await
     }
 
     /// All that the session has read or had acknowledged. It can be passed on as a short string.

@@ -1,8 +1,8 @@
 //! Topics by name, and shards as people write them: `3`, `orders`, `orders/2`.
 
-use sennit_wire::{GROUP_PREFIX, Refusal, Shard, ShardRanges, ShardSet, TopicId};
+use sennit_wire::{GROUP_PREFIX, Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId};
 
-use crate::machine::{CreateTopic, FindTopics};
+use crate::machine::{CreateTopic, FindTopics, SetRetention};
 use crate::{Client, Topic, TopicError};
 
 impl Client {
@@ -12,9 +12,33 @@ impl Client {
         self.shared().run(CreateTopic::new(name, shards)).await
     }
 
+    /// Like [`Self::create_topic`], with a retention of the topic's own. It fails if the topic exists with another.
+    pub async fn create_topic_with(
+        &self,
+        name: &str,
+        shards: u32,
+        retain: Retain,
+    ) -> Result<Topic, TopicError> {
+        self.shared().run(CreateTopic::new(name, shards).retaining(retain)).await
+    }
+
+    /// Changes how long a topic keeps its entries, here at once and in the other regions as they hear of it.
+    pub async fn set_retention(&self, name: &str, retain: Retain) -> Result<Topic, TopicError> {
+        self.shared().run(SetRetention::new(name, retain)).await
+    }
+
     /// Looks a topic up. Once it is [settled](Topic::is_settled), the client remembers it and asks no node.
     pub async fn topic(&self, name: &str) -> Result<Topic, TopicError> {
-        let found = self.shared().run(FindTopics::one(TopicId::of(name)?)).await?.pop();
+        self.find_topic(name, FindTopics::one).await
+    }
+
+    /// Like [`Self::topic`], but it always asks, and so has the present [retention](Topic::retain).
+    pub async fn describe_topic(&self, name: &str) -> Result<Topic, TopicError> {
+        self.find_topic(name, FindTopics::fresh).await
+    }
+
+    async fn find_topic(&self, name: &str, find: fn(TopicId) -> FindTopics) -> Result<Topic, TopicError> {
+        let found = self.shared().run(find(TopicId::of(name)?)).await?.pop();
         found.filter(|topic| topic.name() == name).ok_or_else(|| TopicError::Unknown(name.into()))
     }
 

@@ -64,9 +64,15 @@ impl Samples {
         self.value("greeting", &Hello::discovery(Some(token.to_string())));
         self.add("greeting", vec![1, 9, 9]);
         self.value("request", &Request::Order { id: 1, order: Order::Drain(NodeId(1)) });
-        let definition = TopicDefinition { name: "orders".into(), shards: 8 };
+        let definition = TopicDefinition::new("orders", 8);
         self.value("request", &Request::CreateTopic { id: 1, definition });
         self.value("request", &Request::Topics { id: 1, from: TopicId(5), limit: 9 });
+        let retention = sennit_wire::TopicRetention { revision: 1, retain: sennit_wire::Retain::Forever };
+        self.value("request", &Request::SetRetention { id: 1, topic: TopicId(5), retention });
+        let (lane, shards) = (sennit_wire::Lane(0), vec![sennit_wire::Shard(0)]);
+        let cutoffs = vec![sennit_wire::SharedCutoff { shards, place: user.session.context().seen }];
+        self.value("request", &Request::Trim { id: 1, lane, cutoffs });
+        self.value("request", &Request::Cutoffs { id: 1, lane, selection: sennit_wire::Selection::All });
         self.value("context", &user.session.context());
         self.value("token", &token);
         for text in [

@@ -7,18 +7,24 @@
 //! A horizon is a place in the region's order, so a remote entry is as old as its admission here.
 //! Nothing in it depends on a wall clock, on segments, or on which nodes hold the lane. A trim stops
 //! short of the horizon at the first record that some region may not have. See journal/70.
+//!
+//! Single shards, and topics with a retention of their own, are trimmed by [cutoffs].
 
+mod cutoffs;
 mod size;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sennit_storage::{Answer, HeldRange, Ticket, Trim, TrimLimit};
 use sennit_wire::{
-    Damage, Epoch, Generation, Index, Lane, Links, NodeId, Origin, Stamp, Stream, Summary, Time, Wire,
+    Cutoffs, Damage, Epoch, Generation, Index, Lane, Links, NodeId, Origin, Stamp, Stream, Summary, Time,
+    Wire,
 };
 
+use self::cutoffs::{TopicHorizons, age_ms, drop_unused_ages, topic_ages};
+pub(crate) use self::cutoffs::{apply_cutoffs, cutoffs_of, replace_cutoffs, trim_shards};
 pub(crate) use self::size::measure;
 use self::size::{Place, SizeHorizon, Sizes, SizesElsewhere, links_before, place_at};
 use crate::head::{HeadMessage, Pen};
@@ -45,13 +51,18 @@ pub(crate) struct RetentionState {
     /// A stream has none until its first trim is committed.
     pub trims: BTreeMap<Origin, TrimPoint>,
     ages: Ages,
+    pub cutoffs: BTreeMap<Origin, Cutoffs>,
+    /// In the epoch lane: the same as `ages`, for each age in milliseconds that some topic is kept for.
+    topic_ages: BTreeMap<u64, Ages>,
 }
 
-/// New reasons to trim, such as an application's order for some shards, are new variants.
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum RetentionChange {
     Trim(Origin, TrimPoint),
     Age(Ages),
+    Cutoffs(Origin, Cutoffs),
+    /// The default stops the counting of that age.
+    TopicAge(u64, Ages),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -93,13 +104,15 @@ pub(crate) struct Usage {
     sizes: Sizes,
 }
 
-/// What the epoch lane tells each head. Both only rise.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+/// What the epoch lane tells each head.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub(crate) struct Horizons {
     /// All before it is older than `retain_age`.
     age: Horizon,
     /// The region has `retain_bytes` from here on.
     size: Place,
+    /// None if every topic has the cluster's retention.
+    topics: Option<TopicHorizons>,
 }
 
 /// Where one member's part of a stream begins, while the lane has committed no trim of it.
@@ -162,6 +175,11 @@ impl RetentionState {
         match change {
             RetentionChange::Trim(origin, point) => drop(self.trims.insert(origin, point)),
             RetentionChange::Age(ages) => self.ages = ages,
+            RetentionChange::Cutoffs(origin, change) => self.cutoffs.entry(origin).or_default().raise(change),
+            RetentionChange::TopicAge(age_ms, ages) if ages == Ages::default() => {
+                drop(self.topic_ages.remove(&age_ms))
+            }
+            RetentionChange::TopicAge(age_ms, ages) => drop(self.topic_ages.insert(age_ms, ages)),
         }
     }
 
@@ -222,15 +240,22 @@ pub(crate) fn holdings(host: &Host, lane: Lane) -> Vec<Holding> {
 #[derive(Debug)]
 pub(crate) struct Trimmer {
     lane: Lane,
-    horizons: Horizons,
+    /// No entry before it is to be kept, on any lane. It only rises.
+    horizon: Place,
+    /// The horizons of the topics that have a retention of their own, and of all other shards, as last heard.
+    by_topic: Option<(TopicHorizons, Place)>,
     is_survey_due: bool,
     reported: Usage,
     /// At the epoch lane: what each lane last reported, and whether any of it is new.
     usages: BTreeMap<Lane, Usage>,
     has_new_usage: bool,
     size_horizon: SizeHorizon,
-    /// At the epoch lane: up to when the ages have been counted.
-    aged_at: Time,
+    /// At the epoch lane: the region's horizons by age and by size, as it last told the lanes.
+    sent: (Horizon, Place),
+    /// At the epoch lane: the ages that topics are kept for.
+    topic_ages: BTreeSet<Duration>,
+    /// At the epoch lane: up to when each of those has been counted. None stands for `retain_age`.
+    aged_at: BTreeMap<Option<Duration>, Time>,
     holdings: BTreeMap<NodeId, Vec<Holding>>,
     elsewhere: SizesElsewhere,
 }
@@ -239,8 +264,11 @@ impl Trimmer {
     pub fn new(host: &Host, lane: Lane) -> Self {
         Self {
             lane,
-            aged_at: host.now,
-            horizons: Horizons::default(),
+            sent: Default::default(),
+            topic_ages: BTreeSet::new(),
+            aged_at: [(None, host.now)].into(),
+            horizon: Place::default(),
+            by_topic: None,
             is_survey_due: false,
             reported: Usage::default(),
             usages: BTreeMap::new(),
@@ -254,7 +282,17 @@ impl Trimmer {
     pub fn tick(&mut self, host: &mut Host, log: &Log, pen: &mut Pen) {
         self.decide_first_trims(host, log, pen);
         let (retain_age, retain_bytes) = (host.store.options().retain_age, host.store.options().retain_bytes);
-        if retain_age.is_none() && retain_bytes.is_none() {
+        let is_epoch_lane = self.lane == host.layout.epoch_lane();
+        if is_epoch_lane && host.is_beat(TRIM_INTERVAL) {
+            self.topic_ages = topic_ages(&log.state);
+            self.aged_at.retain(|age, _| age.is_none_or(|age| self.topic_ages.contains(&age)));
+            drop_unused_ages(host, pen, &self.topic_ages);
+        }
+        if retain_age.is_none()
+            && retain_bytes.is_none()
+            && self.topic_ages.is_empty()
+            && self.by_topic.is_none()
+        {
             return;
         }
         for origin in host.cluster.origins() {
@@ -262,8 +300,8 @@ impl Trimmer {
                 self.handle_surveyed(host, pen, origin, trim);
             }
         }
-        if self.lane == host.layout.epoch_lane() {
-            retain_age.inspect(|age| self.count_age(host, pen, *age));
+        if is_epoch_lane {
+            self.count_ages(host, pen, retain_age);
             self.send_horizons(host, log, retain_bytes);
         }
         if !std::mem::take(&mut self.is_survey_due) && !host.is_beat(TRIM_INTERVAL) {
@@ -276,10 +314,10 @@ impl Trimmer {
         }
         self.send_usage(host, sizes);
 
-        let Horizon { stamp, links } = retain_age.map(|_| self.horizons.age).unwrap_or_default();
-        let mut horizon = place_at(host.origin, stamp, &links);
-        horizon.merge(&retain_bytes.map(|_| self.horizons.size).unwrap_or_default());
-        self.request_surveys(host, log, pen.generation, horizon);
+        if let Some((topics, default)) = &self.by_topic {
+            topics.commit(host, pen, default);
+        }
+        self.request_surveys(host, log, pen.generation, self.horizon);
     }
 
     fn request_surveys(&self, host: &mut Host, log: &Log, generation: Generation, mut horizon: Place) {
@@ -336,14 +374,30 @@ impl Trimmer {
         }
     }
 
-    /// Samples the order if it has new entries, and ages the samples. An idle region stops once all have expired.
-    fn count_age(&mut self, host: &Host, pen: &mut Pen, retain_age: Duration) {
-        let (elapsed, spacing) = (host.now - self.aged_at, retain_age / SAMPLES_PER_AGE);
-        if elapsed < spacing.min(MAX_AGE_INTERVAL) {
-            return;
+    fn count_ages(&mut self, host: &Host, pen: &mut Pen, retain_age: Option<Duration>) {
+        let topic_ages = self.topic_ages.iter().map(|age| (Some(*age), *age));
+        for (topic_age, age) in retain_age.map(|age| (None, age)).into_iter().chain(topic_ages) {
+            let aged_at = self.aged_at.entry(topic_age).or_insert(host.now);
+            if host.now - *aged_at < (age / SAMPLES_PER_AGE).min(MAX_AGE_INTERVAL) {
+                continue;
+            }
+            let (elapsed, state) = (host.now - std::mem::replace(aged_at, host.now), &pen.state.retention);
+            let before = match topic_age {
+                None => state.ages.clone(),
+                Some(age) => state.topic_ages.get(&age_ms(age)).cloned().unwrap_or_default(),
+            };
+            let change = match (self.aged(host, before.clone(), age, elapsed), topic_age) {
+                (ages, _) if ages == before => continue,
+                (ages, None) => RetentionChange::Age(ages),
+                (ages, Some(age)) => RetentionChange::TopicAge(age_ms(age), ages),
+            };
+            pen.change(host, Change::Retention(Box::new(change)));
         }
-        self.aged_at = host.now;
-        let mut ages = pen.state.retention.0.ages.clone();
+    }
+
+    /// Samples the order if it has new entries, and ages the samples. An idle region stops once all have expired.
+    fn aged(&self, host: &Host, mut ages: Ages, retain_age: Duration, elapsed: Duration) -> Ages {
+        let spacing = retain_age / SAMPLES_PER_AGE;
         ages.samples
             .iter_mut()
             .for_each(|it| it.age_ms = it.age_ms.saturating_add(elapsed.as_millis() as u64));
@@ -361,9 +415,7 @@ impl Trimmer {
             let horizon = Horizon { stamp: Stamp::end_of(epoch).max(last.stamp), links };
             ages.samples.push(AgeSample { horizon, age_ms: 0 });
         }
-        if ages != pen.state.retention.0.ages {
-            pen.change(host, Change::Retention(Box::new(RetentionChange::Age(ages))));
-        }
+        ages
     }
 
     fn send_usage(&mut self, host: &mut Host, sizes: Sizes) {
@@ -392,20 +444,31 @@ impl Trimmer {
         if let Some(bytes) = retain_bytes.filter(|_| std::mem::take(&mut self.has_new_usage)) {
             self.size_horizon.advance(host, bytes);
         }
-        let (before, size) = (self.horizons, self.size_horizon.place);
-        self.handle_horizons(&Horizons { age: log.state.retention.0.ages.expired, size });
-        if self.horizons != before || (host.is_beat(RESEND_INTERVAL) && before != Horizons::default()) {
+        let (age, size) = (log.state.retention.0.ages.expired, self.size_horizon.place);
+        let has_moved = std::mem::replace(&mut self.sent, (age, size)) != (age, size);
+        // The epoch lane has no topic's entries, and no reader takes admissions from it.
+        self.handle_horizons(host, Horizons { age, size, topics: None });
+        let is_due = match self.topic_ages.is_empty() {
+            true => host.is_beat(RESEND_INTERVAL) && self.sent != Default::default(),
+            false => host.is_beat(TRIM_INTERVAL),
+        };
+        if has_moved || is_due {
+            let mut topics = TopicHorizons::for_each_lane(host, &log.state).map(Vec::into_iter);
             for lane in (0..host.layout.lanes).map(Lane) {
-                host.tell_head(lane, HeadMessage::Horizons(Box::new(self.horizons)));
+                let topics = topics.as_mut().and_then(Iterator::next);
+                host.tell_head(lane, HeadMessage::Horizons(Box::new(Horizons { age, size, topics })));
             }
         }
     }
 
-    pub fn handle_horizons(&mut self, horizons: &Horizons) {
-        let before = self.horizons;
-        self.horizons.age.merge(&horizons.age);
-        self.horizons.size.merge(&horizons.size);
-        self.is_survey_due |= self.horizons != before;
+    pub fn handle_horizons(&mut self, host: &Host, Horizons { age, size, topics }: Horizons) {
+        let (options, before) = (host.store.options(), self.horizon);
+        let Horizon { stamp, links } = options.retain_age.map(|_| age).unwrap_or_default();
+        let mut default = place_at(host.origin, stamp, &links);
+        default.merge(&options.retain_bytes.map(|_| size).unwrap_or_default());
+        self.horizon.merge(&topics.as_ref().map_or(default, |topics| default.lowest(&topics.lowest)));
+        self.by_topic = topics.map(|topics| (topics, default));
+        self.is_survey_due |= self.horizon != before;
     }
 
     /// A new region can never have what the others trimmed before it joined, so it commits that loss as its
@@ -454,12 +517,5 @@ impl Trimmer {
                 self.commit_trim(host, pen, origin, TrimPoint { trim, regions: 0 });
             }
         }
-    }
-}
-
-impl Horizon {
-    fn merge(&mut self, other: &Self) {
-        self.stamp = self.stamp.max(other.stamp);
-        self.links.merge(&other.links);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use sennit_wire::{Index, Links, Record, Stream, Summary};
+use sennit_wire::{Cutoffs, Index, Links, Record, Stamp, Stream, Summary};
 
 use crate::cache::Cache;
 use crate::format::index::{Directory, Draft, Extent, MAX_EXTENT_ROWS, Table};
@@ -21,6 +21,9 @@ use crate::{Mark, Options, Trim};
 #[derive(Debug, Default)]
 pub struct StreamLog {
     pub trim: Arc<Trim>,
+    pub cutoffs: Arc<Cutoffs>,
+    /// Cutoffs have moved between these stamps, and the segments there have yet to be marked.
+    pub newly_cut: Option<(Stamp, Stamp)>,
     /// After damage this can go beyond the tip. That part counts only once the tip gets there.
     pub history: History,
     /// What was carved from `history` for damage. Other shards' runs in it may still be intact.
@@ -89,6 +92,10 @@ pub struct Segment {
     pub live_bytes: Option<u64>,
     /// The size of some of its records in a pack, and their size as records. A segment's come from a sample.
     pub compression: Option<(u64, u64)>,
+    /// Since when cutoffs may have passed more of it than `surviving` allows for.
+    pub cut_ms: Option<u64>,
+    /// The packed size of a sample without what cutoffs have passed, and with it. None if they had passed nothing.
+    pub surviving: Option<(u64, u64)>,
 }
 
 impl Segment {
@@ -110,14 +117,23 @@ impl Segment {
 
     /// About what the records that are still read from it would take in a pack.
     pub fn packed_bytes(&self) -> u64 {
-        let (live_bytes, (packed, plain)) =
-            (self.live_bytes.unwrap_or(0), self.compression.unwrap_or((1, 1)));
-        (u128::from(live_bytes) * u128::from(packed) / u128::from(plain.max(1))) as u64
+        scale(self.surviving_bytes(), self.compression)
+    }
+
+    /// About what compaction would leave of those records, uncompressed.
+    pub fn surviving_bytes(&self) -> u64 {
+        scale(self.live_bytes.unwrap_or(0), self.surviving)
     }
 
     fn note_entries(&mut self, stream: Stream, last: &Summary) {
         self.newest_entry[stream.origin] = self.newest_entry[stream.origin].max(last.newest_entry);
     }
+}
+
+fn scale(bytes: u64, ratio: Option<(u64, u64)>) -> u64 {
+    ratio.map_or(bytes, |(part, whole)| {
+        (u128::from(bytes) * u128::from(part) / u128::from(whole.max(1))) as u64
+    })
 }
 
 #[derive(Debug, Default)]

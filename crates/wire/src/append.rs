@@ -147,6 +147,8 @@ pub enum Refusal {
     TagOnOtherShard(Shard),
     #[error("the region has {} topics, which is the limit", crate::MAX_TOPICS)]
     TooManyTopics,
+    #[error("the trim goes beyond the end of this region's log")]
+    BeyondEnd,
 }
 
 impl Refusal {

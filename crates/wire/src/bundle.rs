@@ -16,7 +16,8 @@
 
 use bytes::Bytes;
 
-use crate::{Generation, Header, Index, Record, RunsBuilder, Shard, Trailing, put_varint, take_varint};
+use crate::cutoff::Verdicts;
+use crate::{Generation, Header, Index, Record, Run, RunsBuilder, Shard, Trailing, put_varint, take_varint};
 
 /// No bundle stands for more records than this.
 pub const MAX_BUNDLED_RECORDS: usize = 2048;
@@ -152,6 +153,26 @@ impl Record {
         });
         let absorbed = Trailing(self.header().absorbed.0 - skipped);
         bundler.finish(Header { absorbed, ..self.header().clone() })
+    }
+
+    /// The same record or bundle, with what the verdicts leave of each run.
+    pub(crate) fn rewrite(&self, verdicts_on: impl Fn(&Run) -> Verdicts) -> Self {
+        let (mut place_of, mut bundler) = (self.places(), Bundler::default());
+        for run in self.runs() {
+            let mut verdicts = verdicts_on(&run);
+            for entry in run.entries().map_while(Result::ok) {
+                let place = place_of(run.shard);
+                if verdicts.copy(run.shard, entry, self.bytes(), &mut bundler.runs) {
+                    bundler.places.push((run.shard, place));
+                }
+            }
+        }
+        if !self.is_bundle() {
+            return Self::build(self.header().clone(), &self.changes(), &mut bundler.runs);
+        }
+        let openings = self.openings().unwrap_or_default();
+        bundler.openings.extend(openings.iter().flat_map(|(place, generation)| [*place, generation.0]));
+        bundler.finish(self.header().clone())
     }
 }
 

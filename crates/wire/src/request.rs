@@ -2,8 +2,8 @@
 
 use crate::{
     Anchor, Append, AppendId, Generation, Lane, NodeId, NodeInfo, Origin, Position, Read, ReadAnswer, ReadId,
-    Receipt, Refusal, Report, Selection, Stamp, Standing, Summary, TopicDefinition, TopicId, TopicListing,
-    Wire, WriterId,
+    Receipt, Refusal, Report, Selection, SharedCutoff, Stamp, Standing, Summary, TopicDefinition, TopicId,
+    TopicListing, TopicRetention, Wire, WriterId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -62,6 +62,26 @@ pub enum Request {
     CreateTopic {
         id: u64,
         definition: TopicDefinition,
+    },
+    /// To the epoch lane's head: changes a topic's retention, if this is its next revision. Either way the answer
+    /// lists that id. So a request that was long delayed cannot undo a later one.
+    SetRetention {
+        id: u64,
+        topic: TopicId,
+        retention: TopicRetention,
+    },
+    /// To a lane's head: raises the cutoffs of some of its shards.
+    Trim {
+        id: u64,
+        lane: Lane,
+        cutoffs: Vec<SharedCutoff>,
+    },
+    /// To any replica of the lane: asks how far the selected shards are trimmed. One that cannot tell answers
+    /// [`ReadAnswer::Elsewhere`].
+    Cutoffs {
+        id: u64,
+        lane: Lane,
+        selection: Selection,
     },
 }
 
@@ -129,6 +149,14 @@ pub enum Response {
         /// The epoch lane's clock. The answer has every definition that was logged by then.
         clock: Stamp,
         topics: Vec<TopicListing>,
+    },
+    /// The trim is committed.
+    Trimmed {
+        id: u64,
+    },
+    Cutoffs {
+        id: u64,
+        cutoffs: Vec<SharedCutoff>,
     },
 }
 

@@ -26,6 +26,7 @@ const FULL_STAMP: u64 = 1;
 const MORE_FLAGS: u64 = 2;
 const ATOMIC: u8 = 1;
 const OWN_TIME: u8 = 2;
+const TOMBSTONE: u8 = 4;
 const TIMED: u32 = 1 << 31;
 const PREFIX_BYTES: usize = 8;
 
@@ -60,6 +61,8 @@ pub struct RunEntry<'a> {
     /// The head's wall clock as it logged the entry. Zero if version 0.2 did.
     pub time_ms: u64,
     pub atomic: Option<Box<Spread>>,
+    /// It stands for entries that were [trimmed](crate::Cutoffs), and is no application's.
+    pub is_tombstone: bool,
     pub data: &'a [u8],
 }
 
@@ -168,7 +171,8 @@ fn take_entry<'a>(input: &mut &'a [u8], last: &mut Previous) -> Result<RunEntry<
         last.time_ms = Some(time_ms);
     }
     let atomic = (flags & ATOMIC != 0).then(|| take_spread(input)).transpose()?;
-    Ok(RunEntry { stamp: last.stamp, time_ms, atomic, data: take_slice(input, (tag >> 2) as usize)? })
+    let (is_tombstone, data) = (flags & TOMBSTONE != 0, take_slice(input, (tag >> 2) as usize)?);
+    Ok(RunEntry { stamp: last.stamp, time_ms, atomic, is_tombstone, data })
 }
 
 fn take_spread(input: &mut &[u8]) -> Result<Box<Spread>, Malformed> {
@@ -198,6 +202,7 @@ struct Source {
     bytes: Bytes,
     /// None for new entries, which take the time of their record.
     time_ms: Option<u64>,
+    is_tombstone: bool,
 }
 
 #[derive(Debug)]
@@ -220,20 +225,30 @@ impl RunsBuilder {
             let start = (data.as_ptr().addr() - batch.as_ptr().addr()) as u32;
             self.gather(shard, first.plus(offset), start..start + data.len() as u32, None);
         }
-        self.sources.push(Source { bytes: batch.clone(), time_ms: None });
+        self.sources.push(Source { bytes: batch.clone(), time_ms: None, is_tombstone: false });
     }
 
     /// Adds a new entry to one shard. To write an old one again, use [`Self::copy`], which keeps its time.
     pub fn add(&mut self, shard: Shard, stamp: Stamp, spread: Option<Spread>, data: Bytes) {
         // Admissions are most of a quiet lane's entries, and nobody asks for their times.
         let time_ms = (shard == Shard::ADMISSIONS).then_some(0);
-        self.add_source(shard, stamp, spread, Source { bytes: data, time_ms });
+        self.add_source(shard, stamp, spread, Source { bytes: data, time_ms, is_tombstone: false });
+    }
+
+    pub(crate) fn add_tombstone(&mut self, shard: Shard, stamp: Stamp, time_ms: u64, data: Bytes) {
+        self.add_source(
+            shard,
+            stamp,
+            None,
+            Source { bytes: data, time_ms: Some(time_ms), is_tombstone: true },
+        );
     }
 
     /// Adds an entry that was read from `within`.
     pub fn copy(&mut self, shard: Shard, entry: RunEntry, within: &Bytes) {
-        let source = Source { bytes: within.slice_ref(entry.data), time_ms: Some(entry.time_ms) };
-        self.add_source(shard, entry.stamp, entry.atomic.map(|spread| *spread), source);
+        let RunEntry { stamp, time_ms, atomic, is_tombstone, data } = entry;
+        let source = Source { bytes: within.slice_ref(data), time_ms: Some(time_ms), is_tombstone };
+        self.add_source(shard, stamp, atomic.map(|spread| *spread), source);
     }
 
     fn add_source(&mut self, shard: Shard, stamp: Stamp, spread: Option<Spread>, source: Source) {
@@ -297,8 +312,11 @@ impl RunsBuilder {
     fn put_entry(&self, entry: &Gathered, time_ms: u64, last: &mut Previous, out: &mut Vec<u8>) {
         let follows = entry.stamp.is_sibling(last.stamp) && (last.counts_back || entry.stamp >= last.stamp);
         let elapsed_ms = time_ms.wrapping_sub(last.time_ms.unwrap_or(0));
-        let more =
-            if entry.spread.is_some() { ATOMIC } else { 0 } | if elapsed_ms != 0 { OWN_TIME } else { 0 };
+        let source = &self.sources[entry.source as usize];
+        let flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
+        let more = flag(entry.spread.is_some(), ATOMIC)
+            | flag(elapsed_ms != 0, OWN_TIME)
+            | flag(source.is_tombstone, TOMBSTONE);
         let flags = if follows { 0 } else { FULL_STAMP } | if more != 0 { MORE_FLAGS } else { 0 };
         put_varint(out, (entry.range.len() as u64) << 2 | flags);
         if follows {
@@ -317,8 +335,7 @@ impl RunsBuilder {
             spread.shards.iter().for_each(|shard| put_varint(out, shard.0));
             spread.slot.put(out);
         }
-        let source = &self.sources[entry.source as usize].bytes;
-        out.extend_from_slice(&source[entry.range.start as usize..entry.range.end as usize]);
+        out.extend_from_slice(&source.bytes[entry.range.start as usize..entry.range.end as usize]);
         *last = Previous { stamp: entry.stamp, time_ms: Some(time_ms), counts_back: false };
     }
 }

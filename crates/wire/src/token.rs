@@ -9,21 +9,42 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 
-use crate::{MAX_TOPIC_SHARDS, Malformed, Shard, TopicId, Wire};
+use crate::{Decoder, Encoder, MAX_TOPIC_SHARDS, Malformed, Schema, Shard, TopicId, Trailing, Wire};
 
-#[derive(Clone, Wire)]
+#[derive(Clone)]
 pub struct Token {
     pub grants: Grants,
     pub secret: Bytes,
 }
 
 /// Any token may ask for status and metrics. All else must be granted.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Grants {
     pub append: ShardRanges,
     pub read: ShardRanges,
-    /// May give [orders](crate::Order) to the controller.
+    /// May trim these shards, and change the retention of these topics.
+    pub trim: ShardRanges,
+    /// May give [orders](crate::Order) to the controller, and trim anything.
     pub admin: bool,
+}
+
+/// `trim` comes last, since the tokens of version 0.2 end before it.
+type TokenFields = (((ShardRanges, ShardRanges), bool), (Bytes, Trailing<ShardRanges>));
+
+impl Wire for Token {
+    fn describe(schema: &mut Schema) {
+        TokenFields::describe(schema);
+    }
+
+    fn encode(&self, out: &mut Encoder) {
+        let Self { grants: Grants { append, read, trim, admin }, secret } = self.clone();
+        (((append, read), admin), (secret, Trailing(trim))).encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        let (((append, read), admin), (secret, Trailing(trim))) = TokenFields::decode(input)?;
+        Ok(Self { grants: Grants { append, read, trim, admin }, secret })
+    }
 }
 
 /// Inclusive ranges of shards, written as `3,10-19,orders,ledger/0-3`, `all` or `none`. A topic's name alone
@@ -36,7 +57,17 @@ const EVERY_SHARD: (Shard, Shard) = (Shard(0), Shard(u32::MAX as u64));
 
 impl Grants {
     pub fn everything() -> Self {
-        Self { append: ShardRanges::all(), read: ShardRanges::all(), admin: true }
+        Self {
+            append: ShardRanges::all(),
+            read: ShardRanges::all(),
+            trim: ShardRanges::default(),
+            admin: true,
+        }
+    }
+
+    /// The shards that it may trim.
+    pub fn trimmable(&self) -> ShardRanges {
+        if self.admin { ShardRanges::all() } else { self.trim.clone() }
     }
 }
 
@@ -115,7 +146,14 @@ impl fmt::Display for ShardRanges {
 
 impl fmt::Display for Grants {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "append {}; read {}{}", self.append, self.read, if self.admin { "; admin" } else { "" })
+        let trim = if self.trim.is_empty() { String::new() } else { format!("; trim {}", self.trim) };
+        write!(
+            f,
+            "append {}; read {}{trim}{}",
+            self.append,
+            self.read,
+            if self.admin { "; admin" } else { "" }
+        )
     }
 }
 

@@ -1,8 +1,12 @@
 //! Topics: names for sets of shards. docs/TOPICS.md specifies both hashes, with these test vectors.
 
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
 use ring::digest::{SHA256, digest};
 
-use crate::{Decoder, Encoder, MAX_TOPIC_SHARDS, Malformed, Schema, Shard, TopicId, Wire, checksum};
+use crate::{Added, Decoder, Encoder, MAX_TOPIC_SHARDS, Malformed, Schema, Shard, TopicId, Wire, checksum};
 
 /// A region refuses to create a topic once it knows of this many.
 pub const MAX_TOPICS: usize = 10_000;
@@ -21,6 +25,27 @@ pub const TOPICS_PER_PAGE: u32 = 256;
 pub struct TopicDefinition {
     pub name: String,
     pub shards: u32,
+    pub retention: TopicRetention,
+}
+
+/// How long a topic keeps its entries. Of two that regions chose at once, the later in this list wins, or the longer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Retain {
+    /// As the region's `retain_age` and `retain_bytes` say.
+    #[default]
+    Default,
+    /// For at least this long after an entry is appended or admitted in a region, whatever those say.
+    For(Duration),
+    /// Until they are trimmed explicitly. A disk that fills with them refuses appends.
+    Forever,
+}
+
+/// A topic's setting. The greater of two wins, so regions agree whatever order they hear of changes in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub struct TopicRetention {
+    /// How many changes led to it.
+    pub revision: u64,
+    pub retain: Retain,
 }
 
 /// A topic as one region knows it.
@@ -43,6 +68,77 @@ pub enum BadTopic {
     ShardCount,
     #[error("a consumer group's own topic has one shard")]
     GroupShardCount,
+    #[error(
+        "a topic's retention is `default`, `forever`, or a time of a second or more, such as 90s, 12h or 30d"
+    )]
+    Retention,
+}
+
+impl Retain {
+    /// Checks it, and drops any fraction of a millisecond.
+    pub fn validate(self) -> Result<Self, BadTopic> {
+        match self {
+            Self::For(age) if age < Duration::from_secs(1) => Err(BadTopic::Retention),
+            other => Ok(Self::from_number(other.number())),
+        }
+    }
+
+    fn number(self) -> u64 {
+        match self {
+            Self::Default => 0,
+            Self::For(age) => age.as_millis().try_into().unwrap_or(u64::MAX),
+            Self::Forever => u64::MAX,
+        }
+    }
+
+    fn from_number(number: u64) -> Self {
+        match number {
+            0 => Self::Default,
+            u64::MAX => Self::Forever,
+            age_ms => Self::For(Duration::from_millis(age_ms)),
+        }
+    }
+}
+
+impl Wire for Retain {
+    fn describe(schema: &mut Schema) {
+        u64::describe(schema);
+    }
+
+    fn encode(&self, out: &mut Encoder) {
+        self.number().encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        u64::decode(input).map(Self::from_number)
+    }
+}
+
+impl FromStr for Retain {
+    type Err = BadTopic;
+
+    fn from_str(text: &str) -> Result<Self, BadTopic> {
+        match text {
+            "default" => Ok(Self::Default),
+            "forever" => Ok(Self::Forever),
+            age => Self::For(humantime::parse_duration(age).map_err(|_| BadTopic::Retention)?).validate(),
+        }
+    }
+}
+
+/// An age is given in the largest unit that divides it, such as `30d`.
+impl fmt::Display for Retain {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const UNITS: [(u64, &str); 4] = [(86_400_000, "d"), (3_600_000, "h"), (60_000, "m"), (1000, "s")];
+        match (self, self.number()) {
+            (Self::Default, _) => f.write_str("default"),
+            (Self::Forever, _) => f.write_str("forever"),
+            (Self::For(_), age_ms) => {
+                let (unit_ms, unit) = UNITS.into_iter().find(|(ms, _)| age_ms % ms == 0).unwrap_or((1, "ms"));
+                write!(f, "{}{unit}", age_ms / unit_ms)
+            }
+        }
+    }
 }
 
 impl TopicId {
@@ -117,9 +213,20 @@ impl<T: Into<Shard>> From<T> for ShardSet {
 }
 
 impl TopicDefinition {
+    pub fn new(name: &str, shards: u32) -> Self {
+        Self { name: name.into(), shards, retention: TopicRetention::default() }
+    }
+
+    /// What two regions' definitions of one id come to. The names differ only if their hashes collide.
+    pub fn merged(&self, other: &Self) -> Self {
+        let larger = if (self.shards, &self.name) >= (other.shards, &other.name) { self } else { other };
+        Self { retention: self.retention.max(other.retention), ..larger.clone() }
+    }
+
     /// Checks the definition, and returns its topic's id.
     pub fn validate(&self) -> Result<TopicId, BadTopic> {
         let id = TopicId::of(&self.name)?;
+        self.retention.retain.validate()?;
         if self.name.starts_with(GROUP_PREFIX) && self.shards != 1 {
             return Err(BadTopic::GroupShardCount);
         }
@@ -129,16 +236,16 @@ impl TopicDefinition {
 
 impl Wire for TopicDefinition {
     fn describe(schema: &mut Schema) {
-        schema.group("sized", "TopicDefinition", <(String, u32)>::describe);
+        schema.group("sized", "TopicDefinition", <((String, u32), Added<TopicRetention>)>::describe);
     }
 
     fn encode(&self, out: &mut Encoder) {
-        (self.name.clone(), self.shards).to_bytes().encode(out);
+        ((self.name.clone(), self.shards), self.retention).to_bytes().encode(out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        let (name, shards) = Wire::decode(&mut Decoder::new(Wire::decode(input)?))?;
-        Ok(Self { name, shards })
+        let ((name, shards), Added(retention)) = Wire::decode(&mut Decoder::new(Wire::decode(input)?))?;
+        Ok(Self { name, shards, retention })
     }
 }
 
@@ -180,10 +287,18 @@ mod tests {
 
     #[test]
     fn fields_of_a_later_version_are_passed_over() {
-        let later = (("orders".to_string(), 8u32), "settings".to_string()).to_bytes().to_bytes();
-        assert_eq!(
-            TopicDefinition::from_bytes(later),
-            Ok(TopicDefinition { name: "orders".into(), shards: 8 })
-        );
+        let known = (("orders".to_string(), 8u32), TopicRetention::default());
+        let later = (known, "settings".to_string()).to_bytes().to_bytes();
+        assert_eq!(TopicDefinition::from_bytes(later), Ok(TopicDefinition::new("orders", 8)));
+    }
+
+    #[test]
+    fn a_retention_is_written_as_it_is_read() {
+        for text in ["default", "forever", "30d", "36h", "90s", "1500ms"] {
+            assert_eq!(text.parse::<Retain>().unwrap().to_string(), text);
+        }
+        for text in ["", "0s", "999ms", "7", "never", "-1h"] {
+            assert_eq!(text.parse::<Retain>(), Err(BadTopic::Retention), "{text}");
+        }
     }
 }

@@ -212,11 +212,22 @@ fn responses(samples: &mut Samples) {
     ];
     samples.frames("response", others);
 
-    let definition = TopicDefinition { name: "orders".into(), shards: 8 };
+    let definition = TopicDefinition::new("orders", 8);
     let topics = vec![TopicListing { definition: definition.clone(), settled_among: 3 }];
     let list = Request::Topics { id: 1, from: TopicId(5), limit: 9 };
     samples.frames("topic-request", [list, Request::CreateTopic { id: 1, definition }]);
     samples.frames("topics", [Response::Topics { id: 1, clock: stamp(1), topics }]);
+
+    let retention = sennit_wire::TopicRetention { revision: 2, retain: sennit_wire::Retain::Forever };
+    let mut cutoffs = vec![sennit_wire::SharedCutoff { shards: vec![Shard(3)], ..Default::default() }];
+    cutoffs[0].place[STREAM.origin] = stamp(1);
+    let requests = [
+        Request::SetRetention { id: 1, topic: TopicId(5), retention },
+        Request::Trim { id: 1, lane: LANE, cutoffs: cutoffs.clone() },
+        Request::Cutoffs { id: 1, lane: LANE, selection: Selection::All },
+    ];
+    samples.frames("trim-request", requests);
+    samples.frames("trim-response", [Response::Trimmed { id: 1 }, Response::Cutoffs { id: 1, cutoffs }]);
 }
 
 fn keepsakes(samples: &mut Samples) {
@@ -226,7 +237,7 @@ fn keepsakes(samples: &mut Samples) {
         stamps
     };
     let shards = vec![(Shard(3), Shard(7))];
-    let grants = Grants { append: ShardRanges(shards.clone()), read: ShardRanges::all(), admin: true };
+    let grants = Grants { append: ShardRanges(shards.clone()), ..Grants::everything() };
     samples.text("stamp", stamp(1));
     samples.text("context", Context { cluster: CLUSTER, seen: stamps(1), anchors: Default::default() });
     let bookmark = Bookmark {

@@ -17,4 +17,5 @@ mod regions;
 mod retention;
 mod rig;
 mod topics;
+mod trim;
 mod urls;

@@ -24,7 +24,7 @@ async fn a_topic_is_created_appended_to_by_key_and_read_apart_from_numbered_shar
     let run = async |words| rig.shell.run(words).await;
     for _ in 0..2 {
         let created = run("topic create orders --shards 12 --json").await.json();
-        assert_eq!(created, [json!({"name": "orders", "shards": 12, "settled": true})]);
+        assert_eq!(created, [json!({"name": "orders", "shards": 12, "settled": true, "retain": "default"})]);
     }
     run("topic create ledger --shards 1").await.succeeds();
     assert_eq!(run("topic list").await.succeeds(), "ledger\t1\norders\t12\n");

@@ -218,11 +218,14 @@ impl Calls {
             }
             (Some(Request::Fence { .. }), Response::Fenced { standing, .. }) => view.see(standing.fence),
             // So an entry comes after its topic's definition, in every region.
-            (Some(Request::Topics { .. } | Request::CreateTopic { .. }), Response::Topics { clock, .. }) => {
-                view.see(*clock)
-            }
+            (
+                Some(Request::Topics { .. } | Request::CreateTopic { .. } | Request::SetRetention { .. }),
+                Response::Topics { clock, .. },
+            ) => view.see(*clock),
             (Some(Request::Report { .. }), Response::Report { .. })
             | (Some(Request::Verify { .. }), Response::Verified { .. })
+            | (Some(Request::Trim { .. }), Response::Trimmed { .. })
+            | (Some(Request::Cutoffs { .. }), Response::Cutoffs { .. })
             | (Some(Request::Order { .. }), Response::Heard { .. }) => {}
             (Some(request), Response::Refused { .. }) if !matches!(request, Request::Read(_)) => {}
             _ => return,

@@ -21,6 +21,7 @@ mod history;
 mod read;
 mod session;
 mod topics;
+mod trim;
 mod tuning;
 mod view;
 
@@ -28,7 +29,8 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use sennit_wire::{
-    Anchor, Cluster, NodeId, NodeInfo, Origin, ReadAnswer, Request, Response, Routes, Stamp, Time,
+    Anchor, Cluster, NodeId, NodeInfo, Origin, ReadAnswer, Request, Response, Routes, ShardRanges, Stamp,
+    Time,
 };
 
 pub use self::admin::{GatherReports, GiveOrder};
@@ -42,7 +44,8 @@ pub use self::group::{COMMIT_HEADER, GroupOptions, Member, MemberId};
 pub(crate) use self::group::{GroupLog, GroupState};
 pub use self::read::{Entry, FindLinks, OpenReader, Reader, Start, Until};
 pub use self::session::Session;
-pub use self::topics::{CreateTopic, FindTopics, Topic};
+pub use self::topics::{CreateTopic, FindTopics, SetRetention, Topic};
+pub use self::trim::Trim;
 pub use self::tuning::Tuning;
 pub(crate) use self::view::region_name;
 use self::view::{Reach, View};
@@ -59,6 +62,11 @@ impl Client {
     pub fn new(cluster: Arc<Cluster>, origin: Origin, tuning: Tuning, seed: u64) -> Self {
         let mut view = View::new(cluster, origin, tuning, seed);
         Self { appends: Appends::new(&mut view), calls: Calls::new(&mut view), view }
+    }
+
+    /// Has a trim of any other shard fail before some lanes have carried it out.
+    pub fn limit_trims_to(&mut self, granted: ShardRanges) {
+        self.view.trimmable = granted;
     }
 
     /// A new connection to `node` is open. Whatever an earlier one carried may have been lost.
@@ -119,6 +127,8 @@ impl Client {
             | Response::Report { id, .. }
             | Response::Heard { id }
             | Response::Topics { id, .. }
+            | Response::Trimmed { id }
+            | Response::Cutoffs { id, .. }
             | Response::Refused { id, .. } => self.calls.answer(id, response, view),
         }
     }

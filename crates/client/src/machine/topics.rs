@@ -1,8 +1,8 @@
 //! Creating topics, and looking them up in the epoch lane's catalogue.
 
 use sennit_wire::{
-    Request, Response, Selection, Shard, ShardSet, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId,
-    TopicListing,
+    Request, Response, Retain, Selection, Shard, ShardSet, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId,
+    TopicListing, TopicRetention,
 };
 
 use super::calls::{CallId, Target};
@@ -27,6 +27,11 @@ impl Topic {
 
     pub fn shard_count(&self) -> u32 {
         self.listing.definition.shards
+    }
+
+    /// How long it keeps its entries, as of when it was looked up.
+    pub fn retain(&self) -> Retain {
+        self.listing.definition.retention.retain
     }
 
     pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
@@ -86,6 +91,8 @@ fn take_topics(desk: &mut Desk, call: CallId) -> Result<Option<(Stamp, Vec<Topic
 pub struct FindTopics {
     /// None asks for all of them.
     only: Option<TopicId>,
+    /// Whether a settled topic that the client remembers will do. Its retention may have changed since.
+    may_be_remembered: bool,
     stage: Stage,
     found: Vec<Topic>,
 }
@@ -100,10 +107,15 @@ enum Stage {
 
 impl FindTopics {
     pub fn all() -> Self {
-        Self { only: None, stage: Stage::New, found: Vec::new() }
+        Self { only: None, may_be_remembered: false, stage: Stage::New, found: Vec::new() }
     }
 
     pub fn one(id: TopicId) -> Self {
+        Self { may_be_remembered: true, ..Self::fresh(id) }
+    }
+
+    /// Like [`Self::one`], but it always asks.
+    pub fn fresh(id: TopicId) -> Self {
         Self { only: Some(id), ..Self::all() }
     }
 
@@ -122,7 +134,7 @@ impl FindTopics {
 
     /// Returns whether all are found.
     fn step(&mut self, desk: &mut Desk) -> Result<bool, TopicError> {
-        let known = self.only.and_then(|id| desk.view.topics.get(&id));
+        let known = self.only.filter(|_| self.may_be_remembered).and_then(|id| desk.view.topics.get(&id));
         if let Some(topic) = known.filter(|topic| topic.listing.settled_among >= desk.view.origins) {
             self.found = vec![topic.clone()];
             return Ok(true);
@@ -173,7 +185,13 @@ pub struct CreateTopic {
 
 impl CreateTopic {
     pub fn new(name: &str, shards: u32) -> Self {
-        Self { definition: TopicDefinition { name: name.into(), shards }, call: None }
+        Self { definition: TopicDefinition::new(name, shards), call: None }
+    }
+
+    /// A topic that exists must then have this retention too, unless this is the default.
+    pub fn retaining(mut self, retain: Retain) -> Self {
+        self.definition.retention.retain = retain.validate().unwrap_or(retain);
+        self
     }
 
     fn step(&mut self, desk: &mut Desk) -> Result<Option<Topic>, TopicError> {
@@ -186,17 +204,65 @@ impl CreateTopic {
         let call = *self.call.get_or_insert_with(|| desk.ask(Target::Head(lane), request));
         let Some((_, mut topics)) = take_topics(desk, call)? else { return Ok(None) };
         let topic = topics.pop().ok_or(TopicError::Unavailable)?;
-        match &topic.listing.definition {
-            same if same == definition => Ok(Some(topic)),
-            TopicDefinition { name, shards } if *name == definition.name => {
-                Err(TopicError::Exists { name: name.clone(), shards: *shards })
-            }
-            other => Err(TopicError::Collision(other.name.clone())),
+        let (name, shards, retain) = (topic.name().to_owned(), topic.shard_count(), topic.retain());
+        if name != definition.name {
+            Err(TopicError::Collision(name))
+        } else if shards != definition.shards {
+            Err(TopicError::Exists { name, shards })
+        } else if ![Retain::Default, retain].contains(&definition.retention.retain) {
+            Err(TopicError::OtherRetention { name, retain })
+        } else {
+            Ok(Some(topic))
         }
     }
 }
 
 impl Errand for CreateTopic {
+    type Output = Result<Topic, TopicError>;
+
+    fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
+        self.step(desk).transpose()
+    }
+
+    fn give_up(&mut self, _: &mut Desk) -> Self::Output {
+        Err(TopicError::Unavailable)
+    }
+}
+
+/// Changes a topic's retention, here at once and in the other regions as they hear of it. Repeating it is safe.
+pub struct SetRetention {
+    name: String,
+    /// Its revision is zero at first, which only asks what the present one is.
+    retention: TopicRetention,
+    call: Option<CallId>,
+}
+
+impl SetRetention {
+    pub fn new(name: &str, retain: Retain) -> Self {
+        Self { name: name.into(), retention: TopicRetention { revision: 0, retain }, call: None }
+    }
+
+    fn step(&mut self, desk: &mut Desk) -> Result<Option<Topic>, TopicError> {
+        let (topic, lane) = (TopicId::of(&self.name)?, desk.view.layout.epoch_lane());
+        self.retention.retain = self.retention.retain.validate()?;
+        if let Some(outage) = desk.view.outage {
+            return Err(TopicError::Outage(outage));
+        }
+        loop {
+            let request = |id| Request::SetRetention { id, topic, retention: self.retention };
+            let call = *self.call.get_or_insert_with(|| desk.ask(Target::Head(lane), request));
+            let Some((_, mut topics)) = take_topics(desk, call)? else { return Ok(None) };
+            let found = topics.pop().filter(|found| found.name() == self.name);
+            let found = found.ok_or_else(|| TopicError::Unknown(self.name.clone()))?;
+            if found.retain() == self.retention.retain {
+                return Ok(Some(found));
+            }
+            (self.retention.revision, self.call) = (found.listing.definition.retention.revision + 1, None);
+        }
+    }
+}
+
+impl Errand for SetRetention {
     type Output = Result<Topic, TopicError>;
 
     fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {

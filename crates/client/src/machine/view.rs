@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sennit_wire::{
     Anchor, Cluster, Lane, Layout, Links, MAX_ORIGINS, NodeId, NodeInfo, Origin, Outage, Request, Routes,
-    Stamp, Summary, Time, TopicId,
+    ShardRanges, Stamp, Summary, Time, TopicId,
 };
 
 use super::history::History;
@@ -66,6 +66,8 @@ pub struct View {
     pub outage: Option<Outage>,
     /// Every topic that a node has shown us.
     pub topics: BTreeMap<TopicId, Topic>,
+    /// What the token may trim.
+    pub trimmable: ShardRanges,
     /// How many pings each node has answered with no history, while all have said that their folders are empty.
     empty_pongs: BTreeMap<NodeId, u32>,
     /// The nodes that have yet to answer the last ping. Some pongs come unasked.
@@ -98,6 +100,7 @@ impl View {
             history: History::default(),
             outage: None,
             topics: BTreeMap::new(),
+            trimmable: ShardRanges::all(),
             empty_pongs: BTreeMap::new(),
             pinged: BTreeSet::new(),
             has_pong: false,

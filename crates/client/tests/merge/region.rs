@@ -143,6 +143,9 @@ impl Region {
             Request::Verify { id, .. } => {
                 self.post(world, || Message::Response(node, Response::Verified { id, has_diverged: false }));
             }
+            Request::Cutoffs { id, .. } => {
+                self.post(world, || Message::Response(node, Response::Cutoffs { id, cutoffs: Vec::new() }));
+            }
             Request::Cancel { cursor, .. } => drop(self.reads.remove(&(node, cursor))),
             Request::End { id, lane, .. } if lane == world.layout.epoch_lane() => {
                 let response = Response::End { id, summary: Box::new(world.summary(local(lane))) };

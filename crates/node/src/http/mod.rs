@@ -19,7 +19,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::header::{CONNECTION, CONTENT_TYPE};
 use axum::http::{HeaderValue, Request, StatusCode};
-use axum::routing::{delete, get, post};
+use axum::routing::{delete, get, post, put};
 use futures::TryFutureExt;
 use futures::future::{AbortHandle, Abortable};
 use hyper::server::conn::http1;
@@ -96,6 +96,8 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/follow", get(read::follow))
         .route("/v1/topics", get(topics::list))
         .route("/v1/topics/{name}", get(topics::describe).put(topics::create))
+        .route("/v1/topics/{name}/retention", put(topics::set_retention))
+        .route("/v1/trim", post(topics::trim))
         .route("/v1/groups", get(groups::list))
         .route("/v1/groups/{name}", get(groups::describe))
         .route("/v1/groups/{name}/members", post(groups::join))

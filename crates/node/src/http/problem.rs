@@ -8,7 +8,8 @@ use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use sennit::{
-    AppendError, ContextError, KeyedError, KeyedUnknown, ReadError, Refusal, Refused, TopicError, Unknown,
+    AppendError, ContextError, KeyedError, KeyedUnknown, ReadError, Refusal, Refused, TopicError, TrimError,
+    Unknown,
 };
 use sennit_wire::Malformed;
 use serde::Serialize;
@@ -193,10 +194,31 @@ impl From<TopicError> for Problem {
             TopicError::Bad(_) | TopicError::BadList(_) => (StatusCode::BAD_REQUEST, "bad_request"),
             TopicError::Unknown(_) => (StatusCode::NOT_FOUND, "unknown_topic"),
             TopicError::NoSuchShard { .. } => (StatusCode::BAD_REQUEST, "unknown_shard"),
-            TopicError::Exists { .. } | TopicError::Collision(_) => (StatusCode::CONFLICT, "topic_exists"),
+            TopicError::Exists { .. } | TopicError::OtherRetention { .. } | TopicError::Collision(_) => {
+                (StatusCode::CONFLICT, "topic_exists")
+            }
             TopicError::Unavailable | TopicError::Outage(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
             }
+        };
+        Self { retryable: error.is_retryable(), ..Self::new(status, code, error) }
+    }
+}
+
+impl From<TrimError> for Problem {
+    fn from(error: TrimError) -> Self {
+        let (status, code) = match &error {
+            TrimError::Refused(refusal) => return (*refusal).into(),
+            TrimError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
+            TrimError::NoShards => (StatusCode::BAD_REQUEST, "bad_request"),
+            TrimError::BeyondEnd => (StatusCode::BAD_REQUEST, "beyond_end"),
+            TrimError::Bookmark(ContextError::NotYetHere { .. }) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "not_yet_here")
+            }
+            TrimError::Bookmark(ContextError::Unavailable | ContextError::Outage(_))
+            | TrimError::Outage(_)
+            | TrimError::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            TrimError::Bookmark(_) | TrimError::OtherShards => (StatusCode::BAD_REQUEST, "bad_bookmark"),
         };
         Self { retryable: error.is_retryable(), ..Self::new(status, code, error) }
     }

@@ -35,7 +35,7 @@ impl Pass {
             }),
             Request::Read(read) => (!self.may_read(read.stream.lane, &read.selection, layout))
                 .then_some(Response::Read { id: read.id, answer: ReadAnswer::Forbidden }),
-            Request::End { id, lane, selection } => {
+            Request::End { id, lane, selection } | Request::Cutoffs { id, lane, selection } => {
                 (!self.may_read(*lane, selection, layout)).then(|| refused(id))
             }
             Request::Fence { id, .. } => self.grants.append.is_empty().then(|| refused(id)),
@@ -48,6 +48,14 @@ impl Pass {
             Request::CreateTopic { id, definition } => {
                 let is_granted = |topic| self.grants.append.contains_topic(topic);
                 (!self.grants.admin && !definition.validate().is_ok_and(is_granted)).then(|| refused(id))
+            }
+            Request::SetRetention { id, topic, .. } => {
+                (!self.grants.trimmable().contains_topic(*topic)).then(|| refused(id))
+            }
+            Request::Trim { id, cutoffs, .. } => {
+                let (granted, mut shards) =
+                    (self.grants.trimmable(), cutoffs.iter().flat_map(|it| &it.shards));
+                (granted.is_empty() || !shards.all(|shard| granted.contains(*shard))).then(|| refused(id))
             }
             // Like status, the names of topics are for any token.
             Request::Topics { .. } => None,

@@ -90,7 +90,12 @@ impl Fixture {
     }
 
     pub fn add_token(&self, name: &str, append: &str, read: &str) -> String {
-        let grants = Grants { append: append.parse().unwrap(), read: read.parse().unwrap(), admin: false };
+        let grants =
+            Grants { append: append.parse().unwrap(), read: read.parse().unwrap(), ..Grants::default() };
+        self.add_token_with(name, grants)
+    }
+
+    pub fn add_token_with(&self, name: &str, grants: Grants) -> String {
         TokensFile::add(&self.path(provision::TOKENS_FILE), name, grants).unwrap().to_string()
     }
 

@@ -410,6 +410,8 @@ async fn every_path_that_is_described_is_served() {
                     path.replace("{name}", "billing").replace("{member}", text(&joined["member"])) + query
                 }
                 "/v1/topics/{name}" => "/v1/topics/orders?shards=1".into(),
+                "/v1/topics/{name}/retention" => "/v1/topics/orders/retention?retain=1h".into(),
+                "/v1/trim" => format!("{path}?shards=0&before={}", text(&page["bookmark"])),
                 "/v1/bookmarks/split" => format!("{path}?shards=0&bookmark={}", text(&page["bookmark"])),
                 "/v1/bookmarks/join" => format!("{path}?bookmarks={}", text(&page["bookmark"])),
                 _ => format!("{path}?shards=0"),
@@ -525,7 +527,7 @@ async fn topics_are_created_listed_and_granted_by_name() {
     let admin = Port::ready(&fixture, "east-1").await;
     let (owner, numbered) = (Port::of(&fixture, "east-1", &owner), Port::of(&fixture, "east-1", &numbered));
     let create = |port: &Port, path: &str| port.request(Method::PUT, &format!("/v1/topics/{path}"));
-    let orders = json!({"name": "orders", "shards": 4, "settled": true});
+    let orders = json!({"name": "orders", "shards": 4, "settled": true, "retain": "default"});
     assert_eq!(success(create(&owner, "orders?shards=4")).await, orders);
     success(create(&admin, "ledger?shards=1")).await;
     assert_eq!(success(numbered.get("/v1/topics")).await["topics"][1], orders);
@@ -566,6 +568,43 @@ async fn topics_are_created_listed_and_granted_by_name() {
     }
     success(owner.append("topic=orders", "c")).await;
     assert_eq!(events.next().await.unwrap().1["data"], "c");
+}
+
+#[tokio::test]
+async fn only_a_token_that_is_granted_it_may_trim_or_change_a_retention() {
+    let fixture = Fixture::secure(&[("east", 1)]);
+    let grants = sennit_wire::Grants { trim: "orders".parse().unwrap(), ..Default::default() };
+    let (writer, janitor) =
+        (fixture.add_token("writer", "all", "all"), fixture.add_token_with("janitor", grants));
+    let fixture = fixture.started();
+    let admin = Port::ready(&fixture, "east-1").await;
+    let (writer, janitor) = (Port::of(&fixture, "east-1", &writer), Port::of(&fixture, "east-1", &janitor));
+    let put = |port: &Port, path: &str| port.request(Method::PUT, &format!("/v1/topics/{path}"));
+    assert_eq!(success(put(&writer, "orders?shards=2&retain=forever")).await["retain"], "forever");
+    success(writer.append("topic=orders&shards=3", "a")).await;
+    let bookmark = success(writer.get("/v1/read?topic=orders&shards=3")).await["bookmark"].clone();
+    let trim = |port: &Port, what: &str| {
+        port.request(Method::POST, &format!("/v1/trim?{what}&before={}", text(&bookmark)))
+    };
+    for (request, status, error) in [
+        (trim(&writer, "topic=orders"), 403, "forbidden"),
+        (trim(&janitor, "topic=orders&shards=3"), 403, "forbidden"),
+        (trim(&admin, "topic=order"), 404, "unknown_topic"),
+        (trim(&admin, "shards=3,4"), 400, "bad_bookmark"),
+        (put(&writer, "orders/retention?retain=1s"), 403, "forbidden"),
+        (put(&admin, "orders/retention?retain=soon"), 400, "bad_request"),
+        (put(&writer, "orders?shards=2&retain=1s"), 409, "topic_exists"),
+    ] {
+        let (got, problem) = answer(request).await;
+        assert_eq!((got, text(&problem["error"])), (status, error));
+    }
+    success(writer.get("/v1/read?topic=orders&shards=3")).await;
+
+    assert_eq!(success(trim(&janitor, "topic=orders")).await, json!({"region": "east"}));
+    assert_eq!(answer(writer.get("/v1/read?topic=orders")).await.0, 410);
+    assert_eq!(success(writer.get("/v1/read?shards=3")).await["entries"][0]["data"], "a");
+    success(put(&janitor, "orders/retention?retain=720h")).await;
+    assert_eq!(success(writer.get("/v1/topics/orders")).await["retain"], "30d");
 }
 
 #[tokio::test]

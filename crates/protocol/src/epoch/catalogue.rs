@@ -5,15 +5,16 @@
 //! ```
 //!
 //! The log carries definitions between regions, in causal order with the entries. The state keeps them, so
-//! they outlive retention, and a lookup reads no disk. The fold is commutative: the larger count of shards wins.
+//! they outlive retention, and a lookup reads no disk. The fold is commutative: the larger count of shards wins,
+//! and so does the newest retention.
 //!
 //! A region that has logged a topic can no longer create it. So once all have, its count is final. See journal/105.
 
 use std::collections::BTreeMap;
 
 use sennit_wire::{
-    MAX_TOPICS, Origin, Refusal, Response, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId, TopicListing,
-    Wire,
+    MAX_TOPICS, Origin, Refusal, Response, Retain, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId,
+    TopicListing, TopicRetention, Wire,
 };
 
 use crate::head::Pen;
@@ -48,13 +49,18 @@ impl Catalogue {
                 let id = definition.validate().expect("only valid definitions are committed");
                 let topic =
                     self.topics.entry(id).or_insert(Topic { definition: definition.clone(), logged_by: 0 });
-                if outranks(&definition, &topic.definition) {
-                    topic.definition = definition;
-                }
+                topic.definition = topic.definition.merged(&definition);
                 topic.logged_by |= bit(origin);
             }
             CatalogueChange::LoggedFor(regions) => self.logged_for = regions,
         }
+    }
+
+    /// The topics that do not have the cluster's retention, with their counts of shards.
+    pub fn own_retentions(&self) -> impl Iterator<Item = (TopicId, u32, Retain)> {
+        let topics =
+            self.topics.iter().map(|(id, it)| (*id, it.definition.shards, it.definition.retention.retain));
+        topics.filter(|(.., retain)| *retain != Retain::Default)
     }
 
     /// `clock` is the lane's as of this state.
@@ -83,13 +89,33 @@ pub(crate) fn create_topic(
     let (topic, known) =
         (definition.validate().map_err(|_| Refusal::Malformed)?, &pen.state.catalogue.topics);
     if !known.contains_key(&topic) {
-        if known.len() >= MAX_TOPICS {
+        if definition.retention.revision > 0 {
+            return Err(Refusal::Malformed);
+        } else if known.len() >= MAX_TOPICS {
             return Err(Refusal::TooManyTopics);
         } else if is_disk_full {
             return Err(Refusal::DiskFull);
         }
-        tracing::info!(name = definition.name, shards = definition.shards, "creating a topic");
+        tracing::info!(name = definition.name, shards = definition.shards, retain = %definition.retention.retain, "creating a topic");
         log(host, pen, definition);
+    }
+    Ok(pen.state.catalogue.answer(host, id, pen.clock.newest(), topic, 1))
+}
+
+/// Changes a topic's retention, if this is its next revision. A full disk does not stop it, since it may be the cure.
+/// The answer must wait for the draft's commit.
+pub(crate) fn set_retention(
+    host: &Host,
+    pen: &mut Pen,
+    id: u64,
+    topic: TopicId,
+    retention: TopicRetention,
+) -> Result<Response, Refusal> {
+    retention.retain.validate().map_err(|_| Refusal::Malformed)?;
+    let known = pen.state.catalogue.topics.get(&topic).map(|it| &it.definition);
+    if let Some(known) = known.filter(|it| it.retention.revision + 1 == retention.revision) {
+        tracing::info!(name = known.name, retain = %retention.retain, "changing a topic's retention");
+        log(host, pen, TopicDefinition { retention, ..known.clone() });
     }
     Ok(pen.state.catalogue.answer(host, id, pen.clock.newest(), topic, 1))
 }
@@ -99,12 +125,14 @@ pub(super) fn merge(host: &Host, pen: &mut Pen, origin: Origin, definition: Topi
     let id = definition.validate().expect("only valid definitions are logged");
     let known = pen.state.catalogue.topics.get(&id);
     let is_confirmed = known.is_some_and(|topic| topic.logged_by & bit(origin) != 0);
-    if known.is_none_or(|topic| outranks(&definition, &topic.definition)) {
-        if let Some(Topic { definition: ours, .. }) = known {
+    let merged = known.map_or(definition.clone(), |topic| topic.definition.merged(&definition));
+    if known.is_none_or(|topic| topic.definition != merged) {
+        if let Some(Topic { definition: ours, .. }) = known.filter(|it| it.definition.shards != merged.shards)
+        {
             reached!("two regions created one topic with different counts");
             tracing::warn!(?ours, theirs = ?definition, %origin, "another region's definition of a topic wins");
         }
-        log(host, pen, definition.clone());
+        log(host, pen, merged);
     }
     if !is_confirmed {
         change(host, pen, CatalogueChange::Logged(origin, definition));
@@ -133,11 +161,6 @@ fn log(host: &Host, pen: &mut Pen, definition: TopicDefinition) {
 
 fn change(host: &Host, pen: &mut Pen, change: CatalogueChange) {
     pen.change(host, Change::Catalogue(Box::new(change)));
-}
-
-/// The names differ only if their hashes collide.
-fn outranks(one: &TopicDefinition, other: &TopicDefinition) -> bool {
-    (one.shards, &one.name) > (other.shards, &other.name)
 }
 
 fn bit(origin: Origin) -> u16 {

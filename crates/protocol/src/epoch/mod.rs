@@ -21,7 +21,7 @@ use sennit_wire::{Epoch, Generation, Lane, Links, Stamp, Stream, Wire};
 
 pub(crate) use self::boundaries::Boundaries;
 use self::boundaries::Stretch;
-pub(crate) use self::catalogue::{Catalogue, CatalogueChange, create_topic};
+pub(crate) use self::catalogue::{Catalogue, CatalogueChange, create_topic, set_retention};
 pub(crate) use self::cut::Remote;
 pub(crate) use self::opener::Opener;
 pub(crate) use self::provenance::Sources;

@@ -33,10 +33,10 @@ use self::pipeline::Pipeline;
 use crate::ConnectionId;
 use crate::atomic::{Decider, Participant, Post, Proposal, Step, Steps, TagQueue, ToDecider, ToParticipant};
 use crate::control::Placement;
-use crate::epoch::{News, Opener, Progress, create_topic};
+use crate::epoch::{News, Opener, Progress, create_topic, set_retention};
 use crate::host::Host;
 use crate::lane::{Change, KeyClaim, Log, Sealed, Synced};
-use crate::retention::{Horizons, RetentionMessage, Trimmer, Usage};
+use crate::retention::{Horizons, RetentionMessage, Trimmer, Usage, trim_shards};
 
 /// How often a head repeats its progress to the epoch lane when nothing has changed.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
@@ -147,14 +147,23 @@ impl Head {
                 self.submit(host, Submission { from, principal, append, claim, arrived: host.now })
             }
             Request::Fence { id, writer, .. } => self.fence(host, from, principal, id, writer),
-            Request::CreateTopic { .. } if !self.has_room(host) => {
+            Request::CreateTopic { .. } | Request::SetRetention { .. } | Request::Trim { .. }
+                if !self.has_room(host) =>
+            {
                 host.respond(from, Response::Retry { lane: self.lane })
             }
             Request::CreateTopic { id, definition } => {
                 let answer =
                     create_topic(host, &mut self.pen, id, definition, self.pipeline.is_disk_full(host));
-                let response = answer.unwrap_or_else(|refusal| Response::Refused { id, refusal });
-                self.pen.reply(Reply::Client(from, response));
+                self.answer_on_commit(from, id, answer)
+            }
+            Request::SetRetention { id, topic, retention } => {
+                let answer = set_retention(host, &mut self.pen, id, topic, retention);
+                self.answer_on_commit(from, id, answer)
+            }
+            Request::Trim { id, cutoffs, .. } => {
+                let answer = trim_shards(host, &mut self.pen, &cutoffs).map(|()| Response::Trimmed { id });
+                self.answer_on_commit(from, id, answer)
             }
             Request::Floor { stamp, .. } => self.raise_floor(host, stamp),
             Request::End { id, selection, .. } if !selection.fits(host.layout) => {
@@ -165,6 +174,10 @@ impl Head {
             }
             _ => {}
         }
+    }
+
+    fn answer_on_commit(&mut self, to: ConnectionId, id: u64, answer: Result<Response, Refusal>) {
+        self.pen.reply(Reply::Client(to, answer.unwrap_or_else(|refusal| Response::Refused { id, refusal })));
     }
 
     fn fence(&mut self, host: &mut Host, to: ConnectionId, principal: Principal, id: u64, writer: WriterId) {
@@ -230,7 +243,7 @@ impl Head {
                 }
             }
             HeadMessage::Usage(lane, usage) => self.trimmer.handle_usage(host, lane, *usage),
-            HeadMessage::Horizons(horizons) => self.trimmer.handle_horizons(&horizons),
+            HeadMessage::Horizons(horizons) => self.trimmer.handle_horizons(host, *horizons),
             HeadMessage::Copied(region, copied) => {
                 self.opener.iter_mut().for_each(|opener| opener.hear_neighbour(host, region, &copied));
             }

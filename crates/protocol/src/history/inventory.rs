@@ -23,6 +23,8 @@ pub(crate) struct Holding {
     pub has_diverged: bool,
     /// How far the node knows the lane to have trimmed the stream.
     pub trimmed: Index,
+    /// The version of the stream's cutoffs that it has.
+    pub cutoffs: u64,
     /// Ascending.
     pub ranges: Vec<(HeldRange, RangeState)>,
 }
@@ -98,7 +100,7 @@ fn holding(host: &Host, replica: &Replica, stream: Stream, leaving: &BTreeSet<(S
         split_off(host, stream, &mut ranges, first, state);
     }
     let (verified, trimmed) = (log.verified_generation(host), log.trimmed_through(stream.origin));
-    Holding { verified, has_diverged: false, trimmed, ranges }
+    Holding { verified, has_diverged: false, trimmed, cutoffs: host.store.cutoffs(stream).version, ranges }
 }
 
 /// For a former member's copy of a remote stream: from where on it may be of another history than the region has.

@@ -78,9 +78,20 @@ impl RangeMap {
 
     /// How far any node knows the stream to be trimmed.
     pub fn trimmed(host: &Host, stream: Stream) -> Index {
+        Self::current_holdings(host, stream).map(|holding| holding.trimmed).max().unwrap_or(0)
+    }
+
+    /// Whether some node has newer cutoffs of the stream than this one.
+    pub fn has_newer_cutoffs(host: &Host, stream: Stream) -> bool {
+        Self::current_holdings(host, stream)
+            .any(|holding| holding.cutoffs > host.store.cutoffs(stream).version)
+    }
+
+    fn current_holdings(host: &Host, stream: Stream) -> impl Iterator<Item = &Holding> {
         let active = host.map.placement(stream.lane).map(|placement| placement.active).unwrap_or_default();
-        let current = Self::holdings(host, stream).filter(|(_, holding)| holding.verified >= active);
-        current.map(|(_, holding)| holding.trimmed).max().unwrap_or(0)
+        Self::holdings(host, stream)
+            .map(|(_, holding)| holding)
+            .filter(move |holding| holding.verified >= active)
     }
 
     /// Whether the node holds something of the lane that makes it unfit to be given more.

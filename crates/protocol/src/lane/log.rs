@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use sennit_storage::RecoveredLane;
 use sennit_wire::{
-    Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, RunId, Stream, Summary,
-    Wire,
+    Cutoffs, Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, RunId, Stream,
+    Summary, Wire,
 };
 
 use super::keys::{RunFetcher, RunName};
@@ -14,7 +14,7 @@ use super::{Change, Kind, Lineage, ReplicaMessage, State};
 use crate::control::Placement;
 use crate::control::RecentBoots;
 use crate::host::Host;
-use crate::retention::{TrimPoint, apply_trims, has_uncommitted_trim};
+use crate::retention::{TrimPoint, apply_cutoffs, apply_trims, has_uncommitted_trim, replace_cutoffs};
 use crate::rollback::Comparison;
 
 #[derive(Debug)]
@@ -58,6 +58,7 @@ pub(crate) struct CommitInfo {
     lineage: Lineage,
     tip: Position,
     trims: BTreeMap<Origin, TrimPoint>,
+    cutoffs: BTreeMap<Origin, Cutoffs>,
 }
 
 impl Log {
@@ -125,11 +126,13 @@ impl Log {
 
     pub fn commit_info(&self, host: &Host) -> CommitInfo {
         let (lineage, trims) = (self.state.lineage.clone(), self.state.retention.0.trims.clone());
-        CommitInfo { lineage, tip: host.tip(self.lane).position, trims }
+        let cutoffs = self.state.retention.cutoffs.clone();
+        CommitInfo { lineage, tip: host.tip(self.lane).position, trims, cutoffs }
     }
 
     /// Settles the tail, verifies the rest of the log, and drops what the lane has trimmed.
-    pub fn handle_commit_info(&mut self, host: &mut Host, CommitInfo { lineage, tip, trims }: CommitInfo) {
+    pub fn handle_commit_info(&mut self, host: &mut Host, info: CommitInfo) {
+        let CommitInfo { lineage, tip, trims, cutoffs } = info;
         // An older account could be from a log that the lane has since gone on without.
         if host.map.placement(self.lane).is_none_or(|placement| tip.generation < placement.active) {
             return;
@@ -143,6 +146,7 @@ impl Log {
             Comparison::Prefix => {}
         }
         if tip >= self.verified_log(host).1 {
+            replace_cutoffs(host, self.lane, &cutoffs);
             self.heard_trims = PerOrigin::default();
             trims.iter().for_each(|(origin, point)| self.heard_trims[*origin] = point.trim.index());
             // Version 0.2 let each disk trim for itself.
@@ -217,6 +221,7 @@ impl Log {
 
     pub fn apply_trims(&self, host: &mut Host) {
         apply_trims(host, self.lane, &self.state.retention.0.trims);
+        apply_cutoffs(host, self.lane, &self.state.retention.cutoffs);
     }
 
     /// Commits as much of the tail as another replica's committed lineage confirms.
@@ -308,6 +313,7 @@ impl Log {
             self.store_key_runs(host);
             host.store.install(self.lane, tip, state);
             host.ranges.is_stale = true;
+            replace_cutoffs(host, self.lane, &self.state.retention.cutoffs);
             self.apply_trims(host);
         }
         for record in tail {

@@ -375,7 +375,8 @@ impl Replica {
         let is_behind = |stream: Stream| {
             host.store.held_bytes(stream) > 0
                 && (log.verified_generation(host) < placement.active
-                    || log.trimmed_through(stream.origin) < RangeMap::trimmed(host, stream))
+                    || log.trimmed_through(stream.origin) < RangeMap::trimmed(host, stream)
+                    || RangeMap::has_newer_cutoffs(host, stream))
         };
         if !log.has_diverged()
             && (tail_end.is_some_and(|last| last.generation < placement.active) || streams().any(is_behind))

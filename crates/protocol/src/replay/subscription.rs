@@ -9,6 +9,7 @@ use std::time::Duration;
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{
     Epoch, Index, Page, Principal, Read, ReadAnswer, Selection, Shard, Stamp, Stream, Summary, Time, runs,
+    runs_with_tombstones,
 };
 
 use super::searches::{Search, Searches};
@@ -270,6 +271,13 @@ impl Subscription {
         (self.wait, self.quiet_through) = (Wait::Window, None);
         if let Answer::Page(page) = &mut found {
             page.at_end &= !host.is_outside(stream.lane);
+            let cutoffs = host.store.cutoffs(stream);
+            if cutoffs.is_any_above(&self.read.selection, self.read.seek.after) {
+                reached!("a read began before a cutoff");
+                page.chunks
+                    .iter_mut()
+                    .for_each(|it| *it = runs_with_tombstones(it, |shard| cutoffs.of(shard)));
+            }
             if self.is_replay {
                 host.scheduler.record_sent(Background::Replay, page.bytes() as u64);
             }

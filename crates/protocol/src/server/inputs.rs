@@ -1,7 +1,7 @@
 //! Handing each input to the part of the server that it is for.
 
 use sennit_storage::Done;
-use sennit_wire::{Append, NodeId, Principal, Request, Response, Routes, Stamp};
+use sennit_wire::{Append, NodeId, Principal, ReadAnswer, ReadId, Refusal, Request, Response, Routes, Stamp};
 
 use super::{Life, Server};
 use crate::control::Incarnation;
@@ -9,7 +9,7 @@ use crate::history::{RangeMap, doubtful_end};
 use crate::host::Asker;
 use crate::lane::Replica;
 use crate::message::Message;
-use crate::retention::has_uncommitted_trim;
+use crate::retention::{cutoffs_of, has_uncommitted_trim};
 use crate::rollback::Verification;
 use crate::shipping::{Neighbours, ShippingMessage};
 use crate::{ConnectionId, Input, Now, Output};
@@ -150,6 +150,7 @@ impl Server {
             Request::Append(Append { lane, .. })
             | Request::Fence { lane, .. }
             | Request::Floor { lane, .. }
+            | Request::Trim { lane, .. }
             | Request::End { lane, .. } => {
                 match self.replicas.get_mut(usize::from(lane.0)).and_then(Replica::head) {
                     // A region that has lost entries can promise nothing, but its readers may finish.
@@ -180,10 +181,23 @@ impl Server {
                 });
                 self.replay.read(host, from, principal, *read, is_serving);
             }
-            Request::CreateTopic { .. } => match self.replicas.last_mut().and_then(Replica::head) {
-                Some((head, _)) if !host.is_rolled_back() => head.request(host, from, principal, request),
-                _ => host.respond(from, Response::Retry { lane: host.layout.epoch_lane() }),
-            },
+            Request::Cutoffs { id, lane, selection } => {
+                let replica = self.replicas.get(usize::from(lane.0));
+                let response = if !selection.fits(host.layout) {
+                    Response::Refused { id, refusal: Refusal::Malformed }
+                } else if replica.is_some_and(|it| it.serves_reads() || it.is_verified(host)) {
+                    Response::Cutoffs { id, cutoffs: cutoffs_of(host, lane, selection) }
+                } else {
+                    Response::Read { id: ReadId { cursor: id, serial: 0 }, answer: ReadAnswer::Elsewhere }
+                };
+                host.respond(from, response);
+            }
+            Request::CreateTopic { .. } | Request::SetRetention { .. } => {
+                match self.replicas.last_mut().and_then(Replica::head) {
+                    Some((head, _)) if !host.is_rolled_back() => head.request(host, from, principal, request),
+                    _ => host.respond(from, Response::Retry { lane: host.layout.epoch_lane() }),
+                }
+            }
             Request::Topics { id, from: first, limit } => {
                 let lane = host.layout.epoch_lane();
                 let response = match self.replicas.last().filter(|replica| replica.serves_reads()) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use sennit_wire::{Encoder, Index, Origin, Stream, Wire};
 
-use super::compact::{Compaction, Limits, Step, sample};
+use super::compact::{Compaction, Limits, Sample, Step, sample};
 use super::survey::Survey;
 use crate::catalog::Segment;
 use crate::disk::is_full;
@@ -16,6 +16,7 @@ use crate::format::{BLOCK_BYTES, blob};
 use crate::packed::PackedSpan;
 use crate::rescan::{Witness, rescan};
 use crate::span::{Fault, Span};
+use crate::store::Sweep;
 use crate::{Disk, Failure, Scratch, Trim};
 
 /// How much one step of the scrubber reads.
@@ -34,7 +35,7 @@ pub enum Chore {
     Survey(Box<Survey>),
     Delete(Deletion),
     /// Learns how well a segment would compress.
-    Sample(u64, Vec<Span>, Limits),
+    Sample(u64, Vec<Span>, Limits, Sweep),
     Compact(Box<Compaction>),
     Scrub(Span),
     WriteAttachment(AttachmentId, Bytes),
@@ -56,7 +57,7 @@ pub enum Finished {
     Rescanned(Box<Segment>),
     Surveyed(Stream, Result<Box<Trim>, Fault>),
     Deleted,
-    Sampled(u64, Result<(u64, u64), Fault>),
+    Sampled(u64, Result<Sample, Fault>),
     Compacted(Step),
     Scrubbed {
         through: Index,
@@ -108,8 +109,8 @@ impl Chore {
             Self::Delete(deletion) => {
                 deletion.run(disk).map_err(|error| Failure::new("deleting a segment", &error))?
             }
-            Self::Sample(number, spans, limits) => {
-                Finished::Sampled(number, sample(spans, limits, disk, scratch))
+            Self::Sample(number, spans, limits, sweep) => {
+                Finished::Sampled(number, sample(spans, limits, &sweep, disk, scratch))
             }
             Self::Compact(compaction) => Finished::Compacted(
                 compaction.step(disk, scratch).map_err(|error| Failure::new("compacting", &error))?,

@@ -15,6 +15,7 @@ use crate::disk::{is_full, read_or_zero};
 use crate::format::names::SegmentId;
 use crate::format::pack::{PackDirectory, PackWriter};
 use crate::span::{Fault, Span};
+use crate::store::Sweep;
 use crate::{Disk, Scratch};
 
 /// A page for a reader is 512 KiB at most, and should hold whole blocks.
@@ -143,28 +144,46 @@ impl Compaction {
     }
 }
 
-/// Packs the start of each span in memory. Returns the size of a pack of them, and their size as records, as if
-/// each had been equally large.
+/// What compaction would make of some parts of a segment, as if each had been equally large.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    pub plain_bytes: u64,
+    pub packed_bytes: u64,
+    /// Packed, and without what cutoffs have passed.
+    pub surviving_bytes: u64,
+}
+
+/// Packs the start of each span in memory.
 pub fn sample(
     spans: Vec<Span>,
     limits: Limits,
+    sweep: &Sweep,
     disk: &dyn Disk,
     scratch: &mut Scratch,
-) -> Result<(u64, u64), Fault> {
-    let (count, mut packed_bytes) = (spans.len() as u64, 0);
-    for mut span in spans {
-        let mut packer = Packer::new(limits);
-        packer.add_from(&mut span, SAMPLED_BYTES, disk, scratch)?;
-        packer.end_extent();
-        packed_bytes += packer.writer.bytes() * SAMPLED_BYTES / packer.plain_bytes;
+) -> Result<Sample, Fault> {
+    let mut sample = Sample::default();
+    for span in spans {
+        let mut pack = |sweep: Sweep| {
+            let mut packer = Packer::new(limits, sweep);
+            packer.add_from(&mut span.clone(), SAMPLED_BYTES, disk, scratch)?;
+            packer.end_extent();
+            Ok::<_, Fault>((packer.writer.bytes() * SAMPLED_BYTES / packer.plain_bytes, packer.has_swept))
+        };
+        let (surviving_bytes, has_swept) = pack(sweep.clone())?;
+        sample.packed_bytes += if has_swept { pack(Sweep::default())?.0 } else { surviving_bytes };
+        sample.surviving_bytes += surviving_bytes;
+        sample.plain_bytes += SAMPLED_BYTES;
     }
-    Ok((packed_bytes, count * SAMPLED_BYTES))
+    Ok(sample)
 }
 
-/// Bundles records, and divides them into extents.
+/// Drops what cutoffs have passed, bundles records, and divides them into extents.
 #[derive(Debug)]
 pub struct Packer {
     limits: Limits,
+    sweep: Sweep,
+    /// Whether it has dropped any entry.
+    has_swept: bool,
     writer: PackWriter,
     extent: Option<OpenExtent>,
     /// The extent's newest records, which have yet to be bundled, and what they count for.
@@ -183,9 +202,10 @@ struct OpenExtent {
 }
 
 impl Packer {
-    pub fn new(limits: Limits) -> Self {
+    pub fn new(limits: Limits, sweep: Sweep) -> Self {
         let writer = PackWriter::new(MAX_BLOCK_BYTES.min(limits.segment_bytes / 16) as usize);
-        Self { limits, writer, extent: None, waiting: Vec::new(), waiting_bytes: 0, plain_bytes: 0 }
+        let (has_swept, extent, waiting, waiting_bytes, plain_bytes) = Default::default();
+        Self { limits, sweep, has_swept, writer, extent, waiting, waiting_bytes, plain_bytes }
     }
 
     /// Takes about `max_bytes` from the front of the span, and returns what they count for.
@@ -207,14 +227,21 @@ impl Packer {
             }
             bytes += MIN_RECORD_BYTES.max(record.bytes().len() as u64);
             span.first = held.end() + 1;
-            self.add(record, held);
+            self.plain_bytes += record.bytes().len() as u64;
+            let swept = self.sweep.apply(&record);
+            self.has_swept |= swept.is_some();
+            self.add(swept.unwrap_or(record), held);
         }
         Ok(bytes)
     }
 
     fn add(&mut self, record: Record, held: RangeInclusive<Index>) {
         let (bytes, wall_ms) = (record.bytes().len() as u64, record.summary().wall_ms);
-        let Limits { extent_bytes, extent_ms, .. } = self.limits;
+        // No trim has to end among records that retention has passed, and there may be years of them.
+        let Limits { extent_bytes, extent_ms, .. } = match self.sweep.has_passed(&record) {
+            true => Limits { extent_bytes: None, extent_ms: None, ..self.limits },
+            false => self.limits,
+        };
         match &mut self.extent {
             Some(extent)
                 if extent.last.header().stream == record.header().stream
@@ -233,7 +260,6 @@ impl Packer {
             }
         }
         self.waiting.push(record);
-        self.plain_bytes += bytes;
         self.waiting_bytes += bytes.max(MIN_RECORD_BYTES);
         if self.waiting_bytes >= 2 * self.limits.step_bytes() {
             self.bundle_waiting();
@@ -249,6 +275,8 @@ impl Packer {
             records.split_at(records.partition_point(|it| it.summary().closed < newest_entry));
         let (closing, rest) = closed.split_at(closed.len().min(usize::from(newest_entry > Epoch(0))));
         for row in [open, closing, rest].into_iter().flat_map(rebundle) {
+            // A bundle needs only one tombstone for each shard.
+            let row = self.sweep.apply(&row).unwrap_or(row);
             let held = row.first_index().max(*held.start())..=row.index().min(*held.end());
             self.writer.add(row, held);
         }

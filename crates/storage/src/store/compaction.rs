@@ -7,11 +7,12 @@
 //! Writing everything twice would cost a busy node much of its speed, so a segment is compacted only where
 //! that [pays](Store::pays). See journal/103.
 
+use super::cutoffs::Expiry;
 use super::{Space, Store};
 use crate::catalog::Segment;
 use crate::format::BLOCK_BYTES;
 use crate::job::chore::Chore;
-use crate::job::compact::{Compaction, Limits, Packer, Progress, Step};
+use crate::job::compact::{Compaction, Limits, Packer, Progress, Sample, Step};
 use crate::span::{Fault, Span};
 
 /// A trim leaves up to this many segments in part, so a store that far over `retain_bytes` is as it should be.
@@ -60,16 +61,28 @@ impl Store {
         }
         let candidates = self.candidates();
         let sources = self.choose_sources(&candidates);
-        let unsampled = candidates.iter().find(|it| it.compression.is_none() && self.is_due(it));
-        let unsampled = unsampled.map(|segment| segment.id.number);
+        let unsampled = candidates.iter().find(|it| self.needs_sample(it)).map(|segment| segment.id.number);
         if is_paused {
             self.compactor.is_held_up = !sources.is_empty() || unsampled.is_some();
             None
         } else if !sources.is_empty() {
             Some(Chore::Compact(self.begin_compaction(sources)))
         } else {
-            unsampled.map(|number| Chore::Sample(number, self.spans_to_sample(number), self.limits()))
+            unsampled.map(|number| {
+                self.catalog.segment(number).cut_ms = None;
+                Chore::Sample(number, self.spans_to_sample(number), self.limits(), self.sweep())
+            })
         }
+    }
+
+    /// A cutoff that is on its way through a segment would otherwise have it sampled at each step.
+    fn needs_sample(&self, segment: &Segment) -> bool {
+        let is_cut_due = |cut_ms| {
+            self.options.is_compaction_due(cut_ms, self.wall_ms)
+                || self.space() != Space::Plenty
+                || (self.is_over_retained_bytes() && self.expiry(segment) == Expiry::Whole)
+        };
+        (segment.compression.is_none() && self.is_due(segment)) || segment.cut_ms.is_some_and(is_cut_due)
     }
 
     /// The segments that are in use, and could be deleted if they were not.
@@ -82,11 +95,15 @@ impl Store {
 
     /// Young records are left alone, since retention may be about to take them.
     fn is_due(&self, segment: &Segment) -> bool {
+        self.options.is_compaction_due(segment.sealed_ms(), self.wall_ms)
+            || self.is_over_retained_bytes()
+            || self.space() != Space::Plenty
+    }
+
+    fn is_over_retained_bytes(&self) -> bool {
         let excess_bytes =
             self.used_bytes().saturating_sub(SLACK_SEGMENTS * self.options.full_segment_bytes());
-        self.options.is_compaction_due(segment.sealed_ms(), self.wall_ms)
-            || self.options.retain_bytes.is_some_and(|bytes| excess_bytes > bytes)
-            || self.space() != Space::Plenty
+        self.options.retain_bytes.is_some_and(|bytes| excess_bytes > bytes)
     }
 
     /// Whether compacting the segment frees enough of it.
@@ -101,13 +118,22 @@ impl Store {
         } else if !frees(5) {
             // What is left alone takes at most a quarter more than it must.
             false
-        } else if self.catalog.has_trimmed_records(segment) {
+        } else if self.is_being_trimmed(segment) {
             // The next trim is likely to take the rest. But the last records of an idle stream, or the new
             // ones on a rebuilt node, must not pin all that is trimmed for long. A busy log's trim passes through
             // the last quarter of every segment, so compacting that at once would rewrite a quarter of the log.
             segment.packed_bytes() <= segment.disk_bytes() / 4 && self.is_due(segment)
         } else {
             self.is_due(segment)
+        }
+    }
+
+    /// Whether retention has taken part of it, and has the rest still to take.
+    fn is_being_trimmed(&self, segment: &Segment) -> bool {
+        match self.expiry(segment) {
+            Expiry::None => self.catalog.has_trimmed_records(segment),
+            Expiry::Partial => segment.surviving.is_some() || self.catalog.has_trimmed_records(segment),
+            Expiry::Whole => false,
         }
     }
 
@@ -120,35 +146,33 @@ impl Store {
         // The pack takes its space before it frees any, and its size is only an estimate.
         let mut room_bytes = self.room.capacity.free_bytes.saturating_sub(self.writer.unsynced_bytes) / 2;
         let mut sources: Vec<&Segment> = Vec::new();
-        let mut take = |sources: &mut Vec<_>, segment: &Segment| {
+        let mut take = |sources: &[&Segment], segment: &Segment| {
             let apart_ms =
                 sources.first().map_or(0, |first: &&Segment| first.sealed_ms().abs_diff(segment.sealed_ms()));
+            let have_expired = || sources.iter().chain([&segment]).all(|it| self.expiry(it) == Expiry::Whole);
             let fits = segment.packed_bytes() < room_bytes
-                && self.limits().extent_ms.is_none_or(|max| apart_ms <= max);
+                && self.limits().extent_ms.is_none_or(|max| apart_ms <= max || have_expired());
             room_bytes -= if fits { segment.packed_bytes() } else { 0 };
             fits
         };
         let mut read_bytes = 0;
         for segment in paying {
             let bytes = if segment.id.is_pack { live(segment) } else { segment.log_bytes };
-            if (sources.is_empty() || read_bytes + bytes <= segment_bytes) && take(&mut sources, segment) {
+            if (sources.is_empty() || read_bytes + bytes <= segment_bytes) && take(&sources, segment) {
                 sources.push(segment);
                 read_bytes += bytes;
             }
         }
         // Each pack costs memory and space for every stream. So small ones are merged as in a binary counter
         // (Bentley and Saxe's logarithmic method): few exist at a time, and each is rewritten only a few times.
+        let live = |it: &Segment| it.surviving_bytes().max(1);
         let mut live_bytes: u64 = sources.iter().copied().map(live).sum();
         let is_small = |it: &&Segment| live_bytes > 0 && it.id.is_pack && live(it) < segment_bytes / 4;
         let mut small: Vec<_> = candidates.iter().copied().filter(is_small).collect();
         small.sort_by_key(|pack| live(pack));
         for pack in small {
             let is_new = sources.iter().all(|source| source.id != pack.id);
-            if live(pack) <= 2 * live_bytes
-                && live_bytes < segment_bytes
-                && is_new
-                && take(&mut sources, pack)
-            {
+            if live(pack) <= 2 * live_bytes && live_bytes < segment_bytes && is_new && take(&sources, pack) {
                 reached!("a small pack was merged into the next");
                 sources.push(pack);
                 live_bytes += live(pack);
@@ -182,6 +206,7 @@ impl Store {
             }
         }
         spans.sort_by_key(|span| (span.extent.stream, span.first));
+        sources.iter().for_each(|number| self.catalog.segment(*number).cut_ms = None);
         let sealed_ms = sources.iter().map(|number| self.catalog.segments[number].sealed_ms()).min();
         (self.compactor.sources, self.compactor.rebuilds) = (sources, self.reads.rebuilds);
         let id = self.checkpoints.next_id(true);
@@ -192,7 +217,7 @@ impl Store {
             sealed_ms: sealed_ms.expect("a compaction has a source"),
             unread,
             spans: spans.into(),
-            packer: Packer::new(self.limits()),
+            packer: Packer::new(self.limits(), self.sweep()),
         })
     }
 
@@ -212,10 +237,13 @@ impl Store {
         spans
     }
 
-    pub(super) fn handle_sampled(&mut self, number: u64, compression: (u64, u64)) {
-        self.catalog.segment(number).compression = Some(compression);
+    pub(super) fn handle_sampled(&mut self, number: u64, sample: Sample) {
+        let (segment, Sample { plain_bytes, packed_bytes, surviving_bytes }) =
+            (self.catalog.segment(number), sample);
+        segment.compression = segment.compression.or(Some((packed_bytes, plain_bytes)));
+        segment.surviving = (surviving_bytes < packed_bytes).then_some((surviving_bytes, packed_bytes));
         // After a restart every segment is sampled again, which must be paced too.
-        self.compactor.moved_bytes += compression.1;
+        self.compactor.moved_bytes += plain_bytes;
     }
 
     pub(super) fn handle_compaction_step(&mut self, step: Step) {
@@ -233,7 +261,9 @@ impl Store {
                 reached!("segments were compacted into a pack");
                 let (sources, extents) = (&self.compactor.sources, directory.listings.len());
                 tracing::debug!(pack = id.number, ?sources, extents, file_bytes, "compacted");
+                let cut_ms = sources.iter().filter_map(|it| self.catalog.segments.get(it)?.cut_ms).min();
                 self.catalog.load_pack(id, file_bytes, &directory);
+                self.catalog.segment(id.number).cut_ms = cut_ms;
             }
             Progress::Empty => {}
             Progress::NoRoom => {
@@ -241,9 +271,9 @@ impl Store {
                 self.upkeep.due = false;
                 // A sample may have promised too much, and must not fill the disk again.
                 for number in &self.compactor.sources {
-                    if let Some(segment) = self.catalog.segments.get_mut(number).filter(|it| !it.id.is_pack) {
-                        segment.compression = Some((1, 1));
-                    }
+                    let Some(segment) = self.catalog.segments.get_mut(number) else { continue };
+                    segment.compression = if segment.id.is_pack { segment.compression } else { Some((1, 1)) };
+                    segment.surviving = segment.surviving.map(|(part, whole)| (whole.min(2 * part), whole));
                 }
             }
         }

@@ -8,6 +8,7 @@
 mod attachments;
 mod checkpoint;
 mod compaction;
+mod cutoffs;
 mod find;
 mod release;
 mod retention;
@@ -23,6 +24,7 @@ use sennit_wire::{DiskReport, Hold, Index, Lane, Links, Position, Record, Stream
 use self::attachments::Attachments;
 use self::checkpoint::Checkpoints;
 use self::compaction::Compactor;
+pub(crate) use self::cutoffs::Sweep;
 use self::find::Reads;
 pub use self::release::HeldRange;
 use self::retention::Retention;

@@ -143,7 +143,9 @@ impl Store {
             let bytes = newer_bytes + if piece.first == piece.last { piece.bytes } else { 0 };
             (!piece.is_cut_short()).then_some(SizeSample { clock, links, bytes })
         };
-        pieces().filter_map(sample).take(MAX_PIECES).collect()
+        // What retention has passed may stay for the sake of some topic, and would crowd out the samples that matter.
+        let expired = log.cutoffs.default;
+        pieces().filter_map(sample).skip_while(|it| it.clock < expired).take(MAX_PIECES).collect()
     }
 
     pub(super) fn plan_survey(&mut self) -> Option<Chore> {
@@ -238,7 +240,9 @@ impl Store {
         let (is_short, pinned) = (self.space() != Space::Plenty, self.segments_with_damage());
         let (durable, fallback) = (self.checkpoints.durable, self.checkpoints.fallback);
         self.catalog.segments.values().filter(move |it| {
-            let is_old = || is_short || it.id.number < fallback || self.catalog.has_trimmed_records(it);
+            let is_cut = it.cut_ms.is_some() || it.surviving.is_some();
+            let is_old =
+                || is_short || it.id.number < fallback || is_cut || self.catalog.has_trimmed_records(it);
             (it.id.is_pack || (it.id.number < durable && is_old()))
                 && (is_short || !pinned.contains(&it.id.number))
         })

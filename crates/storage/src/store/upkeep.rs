@@ -36,6 +36,7 @@ impl Store {
             Space::Low | Space::Exhausted => 0,
         };
         (self.upkeep.due, self.room.may_retry) = (true, true);
+        self.mark_cut_segments();
 
         if self.writer.open_segment().is_none() {
             return;
@@ -126,10 +127,15 @@ impl Store {
                 self.handle_deleted();
                 self.count_sealed_bytes();
             }
-            Finished::Sampled(number, Ok(compression)) => self.handle_sampled(number, compression),
+            Finished::Sampled(number, Ok(sample)) => self.handle_sampled(number, sample),
             Finished::Compacted(step) => self.handle_compaction_step(step),
             // It is tried again at the next maintenance, without whatever was damaged.
-            Finished::Sampled(_, Err(fault)) | Finished::Surveyed(_, Err(fault)) => {
+            Finished::Sampled(number, Err(fault)) => {
+                self.catalog.segment(number).cut_ms.get_or_insert(self.wall_ms);
+                self.upkeep.due = false;
+                self.handle_fault(fault);
+            }
+            Finished::Surveyed(_, Err(fault)) => {
                 self.upkeep.due = false;
                 self.handle_fault(fault);
             }

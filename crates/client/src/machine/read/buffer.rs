@@ -3,7 +3,7 @@
 //! It sorts small places that point into the pages, and makes an [`Entry`] only as one leaves. Atomic
 //! entries wait apart, since without them each record's entries come after all of the last one's.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use sennit_wire::{Index, NodeId, RunEntry, Selection, Shard, Stamp, Stream, runs};
@@ -95,6 +95,10 @@ pub struct Buffer {
     sources: VecDeque<Source>,
     first_source: u32,
     bytes: usize,
+    /// Each shard that has lost an entry which the reader wanted, with its cutoff.
+    pub trimmed: BTreeMap<Shard, Stamp>,
+    /// Has each tombstone pass for an entry instead, for a reader that only counts.
+    pub keeps_tombstones: bool,
 }
 
 /// What an entry counts for, beyond its data.
@@ -187,13 +191,18 @@ impl Buffer {
             }
             for entry in run.entries() {
                 let entry = entry?;
-                if !sieve.keeps(&entry) {
+                // It may stand for one that ends a hold, so it counts while looking ahead too.
+                if entry.is_tombstone && (entry.stamp <= sieve.watermark || !self.keeps_tombstones) {
+                    let cutoff = entry.cutoff().filter(|_| entry.stamp > sieve.watermark);
+                    self.trimmed.extend(cutoff.map(|cutoff| (run.shard, cutoff)));
+                    continue;
+                } else if !sieve.keeps(&entry) {
                     continue;
                 }
                 if entry.stamp <= sieve.watermark {
                     return Err(provenance.blame(run.shard, &entry, sieve));
                 }
-                let RunEntry { stamp, time_ms, atomic, data } = entry;
+                let RunEntry { stamp, time_ms, atomic, data, .. } = entry;
                 if atomic.is_some() {
                     // It may wait long after its neighbours have gone, and must not pin them.
                     let entry = Entry::new(stamp, time_ms, Bytes::copy_from_slice(data), run.shard, atomic);

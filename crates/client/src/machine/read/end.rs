@@ -3,11 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Lane, PerOrigin, Selection, Stamp, Summary, Time};
+use sennit_wire::{Lane, PerOrigin, Refusal, Selection, Stamp, Summary, Time};
 
 use super::frontier::Frontier;
 use super::keep_newer;
-use crate::ReadError;
 use crate::machine::Desk;
 use crate::machine::calls::CallId;
 use crate::machine::follow::admits;
@@ -57,7 +56,7 @@ impl EndSearch {
     }
 
     /// Returns whether every lane that is being asked has answered.
-    fn ask_ends(&mut self, desk: &mut Desk, lanes: &[(Lane, Selection)]) -> Result<bool, ReadError> {
+    fn ask_ends(&mut self, desk: &mut Desk, lanes: &[(Lane, Selection)]) -> Result<bool, Refusal> {
         for (lane, selection) in lanes {
             let Some(call) = self.unanswered.get_mut(lane) else { continue };
             let call = *call.get_or_insert_with(|| desk.ask_end(*lane, selection.clone()));
@@ -79,7 +78,7 @@ impl EndSearch {
 
     /// Returns whether the end is settled. If a round of answers will not do, it floors the lanes
     /// that lag and asks them again.
-    pub fn poll(&mut self, desk: &mut Desk, lanes: &[(Lane, Selection)]) -> Result<bool, ReadError> {
+    pub fn poll(&mut self, desk: &mut Desk, lanes: &[(Lane, Selection)]) -> Result<bool, Refusal> {
         if !desk.has_come(self.ask_at) || !self.ask_ends(desk, lanes)? {
             return Ok(false);
         }

@@ -10,9 +10,9 @@
 
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-use sennit_wire::{Epoch, Links, Origin, PerOrigin, Stamp, Stream, Summary};
+use sennit_wire::{Epoch, Links, Origin, PerOrigin, Shard, SharedCutoff, Stamp, Stream, Summary};
 
 use super::Entry;
 use super::admissions::{Admission, Admissions, admitted};
@@ -31,7 +31,7 @@ const PAGES_AHEAD: usize = 32;
 /// Why a merge will give no more.
 pub enum Stop {
     Finished,
-    /// An entry from this origin is here, but the record of its admission is gone.
+    /// It has met a tombstone from this origin, or an entry the record of whose admission is gone.
     Trimmed(Origin),
     Failed(ReadError),
 }
@@ -81,6 +81,18 @@ impl Merge {
         self.cursors().all(|cursor| cursor.has_answered)
     }
 
+    /// The shards on which it has met tombstones, and their cutoffs.
+    pub fn cutoffs(&mut self) -> Vec<SharedCutoff> {
+        let mut places = BTreeMap::<Shard, PerOrigin<Stamp>>::new();
+        for Cursor { stream, buffer, .. } in self.cursors() {
+            buffer
+                .trimmed
+                .iter()
+                .for_each(|(shard, cutoff)| places.entry(*shard).or_default()[stream.origin] = *cutoff);
+        }
+        SharedCutoff::group(places.into_iter())
+    }
+
     /// Whether it has merged an entry that came after the first end of each of its origin's streams.
     pub fn is_following(&self) -> bool {
         let remote = self.remote.chunk_by(|left, right| left.stream.origin == right.stream.origin);
@@ -92,6 +104,10 @@ impl Merge {
     pub fn run(&mut self, out: &mut VecDeque<Entry>) -> Result<(), Stop> {
         for cursor in self.local.iter_mut().chain(&mut self.remote) {
             cursor.buffer.decode(&cursor.selection, &mut self.scratch).map_err(Stop::Failed)?;
+        }
+        // A tombstone may stand for entries from anywhere in its page, so nothing of that page can be delivered.
+        if let Some(cursor) = self.cursors().find(|cursor| !cursor.buffer.trimmed.is_empty()) {
+            return Err(Stop::Trimmed(cursor.stream.origin));
         }
         self.admissions.decode().map_err(|malformed| Stop::Failed(malformed.into()))?;
         let end = self.end.unwrap_or(Stamp::MAX);

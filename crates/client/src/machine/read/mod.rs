@@ -22,17 +22,18 @@ use std::task::Poll;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Bookmark, Damage, Lane, Links, Origin, Outage, PerOrigin, ReadAnswer, Selection, Stamp, Summary,
-    Time,
+    Anchor, Bookmark, Damage, Lane, Links, Origin, Outage, PerOrigin, ReadAnswer, Selection, SharedCutoff,
+    Stamp, Summary, Time,
 };
 
 use self::admissions::admitted;
-use self::end::EndSearch;
+pub(super) use self::end::EndSearch;
 pub use self::entry::Entry;
 pub use self::links::FindLinks;
 use self::merge::{Merge, Stop};
 pub use self::open::{OpenReader, Start, Until};
 use self::scope::Scope;
+use super::trim::{FindCutoffs, skip_cutoffs};
 use super::{Client, Desk, Mailbox, Running, Session};
 use crate::ReadError;
 
@@ -55,6 +56,8 @@ pub struct Reader {
     bookmark: Bookmark,
     /// It wants the oldest entries that are left and has merged none, so it may still move its start.
     is_seeking: bool,
+    /// While it is seeking, and has yet to hear how far each shard is trimmed.
+    find_cutoffs: Option<FindCutoffs>,
     /// It has an end, but began before that could be found.
     end_search: Option<Box<EndSearch>>,
     /// Since when it has been delivering new entries while it looks for its end.
@@ -95,6 +98,7 @@ impl Reader {
             anchors: bookmark.anchors.0,
             bookmark,
             is_seeking: false,
+            find_cutoffs: None,
             end_search: None,
             following_since: None,
             stop: None,
@@ -203,7 +207,7 @@ impl Reader {
     /// Decodes and merges what has been fetched. An exchange must follow.
     pub fn merge(&mut self) {
         let is_halted = self.ending.is_some() || self.stop.is_some() || self.reopening.is_some();
-        if is_halted || self.is_seeking && !self.merge.has_heard_all() {
+        if is_halted || self.is_seeking && (!self.merge.has_heard_all() || self.find_cutoffs.is_some()) {
             return;
         }
         let before = self.merge.position;
@@ -237,7 +241,7 @@ impl Reader {
         let outcome = match self.stop.take() {
             None => self.trade(desk).map(Some),
             Some(Stop::Finished) => Ok(None),
-            Some(Stop::Trimmed(origin)) => Err(trimmed(desk, origin)),
+            Some(Stop::Trimmed(origin)) => self.pass_tombstones(desk, origin).map(Some),
             Some(Stop::Failed(error)) => Err(error),
         };
         if let Ok(Some(has_news)) = outcome {
@@ -246,6 +250,23 @@ impl Reader {
         self.ending = Some(outcome.map(drop));
         desk.cancel_all();
         false
+    }
+
+    /// A reader that is seeking begins again beyond them, since their cutoffs have risen after it asked.
+    fn pass_tombstones(&mut self, desk: &mut Desk, origin: Origin) -> Result<bool, ReadError> {
+        let cutoffs = self.merge.cutoffs();
+        if !self.is_seeking || cutoffs.is_empty() {
+            return Err(trimmed(desk, origin));
+        }
+        self.skip(desk, cutoffs);
+        Ok(true)
+    }
+
+    fn skip(&mut self, desk: &mut Desk, cutoffs: Vec<SharedCutoff>) {
+        if !cutoffs.is_empty() {
+            skip_cutoffs(&mut self.bookmark, cutoffs);
+            self.begin_again(desk, self.merge.position);
+        }
     }
 
     fn trade(&mut self, desk: &mut Desk) -> Result<bool, ReadError> {
@@ -269,8 +290,14 @@ impl Reader {
         let mut start = self.merge.position;
         has_news |= self.take_answers(desk, &mut start)?;
         if start != self.merge.position {
-            self.bookmark.began = start;
+            self.bookmark.began.merge(&start);
             self.begin_again(desk, start);
+        }
+        if let Some(find) = &mut self.find_cutoffs
+            && let Some(cutoffs) = find.poll(desk, &self.lanes)?
+        {
+            (self.find_cutoffs, has_news) = (None, true);
+            self.skip(desk, cutoffs);
         }
         if let Some(search) = &mut self.end_search
             && search.poll(desk, &self.lanes)?
@@ -354,6 +381,7 @@ impl Reader {
 
     fn begin_again(&mut self, desk: &mut Desk, start: PerOrigin<Stamp>) {
         desk.cancel_all();
+        self.find_cutoffs.iter_mut().for_each(|find| *find = FindCutoffs::default());
         self.end_search.iter_mut().for_each(|search| **search = search.restarted(&self.lanes));
         let groups = self.scope.groups(desk.view, &self.bookmark, start);
         let old = std::mem::replace(&mut self.merge, Merge::new(desk, &groups, start));
@@ -407,7 +435,7 @@ fn keep_newer(newest: &mut Summary, other: &Summary) {
 }
 
 /// The place in the region's order just after a local record.
-fn place_of(record: &Summary, here: Origin) -> PerOrigin<Stamp> {
+pub(super) fn place_of(record: &Summary, here: Origin) -> PerOrigin<Stamp> {
     let mut place = PerOrigin::default();
     skip_admitted(&mut place, &record.links);
     place[here] = record.clock;

@@ -12,6 +12,7 @@ use super::end::EndSearch;
 use super::scope::Scope;
 use super::seek::{LastSearch, Search, TimeSearch};
 use super::{FindLinks, Reader, place_of, skip_admitted};
+use crate::machine::trim::FindCutoffs;
 use crate::machine::view::View;
 use crate::machine::{Desk, Errand, Follow, Session};
 use crate::{ContextError, ReadError};
@@ -27,9 +28,9 @@ const END_TIMEOUT: Duration = Duration::from_secs(1);
 )]
 pub enum Start {
     /// With the first entry that the shards ever had. The read fails with [`ReadError::Trimmed`] if
-    /// retention has dropped any of them. Use this to rebuild state.
+    /// retention or a trim has dropped any of them. Use this to rebuild state.
     Beginning,
-    /// With the oldest entries that retention has left, without saying whether there were earlier ones.
+    /// With the oldest entries that are left on each shard, without saying whether there were earlier ones.
     Oldest,
     /// After everything acknowledged or delivered before the read was asked for, and before
     /// anything appended once it is open.
@@ -234,7 +235,8 @@ impl OpenReader {
     fn build(&mut self, desk: &mut Desk) -> Result<Reader, ReadError> {
         let (session, scope, place) = (self.session.clone(), self.scope.clone(), self.place.clone());
         let reader = Reader::new(&mut desk.with_new_mailbox(), session, scope, place, self.until)?;
-        Ok(Reader { is_seeking: matches!(self.start, Start::Oldest), ..reader })
+        let is_seeking = matches!(self.start, Start::Oldest);
+        Ok(Reader { is_seeking, find_cutoffs: is_seeking.then(FindCutoffs::default), ..reader })
     }
 
     fn explain(&self, error: ContextError) -> ReadError {

@@ -306,6 +306,8 @@ impl LastSearch {
         let mut reader = Reader::new(desk, session, self.scope.clone(), bookmark, Until::End)?;
         (reader.merge.newest, reader.merge.end) = (self.counted, Some(self.counted.clock));
         reader.merge.cursors().for_each(|cursor| cursor.allow_pages_of(SCAN_BYTES as usize));
+        // Then the read fails if a trimmed entry is among the last ones, and only then.
+        reader.merge.cursors().for_each(|cursor| cursor.buffer.keeps_tombstones = true);
         self.stretch = Some(Stretch { from, reader, stamps: Default::default(), start });
         Ok(())
     }

@@ -1,0 +1,172 @@
+//! Trimming shards up to a bookmark, and finding how far they are trimmed.
+
+use std::collections::BTreeMap;
+
+use sennit_wire::{
+    Bookmark, BookmarkPart, Lane, PerOrigin, Refusal, Request, Response, Selection, Shard, ShardSet,
+    SharedCutoff, Stamp, has_shard, shard_ranges,
+};
+
+use super::calls::{CallId, Target};
+use super::read::{EndSearch, place_of};
+use super::view::View;
+use super::{Desk, Errand, Follow, Session};
+use crate::TrimError;
+
+/// Lets go of all that the bookmark's reader had of some shards, in this region. Repeating it is safe.
+///
+/// Everything is checked before any lane is told, so a mistake changes nothing.
+pub struct Trim {
+    shards: Vec<Shard>,
+    before: Bookmark,
+    /// Each lane's shards, with their places. Empty until the first poll.
+    lanes: BTreeMap<Lane, Vec<(Shard, PerOrigin<Stamp>)>>,
+    stage: Stage,
+}
+
+enum Stage {
+    /// Waiting until the region has what the bookmark's reader had, and it is known to be of this history.
+    Following(Box<Follow>),
+    /// Bringing every lane up to the region's end.
+    FindingEnd(Box<EndSearch>),
+    Trimming(BTreeMap<Lane, CallId>),
+}
+
+impl Trim {
+    pub fn new(session: &Session, shards: Vec<impl Into<ShardSet>>, before: Bookmark) -> Self {
+        let mut shards: Vec<_> = shards.into_iter().flat_map(|set| set.into().known_shards()).collect();
+        shards.sort_unstable();
+        shards.dedup();
+        let stage = Stage::Following(Box::new(Follow::new(session, before.context())));
+        Self { shards, before, lanes: BTreeMap::new(), stage }
+    }
+
+    fn prepare(&mut self, view: &View) -> Result<(), TrimError> {
+        let parts = self.before.parts();
+        for &shard in &self.shards {
+            view.layout.check_entry(shard, &[])?;
+            let part =
+                parts.iter().find(|part| has_shard(&part.shards, shard)).ok_or(TrimError::OtherShards)?;
+            if !view.trimmable.contains(shard) {
+                return Err(TrimError::Forbidden);
+            }
+            self.lanes.entry(view.layout.lane_of(shard)).or_default().push((shard, part.place()));
+        }
+        if self.lanes.is_empty() { Err(TrimError::NoShards) } else { Ok(()) }
+    }
+
+    /// Returns whether every lane has committed it.
+    fn step(&mut self, desk: &mut Desk) -> Result<bool, TrimError> {
+        if self.lanes.is_empty() {
+            self.prepare(desk.view)?;
+        }
+        if let Some(outage) = desk.view.outage {
+            return Err(TrimError::Outage(outage));
+        }
+        // Asking for no shard's end needs no grant to read.
+        let lanes: Vec<_> = self.lanes.keys().map(|lane| (*lane, Selection::Only(Vec::new()))).collect();
+        if let Stage::Following(follow) = &mut self.stage
+            && follow.poll(desk).transpose().map_err(TrimError::Bookmark)?.is_some()
+        {
+            desk.cancel_all();
+            self.stage =
+                Stage::FindingEnd(Box::new(EndSearch::new(&lanes, self.before.context().seen, true)));
+        }
+        if let Stage::FindingEnd(search) = &mut self.stage
+            && search.poll(desk, &lanes)?
+        {
+            let end = place_of(&search.end, desk.view.origin);
+            desk.cancel_all();
+            self.stage = Stage::Trimming(self.ask_lanes(desk, &end)?);
+        }
+        let Stage::Trimming(calls) = &mut self.stage else { return Ok(false) };
+        for (lane, call) in calls.clone() {
+            match desk.calls.take(call) {
+                None => {}
+                Some(Response::Refused { refusal, .. }) => return Err(refusal.into()),
+                Some(_) => drop(calls.remove(&lane)),
+            }
+        }
+        Ok(calls.is_empty())
+    }
+
+    /// Where a reader began is a bound and no entry, so it may lie in a remote epoch that is empty and is never
+    /// admitted. The trim stops at the end there.
+    fn ask_lanes(
+        &self,
+        desk: &mut Desk,
+        end: &PerOrigin<Stamp>,
+    ) -> Result<BTreeMap<Lane, CallId>, TrimError> {
+        let (here, newest) = (desk.view.origin, desk.view.after);
+        if self.lanes.values().flatten().any(|(_, place)| place[here] > newest.max(end[here])) {
+            return Err(TrimError::BeyondEnd);
+        }
+        let ask = |(&lane, shards): (&Lane, &Vec<(Shard, PerOrigin<Stamp>)>)| {
+            let cutoffs =
+                SharedCutoff::group(shards.iter().map(|(shard, place)| (*shard, place.lowest(end))));
+            (lane, desk.ask(Target::Head(lane), |id| Request::Trim { id, lane, cutoffs }))
+        };
+        Ok(self.lanes.iter().map(ask).collect())
+    }
+}
+
+impl Errand for Trim {
+    type Output = Result<(), TrimError>;
+
+    fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
+        self.step(desk).map(|is_done| is_done.then_some(())).transpose()
+    }
+
+    fn give_up(&mut self, desk: &mut Desk) -> Self::Output {
+        Err(TrimError::Unavailable(match &mut self.stage {
+            Stage::Following(follow) => return follow.give_up(desk).map_err(TrimError::Bookmark),
+            Stage::FindingEnd(search) => search.awaited(desk),
+            Stage::Trimming(calls) => *calls.keys().next().expect("some lane has yet to answer"),
+        }))
+    }
+}
+
+/// Asks each of a reader's lanes where what is left of its shards begins.
+#[derive(Default)]
+pub(super) struct FindCutoffs {
+    calls: BTreeMap<Lane, CallId>,
+    found: BTreeMap<Lane, Vec<SharedCutoff>>,
+}
+
+impl FindCutoffs {
+    /// Gives the cutoffs once every lane has answered.
+    pub fn poll(
+        &mut self,
+        desk: &mut Desk,
+        lanes: &[(Lane, Selection)],
+    ) -> Result<Option<Vec<SharedCutoff>>, Refusal> {
+        for &(lane, ref selection) in lanes {
+            if self.found.contains_key(&lane) {
+                continue;
+            }
+            let request = |id| Request::Cutoffs { id, lane, selection: selection.clone() };
+            let call = *self.calls.entry(lane).or_insert_with(|| desk.ask(Target::Replica(lane), request));
+            match desk.calls.take(call) {
+                None => {}
+                Some(Response::Cutoffs { cutoffs, .. }) => drop(self.found.insert(lane, cutoffs)),
+                Some(Response::Refused { refusal, .. }) => return Err(refusal),
+                Some(_) => unreachable!("a call takes only answers that fit it"),
+            }
+        }
+        Ok((self.found.len() == lanes.len()).then(|| self.found.values().flatten().cloned().collect()))
+    }
+}
+
+/// Has each of these shards begin after its cutoff, and leaves the bookmark's other shards where they are.
+pub(super) fn skip_cutoffs(bookmark: &mut Bookmark, cutoffs: Vec<SharedCutoff>) {
+    let cluster = bookmark.cluster;
+    let piece = |SharedCutoff { shards, place }| {
+        Bookmark::new(
+            cluster,
+            BookmarkPart { shards: shard_ranges(&shards), began: place, ..BookmarkPart::default() },
+        )
+    };
+    if let Ok(skipped) = Bookmark::join(&cutoffs.into_iter().map(piece).collect::<Vec<_>>()) {
+        bookmark.advance_to(&skipped);
+    }
+}

@@ -1,0 +1,102 @@
+//! The store's part in trimming single shards. A lane commits [`Cutoffs`], and the store keeps them only in memory.
+//!
+//! ```text
+//! a cutoff passes part of a segment ──▶ it is sampled again ──▶ compaction leaves tombstones, if that pays
+//! ```
+//!
+//! Records are shipped whole, so compaction drops nothing that some region has yet to admit. See journal/114.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use sennit_wire::{Cutoffs, Links, Record, Seek, Stamp, Stream};
+
+use super::Store;
+use crate::catalog::Segment;
+
+/// What a compaction may drop, as of when it was planned.
+#[derive(Clone, Debug, Default)]
+pub struct Sweep {
+    cutoffs: BTreeMap<Stream, Arc<Cutoffs>>,
+    shipped: Links,
+}
+
+impl Sweep {
+    /// The record with tombstones for all that may go, unless nothing may.
+    pub fn apply(&self, record: &Record) -> Option<Record> {
+        let stream = record.header().stream;
+        let (cutoffs, shipped) = (self.cutoffs.get(&stream)?, Stamp::end_of(self.shipped[stream.origin]));
+        record.with_tombstones(|shard| cutoffs.of(shard).min(shipped))
+    }
+
+    /// Whether the cluster's retention has passed the record, so that only some topics keep it.
+    pub fn has_passed(&self, record: &Record) -> bool {
+        self.cutoffs.get(&record.header().stream).is_some_and(|it| record.summary().clock <= it.default)
+    }
+}
+
+impl Store {
+    pub fn cutoffs(&self, stream: Stream) -> &Cutoffs {
+        &self.log(stream).cutoffs
+    }
+
+    /// Takes on what the stream's lane has committed.
+    pub fn set_cutoffs(&mut self, stream: Stream, cutoffs: &Cutoffs) {
+        let log = self.catalog.stream(stream);
+        let before = std::mem::replace(&mut log.cutoffs, Arc::new(cutoffs.clone()));
+        let topics = cutoffs.topics.iter().map(|(topic, stamp)| (before.of_topic(*topic), *stamp));
+        let shards = cutoffs.shards.iter().map(|(shard, stamp)| (before.of(*shard), *stamp));
+        let moves = topics.chain(shards).chain([(before.default, cutoffs.default)]).chain(log.newly_cut);
+        log.newly_cut =
+            moves.filter(|(from, to)| from < to).reduce(|all, it| (all.0.min(it.0), all.1.max(it.1)));
+    }
+
+    /// Marks the segments in which cutoffs have passed more, as far as every region has that.
+    pub(super) fn mark_cut_segments(&mut self) {
+        for (stream, log) in &mut self.catalog.streams {
+            let shipped = Stamp::end_of(self.retention.shipped[stream.origin]);
+            let Some((after, through)) = log.newly_cut.filter(|(after, _)| *after < shipped) else {
+                continue;
+            };
+            log.newly_cut = (shipped < through).then_some((shipped, through));
+            let Some(first) = log.history.seek(&Seek { after, ..Seek::default() }) else { continue };
+            for piece in log.history.overlapping(first.first..=log.history.last()) {
+                let segment = self.catalog.segments.get_mut(&piece.extent.segment);
+                segment.expect("a piece's segment is in the catalog").cut_ms.get_or_insert(self.wall_ms);
+                if Stamp::end_of(piece.bound.closed) >= through.min(shipped) {
+                    break;
+                }
+            }
+        }
+    }
+
+    pub(super) fn sweep(&self) -> Sweep {
+        let cut = self.catalog.streams.iter().filter(|(_, log)| log.cutoffs.version > 0);
+        let cutoffs = cut.map(|(stream, log)| (*stream, log.cutoffs.clone())).collect();
+        Sweep { cutoffs, shipped: self.retention.shipped }
+    }
+
+    /// How far the cluster's retention has got through a segment, when some topic keeps it from taking whole records.
+    pub(super) fn expiry(&self, segment: &Segment) -> Expiry {
+        let (mut has_expired, mut has_young) = (false, false);
+        for (stream, piece) in self.catalog.pieces_in(segment.id.number) {
+            let (default, end) = (self.cutoffs(stream).default, piece.bound.summary());
+            has_expired |= end.clock <= default;
+            has_young |= end.clock.min(Stamp::end_of(end.newest_entry)) > default
+                && end.newest_entry.0 > 0
+                && stream.lane != self.identity.layout.epoch_lane();
+        }
+        match (has_expired, has_young) {
+            (false, _) => Expiry::None,
+            (true, true) => Expiry::Partial,
+            (true, false) => Expiry::Whole,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Expiry {
+    None,
+    Partial,
+    Whole,
+}

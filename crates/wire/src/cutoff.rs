@@ -1,0 +1,247 @@
+//! Cutoffs: how far each shard of a stream is trimmed, while the records around its entries stay.
+//!
+//! Entries at or below a shard's cutoff are never given to a reader. A *tombstone* takes their place, in a
+//! page at once and on disk at the next compaction. So a record says for itself what it has lost, wherever
+//! it is copied, and a reader fails only if an entry that it wanted is really gone. See journal/114.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use crate::{PerOrigin, Record, Run, RunEntry, RunsBuilder, Selection, Shard, Stamp, TopicId, Wire, runs};
+
+/// One stream's cutoffs, or a change to them. None of them ever falls.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Cutoffs {
+    /// Rises with each change, so that copies can be compared cheaply.
+    pub version: u64,
+    /// By the cluster's retention, for every shard but those of `topics`.
+    pub default: Stamp,
+    /// For each topic that has, or once had, a retention of its own.
+    pub topics: BTreeMap<TopicId, Stamp>,
+    /// By explicit trims.
+    pub shards: BTreeMap<Shard, Stamp>,
+}
+
+/// Some shards of one lane, ascending, and their cutoff in each origin's stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct SharedCutoff {
+    pub shards: Vec<Shard>,
+    pub place: PerOrigin<Stamp>,
+}
+
+impl SharedCutoff {
+    /// Gathers ascending shards that have the same place, and leaves out those at the beginning.
+    pub fn group(places: impl Iterator<Item = (Shard, PerOrigin<Stamp>)>) -> Vec<Self> {
+        let mut groups = BTreeMap::<Vec<_>, Self>::new();
+        for (shard, place) in places.filter(|(_, place)| *place != PerOrigin::default()) {
+            let group = groups.entry(place.iter().collect()).or_insert(Self { shards: Vec::new(), place });
+            group.shards.push(shard);
+        }
+        groups.into_values().collect()
+    }
+}
+
+impl Cutoffs {
+    /// The stamp at or below which the shard's entries are gone.
+    pub fn of(&self, shard: Shard) -> Stamp {
+        let retained = match shard.topic() {
+            _ if shard.is_reserved() => Stamp::ZERO,
+            Some(topic) => self.of_topic(topic),
+            None => self.default,
+        };
+        self.shards.get(&shard).map_or(retained, |trimmed| retained.max(*trimmed))
+    }
+
+    pub fn of_topic(&self, topic: TopicId) -> Stamp {
+        self.topics.get(&topic).copied().unwrap_or(self.default)
+    }
+
+    /// Whether any selected shard has a cutoff above `after`.
+    pub fn is_any_above(&self, selection: &Selection, after: Stamp) -> bool {
+        match selection {
+            _ if self.version == 0 => false,
+            Selection::All => {
+                self.default > after || self.shards.range(..Shard::CATALOGUE).any(|(_, it)| *it > after)
+            }
+            Selection::Only(shards) => shards.iter().any(|shard| self.of(*shard) > after),
+        }
+    }
+
+    /// Applies a change, whose `version` means nothing. Topics go first, since they start from the old default.
+    pub fn raise(&mut self, change: Self) {
+        for (topic, stamp) in change.topics {
+            self.topics.insert(topic, stamp.max(self.of_topic(topic)));
+        }
+        for (shard, stamp) in change.shards {
+            self.shards.entry(shard).and_modify(|it| *it = stamp.max(*it)).or_insert(stamp);
+        }
+        (self.default, self.version) = (self.default.max(change.default), self.version + 1);
+    }
+}
+
+impl RunEntry<'_> {
+    /// For a tombstone, the cutoff that made it.
+    pub fn cutoff(&self) -> Option<Stamp> {
+        self.is_tombstone.then(|| Stamp::take(&mut &self.data[..]).unwrap_or_default().max(self.stamp))
+    }
+}
+
+impl Record {
+    /// The same record or bundle, with one tombstone for each shard that loses entries or had lost some.
+    /// None if it is so already.
+    pub fn with_tombstones(&self, cutoff: impl Fn(Shard) -> Stamp) -> Option<Self> {
+        let would_change = |run: Run| {
+            let (cutoff, mut tombstones) = (cutoff(run.shard), 0);
+            cutoff > Stamp::ZERO
+                && run.entries().map_while(Result::ok).any(|entry| {
+                    tombstones += usize::from(entry.is_tombstone);
+                    if entry.is_tombstone { tombstones > 1 } else { entry.stamp <= cutoff }
+                })
+        };
+        self.runs().any(would_change).then(|| self.rewrite(|run| Verdicts::of(run, cutoff(run.shard))))
+    }
+}
+
+/// The same for a chunk of a page. The runs stay apart, since each is of another record.
+pub fn runs_with_tombstones(chunk: &Bytes, cutoff: impl Fn(Shard) -> Stamp) -> Bytes {
+    let (mut builder, mut out) = (RunsBuilder::default(), Vec::new());
+    for run in runs(chunk).map_while(Result::ok) {
+        let mut verdicts = Verdicts::of(&run, cutoff(run.shard));
+        if verdicts.gone == 0 {
+            out.extend_from_slice(run.bytes);
+            continue;
+        }
+        for entry in run.entries().map_while(Result::ok) {
+            verdicts.copy(run.shard, entry, chunk, &mut builder);
+        }
+        builder.finish(0, &mut out);
+    }
+    out.into()
+}
+
+/// What becomes of each entry of one run.
+///
+/// The tombstone comes where the last entry that it stands for did, and has the highest of their stamps and times. So
+/// whoever would have been given any of them, by its record, its stamp or its time, is given the tombstone.
+pub(crate) struct Verdicts {
+    cutoff: Stamp,
+    /// How many entries are still to go.
+    gone: usize,
+    newest: Stamp,
+    time_ms: u64,
+    /// The highest cutoff that any of them was dropped under.
+    recorded: Stamp,
+}
+
+impl Verdicts {
+    fn of(run: &Run, cutoff: Stamp) -> Self {
+        let mut verdicts = Self { cutoff, gone: 0, newest: Stamp::ZERO, time_ms: 0, recorded: cutoff };
+        for entry in run.entries().map_while(Result::ok).filter(|it| it.is_tombstone || it.stamp <= cutoff) {
+            verdicts.gone += 1;
+            verdicts.newest = verdicts.newest.max(entry.stamp);
+            verdicts.time_ms = verdicts.time_ms.max(entry.time_ms);
+            verdicts.recorded = verdicts.recorded.max(entry.cutoff().unwrap_or_default());
+        }
+        verdicts
+    }
+
+    /// To be called with each of the run's entries in turn. Returns whether it added anything.
+    pub(crate) fn copy(
+        &mut self,
+        shard: Shard,
+        entry: RunEntry,
+        within: &Bytes,
+        out: &mut RunsBuilder,
+    ) -> bool {
+        if !entry.is_tombstone && entry.stamp > self.cutoff {
+            out.copy(shard, entry, within);
+            return true;
+        }
+        self.gone -= 1;
+        if self.gone == 0 {
+            out.add_tombstone(shard, self.newest, self.time_ms, self.recorded.to_bytes());
+        }
+        self.gone == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Epoch, Header, Lane, Origin, Position, Summary, rebundle};
+
+    fn stamp(index: u64) -> Stamp {
+        Stamp::new(Epoch(index / 4), index, Lane(0), Origin(0))
+    }
+
+    /// Record `index` has the entry of that stamp on shards 1 and 2.
+    fn record(index: u64) -> Record {
+        let mut runs = RunsBuilder::default();
+        [1, 2].into_iter().for_each(|shard| runs.add(Shard(shard), stamp(index), None, "data".into()));
+        let position = Position { index, ..Position::default() };
+        let summary = Summary { position, clock: stamp(index), wall_ms: index, ..Summary::default() };
+        Record::build(Header { summary, ..Header::default() }, b"changes", &mut runs)
+    }
+
+    /// Each entry's time, negative for a tombstone.
+    fn times(runs_bytes: &[u8], shard: u64) -> Vec<i64> {
+        let runs = runs(runs_bytes).flatten().filter(|run| run.shard == Shard(shard));
+        let entries = runs.inspect(|run| assert!(run.is_intact())).flat_map(|run| run.entries()).flatten();
+        entries.map(|it| if it.is_tombstone { -1 } else { 1 } * it.time_ms as i64).collect()
+    }
+
+    fn runs_of(record: &Record) -> Bytes {
+        record.bytes().slice(record.runs_at()..)
+    }
+
+    fn first_shard_through(index: u64) -> impl Fn(Shard) -> Stamp {
+        move |shard| if shard == Shard(1) { stamp(index) } else { Stamp::ZERO }
+    }
+
+    #[test]
+    fn a_bundle_keeps_one_tombstone_for_whoever_starts_at_or_before_a_dropped_entry() {
+        let bundle = Record::join(&(1..=6).map(record).collect::<Vec<_>>());
+        let trimmed = bundle.with_tombstones(first_shard_through(4)).unwrap();
+        assert_eq!(times(&runs_of(&trimmed), 1), [-4, 5, 6]);
+        assert_eq!(times(&runs_of(&trimmed.entries_from(4)), 1), [-4, 5, 6]);
+        assert_eq!(times(&runs_of(&trimmed.entries_from(5)), 1), [5, 6]);
+        assert_eq!(times(&runs_of(&trimmed.entries_from(3)), 2), [3, 4, 5, 6]);
+        assert_eq!(trimmed.with_tombstones(first_shard_through(4)), None);
+    }
+
+    #[test]
+    fn trimming_and_joining_commute() {
+        let records: Vec<_> = (1..=6).map(record).collect();
+        let cutoff = first_shard_through(4);
+        let trimmed: Vec<_> =
+            records.iter().map(|it| it.with_tombstones(&cutoff).unwrap_or(it.clone())).collect();
+        assert_eq!(trimmed[0].changes(), "changes");
+        assert_eq!(
+            rebundle(&trimmed)[0].with_tombstones(&cutoff),
+            Record::join(&records).with_tombstones(&cutoff)
+        );
+    }
+
+    #[test]
+    fn a_page_gets_tombstones_that_name_their_cutoff() {
+        let chunk: Bytes = (3..=5).flat_map(|index| runs_of(&record(index))).collect();
+        let trimmed = runs_with_tombstones(&chunk, first_shard_through(4));
+        assert_eq!((times(&trimmed, 1), times(&trimmed, 2)), (vec![-3, -4, 5], vec![3, 4, 5]));
+        let first = runs(&trimmed).flatten().flat_map(|run| run.entries()).flatten().next().unwrap();
+        assert_eq!((first.stamp, first.cutoff()), (stamp(3), Some(stamp(4))));
+    }
+
+    #[test]
+    fn a_topic_leaves_the_default_where_that_was() {
+        let (mut cutoffs, topic) = (Cutoffs::default(), TopicId(7));
+        cutoffs.raise(Cutoffs { default: stamp(5), ..Cutoffs::default() });
+        cutoffs.raise(Cutoffs {
+            default: stamp(9),
+            topics: [(topic, Stamp::ZERO)].into(),
+            ..Cutoffs::default()
+        });
+        let shards = [topic.shard(0), TopicId(8).shard(0), Shard(3), Shard::ADMISSIONS];
+        assert_eq!(shards.map(|shard| cutoffs.of(shard)), [stamp(5), stamp(9), stamp(9), Stamp::ZERO]);
+    }
+}
