@@ -267,11 +267,14 @@ pub enum ReadError {
          state built from the entries that are left would be incomplete, so restore it from a snapshot"
     )]
     Trimmed { region: String },
+    /// A read from the stamp `resume_at` gets past the damage, and skips all entries before that one, even intact
+    /// ones. There is no stamp if no later entry was found, or if the read failed while finding its start.
     #[error(
         "records {first} to {last} of lane {lane} from {region} are damaged on every replica, and no region \
-         has a copy; start after them, and see `sennit status`"
+         has a copy; see `sennit status`. To skip them, read from {}",
+        resume_at.map_or("a later stamp, or from the end".into(), |stamp| format!("the stamp {stamp}"))
     )]
-    Damaged { region: String, lane: Lane, first: u64, last: u64 },
+    Damaged { region: String, lane: Lane, first: u64, last: u64, resume_at: Option<Stamp> },
     #[error("this region has no entry stamped {0}")]
     UnknownStamp(Stamp),
     #[error("the token does not grant reading these shards")]

@@ -81,6 +81,11 @@ async fn with_no_copy_left_its_readers_and_status_are_told_and_other_readers_go_
         matches!(error, ReadError::Damaged { lane: Lane(0), first, last, .. } if first == last),
         "{error}"
     );
+    let ReadError::Damaged { resume_at: Some(stamp), .. } = error else { panic!("no stamp: {error}") };
+    assert!(error.to_string().ends_with(&stamp.to_string()));
+    let mut rest = east.session().read([0], Start::Stamp(stamp), Until::End).await.unwrap();
+    assert_eq!(patiently("the last entry", rest.next()).await.unwrap().unwrap().stamp, stamp);
+    assert!(rest.next().await.is_none());
 
     let status = Status::gather(std::slice::from_ref(&east)).await;
     assert!(status.problems.iter().any(|line| line.contains("lane 0 has lost records")), "{status}");

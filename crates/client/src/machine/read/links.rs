@@ -73,7 +73,7 @@ impl Errand for FindLinks {
                 return None;
             }
             ReadAnswer::Trimmed(_) => Err(trimmed(desk, stamp.origin())),
-            ReadAnswer::Damaged(damage) => Err(super::damaged(desk, damage)),
+            ReadAnswer::Damaged(damage) => Err(super::damaged(desk, damage, None)),
             ReadAnswer::RolledBack => Err(ReadError::RolledBack),
             ReadAnswer::Forbidden | ReadAnswer::Elsewhere | ReadAnswer::HeldBy(_) => Err(forbidden(desk)),
         })

@@ -33,6 +33,7 @@ pub use self::links::FindLinks;
 use self::merge::{Merge, Stop};
 pub use self::open::{OpenReader, Start, Until};
 use self::scope::Scope;
+use self::seek::ResumeSearch;
 use super::trim::{FindCutoffs, skip_cutoffs};
 use super::{Client, Desk, Mailbox, Running, Session};
 use crate::ReadError;
@@ -69,6 +70,8 @@ pub struct Reader {
     /// Since when it has been waiting with no progress.
     stalled_since: Option<Time>,
     reopening: Option<Reopening>,
+    /// It has met lost records, and will fail once it can say where to go on.
+    resume_search: Option<Box<ResumeSearch>>,
 }
 
 /// A reader that is being opened again at its own bookmark.
@@ -105,6 +108,7 @@ impl Reader {
             ending: None,
             stalled_since: None,
             reopening: None,
+            resume_search: None,
         })
     }
 
@@ -281,6 +285,9 @@ impl Reader {
             }
             _ => {}
         }
+        if let Some(search) = &mut self.resume_search {
+            return search.poll(desk).map_or(Ok(false), Err);
+        }
         // The client sees each page's links before the reader does, so no new region is ever missed.
         let mut has_news = desk.view.origins > self.merge.origins;
         if has_news {
@@ -289,6 +296,9 @@ impl Reader {
         }
         let mut start = self.merge.position;
         has_news |= self.take_answers(desk, &mut start)?;
+        if self.resume_search.is_some() {
+            return Ok(true);
+        }
         if start != self.merge.position {
             self.bookmark.began.merge(&start);
             self.begin_again(desk, start);
@@ -352,7 +362,12 @@ impl Reader {
                         }
                     }
                     ReadAnswer::Trimmed(_) => return Err(trimmed(desk, origin)),
-                    ReadAnswer::Damaged(damage) => return Err(damaged(desk, damage)),
+                    ReadAnswer::Damaged(damage) => {
+                        desk.cancel_all();
+                        self.resume_search =
+                            Some(Box::new(ResumeSearch::new(desk, damage, cursor.selection.clone())));
+                        return Ok(true);
+                    }
                     ReadAnswer::RolledBack => return Err(ReadError::RolledBack),
                     ReadAnswer::Forbidden | ReadAnswer::Elsewhere | ReadAnswer::HeldBy(_) => {
                         return Err(forbidden(desk));
@@ -370,7 +385,7 @@ impl Reader {
                 admissions.accept(*page);
             }
             Some(ReadAnswer::Trimmed(_)) => return Err(trimmed(desk, here)),
-            Some(ReadAnswer::Damaged(damage)) => return Err(damaged(desk, damage)),
+            Some(ReadAnswer::Damaged(damage)) => return Err(damaged(desk, damage, None)),
             Some(ReadAnswer::RolledBack) => return Err(ReadError::RolledBack),
             Some(ReadAnswer::Forbidden | ReadAnswer::Elsewhere | ReadAnswer::HeldBy(_)) => {
                 return Err(forbidden(desk));
@@ -420,8 +435,14 @@ fn trimmed(desk: &Desk, origin: Origin) -> ReadError {
     ReadError::Trimmed { region: desk.view.region_name(origin) }
 }
 
-fn damaged(desk: &Desk, Damage { stream, first, last }: Damage) -> ReadError {
-    ReadError::Damaged { region: desk.view.region_name(stream.origin), lane: stream.lane, first, last }
+fn damaged(desk: &Desk, Damage { stream, first, last }: Damage, resume_at: Option<Stamp>) -> ReadError {
+    ReadError::Damaged {
+        region: desk.view.region_name(stream.origin),
+        lane: stream.lane,
+        first,
+        last,
+        resume_at,
+    }
 }
 
 fn forbidden(desk: &Desk) -> ReadError {

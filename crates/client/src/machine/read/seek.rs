@@ -1,10 +1,11 @@
 //! Finding where a read starts, given a time or a count of entries. Servers answer only ordinary reads.
 //!
-//! Both searches begin at the present end, which every lane has reached, and move that start back.
+//! Those two searches begin at the present end, which every lane has reached, and move that start back. A third finds a
+//! start beyond records that are lost.
 
 use sennit_wire::{
-    Bookmark, Index, Lane, Origin, Page, PerOrigin, Position, Read, ReadAnswer, Seek, Selection, Stamp,
-    Stream, Summary, runs,
+    Bookmark, Damage, Index, Lane, Origin, Page, PerOrigin, Position, Read, ReadAnswer, Seek, Selection,
+    Stamp, Stream, Summary, Time, runs,
 };
 
 use super::scope::Scope;
@@ -87,12 +88,57 @@ impl Probe {
             None => Ok(None),
             Some(ReadAnswer::Page(page)) => Ok(Some(Probed::Page(page))),
             Some(ReadAnswer::Trimmed(last)) => Ok(Some(Probed::Trimmed(last))),
-            Some(ReadAnswer::Damaged(damage)) => Err(damaged(desk, damage)),
+            Some(ReadAnswer::Damaged(damage)) => Err(damaged(desk, damage, None)),
             Some(ReadAnswer::RolledBack) => Err(ReadError::RolledBack),
             Some(ReadAnswer::Forbidden | ReadAnswer::Elsewhere | ReadAnswer::HeldBy(_)) => {
                 Err(forbidden(desk))
             }
         }
+    }
+}
+
+/// Finds the first entry that a read can start at, beyond some lost records.
+///
+/// A replica serves a start only if it can see that the gap holds nothing later. The gap's clock is lost with it, so
+/// the start must be above the clock of the first intact record.
+pub struct ResumeSearch {
+    damage: Damage,
+    selection: Selection,
+    probe: Probe,
+    /// The clock of that record, once it is known.
+    intact_clock: Option<Stamp>,
+    deadline: Time,
+}
+
+impl ResumeSearch {
+    pub fn new(desk: &mut Desk, damage: Damage, selection: Selection) -> Self {
+        let probe = Probe::new(desk, damage.stream);
+        probe.ask_header(desk, damage.last.saturating_add(1));
+        Self {
+            damage,
+            selection,
+            probe,
+            intact_clock: None,
+            deadline: desk.now + desk.view.tuning.timeout / 2,
+        }
+    }
+
+    /// The reader's error, once the search has ended in any way.
+    pub fn poll(&mut self, desk: &mut Desk) -> Option<ReadError> {
+        let page = match self.probe.take(desk) {
+            Ok(None) if !desk.has_come(self.deadline) => return None,
+            Ok(Some(Probed::Page(page))) if page.through.position.index > self.damage.last => page,
+            _ => return Some(damaged(desk, self.damage, None)),
+        };
+        let intact_clock = *self.intact_clock.get_or_insert(page.through.clock);
+        let runs = page.chunks.iter().flat_map(|chunk| runs(chunk)).flatten();
+        let entries = runs.filter(|run| self.selection.contains(run.shard)).flat_map(|run| run.entries());
+        let found = entries.flatten().map(|entry| entry.stamp).filter(|stamp| *stamp > intact_clock).min();
+        if found.is_some() || page.at_end || desk.has_come(self.deadline) {
+            return Some(damaged(desk, self.damage, found));
+        }
+        self.probe.ask(desk, page.next_after(0), self.selection.clone(), Stamp::ZERO, SCAN_BYTES);
+        None
     }
 }
 
