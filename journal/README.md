@@ -1,7 +1,7 @@
 # Journal
 
 One file for each key design decision: what the problem was and how we knew, what we tried, and why we chose what we
-chose, wrong guesses included. [bugs.md](bugs.md) lists every bug that testing found.
+chose, wrong guesses included. [bugs.md](bugs.md) lists every bug that testing found, and [test-runs.md](test-runs.md) the long runs of 0.2.
 
 "The first design" is the one that we started from. It had been modelled and attacked on paper, but not built. Where
 Sennit differs from it, the entry says so.
@@ -80,3 +80,4 @@ Sennit differs from it, the entry says so.
 | 101 | [Fresh seeds for 0.3: what each run found](101-fresh-seeds-for-0.3.md) |
 | 109 | [One tag fences every member of a consumer group](109-one-tag-fences-a-group.md) |
 | 110 | [A group's places are merged across regions, and repeated in each plan](110-places-are-merged-and-repeated.md) |
+| 130 | [References are generated in a test, and the OpenAPI file stays hand-written](130-references-are-generated-in-a-test.md) |

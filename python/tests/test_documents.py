@@ -5,10 +5,14 @@ import re
 import signal
 import subprocess
 import sys
+import time
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 from conftest import BINARY, Cluster, running
+
+import sennit
 
 ROOT = Path(__file__).parents[2]
 
@@ -41,7 +45,7 @@ def test_the_readme_prints_what_it_says(dev, capsys):
 
 def test_the_guides_workers_write_each_invoice_once(dev):
     page = "docs/guides/consumer-group.md"
-    (worker,) = snippets(page, "python")
+    worker, _ = snippets(page, "python")
     Path("billing.py").write_text(worker)
     path = os.pathsep.join([os.path.dirname(BINARY), os.path.dirname(sys.executable), os.defpath])
     command = ["/bin/bash", "-ec", "".join(snippets(page, "sh"))]
@@ -53,3 +57,37 @@ def test_the_guides_workers_write_each_invoice_once(dev):
         os.killpg(shell.pid, signal.SIGKILL)
         raise
     assert Path("printed").read_text().splitlines()[-1] == "200"
+
+
+def test_the_guides_counter_is_right_after_a_shard_goes_away_and_comes_back(dev):
+    _, counter = snippets("docs/guides/consumer-group.md", "python")
+    client = sennit.connect()
+    session, purchases, totals = client.session(), client.create_topic("purchases", 2), client.create_topic("totals", 8)
+    results = session.read(totals, follow=True)
+
+    @contextmanager
+    def worker():
+        with subprocess.Popen([sys.executable, "-c", counter]) as process:
+            try:
+                yield
+            finally:
+                process.kill()
+
+    def count(customer):
+        session.append(purchases, "order", key=customer)
+        (result,) = results.batch(timeout=60)
+        return int(result.data)
+
+    customers = {purchases.shard_for(name): name for name in "abcdefgh"}
+    with worker():
+        assert [count(name) for name in customers.values()] == [1, 1]
+        (first,) = client.describe_group("counter").members
+        with worker():
+            deadline = time.monotonic() + 60
+            while len(members := client.describe_group("counter").members) < 2 or not all(members.values()):
+                assert time.monotonic() < deadline
+                time.sleep(0.1)
+            # The first worker gets no entry meanwhile, so it never sees that it lost this shard.
+            (moved,) = [customers[purchases.shard(shards[0])] for member, shards in members.items() if member != first]
+            assert count(moved) == 2
+        assert count(moved) == 3

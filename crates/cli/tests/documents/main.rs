@@ -11,6 +11,7 @@
 
 mod generated;
 mod links;
+mod openapi;
 mod operations;
 mod pages;
 mod terminal;
