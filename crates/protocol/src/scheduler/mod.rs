@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | 1 | Heartbeats and acknowledgements | Whatever it needs, on a connection and a thread of its own |
 //! | 2 | Local appends and their replication | Whatever it needs, up to each lane's [`RateWindow`] |
-//! | 3 | Live shipping, and tailing readers | A quarter more than its stream grows by |
+//! | 3 | Live shipping, and tailing readers | A quarter faster than the stream was written |
 //! | 4 | Backlogs, repair, replays and compaction | What is left, as the [`Pacer`]s find it |
 //!
 //! Only class 4 is paced. Its signal is the standing queue in front of class 2, wherever that is:
@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 pub(crate) use sennit_wire::RateWindow;
-use sennit_wire::{NodeId, Stream, Time, Wire};
+use sennit_wire::{NodeId, Time, Wire};
 
 pub(crate) use self::batching::Batching;
 use self::delay::DelayFilter;
@@ -60,8 +60,6 @@ pub(crate) struct Scheduler {
     shares: [Share; 3],
     /// When the first bucket that refused someone in this round will have tokens again.
     wake_at: Option<Time>,
-    /// How much of each remote stream has arrived as class 3, and may be passed on as that.
-    live_bytes: FxHashMap<Stream, u64>,
     /// What all of this node's copies have yet to receive from other regions.
     pub inbound_backlog_bytes: u64,
 }
@@ -194,15 +192,6 @@ impl Scheduler {
 
     pub fn record_received_backlog(&mut self, bytes: u64) {
         self.ingress.record(bytes);
-    }
-
-    pub fn record_received_live(&mut self, stream: Stream, bytes: u64) {
-        let total = self.live_bytes.entry(stream).or_default();
-        *total = total.wrapping_add(bytes);
-    }
-
-    pub fn live_bytes(&self, stream: Stream) -> u64 {
-        self.live_bytes.get(&stream).copied().unwrap_or(0)
     }
 
     /// The rate to grant a source in another region that has so much still to send. Shares are in

@@ -1,7 +1,7 @@
 //! The sending side: a feed pushes committed records, as far as its puller's credit allows.
 //!
-//! What its stream grows by is live traffic, and goes at once. Anything beyond that is backlog, which
-//! goes as bundles, oldest first, at the pace that the [scheduler](crate::scheduler) allows.
+//! Records are live traffic, and go at once, up to a quarter faster than they were written. Anything beyond that
+//! is backlog, which goes as bundles, oldest first, at the pace that the [scheduler](crate::scheduler) allows.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -27,10 +27,6 @@ const READ_BYTES: u64 = 8 << 20;
 /// one message, one write and one sync. They wait no longer than this, and no more of them than this.
 const GATHER_FOR: Duration = Duration::from_millis(20);
 const GATHER_BYTES: u64 = 128 << 10;
-
-/// An epoch that a feed has been sending for this long is finished as live traffic. Nothing of it can be read
-/// until it is whole, and entries must flow within a second however slowly a backlog is paced.
-const MAX_EPOCH_DELAY: Duration = Duration::from_millis(250);
 
 /// Each bundle costs its holders some memory for as long as they keep it, so only a backlog gets them.
 const BACKLOG_RECORDS: Index = 256;
@@ -66,11 +62,7 @@ struct Feed {
     sent: u64,
     allowed: u64,
     first_epoch: FirstEpoch,
-    /// The newest epoch that it has sent whole, and when it did.
-    closed: (Epoch, Time),
-    /// What it may send as live traffic, and the stream's [`live_growth`] when that was last topped up.
-    live_bytes: i64,
-    grown_bytes: u64,
+    live: LiveAllowance,
     /// Holds the backlog to the rate that the puller has granted.
     granted: TokenBucket,
     granted_bytes_per_s: u64,
@@ -100,6 +92,35 @@ impl FirstEpoch {
             Self::Unknown | Self::Closed => return self,
         };
         if summary.closed >= epoch { Self::Closed } else { Self::Open(epoch) }
+    }
+}
+
+/// How far a feed may advance as live traffic. It counts the time that records took to write, and not their bytes.
+/// So every catch-up ends and keeps its lanes level, even from a node that no longer sees the stream grow.
+struct LiveAllowance {
+    balance_us: i64,
+    topped_up: Time,
+    /// When the last record that was sent was written.
+    written_ms: Option<u64>,
+}
+
+impl LiveAllowance {
+    /// A feed that has had nothing to send may save up this much, for the burst that follows a stall.
+    const MAX_BALANCE_US: i64 = 500_000;
+    /// No message costs more, since the heads' clocks may jump.
+    const MAX_STEP_MS: u64 = 250;
+
+    fn top_up(&mut self, now: Time) {
+        let elapsed_us = (now - std::mem::replace(&mut self.topped_up, now)).as_micros() as i64;
+        self.balance_us = Self::MAX_BALANCE_US.min(self.balance_us + elapsed_us + elapsed_us / 4);
+    }
+
+    fn record_sent(&mut self, written_ms: u64, is_live: bool) {
+        let before_ms = self.written_ms.replace(written_ms).unwrap_or(written_ms);
+        if is_live {
+            let step_ms = written_ms.saturating_sub(before_ms).min(Self::MAX_STEP_MS);
+            self.balance_us = (self.balance_us - 1000 * step_ms as i64).max(-1000 * Self::MAX_STEP_MS as i64);
+        }
     }
 }
 
@@ -205,7 +226,9 @@ impl Feeds {
 
     /// A feed that was held up may not make up for it later, except as a backlog.
     pub fn tick(&mut self) {
-        self.0.values_mut().for_each(|feed| feed.live_bytes -= feed.live_bytes.max(0) / 8);
+        for feed in self.0.values_mut().filter(|feed| feed.drained.is_none() || !feed.fetched.is_empty()) {
+            feed.live.balance_us -= feed.live.balance_us.max(0) / 8;
+        }
     }
 
     pub fn hear_answer(&mut self, host: &mut Host, key: FeedKey, ticket: Ticket, answer: Answer) {
@@ -231,13 +254,11 @@ impl Feed {
             sent: pull.received,
             allowed: 0,
             first_epoch: if pull.region == host.origin { FirstEpoch::Closed } else { FirstEpoch::Unknown },
-            closed: (Epoch(0), host.now),
             next: pull.from,
             fetched: VecDeque::new(),
             fetched_bytes: 0,
             record_bytes: 0,
-            live_bytes: 0,
-            grown_bytes: live_growth(host, pull.subject),
+            live: LiveAllowance { balance_us: 0, topped_up: host.now, written_ms: None },
             granted: TokenBucket::default(),
             granted_bytes_per_s: 0,
             heard: host.now,
@@ -252,18 +273,13 @@ impl Feed {
 
     /// Reads ahead, and sends what is live. Returns whether the feed can go on.
     fn pump(&mut self, host: &mut Host, key: FeedKey) -> bool {
-        let grown_bytes = live_growth(host, key.1);
-        let growth = grown_bytes.wrapping_sub(std::mem::replace(&mut self.grown_bytes, grown_bytes));
-        self.live_bytes = self.live_bytes.saturating_add_unsigned(growth + growth / 4);
+        self.live.top_up(host.now);
         while self.fetch(host, key) {
-            let is_overdue = !key.1.history && host.now - self.closed.1 >= MAX_EPOCH_DELAY;
-            if !(self.is_ready(host)
-                && (self.live_bytes > 0 || is_overdue || self.is_finishing_first_epoch()))
-            {
+            let is_live = (self.live.balance_us > 0 && !key.1.history) || self.is_finishing_first_epoch();
+            if !(is_live && self.is_ready(host)) {
                 return true;
             }
-            let bytes = self.send_message(host, key, MESSAGE_BYTES, true);
-            self.live_bytes = self.live_bytes.saturating_sub_unsigned(bytes).max(-(MESSAGE_BYTES as i64));
+            self.send_message(host, key, MESSAGE_BYTES, true);
         }
         false
     }
@@ -384,9 +400,7 @@ impl Feed {
         host.record_sent(subject.stream.lane, if is_live { bytes } else { 0 });
         let last = records.last().expect("the caller has seen a record");
         let next = last.index() + 1;
-        if last.summary().closed > self.closed.0 {
-            self.closed = (last.summary().closed, host.now);
-        }
+        self.live.record_sent(last.summary().wall_ms, is_live);
         let from = std::mem::replace(&mut self.next, next);
         let end = self.until.min(host.store.tip(subject.stream).position.index);
         let pacing = Pacing {
@@ -409,15 +423,6 @@ fn describe_missing(host: &Host, stream: Stream, first: Index) -> Status {
     let beyond_tip = host.store.tip(stream).position.index + 1..=Index::MAX;
     let gap = host.store.gaps(stream).chain([beyond_tip]).find(|gap| gap.contains(&first));
     gap.map_or(Status::Missing, |gap| Status::Lacks { first, last: *gap.end() })
-}
-
-/// How much of the stream has come to this node as live traffic. History never does.
-fn live_growth(host: &Host, Subject { stream, history }: Subject) -> u64 {
-    match (history, stream.origin == host.origin) {
-        (true, _) => 0,
-        (false, true) => host.store.grown_bytes(stream),
-        (false, false) => host.scheduler.live_bytes(stream),
-    }
 }
 
 pub(super) fn size(records: &[Record]) -> u64 {

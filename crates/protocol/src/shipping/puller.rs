@@ -133,9 +133,6 @@ impl Puller {
     }
 
     pub fn handle_pacing(&mut self, host: &mut Host, Pacing { is_live, backlog_bytes }: Pacing, bytes: u64) {
-        if is_live {
-            host.scheduler.record_received_live(self.subject.stream, bytes);
-        }
         if self.source.0 != host.origin {
             host.scheduler.record_received_backlog(if is_live { 0 } else { bytes });
             self.backlog_bytes = backlog_bytes;
