@@ -1,6 +1,7 @@
 //! The delay-based controller that paces class 4, and the token bucket that holds a sender to its rate.
 //!
-//! Signal:   a standing queue of over 2 ms in front of class 2, which is growing.
+//! Signal:   a growing queue in front of class 2 that is above the target. That is 2 ms, or up to 8 ms on a
+//!           machine whose readings are noisy even without class 4.
 //! Decrease: to 4/5 of what class 4 was really using.
 //! Increase: to a margin above what it is using. The margin grows with the time since the last queue,
 //!           as in CUBIC, so the rate lingers near the last limit and then leaves it quickly.
@@ -11,7 +12,12 @@ use std::time::Duration;
 
 use sennit_wire::Time;
 
-const TARGET_DELAY: Duration = Duration::from_millis(2);
+const MIN_TARGET: Duration = Duration::from_millis(2);
+const MAX_TARGET: Duration = Duration::from_millis(8);
+/// On shared VMs, one reading in a hundred is this many times the mean.
+const NOISE_FACTOR: u32 = 5;
+/// About how many ticks the noise is averaged over.
+const NOISE_TICKS: u32 = 50;
 /// Repair must end, however busy the node is.
 const MIN_BYTES_PER_S: u64 = 1 << 20;
 const FIRST_BYTES_PER_S: u64 = 32 << 20;
@@ -30,6 +36,8 @@ pub(super) struct Pacer {
     pub bytes_per_s: u64,
     /// The signal at the last tick.
     pub delay: Duration,
+    /// The mean signal while class 4 is too slow to be its cause.
+    noise: Duration,
     used_bytes_per_s: f64,
     /// Since the last tick.
     bytes: u64,
@@ -42,6 +50,7 @@ impl Default for Pacer {
         Self {
             bytes_per_s: FIRST_BYTES_PER_S,
             delay: Duration::ZERO,
+            noise: Duration::ZERO,
             used_bytes_per_s: 0.0,
             bytes: 0,
             ticked: Time::default(),
@@ -60,8 +69,12 @@ impl Pacer {
         let memory = SMOOTHING.as_secs_f64();
         let bytes = self.used_bytes_per_s * memory + std::mem::take(&mut self.bytes) as f64;
         self.used_bytes_per_s = bytes / (memory + elapsed);
+        if self.used_bytes_per_s < 2.0 * MIN_BYTES_PER_S as f64 {
+            self.noise = (self.noise * (NOISE_TICKS - 1) + delay.min(MAX_TARGET)) / NOISE_TICKS;
+        }
+        let target = (NOISE_FACTOR * self.noise).clamp(MIN_TARGET, MAX_TARGET);
         // One reading may last for several ticks, and a queue that is shrinking needs no second cut.
-        let is_growing = delay > std::mem::replace(&mut self.delay, delay).max(TARGET_DELAY);
+        let is_growing = delay > std::mem::replace(&mut self.delay, delay).max(target);
 
         // A queue that class 4 had no part in says nothing of the rate that it could have.
         if is_growing && self.used_bytes_per_s > MIN_BYTES_PER_S as f64 / 2.0 {
@@ -69,7 +82,7 @@ impl Pacer {
             self.bytes_per_s =
                 self.bytes_per_s.min((self.used_bytes_per_s * 0.8) as u64).max(MIN_BYTES_PER_S);
             self.congested_at = Some(now);
-        } else if delay <= TARGET_DELAY {
+        } else if delay <= target {
             let calm = self.congested_at.map_or(RAMP, |at| RAMP.min(now - at));
             let margin = calm.div_duration_f64(RAMP) / 2.0;
             self.bytes_per_s = self.bytes_per_s.max((self.used_bytes_per_s * (1.0 + margin)) as u64);
@@ -130,6 +143,18 @@ mod tests {
             }
         }
         (carried_bytes / (500.0 * TICK_S * bytes_per_s), longest)
+    }
+
+    #[test]
+    fn noise_that_class_4_does_not_cause_does_not_stop_it() {
+        let (mut pacer, mut random) = (Pacer::default(), fastrand::Rng::with_seed(1));
+        for tick in 1..=500 {
+            // Exponential with a mean of 1.5 ms, much as on busy VMs. Class 4 begins after two seconds.
+            let delay = Duration::from_secs_f64(-0.0015 * (1.0 - random.f64()).ln());
+            pacer.record(if tick > 100 { pacer.bytes_per_s.min(200 << 20) / 50 } else { 0 });
+            pacer.tick(Time(tick * 20_000_000), delay);
+        }
+        assert!(pacer.bytes_per_s > 100 << 20, "{}", pacer.bytes_per_s);
     }
 
     #[test]
