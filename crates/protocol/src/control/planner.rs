@@ -67,6 +67,11 @@ pub(super) struct Planner {
     balance: Balance,
 }
 
+/// How many nodes may lose all of their lanes for being slow: a quarter, as in LogDevice.
+fn max_set_aside(map: &Map) -> usize {
+    (map.present_nodes().count() / 4).max(1)
+}
+
 impl Planner {
     pub fn new(host: &Host) -> Self {
         let (orders, changed, opening_grace, complaints, standstills, probations) = Default::default();
@@ -229,14 +234,16 @@ impl Planner {
         let alive = roll.all_alive(host).filter(|(it, _)| !map.is_forgotten(it.node) && !is_deaf(it.node));
         let mut scene =
             Scene { host, roll, alive: alive.map(|(it, _)| (it.node, it)).collect(), fit: BTreeSet::new() };
-        let is_fit = |node: &NodeId| {
-            map.service(*node) == Some(Service::Serving)
-                && scene.heartbeat(*node).is_some_and(|it| !it.health.leaving)
-                && self.full_at.get(node).is_none_or(|at| host.now - *at >= FULL_DISK_HOLD_DOWN)
-                && !map.set_aside.contains(node)
-        };
+        let is_fit = |node: &NodeId| self.is_willing(&scene, map, *node) && !map.set_aside.contains(node);
         scene.fit = scene.alive.keys().copied().filter(is_fit).collect();
         scene
+    }
+
+    /// Whether the node is neither draining, stopping nor full.
+    fn is_willing(&self, scene: &Scene, map: &Map, node: NodeId) -> bool {
+        map.service(node) == Some(Service::Serving)
+            && scene.heartbeat(node).is_some_and(|it| !it.health.leaving)
+            && self.full_at.get(&node).is_none_or(|at| scene.host.now - *at >= FULL_DISK_HOLD_DOWN)
     }
 
     /// Sets aside the nodes that are slow, and takes back those that have served their probation.
@@ -261,7 +268,7 @@ impl Planner {
                 map.set_aside.remove(&node);
             }
         }
-        let room = (map.present_nodes().count() / 4).max(1).saturating_sub(map.set_aside.len());
+        let room = max_set_aside(map).saturating_sub(map.set_aside.len());
         let slow = slow_nodes(scene, &map.set_aside);
         for node in slow.into_iter().take(room) {
             reached!("a slow node was set aside");
@@ -333,9 +340,15 @@ impl Planner {
         }
         // A member that is slow, full or draining goes as soon as another can take its seat. They go one at a
         // time, so that some member always has the lane's keys.
+        // If many have held up lanes, the region is overloaded, and to crowd the rest would make it worse.
+        let is_overloaded = map.set_aside.len() > max_set_aside(map);
+        let should_go = |it: &Member| match map.set_aside.contains(&it.node) && is_overloaded {
+            true => !self.is_willing(scene, map, it.node),
+            false => !scene.fit.contains(&it.node),
+        };
         if members == *present
             && scene.is_settled(lane, placement)
-            && let Some(unfit) = members.iter().position(|member| !scene.fit.contains(&member.node))
+            && let Some(unfit) = members.iter().position(should_go)
             && let Some(recruit) = self.balance.recruit(scene, map, lane, &members, false)
         {
             reached!("a member that was slow, full or draining was replaced");
