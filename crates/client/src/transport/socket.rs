@@ -26,6 +26,14 @@ const TLS_HEADER_BYTES: usize = 5;
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
 
+/// An added connection begins in slow start. On a long link, each 100 KiB that it took early would hold up
+/// the stream for a round trip or more.
+#[cfg(target_os = "linux")]
+const MAX_ADDED_UNSENT_BYTES: u32 = 8 << 10;
+
+#[cfg(target_os = "linux")]
+const LARGE_WINDOW_BYTES: libc::c_int = 2 << 20;
+
 /// How soon the kernel starts to check on a caller whose machine may have vanished.
 const PROBE_AFTER: Duration = Duration::from_secs(60);
 
@@ -106,6 +114,30 @@ impl Socket {
         let tcp = self.tcp();
         *tcp = TcpStream::from_std(tcp.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
+    }
+
+    /// Lets the other end send a long link's worth at once. Linux starts a receive buffer at 128 KiB and grows
+    /// it with use, which takes seconds when each step is a long round trip.
+    ///
+    /// `SO_RCVBUF` would stop that growth for good, and most systems cap it at 208 KiB. Asking to be woken only
+    /// for a large read makes the kernel enlarge the buffer to hold it, and the buffer then stays that large.
+    pub(super) fn enlarge_window(&mut self) {
+        #[cfg(target_os = "linux")]
+        for bytes in [LARGE_WINDOW_BYTES, 1] {
+            use std::os::fd::AsRawFd;
+            let (fd, size) = (self.tcp().as_raw_fd(), size_of_val(&bytes) as libc::socklen_t);
+            #[expect(unsafe_code, reason = "this option has no safe interface")]
+            // SAFETY: the socket is open, and the pointer and the size are those of `bytes`.
+            unsafe {
+                libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_RCVLOWAT, (&raw const bytes).cast(), size);
+            }
+        }
+    }
+
+    /// Has the kernel take little more than it can send at once.
+    pub(super) fn shorten_queue(&mut self) {
+        #[cfg(target_os = "linux")]
+        SockRef::from(&*self.tcp()).set_tcp_notsent_lowat(MAX_ADDED_UNSENT_BYTES).ok();
     }
 
     /// Closes at once, so that the kernel does not go on trying to deliver stale bytes.

@@ -52,6 +52,7 @@ pub struct Stream {
     /// How reading ended. It is held back until all that came before has been delivered.
     ending: Option<io::Result<()>>,
     task: Option<Waker>,
+    has_large_windows: bool,
 }
 
 struct Connection {
@@ -94,7 +95,15 @@ impl Stream {
             idle_timer: None,
             ending: None,
             task: None,
+            has_large_windows: false,
         }
+    }
+
+    /// For a stream that may be sent much at once over a long link. Each connection may then hold megabytes
+    /// in the kernel, so the other end must be trusted.
+    pub fn enlarge_windows(&mut self) {
+        self.has_large_windows = true;
+        self.connections.iter_mut().for_each(|connection| connection.socket.enlarge_window());
     }
 
     pub fn connections(&self) -> usize {
@@ -107,8 +116,12 @@ impl Stream {
     }
 
     /// Adds a connection whose ticket has been accepted. It is dropped if the stream has enough.
-    pub fn add(&mut self, socket: Socket, permit: Option<Box<dyn Send>>) {
+    pub fn add(&mut self, mut socket: Socket, permit: Option<Box<dyn Send>>) {
         if self.connections.len() < MAX_CONNECTIONS {
+            socket.shorten_queue();
+            if self.has_large_windows {
+                socket.enlarge_window();
+            }
             self.connections.push(Connection::new(socket, State::Opening, permit));
             self.striper.add();
             self.reassembler.add();

@@ -61,7 +61,11 @@ impl Inbound {
             return;
         }
         let task = spawn_local(async move {
-            let connection = Connection::new(Stream::new(socket));
+            let mut stream = Stream::new(socket);
+            if channel == Channel::Bulk {
+                stream.enlarge_windows();
+            }
+            let connection = Connection::new(stream);
             let Err(broken) = tokio::select! {
                 biased;
                 ended = listen(&worker, from, &connection) => ended,

@@ -25,10 +25,6 @@ const BURST: Duration = Duration::from_millis(2);
 /// smaller chunks would then make it shorter still.
 const MIN_CHUNK_BYTES: usize = 16 << 10;
 
-/// A connection is given no more while its socket has yet to take this much. So a reader that takes
-/// nothing holds less here than it does in the kernel.
-const MAX_UNSENT_BYTES: usize = 64 << 10;
-
 #[derive(Debug)]
 pub struct Striper {
     connections: Vec<Outgoing>,
@@ -215,8 +211,9 @@ impl Striper {
 }
 
 impl Outgoing {
+    /// Whatever a slow connection holds delays the whole stream, so it is given one chunk at a time.
     fn has_room(&self) -> bool {
-        self.takes_chunks && self.unsent.len() < MAX_UNSENT_BYTES
+        self.takes_chunks && self.unsent.len() < MIN_CHUNK_BYTES
     }
 
     fn put_header(&mut self, tag: u8, body_bytes: usize, value: u32) {
