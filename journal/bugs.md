@@ -329,7 +329,7 @@ What was wrong, how it was found, and how it was fixed.
   which was blamed, and the next generation sent them again (seeds 21005574 and 21403366). Each such generation now doubles the next one's time.
   Test: `a_lane_opens_though_its_uncommitted_records_take_longer_than_a_failure_timeout_to_send`.
 - **S5 (late): a burst of 48 MiB in one epoch was paced as a backlog,** and nothing flowed for over a second (seeds 21501501, 21002813 and 21051965).
-  A feed now finishes an epoch unpaced once it has spent 250 ms on it. Test: `an_epoch_with_a_large_burst_is_not_paced_as_a_backlog_for_long`.
+  A feed now advances at least as fast as its stream was written ([131](131-shipping-on-noisy-machines.md)). Test: `an_epoch_with_a_large_burst_is_not_paced_as_a_backlog_for_long`.
 - **S6 (wrong answer): a client with stale routes said that a running region's folders were empty** (seed 21357692 and nine more).
   It timed its wait for `admin found` by the clock, and now counts answered pings. Test: `a_stalled_connection_does_not_count_as_waiting_for_the_region_to_be_founded`.
 - **S7 (low): routes that arrived late replaced a node's newer ones,** and appends were then retried for ever (seed 21156179). Only the simulator
