@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use sennit::{Client, Cluster, Lane, NodeId, Order, Origin, Status};
 
@@ -37,6 +37,8 @@ enum Command {
     Forget { node: String },
     /// Let a waiting lane of the region go on from the best log that it can find
     Overrule { lane: u16 },
+    /// End a rolling upgrade: move every node to the newest protocol version. It cannot be rolled back after this
+    Finalize,
     /// Tell all the other regions that one is destroyed, so that retention stops waiting for it
     Retire {
         #[arg(value_name = "REGION")]
@@ -105,6 +107,7 @@ impl Admin {
                 connect(target.origin(&cluster)?).await?.order(Order::Overrule(Lane(*lane))).await?;
                 eprintln!("lane {lane} is serving");
             }
+            Command::Finalize => self.finalize(target).await?,
             Command::Retire { destroyed } => {
                 let origin = origin_named(&cluster, destroyed)?;
                 if cluster.regions.len() == 1 {
@@ -120,6 +123,39 @@ impl Admin {
         Ok(())
     }
 
+    async fn finalize(&self, target: &Target) -> anyhow::Result<()> {
+        let clients = target.start_all()?;
+        let version = newest_common_version(&clients).await?;
+        let lagging = async || {
+            let status = Status::gather(&clients).await;
+            status
+                .members()
+                .filter(|node| node.version < Some(version))
+                .map(|node| node.name.clone())
+                .collect::<Vec<_>>()
+        };
+        if !lagging().await.is_empty() {
+            self.confirm(format!(
+                "the cluster will move to protocol version {version}. After that, an older program can neither \
+                 open a node's data nor join, so the upgrade cannot be rolled back"
+            ))?;
+            // One node is enough, since every message between nodes carries the version.
+            let client = &clients[usize::from(target.origin(&target.cluster()?)?.0)];
+            client.order(Order::Finalize(version)).await?;
+        }
+        let deadline = Instant::now() + ADMIN_TIMEOUT;
+        while let nodes @ [_, ..] = &lagging().await[..] {
+            ensure!(
+                Instant::now() < deadline,
+                "{} will follow once in touch with the others",
+                nodes.join(", ")
+            );
+            tokio::time::sleep(POLL_EVERY).await;
+        }
+        eprintln!("every node runs at protocol version {version}");
+        Ok(())
+    }
+
     fn confirm(&self, danger: String) -> anyhow::Result<()> {
         if self.yes { Ok(()) } else { Err(Exit::usage(format!("{danger}. To go ahead, add --yes"))) }
     }
@@ -131,6 +167,27 @@ fn node_named(cluster: &Cluster, name: &str) -> anyhow::Result<(Origin, NodeId)>
         let known: Vec<&str> = cluster.nodes().map(|(_, node)| node.name.as_str()).collect();
         Exit::usage(format!("there is no node {name}; the nodes are {}", known.join(", ")))
     })
+}
+
+/// Fails unless every node of every region answers, and all have programs that speak the same newest version.
+async fn newest_common_version(clients: &[Client]) -> anyhow::Result<u32> {
+    let reports =
+        futures::future::join_all(clients.iter().map(async |it| (it.origin(), it.reports().await))).await;
+    let answers = reports.iter().flat_map(|(_, nodes)| nodes).filter_map(|(_, report)| report.as_ref());
+    ensure!(
+        answers.map(|report| usize::from(report.routes.origins)).all(|regions| regions <= clients.len()),
+        "the cluster has a region that this cluster file lacks; use a newer one"
+    );
+    let status = Status::from_reports(clients[0].cluster(), &reports);
+    let names = |is_wanted: &dyn Fn(Option<u32>) -> bool| {
+        let nodes = status.members().filter(|node| is_wanted(node.max_version));
+        nodes.map(|node| node.name.as_str()).collect::<Vec<_>>().join(", ")
+    };
+    let newest = status.members().filter_map(|node| node.max_version).max().context("no node answers")?;
+    let (silent, old) = (names(&|version| version.is_none()), names(&|version| version < Some(newest)));
+    ensure!(silent.is_empty(), "every node must show that it has been upgraded; start or forget {silent}");
+    ensure!(old.is_empty(), "some nodes cannot speak protocol version {newest}; upgrade {old}");
+    Ok(newest)
 }
 
 /// Founds the regions whose nodes all have empty disks, unless another region knows better, or might.

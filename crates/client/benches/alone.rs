@@ -91,7 +91,7 @@ async fn serve(mut socket: TcpStream, history: Arc<History>) -> std::io::Result<
     socket.set_nodelay(true)?;
     let route = |lane: Lane| Route { generation: Generation(1), replicas: vec![NodeId(lane.0 % NODES)] };
     let (mut input, mut output) = (BytesMut::new(), Framer::default());
-    output.push(&Greeting::Welcome);
+    output.push(&Greeting::Welcome(PROTOCOL_VERSION));
     output.push(&Response::Routes(Box::new(Routes {
         lanes: LAYOUT.all_lanes().map(route).collect(),
         ..Routes::default()

@@ -129,7 +129,7 @@ impl Client {
     /// Says whether the order makes sense, without giving it.
     pub async fn check_order(&self, order: Order) -> Result<(), OrderError> {
         match order {
-            Order::Found | Order::Overrule(_) | Order::Retire(_) => Ok(()),
+            Order::Found | Order::Overrule(_) | Order::Retire(_) | Order::Finalize(_) => Ok(()),
             _ => GiveOrder::check(order, &self.reports().await),
         }
     }

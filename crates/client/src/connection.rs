@@ -8,8 +8,8 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::path::Path;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -20,8 +20,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use sennit_wire::frame::{self, Framer, Front, MAX_FRAME_BYTES};
 use sennit_wire::{
-    Caller, Cluster, Description, Greeting, Hello, JoinTicket, MAX_HELLO_BYTES, Malformed, NodeId, NodeInfo,
-    PROTOCOL_VERSION, Rejection, Response, Wire,
+    BASE_VERSION, Caller, Cluster, Description, Greeting, Hello, JoinTicket, MAX_HELLO_BYTES, Malformed,
+    NodeId, NodeInfo, Rejection, Response, VersionRange, Wire,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
@@ -115,7 +115,7 @@ impl Dialer {
 
     fn hello(&self, callee: NodeId, caller: Caller) -> Hello {
         let (cluster, layout) = (self.cluster.id, self.cluster.layout());
-        Hello { version: PROTOCOL_VERSION, cluster, layout, callee, caller }
+        Hello { versions: VersionRange::SUPPORTED, cluster, layout, callee, caller }
     }
 
     /// Opens one more connection for the stream that was given `ticket`.
@@ -148,13 +148,13 @@ pub async fn ask_for_cluster(
     match timeout(SILENCE, exchange(socket, hello)).await.or(Err(Failure::Silent))?? {
         Greeting::Described(description) => Ok(description),
         Greeting::Rejected(rejection) => Err(Failure::Rejected(rejection)),
-        Greeting::Welcome => Err(Malformed("it did not describe its cluster").into()),
+        Greeting::Welcome(_) => Err(Malformed("it did not describe its cluster").into()),
     }
 }
 
 async fn exchange(mut socket: Socket, hello: Hello) -> Result<Greeting, Failure> {
     let mut chunks = VecDeque::new();
-    frame_all([hello], &mut chunks);
+    frame_all(BASE_VERSION, [hello], &mut chunks);
     socket.write_all(&chunks.make_contiguous().concat()).await?;
     socket.flush().await?;
     let mut buffer = BytesMut::new();
@@ -174,7 +174,7 @@ async fn connect(shared: &Shared, dialer: &Arc<Dialer>, node: &NodeInfo) -> Resu
     let stream = SharedStream(Mutex::new(Stream::new(dialer.call(node).await?)));
     let hello = dialer.hello(node.id, Caller::Client { token: dialer.token.clone() });
     let join = |ticket| dialer.clone().join(node.clone(), ticket);
-    let heard = AtomicBool::new(false);
+    let (heard, version) = (AtomicBool::new(false), OnceLock::new());
     let watch = async {
         loop {
             sleep(SILENCE).await;
@@ -186,8 +186,8 @@ async fn connect(shared: &Shared, dialer: &Arc<Dialer>, node: &NodeInfo) -> Resu
     let input = Input { socket: &stream, buffer: BytesMut::new(), read_bytes: MIN_READ_BYTES, heard: &heard };
     tokio::select! {
         biased;
-        failure = send(shared, node.id, hello, &stream) => failure,
-        failure = receive(shared, node.id, input) => failure,
+        failure = send(shared, node.id, hello, &version, &stream) => failure,
+        failure = receive(shared, node.id, &version, input) => failure,
         error = poll_fn(|context| stream.0.lock().poll_as_caller(context, join)) => Err(error.into()),
         failure = watch => failure,
     }
@@ -206,10 +206,11 @@ async fn send(
     shared: &Shared,
     node: NodeId,
     hello: Hello,
+    version: &OnceLock<u32>,
     stream: &SharedStream,
 ) -> Result<Infallible, Failure> {
     let (mut requests, mut chunks) = (Vec::new(), VecDeque::<Bytes>::new());
-    frame_all([hello], &mut chunks);
+    frame_all(BASE_VERSION, [hello], &mut chunks);
     loop {
         while !chunks.is_empty() {
             let write = |context: &mut Context| {
@@ -232,24 +233,29 @@ async fn send(
             }
         }
         poll_fn(|context| Pin::new(&mut *stream.0.lock()).poll_flush(context)).await?;
-        poll_fn(|context| {
+        let version = poll_fn(|context| {
             let mut state = shared.state.lock();
             let line = state.lines.entry(node).or_default();
-            if line.queue.is_empty() {
+            let Some(version) = version.get().filter(|_| !line.queue.is_empty()) else {
                 line.waker = Some(context.waker().clone());
                 return Poll::Pending;
-            }
+            };
             std::mem::swap(&mut line.queue, &mut requests);
-            Poll::Ready(())
+            Poll::Ready(*version)
         })
         .await;
-        frame_all(requests.drain(..), &mut chunks);
+        frame_all(version, requests.drain(..), &mut chunks);
     }
 }
 
-fn frame_all(messages: impl IntoIterator<Item = impl Wire>, chunks: &mut VecDeque<Bytes>) {
+/// A request that the node is too old for is dropped, as if it were lost, and goes through once the node is upgraded.
+fn frame_all(version: u32, messages: impl IntoIterator<Item = impl Wire>, chunks: &mut VecDeque<Bytes>) {
     FRAMER.with_borrow_mut(|framer| {
-        messages.into_iter().for_each(|message| _ = framer.push(&message));
+        for message in messages {
+            if let Err(too_new) = framer.push_at(version, &message) {
+                tracing::warn!(%too_new, version, "a node is too old for a request");
+            }
+        }
         chunks.extend(framer.drain());
     });
 }
@@ -296,23 +302,31 @@ impl<R: AsyncRead + Unpin> Input<'_, R> {
 async fn receive(
     shared: &Shared,
     node: NodeId,
+    agreed: &OnceLock<u32>,
     mut input: Input<'_, impl AsyncRead + Unpin>,
 ) -> Result<Infallible, Failure> {
-    match Greeting::from_bytes(input.next(MAX_HELLO_BYTES).await?)? {
-        Greeting::Welcome => {}
+    let version = match Greeting::from_bytes(input.next(MAX_HELLO_BYTES).await?)? {
+        Greeting::Welcome(version) if VersionRange::SUPPORTED.contains(version) => {
+            *agreed.get_or_init(|| version)
+        }
+        Greeting::Welcome(_) => {
+            return Err(Malformed("it chose a protocol version that was not offered").into());
+        }
         Greeting::Rejected(rejection) => return Err(Failure::Rejected(rejection)),
         Greeting::Described(_) => return Err(Malformed("it described its cluster unasked").into()),
-    }
+    };
     shared.with(|state, now| {
-        state.lines.entry(node).or_default().failure = None;
+        let line = state.lines.entry(node).or_default();
+        line.failure = None;
+        line.waker.iter().for_each(Waker::wake_by_ref);
         state.machine.handle_connected(now, node);
         state.machine.advance(now);
     });
     let mut responses = Vec::new();
     loop {
-        responses.push(Response::from_bytes(input.next(MAX_FRAME_BYTES).await?)?);
+        responses.push(Response::from_bytes_at(input.next(MAX_FRAME_BYTES).await?, version)?);
         while let Front::Message(message) = frame::take(&mut input.buffer, MAX_FRAME_BYTES)? {
-            responses.push(Response::from_bytes(message)?);
+            responses.push(Response::from_bytes_at(message, version)?);
         }
         let may_name_nodes = responses.iter().any(|response| matches!(response, Response::Routes(_)));
         let connecting = shared.with(|state, now| {

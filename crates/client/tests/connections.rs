@@ -21,7 +21,7 @@ impl Peer {
     }
 
     async fn welcome(listener: &TcpListener) -> Self {
-        let mut peer = Self::accept(listener, Greeting::Welcome).await;
+        let mut peer = Self::accept(listener, Greeting::Welcome(PROTOCOL_VERSION)).await;
         let lanes = vec![Route { generation: Generation(1), replicas: vec![NodeId(1)] }; 2];
         peer.say(Response::Routes(Box::new(Routes { version: (1, 1), lanes, ..Routes::default() }))).await;
         peer.say(Response::Pong { clock: Stamp::ZERO, birth: 1 }).await;

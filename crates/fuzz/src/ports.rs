@@ -17,7 +17,7 @@ use sennit::ClientOptions;
 use sennit_node::provision::{self, ADMIN_TOKEN_FILE, Site};
 use sennit_node::{Node, NodeConfig};
 use sennit_wire::frame::Framer;
-use sennit_wire::{Caller, Cluster, Greeting, Hello, NodeInfo, PROTOCOL_VERSION, Wire};
+use sennit_wire::{Caller, Cluster, Greeting, Hello, NodeInfo, PROTOCOL_VERSION, VersionRange, Wire};
 use tempfile::TempDir;
 
 use crate::{Samples, Tally, Target, mutate};
@@ -71,14 +71,15 @@ fn attack_door(_: &Samples, random: &mut Rng, tally: &mut Tally) {
     let (cluster, callee) = (&victim.cluster, victim.info().id);
     let hellos = [Caller::Client { token: Some(victim.token.clone()) }, Caller::Node(callee)].map(|caller| {
         framed(&Hello {
-            version: PROTOCOL_VERSION,
+            versions: VersionRange::SUPPORTED,
             cluster: cluster.id,
             layout: cluster.layout(),
             callee,
             caller,
         })
     });
-    let (welcome, malformed) = (Greeting::Welcome, Greeting::Rejected(sennit_wire::Rejection::Malformed));
+    let (welcome, malformed) =
+        (Greeting::Welcome(PROTOCOL_VERSION), Greeting::Rejected(sennit_wire::Rejection::Malformed));
     for _ in 0..INPUTS_PER_CASE {
         let mutant = mutate::sealed(&hellos[random.usize(..2)], &hellos[1], random);
         let mut stream = victim.call(&victim.info().address);

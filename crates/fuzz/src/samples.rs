@@ -9,8 +9,8 @@ use sennit_protocol::PeerMessage;
 use sennit_storage::MemoryDisk;
 use sennit_wire::frame::Framer;
 use sennit_wire::{
-    Append, Body, Caller, Grants, Greeting, Hello, NodeId, Order, PROTOCOL_VERSION, Rejection, Request,
-    Response, Token, TopicDefinition, TopicId, Wire,
+    Append, Body, Caller, Grants, Greeting, Hello, NodeId, Order, Rejection, Request, Response, Token,
+    TopicDefinition, TopicId, VersionRange, Wire,
 };
 
 use crate::cluster::{self, Rig, Tap};
@@ -54,10 +54,10 @@ impl Samples {
         let (cluster, user) = (cluster::file(), &mut rig.users[0]);
         let token = Token { grants: Grants::everything(), secret: Bytes::from_static(&[7; 16]) };
         for caller in [Caller::Node(NodeId(1)), Caller::Client { token: Some(token.to_string()) }] {
-            let (version, layout) = (PROTOCOL_VERSION, cluster.layout());
+            let (versions, layout) = (VersionRange::SUPPORTED, cluster.layout());
             self.value(
                 "greeting",
-                &Hello { version, cluster: cluster.id, layout, callee: NodeId(0), caller },
+                &Hello { versions, cluster: cluster.id, layout, callee: NodeId(0), caller },
             );
         }
         self.value("greeting", &Greeting::Rejected(Rejection::Version(2)));

@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
-use sennit_wire::{Cluster, NodeInfo, Origin, RunId};
+use sennit_wire::{Cluster, NodeInfo, Origin, RunId, VersionRange};
 use tokio::sync::watch;
 
 use crate::engine::inbox::Inbox;
@@ -22,6 +22,8 @@ pub struct Host {
     pub origin: Origin,
     pub me: NodeInfo,
     pub run: RunId,
+    /// The server's [version](sennit_protocol::Server::version), as of its last round.
+    pub version: AtomicU32,
     /// The way to the engine.
     pub inbox: Inbox,
     /// The bytes of clients' large requests that have only partly arrived.
@@ -43,6 +45,11 @@ pub struct Host {
 }
 
 impl Host {
+    /// The versions that another node may speak. It must be able to read what this one sends.
+    pub fn peer_versions(&self) -> VersionRange {
+        VersionRange::at_least(self.version.load(Ordering::Relaxed))
+    }
+
     pub async fn stopped(&self) {
         self.stopping.subscribe().wait_for(|stopping| *stopping).await.ok();
     }

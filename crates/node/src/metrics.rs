@@ -226,7 +226,7 @@ impl Scrape {
         ]
     }
 
-    fn gauges(&self) -> [(&str, &str, f64); 29] {
+    fn gauges(&self) -> [(&str, &str, f64); 31] {
         let Report { disk, replicas, routes, controller, history, scheduler, peak_rss_bytes, .. } =
             &self.report;
         let wanted = usize::from(controller.replicas_wanted);
@@ -234,6 +234,8 @@ impl Scrape {
         let slots = replicas.iter().flat_map(|replica| &replica.slots);
         let waiting = replicas.iter().filter(|replica| replica.waiting.is_some()).count();
         [
+            ("protocol_version", "The protocol version that it runs at", self.report.version.into()),
+            ("max_protocol_version", "The newest that its program speaks", self.report.max_version.into()),
             ("replicas", "Lanes that this node holds", replicas.len() as f64),
             (
                 "heads",

@@ -90,6 +90,7 @@ impl Node {
             origin,
             me: info,
             run,
+            version: server.version().into(),
             inbox: Default::default(),
             partial_requests: Pool::new(MAX_PARTIAL_REQUEST_BYTES, metrics.pool("partial_request_bytes")),
             invitations: Default::default(),

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, Found, Query, Space, Store, Ticket};
 use sennit_wire::{
-    Cluster, Damage, Lane, Layout, NodeId, Origin, Position, Response, Stream, Summary, Time, Totals,
+    Cluster, Damage, Lane, Layout, NodeId, Origin, PROTOCOL_VERSION, Position, Response, Stream, Summary,
+    Time, Totals,
 };
 
 use crate::addresses::AddressBook;
@@ -82,6 +83,24 @@ impl Host {
         before / period_ms != now / period_ms
     }
 
+    /// The protocol version that this node writes and sends to other nodes. What a version adds is used only once this
+    /// has reached it.
+    pub fn version(&self) -> u32 {
+        self.store.version()
+    }
+
+    /// Like a Raft term, the version travels in every message and only rises. An operator raises it at one node, once
+    /// all can speak it, and so no node meets anything of a version before it has moved to it.
+    pub fn follow_version(&mut self, version: u32) {
+        if self.version() < version && version <= PROTOCOL_VERSION {
+            tracing::info!(
+                version,
+                "moving to a new protocol version, which older programs cannot open or join"
+            );
+            self.store.raise_version(version);
+        }
+    }
+
     /// Whether this node's lanes must refuse appends.
     pub fn is_disk_full(&self) -> bool {
         self.store.space() != Space::Plenty || self.backlog.spare_bytes(&self.store) == 0
@@ -143,7 +162,7 @@ impl Host {
                 true => self.scheduler.timing_for(self.now, to, message.channel() == Channel::Data),
                 false => Timing::default(),
             };
-            let message = PeerMessage { birth: self.birth(), timing, message };
+            let message = PeerMessage { version: self.version(), birth: self.birth(), timing, message };
             self.outputs.push_back(Output::Peer { to, message });
         }
     }

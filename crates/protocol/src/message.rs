@@ -1,7 +1,10 @@
 //! All that goes into a server and comes out of it.
 
 use sennit_storage::{Done, Failure, Job};
-use sennit_wire::{Generation, Lane, NodeId, NodeInfo, Origin, Principal, Request, Response, Time, Wire};
+use sennit_wire::{
+    Decoder, Encoder, Generation, Lane, Malformed, NodeId, NodeInfo, Origin, Principal, Request, Response,
+    Schema, Time, Wire,
+};
 
 use crate::control::ControlMessage;
 use crate::head::HeadMessage;
@@ -60,8 +63,10 @@ pub enum Output {
 }
 
 /// A message between servers. It may be lost, repeated or delayed.
-#[derive(Clone, Debug, Wire)]
+#[derive(Clone, Debug)]
 pub struct PeerMessage {
+    /// What the sender [runs at](crate::Server::version), and encodes this at.
+    pub(crate) version: u32,
     /// Of the sender's region. One that is made anew has the same node ids, and counts generations afresh.
     pub(crate) birth: u64,
     pub(crate) timing: Timing,
@@ -88,6 +93,26 @@ pub enum Channel {
     Data,
     /// Copies of committed records. Their order does not matter.
     Bulk,
+}
+
+impl Wire for PeerMessage {
+    fn describe(schema: &mut Schema) {
+        <(u64, (Timing, Message))>::describe(schema);
+    }
+
+    fn encode(&self, out: &mut Encoder) {
+        out.versioned(self.version, |out| {
+            (self.birth, self.timing).encode(out);
+            self.message.encode(out);
+        });
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        input.versioned(|input| {
+            let (birth, timing) = Wire::decode(input)?;
+            Ok(Self { version: input.version(), birth, timing, message: Message::decode(input)? })
+        })
+    }
 }
 
 impl PeerMessage {

@@ -5,15 +5,21 @@ use std::hint::black_box;
 
 use bytes::Bytes;
 use sennit_storage::RecoveredLane;
-use sennit_wire::{Cluster, Decoder, Schema, Wire};
+use sennit_wire::{Cluster, Decoder, PROTOCOL_VERSION, Schema, Wire};
 
 use crate::Tuning;
+use crate::atomic::Step;
 use crate::control::HardState;
 use crate::lane::{Change, State};
 
 pub fn state(bytes: &Bytes) -> bool {
-    State::from_bytes(bytes.clone())
-        .map(|state| black_box((state.to_bytes(), state.agreements.into_open().holds().count())))
+    State::from_versioned_bytes(bytes.clone())
+        .map(|state| {
+            black_box((
+                state.to_versioned_bytes(PROTOCOL_VERSION),
+                state.agreements.into_open().holds().count(),
+            ))
+        })
         .is_ok()
 }
 
@@ -32,7 +38,8 @@ pub fn changes(bytes: &Bytes) -> bool {
 
 /// For a simulator's fault model: whether a disk gives back every idempotency key that its lane's state names.
 pub fn has_all_keys(recovered: &RecoveredLane) -> bool {
-    let mut state = recovered.state.clone().and_then(|it| State::from_bytes(it).ok()).unwrap_or_default();
+    let mut state =
+        recovered.state.clone().and_then(|it| State::from_versioned_bytes(it).ok()).unwrap_or_default();
     recovered.records.iter().all(|record| state.apply_record(record, &Tuning::default()).is_ok())
         && state.keys.missing_runs().all(|name| recovered.attachments.contains_key(&name.0))
 }
@@ -44,6 +51,11 @@ pub fn map(bytes: &Bytes, cluster: &Cluster) -> bool {
 /// Lists what a server keeps on disk, for the test that holds a released format still.
 pub fn describe(schema: &mut Schema) {
     State::describe(schema);
-    Change::describe(schema);
     HardState::describe(schema);
+}
+
+/// The same for what is encoded with no label, and so can never gain a field.
+pub fn describe_unversioned(schema: &mut Schema) {
+    Change::describe(schema);
+    Step::describe(schema);
 }

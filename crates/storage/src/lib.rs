@@ -40,8 +40,8 @@ mod writer;
 
 pub use disk::{Capacity, Disk, FileDisk, MemoryDisk};
 pub use error::{Failure, OpenError};
+pub use format::describe as describe_format;
 pub use format::identity::Identity;
-pub use format::{VERSION as FORMAT_VERSION, describe as describe_format};
 pub use job::{Done, Job, Queue, Scratch};
 pub use options::Options;
 pub use query::{Answer, Found, Query, Ticket, Want};

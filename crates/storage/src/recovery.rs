@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::{io, vec};
 
 use bytes::Bytes;
-use sennit_wire::{Index, Lane, Origin, Record, Stream, Wire};
+use sennit_wire::{Index, Lane, MIN_PROTOCOL_VERSION, Origin, Record, Stream, Wire};
 
 use crate::catalog::{Catalog, Segment};
 use crate::format::index::Directory;
@@ -94,8 +94,9 @@ pub fn recover(
     }
     // An older program must refuse the folder from before anything is written that it cannot read.
     // Should this file be lost, the label that opens each new segment has the same effect.
-    if version != Some(VERSION) {
-        blob::write_file(disk, names::IDENTITY, &identity.label())?;
+    let labelled = version.unwrap_or(0).max(MIN_PROTOCOL_VERSION);
+    if version != Some(labelled) {
+        blob::write_file(disk, names::IDENTITY, &identity.label(labelled))?;
     }
     // A crash loop would otherwise leave one of these behind at every turn.
     for slot in torn.into_iter().filter(|_| base.is_some()) {
@@ -128,6 +129,12 @@ pub fn recover(
         replay.scan(disk, sealed(id, log_bytes))?;
     }
     packs.load_before(u64::MAX, &mut replay)?;
+    replay.version = replay.version.max(labelled);
+    if replay.version > VERSION {
+        return Err(OpenError::Version(replay.version));
+    } else if replay.version > labelled {
+        blob::write_file(disk, names::IDENTITY, &identity.label(replay.version))?;
+    }
     let trims_files: Vec<_> = files.keys().filter_map(|name| names::trims_number(name)).collect();
     for name in trims_files.iter().copied().map(names::trims_name) {
         disk.sync(&name)?;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
-use sennit_wire::{Index, Lane, Origin, Position, Record, Stream};
+use sennit_wire::{Index, Lane, Origin, Position, Record, Stream, take_number};
 
 use crate::catalog::{Catalog, Segment};
 use crate::format::MAX_NUMBER;
@@ -35,6 +35,8 @@ pub struct Replay {
     /// be written again, so that each segment can once more be scanned alone.
     pub strays: Vec<Record>,
     pub damage: u64,
+    /// The highest that the log has named.
+    pub version: u32,
 }
 
 impl Replay {
@@ -81,6 +83,10 @@ impl Replay {
 
     fn learn(&mut self, fact: Fact) {
         match fact {
+            Fact::Opening(label) => {
+                self.version = self.version.max(take_number(&mut &label[..]).unwrap_or(0))
+            }
+            Fact::Version(version) => self.version = self.version.max(version),
             Fact::Note(note) => self.recovered.note = Some(note),
             Fact::Commit(lane, position) => self.prove(lane, position),
             Fact::Snapshot { lane, tip, state } if tip.index() < MAX_NUMBER => {

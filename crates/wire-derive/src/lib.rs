@@ -1,36 +1,36 @@
 //! `#[derive(Wire)]`: a struct is its fields in order, and an enum is its variant's number, then
 //! that variant's fields. Reordering either changes the format.
+//!
+//! `#[wire(since = N)]` marks what protocol version N added, and may go anywhere in the list:
+//!
+//! - Below that version a field is not written, and reads as its default.
+//! - Below that version a variant cannot be written. It is numbered after all older variants.
 
 use proc_macro2::TokenStream;
 use quote::{format_ident, quote};
-use syn::{Data, DeriveInput, Fields, parse_macro_input};
+use syn::{Attribute, Data, DataEnum, DeriveInput, Fields, LitInt, parse_macro_input};
 
 /// Implements `sennit_wire::Wire`.
-#[proc_macro_derive(Wire)]
+#[proc_macro_derive(Wire, attributes(wire))]
 pub fn derive_wire(input: proc_macro::TokenStream) -> proc_macro::TokenStream {
-    let input = parse_macro_input!(input as DeriveInput);
+    implement(&parse_macro_input!(input as DeriveInput)).unwrap_or_else(syn::Error::into_compile_error).into()
+}
+
+fn implement(input: &DeriveInput) -> syn::Result<TokenStream> {
     let name = &input.ident;
-    let (encode, decode) = match &input.data {
+    let Code { encode, decode, describe } = match &input.data {
         Data::Struct(data) => {
-            let Shape { pattern, encode, decode } = shape(&data.fields);
-            (quote!(let Self #pattern = self; #encode), quote!(Ok(Self #decode)))
+            let (pattern, Code { encode, decode, describe }) = for_fields(&data.fields)?;
+            Code {
+                encode: quote!(let Self #pattern = self; #encode),
+                decode: quote!(Ok(Self #decode)),
+                describe: group("struct", name, describe),
+            }
         }
-        Data::Enum(data) => {
-            let arms = data.variants.iter().zip(0u8..).map(|(variant, tag)| {
-                let (variant, Shape { pattern, encode, decode }) = (&variant.ident, shape(&variant.fields));
-                (
-                    quote!(Self::#variant #pattern => { out.byte(#tag); #encode }),
-                    quote!(#tag => Ok(Self::#variant #decode),),
-                )
-            });
-            let (encodes, decodes): (Vec<_>, Vec<_>) = arms.unzip();
-            let unknown = quote!(Err(::sennit_wire::Malformed(concat!("unknown ", stringify!(#name)))));
-            (quote!(match self { #(#encodes)* }), quote!(match input.byte()? { #(#decodes)* _ => #unknown }))
-        }
-        Data::Union(_) => return quote!(compile_error!("a union has no encoding");).into(),
+        Data::Enum(data) => for_variants(name, data)?,
+        Data::Union(_) => return Err(syn::Error::new_spanned(name, "a union has no encoding")),
     };
-    let describe = describe(&input);
-    quote! {
+    Ok(quote! {
         impl ::sennit_wire::Wire for #name {
             fn describe(schema: &mut ::sennit_wire::Schema) { #describe }
 
@@ -42,40 +42,79 @@ pub fn derive_wire(input: proc_macro::TokenStream) -> proc_macro::TokenStream {
                 input: &mut ::sennit_wire::Decoder,
             ) -> ::core::result::Result<Self, ::sennit_wire::Malformed> { #decode }
         }
-    }
-    .into()
+    })
 }
 
-/// The body of `Wire::describe`.
-fn describe(input: &DeriveInput) -> TokenStream {
-    let group = |kind, name: &syn::Ident, parts| quote!(schema.group(#kind, stringify!(#name), |schema| { let _ = &schema; #parts }););
-    let fields = |fields: &Fields| {
-        let types = fields.iter().map(|field| &field.ty);
-        quote!(#(<#types as ::sennit_wire::Wire>::describe(schema);)*)
-    };
-    match &input.data {
-        Data::Struct(data) => group("struct", &input.ident, fields(&data.fields)),
-        Data::Enum(data) => {
-            let variants = data.variants.iter().map(|it| group("variant", &it.ident, fields(&it.fields)));
-            group("enum", &input.ident, variants.collect())
-        }
-        Data::Union(_) => TokenStream::new(),
-    }
-}
-
-/// How to take one list of fields apart, write it, and read it back.
-struct Shape {
-    pattern: TokenStream,
+/// One part of each of the three methods.
+struct Code {
     encode: TokenStream,
     decode: TokenStream,
+    describe: TokenStream,
 }
 
-fn shape(fields: &Fields) -> Shape {
+fn for_variants(name: &syn::Ident, data: &DataEnum) -> syn::Result<Code> {
+    let variants = data.variants.iter().map(|variant| Ok((since(&variant.attrs)?, variant)));
+    let mut variants = variants.collect::<syn::Result<Vec<_>>>()?;
+    variants.sort_by_key(|(since, _)| *since);
+    let (mut encodes, mut decodes, mut describes) = (Vec::new(), Vec::new(), TokenStream::new());
+    for ((since, variant), tag) in variants.into_iter().zip(0u8..) {
+        let (pattern, Code { encode, decode, describe }) = for_fields(&variant.fields)?;
+        let (variant, path) = (&variant.ident, format!("{name}::{}", variant.ident));
+        let require = since.map(|since| quote!(out.require_version(#since, #path);));
+        encodes.push(quote!(Self::#variant #pattern => { #require out.byte(#tag); #encode }));
+        decodes.push(quote!(#tag => Ok(Self::#variant #decode),));
+        let describe = group("variant", variant, describe);
+        describes.extend(match since {
+            Some(since) => quote!(schema.variant_since(#since, |schema| { #describe });),
+            None => describe,
+        });
+    }
+    let unknown = quote!(Err(::sennit_wire::Malformed(concat!("unknown ", stringify!(#name)))));
+    Ok(Code {
+        encode: quote!(match self { #(#encodes)* }),
+        decode: quote!(match input.byte()? { #(#decodes)* _ => #unknown }),
+        describe: group("enum", name, describes),
+    })
+}
+
+/// The pattern that takes a list of fields apart, and the code for them.
+fn for_fields(fields: &Fields) -> syn::Result<(TokenStream, Code)> {
     let members: Vec<_> = fields.members().collect();
     let bindings: Vec<_> = (0..members.len()).map(|number| format_ident!("field_{number}")).collect();
-    Shape {
-        pattern: quote!({ #(#members: #bindings),* }),
-        encode: quote!(#(::sennit_wire::Wire::encode(#bindings, out);)*),
-        decode: quote!({ #(#members: ::sennit_wire::Wire::decode(input)?),* }),
+    let (mut encodes, mut decodes, mut describes) = (TokenStream::new(), Vec::new(), TokenStream::new());
+    for (field, binding) in fields.iter().zip(&bindings) {
+        let field_type = &field.ty;
+        let encode = quote!(::sennit_wire::Wire::encode(#binding, out););
+        let decode = quote!(::sennit_wire::Wire::decode(input)?);
+        let describe = quote!(<#field_type as ::sennit_wire::Wire>::describe);
+        if let Some(since) = since(&field.attrs)? {
+            encodes.extend(quote!(if out.version() >= #since { #encode }));
+            decodes.push(quote!(if input.version() >= #since { #decode } else { Default::default() }));
+            describes.extend(quote!(schema.field_since(#since, #describe);));
+        } else {
+            encodes.extend(encode);
+            decodes.push(decode);
+            describes.extend(quote!(#describe(schema);));
+        }
     }
+    let code = Code { encode: encodes, decode: quote!({ #(#members: #decodes),* }), describe: describes };
+    Ok((quote!({ #(#members: #bindings),* }), code))
+}
+
+fn group(kind: &str, name: &syn::Ident, parts: TokenStream) -> TokenStream {
+    quote!(schema.group(#kind, stringify!(#name), |schema| { let _ = &schema; #parts });)
+}
+
+fn since(attributes: &[Attribute]) -> syn::Result<Option<u32>> {
+    let mut since = None;
+    for attribute in attributes.iter().filter(|attribute| attribute.path().is_ident("wire")) {
+        attribute.parse_nested_meta(|meta| {
+            if !meta.path.is_ident("since") {
+                return Err(meta.error("expected `since = N`"));
+            }
+            since = Some(meta.value()?.parse::<LitInt>()?.base10_parse()?);
+            Ok(())
+        })?;
+    }
+    Ok(since)
 }

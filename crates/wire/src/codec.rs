@@ -7,13 +7,17 @@ use std::ops::{Deref, DerefMut};
 use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
 
-use crate::Schema;
+use crate::{BASE_VERSION, PROTOCOL_VERSION, Schema, TooNew};
 
 /// Payloads at least this long are passed by reference. Copying a shorter one is cheaper.
 const SHARE_BYTES: usize = 2048;
 
 /// The most items that a decoder reserves room for on the word of a length prefix.
 const RESERVE_ITEMS: usize = 256;
+
+/// Comes before the version of a value that has one above the base. It is zero spelled in two bytes, which begins no
+/// number, and so no value of the base version.
+const VERSION_MARKER: [u8; 2] = [0x80, 0];
 
 const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
 
@@ -39,6 +43,7 @@ pub trait Wire: Sized {
         schema.leaf::<Self>();
     }
 
+    /// Encodes at the base version, for a value whose type never gains a field.
     fn to_bytes(&self) -> Bytes {
         let mut out = Encoder::default();
         self.encode(&mut out);
@@ -47,9 +52,23 @@ pub trait Wire: Sized {
 
     /// Decodes a value that fills `bytes` exactly.
     fn from_bytes(bytes: Bytes) -> Result<Self, Malformed> {
-        let mut input = Decoder::new(bytes);
-        let value = Self::decode(&mut input)?;
-        if input.remaining() > 0 { Err(Malformed("trailing bytes")) } else { Ok(value) }
+        Self::from_bytes_at(bytes, BASE_VERSION)
+    }
+
+    /// The same, at the version that a connection has agreed on.
+    fn from_bytes_at(bytes: Bytes, version: u32) -> Result<Self, Malformed> {
+        Decoder { version, ..Decoder::new(bytes) }.finish(Self::decode)
+    }
+
+    /// Encodes at `version`, with a label that says so.
+    fn to_versioned_bytes(&self, version: u32) -> Bytes {
+        let mut out = Encoder::default();
+        out.versioned(version, |out| self.encode(out));
+        out.into_bytes()
+    }
+
+    fn from_versioned_bytes(bytes: Bytes) -> Result<Self, Malformed> {
+        Decoder::new(bytes).finish(|input| input.versioned(Self::decode))
     }
 }
 
@@ -117,13 +136,59 @@ pub fn take_u32(input: &mut &[u8]) -> Result<u32, Malformed> {
 }
 
 /// Collects an encoding as a list of chunks, ready for a vectored write.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Encoder {
     pub(crate) chunks: Vec<Bytes>,
     pub(crate) open: BytesMut,
+    version: u32,
+    /// A variant that was written at a version that lacks it. Such bytes are never handed over.
+    pub(crate) too_new: Option<TooNew>,
+}
+
+impl Default for Encoder {
+    fn default() -> Self {
+        Self { chunks: Vec::new(), open: BytesMut::new(), version: BASE_VERSION, too_new: None }
+    }
 }
 
 impl Encoder {
+    #[inline]
+    pub fn version(&self) -> u32 {
+        self.version
+    }
+
+    /// Has `encode` write at a version that the reader knows by other means.
+    #[inline]
+    pub fn at_version(&mut self, version: u32, encode: impl FnOnce(&mut Self)) {
+        let outer = std::mem::replace(&mut self.version, version);
+        encode(self);
+        self.version = outer;
+    }
+
+    /// Has `encode` write at a version, after a label for [`Decoder::versioned`]. The base version needs none.
+    #[inline]
+    pub fn versioned(&mut self, version: u32, encode: impl FnOnce(&mut Self)) {
+        if version > BASE_VERSION {
+            self.open.extend_from_slice(&VERSION_MARKER);
+            self.varint(version.into());
+        }
+        self.at_version(version, encode);
+    }
+
+    #[inline]
+    pub fn require_version(&mut self, since: u32, variant: &'static str) {
+        if self.version < since {
+            self.too_new = Some(TooNew { variant, since });
+        }
+    }
+
+    #[inline]
+    fn assert_readable(&self) {
+        if let Some(too_new) = self.too_new {
+            panic!("V1: a value was written that an older node could not read: {too_new}");
+        }
+    }
+
     #[inline]
     pub fn byte(&mut self, byte: u8) {
         self.open.put_u8(byte);
@@ -153,6 +218,7 @@ impl Encoder {
 
     /// Hands over all that has been encoded as one piece, which shares its buffer with those that follow.
     pub fn split(&mut self) -> Bytes {
+        self.assert_readable();
         if self.chunks.is_empty() { self.open.split().freeze() } else { std::mem::take(self).into_bytes() }
     }
 
@@ -162,17 +228,19 @@ impl Encoder {
 
     /// Hands over all that has been encoded, and leaves the encoder ready for more.
     pub fn drain(&mut self) -> impl Iterator<Item = Bytes> + '_ {
+        self.assert_readable();
         self.close_chunk();
         self.chunks.drain(..)
     }
 
     /// Hands over all that has been encoded as one piece, and leaves the encoder with room for as much again.
     pub fn take_bytes(&mut self) -> Bytes {
-        let next = Self { chunks: Vec::new(), open: BytesMut::with_capacity(self.open.len() * 3 / 2) };
+        let next = Self { open: BytesMut::with_capacity(self.open.len() * 3 / 2), ..Self::default() };
         std::mem::replace(self, next).into_bytes()
     }
 
     pub fn into_bytes(mut self) -> Bytes {
+        self.assert_readable();
         if self.chunks.is_empty() {
             return self.open.freeze();
         }
@@ -192,11 +260,46 @@ impl Encoder {
 pub struct Decoder {
     bytes: Bytes,
     at: usize,
+    version: u32,
 }
 
 impl Decoder {
     pub fn new(bytes: Bytes) -> Self {
-        Self { bytes, at: 0 }
+        Self { bytes, at: 0, version: BASE_VERSION }
+    }
+
+    #[inline]
+    pub fn version(&self) -> u32 {
+        self.version
+    }
+
+    /// Has `decode` read what [`Encoder::versioned`] wrote.
+    #[inline]
+    pub fn versioned<T>(
+        &mut self,
+        decode: impl FnOnce(&mut Self) -> Result<T, Malformed>,
+    ) -> Result<T, Malformed> {
+        let version = self.take(|input| match input.strip_prefix(&VERSION_MARKER) {
+            Some(rest) => {
+                *input = rest;
+                take_number(input)
+            }
+            None => Ok(BASE_VERSION),
+        })?;
+        if version > PROTOCOL_VERSION {
+            return Err(Malformed("it is of a later protocol version"));
+        }
+        let outer = std::mem::replace(&mut self.version, version);
+        let value = decode(self);
+        self.version = outer;
+        value
+    }
+
+    /// Has `decode` read a value that fills the rest of the input.
+    #[inline]
+    fn finish<T>(mut self, decode: impl FnOnce(&mut Self) -> Result<T, Malformed>) -> Result<T, Malformed> {
+        let value = decode(&mut self)?;
+        if self.remaining() > 0 { Err(Malformed("trailing bytes")) } else { Ok(value) }
     }
 
     pub fn remaining(&self) -> usize {
@@ -324,7 +427,7 @@ impl<T: Wire + Default + PartialEq> Wire for Trailing<T> {
     }
 }
 
-/// A field that was added to the end of a stored value. It is always written, so more may follow it, and
+/// A field that version 0.3 added to the end of a stored value. Later ones are marked `#[wire(since)]`. It is always written, so more may follow it, and
 /// it reads as its default from bytes that end before it. The value that it ends must fill its input.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Added<T>(pub T);

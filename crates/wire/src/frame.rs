@@ -9,7 +9,7 @@
 use bytes::{Buf, Bytes, BytesMut};
 use crc_fast::{CrcAlgorithm, Digest};
 
-use crate::{Encoder, Malformed, Wire, checksum};
+use crate::{BASE_VERSION, Encoder, Malformed, TooNew, Wire, checksum};
 
 pub const PREFIX_BYTES: usize = 8;
 
@@ -29,8 +29,17 @@ pub struct Framer {
 impl Framer {
     /// Returns the size of the frame.
     pub fn push(&mut self, message: &impl Wire) -> usize {
-        message.encode(&mut self.message);
-        let Encoder { chunks, open } = &mut self.message;
+        self.push_at(BASE_VERSION, message).expect("V1: nothing is sent that an older node could not read")
+    }
+
+    /// The same, at the version that a connection has agreed on. After an error, nothing has been pushed.
+    pub fn push_at(&mut self, version: u32, message: &impl Wire) -> Result<usize, TooNew> {
+        self.message.at_version(version, |out| message.encode(out));
+        if let Some(too_new) = self.message.too_new {
+            self.message = Encoder::default();
+            return Err(too_new);
+        }
+        let Encoder { chunks, open, .. } = &mut self.message;
         let length = chunks.iter().map(Bytes::len).sum::<usize>() + open.len();
         let sum = if chunks.is_empty() {
             checksum(open)
@@ -48,7 +57,7 @@ impl Framer {
         chunks.drain(..).for_each(|chunk| self.frames.raw(&chunk));
         self.frames.open.extend_from_slice(open);
         open.clear();
-        PREFIX_BYTES + length
+        Ok(PREFIX_BYTES + length)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,9 +1,7 @@
-//! The first frame in each direction of every connection.
+//! The first frame in each direction of every connection. These types never gain a field, since they come before
+//! the two sides have agreed on a version.
 
-use crate::{ClusterId, Layout, NodeId, Origin, Wire};
-
-/// The version of everything that crosses a socket.
-pub const PROTOCOL_VERSION: u32 = 4;
+use crate::{ClusterId, Layout, NodeId, Origin, PROTOCOL_VERSION, VersionRange, Wire};
 
 /// The port of an address that names none.
 pub const DEFAULT_PORT: u16 = 7400;
@@ -11,12 +9,12 @@ pub const DEFAULT_PORT: u16 = 7400;
 /// The most that a node reads from a caller whom it has not yet accepted.
 pub const MAX_HELLO_BYTES: usize = 4096;
 
-/// Sent by the caller, which need not wait for the answer before sending more.
+/// Sent by the caller. A node need not wait for the answer before sending more, since its messages carry their version.
 ///
-/// The version comes first and always will, so that it can be read when the rest cannot.
+/// The versions come first and always will, so that they can be read when the rest cannot.
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Hello {
-    pub version: u32,
+    pub versions: VersionRange,
     pub cluster: ClusterId,
     pub layout: Layout,
     /// The node that the caller means to reach.
@@ -52,7 +50,8 @@ pub struct JoinTicket(pub u64, pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum Greeting {
-    Welcome,
+    /// With the highest version that both sides speak.
+    Welcome(u32),
     /// The connection is closed after this.
     Rejected(Rejection),
     /// The answer to [`Caller::Discovery`], once its token has been accepted. The connection is closed after this.
@@ -71,7 +70,7 @@ impl Hello {
     /// The caller does not know the cluster, the layout or the callee yet, so the node ignores them.
     pub fn discovery(token: Option<String>) -> Self {
         Self {
-            version: PROTOCOL_VERSION,
+            versions: VersionRange::SUPPORTED,
             cluster: ClusterId(0),
             layout: Layout { shards: 0, lanes: 0, max_entry_bytes: 0 },
             callee: NodeId(0),
@@ -83,7 +82,10 @@ impl Hello {
 /// Why a node refused a connection.
 #[derive(Clone, Debug, PartialEq, Eq, Wire, thiserror::Error)]
 pub enum Rejection {
-    #[error("the node speaks protocol version {0}; upgrade the older side")]
+    /// The two sides share no version. The node names the nearest that it has.
+    #[error(
+        "the node speaks protocol version {0}, and this program's newest is {PROTOCOL_VERSION}; upgrade the older side"
+    )]
     Version(u32),
     #[error("the node belongs to another cluster; check the addresses in the cluster file")]
     OtherCluster,

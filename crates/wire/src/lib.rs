@@ -28,6 +28,7 @@ mod tagging;
 mod time;
 mod token;
 mod topic;
+mod version;
 
 pub use append::*;
 pub use bookmark::*;
@@ -51,3 +52,4 @@ pub use tagging::*;
 pub use time::*;
 pub use token::*;
 pub use topic::*;
+pub use version::*;

@@ -5,6 +5,9 @@ use crate::{Damage, Epoch, Generation, Lane, NodeId, Origin, Routes, Shard, Summ
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Report {
     pub node: NodeId,
+    /// The protocol version that it writes and sends to other nodes, and the newest that its program could.
+    pub version: u32,
+    pub max_version: u32,
     /// The node's wall clock.
     pub wall_ms: u64,
     /// These three are filled in by the process around the protocol.

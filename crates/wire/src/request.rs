@@ -197,6 +197,8 @@ pub enum Order {
     Found,
     /// Lets the region go on without a node that is down, until it returns or is enlisted.
     Exclude(NodeId),
+    /// Moves the whole cluster to this protocol version, for good. Every node must already be able to speak it.
+    Finalize(u32),
 }
 
 /// Where a region's lanes are.

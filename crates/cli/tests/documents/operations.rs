@@ -64,6 +64,7 @@ fn every_recipe_works_as_it_is_written() {
         add,
         drain,
         restart,
+        finalize,
         replace,
         relocate,
         free,
@@ -79,7 +80,7 @@ fn every_recipe_works_as_it_is_written() {
     operator
         .terminal
         .run("for disk in machines/central-{1..4}/disk; do install -D <(echo 48MiB) $disk; done");
-    for recipe in [deploy, add, drain, restart] {
+    for recipe in [deploy, add, drain, restart, finalize] {
         operator.follow(&recipe);
     }
 

@@ -12,7 +12,7 @@ use sennit::{
     Until,
 };
 use sennit_lab::cluster::{CLUSTER_FILE, LocalCluster, Plan};
-use sennit_storage::FORMAT_VERSION;
+use sennit_wire::{MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
@@ -46,7 +46,7 @@ async fn folders_of_this_program_are_read_back_and_written_to() {
     let is_kept = is_recording() && releases().all(|release| release != package);
     let folders = if is_kept { recorded(&format!("disk-{package}")) } else { scratch.path().join("disk") };
     record(&folders).await;
-    fs::write(folders.join(version::SCHEMA_FILE), version::schema()).unwrap();
+    fs::write(folders.join(version::SCHEMA_FILE), version::schema(PROTOCOL_VERSION)).unwrap();
     read_back_and_write_to(&folders).await;
 }
 
@@ -78,7 +78,11 @@ async fn read_back_and_write_to(folders: &Path) {
         assert_eq!(client.reports().await[0].1.as_ref().unwrap().disk.damage_found, 0, "{ADVICE}");
     }
     for node in cluster.nodes() {
-        assert_eq!(version::of_folder(&node.data), FORMAT_VERSION, "an older program would open the folder");
+        assert_eq!(
+            version::of_folder(&node.data),
+            MIN_PROTOCOL_VERSION,
+            "an older program would open the folder"
+        );
     }
 }
 

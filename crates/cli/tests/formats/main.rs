@@ -1,7 +1,7 @@
 //! What a release wrote to disks and sockets is checked in here, and must still be understood.
 //!
-//! When one of these fails, the change has broken running clusters: undo it, or raise the format's
-//! version and go on reading the old one. Only while a version is unreleased, record it again with
+//! When one of these fails, the change has broken running clusters: undo it, or follow
+//! "Changing a message" in CONTRIBUTING.md. Only while a version is unreleased, record it again with
 //!
 //! ```sh
 //! SENNIT_RECORD=1 cargo test -p sennit-cli --test formats

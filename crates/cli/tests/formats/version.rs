@@ -1,33 +1,41 @@
-//! The disk format's version must rise whenever the format differs from the one that a release wrote
-//! under that number. Otherwise that release would open the folder, and misread it.
+//! At the version that a release spoke, every message and stored value must have the structure that it had then.
+//! Otherwise an upgrade could not roll, and that release would open a newer folder and misread it.
 
 use std::fs;
 use std::path::Path;
 
-use sennit_storage::FORMAT_VERSION;
-use sennit_wire::{Header, Record, Schema, Wire, take_number};
+use sennit_protocol::{PeerMessage, stored};
+use sennit_wire::{
+    BASE_VERSION, Bookmark, Context, Greeting, Header, Hello, PROTOCOL_VERSION, Record, Request, Response,
+    Schema, Token, TopicDefinition, Wire, take_number,
+};
 
 use crate::{recorded, releases, wire};
 
-/// Kept with each release's folders, from 0.3 on.
+/// Kept with each release's folders, from 0.3 on. Its first line is the newest version that the release spoke.
 pub const SCHEMA_FILE: &str = "schema.txt";
 
 #[test]
-fn the_version_has_risen_if_the_format_is_not_what_a_release_wrote() {
+fn what_a_release_spoke_is_still_spoken() {
     for release in releases() {
         let folders = recorded(&format!("disk-{release}"));
-        let version = of_folder(&folders.join("east-1"));
-        assert!(version <= FORMAT_VERSION, "{release} wrote version {version}");
-        if version == FORMAT_VERSION {
-            let released = fs::read_to_string(folders.join(SCHEMA_FILE)).unwrap_or_default();
-            if let Some(line) = first_difference(&released, &schema()) {
+        if of_folder(&folders.join("east-1")) >= BASE_VERSION {
+            let released = fs::read_to_string(folders.join(SCHEMA_FILE)).unwrap();
+            let version = released.lines().next().unwrap().parse().unwrap();
+            if let Some(line) = first_difference(&released, &schema(version)) {
                 panic!(
-                    "the disk format differs from that of {release}, at line {line} of its {SCHEMA_FILE}; \
-                     raise VERSION in crates/storage/src/format/mod.rs"
+                    "version {version} differs from that of {release}, at line {line} of its {SCHEMA_FILE}; \
+                     see \"Changing a message\" in CONTRIBUTING.md"
                 );
             }
         }
     }
+}
+
+#[test]
+fn what_is_encoded_with_no_version_has_gained_no_field() {
+    let text = Schema::text_at(u32::MAX, describe_unversioned);
+    assert!(!text.contains(Schema::LATER_FIELD), "add a variant instead; see CONTRIBUTING.md\n{text}");
 }
 
 #[test]
@@ -51,14 +59,23 @@ fn an_added_variant_is_a_difference_and_a_rename_is_not() {
 }
 
 /// The structure of all that is derived, and a sample of the records that are encoded by hand.
-pub fn schema() -> String {
+pub fn schema(version: u32) -> String {
     let hex = |record: &Record| record.bytes().iter().map(|byte| format!("{byte:02x}")).collect::<String>();
-    text_of(|schema| {
-        sennit_storage::describe_format(schema);
-        sennit_protocol::stored::describe(schema);
-        Header::describe(schema);
+    let text = Schema::text_at(version, |schema| {
+        describe_unversioned(schema);
+        stored::describe(schema);
+        <(PeerMessage, (Request, Response))>::describe(schema);
         schema.group(&hex(&wire::record()), "a record", |_| {});
-    })
+    });
+    format!("{version}\n{text}")
+}
+
+fn describe_unversioned(schema: &mut Schema) {
+    sennit_storage::describe_format(schema);
+    stored::describe_unversioned(schema);
+    <(Header, TopicDefinition)>::describe(schema);
+    <(Hello, Greeting)>::describe(schema);
+    <(Token, (Context, Bookmark))>::describe(schema);
 }
 
 pub fn of_folder(data: &Path) -> u32 {
@@ -67,9 +84,7 @@ pub fn of_folder(data: &Path) -> u32 {
 }
 
 fn text_of(describe: impl FnOnce(&mut Schema)) -> String {
-    let mut schema = Schema::default();
-    describe(&mut schema);
-    schema.into_text()
+    Schema::text_at(PROTOCOL_VERSION, describe)
 }
 
 /// The number of the first line that differs in more than its name.

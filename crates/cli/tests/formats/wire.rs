@@ -68,7 +68,8 @@ impl Samples {
 
 fn greetings(samples: &mut Samples) {
     let layout = Layout { shards: 400, lanes: 16, max_entry_bytes: 1 << 20 };
-    let hello = |caller| Hello { version: 1, cluster: CLUSTER, layout, callee: NodeId(2), caller };
+    let versions = VersionRange { max: 5, min: 4 };
+    let hello = |caller| Hello { versions, cluster: CLUSTER, layout, callee: NodeId(2), caller };
     samples.frames(
         "hello",
         [Caller::Client { token: Some("token".into()) }, Caller::Node(NodeId(9))].map(hello),
@@ -79,13 +80,13 @@ fn greetings(samples: &mut Samples) {
     samples.frames("unknown-ticket", [Greeting::Rejected(Rejection::UnknownTicket)]);
     let congested = Signal::Congested { bytes_per_s: 4_000_000 };
     samples.frames("signal", [congested, Signal::Invitation(ticket), Signal::Open, Signal::Close]);
-    samples.frames("discovery", [Hello { version: 1, ..Hello::discovery(Some("token".into())) }]);
+    samples.frames("discovery", [Hello { versions, ..Hello::discovery(Some("token".into())) }]);
     let description = Description { origin: Origin(1), cluster_toml: "shards = 400".into() };
     samples.frames("description", [Greeting::Described(description)]);
     use Rejection::*;
     let rejections =
         [Version(2), OtherCluster, OtherLayout, OtherNode(NodeId(9)), Unauthenticated, Crowded, Malformed];
-    samples.frames("greeting", [Greeting::Welcome].into_iter().chain(rejections.map(Greeting::Rejected)));
+    samples.frames("greeting", [Greeting::Welcome(4)].into_iter().chain(rejections.map(Greeting::Rejected)));
 }
 
 fn requests(samples: &mut Samples) {

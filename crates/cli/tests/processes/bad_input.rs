@@ -6,7 +6,7 @@ use bytes::BytesMut;
 use sennit_wire::frame::{self, Framer, Front};
 use sennit_wire::{
     Caller, Cluster, ClusterId, Context, Epoch, Greeting, Hello, Lane, NodeId, PROTOCOL_VERSION, Rejection,
-    Stamp, Wire,
+    Stamp, VersionRange, Wire,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -34,7 +34,7 @@ async fn strangers_and_malformed_frames_are_turned_away() {
     let rig = Rig::one_region(|_| {}).await.loaded().await;
     let cluster = rig.cluster.cluster();
     let hello = || Hello {
-        version: PROTOCOL_VERSION,
+        versions: VersionRange::SUPPORTED,
         cluster: cluster.id,
         layout: cluster.layout(),
         callee: NodeId(1),
@@ -42,7 +42,10 @@ async fn strangers_and_malformed_frames_are_turned_away() {
     };
     let layout = Cluster { shards: 7, ..cluster.clone() }.layout();
     for (bytes, rejection) in [
-        (framed(&Hello { version: 999, ..hello() }), Rejection::Version(PROTOCOL_VERSION)),
+        (
+            framed(&Hello { versions: VersionRange { max: 999, min: 998 }, ..hello() }),
+            Rejection::Version(PROTOCOL_VERSION),
+        ),
         (framed(&Hello { cluster: ClusterId(1), ..hello() }), Rejection::OtherCluster),
         (
             framed(&Hello { cluster: ClusterId(1), caller: Caller::Node(NodeId(2)), ..hello() }),

@@ -91,6 +91,7 @@ impl GiveOrder {
             Order::Exclude(node) => controller.excluded.contains(&node),
             // Until a lane has committed a record, a power cut could undo the founding.
             Order::Found => report.replicas.iter().any(|replica| replica.tip.position.index > 0),
+            Order::Finalize(version) => report.version >= version,
             Order::Forget(node) => controller.forgotten.contains(&node),
             Order::Retire(origin) => {
                 report.regions.iter().any(|region| region.origin == origin && region.retired)

@@ -86,6 +86,9 @@ pub struct NodeStatus {
     pub region: String,
     pub up: bool,
     pub pid: Option<u32>,
+    /// The protocol version that it runs at, and the newest that its program speaks.
+    pub version: Option<u32>,
+    pub max_version: Option<u32>,
     pub address: String,
     pub http: Option<String>,
     pub draining: bool,
@@ -212,8 +215,28 @@ impl Status {
                 status.lag.push(lag);
             }
         }
+        status.warnings.extend(status.describe_upgrade());
         status.judge();
         status
+    }
+
+    /// The nodes that count: all but the forgotten, and those of retired regions.
+    pub fn members(&self) -> impl Iterator<Item = &NodeStatus> {
+        let is_retired = |name: &String| self.regions.iter().any(|it| it.name == *name && it.retired);
+        self.nodes.iter().filter(move |node| !node.forgotten && !is_retired(&node.region))
+    }
+
+    fn describe_upgrade(&self) -> Option<String> {
+        let running = self.members().filter_map(|node| node.version).min()?;
+        let newest = self.members().filter_map(|node| node.max_version).max().filter(|it| *it > running)?;
+        let ready = self.members().filter(|node| node.max_version == Some(newest)).count();
+        let progress = match self.members().count() {
+            all if all == ready => format!("every node can speak {newest}; see `sennit admin finalize`"),
+            all => format!("{ready} of {all} nodes can speak {newest}"),
+        };
+        Some(format!(
+            "an upgrade is under way: the cluster runs at protocol version {running}, and {progress}"
+        ))
     }
 
     /// Whether a drain of the node is complete: it is a replica of no lane, and its history has a full set of copies

@@ -297,6 +297,8 @@ impl<'a> Region<'a> {
             region: self.name.clone(),
             up: report.is_some(),
             pid: report.map(|report| report.pid),
+            version: report.map(|report| report.version),
+            max_version: report.map(|report| report.max_version),
             address: info.address.clone(),
             http: info.http.clone(),
             draining: controller.draining.contains(&info.id),

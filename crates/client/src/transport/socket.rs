@@ -91,7 +91,7 @@ impl Socket {
         let mut greeting = vec![0; prefix.length];
         self.read_exact(&mut greeting).await.ok()?;
         prefix.verify(&greeting).ok()?;
-        (Greeting::from_bytes(greeting.into()) == Ok(Greeting::Welcome)).then_some(self)
+        matches!(Greeting::from_bytes(greeting.into()), Ok(Greeting::Welcome(_))).then_some(self)
     }
 
     /// Whether part of a TLS record has arrived. None of it can be read until the rest has.

@@ -9,6 +9,7 @@ mod offload;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use sennit_protocol::{Output, Server};
@@ -42,6 +43,7 @@ impl Engine {
         let mut alarm = pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             self.server.advance(now(self.started));
+            self.host.version.store(self.server.version(), Ordering::Relaxed);
             if let Some(ending) = self.send_outputs().await {
                 return ending;
             }

@@ -83,6 +83,7 @@ pub struct Clients {
 
 struct Client {
     id: ConnectionId,
+    version: u32,
     pass: Pass,
     holder: Holder,
     connection: Connection,
@@ -104,13 +105,14 @@ impl Clients {
     }
 
     pub fn serve(self: &Rc<Self>, id: ConnectionId, arrival: ClientArrival) {
-        let ClientArrival { mut socket, pass, holder, eviction, permit } = arrival;
+        let ClientArrival { mut socket, version, pass, holder, eviction, permit } = arrival;
         // The token may have been revoked since the door saw it.
         if !self.worker.host.tokens.honours(&pass.fingerprint) || socket.move_here().is_err() {
             return;
         }
         let client = Rc::new(Client {
             id,
+            version,
             pass,
             connection: Connection::new(Stream::new(socket)),
             outbox: Outbox::default(),
@@ -158,7 +160,12 @@ impl Clients {
 
     fn queue(&self, client: &Client, response: &Response, push: fn(&Outbox, Frame)) {
         let before = client.outbox.bytes();
-        push(&client.outbox, self.worker.frame(response));
+        match self.worker.frame_at(client.version, response) {
+            Ok(frame) => push(&client.outbox, frame),
+            Err(too_new) => {
+                warn!(client = client.id.0, %too_new, "dropped an answer that a client could not read")
+            }
+        }
         let headroom = self.headroom_bytes.get().checked_sub(client.outbox.bytes() - before);
         self.headroom_bytes.set(headroom.unwrap_or_else(|| self.shed_slowest()));
     }
@@ -254,7 +261,7 @@ impl Clients {
     /// does not grant it. The charge comes first, or many connections could each send a turn for free.
     async fn screen(&self, client: &Client, message: Bytes) -> Result<(), Malformed> {
         let (host, message_bytes) = (&self.worker.host, message.len());
-        let request = Request::from_bytes(message)?;
+        let request = Request::from_bytes_at(message, client.version)?;
         let charge = match request {
             Request::Report { .. } => REPORT_BYTES,
             _ => message_bytes + REQUEST_BYTES,

@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use sennit::transport::{Socket, Stream};
 use sennit_wire::frame::{PREFIX_BYTES, Prefix};
-use sennit_wire::{MAX_HELLO_BYTES, Malformed, Rejection};
+use sennit_wire::{MAX_HELLO_BYTES, Malformed, Rejection, VersionRange};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::time::error::Elapsed;
 
@@ -24,6 +24,8 @@ pub enum Broken {
     Dropped(&'static str),
     #[error(transparent)]
     Rejected(#[from] Rejection),
+    #[error("it speaks up to protocol version {theirs}, and this node needs {ours}; upgrade the older side")]
+    Incompatible { theirs: u32, ours: VersionRange },
     #[error(transparent)]
     Malformed(#[from] Malformed),
     #[error(transparent)]

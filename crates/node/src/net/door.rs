@@ -12,7 +12,7 @@ use futures::future::{AbortHandle, AbortRegistration};
 use sennit::transport::Socket;
 use sennit_protocol::Channel;
 use sennit_wire::{
-    Caller, Cluster, Description, Greeting, Hello, NodeId, PROTOCOL_VERSION, Rejection, Wire, take_number,
+    Caller, Cluster, Description, Greeting, Hello, NodeId, Rejection, VersionRange, Wire, take_number,
 };
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -119,11 +119,16 @@ impl Door {
     async fn admit(&self, tcp: TcpStream) -> Result<(), Broken> {
         let acceptor = self.host.tls.as_ref().map(|tls| &tls.acceptor);
         let connection = Connection::new(Socket::accept(tcp, acceptor).await?);
-        let judgement = match connection.receive_one().await {
-            Ok(hello) => self.judge(hello, &connection.socket()),
-            Err(Broken::Malformed(_)) => Err(Rejection::Malformed),
+        let negotiated = match connection.receive_one().await {
+            Ok(hello) => self.negotiate(hello),
+            Err(Broken::Malformed(_)) => Err(malformed()),
             Err(broken) => return Err(broken),
         };
+        let (hello, version) = match negotiated {
+            Ok(negotiated) => negotiated,
+            Err((rejection, reason)) => return reject(&connection, rejection).await.and(Err(reason)),
+        };
+        let judgement = self.judge(hello, &connection.socket());
         let guest = match judgement {
             Ok(Admission::Serve(guest)) => guest,
             Ok(Admission::Describe) => {
@@ -131,25 +136,27 @@ impl Door {
                 timeout(FAREWELL_TIMEOUT, connection.see_off()).await.ok();
                 return Ok(());
             }
-            Err(rejection) => {
-                send_one(&connection, &Greeting::Rejected(rejection.clone())).await?;
-                timeout(FAREWELL_TIMEOUT, connection.see_off()).await.ok();
-                return Err(rejection.into());
-            }
+            Err(rejection) => return reject(&connection, rejection.clone()).await.and(Err(rejection.into())),
         };
-        send_one(&connection, &Greeting::Welcome).await?;
+        send_one(&connection, &Greeting::Welcome(version)).await?;
         let switchboard = &self.host.switchboard;
         match guest {
             Guest::Client { pass, holder, eviction, permit } => {
                 let open = self.client_seats.used();
                 let serial = self.clients_so_far.replace(self.clients_so_far.get() + 1);
-                let arrival =
-                    ClientArrival { socket: connection.into_socket(), pass, holder, eviction, permit };
+                let arrival = ClientArrival {
+                    socket: connection.into_socket(),
+                    version,
+                    pass,
+                    holder,
+                    eviction,
+                    permit,
+                };
                 switchboard.hand_over_client(switchboard.number_client(serial, open), arrival).await;
             }
             Guest::Peer { node, seat } => {
                 let caller = Opening::from_bytes(connection.receive_one().await?)?;
-                let arrival = Arrival { socket: connection.into_socket(), caller, seat };
+                let arrival = Arrival { socket: connection.into_socket(), caller, version, seat };
                 switchboard.hand_over_peer(node, arrival).await;
                 switchboard.redial(node, &[Channel::Control, Channel::Data, Channel::Bulk]);
             }
@@ -161,13 +168,23 @@ impl Door {
         Ok(())
     }
 
-    fn judge(&self, hello: Bytes, socket: &Socket) -> Result<Admission, Rejection> {
+    /// Reads a hello, and agrees on a version. An error has what to tell the caller, and what to log.
+    fn negotiate(&self, bytes: Bytes) -> Result<(Hello, u32), (Rejection, Broken)> {
+        let max = take_number(&mut &bytes[..]).map_err(|_| malformed())?;
+        let hello = Hello::from_bytes(bytes).ok();
+        let ours = match hello.as_ref().map(|hello| &hello.caller) {
+            Some(Caller::Node(_) | Caller::JoiningNode { .. }) => self.host.peer_versions(),
+            _ => VersionRange::SUPPORTED,
+        };
+        // Release 0.2 sends one version, and then a hello of another shape.
+        let theirs = hello.as_ref().map_or(VersionRange { max, min: max }, |hello| hello.versions);
+        let refusal = |nearest| (Rejection::Version(nearest), Broken::Incompatible { theirs: max, ours });
+        let version = ours.negotiate(theirs).map_err(refusal)?;
+        Ok((hello.ok_or_else(malformed)?, version))
+    }
+
+    fn judge(&self, hello: Hello, socket: &Socket) -> Result<Admission, Rejection> {
         let host = &self.host;
-        let version: u32 = take_number(&mut &hello[..]).map_err(|_| Rejection::Malformed)?;
-        if version != PROTOCOL_VERSION {
-            return Err(Rejection::Version(PROTOCOL_VERSION));
-        }
-        let hello = Hello::from_bytes(hello).map_err(|_| Rejection::Malformed)?;
         if hello.cluster != host.cluster.id && !matches!(hello.caller, Caller::Discovery { .. }) {
             return Err(Rejection::OtherCluster);
         }
@@ -228,4 +245,14 @@ impl Door {
         let cluster = self.host.directory.update(Cluster { authority: None, ..self.host.cluster.clone() });
         Description { origin: self.host.origin, cluster_toml: cluster.to_toml() }
     }
+}
+
+fn malformed() -> (Rejection, Broken) {
+    (Rejection::Malformed, Rejection::Malformed.into())
+}
+
+async fn reject(connection: &Connection<Socket>, rejection: Rejection) -> Result<(), Broken> {
+    send_one(connection, &Greeting::Rejected(rejection)).await?;
+    timeout(FAREWELL_TIMEOUT, connection.see_off()).await.ok();
+    Ok(())
 }

@@ -39,6 +39,8 @@ pub type Errands = mpsc::Receiver<Vec<Errand>>;
 /// A client's connection that the door has let in.
 pub struct ClientArrival {
     pub socket: Socket,
+    /// The protocol version that was agreed.
+    pub version: u32,
     pub pass: Pass,
     pub holder: Holder,
     /// It fires when a pool evicts `holder`.
@@ -51,6 +53,8 @@ pub struct ClientArrival {
 pub struct Arrival<Caller> {
     pub socket: Socket,
     pub caller: Caller,
+    /// The highest protocol version that both sides speak.
+    pub version: u32,
     /// Its place among the connections that the node will hold.
     pub seat: OwnedSemaphorePermit,
 }

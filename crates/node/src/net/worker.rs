@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sennit_wire::Wire;
 use sennit_wire::frame::Framer;
+use sennit_wire::{TooNew, Wire};
 use smallvec::SmallVec;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -39,6 +39,13 @@ impl Worker {
         let mut framer = self.framer.borrow_mut();
         framer.push(message);
         framer.drain().collect()
+    }
+
+    /// The same for a client, at its connection's version.
+    pub fn frame_at(&self, version: u32, message: &impl Wire) -> Result<Frame, TooNew> {
+        let mut framer = self.framer.borrow_mut();
+        framer.push_at(version, message)?;
+        Ok(framer.drain().collect())
     }
 
     /// Wakes the engine once the other connections that are ready have had their turn.

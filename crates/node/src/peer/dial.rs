@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use sennit::transport::{Socket, Stream};
 use sennit_protocol::{Channel, Input};
-use sennit_wire::{Caller, Greeting, Hello, JoinTicket, MAX_HELLO_BYTES, NodeId, PROTOCOL_VERSION, Wire};
+use sennit_wire::{Caller, Greeting, Hello, JoinTicket, MAX_HELLO_BYTES, NodeId, Wire};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -107,7 +107,7 @@ async fn open_socket(host: &Host, to: NodeId, address: &str) -> Result<Socket, B
 
 fn hello(host: &Host, callee: NodeId, caller: Caller) -> Hello {
     Hello {
-        version: PROTOCOL_VERSION,
+        versions: host.peer_versions(),
         cluster: host.cluster.id,
         layout: host.cluster.layout(),
         callee,
@@ -180,7 +180,7 @@ impl Dialler {
         };
         let greeting = async {
             match Greeting::from_bytes(timeout(STEP_TIMEOUT, connection.receive_one()).await??)? {
-                Greeting::Welcome => Ok(()),
+                Greeting::Welcome(_) => Ok(()),
                 Greeting::Rejected(rejection) => Err(Broken::Rejected(rejection)),
                 Greeting::Described(_) => Err(Broken::Dropped("it described its cluster unasked")),
             }

@@ -47,7 +47,7 @@ impl Inbound {
     }
 
     pub fn serve(&mut self, from: NodeId, arrival: Arrival<Opening>) {
-        let Arrival { mut socket, caller: opening, seat } = arrival;
+        let Arrival { mut socket, caller: opening, version, seat } = arrival;
         let (worker, channel) = (self.worker.clone(), opening.channel);
         if let Some((known, task)) = self.newest.get(&(from, channel, opening.thread))
             && known.run == opening.run
@@ -68,7 +68,7 @@ impl Inbound {
             let connection = Connection::new(stream);
             let Err(broken) = tokio::select! {
                 biased;
-                ended = listen(&worker, from, &connection) => ended,
+                ended = listen(&worker, from, version, &connection) => ended,
                 ended = worker.host.invitations.maintain(&connection, Invitee::Node(from)) => ended,
             };
             match broken {
@@ -86,7 +86,12 @@ fn until_next_pulse() -> Duration {
     PULSE_INTERVAL - Duration::from_millis(wall_ms() % PULSE_INTERVAL.as_millis() as u64)
 }
 
-async fn listen(worker: &Worker, from: NodeId, connection: &Connection) -> Result<Infallible, Broken> {
+async fn listen(
+    worker: &Worker,
+    from: NodeId,
+    version: u32,
+    connection: &Connection,
+) -> Result<Infallible, Broken> {
     let (mut receiver, allowance) = (Receiver::new(MAX_FRAME_BYTES), Allowance::new(WAITING_BYTES));
     let mut received_bytes = 0;
     let mut pulse = pin!(sleep(Duration::ZERO));
@@ -110,6 +115,11 @@ async fn listen(worker: &Worker, from: NodeId, connection: &Connection) -> Resul
         };
         if pulse_is_due {
             pulse.set(sleep(until_next_pulse()));
+            // A node that was rolled back just as the cluster moved on must not pass for a live one.
+            let ours = worker.host.peer_versions();
+            if !ours.contains(version) {
+                return Err(Broken::Incompatible { theirs: version, ours });
+            }
         }
         if !inputs.is_empty() {
             worker.host.inbox.push_from_peer(inputs, allowance.take(held_bytes).await);

@@ -7,7 +7,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, RootCertStore};
 use sennit_wire::frame::{self, Framer, Front};
-use sennit_wire::{Caller, Greeting, Hello, PROTOCOL_VERSION, Response, Wire};
+use sennit_wire::{Caller, Greeting, Hello, PROTOCOL_VERSION, Response, VersionRange, Wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -27,7 +27,7 @@ pub struct Raw {
 
 pub fn hello(fixture: &Fixture, caller: Caller) -> Hello {
     let (cluster, callee) = (&fixture.cluster, fixture.node(CALLEE).id);
-    Hello { version: PROTOCOL_VERSION, cluster: cluster.id, layout: cluster.layout(), callee, caller }
+    Hello { versions: VersionRange::SUPPORTED, cluster: cluster.id, layout: cluster.layout(), callee, caller }
 }
 
 impl Raw {
@@ -82,7 +82,7 @@ impl Raw {
         let secure = fixture.cluster.authority.is_some();
         let mut raw = if secure { Self::tls(fixture, None).await } else { Self::plain(fixture).await };
         let greeting = raw.greet(&hello(fixture, Caller::Client { token: token.map(Into::into) })).await;
-        (greeting == Some(Greeting::Welcome)).then_some(raw)
+        (greeting == Some(Greeting::Welcome(PROTOCOL_VERSION))).then_some(raw)
     }
 
     pub async fn greet(&mut self, hello: &impl Wire) -> Option<Greeting> {

@@ -5,9 +5,9 @@ use std::fs;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use sennit_wire::{
-    Append, AppendId, Body, Caller, Grants, Greeting, Lane, NodeId, Order, Origin, Read, ReadAnswer, ReadId,
-    Receipt, Refusal, Rejection, Request, Response, Seek, Selection, Sequence, Shard, Stamp, Stream, Token,
-    Wire, WriterId, put_batch_entry,
+    Append, AppendId, Body, Caller, Grants, Greeting, Lane, NodeId, Order, Origin, PROTOCOL_VERSION, Read,
+    ReadAnswer, ReadId, Receipt, Refusal, Rejection, Request, Response, Seek, Selection, Sequence, Shard,
+    Stamp, Stream, Token, Wire, WriterId, put_batch_entry,
 };
 
 use crate::fixture::{Fixture, eventually};
@@ -89,7 +89,7 @@ async fn a_peer_must_hold_the_certificate_of_the_node_that_it_claims_to_be() {
     let claim = async |identity, name| {
         Raw::tls(&fixture, identity).await.greet(&hello(&fixture, Caller::Node(fixture.node(name).id))).await
     };
-    assert_eq!(claim(Some((&fixture, "east-2")), "east-2").await, Some(Greeting::Welcome));
+    assert_eq!(claim(Some((&fixture, "east-2")), "east-2").await, Some(Greeting::Welcome(PROTOCOL_VERSION)));
     assert_eq!(claim(Some((&fixture, "east-2")), "east-3").await, UNAUTHENTICATED);
     assert_eq!(claim(None, "east-2").await, UNAUTHENTICATED);
     assert_eq!(claim(Some((&other, "east-2")), "east-2").await, None);

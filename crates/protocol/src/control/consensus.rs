@@ -61,9 +61,12 @@ struct Entry {
 }
 
 /// The log, and the map that its applied part comes to.
+#[derive(Default)]
 struct Memory {
     log: MemStorage,
     map: Map,
+    /// The same as the leader encoded it, for snapshots.
+    encoded_map: Bytes,
     applied: u64,
 }
 
@@ -79,14 +82,16 @@ pub(super) struct Consensus {
 impl Consensus {
     /// A member that knows nothing, and waits for a snapshot from the leader.
     pub fn join(run: RunId, failure_timeout: Duration) -> Self {
-        Self::new(run, failure_timeout, Memory { log: MemStorage::new(), map: Map::default(), applied: 0 })
+        Self::new(run, failure_timeout, Memory::default())
     }
 
     /// The only member of a new controller.
-    pub fn found(run: RunId, failure_timeout: Duration, map: Map) -> Self {
-        let log = MemStorage::new();
-        log.wl().apply_snapshot(snapshot(1, 1, &map)).expect("an empty log takes any snapshot");
-        let mut consensus = Self::new(run, failure_timeout, Memory { log, map, applied: 1 });
+    pub fn found(run: RunId, failure_timeout: Duration, map: Map, version: u32) -> Self {
+        let (log, encoded_map) = (MemStorage::new(), map.to_versioned_bytes(version));
+        log.wl()
+            .apply_snapshot(snapshot(1, 1, &map, encoded_map.clone()))
+            .expect("an empty log takes any snapshot");
+        let mut consensus = Self::new(run, failure_timeout, Memory { log, map, encoded_map, applied: 1 });
         consensus.raft.campaign().expect("a sole member can campaign");
         consensus
     }
@@ -127,8 +132,8 @@ impl Consensus {
     }
 
     /// The new map may add or remove one controller.
-    pub fn propose(&mut self, map: &Map) {
-        let context = map.to_bytes().to_vec();
+    pub fn propose(&mut self, map: &Map, version: u32) {
+        let context = map.to_versioned_bytes(version).to_vec();
         let proposal = match change_of_members(self.map(), map) {
             Some(change) => self.raft.propose_conf_change(context, change),
             None => self.raft.propose(context, Vec::new()),
@@ -208,18 +213,21 @@ impl Consensus {
 
     fn restore(&mut self, snapshot: eraftpb::Snapshot) {
         let memory = self.raft.mut_store();
-        memory.map = Map::from_bytes(snapshot.data.clone()).expect("the map was checked as it arrived");
+        memory.map =
+            Map::from_versioned_bytes(snapshot.data.clone()).expect("the map was checked as it arrived");
+        memory.encoded_map = snapshot.data.clone();
         memory.applied = snapshot.get_metadata().index;
         memory.log.wl().apply_snapshot(snapshot).expect("Raft takes only newer snapshots");
     }
 
     fn apply(&mut self, entries: Vec<eraftpb::Entry>) {
         for entry in entries {
-            if let Ok(map) = Map::from_bytes(entry.context.clone()) {
+            if let Ok(map) = Map::from_versioned_bytes(entry.context.clone()) {
                 if let Some(change) = change_of_members(self.map(), &map) {
                     self.raft.apply_conf_change(&change).expect("members change one at a time");
                 }
-                self.raft.mut_store().map = map;
+                let memory = self.raft.mut_store();
+                (memory.map, memory.encoded_map) = (map, entry.context.clone());
             }
             let memory = self.raft.mut_store();
             memory.applied = entry.index;
@@ -241,8 +249,8 @@ fn members(map: &Map) -> ConfState {
     ConfState { voters: map.controllers.iter().map(|member| member.run.0).collect(), ..ConfState::default() }
 }
 
-fn snapshot(term: u64, index: u64, map: &Map) -> eraftpb::Snapshot {
-    let mut snapshot = eraftpb::Snapshot { data: map.to_bytes(), ..Default::default() };
+fn snapshot(term: u64, index: u64, map: &Map, encoded_map: Bytes) -> eraftpb::Snapshot {
+    let mut snapshot = eraftpb::Snapshot { data: encoded_map, ..Default::default() };
     let metadata = snapshot.mut_metadata();
     (metadata.term, metadata.index) = (term, index);
     metadata.set_conf_state(members(map));
@@ -277,7 +285,7 @@ impl Storage for Memory {
     }
 
     fn snapshot(&self, _at_least: u64, _to: u64) -> raft::Result<eraftpb::Snapshot> {
-        Ok(snapshot(self.log.term(self.applied)?, self.applied, &self.map))
+        Ok(snapshot(self.log.term(self.applied)?, self.applied, &self.map, self.encoded_map.clone()))
     }
 }
 
@@ -345,7 +353,7 @@ impl RaftMessage {
             ..Default::default()
         };
         if let Some(Entry { term, index, map, .. }) = self.snapshot {
-            message.set_snapshot(snapshot(term, index, &Map::from_bytes(map).ok()?));
+            message.set_snapshot(snapshot(term, index, &Map::from_versioned_bytes(map.clone()).ok()?, map));
         }
         Some(message)
     }
@@ -353,6 +361,8 @@ impl RaftMessage {
 
 #[cfg(test)]
 mod tests {
+    use sennit_wire::BASE_VERSION;
+
     use super::*;
 
     fn run(group: &mut [Consensus; 2]) {
@@ -371,11 +381,13 @@ mod tests {
             [0, 1].map(|node| Member { node: NodeId(node), run: RunId(u64::from(node) + 1) });
         let seating = |members: &[Member]| Map { controllers: members.to_vec(), ..Map::default() };
         let timeout = Duration::from_millis(400);
-        let mut group =
-            [Consensus::found(first.run, timeout, seating(&[first])), Consensus::join(second.run, timeout)];
+        let mut group = [
+            Consensus::found(first.run, timeout, seating(&[first]), BASE_VERSION),
+            Consensus::join(second.run, timeout),
+        ];
         for members in [&[first, second][..], &[second]] {
             run(&mut group);
-            group[0].propose(&seating(members));
+            group[0].propose(&seating(members), BASE_VERSION);
         }
         run(&mut group);
         assert!(!group[0].is_leader() && group[1].can_propose());

@@ -57,7 +57,7 @@ impl PendingCommands {
             Order::Forget(node) => _ = self.forgotten.insert(node),
             Order::Exclude(node) => _ = self.excluded.insert(node),
             Order::Enlist(node) => _ = self.excluded.remove(&node),
-            Order::Drain(_) | Order::Overrule(_) | Order::Retire(_) => {}
+            Order::Drain(_) | Order::Overrule(_) | Order::Retire(_) | Order::Finalize(_) => {}
         }
     }
 
@@ -186,7 +186,8 @@ impl Control {
         }
         // The disks may have been restored from a backup, which only the other regions can tell.
         map.verified_regions.clear();
-        self.consensus = Some(Consensus::found(host.me.run, host.tuning.failure_timeout, map));
+        self.consensus =
+            Some(Consensus::found(host.me.run, host.tuning.failure_timeout, map, host.version()));
         self.roll.stir();
     }
 }

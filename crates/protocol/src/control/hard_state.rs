@@ -46,13 +46,14 @@ impl HardState {
     pub(super) fn save(host: &mut Host, promised: Incarnation, map: Map) {
         let (baseline, addresses) = (host.backlog.baseline, host.addresses.learned.clone());
         let boots = host.boots.clone();
-        host.store.set_note((FORMAT, Self { promised, map, baseline, addresses, boots }).to_bytes());
+        let state = Self { promised, map, baseline, addresses, boots }.to_versioned_bytes(host.version());
+        host.store.set_note([&[FORMAT], &state[..]].concat().into());
         host.addresses.is_unsaved = false;
     }
 
     pub fn load(bytes: Bytes) -> Result<Self, Malformed> {
         match bytes.first() {
-            Some(&FORMAT) => Self::from_bytes(bytes.slice(1..)),
+            Some(&FORMAT) => Self::from_versioned_bytes(bytes.slice(1..)),
             _ => HardStateV1::from_bytes(bytes).map(Self::from),
         }
     }

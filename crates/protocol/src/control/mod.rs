@@ -289,7 +289,10 @@ impl Control {
         }
     }
 
-    pub fn order(&mut self, host: &Host, order: Order) {
+    pub fn order(&mut self, host: &mut Host, order: Order) {
+        if let Order::Finalize(version) = order {
+            return host.follow_version(version);
+        }
         if let Order::Forget(node) | Order::Exclude(node) = order
             && (node == host.me.node || self.roll.alive(host, node).is_some())
         {
@@ -347,7 +350,7 @@ impl Control {
             && self.roll.take_stirred()
             && let Some(map) = planner.plan(host, &self.roll, consensus.map())
         {
-            consensus.propose(&map);
+            consensus.propose(&map, host.version());
             self.roll.stir();
             self.agree(host);
         }

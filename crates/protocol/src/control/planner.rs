@@ -178,7 +178,7 @@ impl Planner {
                 Order::Retire(origin) if host.remote_origins().any(|it| it == origin) => {
                     map.retired.insert(origin);
                 }
-                Order::Forget(_) | Order::Retire(_) | Order::Found => {}
+                Order::Forget(_) | Order::Retire(_) | Order::Found | Order::Finalize(_) => {}
             }
         }
         overruled

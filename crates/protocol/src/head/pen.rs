@@ -125,7 +125,7 @@ impl Pen {
             self.tags.follow(&self.state.tags, change);
             self.bookkeeping_bytes += change.bytes();
         }
-        change.encode(&mut self.changes);
+        self.changes.at_version(host.version(), |out| change.encode(out));
         self.bookkeeping_bytes += BOOKKEEPING_BYTES;
         self.state.apply(change, &host.tuning);
     }

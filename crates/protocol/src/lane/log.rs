@@ -69,7 +69,7 @@ impl Log {
         if let Some(RecoveredLane { state, records, commit_seen, attachments }) = recovered {
             log.commit_seen = commit_seen;
             if let Some(state) = state {
-                log.state = State::from_bytes(state)?;
+                log.state = State::from_versioned_bytes(state)?;
             }
             records.iter().try_for_each(|record| log.state.apply_record(record, &host.tuning))?;
             log.state.agreements.read_all()?;
@@ -277,7 +277,7 @@ impl Log {
         let transfer = Transfer {
             lineage: self.state.lineage.clone(),
             tip,
-            state: (!has_tip).then(|| self.state.to_bytes()),
+            state: (!has_tip).then(|| self.state.to_versioned_bytes(host.version())),
             tail: tail().skip(shared.unwrap_or(0)).cloned().collect(),
         };
         self.tell(host, to, generation, Kind::Transfer(Box::new(transfer)));
@@ -306,7 +306,7 @@ impl Log {
         self.settle(host, &lineage, tip.position.index);
         if host.tip(self.lane).position.index < tip.position.index {
             let Some(state) = state else { return };
-            let Ok(mut decoded) = State::from_bytes(state.clone()) else { return };
+            let Ok(mut decoded) = State::from_versioned_bytes(state.clone()) else { return };
             reached!("a replica leapt to another's state");
             decoded.keys.share_bodies(&self.state.keys);
             self.state = decoded;

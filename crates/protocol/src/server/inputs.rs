@@ -22,6 +22,7 @@ impl Server {
         (self.host.now, self.host.wall_ms) = (now.time, now.wall_ms);
         match input {
             Input::Peer { from, message } => {
+                self.host.follow_version(message.version);
                 if self.host.map.nodes.contains_key(&from) {
                     self.host.scheduler.handle_timing(now.time, from, message.timing);
                 }

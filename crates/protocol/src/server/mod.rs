@@ -241,6 +241,11 @@ impl Server {
         self.write();
     }
 
+    /// The protocol version that the cluster runs at, as far as this node has heard.
+    pub fn version(&self) -> u32 {
+        self.host.version()
+    }
+
     /// Why no node of the region takes appends, as far as this one knows.
     fn outage(&self) -> Option<Outage> {
         match self.control.is_founded(&self.host) {
@@ -329,7 +334,7 @@ impl Server {
     fn states(&self) -> Vec<(Lane, Bytes)> {
         let logs =
             self.replicas.iter().map(Replica::log).filter(|log| self.host.tip(log.lane).position.index > 0);
-        logs.map(|log| (log.lane, log.state.to_bytes())).collect()
+        logs.map(|log| (log.lane, log.state.to_versioned_bytes(self.host.version()))).collect()
     }
 
     fn checkpoint(&mut self) {

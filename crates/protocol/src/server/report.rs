@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use sennit_storage::Store;
-use sennit_wire::{DiskReport, Epoch, Index, Lane, ReplicaReport, Report, Stream};
+use sennit_wire::{DiskReport, Epoch, Index, Lane, PROTOCOL_VERSION, ReplicaReport, Report, Stream};
 
 use super::{Life, Server};
 use crate::control::Health;
@@ -73,6 +73,8 @@ impl Server {
         };
         Report {
             node: host.me.node,
+            version: host.version(),
+            max_version: PROTOCOL_VERSION,
             wall_ms: host.wall_ms,
             routes: host.map.routes(&host.cluster),
             controller: self.control.report(host),

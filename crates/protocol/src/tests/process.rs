@@ -120,7 +120,15 @@ impl Process {
         match event {
             Event::Peer(from, message) => self.server.handle(
                 self.now,
-                Input::Peer { from, message: PeerMessage { birth: 1, timing: Default::default(), message } },
+                Input::Peer {
+                    from,
+                    message: PeerMessage {
+                        version: sennit_wire::MIN_PROTOCOL_VERSION,
+                        birth: 1,
+                        timing: Default::default(),
+                        message,
+                    },
+                },
             ),
             Event::Request(request) => self
                 .server

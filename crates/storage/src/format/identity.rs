@@ -16,8 +16,8 @@ pub struct Identity {
 
 impl Identity {
     /// The version comes first and always will, so that it can be read when the rest cannot.
-    pub(crate) fn label(&self) -> Bytes {
-        (VERSION, *self).to_bytes()
+    pub(crate) fn label(&self, version: u32) -> Bytes {
+        (version, *self).to_bytes()
     }
 
     /// Refuses a label that is someone else's, or of an unknown version. Returns its version, or none

@@ -71,6 +71,8 @@ pub enum Fact {
     Release(Stream, Index, Index),
     /// They are wanted again.
     Reclaim(Stream, Index, Index),
+    /// What follows may be of this version. An older program refuses the folder.
+    Version(u32),
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -12,9 +12,9 @@ use sennit_wire::{Schema, Stream, Wire};
 
 use crate::{Identity, Trim};
 
-/// The version of everything in a data folder but the indexes. It must rise with any change that the
-/// last release could not read, even an addition. `crates/cli/tests/formats` fails if it has not.
-pub const VERSION: u32 = 2;
+/// The newest version of a data folder, which covers all in it but the indexes. A folder has the version that its
+/// cluster [runs at](crate::Store::version).
+pub const VERSION: u32 = sennit_wire::PROTOCOL_VERSION;
 
 /// The oldest version that is still read. Releases 0.1 and 0.2 wrote it.
 pub const MIN_VERSION: u32 = 1;

@@ -39,6 +39,8 @@ pub struct Checkpoints {
     opened_ms: u64,
     /// Whether the one before it was [bulky](Store::is_bulky).
     follows_bulk: bool,
+    /// The version in its label.
+    version: u32,
     strays: Vec<Record>,
 }
 
@@ -55,6 +57,7 @@ impl Checkpoints {
             occupied_ms: None,
             opened_ms: 0,
             follows_bulk: false,
+            version: 0,
             strays,
         }
     }
@@ -77,6 +80,8 @@ impl Store {
         // once more, and is left with two that are little more than their checkpoints.
         let is_due = self.options.is_compaction_due(self.checkpoints.opened_ms, self.wall_ms)
             && (self.checkpoints.follows_bulk || self.is_bulky());
+        // The new label is a second record of the version, in case the first is damaged.
+        let is_due = is_due || self.checkpoints.version < self.version;
         open == self.checkpoints.durable && (full || old || is_due)
     }
 
@@ -129,7 +134,8 @@ impl Store {
             .insert(id.number, Segment { id, ..Segment::default() }.with_extents_for(&self.options));
         self.writer.begin_checkpoint(id, self.room.rolled_when_full);
 
-        self.writer.put_fact(&Fact::Opening(self.identity.label()));
+        self.writer.put_fact(&Fact::Opening(self.identity.label(self.version)));
+        self.checkpoints.version = self.version;
         if let Some(note) = &self.note {
             self.writer.put_fact(&Fact::Note(note.clone()));
         }

@@ -212,7 +212,7 @@ impl Store {
         let id = self.checkpoints.next_id(true);
         Box::new(Compaction {
             id,
-            label: self.identity.label(),
+            label: self.identity.label(self.version),
             precedes: self.writer.open_segment().unwrap_or(id.number),
             sealed_ms: sealed_ms.expect("a compaction has a source"),
             unread,

@@ -52,6 +52,7 @@ const RECENT_ERROR_MS: u64 = 60_000;
 #[derive(Debug)]
 pub struct Store {
     identity: Identity,
+    version: u32,
     options: Options,
     wall_ms: u64,
     catalog: Catalog,
@@ -88,6 +89,7 @@ impl Store {
         let mut store = Self {
             room: Room::new(disk, &options)?,
             identity,
+            version: replay.version,
             options,
             wall_ms,
             catalog: replay.catalog,
@@ -282,6 +284,23 @@ impl Store {
 
     pub fn options(&self) -> &Options {
         &self.options
+    }
+
+    /// The version that everything is written at. A folder begins at the oldest that this program speaks, so that
+    /// the release before can still open it.
+    pub fn version(&self) -> u32 {
+        self.version
+    }
+
+    /// From here on in the log, a program that does not know this version refuses the folder.
+    pub fn raise_version(&mut self, version: u32) {
+        assert!(
+            version > self.version,
+            "V2: a folder's version only rises, and {version} is not above {}",
+            self.version
+        );
+        self.version = version;
+        self.writer.put_fact(&Fact::Version(version));
     }
 
     /// Replaces the one opaque value that the store keeps for its caller.

@@ -60,6 +60,14 @@ fn a_later_format_is_refused() {
 }
 
 #[test]
+fn a_folder_is_refused_once_its_log_has_gone_on_to_a_later_version() {
+    let mut rig = Rig::new(small());
+    rig.store.raise_version(99);
+    rig.fill(LOCAL, 1..=1);
+    assert!(matches!(refusal(&rig.disk, IDENTITY), OpenError::Version(99)));
+}
+
+#[test]
 fn a_failed_read_is_counted_and_reported() {
     let folder = tempfile::tempdir().unwrap();
     let mut rig = Rig::open(FileDisk::open(folder.path()).unwrap(), small(), 0);
