@@ -390,3 +390,5 @@ What was wrong, how it was found, and how it was fixed.
   Test: `a_copy_with_a_hole_reports_no_epoch_until_that_is_filled`, and planted 198.
 - **U2 (medium, never released): in a quiet region, a healthy node was set aside as lanes moved to another.** The time that a new member took to join
   was counted as a slow commit, and there were no others to outweigh it. The same test.
+- **U3 (high, in 0.2): a web page could append to a node without tokens, or read from it by DNS rebinding.** Only the console's faults checked `Origin` and
+  `Host`. See [journal 121](121-pages-are-refused-by-origin-and-host.md). Test: `without_tokens_another_sites_page_can_neither_append_nor_read`.

@@ -26,6 +26,9 @@ pub struct NodeConfig {
     pub listen: Option<String>,
     /// Where it listens for HTTP. By default, its `http` address in the cluster file, if it has one.
     pub http_listen: Option<String>,
+    /// On a node without tokens: more host names that HTTP requests may use, such as a load balancer's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub http_hosts: Vec<String>,
     /// The threads that serve clients and replication. By default 1 to 6, by the number of cores.
     pub threads: Option<usize>,
     /// The most client connections. By default 50,000, or what the limit on open files allows.

@@ -125,7 +125,7 @@ impl Node {
         let max_clients = config.max_clients.unwrap_or_else(process::room_for_clients);
         node.spawn_async("door", false, move |host| door::serve(host, listener, max_clients))?;
         if let Some(listener) = http_listener {
-            node.spawn_async("http", false, move |host| http::serve(host, listener))?;
+            node.spawn_async("http", false, move |host| http::serve(host, listener, config.http_hosts))?;
         }
         Ok(node)
     }

@@ -5,6 +5,7 @@
 mod append;
 mod caller;
 mod console;
+mod cross_site;
 mod groups;
 mod health;
 mod problem;
@@ -32,6 +33,7 @@ use tokio::time::{sleep, timeout};
 
 use self::caller::{Caller, Sdk};
 use self::console::RegionClients;
+use self::cross_site::CrossSiteFilter;
 use self::health::Health;
 use self::problem::Problem;
 use crate::host::Host;
@@ -54,6 +56,8 @@ const MAX_BODY_BYTES: usize = 256 << 20;
 
 struct Gateway {
     host: Arc<Host>,
+    /// None if the node asks for tokens.
+    cross_site: Option<CrossSiteFilter>,
     sdk: Sdk,
     console: RegionClients,
     members: groups::Members,
@@ -63,9 +67,12 @@ struct Gateway {
     bodies: Arc<Pool>,
 }
 
-pub async fn serve(host: Arc<Host>, listener: TcpListener) {
+/// `aliases` are the names that the node is reached by, besides those in the cluster file.
+pub async fn serve(host: Arc<Host>, listener: TcpListener, aliases: Vec<String>) {
+    let names = aliases.iter().chain(&host.me.http).chain([&host.me.address]);
     let max_connections = MAX_CONNECTIONS.min(process::file_limit() / 16) as usize;
     let gateway = Arc::new(Gateway {
+        cross_site: (!host.tokens.are_required()).then(|| CrossSiteFilter::new(names)),
         sdk: Sdk::default(),
         console: RegionClients::default(),
         members: groups::Members::default(),
@@ -127,6 +134,9 @@ async fn converse(gateway: Arc<Gateway>, router: Router, tcp: TcpStream, place: 
     let seat = RefCell::new(None::<Permit>);
     let service = service_fn(|mut request: Request<_>| {
         let caller = Caller::identify(&gateway, request.headers(), &abort).and_then(|caller| {
+            if let Some(filter) = &gateway.cross_site {
+                filter.check(request.uri().path(), request.headers())?;
+            }
             if seat.borrow().is_none() {
                 seat.replace(gateway.connections.try_acquire(&caller.holder, 1));
             }

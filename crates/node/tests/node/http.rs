@@ -626,3 +626,46 @@ async fn a_full_catalogue_refuses_one_more_and_survives_a_restart() {
     assert_eq!((status, text(&problem["error"])), (409, "too_many_topics"));
     client.create_topic(&names[0], 1024).await.unwrap();
 }
+
+#[tokio::test]
+async fn without_tokens_another_sites_page_can_neither_append_nor_read() {
+    let fixture = Fixture::plain(&[("east", 1)]);
+    fixture.configure("east-1", |config| config.http_hosts = vec!["log.example.com".into()]);
+    let fixture = fixture.started();
+    let port = Port::ready(&fixture, "east-1").await;
+
+    for origin in ["https://evil.example", "http://localhost:3000", "null"] {
+        let (status, body) = answer(port.append("shards=0", "forged").header("Origin", origin)).await;
+        assert_eq!(
+            (status, &body["error"], &body["outcome"]),
+            (403, &json!("cross_site"), &json!("refused"))
+        );
+    }
+    // After DNS rebinding, the page and the node seem to be one site.
+    for host in ["evil.example:7405", "localhost.evil.example", "127.0.0.1.evil.example", "evil.example."] {
+        let append = port.append("shards=0", "forged").header("Origin", format!("http://{host}"));
+        let paths =
+            ["/v1/read?shards=0", "/v1/follow?shards=0", "/v1/topics", "/v1/groups", "/console/timeline"];
+        for request in paths.map(|path| port.get(path)).into_iter().chain([append]) {
+            assert_eq!(answer(request.header("Host", host)).await.1["error"], "cross_site", "{host}");
+        }
+        for path in ["/healthz", "/readyz", "/metrics", "/metrics/groups"] {
+            assert_eq!(answer(port.get(path).header("Host", host)).await.0, 200, "{path}");
+        }
+    }
+
+    let own = [
+        "localhost:7405",
+        "10.0.1.1",
+        "[::1]:7405",
+        "east-1:7405",
+        "east.svc.cluster.local",
+        "Log.Example.com:80",
+    ];
+    for host in own {
+        let append = port.append("shards=0", "real").header("Host", host);
+        assert_eq!(answer(append.header("Origin", format!("http://{host}"))).await.0, 200, "{host}");
+    }
+    let (_, page) = answer(port.get("/v1/read?shards=0")).await;
+    assert_eq!(page["entries"].as_array().unwrap().len(), own.len());
+}

@@ -14,7 +14,6 @@ use axum::extract::FromRequestParts;
 use axum::extract::rejection::JsonRejection;
 use axum::http::header::{HOST, ORIGIN};
 use axum::http::request::Parts;
-use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode};
 use sennit::Refusal;
 use serde::{Deserialize, Serialize};
@@ -22,6 +21,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
 use crate::http::caller::Caller;
+use crate::http::cross_site::host_name;
 use crate::http::problem::Problem;
 
 const SAMPLE_TOPIC: &str = "sample-orders";
@@ -65,15 +65,11 @@ impl<State: Sync> FromRequestParts<State> for DevCaller {
     }
 }
 
-/// `dev` usually has no tokens, and any site that its user visits can make the browser send a request here.
-///
-/// A browser names that site in `Origin`, which must therefore be us. A site that points its own name at
-/// 127.0.0.1 (DNS rebinding) passes that test, so `Host` must also be a name that no site can own.
+/// Stricter than the [filter](crate::http::cross_site) for other requests: it must come from a page, on loopback.
 fn is_from_own_page(headers: &HeaderMap) -> bool {
     let header = |name| headers.get(name).and_then(|value| value.to_str().ok());
     let (Some(host), Some(origin)) = (header(HOST), header(ORIGIN)) else { return false };
-    let is_loopback = host.parse::<Authority>().is_ok_and(|authority| {
-        let name = authority.host().trim_matches(['[', ']']);
+    let is_loopback = host_name(host).is_some_and(|name| {
         name == "localhost" || name.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
     });
     is_loopback && origin.split_once("://").is_some_and(|(_, origin)| origin == host)
