@@ -392,3 +392,5 @@ What was wrong, how it was found, and how it was fixed.
   was counted as a slow commit, and there were no others to outweigh it. The same test.
 - **U3 (high, in 0.2): a web page could append to a node without tokens, or read from it by DNS rebinding.** Only the console's faults checked `Origin` and
   `Host`. See [journal 121](121-pages-are-refused-by-origin-and-host.md). Test: `without_tokens_another_sites_page_can_neither_append_nor_read`.
+- **G1 (medium, never released): the recipe for a full disk stopped half-way.** No lane takes a full node back after its restart, so the lanes stayed at two replicas,
+  and `status --excuse-full-disks` did not excuse that. Test: `a_rolling_restart_gets_past_a_full_node_that_no_lane_takes_back`, and planted 210.

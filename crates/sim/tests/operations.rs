@@ -46,6 +46,36 @@ fn an_atomic_append_is_refused_if_any_of_its_lanes_has_a_full_disk() {
 }
 
 #[test]
+fn a_rolling_restart_gets_past_a_full_node_that_no_lane_takes_back() {
+    let mut world = World::healthy(Shape::of(&[4], 4, 4));
+    let [_, _, restarted, other] = world.nodes_of(EAST)[..] else { unreachable!() };
+    fill(&mut world, restarted);
+    fill(&mut world, other);
+    let is_excused = |world: &World| {
+        let mut status = world.status();
+        status.excuse_full_disks();
+        status.healthy
+    };
+    for node in [restarted, other] {
+        world.crash(node);
+        world.run_for(Duration::from_secs(1));
+        assert!(!is_excused(&world), "a node is down");
+        world.start(node);
+        world.run_until("full disks to be all that is wrong", is_excused);
+    }
+    assert!(world.status().lanes.iter().all(|lane| lane.under_replicated));
+    let session = world.new_session(EAST);
+    let append = world.append(session, &[0, 1, 2, 3]);
+    world.await_append(append).unwrap();
+    world.run_for(Duration::from_secs(5));
+    assert!(is_excused(&world) && !world.status().healthy, "{}", world.status());
+
+    [restarted, other].into_iter().for_each(|node| world.fill_disk(node, None));
+    world.await_health();
+    world.finish();
+}
+
+#[test]
 fn a_lane_still_answers_while_a_full_follower_copies_nothing() {
     let mut world = World::healthy(Shape::plain(2));
     let follower = world.replicas(EAST, Lane(0))[1];

@@ -25,6 +25,9 @@ const GROUPS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Follows a node's name, among the problems.
 const REFUSING: &str = "'s disk is full, so appends to its lanes are refused";
 
+/// Ends a problem about a missing replica or copy that only more disk space can mend.
+const NO_ROOM: &str = ", and too few disks have room for another";
+
 /// Follows a region's name, among the problems.
 const LAGGING: &str = " lacks entries that ";
 
@@ -265,10 +268,12 @@ impl Status {
         !self.problems.is_empty() && self.problems.iter().all(is_transient)
     }
 
-    /// Counts full disks, and the lag that they cause, only as warnings, for a rolling restart that is meant to make room.
+    /// Counts full disks only as warnings, for a rolling restart that is meant to make room. So too what they
+    /// cause: lag, and replicas and copies that have nowhere to go.
     pub fn excuse_full_disks(&mut self) {
-        if self.problems.iter().any(|problem| problem.ends_with(REFUSING)) {
-            let is_excused = |problem: &mut String| problem.ends_with(REFUSING) || problem.contains(LAGGING);
+        let is_full_disk = |problem: &str| problem.ends_with(REFUSING) || problem.ends_with(NO_ROOM);
+        if self.problems.iter().any(|problem| is_full_disk(problem)) {
+            let is_excused = |problem: &mut String| is_full_disk(problem) || problem.contains(LAGGING);
             self.warnings.extend(self.problems.extract_if(.., is_excused));
         }
         self.judge();

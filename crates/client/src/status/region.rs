@@ -10,7 +10,8 @@ use sennit_wire::{
 };
 
 use super::{
-    CATCHING_UP, HeldShard, LaneStatus, NodeStatus, REFUSING, RegionStatus, Reports, Status, UNSURE, WAITING,
+    CATCHING_UP, HeldShard, LaneStatus, NO_ROOM, NodeStatus, REFUSING, RegionStatus, Reports, Status, UNSURE,
+    WAITING,
 };
 use crate::machine::region_name;
 
@@ -166,7 +167,7 @@ impl<'a> Region<'a> {
                 ));
             }
             self.describe_lanes(&controller, &mut problems, status);
-            self.describe_history(&mut problems);
+            self.describe_history(&controller, &mut problems);
             if problems.is_empty() {
                 self.describe_unknown_history(&mut problems);
             }
@@ -199,19 +200,39 @@ impl<'a> Region<'a> {
         self.reports().max_by_key(|it| (Reverse(it.history.unheard.len()), it.history.short_ranges))
     }
 
-    fn describe_history(&self, problems: &mut Vec<String>) {
+    /// The running nodes that the controller would give lanes and history to, if their disks have room.
+    fn serving(&self, controller: &ControllerReport) -> impl Iterator<Item = &'a Report> {
+        let has_left = |node| controller.draining.contains(node) || controller.forgotten.contains(node);
+        self.reports().filter(move |report| !has_left(&report.node))
+    }
+
+    /// Whether every node that could join the lane has a full disk.
+    fn lacks_room_for_replica(&self, lane: Lane, controller: &ControllerReport) -> bool {
+        let members = self.route(lane).map_or(&[][..], |route| &route.replicas);
+        let mut others = self.serving(controller).filter(|it| !members.contains(&it.node)).peekable();
+        others.peek().is_some() && others.all(|it| it.disk.full)
+    }
+
+    /// Whether full disks leave too few nodes for a full set of copies.
+    fn lacks_room_for_copy(&self, controller: &ControllerReport) -> bool {
+        let (full, roomy): (Vec<&Report>, Vec<_>) = self.serving(controller).partition(|it| it.disk.full);
+        !full.is_empty() && roomy.len() < controller.replicas_wanted.into()
+    }
+
+    fn describe_history(&self, controller: &ControllerReport, problems: &mut Vec<String>) {
         let Some(Report { history, .. }) = self.history() else { return };
         if history.short_ranges > 0 {
             let (count, megabytes) = (history.short_ranges, history.short_bytes.div_ceil(1_000_000));
             let (ranges, are) = if count == 1 { ("range", "is") } else { ("ranges", "are") };
-            let unavailable = match history.unavailable_ranges {
+            let detail = match history.unavailable_ranges {
+                0 if self.lacks_room_for_copy(controller) => NO_ROOM.into(),
                 0 => String::new(),
                 1 if count == 1 => ", and is on no running node".into(),
                 1 => ", and one of them is on no running node".into(),
                 count => format!(", and {count} of them are on no running node"),
             };
             problems.push(format!(
-                "{count} {ranges} of {}'s history ({megabytes} MB) {are} short of a copy{unavailable}",
+                "{count} {ranges} of {}'s history ({megabytes} MB) {are} short of a copy{detail}",
                 self.name
             ));
         }
@@ -333,7 +354,8 @@ impl<'a> Region<'a> {
                 problems.push(format!("{name}{WAITING}{reason}"));
             } else if described.under_replicated {
                 let (has, wanted) = (described.replicas.len(), controller.replicas_wanted);
-                problems.push(format!("{name} has {has} of {wanted} replicas"));
+                let cause = if self.lacks_room_for_replica(lane, controller) { NO_ROOM } else { "" };
+                problems.push(format!("{name} has {has} of {wanted} replicas{cause}"));
             } else if !described.learners.is_empty() && damaged.is_empty() {
                 problems.push(format!("{name}{CATCHING_UP}{}", described.learners.join(", ")));
             }
