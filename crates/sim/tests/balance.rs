@@ -33,8 +33,14 @@ fn shed_a_lane() -> (World, Lane, NodeId) {
 
 #[test]
 fn a_slow_node_is_relieved_without_waiting_for_history_to_be_copied() {
-    let (mut world, lane, slow) = shed_a_lane();
+    let (world, lane, _) = shed_a_lane();
     assert_eq!(world.replicas(EAST, lane).len(), 3);
+    world.finish();
+}
+
+#[test]
+fn a_slow_node_that_recovers_is_taken_back() {
+    let (mut world, _, slow) = shed_a_lane();
     world.slow_disk(slow, Duration::ZERO);
     world.await_health();
     world.finish();
@@ -57,18 +63,31 @@ fn a_history_survives_on_the_node_that_was_relieved_of_it() {
 
 #[test]
 fn a_replica_that_leaves_a_busy_node_goes_to_the_least_busy() {
+    relieve_a_busy_node(400, &[0, 2, 4]);
+}
+
+#[test]
+fn so_it_does_when_the_entries_are_small() {
+    // The epoch lane's seat is then worth moving first.
+    relieve_a_busy_node(24, &[0, 2, 4, LANES]);
+}
+
+fn relieve_a_busy_node(entry_bytes: usize, lanes: &[u16]) {
     const APPENDS_IN_10_MS: [u32; LANES as usize] = [90, 45, 30, 20, 15, 5];
     let mut world = World::new(Shape::of(&[6], LANES, LANES.into()), 1);
     world.await_health();
     let (session, nodes) = (world.new_session(EAST), world.nodes_of(EAST));
     // Three nodes have the even lanes and three the odd, and the last leads the lightest.
-    let newcomer = |world: &World| {
-        let mut replicas = [0, 2, 4].into_iter().flat_map(|lane| world.replicas(EAST, Lane(lane)));
-        replicas.find(|node| [nodes[1], nodes[3], nodes[5]].contains(node))
+    let seats = |world: &World| {
+        let of =
+            |lane: &u16| Vec::from_iter(world.replicas(EAST, Lane(*lane)).iter().map(|node| (*lane, *node)));
+        Vec::from_iter(lanes.iter().flat_map(of))
     };
+    let before = seats(&world);
+    let newcomer = |world: &World| seats(world).into_iter().find(|it| !before.contains(it)).map(|it| it.1);
     for _ in 0..1500 {
         for (shard, appends) in (0..).zip(APPENDS_IN_10_MS) {
-            (0..appends).for_each(|_| _ = world.append_sized(session, &[shard], 400));
+            (0..appends).for_each(|_| _ = world.append_sized(session, &[shard], entry_bytes));
         }
         world.run_for(Duration::from_millis(10));
         if let Some(newcomer) = newcomer(&world) {

@@ -25,6 +25,18 @@ fn unfounded() -> (World, SessionId, Envelope) {
 }
 
 #[test]
+fn a_pause_does_not_count_as_waiting_for_the_region_to_be_founded() {
+    let (mut world, session, routes) = unfounded();
+    let (append, client) = (world.append(session, &[0]), world.client_of(session));
+    world.pause_client(client);
+    world.deliver(routes);
+    world.run_for(Duration::from_secs(5));
+    world.resume_client(client);
+    world.await_append(append).unwrap();
+    world.finish();
+}
+
+#[test]
 fn a_stalled_connection_does_not_count_as_waiting_for_the_region_to_be_founded() {
     let (mut world, session, _) = unfounded();
     let append = world.append(session, &[0]);

@@ -7,7 +7,7 @@ use sennit_lab::cluster::Fault;
 use sennit_lab::links::{Bandwidth, Endpoint, Network};
 use sennit_wire::Lane;
 
-use crate::rig::{Begin, EAST, EPOCH_LANE, Rig, all_shards};
+use crate::rig::{Begin, EAST, EPOCH_LANE, Rig, View, all_shards, patiently};
 
 async fn survives_the_death_of(lane: Lane, place: usize) {
     let rig = Rig::one_region(|_| {}).await.loaded().await;
@@ -40,6 +40,26 @@ async fn a_killed_tail_is_replaced() {
 #[ignore = "long; .ci/run runs it"]
 async fn a_killed_head_of_the_epoch_lane_is_replaced() {
     survives_the_death_of(EPOCH_LANE, 0).await;
+}
+
+/// The rig shortens `repair_after`, and this is what users get.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
+async fn by_default_history_stays_readable_and_waits_for_a_dead_node_to_return() {
+    let rig = Rig::one_region(|plan| {
+        plan.node_config["tuning"].as_table_mut().unwrap().remove("repair_after").unwrap();
+    });
+    let rig = rig.await.loaded().await;
+    let victim = &rig.until_whole(EAST).await.replicas(Lane(0))[0];
+    let is_short = |view: &View| view.reports().all(|report| report.history.short_ranges > 0);
+    rig.kill(victim);
+    rig.until(EAST, "a failover", |view| !view.holds_a_replica(victim) && is_short(view)).await;
+    rig.progress().await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(rig.view(EAST).await.reports().any(|report| report.history.short_ranges > 0));
+    patiently("a replay", rig.actor(EAST).replay(&all_shards(), Begin::Oldest)).await.unwrap();
+    rig.restart(victim);
+    rig.finish().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use sennit::{AppendError, ReadError};
+use sennit_history::{Event, Outcome};
 use sennit_lab::cluster::{Fault, Plan};
 use sennit_wire::{Lane, Origin, Stamp};
 
-use crate::rig::{Begin, CENTRAL, EAST, Rig, View, all_shards, patiently, until};
+use crate::rig::recorder::{digest, payload};
+use crate::rig::{Begin, CENTRAL, EAST, Ran, Rig, View, all_shards, patiently, until};
 
 const MIB: u64 = 1 << 20;
 
@@ -20,6 +22,18 @@ async fn pour(rig: &Rig, region: Origin) -> Vec<Result<Stamp, AppendError>> {
     let mut actor = rig.actor(region);
     (actor.entry_bytes, actor.is_incompressible) = (16 << 10, true);
     actor.append_all(&vec![vec![1]; 64]).await
+}
+
+/// Appends to shard 1 from the command line. The history is told of a refusal, but of no stamp.
+async fn append_by_command(rig: &Rig) -> Ran {
+    let [id, session, client] = [(); 3].map(|()| rig.recorder.number());
+    let (data, region, shards) = (payload(id, 20), EAST.0, vec![1].into());
+    let (digest, keyed, writer) = (digest(data.as_bytes()), false, None);
+    rig.recorder.record(Event::AppendBegun { id, session, client, region, shards, digest, keyed, writer });
+    let ran = rig.shell.feed("append --shard 1", data.as_bytes()).await;
+    let outcome = if ran.status == Some(1) { Outcome::Refused } else { Outcome::Unknown };
+    rig.recorder.record(Event::AppendEnded { id, session, outcome });
+    ran
 }
 
 fn largest_disk_bytes(rig: &Rig) -> u64 {
@@ -78,21 +92,29 @@ async fn a_full_disk_refuses_appends_and_loses_nothing() {
         plan.set("storage", "max_bytes", "24MiB");
     })
     .await;
-    let mut refusal = None;
-    until("the disk to fill", async || {
-        if pour(&rig, EAST).await.iter().any(Result::is_err) {
-            // Compaction now frees what padding there is, which may let a few more in.
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            refusal = pour(&rig, EAST).await.swap_remove(0).err();
+    let pour = async || {
+        let results = pour(&rig, EAST).await;
+        if let Some(error) = results.iter().find_map(|result| result.as_ref().err()) {
+            assert!(error.is_definite() && error.to_string().contains("disk is full"), "{error}");
         }
-        refusal.is_some()
+        results
+    };
+    // Compaction frees what padding there is, and lanes move to that room, so the first refusals do not last.
+    until("the SDK, the command line and the status to agree that the disks are full", async || {
+        while pour().await.iter().all(Result::is_ok) {}
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let is_refused = pour().await[0].is_err();
+        let (append, status) = (append_by_command(&rig).await, rig.shell.run("status").await);
+        let is_reported = status.stdout.contains("disk is full, so appends to its lanes are refused");
+        if append.status != Some(0) {
+            append.fails(1, "disk is full");
+        }
+        if is_reported {
+            status.fails(1, "not healthy");
+        }
+        is_refused && append.status != Some(0) && is_reported
     })
     .await;
-    assert!(refusal.is_some_and(|error| error.is_definite() && error.to_string().contains("disk is full")));
-    rig.shell.run("append --shard 1 more").await.fails(1, "disk is full");
-    let status = rig.shell.run("status").await;
-    status.fails(1, "not healthy");
-    assert!(status.stdout.contains("disk is full, so appends to its lanes are refused"));
     rig.shell.run("status --excuse-full-disks --wait 60").await.succeeds();
     rig.finish().await;
 }

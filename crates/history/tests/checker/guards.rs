@@ -1,6 +1,6 @@
 //! Conditional appends. In a script, an append's stamp is its number.
 
-use sennit_history::Promise::Guarded;
+use sennit_history::Promise::{Guarded, OneOrder};
 use sennit_history::*;
 
 use crate::script::*;
@@ -54,6 +54,20 @@ fn readers_get_tagged_entries_against_their_stamps() {
     let mut script = Script::new();
     script.tagged(1, EAST, ACCOUNT, Some(0)).tagged(2, EAST, ACCOUNT, None);
     script.follow(EAST, &[0], &[2, 1]).breaks(Guarded);
+}
+
+#[test]
+fn only_a_tagged_append_leaves_its_sessions_pipeline() {
+    let script = |tags: &[Tag], order: &[u64]| {
+        let mut script = Script::new();
+        (1..=3).for_each(|id| _ = script.begin(id, EAST, &[0]).by(7));
+        script.mark(Event::AppendTagged { id: 2, tags: tags.into(), guards: Vec::new() });
+        script.follow(EAST, &[0], order);
+        script
+    };
+    script(&[ACCOUNT], &[2, 1, 3]).passes();
+    script(&[ACCOUNT], &[3, 2, 1]).breaks(OneOrder);
+    script(&[], &[2, 1, 3]).breaks(OneOrder);
 }
 
 #[test]

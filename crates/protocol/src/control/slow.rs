@@ -334,17 +334,25 @@ mod tests {
         assert_eq!(late(&[(1, 2, 300), (2, 3, 400), (3, 1, 500)]), [0; 0]);
     }
 
+    /// The floor after each fsync, given when it ended and how long it took.
+    fn floors_ms<const N: usize>(fsyncs: [(u64, u64); N]) -> [Option<u64>; N] {
+        let mut delays = CommitDelays::default();
+        fsyncs.map(|(now_ms, took_ms)| {
+            let now = Time(0) + Duration::from_millis(now_ms);
+            (0..16).for_each(|_| delays.record(now, NodeId(1), Duration::from_millis(took_ms)));
+            delays.report(now).first().map(|it| it.floor_us / 1000)
+        })
+    }
+
     #[test]
     fn one_slow_fsync_raises_no_floor() {
-        let (mut delays, at) = (CommitDelays::default(), |ms| Time(0) + Duration::from_millis(ms));
-        let mut floor_ms = |now_ms, took_ms| {
-            (0..16).for_each(|_| delays.record(at(now_ms), NodeId(1), Duration::from_millis(took_ms)));
-            delays.report(at(now_ms)).first().map(|it| it.floor_us / 1000)
-        };
-        let floors = [(0, 1), (100, 1), (200, 1), (900, 300), (1000, 1), (1100, 1), (1500, 200), (1900, 200)];
-        assert_eq!(
-            floors.map(|(now, took)| floor_ms(now, took)),
-            [None, None, Some(1), Some(1), Some(1), Some(1), Some(1), Some(200)]
-        );
+        let fsyncs = [(0, 1), (100, 1), (200, 1), (900, 300), (1000, 1), (1100, 1), (1500, 200), (1900, 200)];
+        assert_eq!(floors_ms(fsyncs), [None, None, Some(1), Some(1), Some(1), Some(1), Some(1), Some(200)]);
+    }
+
+    #[test]
+    fn nor_do_two_in_a_busy_lane() {
+        let fsyncs = [(0, 1), (50, 1), (100, 1), (150, 1), (200, 1), (300, 100), (400, 100)];
+        assert_eq!(floors_ms(fsyncs)[6], Some(1));
     }
 }

@@ -54,6 +54,8 @@ fn a_segment_that_a_burst_stretched_gives_its_space_back() {
     for index in 2..=600 {
         rig.fill(REMOTE, index..=index);
         rig.trim(REMOTE, index.saturating_sub(40));
+        // What is retained, the three segments that a trim may leave in part, and half of one for the small files.
+        assert!(index < 300 || rig.disk.used_bytes() < (256 + 3 * 32 + 16) << 10);
         assert!(index < 300 || rig.disk.list().unwrap().iter().all(|(_, bytes)| *bytes <= 40 << 10));
     }
 }

@@ -17,7 +17,7 @@ use sennit::{Client, ClientOptions};
 use sennit_history::{Event, Header, HistoryWriter};
 use sennit_lab::cluster::{Fault, LocalCluster, Plan};
 use sennit_wire::{Lane, Origin, Stamp};
-pub use shell::{BINARY, Running, Shell};
+pub use shell::{BINARY, Ran, Running, Shell};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 pub use view::View;

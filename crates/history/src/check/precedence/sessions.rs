@@ -83,7 +83,7 @@ fn spells(steps: &[Step]) -> impl Iterator<Item = &[Step]> {
 fn pipelines(ledger: &Ledger) -> Vec<u32> {
     let mut pipelined_after = vec![NONE; ledger.entries.len()];
     let conditional = ledger.marks.iter().filter_map(|(_, mark)| match mark {
-        Event::AppendTagged { id, .. } => ledger.ids.find(*id),
+        Event::AppendTagged { id, tags, guards } if tags.len() + guards.len() > 0 => ledger.ids.find(*id),
         _ => None,
     });
     let conditional: FxHashSet<u32> = conditional.collect();
