@@ -4,8 +4,8 @@ Begin with `sennit.connect`, or with `sennit.aio.connect` under asyncio.
 """
 
 from ._base import GroupStatus
-from ._native import Entry, Stamp, Topic, join_bookmarks, split_bookmark
-from .blocking import Client, Member, Pending, Reader, Session, Writer, connect
+from ._native import Entry, Snapshot, Stamp, Topic, join_bookmarks, split_bookmark
+from .blocking import Client, Member, Pending, Reader, Session, SnapshotReader, SnapshotWriter, StateMachine, Writer, connect
 from .errors import (
     Conflict,
     ConnectError,
@@ -18,6 +18,8 @@ from .errors import (
     Refused,
     Replaced,
     SennitError,
+    SnapshotError,
+    Superseded,
     TopicError,
     TrimError,
     Trimmed,
@@ -44,7 +46,13 @@ __all__ = [
     "Replaced",
     "SennitError",
     "Session",
+    "Snapshot",
+    "SnapshotError",
+    "SnapshotReader",
+    "SnapshotWriter",
     "Stamp",
+    "StateMachine",
+    "Superseded",
     "Topic",
     "TopicError",
     "TrimError",

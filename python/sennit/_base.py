@@ -1,12 +1,14 @@
 """All that never waits, and so is the same with and without asyncio."""
 
+import json
 import os
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from datetime import datetime, timedelta, timezone
-from typing import TypeAlias, TypeVar
+from typing import Generic, TypeAlias, TypeVar
 
 from . import _native
+from ._native import Snapshot
 
 Shards: TypeAlias = int | _native.Topic | Iterable[int | _native.Topic]
 Data: TypeAlias = bytes | bytearray | memoryview | str
@@ -17,6 +19,7 @@ Start: TypeAlias = str | _native.Stamp | datetime
 Retain: TypeAlias = str | timedelta
 Path: TypeAlias = str | os.PathLike[str]
 
+State = TypeVar("State")
 _Reader = TypeVar("_Reader", bound="Reader")
 
 
@@ -44,6 +47,18 @@ def start_text(start: Start | None) -> str | None:
     if isinstance(start, datetime):
         return start.astimezone(timezone.utc).isoformat()
     return str(start) if isinstance(start, _native.Stamp) else start
+
+
+def key_list(keys: Data | Iterable[Data]) -> list[Data]:
+    return [keys] if isinstance(keys, (bytes, bytearray, memoryview, str)) else list(keys)
+
+
+def to_json(state: object) -> Data:
+    """JSON turns tuples into lists and numeric keys into strings, so a restored replica could differ from the rest."""
+    text = json.dumps(state, separators=(",", ":"))
+    if json.loads(text) != state:
+        raise TypeError("the state does not come back from JSON unchanged; use str keys and lists, or give encode and decode")
+    return text
 
 
 @dataclass(eq=False, repr=False)
@@ -158,6 +173,32 @@ class Member:
     def rewind(self) -> None:
         """Goes back to the stored place, so that the entries since the last commit come again."""
         self._native.rewind()
+
+
+@dataclass(eq=False, repr=False)
+class SnapshotWriter:
+    _native: _native.SnapshotWriter
+
+
+@dataclass(eq=False, repr=False)
+class SnapshotReader:
+    _native: _native.SnapshotReader
+
+    @property
+    def snapshot(self) -> Snapshot:
+        """What is being loaded. Its bookmark is the place to read on from."""
+        return self._native.snapshot()
+
+
+@dataclass(eq=False, repr=False)
+class StateMachine(Generic[State]):
+    _native: _native.StateMachine
+
+    @property
+    def state(self) -> State:
+        """The state as of the last call. Only `apply` may change it. A restore replaces it with another object."""
+        state: State = self._native.state()
+        return state
 
 
 @dataclass(frozen=True)

@@ -7,15 +7,27 @@ outcome unknown, whereas a `Pending` can be awaited again.
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Generator
+import json
+from collections.abc import AsyncIterator, Callable, Generator, Iterable
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
 from . import _base
-from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, Tags
-from ._native import Bell, Entry, Stamp, Task, Topic
+from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags
+from ._native import Bell, Entry, Snapshot, Stamp, Task, Topic
 
-__all__ = ["Client", "Member", "Pending", "Reader", "Session", "Writer", "connect"]
+__all__ = [
+    "Client",
+    "Member",
+    "Pending",
+    "Reader",
+    "Session",
+    "SnapshotReader",
+    "SnapshotWriter",
+    "StateMachine",
+    "Writer",
+    "connect",
+]
 
 _T = TypeVar("_T")
 
@@ -69,6 +81,10 @@ class Client(_base.Client):
     async def describe_group(self, name: str) -> GroupStatus:
         """A group's members and lag in this region. Raises GroupError."""
         return GroupStatus(**await _finish(self._native.describe_group(name)))
+
+    async def snapshots(self) -> list[str]:
+        """Every name that a snapshot has been begun under, as far as this region knows."""
+        return await _finish(self._native.snapshots())
 
     async def writer(self, name: str) -> Writer:
         """Opens a named writer, and fences all who opened that name in this region before."""
@@ -142,6 +158,45 @@ class Session(_base.Session):
     async def trim(self, shards: Shards, before: str) -> None:
         """Lets go of all that the bookmark's reader had of these shards, in this region only. Raises TrimError."""
         await _finish(self._native.trim(shards, before))
+
+    async def save_snapshot(self, name: str, bookmark: str, data: Data) -> Snapshot:
+        """Stores `data` as the state that a reader had built at `bookmark`, which must cover that of the newest."""
+        writer = await self.begin_snapshot(name, bookmark)
+        await writer.write(data)
+        return await writer.finish()
+
+    async def begin_snapshot(self, name: str, bookmark: str) -> SnapshotWriter:
+        """Like `save_snapshot`, for data that comes a piece at a time."""
+        return SnapshotWriter(await _finish(self._native.begin_snapshot(name, bookmark)))
+
+    async def describe_snapshot(self, name: str) -> Snapshot | None:
+        """This region's newest snapshot of this name, if it has one."""
+        return await _finish(self._native.describe_snapshot(name))
+
+    async def load_snapshot(self, name: str) -> SnapshotReader | None:
+        """Begins to read the newest snapshot, if there is one."""
+        reader = await _finish(self._native.load_snapshot(name))
+        return None if reader is None else SnapshotReader(reader)
+
+    async def trim_behind_snapshot(self, name: str) -> Snapshot | None:
+        """In this region, trims the entries that the newest snapshot covers, for all readers. Returns that snapshot."""
+        return await _finish(self._native.trim_behind_snapshot(name))
+
+    async def state_machine(
+        self,
+        name: str,
+        topic: Topic,
+        initial: State,
+        apply: Callable[[State, Entry], None],
+        *,
+        snapshot_every: int | None = 10_000,
+        trim: bool = False,
+        encode: Callable[[State], Data] = _base.to_json,
+        decode: Callable[[bytes], State] = json.loads,
+    ) -> StateMachine[State]:
+        """Restores some state, and applies the rest of the topic. See `sennit.Session.state_machine`."""
+        application = (initial, apply, encode, decode)
+        return StateMachine(await _finish(self._native.state_machine(name, topic, application, snapshot_every, trim)))
 
     async def follow(self, context: str) -> None:
         """Takes on a context from any session in any region, waiting until this region has all of it."""
@@ -237,6 +292,54 @@ class Member(_base.Member):
 
     async def __aexit__(self, *exception: object) -> None:
         await self.leave()
+
+
+class SnapshotWriter(_base.SnapshotWriter):
+    """A snapshot that is being saved. It is never found unless `finish` is called."""
+
+    async def write(self, data: Data) -> None:
+        """Adds data, waiting only for room."""
+        await _finish(self._native.write(data))
+
+    async def finish(self) -> Snapshot:
+        """Makes it visible, once all of it is durable. Raises Superseded if this region has saved another meanwhile."""
+        return await _finish(self._native.finish())
+
+
+class SnapshotReader(_base.SnapshotReader):
+    """An iterator of a snapshot's pieces. The last comes only if the whole has its checksum.
+
+    It raises Superseded if the snapshot is trimmed meanwhile.
+    """
+
+    async def __aiter__(self) -> AsyncIterator[bytes]:
+        while (piece := await _finish(self._native.take())) is not None:
+            yield piece
+
+    async def read_to_end(self) -> bytes:
+        return b"".join([piece async for piece in self])
+
+
+class StateMachine(_base.StateMachine[State]):
+    """One replica of some state, for one task at a time. The state changes only during calls."""
+
+    async def catch_up(self) -> State:
+        """Applies all that was acknowledged in the region before this call."""
+        await _finish(self._native.catch_up())
+        return self.state
+
+    async def follow(self) -> State:
+        """Waits for more entries, and applies them. Cancelling it loses none."""
+        await _finish(self._native.follow())
+        return self.state
+
+    async def update(self, keys: Data | Iterable[Data], decide: Callable[[State], Data | None]) -> Stamp | None:
+        """Reads, checks and appends. See `sennit.StateMachine.update`. `decide` is a plain function."""
+        return await _finish(self._native.update(_base.key_list(keys), decide))
+
+    async def save_snapshot(self) -> Snapshot:
+        """Catches up, and saves a snapshot now. With `trim`, it also trims behind that one."""
+        return await _finish(self._native.save_snapshot())
 
 
 class _Waiters:

@@ -2,9 +2,12 @@
 
 from __future__ import annotations
 
+import json
+from collections.abc import Callable, Iterable, Iterator
+
 from . import _base
-from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, Tags
-from ._native import Entry, Stamp, Topic
+from ._base import Data, GroupStatus, Guards, Headers, Path, Shards, Start, State, Tags
+from ._native import Entry, Snapshot, Stamp, Topic
 
 
 def connect(
@@ -61,6 +64,10 @@ class Client(_base.Client):
     def describe_group(self, name: str) -> GroupStatus:
         """A group's members and lag in this region. Raises GroupError."""
         return GroupStatus(**self._native.describe_group(name).wait())
+
+    def snapshots(self) -> list[str]:
+        """Every name that a snapshot has been begun under, as far as this region knows."""
+        return self._native.snapshots().wait()
 
     def writer(self, name: str) -> Writer:
         """Opens a named writer, and fences all who opened that name in this region before."""
@@ -149,6 +156,50 @@ class Session(_base.Session):
     def trim(self, shards: Shards, before: str) -> None:
         """Lets go of all that the bookmark's reader had of these shards, in this region only. Raises TrimError."""
         self._native.trim(shards, before).wait()
+
+    def save_snapshot(self, name: str, bookmark: str, data: Data) -> Snapshot:
+        """Stores `data` as the state that a reader had built at `bookmark`, which must cover that of the newest."""
+        writer = self.begin_snapshot(name, bookmark)
+        writer.write(data)
+        return writer.finish()
+
+    def begin_snapshot(self, name: str, bookmark: str) -> SnapshotWriter:
+        """Like `save_snapshot`, for data that comes a piece at a time."""
+        return SnapshotWriter(self._native.begin_snapshot(name, bookmark).wait())
+
+    def describe_snapshot(self, name: str) -> Snapshot | None:
+        """This region's newest snapshot of this name, if it has one."""
+        return self._native.describe_snapshot(name).wait()
+
+    def load_snapshot(self, name: str) -> SnapshotReader | None:
+        """Begins to read the newest snapshot, if there is one."""
+        reader = self._native.load_snapshot(name).wait()
+        return None if reader is None else SnapshotReader(reader)
+
+    def trim_behind_snapshot(self, name: str) -> Snapshot | None:
+        """In this region, trims the entries that the newest snapshot covers, for all readers. Returns that snapshot."""
+        return self._native.trim_behind_snapshot(name).wait()
+
+    def state_machine(
+        self,
+        name: str,
+        topic: Topic,
+        initial: State,
+        apply: Callable[[State, Entry], None],
+        *,
+        snapshot_every: int | None = 10_000,
+        trim: bool = False,
+        encode: Callable[[State], Data] = _base.to_json,
+        decode: Callable[[bytes], State] = json.loads,
+    ) -> StateMachine[State]:
+        """Restores the newest snapshot called `name`, or else a copy of `initial`, and applies the rest of the topic.
+
+        `apply` changes the state in place. If it raises, so does the call, and the next call restores again.
+        A snapshot is saved in the background after `snapshot_every` entries or more, and with None never.
+        With `trim`, the topic is trimmed in this region behind older snapshots, for all of its readers.
+        """
+        application = (initial, apply, encode, decode)
+        return StateMachine(self._native.state_machine(name, topic, application, snapshot_every, trim).wait())
 
     def follow(self, context: str) -> None:
         """Takes on a context from any session in any region, waiting until this region has all of it."""
@@ -248,3 +299,56 @@ class Member(_base.Member):
 
     def __exit__(self, *exception: object) -> None:
         self.leave()
+
+
+class SnapshotWriter(_base.SnapshotWriter):
+    """A snapshot that is being saved. It is never found unless `finish` is called."""
+
+    def write(self, data: Data) -> None:
+        """Adds data, waiting only for room."""
+        self._native.write(data).wait()
+
+    def finish(self) -> Snapshot:
+        """Makes it visible, once all of it is durable. Raises Superseded if this region has saved another meanwhile."""
+        return self._native.finish().wait()
+
+
+class SnapshotReader(_base.SnapshotReader):
+    """An iterator of a snapshot's pieces. The last comes only if the whole has its checksum.
+
+    It raises Superseded if the snapshot is trimmed meanwhile.
+    """
+
+    def __iter__(self) -> Iterator[bytes]:
+        while (piece := self._native.take().wait()) is not None:
+            yield piece
+
+    def read_to_end(self) -> bytes:
+        return b"".join(self)
+
+
+class StateMachine(_base.StateMachine[State]):
+    """One replica of some state, for one thread at a time. The state changes only during calls."""
+
+    def catch_up(self) -> State:
+        """Applies all that was acknowledged in the region before this call."""
+        self._native.catch_up().wait()
+        return self.state
+
+    def follow(self, timeout: float | None = None) -> State:
+        """Waits for more entries, and applies them. TimeoutError loses none."""
+        self._native.follow().wait(timeout)
+        return self.state
+
+    def update(self, keys: Data | Iterable[Data], decide: Callable[[State], Data | None]) -> Stamp | None:
+        """Catches up, asks `decide` for an entry, and appends that unless one of `keys` has changed meanwhile.
+
+        If one has, it catches up and asks again. `decide` must not change the state. To append nothing, it returns
+        None, and so does this, or it raises. `keys` must name all that it relies on, and each needs one region that
+        decides on it. At most one entry is appended. After OutcomeUnknown or Ctrl-C, that one may have been.
+        """
+        return self._native.update(_base.key_list(keys), decide).wait()
+
+    def save_snapshot(self) -> Snapshot:
+        """Catches up, and saves a snapshot now. With `trim`, it also trims behind that one."""
+        return self._native.save_snapshot().wait()

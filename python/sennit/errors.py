@@ -92,3 +92,11 @@ class GroupError(SennitError):
 
 class Replaced(GroupError):
     """The member has lost shards, so nothing since its last commit was stored. Discard that work, and read on."""
+
+
+class SnapshotError(SennitError):
+    """The snapshot could not be saved, loaded or trimmed behind. If it is `retryable`, begin again."""
+
+
+class Superseded(SnapshotError):
+    """A newer snapshot was saved while this one was being saved or loaded."""

@@ -6,12 +6,16 @@ use std::sync::Arc;
 use futures::future::{FutureExt, Shared};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use sennit::{AppendKey, ClientOptions, GroupOptions, Malformed, Shard, ShardSet, Start, Until};
+use sennit::{
+    AppendKey, ClientOptions, GroupOptions, Malformed, Shard, ShardSet, Start, StateOptions, Until,
+};
 
 use crate::error::{self, ConnectError, ContextError, WriterError};
 use crate::group::{self, Member};
 use crate::reader::Reader;
-use crate::task::{Task, Threads};
+use crate::snapshot::{Snapshot, SnapshotReader, SnapshotWriter};
+use crate::state_machine::{Application, StateMachine};
+use crate::task::{Exclusive, Task, Threads};
 use crate::topic::Topic;
 use crate::value::{Data, Number, Seconds, Shards, Stamp, conditions, new_entry, parse};
 
@@ -102,6 +106,11 @@ impl Client {
         })
     }
 
+    fn snapshots(&self) -> PyResult<Task> {
+        let client = self.0.clone();
+        self.1.task(async move { client.snapshots().await.map_err(error::from_snapshot) })
+    }
+
     fn shard_name(&self, shard: u64) -> PyResult<String> {
         self.1.check().map(|()| self.0.shard_name(Shard(shard)))
     }
@@ -190,8 +199,53 @@ impl Session {
         threads.task(async move {
             let options = GroupOptions { start, until, max_idle: max_idle.0 };
             let member = session.join_group(&name, &topic, options).await.map_err(error::from_group)?;
-            Ok(Member::new(member, session.client().clone(), threads))
+            Ok(Member(Exclusive::new(member, session.client(), threads)))
         })
+    }
+
+    fn begin_snapshot(&self, name: String, bookmark: &str) -> PyResult<Task> {
+        let (session, threads, bookmark) = (self.0.clone(), self.1, parse(bookmark)?);
+        threads.task(async move {
+            let writer = session.begin_snapshot(&name, &bookmark).await.map_err(error::from_snapshot)?;
+            Ok(SnapshotWriter(Exclusive::new(Some(writer), session.client(), threads)))
+        })
+    }
+
+    fn load_snapshot(&self, name: String) -> PyResult<Task> {
+        let (session, threads) = (self.0.clone(), self.1);
+        threads.task(async move {
+            let reader = session.load_snapshot(&name).await.map_err(error::from_snapshot)?;
+            Ok(reader.map(|reader| SnapshotReader(Exclusive::new(reader, session.client(), threads))))
+        })
+    }
+
+    fn describe_snapshot(&self, name: String) -> PyResult<Task> {
+        let session = self.0.clone();
+        self.1.task(async move {
+            let newest = session.describe_snapshot(&name).await.map_err(error::from_snapshot)?;
+            Ok(newest.map(|newest| Snapshot::new(newest, session.client())))
+        })
+    }
+
+    fn trim_behind_snapshot(&self, name: String) -> PyResult<Task> {
+        let session = self.0.clone();
+        self.1.task(async move {
+            let newest = session.trim_behind_snapshot(&name).await.map_err(error::from_snapshot)?;
+            Ok(newest.map(|newest| Snapshot::new(newest, session.client())))
+        })
+    }
+
+    fn state_machine(
+        &self,
+        name: String,
+        topic: &Topic,
+        application: Application,
+        snapshot_every: Option<u64>,
+        trim: bool,
+    ) -> PyResult<Task> {
+        let (session, topic, options) =
+            (self.0.clone(), topic.0.clone(), StateOptions { snapshot_every, trim });
+        self.1.task(StateMachine::open(session, name, topic, application, options, self.1))
     }
 
     fn context(&self) -> String {

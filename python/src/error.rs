@@ -16,6 +16,8 @@ import_exception!(sennit.errors, OutcomeUnknown);
 import_exception!(sennit.errors, ReadError);
 import_exception!(sennit.errors, Refused);
 import_exception!(sennit.errors, Replaced);
+import_exception!(sennit.errors, SnapshotError);
+import_exception!(sennit.errors, Superseded);
 import_exception!(sennit.errors, TopicError);
 import_exception!(sennit.errors, TrimError);
 import_exception!(sennit.errors, Trimmed);
@@ -62,6 +64,25 @@ pub fn from_group(error: sennit::GroupError) -> PyErr {
         sennit::GroupError::BadName => PyValueError::new_err(arguments.0),
         sennit::GroupError::Replaced => Replaced::new_err(arguments),
         _ => GroupError::new_err(arguments),
+    }
+}
+
+pub fn from_snapshot(error: sennit::SnapshotError) -> PyErr {
+    let arguments = (error.to_string(), error.is_retryable());
+    match error {
+        sennit::SnapshotError::BadName => PyValueError::new_err(arguments.0),
+        sennit::SnapshotError::Superseded => Superseded::new_err(arguments),
+        _ => SnapshotError::new_err(arguments),
+    }
+}
+
+pub fn from_state(error: sennit::StateError) -> PyErr {
+    match error {
+        sennit::StateError::NoKeys => PyValueError::new_err(error.to_string()),
+        sennit::StateError::Application(raised) => *raised.downcast().expect("only Python's functions fail"),
+        sennit::StateError::Snapshot(error) => from_snapshot(error),
+        sennit::StateError::Read(error) => from_read(error),
+        sennit::StateError::Append(error) => from_append(error),
     }
 }
 

@@ -1,42 +1,22 @@
 //! A member of a consumer group, and a group's description.
 
-use std::sync::Arc;
-
-use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use sennit::{Client, GroupStatus};
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use sennit::GroupStatus;
 
 use crate::error::from_group;
-use crate::task::{Task, Threads};
+use crate::task::{Exclusive, Task};
 use crate::value::{Data, Entry, Shards, Stamp, new_entry};
 
 #[pyclass(frozen, module = "sennit._native")]
-pub struct Member {
-    member: Arc<Mutex<sennit::Member>>,
-    client: Client,
-    threads: Threads,
-}
-
-impl Member {
-    pub fn new(member: sennit::Member, client: Client, threads: Threads) -> Self {
-        Self { member: Arc::new(Mutex::new(member)), client, threads }
-    }
-
-    fn lock(&self) -> PyResult<OwnedMutexGuard<sennit::Member>> {
-        self.threads.check()?;
-        let busy = |_| PyRuntimeError::new_err("another thread or task is waiting on this member");
-        self.member.clone().try_lock_owned().map_err(busy)
-    }
-}
+pub struct Member(pub Exclusive<sennit::Member>);
 
 #[pymethods]
 impl Member {
     /// Nothing means the end.
     fn take(&self, limit: usize) -> PyResult<Task> {
-        let (mut member, client) = (self.lock()?, self.client.clone());
-        self.threads.task(async move {
+        let (mut member, client) = (self.0.lock()?, self.0.client.clone());
+        self.0.threads.task(async move {
             let entries = member.next_batch(limit).await.transpose().map_err(from_group)?.unwrap_or_default();
             Ok(Python::attach(|py| {
                 entries.iter().map(|entry| Entry::new(py, entry, &client)).collect::<Vec<_>>()
@@ -45,8 +25,8 @@ impl Member {
     }
 
     fn commit(&self) -> PyResult<Task> {
-        let mut member = self.lock()?;
-        self.threads.task(async move { member.commit().await.map_err(from_group) })
+        let mut member = self.0.lock()?;
+        self.0.threads.task(async move { member.commit().await.map_err(from_group) })
     }
 
     fn commit_with(
@@ -56,29 +36,30 @@ impl Member {
         key: Option<Data>,
         headers: Option<Vec<(String, String)>>,
     ) -> PyResult<Task> {
-        let (entry, mut member) = (new_entry(&shards, data, key, headers)?, self.lock()?);
-        self.threads
+        let (entry, mut member) = (new_entry(&shards, data, key, headers)?, self.0.lock()?);
+        self.0
+            .threads
             .task(async move { member.commit_with(shards.0, entry).await.map(Stamp).map_err(from_group) })
     }
 
     fn rewind(&self) -> PyResult<()> {
-        self.lock().map(|mut member| member.rewind())
+        self.0.lock().map(|mut member| member.rewind())
     }
 
     fn leave(&self) -> PyResult<Task> {
-        let mut member = self.lock()?;
-        self.threads.task(async move {
+        let mut member = self.0.lock()?;
+        self.0.threads.task(async move {
             member.leave().await;
             Ok(())
         })
     }
 
     fn id(&self) -> PyResult<String> {
-        Ok(self.lock()?.id().to_string())
+        Ok(self.0.lock()?.id().to_string())
     }
 
     fn shards(&self) -> PyResult<Vec<u64>> {
-        Ok(self.lock()?.shards().iter().map(|shard| shard.0).collect())
+        Ok(self.0.lock()?.shards().iter().map(|shard| shard.0).collect())
     }
 }
 

@@ -6,6 +6,8 @@ mod client;
 mod error;
 mod group;
 mod reader;
+mod snapshot;
+mod state_machine;
 mod task;
 mod topic;
 mod value;
@@ -19,6 +21,8 @@ mod _native {
         client::{Client, Pending, Session, Writer, connect},
         group::Member,
         reader::Reader,
+        snapshot::{Snapshot, SnapshotReader, SnapshotWriter},
+        state_machine::StateMachine,
         task::{Bell, Task},
         topic::{Topic, join_bookmarks, split_bookmark},
         value::{Entry, Stamp},

@@ -19,6 +19,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyRuntimeError, PyTimeoutError};
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::OwnedMutexGuard;
 
 use crate::value::Seconds;
 
@@ -64,6 +65,25 @@ impl Threads {
             future.poll_unpin(context)
         });
         Ok(Task(Mutex::new(Some(entered.boxed()))))
+    }
+}
+
+/// Something that one thread or task at a time can wait on.
+pub struct Exclusive<T> {
+    value: Arc<tokio::sync::Mutex<T>>,
+    pub client: sennit::Client,
+    pub threads: Threads,
+}
+
+impl<T> Exclusive<T> {
+    pub fn new(value: T, client: &sennit::Client, threads: Threads) -> Self {
+        Self { value: Arc::new(tokio::sync::Mutex::new(value)), client: client.clone(), threads }
+    }
+
+    pub fn lock(&self) -> PyResult<OwnedMutexGuard<T>> {
+        self.threads.check()?;
+        let busy = |_| PyRuntimeError::new_err("another thread or task is waiting on this object");
+        self.value.clone().try_lock_owned().map_err(busy)
     }
 }
 

@@ -30,7 +30,9 @@ def dev(tmp_path, monkeypatch):
         yield
 
 
-@pytest.mark.parametrize("page", ["python/README.md", "docs/CONCEPTS.md"])
+@pytest.mark.parametrize(
+    "page", ["python/README.md", "docs/CONCEPTS.md", "docs/SNAPSHOTS.md", "docs/guides/cross-region-rule.md"]
+)
 def test_a_page_runs_from_top_to_bottom(dev, page):
     assert snippets(page, "python")
     exec("\n".join(snippets(page, "python")), {})

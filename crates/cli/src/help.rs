@@ -67,6 +67,14 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ),
     ("group", &["sennit group list", "sennit group describe billing --region far"]),
     (
+        "snapshot",
+        &[
+            "sennit snapshot save balances --bookmark teller.bookmark < balances.json",
+            "sennit snapshot load balances --bookmark teller.bookmark > balances.json",
+            "sennit snapshot trim balances --region far",
+        ],
+    ),
+    (
         "bookmark",
         &[
             "sennit bookmark split all.bookmark --shard orders/0-3 > first.bookmark",

@@ -22,6 +22,7 @@ mod memory;
 mod progress;
 mod read;
 mod shards;
+mod snapshot;
 mod status;
 mod target;
 mod token;
@@ -79,6 +80,9 @@ enum Command {
     /// List or describe consumer groups
     #[command(subcommand)]
     Group(group::Group),
+    /// Save, load or describe snapshots, and trim behind them
+    #[command(subcommand)]
+    Snapshot(snapshot::Snapshot),
     /// Split or join bookmarks by shard
     #[command(subcommand)]
     Bookmark(bookmark::Bookmark),
@@ -121,6 +125,7 @@ fn main() -> ExitCode {
         Command::Trim(trim) => block_on(trim.run(&target)),
         Command::Topic(topic) => block_on(topic.run(&target)),
         Command::Group(group) => block_on(group.run(&target)),
+        Command::Snapshot(snapshot) => block_on(snapshot.run(&target)),
         Command::Bookmark(bookmark) => bookmark.run(),
         Command::Status(status) => block_on(status.run(&target)),
         Command::Fault(fault) => fault.run(&target),

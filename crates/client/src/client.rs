@@ -77,7 +77,11 @@ impl Client {
         let shared = Arc::new(Shared::new(machine));
         let dialer = Arc::new(Dialer { cluster: cluster.clone(), token, dial, tls });
         tokio::spawn(driver::drive(shared.clone(), dialer));
-        Ok(Self(Arc::new(Handle { shared, cluster, origin })))
+        Ok(Self::new(shared, cluster, origin))
+    }
+
+    pub(crate) fn new(shared: Arc<Shared>, cluster: Arc<Cluster>, origin: Origin) -> Self {
+        Self(Arc::new(Handle { shared, cluster, origin }))
     }
 
     fn check_connected(&self) -> Result<(), ConnectError> {

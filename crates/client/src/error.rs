@@ -31,6 +31,11 @@ impl AppendError {
         matches!(self, Self::Refused(refused) if refused.is_retryable())
     }
 
+    /// Whether the cause passes, for a caller to whom a repeat is safe even if the outcome is unknown.
+    pub(crate) fn is_passing(&self) -> bool {
+        self.is_retryable() || matches!(self, Self::Unknown(Unknown::TimedOut(_) | Unknown::TooOld))
+    }
+
     /// The rule that the append broke, if it broke one.
     pub fn refusal(&self) -> Option<Refusal> {
         match self {
@@ -476,12 +481,95 @@ impl GroupError {
             Self::Replaced | Self::TimedOut => true,
             Self::Topic(error) => error.is_retryable(),
             Self::Read(error) => error.is_retryable(),
-            Self::Append(error) => {
-                error.is_retryable()
-                    || matches!(error, AppendError::Unknown(Unknown::TimedOut(_) | Unknown::TooOld))
-            }
+            Self::Append(error) => error.is_passing(),
             _ => false,
         }
+    }
+}
+
+/// A snapshot could not be saved, loaded or trimmed behind. A snapshot that was not saved is never found.
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum SnapshotError {
+    #[error(
+        "a snapshot's name begins with a letter, and has up to 118 ASCII letters, digits, dots, dashes and underscores"
+    )]
+    BadName,
+    #[error(
+        "the newest snapshot of this name covers entries that the bookmark does not; read on, and save again"
+    )]
+    Behind,
+    #[error("the bookmark lacks some shards of the newest snapshot of this name; use another name")]
+    OtherShards,
+    #[error("a newer snapshot was saved meanwhile; begin again")]
+    Superseded,
+    #[error("an earlier write to this snapshot failed or was cancelled; begin again")]
+    Interrupted,
+    #[error(
+        "the snapshot is incomplete or fails its checksum, so its topic was changed by hand; save another"
+    )]
+    Damaged,
+    #[error("the bookmark cannot be used: {0}")]
+    Bookmark(#[from] ContextError),
+    #[error(transparent)]
+    Topic(#[from] TopicError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    /// If the outcome is unknown, the snapshot was saved whole or not at all.
+    #[error(transparent)]
+    Append(#[from] AppendError),
+    #[error(transparent)]
+    Trim(#[from] TrimError),
+}
+
+impl SnapshotError {
+    /// Whether to save, load or trim again, from the beginning.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Superseded | Self::Interrupted => true,
+            Self::Bookmark(error) => error.is_retryable(),
+            Self::Topic(error) => error.is_retryable(),
+            Self::Read(error) => error.is_retryable(),
+            Self::Append(error) => error.is_passing(),
+            Self::Trim(error) => error.is_retryable(),
+            Self::BadName | Self::Behind | Self::OtherShards | Self::Damaged => false,
+        }
+    }
+}
+
+/// What an application's own [`Functions`](crate::Functions) may fail with.
+pub type ApplicationError = Box<dyn std::error::Error + Send + Sync>;
+
+/// A call to a [`StateMachine`](crate::StateMachine) failed. The machine can still be used.
+///
+/// An update that fails has appended nothing, unless the error [is unknown](Self::is_unknown).
+#[derive(Debug, Error)]
+pub enum StateError {
+    #[error("an update needs at least one key, to say what it checks and changes")]
+    NoKeys,
+    #[error("the state could not be applied to, encoded or decoded: {0}")]
+    Application(ApplicationError),
+    #[error(transparent)]
+    Snapshot(#[from] SnapshotError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Append(#[from] AppendError),
+}
+
+impl StateError {
+    /// Whether it is both safe and useful to make the same call again.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Snapshot(error) => error.is_retryable(),
+            Self::Read(error) => error.is_retryable(),
+            Self::Append(error) => error.is_retryable(),
+            Self::NoKeys | Self::Application(_) => false,
+        }
+    }
+
+    /// Whether an update's entry may be in the log, now or later. It is there at most once.
+    pub fn is_unknown(&self) -> bool {
+        matches!(self, Self::Append(AppendError::Unknown(_)))
     }
 }
 

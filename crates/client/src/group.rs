@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use sennit_wire::{GROUP_PREFIX, Shard, ShardSet, Stamp, Time, TopicId};
 use serde::Serialize;
 
-use crate::machine::{self, FindTopics, GroupLog, GroupState};
+use crate::machine::{self, GroupLog, GroupState};
 use crate::{
     AsEntry, Client, Entry, GroupError, GroupOptions, MemberId, ReadError, Session, Start, Topic, TopicError,
     Until,
@@ -233,11 +233,7 @@ pub struct ShardLag {
 impl Client {
     /// The name of every consumer group that this region knows of, in order.
     pub async fn groups(&self) -> Result<Vec<String>, GroupError> {
-        let topics = self.shared().run(FindTopics::all()).await?;
-        let names = topics.iter().filter_map(|topic| topic.name().strip_prefix(GROUP_PREFIX));
-        let mut names: Vec<_> = names.map(String::from).collect();
-        names.sort();
-        Ok(names)
+        Ok(self.names_after(GROUP_PREFIX).await?)
     }
 
     /// A group's members and lag. The token must grant reading its topic and `_group.NAME`.

@@ -1,4 +1,4 @@
-//! Entries and topics as the command line and HTTP give them, for any serializer.
+//! Entries, topics and snapshots as the command line and HTTP give them, for any serializer.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use sennit_wire::Shard;
 use serde::Serialize;
 
-use crate::{Client, Entry, Topic};
+use crate::{Client, Entry, Snapshot, Topic};
 
 /// Bytes are given as text if they are UTF-8, and otherwise in the field that ends in `_base64`.
 #[derive(Debug, Serialize)]
@@ -45,6 +45,33 @@ pub struct TopicJson {
     pub settled: bool,
     /// `default`, `forever`, or an age such as `30d`.
     pub retain: String,
+}
+
+/// The fields are as in [`Snapshot`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct SnapshotJson {
+    pub name: String,
+    pub origin: String,
+    pub stamp: String,
+    pub bookmark: String,
+    pub bytes: u64,
+    pub sha256: String,
+    /// In RFC 3339.
+    pub time: String,
+}
+
+impl SnapshotJson {
+    pub fn new(client: &Client, snapshot: &Snapshot) -> Self {
+        Self {
+            name: snapshot.name.clone(),
+            origin: client.region_name(snapshot.stamp.origin()),
+            stamp: snapshot.stamp.to_string(),
+            bookmark: snapshot.bookmark.to_string(),
+            bytes: snapshot.bytes,
+            sha256: snapshot.sha256.clone(),
+            time: humantime::format_rfc3339_millis(snapshot.time).to_string(),
+        }
+    }
 }
 
 impl<'a> EntryJson<'a> {

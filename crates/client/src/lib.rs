@@ -26,8 +26,10 @@
 //!
 //! To share a topic among processes, and process each entry exactly once, see [`Member`].
 //!
-//! Every decision is made in [`machine`], which has no sockets, clocks or threads. The rest of the
-//! crate carries its messages.
+//! To keep state that is built from a topic, with [`Snapshot`]s and read-check-append, see [`StateMachine`].
+//!
+//! Every message is decided on in [`machine`], which has no sockets, clocks or threads. The rest of the
+//! crate carries its messages, or is a library over appends and reads.
 
 mod client;
 mod connection;
@@ -42,6 +44,10 @@ mod options;
 mod reader;
 mod session;
 mod shared;
+#[doc(hidden)]
+pub mod simulated;
+mod snapshot;
+mod state_machine;
 pub mod status;
 mod topics;
 #[doc(hidden)]
@@ -68,5 +74,7 @@ pub use sennit_wire::{
     Order, Origin, Outage, Refusal, Report, Retain, Shard, ShardSet, Stamp, TopicId,
 };
 pub use session::Session;
+pub use snapshot::{Snapshot, SnapshotReader, SnapshotWriter};
+pub use state_machine::{Functions, StateMachine, StateOptions, UPDATE_HEADER};
 pub use status::Status;
 pub use writer::Writer;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
 use std::task::{Poll, Waker};
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use sennit_wire::{Malformed, NodeId, Rejection, Request, Time};
@@ -12,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::ConnectError;
 use crate::machine::{self, Errand, Mailbox, NoRoom};
+use crate::simulated::Simulation;
 
 /// Requests to a node that takes none are dropped beyond this many. The machine repeats them.
 const MAX_QUEUED_REQUESTS: usize = 1 << 17;
@@ -74,6 +76,8 @@ pub struct State {
     pub is_closing: bool,
     /// When the driver will next wake by itself.
     pub asleep_until: Time,
+    /// Present if a simulator drives the machine, in place of the driver and the connections.
+    pub simulation: Option<Simulation>,
 }
 
 pub struct Shared {
@@ -87,13 +91,17 @@ pub struct Shared {
 impl Shared {
     pub fn new(machine: machine::Client) -> Self {
         let (lines, asleep_until) = (BTreeMap::new(), Time::default());
-        let state = State { machine, lines, connecting: None, is_closing: false, asleep_until };
+        let state =
+            State { machine, lines, connecting: None, is_closing: false, asleep_until, simulation: None };
         Self { state: Mutex::new(state), rouse: Notify::new(), began: Instant::now() }
     }
 
     /// Does something to the machine, and passes on what it then has to say.
     pub fn with<T>(&self, act: impl FnOnce(&mut State, Time) -> T) -> T {
         let mut state = self.state.lock();
+        if let Some(Simulation { now, .. }) = state.simulation {
+            return act(&mut state, now);
+        }
         let now = Time::default() + self.began.elapsed();
         let output = act(&mut state, now);
         let mut wakers = state.machine.take_wakers();
@@ -133,6 +141,23 @@ impl Shared {
             })
         })
         .await
+    }
+
+    /// Runs a task in the background.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        if let Some(simulation) = &mut self.state.lock().simulation {
+            return simulation.spawned.push(Box::pin(task));
+        }
+        tokio::spawn(task);
+    }
+
+    pub fn wall_clock(&self) -> SystemTime {
+        let simulated = |it: &Simulation| SystemTime::UNIX_EPOCH + (it.now - Time::default());
+        self.state.lock().simulation.as_ref().map_or_else(SystemTime::now, simulated)
+    }
+
+    pub fn random(&self) -> u64 {
+        self.state.lock().machine.random()
     }
 
     pub async fn run<E: Errand>(&self, errand: E) -> E::Output {

@@ -1,6 +1,6 @@
 //! Topics by name, and shards as people write them: `3`, `orders`, `orders/2`.
 
-use sennit_wire::{GROUP_PREFIX, Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId};
+use sennit_wire::{Refusal, Retain, Shard, ShardRanges, ShardSet, TopicId};
 
 use crate::machine::{CreateTopic, FindTopics, SetRetention};
 use crate::{Client, Topic, TopicError};
@@ -42,12 +42,22 @@ impl Client {
         found.filter(|topic| topic.name() == name).ok_or_else(|| TopicError::Unknown(name.into()))
     }
 
-    /// Every topic that this region knows of, by name, but for those that hold [groups](Self::groups).
+    /// Every topic that this region knows of, by name, but for those that hold [groups](Self::groups) and
+    /// [snapshots](Self::snapshots).
     pub async fn topics(&self) -> Result<Vec<Topic>, TopicError> {
         let mut topics = self.shared().run(FindTopics::all()).await?;
-        topics.retain(|topic| !topic.name().starts_with(GROUP_PREFIX));
+        topics.retain(|topic| !topic.name().starts_with('_'));
         topics.sort_by(|one, other| one.name().cmp(other.name()));
         Ok(topics)
+    }
+
+    /// The rest of the name of each topic that has this prefix, in order.
+    pub(crate) async fn names_after(&self, prefix: &str) -> Result<Vec<String>, TopicError> {
+        let topics = self.shared().run(FindTopics::all()).await?;
+        let names = topics.iter().filter_map(|topic| topic.name().strip_prefix(prefix));
+        let mut names: Vec<_> = names.map(String::from).collect();
+        names.sort();
+        Ok(names)
     }
 
     /// Spells out a list such as `3,10-19,orders,ledger/0-3`. `all` is every numbered shard.

@@ -200,6 +200,18 @@ impl Bookmark {
         has_shard(&self.shards, shard).then(|| own.map_or(common, |part| common.max(part.place()[origin])))
     }
 
+    /// Whether it has all of `other`'s shards, and has had all that `other` has had of each. Of two readers in
+    /// different regions, neither may cover the other.
+    pub fn covers(&self, other: &Self) -> bool {
+        let others = other.parts();
+        let covers_part = |mine: &BookmarkPart, theirs: &BookmarkPart| {
+            mine.place().covers(&theirs.place()) || difference(&theirs.shards, &mine.shards) == theirs.shards
+        };
+        self.cluster == other.cluster
+            && difference(&other.shards, &self.shards).is_empty()
+            && self.parts().iter().all(|mine| others.iter().all(|theirs| covers_part(mine, theirs)))
+    }
+
     /// All that its readers were given.
     pub fn context(&self) -> Context {
         let mut all = self.common_part();
@@ -305,6 +317,20 @@ mod tests {
         let expected = [3, 5, 9, 9].map(|epoch| Some(stamp(epoch)));
         assert_eq!([0, 1, 2, 3].map(|shard| places.place_on(Shard(shard), EAST)), expected);
         assert_eq!(places.place_on(Shard(4), EAST), None);
+    }
+
+    #[test]
+    fn covering_is_judged_for_each_shard_and_origin() {
+        let joined = Bookmark::join(&[at(&[0], 3), at(&[1], 9)]).unwrap();
+        assert!(joined.covers(&joined) && joined.covers(&at(&[1], 9)) && at(&[0, 1, 2], 9).covers(&joined));
+        assert!(
+            !joined.covers(&at(&[0, 1], 4))
+                && !at(&[0, 1], 8).covers(&joined)
+                && !at(&[1], 9).covers(&joined)
+        );
+        let mut remote = at(&[0], 2);
+        remote.delivered[Origin(1)] = Stamp::new(Epoch(1), 1, Lane(0), Origin(1));
+        assert!(!remote.covers(&at(&[0], 3)) && !at(&[0], 3).covers(&remote));
     }
 
     #[test]

@@ -13,8 +13,11 @@ pub const MAX_TOPICS: usize = 10_000;
 
 pub const MAX_TOPIC_NAME_BYTES: usize = 128;
 
-/// A consumer group keeps its log in the topic of this prefix and its name. No other name begins with `_`.
+/// A consumer group keeps its log in the topic of this prefix and its name.
 pub const GROUP_PREFIX: &str = "_group.";
+
+/// Snapshots are kept in the topic of this prefix and their name. No other name begins with `_`.
+pub const SNAPSHOT_PREFIX: &str = "_snapshot.";
 
 /// The most topics in one answer.
 pub const TOPICS_PER_PAGE: u32 = 256;
@@ -147,6 +150,7 @@ impl TopicId {
         let is_valid = name.len() <= MAX_TOPIC_NAME_BYTES
             && name
                 .strip_prefix(GROUP_PREFIX)
+                .or(name.strip_prefix(SNAPSHOT_PREFIX))
                 .unwrap_or(name)
                 .starts_with(|first: char| first.is_ascii_alphabetic())
             && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))

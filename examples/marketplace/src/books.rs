@@ -1,9 +1,9 @@
-//! Every seller's inventory, as a state machine that is replayed from the log.
+//! Every seller's inventory, as the state of a replicated state machine.
 //!
-//! An entry is a request, and replaying it decides whether it is carried out. So two clerks can both
-//! try to sell the last crate: the log puts one first, and every reader turns down the other.
+//! A clerk appends an action only if the books [allow](Books::allows) it, and only if nothing has changed for its
+//! sellers since. So of two clerks who both try to sell the last crate, one is made to look again.
 //!
-//! Regions may replay each other's concurrent entries in different orders, and must still decide
+//! Regions may replay each other's concurrent entries in different orders, and must still end
 //! alike. One rule sees to that: **a region's shelves change only by that region's entries**, which
 //! come in the same order everywhere. It holds for adding stock too. If an allotment landed straight on
 //! another region's shelf, a sale made there meanwhile could find the stock in one replay and miss it
@@ -11,13 +11,12 @@
 
 use std::collections::BTreeMap;
 
-use sennit::{Origin, Stamp};
+use sennit::{Entry, Origin, Stamp};
 use serde::{Deserialize, Serialize};
 
-/// A seller's number is also that of its shard.
 pub type Seller = u32;
 
-/// What an entry asks for. It acts on the shelves of the region that it was appended in.
+/// What an entry does. It acts on the shelves of the region that it was appended in.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case")]
 pub enum Action {
@@ -50,7 +49,7 @@ pub enum Action {
 }
 
 impl Action {
-    pub fn shards(&self) -> Vec<Seller> {
+    pub fn sellers(&self) -> Vec<Seller> {
         match *self {
             Self::Move { from, to, .. } => vec![from, to],
             Self::Stock { seller, .. }
@@ -61,27 +60,20 @@ impl Action {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    Done,
-    /// The stock was not there, and nothing has changed.
-    Declined,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Books {
-    pub shelves: BTreeMap<(Origin, Seller), Shelf>,
+    pub shelves: BTreeMap<Origin, BTreeMap<Seller, Shelf>>,
     pub in_transit: BTreeMap<String, Allotment>,
 }
 
 /// One seller's crates in one region.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shelf {
     pub held: u64,
     pub sold: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Allotment {
     pub seller: Seller,
     pub to: Origin,
@@ -89,50 +81,59 @@ pub struct Allotment {
 }
 
 impl Books {
-    pub fn apply(&mut self, stamp: Stamp, action: &Action) -> Verdict {
+    /// Whether the stock is there for this region to act on.
+    pub fn allows(&self, region: Origin, action: &Action) -> bool {
+        match *action {
+            Action::Stock { .. } => true,
+            Action::Sell { seller, crates }
+            | Action::Move { from: seller, crates, .. }
+            | Action::Allot { seller, crates, .. } => {
+                let shelf = self.shelves.get(&region).and_then(|shelves| shelves.get(&seller));
+                shelf.is_some_and(|shelf| shelf.held >= crates.into())
+            }
+            Action::Receive { seller, ref allotment } => {
+                self.in_transit.get(allotment).is_some_and(|sent| (sent.seller, sent.to) == (seller, region))
+            }
+        }
+    }
+
+    /// Every replica passes over an entry that no clerk would have made, so such an entry stops none of them.
+    pub fn apply(&mut self, entry: &Entry) {
+        serde_json::from_slice(&entry.data).iter().for_each(|action| self.carry_out(entry.stamp, action));
+    }
+
+    fn carry_out(&mut self, stamp: Stamp, action: &Action) {
         let region = stamp.origin();
         match *action {
-            Action::Stock { seller, crates } => self.put(region, seller, crates),
-            Action::Sell { seller, crates } if self.take(region, seller, crates) => {
+            _ if !self.allows(region, action) => {}
+            Action::Stock { seller, crates } => self.shelf(region, seller).held += u64::from(crates),
+            Action::Sell { seller, crates } => {
+                self.shelf(region, seller).held -= u64::from(crates);
                 self.shelf(region, seller).sold += u64::from(crates);
             }
-            Action::Move { from, to, crates } if self.take(region, from, crates) => {
-                self.put(region, to, crates)
+            Action::Move { from, to, crates } => {
+                self.shelf(region, from).held -= u64::from(crates);
+                self.shelf(region, to).held += u64::from(crates);
             }
-            Action::Allot { seller, to, crates } if self.take(region, seller, crates) => {
+            Action::Allot { seller, to, crates } => {
+                self.shelf(region, seller).held -= u64::from(crates);
                 self.in_transit.insert(stamp.to_string(), Allotment { seller, to, crates });
             }
-            Action::Receive { seller, ref allotment } => match self.in_transit.get(allotment) {
-                Some(&sent) if (sent.seller, sent.to) == (seller, region) => {
-                    self.in_transit.remove(allotment);
-                    self.put(region, seller, sent.crates);
-                }
-                _ => return Verdict::Declined,
-            },
-            _ => return Verdict::Declined,
+            Action::Receive { seller, ref allotment } => {
+                let sent = self.in_transit.remove(allotment).expect("the books allow it");
+                self.shelf(region, seller).held += u64::from(sent.crates);
+            }
         }
-        Verdict::Done
     }
 
     /// All sellers' shelves in one region, added up.
     pub fn total(&self, region: Origin) -> Shelf {
-        let shelves =
-            || self.shelves.range((region, Seller::MIN)..=(region, Seller::MAX)).map(|(_, shelf)| shelf);
+        let shelves = || self.shelves.get(&region).into_iter().flat_map(BTreeMap::values);
         Shelf { held: shelves().map(|shelf| shelf.held).sum(), sold: shelves().map(|shelf| shelf.sold).sum() }
     }
 
     fn shelf(&mut self, region: Origin, seller: Seller) -> &mut Shelf {
-        self.shelves.entry((region, seller)).or_default()
-    }
-
-    fn put(&mut self, region: Origin, seller: Seller, crates: u32) {
-        self.shelf(region, seller).held += u64::from(crates);
-    }
-
-    /// Takes all of the crates, or none.
-    fn take(&mut self, region: Origin, seller: Seller, crates: u32) -> bool {
-        let shelf = self.shelf(region, seller);
-        shelf.held.checked_sub(crates.into()).map(|left| shelf.held = left).is_some()
+        self.shelves.entry(region).or_default().entry(seller).or_default()
     }
 }
 
@@ -171,7 +172,7 @@ mod tests {
             let (stamp, action, _) =
                 logs[here].get(done[here]).filter(|(.., read)| *read <= done[1 - here])?;
             let (mut books, mut done) = (books.clone(), done);
-            books.apply(*stamp, action);
+            books.carry_out(*stamp, action);
             done[here] += 1;
             Some(replay_every_way(logs, done, &books))
         });

@@ -1,46 +1,47 @@
-//! A clerk: one server of the marketplace, with books of its own.
+//! A clerk: one server of the marketplace, with its own replica of the books.
 //!
-//! Clerks share nothing but the log. Any number may work in a region, and a new one learns
-//! everything by replaying.
+//! Clerks share nothing but the log. Any number may work in a region, and a new one starts from a snapshot.
 
-use anyhow::Context as _;
-use sennit::{Client, Context, Origin, Session, Stamp, Start, Until};
+use sennit::{Client, Context, Origin, Retain, StateMachine, StateOptions};
 
-use crate::books::{Action, Books, Seller, Verdict};
+use crate::books::{Action, Books, Seller};
 
 pub const SELLERS: Seller = 6;
 
-/// Each attempt lasts as long as the client's timeout.
-const ATTEMPTS: u32 = 3;
-
-pub struct Clerk {
-    pub books: Books,
-    session: Session,
-    /// Where in the log the books have got to.
-    place: Start,
-}
+pub struct Clerk(StateMachine<Books>);
 
 impl Clerk {
-    pub fn new(client: &Client) -> Self {
-        Self { books: Books::default(), session: client.session(), place: Start::Beginning }
+    pub async fn new(client: &Client) -> anyhow::Result<Self> {
+        let topic = client.create_topic_with("market", 4, Retain::Forever).await?;
+        // A real market would save far less often.
+        let options = StateOptions { snapshot_every: Some(100), trim: true };
+        Ok(Self(
+            client.session().state_machine("books", &topic, Books::default(), Books::apply, options).await?,
+        ))
+    }
+
+    pub fn books(&self) -> &Books {
+        self.0.state()
     }
 
     pub fn region(&self) -> Origin {
-        self.session.client().origin()
+        self.0.session().client().origin()
     }
 
-    /// Appends an action, and replays the log past it to learn what came of it. Neither step waits
-    /// for another region.
-    pub async fn act(&mut self, action: Action) -> anyhow::Result<Verdict> {
-        let stamp = self.append(&action).await?;
-        let mut verdict = None;
-        self.replay(|replayed, outcome| verdict = verdict.or((replayed == stamp).then_some(outcome))).await?;
-        verdict.context("a read to the end lacked an entry that was acknowledged before it")
+    /// Carries out an action if the stock is there, and says whether it was. This waits for no other region.
+    pub async fn act(&mut self, action: Action) -> anyhow::Result<bool> {
+        let (region, data) = (self.region(), serde_json::to_vec(&action)?);
+        let sellers = action.sellers().into_iter().map(|seller| seller.to_string());
+        Ok(self
+            .0
+            .update(sellers, |books| books.allows(region, &action).then_some(&data).ok_or(()))
+            .await?
+            .is_ok())
     }
 
-    /// Shelves what has been allotted to this region. If two clerks try, the second is declined.
+    /// Shelves what has been allotted to this region. If two clerks try, the second finds it gone.
     pub async fn receive_allotments(&mut self) -> anyhow::Result<()> {
-        for (allotment, sent) in self.books.in_transit.clone() {
+        for (allotment, sent) in self.books().in_transit.clone() {
             if sent.to == self.region() {
                 self.act(Action::Receive { seller: sent.seller, allotment }).await?;
             }
@@ -50,38 +51,14 @@ impl Clerk {
 
     /// All that this clerk has done or seen.
     pub fn context(&self) -> Context {
-        self.session.context()
+        self.0.session().context()
     }
 
     /// Brings the books up to all that other clerks, in any regions, had done or seen.
     pub async fn catch_up_with(&mut self, contexts: &[Context]) -> anyhow::Result<()> {
         for context in contexts {
-            self.session.follow(context).await?;
+            self.0.session().follow(context).await?;
         }
-        self.replay(|_, _| {}).await
-    }
-
-    /// The key makes it safe to try again when nobody can say whether an attempt got through.
-    async fn append(&self, action: &Action) -> anyhow::Result<Stamp> {
-        let (key, data) = (self.session.client().new_key(), serde_json::to_vec(action)?);
-        let attempt = || self.session.append_keyed(&key, action.shards(), &data);
-        let mut outcome = attempt().await;
-        for _ in 1..ATTEMPTS {
-            if outcome.is_err_and(|error| error.is_retryable()) {
-                outcome = attempt().await;
-            }
-        }
-        Ok(outcome?)
-    }
-
-    /// A move makes one seller's stock depend on another's, so one reader takes all of their shards.
-    async fn replay(&mut self, mut observe: impl FnMut(Stamp, Verdict)) -> anyhow::Result<()> {
-        let mut reader = self.session.read(0..SELLERS, self.place.clone(), Until::End).await?;
-        while let Some(entry) = reader.next().await.transpose()? {
-            let action = serde_json::from_slice(&entry.data)?;
-            observe(entry.stamp, self.books.apply(entry.stamp, &action));
-            self.place = Start::Bookmark(reader.bookmark());
-        }
-        Ok(())
+        Ok(self.0.catch_up().await.map(drop)?)
     }
 }

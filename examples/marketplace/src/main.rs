@@ -14,7 +14,7 @@ use anyhow::ensure;
 use futures::future::try_join_all;
 use sennit::{Client, Origin};
 
-use crate::books::{Action, Verdict};
+use crate::books::Action;
 use crate::clerk::{Clerk, SELLERS};
 use crate::stage::Stage;
 
@@ -32,7 +32,7 @@ fn main() -> anyhow::Result<()> {
 
 async fn day() -> anyhow::Result<()> {
     let stage = Stage::start()?;
-    let mut market = Market::new(stage.connect().await?);
+    let mut market = Market::new(stage.connect().await?).await?;
 
     println!("East stocks {SELLERS} sellers, and allots {OPENING_CRATES} crates of each to every region.");
     let stocked = market.open().await?;
@@ -65,9 +65,9 @@ struct Market {
 }
 
 impl Market {
-    fn new(regions: Vec<Client>) -> Self {
-        let clerks = regions.iter().flat_map(|client| [client; CLERKS_IN_A_REGION]).map(Clerk::new).collect();
-        Self { regions, clerks, promised: BTreeMap::new() }
+    async fn new(regions: Vec<Client>) -> anyhow::Result<Self> {
+        let clients = regions.iter().flat_map(|client| [client; CLERKS_IN_A_REGION]);
+        Ok(Self { clerks: try_join_all(clients.map(Clerk::new)).await?, regions, promised: BTreeMap::new() })
     }
 
     /// Returns how many crates there are in the world.
@@ -108,27 +108,28 @@ impl Market {
         for (client, clerks) in self.regions.iter().zip(self.clerks.chunks(CLERKS_IN_A_REGION)) {
             print!("  {:>7}'s books:", client.region_name(client.origin()));
             for region in self.regions.iter().map(Client::origin) {
-                let total = clerks[0].books.total(region);
+                let total = clerks[0].books().total(region);
                 print!("   {} sold {:>3}, holds {:>3}", client.region_name(region), total.sold, total.held);
             }
             println!();
         }
     }
 
-    /// Replays the whole log afresh in each region, and holds it against what everyone was told.
+    /// Restores the books afresh in each region, and holds them against what everyone was told.
     async fn audit(&self, stocked: u64) -> anyhow::Result<()> {
-        let mut auditors: Vec<_> = self.regions.iter().map(Clerk::new).collect();
-        try_join_all(auditors.iter_mut().map(|auditor| auditor.catch_up_with(&[]))).await?;
-        let books = &auditors[0].books;
-        ensure!(self.clerks.iter().chain(&auditors).all(|clerk| clerk.books == *books), "the books differ");
+        let auditors = try_join_all(self.regions.iter().map(Clerk::new)).await?;
+        let books = auditors[0].books();
+        ensure!(self.clerks.iter().chain(&auditors).all(|clerk| clerk.books() == books), "the books differ");
         for (region, promised) in &self.promised {
             ensure!(
                 books.total(*region).sold == *promised,
                 "the books disagree with what customers were told"
             );
         }
-        let (sold, held): (u64, u64) =
-            (self.promised.values().sum(), books.shelves.values().map(|shelf| shelf.held).sum());
+        let (sold, held): (u64, u64) = (
+            self.promised.values().sum(),
+            books.shelves.keys().map(|region| books.total(*region).held).sum(),
+        );
         ensure!(sold + held == stocked, "{sold} crates were sold and {held} are left, out of {stocked}");
         println!(
             "\nAll books are equal, and nothing is oversold: {sold} sold + {held} left = {stocked} stocked."
@@ -147,9 +148,7 @@ async fn work_a_shift(clerk: &mut Clerk, regions: u8) -> anyhow::Result<u64> {
         match fastrand::u8(..10) {
             0 => _ = clerk.act(Action::Allot { seller, to: other_region, crates }).await?,
             1 | 2 => _ = clerk.act(Action::Move { from: seller, to: other_seller, crates }).await?,
-            _ if clerk.act(Action::Sell { seller, crates }).await? == Verdict::Done => {
-                sold += u64::from(crates)
-            }
+            _ if clerk.act(Action::Sell { seller, crates }).await? => sold += u64::from(crates),
             _ => {}
         }
         clerk.receive_allotments().await?;

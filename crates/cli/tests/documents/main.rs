@@ -10,6 +10,7 @@
 //! `python/check` runs the snippets that are in Python.
 
 mod generated;
+mod guides;
 mod links;
 mod openapi;
 mod operations;

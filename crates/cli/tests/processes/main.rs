@@ -12,6 +12,7 @@ mod dev;
 mod disks;
 mod failover;
 mod groups;
+mod ledger;
 mod operations;
 mod regions;
 mod retention;

@@ -41,7 +41,7 @@ pub use self::calls::Mailbox;
 pub use self::errand::{Desk, Errand, Running};
 pub use self::follow::Follow;
 pub use self::group::{COMMIT_HEADER, GroupOptions, Member, MemberId};
-pub(crate) use self::group::{GroupLog, GroupState};
+pub(crate) use self::group::{Framed, GroupLog, GroupState};
 pub use self::read::{Entry, FindLinks, OpenReader, Reader, Start, Until};
 pub use self::session::Session;
 pub use self::topics::{CreateTopic, FindTopics, SetRetention, Topic};
@@ -226,6 +226,11 @@ impl Client {
 
     pub fn routes(&self) -> &Routes {
         &self.view.routes
+    }
+
+    /// From the client's seed, so that a simulation repeats.
+    pub(crate) fn random(&mut self) -> u64 {
+        self.view.random.u64(..)
     }
 
     /// A session that has seen nothing.

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::Query;
 use axum::extract::rejection::QueryRejection;
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderValue};
 use http_body_util::LengthLimitError;
 use sennit::{AppendKey, Conditions, Metadata, Refusal, WithMetadata};
 use serde::{Deserialize, Deserializer, de};
@@ -115,10 +115,8 @@ async fn read_entry(body: Body, limit_bytes: u32) -> Result<Bytes, Problem> {
         Ok(Err(error)) if error.source().is_some_and(|cause| cause.is::<LengthLimitError>()) => {
             Err(Refusal::TooLarge { limit_bytes: limit_bytes.into() }.into())
         }
-        Ok(Err(error)) => Err(Problem::bad_request(format!("the body was cut short: {error}"))),
-        Err(_) => {
-            Err(Problem::new(StatusCode::REQUEST_TIMEOUT, "slow_body", "the body took too long to arrive"))
-        }
+        Ok(Err(error)) => Err(Problem::short_body(error)),
+        Err(_) => Err(Problem::slow_body()),
     }
 }
 

@@ -10,6 +10,7 @@ mod groups;
 mod health;
 mod problem;
 mod read;
+mod snapshots;
 mod topics;
 
 use std::cell::RefCell;
@@ -111,6 +112,10 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/groups/{name}/members/{member}", delete(groups::leave))
         .route("/v1/groups/{name}/members/{member}/read", post(groups::read))
         .route("/v1/groups/{name}/members/{member}/commit", post(groups::commit))
+        .route("/v1/snapshots", get(snapshots::list))
+        .route("/v1/snapshots/{name}", get(snapshots::describe).put(snapshots::save))
+        .route("/v1/snapshots/{name}/data", get(snapshots::load))
+        .route("/v1/snapshots/{name}/trim", post(snapshots::trim))
         .route("/v1/bookmarks/split", get(topics::split_bookmark))
         .route("/v1/bookmarks/join", get(topics::join_bookmarks))
         .route("/metrics", get(health::metrics))

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use reqwest::{Certificate, Method, RequestBuilder, Response};
 use sennit_wire::{ClusterId, Context, Epoch, Lane, Origin, Stamp};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::fixture::{Fixture, eventually, patiently};
 
@@ -391,6 +392,35 @@ async fn a_member_reads_commits_once_and_is_replaced_when_its_caller_goes_quiet(
 }
 
 #[tokio::test]
+async fn a_snapshot_is_streamed_both_ways_and_one_that_is_cut_short_is_not_saved() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let port = Port::ready(&fixture, "east-1").await;
+    let early = success(port.get("/v1/read?shards=0")).await;
+    success(port.append("shards=0", "entry")).await;
+    let late = success(port.get("/v1/read?shards=0")).await;
+    let path = |page: &Value| format!("/v1/snapshots/books?bookmark={}", text(&page["bookmark"]));
+
+    let mut socket = tokio::net::TcpStream::connect(port.url.trim_start_matches("http://")).await.unwrap();
+    let head = format!("PUT {} HTTP/1.1\r\nHost: east-1\r\nContent-Length: 9000000\r\n\r\n", path(&late));
+    socket.write_all(&[head.as_bytes(), &[0; 1 << 20]].concat()).await.unwrap();
+    socket.shutdown().await.unwrap();
+    socket.read_to_end(&mut Vec::new()).await.ok();
+    let (status, problem) = answer(port.get("/v1/snapshots/books")).await;
+    assert_eq!((status, text(&problem["error"])), (404, "unknown_snapshot"));
+
+    let data: Vec<u8> = (0..3 << 20).map(|number| (number % 251) as u8).collect();
+    let saved = success(port.request(Method::PUT, &path(&late)).body(data.clone())).await;
+    let (status, problem) = answer(port.request(Method::PUT, &path(&early))).await;
+    assert_eq!((status, text(&problem["error"])), (409, "behind"));
+    let trimmed = success(port.request(Method::POST, "/v1/snapshots/books/trim")).await;
+    assert_eq!((&trimmed["stamp"], &trimmed["bytes"]), (&saved["stamp"], &json!(data.len())));
+    let loaded = port.get("/v1/snapshots/books/data").send().await.unwrap();
+    assert_eq!(loaded.headers()["sennit-bookmark"], text(&late["bookmark"]));
+    assert!(loaded.bytes().await.unwrap() == data);
+    assert_eq!(answer(port.get("/v1/read?shards=0")).await.0, 410);
+}
+
+#[tokio::test]
 async fn every_path_that_is_described_is_served() {
     let fixture = Fixture::plain(&[("east", 1)]).started();
     let port = Port::ready(&fixture, "east-1").await;
@@ -408,6 +438,11 @@ async fn every_path_that_is_described_is_served() {
                         _ => "",
                     };
                     path.replace("{name}", "billing").replace("{member}", text(&joined["member"])) + query
+                }
+                _ if path.starts_with("/v1/snapshots/") => {
+                    let saved = format!("/v1/snapshots/books?bookmark={}", text(&page["bookmark"]));
+                    success(port.request(Method::PUT, &saved)).await;
+                    if method == "put" { saved } else { path.replace("{name}", "books") }
                 }
                 "/v1/topics/{name}" => "/v1/topics/orders?shards=1".into(),
                 "/v1/topics/{name}/retention" => "/v1/topics/orders/retention?retain=1h".into(),

@@ -10,6 +10,7 @@ mod harm;
 mod network;
 mod node;
 mod operations;
+mod process;
 mod script;
 mod status;
 
@@ -36,6 +37,7 @@ pub(crate) use self::node::{DAWN_MS, MAX_WALL_LEAD_MS, Node, Standing};
 use self::operations::Book;
 pub(crate) use self::operations::topics::MAX_SHARDS as MAX_TOPIC_SHARDS;
 pub use self::operations::{AppendId, Keepsake, ReaderId, Reading, SessionId, WriterId};
+pub use self::process::{Output, Process};
 use crate::check::Checks;
 use crate::check::status::StatusCheck;
 use crate::{Shape, transcript};

@@ -21,8 +21,8 @@ use sennit_wire::{Bookmark, Shard, ShardSet, Stamp, Time, Wire, shard_ranges};
 
 use self::assign::assign;
 use self::feed::Feed;
-pub use self::log::{COMMIT_HEADER, GroupLog, GroupState, MemberId};
-use self::log::{Event, Framed, Owners, Plan, Record, format_commit};
+pub use self::log::{COMMIT_HEADER, Framed, GroupLog, GroupState, MemberId};
+use self::log::{Event, Owners, Plan, Record, format_commit};
 use super::{Client, Conditions, Entry, FindTopics, Mailbox, Pending, Running, Session, Start, Topic, Until};
 use crate::{Addressed, AppendError, AsEntry, GroupError, NewEntry, choose_shards};
 

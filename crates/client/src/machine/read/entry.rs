@@ -7,9 +7,6 @@ use sennit_wire::{Origin, Shard, Shards, Spread, Stamp};
 
 use crate::metadata;
 
-/// The end of the year 9999, after which a time cannot be written in RFC 3339.
-const MAX_TIME_MS: u64 = 253_402_300_799_999;
-
 /// One entry of the log. Its data may share memory with its neighbours': copy it to keep it long.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -28,6 +25,9 @@ enum Details {
 }
 
 impl Entry {
+    /// The end of the year 9999, after which a time cannot be written in RFC 3339.
+    pub(crate) const MAX_TIME_MS: u64 = 253_402_300_799_999;
+
     #[inline]
     pub(super) fn new(
         stamp: Stamp,
@@ -74,7 +74,7 @@ impl Entry {
     /// Clocks differ, so times need not rise along the log, and an atomic entry has one for each of its lanes.
     pub fn time(&self) -> Option<SystemTime> {
         (self.time_ms > 0)
-            .then(|| SystemTime::UNIX_EPOCH + Duration::from_millis(self.time_ms.min(MAX_TIME_MS)))
+            .then(|| SystemTime::UNIX_EPOCH + Duration::from_millis(self.time_ms.min(Self::MAX_TIME_MS)))
     }
 
     pub fn key(&self) -> Option<&[u8]> {

@@ -1,0 +1,61 @@
+//! Runs an application that is written against [`Client`] in a simulator, which owns the machine and the clock.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use futures::StreamExt;
+use futures::future::{BoxFuture, LocalBoxFuture};
+use futures::stream::FuturesUnordered;
+use sennit_wire::{Cluster, Origin, Time};
+
+use crate::shared::Shared;
+use crate::{Client, Tuning, machine};
+
+/// What a simulated client has in place of a runtime.
+#[derive(Default)]
+pub struct Simulation {
+    pub(crate) now: Time,
+    pub(crate) spawned: Vec<BoxFuture<'static, ()>>,
+}
+
+/// An application's tasks. They must wait only on the client.
+pub struct Application {
+    client: Client,
+    tasks: FuturesUnordered<LocalBoxFuture<'static, ()>>,
+}
+
+impl Application {
+    pub fn new(cluster: Arc<Cluster>, origin: Origin) -> Self {
+        // This machine only holds the place of the simulator's, between polls.
+        let shared = Shared::new(machine::Client::new(cluster.clone(), origin, Tuning::default(), 0));
+        shared.state.lock().simulation = Some(Simulation::default());
+        Self { client: Client::new(Arc::new(shared), cluster, origin), tasks: FuturesUnordered::new() }
+    }
+
+    /// It works only inside the tasks.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// The task begins at the next poll.
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        self.tasks.push(Box::pin(task));
+    }
+
+    /// Lends the tasks the machine, and runs those that have been woken.
+    pub fn poll(&mut self, machine: &mut machine::Client, now: Time, waker: &Waker) {
+        self.swap(machine, now);
+        while let Poll::Ready(Some(())) = self.tasks.poll_next_unpin(&mut Context::from_waker(waker)) {}
+        for task in self.swap(machine, now) {
+            self.tasks.push(task);
+            waker.wake_by_ref();
+        }
+    }
+
+    /// Returns the tasks that were spawned since the last swap.
+    fn swap(&self, machine: &mut machine::Client, now: Time) -> Vec<BoxFuture<'static, ()>> {
+        let mut state = self.client.shared().state.lock();
+        std::mem::swap(&mut state.machine, machine);
+        state.simulation.replace(Simulation { now, spawned: Vec::new() }).expect("it is simulated").spawned
+    }
+}

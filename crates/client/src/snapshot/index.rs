@@ -1,0 +1,155 @@
+//! The index of one name's snapshots, which is shard 0 of its topic.
+//!
+//! Each record holds the whole index as its writer knew it, and the place that the writer had read to. So a lookup
+//! reads the last record and what that writer had not seen, however many came before.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use sennit_wire::{Bookmark, Origin, Shard, Stamp, Wire};
+
+use crate::machine::Framed;
+use crate::{AppendError, Conditions, ReadError, Session, Start, Until};
+
+/// What is known of a snapshot once all of its chunks are durable.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub struct Manifest {
+    /// Its first chunk's. Those of one region rise.
+    pub stamp: Stamp,
+    /// Each chunk begins with this, since the chunks of a region's writers are interleaved.
+    pub writer: u64,
+    pub bytes: u64,
+    pub sha256: Bytes,
+    pub time_ms: u64,
+    pub bookmark: Framed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+struct Record {
+    as_of: Framed,
+    manifests: Vec<Manifest>,
+    floors: Vec<(Origin, Framed)>,
+}
+
+pub struct Index {
+    shard: Shard,
+    as_of: Bookmark,
+    /// The last snapshot that each region saved.
+    pub manifests: BTreeMap<Origin, Manifest>,
+    /// The place that each region may have trimmed to.
+    pub floors: BTreeMap<Origin, Bookmark>,
+}
+
+impl Index {
+    /// Has all that was acknowledged in the region before this began.
+    pub async fn load(session: &Session, shard: Shard) -> Result<Self, ReadError> {
+        let mut reader = session.read([shard], Start::Last(1), Until::End).await?;
+        let last = reader.next().await.transpose()?.map(|entry| Record::from_bytes(entry.data));
+        let start =
+            last.and_then(Result::ok).map_or(Start::Beginning, |record| Start::Bookmark(record.as_of.0));
+        reader = session.read([shard], start, Until::End).await?;
+        let mut index = Self::new(shard, reader.bookmark());
+        while let Some(entry) = reader.next().await.transpose()? {
+            Record::from_bytes(entry.data).into_iter().for_each(|record| index.merge(record));
+        }
+        Ok(Self { as_of: reader.bookmark(), ..index })
+    }
+
+    fn new(shard: Shard, as_of: Bookmark) -> Self {
+        Self { shard, as_of, manifests: BTreeMap::new(), floors: BTreeMap::new() }
+    }
+
+    /// By S1 and S2, each region's manifests and floors only rise, so the order of records does not matter.
+    fn merge(&mut self, record: Record) {
+        for manifest in record.manifests {
+            if self.manifests.get(&manifest.stamp.origin()).is_none_or(|known| known.stamp < manifest.stamp) {
+                self.manifests.insert(manifest.stamp.origin(), manifest);
+            }
+        }
+        for (origin, Framed(floor)) in record.floors {
+            if self.floors.get(&origin).is_none_or(|known| floor.covers(known)) {
+                self.floors.insert(origin, floor);
+            }
+        }
+    }
+
+    /// Of those that cover the region's floor, one that no other goes beyond: its own, or else the last begun.
+    pub fn newest(&self, here: Origin) -> Option<&Manifest> {
+        let all = || self.manifests.values();
+        let is_surpassed =
+            |it: &Bookmark| all().any(|other| other.bookmark.0.covers(it) && !it.covers(&other.bookmark.0));
+        all()
+            .filter(|it| self.floors.get(&here).is_none_or(|floor| it.bookmark.0.covers(floor)))
+            .filter(|it| !is_surpassed(&it.bookmark.0))
+            .max_by_key(|it| (it.stamp.origin() == here, it.stamp))
+    }
+
+    /// Appends the index, unless this region has appended one with this tag since it was loaded.
+    pub async fn append(&self, session: &Session, tag: &str) -> Result<Stamp, AppendError> {
+        let conditions = Conditions::new().tag(tag).unless_changed(&self.as_of);
+        session.append_if([self.shard], self.record().to_bytes(), &conditions).await
+    }
+
+    fn record(&self) -> Record {
+        Record {
+            as_of: Framed(self.as_of.clone()),
+            manifests: self.manifests.values().cloned().collect(),
+            floors: self.floors.iter().map(|(origin, floor)| (*origin, Framed(floor.clone()))).collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_wire::{BookmarkPart, ClusterId, Epoch, Lane};
+
+    use super::*;
+
+    const EAST: Origin = Origin(0);
+    const WEST: Origin = Origin(1);
+    const FAR: Origin = Origin(2);
+
+    fn stamp(origin: Origin, epoch: u64) -> Stamp {
+        Stamp::new(Epoch(epoch), 1, Lane(0), origin)
+    }
+
+    fn place(east: u64, west: u64) -> Bookmark {
+        let mut part = BookmarkPart { shards: vec![(Shard(3), Shard(3))], ..BookmarkPart::default() };
+        (part.delivered[EAST], part.delivered[WEST]) = (stamp(EAST, east), stamp(WEST, west));
+        Bookmark::new(ClusterId(1), part)
+    }
+
+    fn index(east: Bookmark, west: Bookmark) -> Index {
+        let mut index = Index::new(Shard(0), place(1, 1));
+        for (origin, bookmark) in [(EAST, Framed(east)), (WEST, Framed(west))] {
+            let (stamp, sha256) = (stamp(origin, 20), Bytes::from_static(b"sum"));
+            index
+                .manifests
+                .insert(origin, Manifest { stamp, writer: 7, bytes: 5, sha256, time_ms: 9, bookmark });
+        }
+        index
+    }
+
+    #[test]
+    fn the_newest_covers_the_floor_and_is_surpassed_by_no_other() {
+        let chosen = |index: &Index| [EAST, WEST, FAR].map(|here| index.newest(here).unwrap().stamp.origin());
+        assert_eq!(chosen(&index(place(9, 5), place(5, 5))), [EAST; 3]);
+        let mut concurrent = index(place(9, 5), place(5, 9));
+        assert_eq!(chosen(&concurrent), [EAST, WEST, WEST]);
+        concurrent.floors.extend([(WEST, place(7, 5)), (FAR, place(9, 5))]);
+        assert_eq!(chosen(&concurrent), [EAST; 3]);
+    }
+
+    #[test]
+    fn the_encoding_never_changes() {
+        let mut index = index(place(2, 1), place(1, 2));
+        index.manifests.remove(&WEST);
+        index.floors.insert(FAR, place(1, 1));
+        let bytes = index.record().to_bytes();
+        assert_eq!(Record::from_bytes(bytes.clone()), Ok(index.record()));
+        assert_eq!(
+            format!("{bytes:x}"),
+            "0e0101030302018080040181800400011480800407050373756d090e010103030202808004018180040001020e0101030302018080040181800400"
+        );
+    }
+}

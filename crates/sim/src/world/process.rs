@@ -1,0 +1,67 @@
+//! Runs async code that is written against the SDK's public API, such as snapshots and the examples.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::task::Waker;
+
+use sennit::simulated::Application;
+use sennit_wire::Origin;
+
+use super::{ClientId, World};
+
+/// A client's process with an executor. As for any [program](World::run_program), the script judges the outcome.
+#[derive(Clone)]
+pub struct Process {
+    pub id: ClientId,
+    application: Rc<RefCell<Application>>,
+    waker: Waker,
+}
+
+/// A task's output, once it has one.
+pub struct Output<T>(Rc<RefCell<Option<T>>>);
+
+impl Process {
+    /// It works only inside this process's tasks.
+    pub fn client(&self) -> sennit::Client {
+        self.application.borrow().client().clone()
+    }
+}
+
+impl<T> Output<T> {
+    pub fn is_ready(&self) -> bool {
+        self.0.borrow().is_some()
+    }
+
+    pub fn take(&self) -> Option<T> {
+        self.0.take()
+    }
+}
+
+impl World {
+    pub fn new_process(&mut self, region: Origin) -> Process {
+        let application = Rc::new(RefCell::new(Application::new(self.cluster.clone(), region)));
+        let (id, polled) = (self.new_client(region), application.clone());
+        let waker =
+            self.run_program(id, move |machine, now, waker| polled.borrow_mut().poll(machine, now, waker));
+        Process { id, application, waker }
+    }
+
+    pub fn spawn<T: 'static>(
+        &mut self,
+        process: &Process,
+        task: impl Future<Output = T> + 'static,
+    ) -> Output<T> {
+        let output = Rc::new(RefCell::new(None));
+        let shared = output.clone();
+        process.application.borrow().spawn(async move { drop(shared.replace(Some(task.await))) });
+        self.wake_program(process.id, &process.waker);
+        Output(output)
+    }
+
+    /// Runs the world until the task has its output.
+    pub fn block_on<T: 'static>(&mut self, process: &Process, task: impl Future<Output = T> + 'static) -> T {
+        let output = self.spawn(process, task);
+        self.run_until("a task to end", |_| output.is_ready());
+        output.take().expect("it is ready")
+    }
+}

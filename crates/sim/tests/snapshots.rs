@@ -1,0 +1,325 @@
+//! Snapshots and the state machine (promises 15 and 16), at chosen moments. `examples/ledger` has the random faults.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use sennit::{
+    Bookmark, Entry, ReadError, Retain, Session, Snapshot, SnapshotError, Start, StateError, StateMachine,
+    StateOptions, Topic, Until,
+};
+use sennit_sim::{Fate, Output, Party, Process, Shape, World};
+use sennit_wire::{Origin, ReadAnswer, Request, Response};
+
+const EAST: Origin = Origin(0);
+const WEST: Origin = Origin(1);
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+fn start(regions: usize, adjust: impl FnOnce(&mut Shape)) -> (World, Vec<Process>) {
+    let mut shape = Shape::plain(regions);
+    shape.cluster.max_entry_bytes = 1024;
+    adjust(&mut shape);
+    let mut world = World::healthy(shape);
+    let processes = world.regions().into_iter().map(|region| world.new_process(region)).collect();
+    (world, processes)
+}
+
+fn run<T: 'static>(
+    world: &mut World,
+    process: &Process,
+    task: impl AsyncFnOnce(Session) -> T + 'static,
+) -> T {
+    let session = process.client().session();
+    world.block_on(process, async move { task(session).await })
+}
+
+async fn topic(session: &Session) -> Topic {
+    session.client().create_topic_with("counts", 2, Retain::Forever).await.unwrap()
+}
+
+async fn append(session: &Session) {
+    session.append(&topic(session).await, "one").await.unwrap();
+}
+
+/// How many entries follow the start, and the bookmark after them.
+async fn count(session: &Session, start: Start) -> Result<(u64, Bookmark), ReadError> {
+    let (mut reader, mut count) = (session.read([&topic(session).await], start, Until::End).await?, 0);
+    while reader.next().await.transpose()?.is_some() {
+        count += 1;
+    }
+    Ok((count, reader.bookmark()))
+}
+
+async fn end(session: &Session) -> Bookmark {
+    count(session, Start::Beginning).await.unwrap().1
+}
+
+async fn save(session: &Session, data: impl AsRef<[u8]>) -> Snapshot {
+    session.save_snapshot("count", &end(session).await, data).await.unwrap()
+}
+
+async fn load(session: &Session) -> Option<Vec<u8>> {
+    Some(session.load_snapshot("count").await.unwrap()?.read_to_end().await.unwrap())
+}
+
+/// The bytes that are left on the shard of east's chunks.
+async fn stored_bytes(session: &Session) -> usize {
+    let shard = session.client().topic("_snapshot.count").await.unwrap().shard(1).unwrap();
+    let (mut reader, mut bytes) = (session.read([shard], Start::Oldest, Until::End).await.unwrap(), 0);
+    while let Some(chunk) = reader.next().await {
+        bytes += chunk.unwrap().data.len();
+    }
+    bytes
+}
+
+async fn counter(session: &Session) -> Result<StateMachine<u64>, StateError> {
+    let (options, apply) =
+        (StateOptions { snapshot_every: None, trim: true }, |count: &mut u64, _: &Entry| *count += 1);
+    session.state_machine("count", &topic(session).await, 0, apply, options).await
+}
+
+#[test]
+fn a_snapshot_of_any_size_comes_back_in_every_region_after_retention_has_passed() {
+    let (mut world, processes) = start(2, |shape| shape.storage.retain_age = Some(ms(1000)));
+    assert_eq!(run(&mut world, &processes[0], async |session| load(&session).await), None);
+    for size in [0, 1, 1015, 1016, 300_000] {
+        let data: Vec<u8> = (0..size).map(|number| (number % 251) as u8).collect();
+        let sent = data.clone();
+        run(&mut world, &processes[0], async |session| save(&session, sent).await);
+        world.run_for(ms(8000));
+        for process in &processes {
+            assert_eq!(run(&mut world, process, async |session| load(&session).await).as_ref(), Some(&data));
+        }
+    }
+}
+
+#[test]
+fn a_half_written_snapshot_is_never_found_and_is_trimmed_with_the_superseded_ones() {
+    let (mut world, processes) = start(1, |_| {});
+    let (mut slow, abandoned) = run(&mut world, &processes[0], async |session| {
+        save(&session, [1; 5000]).await;
+        let begin = async || session.begin_snapshot("count", &end(&session).await).await.unwrap();
+        let (mut slow, mut abandoned) = (begin().await, begin().await);
+        slow.write(&[2; 5000]).await.unwrap();
+        abandoned.write(&[3; 5000]).await.unwrap();
+        assert_eq!(load(&session).await.unwrap(), [1; 5000]);
+        (slow, abandoned)
+    });
+    drop(abandoned);
+    run(&mut world, &processes[0], async move |session| {
+        let mut quick = session.begin_snapshot("count", &end(&session).await).await.unwrap();
+        for _ in 0..2 {
+            quick.write(&[4; 1500]).await.unwrap();
+            slow.write(&[2; 1015]).await.unwrap();
+        }
+        quick.finish().await.unwrap();
+        session.trim_behind_snapshot("count").await.unwrap();
+        assert_eq!(slow.finish().await, Err(SnapshotError::Superseded), "its first chunks are gone");
+        assert_eq!(load(&session).await.unwrap(), [4; 3000]);
+        save(&session, "last").await;
+        session.trim_behind_snapshot("count").await.unwrap();
+    });
+    world.run_for(ms(2000));
+    assert_eq!(
+        run(&mut world, &processes[0], async |session| stored_bytes(&session).await),
+        8 + "last".len()
+    );
+}
+
+#[test]
+fn a_snapshot_that_would_go_back_or_is_mistaken_changes_nothing() {
+    let (mut world, processes) = start(1, |_| {});
+    run(&mut world, &processes[0], async |session| {
+        let early = end(&session).await;
+        append(&session).await;
+        let newest = save(&session, "one").await;
+        let part = newest.bookmark.split(topic(&session).await.shard(0)).unwrap();
+        assert_eq!(session.save_snapshot("count", &early, "").await, Err(SnapshotError::Behind));
+        assert_eq!(session.save_snapshot("count", &part, "").await, Err(SnapshotError::OtherShards));
+        assert_eq!(session.save_snapshot("7up", &early, "").await, Err(SnapshotError::BadName));
+        assert_eq!(session.trim_behind_snapshot("other").await, Ok(None));
+        assert_eq!(session.describe_snapshot("count").await, Ok(Some(newest)));
+        assert_eq!(session.client().snapshots().await.unwrap(), ["count"]);
+    });
+}
+
+#[test]
+fn a_snapshot_whose_chunks_were_changed_by_hand_is_called_damaged() {
+    let (mut world, processes) = start(1, |_| {});
+    run(&mut world, &processes[0], async |session| {
+        let mut writer = session.begin_snapshot("count", &end(&session).await).await.unwrap();
+        writer.write(&[1; 2000]).await.unwrap();
+        let shard = session.client().topic("_snapshot.count").await.unwrap().shard(1).unwrap();
+        let mut chunks = session.read([shard], Start::Beginning, Until::Forever).await.unwrap();
+        session.append(shard, chunks.next().await.unwrap().unwrap().data).await.unwrap();
+        writer.finish().await.unwrap();
+        let loading = session.load_snapshot("count").await.unwrap().unwrap();
+        assert_eq!(loading.read_to_end().await, Err(SnapshotError::Damaged));
+    });
+}
+
+/// Neither region's snapshot covers the other's, and the third region has trimmed behind the one that was begun first.
+#[test]
+fn each_region_restores_from_a_snapshot_that_covers_its_own_trims() {
+    let (mut world, processes) = start(3, |_| {});
+    run(&mut world, &processes[0], async |session| topic(&session).await);
+    world.run_for(ms(1000));
+    world.isolate(WEST);
+    for (process, entries) in [(&processes[0], 1), (&processes[1], 20)] {
+        for _ in 0..entries {
+            run(&mut world, process, async |session| append(&session).await);
+            world.run_for(ms(50));
+        }
+        run(&mut world, process, async |session| {
+            counter(&session).await.unwrap().save_snapshot().await.unwrap()
+        });
+    }
+    run(&mut world, &processes[2], async |session| {
+        session.trim_behind_snapshot("count").await.unwrap().unwrap()
+    });
+    world.mend_all();
+    world.run_for(ms(3000));
+    for (process, origin) in processes.iter().zip([EAST, WEST, EAST]) {
+        run(&mut world, process, async move |session| {
+            assert!(matches!(count(&session, Start::Beginning).await, Err(ReadError::Trimmed { .. })));
+            assert_eq!(session.trim_behind_snapshot("count").await.unwrap().unwrap().stamp.origin(), origin);
+            assert_eq!(*counter(&session).await.unwrap().state(), 21);
+        });
+    }
+}
+
+/// Starts a restore, and holds every page that it is sent once it has had `pages` with entries.
+fn stall_a_restore(world: &mut World, pages: usize) -> Output<Result<u64, StateError>> {
+    let (process, mut seen) = (world.new_process(EAST), 0);
+    let (session, client) = (process.client().session(), Party::Client(process.id));
+    world.filter(move |it| match it.response() {
+        Some(Response::Read { answer: ReadAnswer::Page(page), .. }) if it.to == client => {
+            seen += usize::from(!page.chunks.is_empty());
+            if seen > pages { Fate::Lose } else { Fate::Deliver }
+        }
+        _ => Fate::Deliver,
+    });
+    world.spawn(&process, async move { Ok(*counter(&session).await?.state()) })
+}
+
+#[test]
+fn a_restore_that_a_trim_overtakes_at_any_step_begins_again() {
+    for pages in 0.. {
+        let (mut world, processes) = start(1, |_| {});
+        let advance = async |session: Session| {
+            append(&session).await;
+            counter(&session).await.unwrap().save_snapshot().await.unwrap();
+            append(&session).await;
+        };
+        run(&mut world, &processes[0], advance);
+        // The last restore is too short to be held.
+        world.allow_unfired_faults();
+        let restored = stall_a_restore(&mut world, pages);
+        if world.run_at_most(ms(200), |_| restored.is_ready()) {
+            return assert!(pages > 2, "it was held at the index, the chunks and the entries");
+        }
+        run(&mut world, &processes[0], advance);
+        world.run_for(ms(2000));
+        world.clear_filter();
+        world.run_until("the restore", |_| restored.is_ready());
+        assert!(matches!(restored.take(), Some(Ok(2..=4))), "after {pages} pages");
+    }
+}
+
+#[test]
+fn a_replica_says_so_if_entries_are_gone_that_no_snapshot_covers() {
+    let (mut world, processes) = start(1, |_| {});
+    run(&mut world, &processes[0], async |session| {
+        save(&session, "0").await;
+        append(&session).await;
+        session.trim([&topic(&session).await], &end(&session).await).await.unwrap();
+    });
+    world.run_for(ms(2000));
+    let opened = run(&mut world, &processes[0], async |session| counter(&session).await.map(drop));
+    assert!(matches!(opened, Err(StateError::Read(ReadError::Trimmed { .. }))), "{opened:?}");
+}
+
+#[test]
+fn finding_the_newest_reads_as_much_after_many_snapshots_as_after_few() {
+    let (mut world, processes) = start(2, |_| {});
+    let fetched = [5, 200].map(|snapshots| {
+        for _ in 0..snapshots {
+            run(&mut world, &processes[0], async |session| save(&session, "0").await);
+            world.run_for(ms(20));
+        }
+        world.run_for(ms(1000));
+        processes
+            .iter()
+            .map(|process| {
+                let (bytes, client) = (Rc::new(Cell::new(0)), Party::Client(process.id));
+                let counted = bytes.clone();
+                world.watch(move |it| match it.response() {
+                    Some(Response::Read { answer: ReadAnswer::Page(page), .. }) if it.to == client => {
+                        counted.set(counted.get() + page.bytes())
+                    }
+                    _ => {}
+                });
+                run(&mut world, process, async |session| {
+                    session.describe_snapshot("count").await.unwrap().unwrap()
+                });
+                bytes.get()
+            })
+            .max()
+            .unwrap()
+    });
+    println!("bytes fetched after 5 and 205 snapshots: {fetched:?}");
+    assert!(fetched[1] < 2 * fetched[0], "{fetched:?}");
+}
+
+/// The update adds one whatever the state is, so only the machine stands between it and a second entry.
+#[test]
+fn an_update_whose_outcome_is_unknown_is_applied_once_and_says_so() {
+    for (loses_requests, has_rival) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, processes) = start(1, |shape| shape.client.timeout = ms(1000));
+        let process = world.new_process(EAST);
+        let mut machine = run(&mut world, &process, async |session| counter(&session).await.unwrap());
+        let client = Party::Client(process.id);
+        world.filter(move |it| match (it.request(), it.response()) {
+            (Some(Request::Append(_)), _) if it.from == client && loses_requests => Fate::Hold,
+            (_, Some(Response::Receipt { .. })) if it.to == client => Fate::Lose,
+            _ => Fate::Deliver,
+        });
+        let add = |_: &u64| Ok::<_, ()>("one");
+        let updated =
+            world.spawn(&process, async move { machine.update(["key"], add).await.unwrap().unwrap() });
+        world.run_for(ms(1500));
+        if has_rival {
+            run(&mut world, &processes[0], async move |session| {
+                counter(&session).await.unwrap().update(["key"], add).await.unwrap().unwrap()
+            });
+        }
+        world.clear_filter();
+        world.run_until("the update", |_| updated.is_ready());
+        world.take_held().into_iter().for_each(|late| world.deliver(late));
+        world.run_for(ms(100));
+        let count = run(&mut world, &processes[0], async |session| *counter(&session).await.unwrap().state());
+        assert_eq!(count, 1 + u64::from(has_rival), "{loses_requests} {has_rival}");
+    }
+}
+
+#[test]
+fn an_update_whose_entry_went_into_a_snapshot_unseen_is_called_unknown_and_not_repeated() {
+    let (mut world, processes) = start(1, |shape| shape.client.timeout = ms(3000));
+    let process = world.new_process(EAST);
+    let mut machine = run(&mut world, &process, async |session| counter(&session).await.unwrap());
+    let client = Party::Client(process.id);
+    world.drop_messages(move |it| it.to == client && matches!(it.response(), Some(Response::Receipt { .. })));
+    let updated = world.spawn(&process, async move { machine.update(["key"], |_| Ok::<_, ()>("one")).await });
+    world.run_for(ms(100));
+    run(&mut world, &processes[0], async |session| {
+        counter(&session).await.unwrap().save_snapshot().await.unwrap()
+    });
+    world.run_for(ms(3500));
+    world.clear_filter();
+    world.run_until("the update", |_| updated.is_ready());
+    assert!(updated.take().unwrap().is_err_and(|error| error.is_unknown()));
+    assert_eq!(run(&mut world, &processes[0], async |session| *counter(&session).await.unwrap().state()), 1);
+}
