@@ -1,4 +1,4 @@
-# Prometheus alert rules for Sennit. Scrape /metrics on every node's http address, as the job "sennit".
+# Prometheus alert rules for Sennit. prometheus.yml has the jobs that they expect.
 groups:
   - name: sennit
     rules:
@@ -70,6 +70,21 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.to }} is {{ $value | humanizeDuration }} behind {{ $labels.from }}."
+
+      # A region that does not run the group sees its commits late, so the least lag is the one that counts.
+      - alert: SennitGroupLagging
+        expr: min by (group) (sennit_group_lag_seconds) > 10
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The consumer group {{ $labels.group }} is {{ $value | humanizeDuration }} behind. See `sennit group describe`."
+
+      - alert: SennitGroupUnreadable
+        expr: max by (group) (sennit_group_readable) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The lag of {{ $labels.group }} is unknown. The token may not read it, or its entries were trimmed."
 
       - alert: SennitSlowAppends
         expr: histogram_quantile(0.99, sum by (region, le) (rate(sennit_append_seconds_bucket[5m]))) > 0.05

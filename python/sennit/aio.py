@@ -82,6 +82,10 @@ class Client(_base.Client):
         """A group's members and lag in this region. Raises GroupError."""
         return GroupStatus(**await _finish(self._native.describe_group(name)))
 
+    async def delete_group(self, name: str) -> None:
+        """Forgets the places of a group that has no live member. The next to join creates it anew, at its `start`."""
+        await _finish(self._native.delete_group(name))
+
     async def snapshots(self) -> list[str]:
         """Every name that a snapshot has been begun under, as far as this region knows."""
         return await _finish(self._native.snapshots())

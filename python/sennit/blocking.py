@@ -65,6 +65,10 @@ class Client(_base.Client):
         """A group's members and lag in this region. Raises GroupError."""
         return GroupStatus(**self._native.describe_group(name).wait())
 
+    def delete_group(self, name: str) -> None:
+        """Forgets the places of a group that has no live member. The next to join creates it anew, at its `start`."""
+        self._native.delete_group(name).wait()
+
     def snapshots(self) -> list[str]:
         """Every name that a snapshot has been begun under, as far as this region knows."""
         return self._native.snapshots().wait()

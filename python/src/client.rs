@@ -106,6 +106,11 @@ impl Client {
         })
     }
 
+    fn delete_group(&self, name: String) -> PyResult<Task> {
+        let client = self.0.clone();
+        self.1.task(async move { client.delete_group(&name).await.map_err(error::from_group) })
+    }
+
     fn snapshots(&self) -> PyResult<Task> {
         let client = self.0.clone();
         self.1.task(async move { client.snapshots().await.map_err(error::from_snapshot) })

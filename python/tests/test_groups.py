@@ -36,6 +36,10 @@ def test_a_group_goes_on_from_its_last_commit(client, orders, shard):
         member.commit()
     assert [entry.data for entry in session.read(shard)] == [b"A"]
     assert name in client.groups() and client.describe_group(name).lag_entries == 1
+    client.delete_group(name)
+    assert name not in client.groups()
+    with session.join_group(name, orders) as member:
+        assert next(member).data == b"a"
 
 
 def test_a_replaced_member_commits_nothing(client, orders, shard):

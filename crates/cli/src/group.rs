@@ -1,4 +1,4 @@
-//! `sennit group`: lists and describes consumer groups. `sennit read --group` joins one.
+//! `sennit group`: lists, describes and deletes consumer groups. `sennit read --group` joins one.
 
 use clap::Subcommand;
 use sennit::GroupStatus;
@@ -21,6 +21,8 @@ pub enum Group {
         #[arg(long)]
         json: bool,
     },
+    /// Forget the places of a group that has no live member. The next to join starts it again, at its --from
+    Delete { name: String },
 }
 
 impl Group {
@@ -33,6 +35,7 @@ impl Group {
             }
             Self::Describe { name, json: true } => println!("{}", json!(client.describe_group(&name).await?)),
             Self::Describe { name, json: false } => print(&client.describe_group(&name).await?),
+            Self::Delete { name } => client.delete_group(&name).await?,
         }
         Ok(())
     }

@@ -65,7 +65,10 @@ const EXAMPLES: &[(&str, &[&str])] = &[
             "sennit topic describe orders --key account-17",
         ],
     ),
-    ("group", &["sennit group list", "sennit group describe billing --region far"]),
+    (
+        "group",
+        &["sennit group list", "sennit group describe billing --region far", "sennit group delete billing"],
+    ),
     (
         "snapshot",
         &[

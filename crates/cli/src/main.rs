@@ -77,7 +77,7 @@ enum Command {
     /// Create, list or describe topics, or set their retention
     #[command(subcommand)]
     Topic(topic::Topic),
-    /// List or describe consumer groups
+    /// List, describe or delete consumer groups
     #[command(subcommand)]
     Group(group::Group),
     /// Save, load or describe snapshots, and trim behind them

@@ -454,15 +454,19 @@ pub enum GroupError {
     BadName,
     #[error("this region has no group called {0}")]
     Unknown(String),
-    #[error("the group reads the topic {0}; a group has one topic for good")]
+    #[error("the group reads the topic {0}; delete it, or use another name")]
     OtherTopic(String),
     #[error(
         "the group was idle for so long that retention has dropped its place; \
-         join it from `oldest`, which may repeat entries, or use another name"
+         join it from `oldest`, which may repeat entries, or delete it"
     )]
     Expired,
     #[error("the group could not be described in time")]
     TimedOut,
+    #[error("the group has a live member; stop it, wait three seconds, and delete the group again")]
+    Active,
+    #[error("the group has been deleted")]
+    Deleted,
     #[error("the member has left its group")]
     Left,
     #[error(transparent)]

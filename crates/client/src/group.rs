@@ -4,18 +4,18 @@ use std::fmt;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Poll, Wake, Waker};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use sennit_wire::{GROUP_PREFIX, Shard, ShardSet, Stamp, Time, TopicId};
+use sennit_wire::{GROUP_PREFIX, Shard, ShardSet, Stamp, Time, TopicId, Wire};
 use serde::Serialize;
 
-use crate::machine::{self, GroupLog, GroupState};
+use crate::machine::{self, GroupLog, GroupState, SESSION_TIMEOUT};
 use crate::{
-    AsEntry, Client, Entry, GroupError, GroupOptions, MemberId, ReadError, Session, Start, Topic, TopicError,
-    Until,
+    AsEntry, Client, Entry, GroupError, GroupOptions, MemberId, ReadError, Retain, Session, Start, Topic,
+    TopicError, Until,
 };
 
 /// Counting a group's lag means reading it, so it stops after this many entries or bytes.
@@ -101,7 +101,7 @@ impl Driver {
 }
 
 impl Session {
-    /// Joins the consumer group of this name, and creates it if there is none. A group has one topic for good.
+    /// Joins the consumer group of this name, and creates it if there is none. A group has one topic.
     ///
     /// The token must grant reading the topic, and both reading and appending to the topic `_group.NAME`.
     pub async fn join_group(
@@ -111,13 +111,18 @@ impl Session {
         options: GroupOptions,
     ) -> Result<Member, GroupError> {
         let client = self.client().clone();
-        let log = client.create_topic(&log_name(name)?, 1).await?;
+        // A place in a topic that is kept for ever must not expire. A group that exists keeps its retention.
+        let retain = if topic.retain() == Retain::Forever { Retain::Forever } else { Retain::Default };
+        let log = match client.create_topic_with(&log_name(name)?, 1, retain).await {
+            Err(TopicError::OtherRetention { name, .. }) => client.topic(&name).await?,
+            created => created?,
+        };
         let machine = client.shared().with(|state, now| {
             machine::Member::new(&mut state.machine, now, self.state(), &log, topic.clone(), options)
         });
         let driver = Arc::new(Driver { client, machine: Mutex::new(machine), tasks: Arc::default() });
         let member = Member(driver.clone());
-        tokio::spawn(async move { driver.run_to_end(&driver.tasks.background).await });
+        self.client().shared().spawn(async move { driver.run_to_end(&driver.tasks.background).await });
         member.0.wait(&member.0.tasks.application, machine::Member::poll_joined).await?;
         Ok(member)
     }
@@ -232,13 +237,48 @@ pub struct ShardLag {
 
 impl Client {
     /// The name of every consumer group that this region knows of, in order.
+    ///
+    /// Those that were deleted or have expired are left out, if the token may read `_group.NAME` to learn that.
     pub async fn groups(&self) -> Result<Vec<String>, GroupError> {
-        Ok(self.names_after(GROUP_PREFIX).await?)
+        let exists = |name: String| async move {
+            let loaded = self.load_group(&name, false).await.and_then(|log| log.into_state(&name));
+            (!loaded.is_err_and(|error| is_gone(&error))).then_some(name)
+        };
+        let names = futures::stream::iter(self.group_names().await?).map(exists);
+        Ok(names.buffered(MAX_DESCRIBED_AT_ONCE).filter_map(std::future::ready).collect().await)
+    }
+
+    /// Forgets a group's topic and places, here at once and in the other regions as they hear of it. The next member
+    /// to join creates it anew, from its own `start`, so this is also how a group is moved back.
+    ///
+    /// It fails with [`GroupError::Active`] if a member has been heard from lately. One that was not heard, such as
+    /// in a split, ends with [`GroupError::Deleted`]. The token must grant reading and appending to `_group.NAME`.
+    pub async fn delete_group(&self, name: &str) -> Result<(), GroupError> {
+        let (loaded, has_expired) = match self.load_group(name, false).await {
+            Err(GroupError::Expired) => (self.load_group(name, true).await?, true),
+            loaded => (loaded?, false),
+        };
+        let is_active = |state: &GroupState| {
+            let has_members = |origin| origin != self.origin() || !state.owners.is_empty();
+            state
+                .last_active
+                .is_some_and(|(origin, time)| has_members(origin) && self.age(time) < SESSION_TIMEOUT)
+        };
+        match &loaded.log.state {
+            None if !has_expired => return Err(GroupError::Unknown(name.into())),
+            Some(state) if is_active(state) => return Err(GroupError::Active),
+            _ => {}
+        }
+        let (record, conditions) = loaded.log.deletion();
+        match loaded.session.append_if([loaded.shard], record.to_bytes(), &conditions).await {
+            Err(error) if error.conflict().is_some() => Err(GroupError::Active),
+            outcome => Ok(outcome.map(drop)?),
+        }
     }
 
     /// A group's members and lag. The token must grant reading its topic and `_group.NAME`.
     pub async fn describe_group(&self, name: &str) -> Result<GroupStatus, GroupError> {
-        let state = self.load_group(name).await?;
+        let state = self.load_group(name, false).await?.into_state(name)?;
         let topic = self.topic(&state.topic).await?;
         let member = |(id, shards): (&MemberId, &Vec<Shard>)| MemberStatus {
             id: id.to_string(),
@@ -250,7 +290,7 @@ impl Client {
             region: self.region_name(self.origin()),
             members: state.owners.iter().map(member).collect(),
             active_in: state.last_active.map(|(origin, _)| self.region_name(origin)),
-            idle_seconds: state.last_active.map(|(_, time)| age(time).as_secs_f64()),
+            idle_seconds: state.last_active.map(|(_, time)| self.age(time).as_secs_f64()),
             lag_entries: 0,
             lag_is_exact: true,
             lag_seconds: 0.0,
@@ -260,7 +300,13 @@ impl Client {
         Ok(status)
     }
 
-    /// Describes several groups, a few at a time. Those that are not done within `timeout` are errors.
+    /// Like [`Self::groups`], but it reads no log, and so has the deleted and expired ones too.
+    pub async fn group_names(&self) -> Result<Vec<String>, GroupError> {
+        Ok(self.names_after(GROUP_PREFIX).await?)
+    }
+
+    /// Describes several groups, a few at a time, and leaves out the deleted and expired ones. Those that are not
+    /// done within `timeout` are errors.
     pub async fn describe_groups(
         &self,
         names: Vec<String>,
@@ -271,28 +317,29 @@ impl Client {
             let described = tokio::time::timeout_at(deadline, self.describe_group(&name)).await;
             (name, described.unwrap_or(Err(GroupError::TimedOut)))
         };
-        futures::stream::iter(names).map(describe).buffered(MAX_DESCRIBED_AT_ONCE).collect().await
+        let described = futures::stream::iter(names).map(describe).buffered(MAX_DESCRIBED_AT_ONCE);
+        described.filter(|(_, group)| std::future::ready(!group.as_ref().is_err_and(is_gone))).collect().await
     }
 
-    async fn load_group(&self, name: &str) -> Result<GroupState, GroupError> {
-        /// Closes the log even if the future is dropped.
-        struct Loading<'a>(&'a Client, GroupLog);
-        impl Drop for Loading<'_> {
-            fn drop(&mut self) {
-                self.0.shared().with(|state, _| self.1.close(&mut state.machine));
-            }
-        }
+    async fn load_group(&self, name: &str, takes_what_is_left: bool) -> Result<Loaded, GroupError> {
         let shard = match self.topic(&log_name(name)?).await {
             Err(TopicError::Unknown(_)) => return Err(GroupError::Unknown(name.into())),
             found => found?.id().shard(0),
         };
-        let mut loading = Loading(self, GroupLog::new(self.session().state(), shard, false));
-        let log = &mut loading.1;
+        let session = self.session();
+        let mut loaded =
+            Loaded { log: GroupLog::new(session.state(), shard, takes_what_is_left), session, shard };
         poll_fn(|context| {
-            self.shared().with(|state, now| log.poll_load(&mut state.machine, now, context.waker()))
+            self.shared().with(|state, now| loaded.log.poll_load(&mut state.machine, now, context.waker()))
         })
         .await?;
-        log.state.take().ok_or_else(|| GroupError::Unknown(name.into()))
+        Ok(loaded)
+    }
+
+    /// To the millisecond, as an entry's time is.
+    fn age(&self, time: SystemTime) -> Duration {
+        let age = self.shared().wall_clock().duration_since(time).unwrap_or_default();
+        Duration::from_millis(age.as_millis() as u64)
     }
 
     async fn count_lag(
@@ -310,7 +357,7 @@ impl Client {
             }
             (status.lag_entries, bytes) = (status.lag_entries + 1, bytes + entry.bytes());
             status.lag_seconds =
-                entry.time().map_or(0.0, |time| age(time).as_secs_f64()).max(status.lag_seconds);
+                entry.time().map_or(0.0, |time| self.age(time).as_secs_f64()).max(status.lag_seconds);
             let is_unread = |shard: &&Shard| {
                 state.places.place_on(**shard, entry.origin()).is_some_and(|place| place < entry.stamp)
             };
@@ -346,7 +393,25 @@ fn log_name(group: &str) -> Result<String, GroupError> {
     TopicId::of(&name).map(|_| name).map_err(|_| GroupError::BadName)
 }
 
-/// To the millisecond, as an entry's time is.
-fn age(time: std::time::SystemTime) -> Duration {
-    Duration::from_millis(time.elapsed().unwrap_or_default().as_millis() as u64)
+fn is_gone(error: &GroupError) -> bool {
+    matches!(error, GroupError::Unknown(_) | GroupError::Expired)
+}
+
+/// A group's log, read to its end by someone who is no member. It is closed when it is dropped.
+struct Loaded {
+    session: Session,
+    shard: Shard,
+    log: GroupLog,
+}
+
+impl Loaded {
+    fn into_state(mut self, name: &str) -> Result<GroupState, GroupError> {
+        self.log.state.take().ok_or_else(|| GroupError::Unknown(name.into()))
+    }
+}
+
+impl Drop for Loaded {
+    fn drop(&mut self) {
+        self.session.client().shared().with(|state, _| self.log.close(&mut state.machine));
+    }
 }

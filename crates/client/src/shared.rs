@@ -152,7 +152,7 @@ impl Shared {
     }
 
     pub fn wall_clock(&self) -> SystemTime {
-        let simulated = |it: &Simulation| SystemTime::UNIX_EPOCH + (it.now - Time::default());
+        let simulated = |it: &Simulation| it.started + (it.now - Time::default());
         self.state.lock().simulation.as_ref().map_or_else(SystemTime::now, simulated)
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::SystemTime;
 
 use futures::StreamExt;
 use futures::future::{BoxFuture, LocalBoxFuture};
@@ -12,9 +13,10 @@ use crate::shared::Shared;
 use crate::{Client, Tuning, machine};
 
 /// What a simulated client has in place of a runtime.
-#[derive(Default)]
 pub struct Simulation {
     pub(crate) now: Time,
+    /// The wall clock at time zero.
+    pub(crate) started: SystemTime,
     pub(crate) spawned: Vec<BoxFuture<'static, ()>>,
 }
 
@@ -25,10 +27,11 @@ pub struct Application {
 }
 
 impl Application {
-    pub fn new(cluster: Arc<Cluster>, origin: Origin) -> Self {
+    pub fn new(cluster: Arc<Cluster>, origin: Origin, started: SystemTime) -> Self {
         // This machine only holds the place of the simulator's, between polls.
         let shared = Shared::new(machine::Client::new(cluster.clone(), origin, Tuning::default(), 0));
-        shared.state.lock().simulation = Some(Simulation::default());
+        shared.state.lock().simulation =
+            Some(Simulation { now: Time::default(), started, spawned: Vec::new() });
         Self { client: Client::new(Arc::new(shared), cluster, origin), tasks: FuturesUnordered::new() }
     }
 
@@ -56,6 +59,8 @@ impl Application {
     fn swap(&self, machine: &mut machine::Client, now: Time) -> Vec<BoxFuture<'static, ()>> {
         let mut state = self.client.shared().state.lock();
         std::mem::swap(&mut state.machine, machine);
-        state.simulation.replace(Simulation { now, spawned: Vec::new() }).expect("it is simulated").spawned
+        let simulation = state.simulation.as_mut().expect("it is simulated");
+        simulation.now = now;
+        std::mem::take(&mut simulation.spawned)
     }
 }

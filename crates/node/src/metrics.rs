@@ -83,7 +83,7 @@ pub fn render_groups(region: String, groups: &[(String, Result<GroupStatus, Grou
     };
     add(
         "readable",
-        "0 if the token may not read the group, its place was trimmed, or it did not answer",
+        "0 if the token may not read the group, entries after its place were trimmed, or it did not answer",
         |it| Some(it.is_some().into()),
     );
     add("lag_entries", "Entries after the stored places. Counting stops at 100,000 or 8 MiB", |it| {

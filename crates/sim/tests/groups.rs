@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sennit::machine::{self, Member, OpenReader};
-use sennit::{Addressed, AppendError, Entry, GroupError, GroupOptions, Pending, Start, Topic, Until};
+use sennit::{
+    Addressed, AppendError, Client, Entry, GroupError, GroupOptions, Pending, Retain, Start, Topic, Until,
+};
 use sennit_sim::{ClientId, Fate, Party, Shape, World};
 use sennit_wire::{Origin, Request, Response, Shard, ShardSet, Time};
 
@@ -361,6 +363,69 @@ fn retention_spares_a_live_group_and_an_idle_one_is_told_that_its_place_is_gone(
     let willing = shop.hire_from(EAST, Start::Oldest);
     shop.world.run_for(ms(1000));
     assert_eq!((shop.committed(), willing.errors()), (15, vec![]));
+}
+
+#[test]
+fn a_group_of_a_topic_that_is_kept_for_ever_never_expires_and_another_can_be_deleted_once_it_has() {
+    let mut shape = Shape::plain(1);
+    shape.storage.retain_age = Some(ms(12_000));
+    let mut world = World::healthy(shape);
+    let process = world.new_process(EAST);
+    let join = async |client: &Client, name: &str, retain| {
+        let topic = client.create_topic_with(name, 1, retain).await.unwrap();
+        client.session().append(&topic, "order").await.unwrap();
+        let mut member = client.session().join_group(name, &topic, GroupOptions::default()).await?;
+        let order = member.next().await.unwrap()?;
+        member.commit().await?;
+        member.leave().await;
+        Ok::<_, GroupError>(order.stamp)
+    };
+    let client = process.client();
+    let first = world.block_on(&process, async move {
+        join(&client, "brief", Retain::Default).await.unwrap();
+        join(&client, "kept", Retain::Forever).await.unwrap()
+    });
+    world.run_for(ms(60_000));
+    let client = process.client();
+    world.block_on(&process, async move {
+        assert!(join(&client, "kept", Retain::Forever).await.unwrap() > first);
+        assert_eq!(join(&client, "brief", Retain::Default).await, Err(GroupError::Expired));
+        assert_eq!(client.groups().await.unwrap(), ["kept"]);
+        client.delete_group("brief").await.unwrap();
+        assert_eq!(client.describe_group("brief").await, Err(GroupError::Unknown("brief".into())));
+    });
+}
+
+#[test]
+fn a_deleted_group_starts_again_and_ignores_what_its_old_members_commit_in_a_split() {
+    let mut shop = Shop::open(Shape::plain(2), 1);
+    let operator = shop.world.new_process(EAST);
+    let delete = |world: &mut World| {
+        let client = operator.client();
+        world.block_on(&operator, async move { client.delete_group("billing").await })
+    };
+    let eastern = shop.hire(EAST);
+    shop.order(EAST);
+    shop.world.run_for(ms(1000));
+    assert_eq!(delete(&mut shop.world), Err(GroupError::Active));
+
+    shop.world.kill_client(eastern.client);
+    shop.world.isolate(EAST);
+    let western = shop.hire(WEST);
+    shop.order(WEST);
+    shop.world.run_for(ms(4000));
+    assert_eq!((delete(&mut shop.world), shop.committed()), (Ok(()), 10));
+    let slow = shop.hire(EAST);
+    shop.tell(&slow, |state| state.is_slow = true);
+    shop.world.run_for(ms(500));
+    shop.world.kill_client(slow.client);
+    shop.world.mend_all();
+    shop.world.run_for(ms(2000));
+    assert_eq!(western.errors(), [GroupError::Deleted]);
+
+    let newcomers = [EAST, WEST].map(|region| shop.hire(region));
+    shop.world.run_for(ms(5000));
+    assert!(newcomers.iter().any(|it| it.state.borrow().committed == 10), "an old place was kept");
 }
 
 /// Members die, pause, stall and leave, while nodes crash and regions split. Odd seeds have members in two regions.

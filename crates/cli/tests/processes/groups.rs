@@ -126,6 +126,12 @@ async fn the_command_line_reads_from_the_stored_place_and_shows_the_lag() {
     run("group describe nobody").await.fails(1, "no group called nobody");
     run("topic create _group.mine --shards 2").await.fails(1, "has one shard");
     assert_eq!(read().await, 2);
+
+    run("group delete billing").await.succeeds();
+    run("group delete billing").await.fails(1, "no group called billing");
+    assert_eq!(run("group list").await.succeeds(), "late\n");
+    assert!(!run("status").await.succeeds().contains("billing"));
+    assert_eq!(read().await, 5);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -41,7 +41,7 @@ pub use self::calls::Mailbox;
 pub use self::errand::{Desk, Errand, Running};
 pub use self::follow::Follow;
 pub use self::group::{COMMIT_HEADER, GroupOptions, Member, MemberId};
-pub(crate) use self::group::{Framed, GroupLog, GroupState};
+pub(crate) use self::group::{Framed, GroupLog, GroupState, SESSION_TIMEOUT};
 pub use self::read::{Entry, FindLinks, OpenReader, Reader, Start, Until};
 pub use self::session::Session;
 pub use self::topics::{CreateTopic, FindTopics, SetRetention, Topic};

@@ -173,7 +173,8 @@ impl Status {
     /// describe gets a warning.
     pub async fn gather_groups(&mut self, clients: &[Client]) {
         let groups = clients.iter().map(async |client| {
-            let names = tokio::time::timeout(TOPICS_TIMEOUT, client.groups()).await.into_iter().flatten();
+            let names =
+                tokio::time::timeout(TOPICS_TIMEOUT, client.group_names()).await.into_iter().flatten();
             client.describe_groups(names.flatten().collect(), GROUPS_TIMEOUT).await
         });
         let mut described: Vec<_> = join_all(groups).await.into_iter().flatten().collect();

@@ -87,6 +87,7 @@ pub struct Commit {
 }
 
 pub async fn list(caller: Caller) -> Result<Json<Value>, Problem> {
+    let _permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
     let names = caller.client().await?.groups().await?;
     Ok(Json(json!({ "groups": names.iter().map(|name| json!({ "name": name })).collect::<Vec<_>>() })))
 }
@@ -97,11 +98,18 @@ pub async fn describe(caller: Caller, name: Name<String>) -> Result<Json<GroupSt
     Ok(Json(caller.client().await?.describe_group(&name).await?))
 }
 
+pub async fn delete(caller: Caller, name: Name<String>) -> Result<Json<Value>, Problem> {
+    let Path(name) = name.map_err(Problem::bad_request)?;
+    let _permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+    caller.client().await?.delete_group(&name).await?;
+    Ok(Json(json!({})))
+}
+
 /// These are apart from `/metrics` because they read the log, which needs grants and a region that is serving.
 pub async fn metrics(caller: Caller) -> Result<impl IntoResponse, Problem> {
     let _permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
     let client = caller.client().await?;
-    let groups = client.describe_groups(client.groups().await?, SCRAPE_TIMEOUT).await;
+    let groups = client.describe_groups(client.group_names().await?, SCRAPE_TIMEOUT).await;
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], metrics::render_groups(client.region_name(client.origin()), &groups)))
 }
 
@@ -235,6 +243,8 @@ impl From<GroupError> for Problem {
             GroupError::Replaced => (StatusCode::CONFLICT, "replaced"),
             GroupError::NothingToCommit | GroupError::BadName => (StatusCode::BAD_REQUEST, "bad_request"),
             GroupError::Unknown(_) => (StatusCode::NOT_FOUND, "unknown_group"),
+            GroupError::Active => (StatusCode::CONFLICT, "group_active"),
+            GroupError::Deleted => (StatusCode::GONE, "deleted"),
             GroupError::Left => (StatusCode::NOT_FOUND, "unknown_member"),
             GroupError::OtherTopic(_) => (StatusCode::CONFLICT, "other_topic"),
             GroupError::TimedOut => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),

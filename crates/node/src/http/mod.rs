@@ -107,7 +107,7 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/topics/{name}/retention", put(topics::set_retention))
         .route("/v1/trim", post(topics::trim))
         .route("/v1/groups", get(groups::list))
-        .route("/v1/groups/{name}", get(groups::describe))
+        .route("/v1/groups/{name}", get(groups::describe).delete(groups::delete))
         .route("/v1/groups/{name}/members", post(groups::join))
         .route("/v1/groups/{name}/members/{member}", delete(groups::leave))
         .route("/v1/groups/{name}/members/{member}/read", post(groups::read))

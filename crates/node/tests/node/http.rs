@@ -429,6 +429,14 @@ async fn every_path_that_is_described_is_served() {
     for (path, methods) in success(port.get("/openapi.json")).await["paths"].as_object().unwrap() {
         for method in methods.as_object().unwrap().keys() {
             let target = match path.as_str() {
+                "/v1/groups/{name}" if method == "delete" => {
+                    let members = "/v1/groups/audit/members";
+                    let joined =
+                        success(port.request(Method::POST, &format!("{members}?topic=orders"))).await;
+                    success(port.request(Method::DELETE, &format!("{members}/{}", text(&joined["member"]))))
+                        .await;
+                    "/v1/groups/audit".into()
+                }
                 _ if path.starts_with("/v1/groups/") => {
                     let joined =
                         success(port.request(Method::POST, "/v1/groups/billing/members?topic=orders")).await;
@@ -467,6 +475,9 @@ async fn metrics_count_appends_and_include_all_that_the_alerts_and_the_dashboard
     let page = scrape().await;
     assert!(page.contains("sennit_append_seconds_count{region=\"east\"} 1"), "{page}");
     assert!(page.contains("sennit_lag_seconds{region=\"east\",from=\"east\",to=\"far\"}"), "{page}");
+    success(port.request(Method::PUT, "/v1/topics/orders?shards=1")).await;
+    success(port.request(Method::POST, "/v1/groups/billing/members?topic=orders")).await;
+    let page = page + &port.get("/metrics/groups").send().await.unwrap().text().await.unwrap();
     let dashboard = include_str!("../../../../deploy/grafana.json");
     assert!(dashboard.parse::<Value>().unwrap()["panels"].is_array());
     let words = [include_str!("../../../../deploy/alerts.yml"), dashboard]

@@ -3,11 +3,12 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::task::Waker;
+use std::time::{Duration, SystemTime};
 
 use sennit::simulated::Application;
 use sennit_wire::Origin;
 
-use super::{ClientId, World};
+use super::{ClientId, DAWN_MS, MAX_WALL_LEAD_MS, World};
 
 /// A client's process with an executor. As for any [program](World::run_program), the script judges the outcome.
 #[derive(Clone)]
@@ -39,7 +40,8 @@ impl<T> Output<T> {
 
 impl World {
     pub fn new_process(&mut self, region: Origin) -> Process {
-        let application = Rc::new(RefCell::new(Application::new(self.cluster.clone(), region)));
+        let started = SystemTime::UNIX_EPOCH + Duration::from_millis(DAWN_MS + MAX_WALL_LEAD_MS);
+        let application = Rc::new(RefCell::new(Application::new(self.cluster.clone(), region, started)));
         let (id, polled) = (self.new_client(region), application.clone());
         let waker =
             self.run_program(id, move |machine, now, waker| polled.borrow_mut().poll(machine, now, waker));

@@ -5,9 +5,11 @@
 //! | Heartbeat | The member is alive | none |
 //! | Commit | The place of the member's shards. It is a header, so the entry's data can be a result. | guards `plan` |
 //! | Plan | Who owns which shard in this region, and every place as of some point in this log | has and guards `plan` |
+//! | Deletion | The group is gone, and the next plan begins another **generation** of it | has and guards `plan` |
 //!
 //! Places from all regions are merged, by taking the highest stamp of each origin. Owners count only in
-//! the region whose plan names them.
+//! the region whose plan names them. Plans and commits of an earlier generation, which another region can still send,
+//! count for nothing.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -15,11 +17,13 @@ use std::task::{Poll, Waker, ready};
 
 use sennit_wire::{Bookmark, Decoder, Encoder, Malformed, Origin, Ranges, Shard, Time, Wire};
 
+use super::PLAN_TAG;
 use super::feed::Feed;
-use crate::machine::{Client, Entry, Session, Start, Until};
+use crate::machine::{Client, Conditions, Entry, Session, Start, Until};
 use crate::{GroupError, ReadError};
 
-/// The header that makes an entry a commit. Its value is the member's id, a space, and a bookmark.
+/// The header that makes an entry a commit. Its value is the member's id, the group's generation and a bookmark,
+/// parted by spaces.
 pub const COMMIT_HEADER: &str = "sennit.commit";
 
 /// How many of the newest records are first searched for a plan. Each further search takes four times as many.
@@ -42,12 +46,15 @@ pub type Owners = BTreeMap<MemberId, Vec<Shard>>;
 pub enum Record {
     Heartbeat(MemberId),
     Plan(Box<Plan>),
+    /// The generation that follows, and the place that its author had read to.
+    Deletion(u64, Box<Framed>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Plan {
     /// It is leaving unless it is among the owners.
     pub author: MemberId,
+    pub generation: u64,
     pub topic: String,
     pub owners: Vec<(MemberId, Ranges)>,
     /// The place of every shard that the topic could have.
@@ -76,6 +83,8 @@ pub enum Event {
     Heard(MemberId),
     /// A plan for this region, by this member.
     Planned(MemberId),
+    /// The group was deleted, in any region.
+    Deleted,
     /// Another region's record, or one that this version does not know.
     Other,
 }
@@ -100,8 +109,10 @@ impl GroupState {
 
 /// Reads a group's log from its last plan on. One that is dropped must be [closed](Self::close).
 pub struct GroupLog {
-    /// None if there has been no plan.
+    /// None if this generation has had no plan.
     pub state: Option<GroupState>,
+    /// How often the group has been deleted.
+    pub generation: u64,
     session: Session,
     shard: Shard,
     feed: Feed,
@@ -115,7 +126,8 @@ enum Stage {
     Searching {
         wanted: Option<u64>,
         read: u64,
-        plan: Option<Box<Plan>>,
+        /// The last plan or deletion among them.
+        found: Option<Record>,
     },
     Replaying,
     Following,
@@ -124,8 +136,8 @@ enum Stage {
 impl GroupLog {
     pub fn new(session: &Session, shard: Shard, takes_what_is_left: bool) -> Self {
         let feed = Feed::new(session, vec![shard.into()], Start::Last(FIRST_SEARCH_RECORDS), Until::End);
-        let stage = Stage::Searching { wanted: Some(FIRST_SEARCH_RECORDS), read: 0, plan: None };
-        Self { state: None, session: session.clone(), shard, feed, stage, takes_what_is_left }
+        let stage = Stage::Searching { wanted: Some(FIRST_SEARCH_RECORDS), read: 0, found: None };
+        Self { state: None, generation: 0, session: session.clone(), shard, feed, stage, takes_what_is_left }
     }
 
     /// Waits until the state covers all that was acknowledged in the region before this was made.
@@ -138,15 +150,17 @@ impl GroupLog {
         while !self.is_loaded() {
             let next = ready!(self.feed.poll(client, now, waker)).transpose();
             match (&mut self.stage, next) {
-                (Stage::Searching { read, plan, .. }, Ok(Some(entry))) => {
+                (Stage::Searching { read, found, .. }, Ok(Some(entry))) => {
                     *read += 1;
-                    if let Some(Record::Plan(found)) = decode(&entry) {
-                        *plan = Some(found);
-                    }
+                    *found = decode(&entry).filter(|it| !matches!(it, Record::Heartbeat(_))).or(found.take());
                 }
-                (Stage::Searching { plan: Some(plan), .. }, Ok(None)) => {
+                (Stage::Searching { found: Some(Record::Plan(plan)), .. }, Ok(None)) => {
                     let start = Start::Bookmark(plan.as_of.0.clone());
-                    self.state = Some(GroupState::new(plan));
+                    (self.state, self.generation) = (Some(GroupState::new(plan)), plan.generation);
+                    self.replay(client, start);
+                }
+                (Stage::Searching { found: Some(Record::Deletion(_, as_of)), .. }, Ok(None)) => {
+                    let start = Start::Bookmark(as_of.0.clone());
                     self.replay(client, start);
                 }
                 (&mut Stage::Searching { wanted: Some(wanted), read, .. }, Ok(None)) if read == wanted => {
@@ -197,7 +211,7 @@ impl GroupLog {
 
     fn search(&mut self, client: &mut Client, wanted: Option<u64>) {
         self.read(client, wanted.map_or(Start::Oldest, Start::Last));
-        self.stage = Stage::Searching { wanted, read: 0, plan: None };
+        self.stage = Stage::Searching { wanted, read: 0, found: None };
     }
 
     fn replay(&mut self, client: &mut Client, start: Start) {
@@ -211,14 +225,15 @@ impl GroupLog {
     }
 
     fn apply(&mut self, here: Origin, entry: &Entry) -> Event {
-        let is_local = entry.origin() == here;
+        let (is_local, before) = (entry.origin() == here, self.generation);
         let event = match (entry.header(COMMIT_HEADER).and_then(parse_commit), decode(entry)) {
-            (Some((member, place)), _) => {
+            (Some((member, generation, place)), _) if generation == self.generation => {
                 self.state.iter_mut().for_each(|state| state.places.advance_to(&place));
                 Event::Heard(member)
             }
             (_, Some(Record::Heartbeat(member))) => Event::Heard(member),
-            (_, Some(Record::Plan(plan))) => {
+            (_, Some(Record::Plan(plan))) if plan.generation >= self.generation => {
+                self.enter(plan.generation);
                 let state = self.state.get_or_insert_with(|| GroupState::new(&plan));
                 state.places.advance_to(&plan.places.0);
                 if is_local {
@@ -226,12 +241,32 @@ impl GroupLog {
                 }
                 Event::Planned(plan.author)
             }
-            (None, None) => Event::Other,
+            (_, Some(Record::Deletion(generation, _))) => {
+                self.enter(generation);
+                Event::Other
+            }
+            _ => Event::Other,
         };
         if let Some(state) = &mut self.state {
             state.last_active = entry.time().map(|time| (entry.origin(), time));
         }
-        if is_local { event } else { Event::Other }
+        match event {
+            _ if self.generation > before => Event::Deleted,
+            event if is_local => event,
+            _ => Event::Other,
+        }
+    }
+
+    fn enter(&mut self, generation: u64) {
+        if generation > self.generation {
+            (self.state, self.generation) = (None, generation);
+        }
+    }
+
+    /// The record that deletes the group, unless a plan has come since this was read.
+    pub fn deletion(&self) -> (Record, Conditions) {
+        let record = Record::Deletion(self.generation.saturating_add(1), Box::new(Framed(self.bookmark())));
+        (record, Conditions::new().tag(PLAN_TAG).unless_changed(&self.bookmark()))
     }
 }
 
@@ -240,13 +275,14 @@ fn decode(entry: &Entry) -> Option<Record> {
     entry.header(COMMIT_HEADER).is_none().then(|| Record::from_bytes(entry.data.clone()).ok())?
 }
 
-pub fn format_commit(member: MemberId, place: &Bookmark) -> String {
-    format!("{member} {place}")
+pub fn format_commit(member: MemberId, generation: u64, place: &Bookmark) -> String {
+    format!("{member} {generation} {place}")
 }
 
-fn parse_commit(text: &str) -> Option<(MemberId, Bookmark)> {
-    let (member, place) = text.split_once(' ')?;
-    Some((MemberId(u64::from_str_radix(member, 16).ok()?), place.parse().ok()?))
+fn parse_commit(text: &str) -> Option<(MemberId, u64, Bookmark)> {
+    let (member, rest) = text.split_once(' ')?;
+    let (generation, place) = rest.split_once(' ')?;
+    Some((MemberId(u64::from_str_radix(member, 16).ok()?), generation.parse().ok()?, place.parse().ok()?))
 }
 
 fn spell_out(ranges: &Ranges) -> Vec<Shard> {
@@ -268,6 +304,7 @@ mod tests {
         let (author, topic) = (MemberId(7), "orders".to_string());
         let plan = Plan {
             author,
+            generation: 9,
             topic,
             owners: vec![(author, shards)],
             places: Framed(place.clone()),
@@ -277,7 +314,7 @@ mod tests {
         assert_eq!(Record::from_bytes(plan.to_bytes()), Ok(plan.clone()));
         assert_eq!(
             format!("{:x} {:x}", Record::Heartbeat(author).to_bytes(), plan.to_bytes()),
-            "0007 0107066f726465727301070102030601010203000006010102030000"
+            "0007 010709066f726465727301070102030601010203000006010102030000"
         );
     }
 }

@@ -30,7 +30,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A member is dead once another has appended a heartbeat this long after it last heard from it, and has read that
 /// heartbeat back. So a member that is itself paused or cut off, or whose log is stalled, suspects nobody.
-const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
+pub const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A plan is repeated this often, or after this many records. That bounds what a newcomer reads, and keeps the
 /// places ahead of retention.
@@ -323,7 +323,7 @@ impl Member {
             // It may have been copied from an entry that was another group's result.
             entry.metadata.headers.retain(|(name, _)| name != COMMIT_HEADER);
         }
-        let entry = entry.header(COMMIT_HEADER, format_commit(self.id, &place));
+        let entry = entry.header(COMMIT_HEADER, format_commit(self.id, self.log.generation, &place));
         match Addressed::new(shards.iter().copied(), &entry) {
             Ok(Addressed { payload, .. }) => {
                 self.commit = Some(Commit { shards, payload: payload.into(), place, append: Append::Unsent })
@@ -403,6 +403,7 @@ impl Member {
                 self.heard_at.insert(author, now);
                 return self.handle_plan(client, now);
             }
+            Event::Deleted => return Err(GroupError::Deleted),
             Event::Other => {}
         }
         Ok(())
@@ -612,6 +613,7 @@ impl Member {
         let is_wanted = if is_leaving { owners.contains_key(&self.id) } else { next != owners || is_due };
         Ok(is_wanted.then(|| Plan {
             author: self.id,
+            generation: self.log.generation,
             topic: self.topic.name().into(),
             owners: next.iter().map(|(id, shards)| (*id, shard_ranges(shards))).collect(),
             places: Framed(places),
