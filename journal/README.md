@@ -80,6 +80,9 @@ Sennit differs from it, the entry says so.
 | 101 | [Fresh seeds for 0.3: what each run found](101-fresh-seeds-for-0.3.md) |
 | 109 | [One tag fences every member of a consumer group](109-one-tag-fences-a-group.md) |
 | 110 | [A group's places are merged across regions, and repeated in each plan](110-places-are-merged-and-repeated.md) |
+| 117 | [Each region has its own newest snapshot, which covers its floor](117-each-region-has-its-own-newest-snapshot.md) |
+| 118 | [An update settles an unknown outcome with its own guard](118-an-update-settles-its-own-outcome.md) |
+| 119 | [Deleting a group begins a new generation of it](119-deleting-a-group-begins-a-generation.md) |
 | 130 | [References are generated in a test, and the OpenAPI file stays hand-written](130-references-are-generated-in-a-test.md) |
 | 131 | [Live shipping is paced by the log's own time, and the pacer learns its noise](131-shipping-on-noisy-machines.md) |
 | 132 | [A connection between regions starts with a large receive window](132-cold-connections.md) |
