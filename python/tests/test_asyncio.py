@@ -50,6 +50,9 @@ def test_a_cancelled_read_loses_nothing(client, shard):
             waiting = await begun(anext(reader))
             waiting.cancel()
             stamp = await session.append(shard, "tick")
+            # A cancellation takes effect when the loop next runs, and an append that is quickly answered never yields.
+            await asyncio.wait([waiting])
+            assert waiting.cancelled()
             assert [entry.stamp for entry in await reader.batch()] == [stamp]
 
     asyncio.run(scenario())
