@@ -23,7 +23,7 @@ use sennit_wire::{
     Wire,
 };
 
-use self::cutoffs::{TopicHorizons, age_ms, drop_unused_ages, topic_ages};
+use self::cutoffs::{TopicHorizons, age_ms, drop_unused_ages, raise_shards, topic_ages};
 pub(crate) use self::cutoffs::{apply_cutoffs, cutoffs_of, replace_cutoffs, trim_shards};
 pub(crate) use self::size::measure;
 use self::size::{Place, SizeHorizon, Sizes, SizesElsewhere, links_before, place_at};
@@ -129,6 +129,8 @@ pub(crate) struct Holding {
 pub(crate) enum RetentionMessage {
     /// To the head: another region trimmed this before ours joined the cluster.
     Missed(Origin, Box<TrimPoint>),
+    /// To the head: the same, for single shards.
+    MissedCutoffs(Origin, Box<Cutoffs>),
     /// From a head that lacks the oldest records, and so cannot work out the next trim itself.
     Survey(Box<SurveyRequest>),
     Surveyed(Origin, Box<Trim>),
@@ -352,6 +354,10 @@ impl Trimmer {
     pub fn handle(&mut self, host: &Host, pen: &mut Pen, from: NodeId, message: RetentionMessage) {
         match message {
             RetentionMessage::Missed(origin, point) => self.handle_missed(host, pen, origin, *point),
+            RetentionMessage::MissedCutoffs(origin, missed) => {
+                tracing::info!(lane = %self.lane, %origin, "entries were trimmed before this region could copy them");
+                raise_shards(host, pen, origin, missed.shards.into_iter());
+            }
             RetentionMessage::Surveyed(origin, trim) => self.handle_surveyed(host, pen, origin, *trim),
             RetentionMessage::Sizes(origin, parts) => self.elsewhere.handle_sizes(origin, parts),
             RetentionMessage::Holdings(holdings) => self.handle_holdings(from, holdings),

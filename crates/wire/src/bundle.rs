@@ -17,7 +17,9 @@
 use bytes::Bytes;
 
 use crate::cutoff::Verdicts;
-use crate::{Generation, Header, Index, Record, Run, RunsBuilder, Shard, Trailing, put_varint, take_varint};
+use crate::{
+    Generation, Header, Index, Record, Run, RunsBuilder, Shard, Tombstone, Trailing, put_varint, take_varint,
+};
 
 /// No bundle stands for more records than this.
 pub const MAX_BUNDLED_RECORDS: usize = 2048;
@@ -155,6 +157,39 @@ impl Record {
         bundler.finish(Header { absorbed, ..self.header().clone() })
     }
 
+    /// Like [`Self::entries_from`], but it can be stored in place of those records. None if there are none.
+    pub fn tail_from(&self, index: Index) -> Option<Self> {
+        if index <= self.first_index() || index > self.index() {
+            return (index <= self.index()).then(|| self.clone());
+        }
+        let (rest, skipped) = (self.entries_from(index), index - self.first_index());
+        let previous = self.generation_at(index - 1).unwrap_or(self.header().previous);
+        let mut changes = Vec::new();
+        if rest.is_bundle() {
+            changes.extend_from_slice(&rest.changes());
+            for (place, generation) in
+                self.openings().unwrap_or_default().into_iter().filter(|it| it.0 >= skipped)
+            {
+                [place - skipped, generation.0]
+                    .into_iter()
+                    .for_each(|number| put_varint(&mut changes, number));
+            }
+        }
+        let runs: Vec<_> = rest.runs().map(|run| run.parts()).collect();
+        Some(Self::assemble(Header { previous, ..rest.header().clone() }, &changes, &runs))
+    }
+
+    /// Each tombstone, with the last of the records that it stands for entries of.
+    pub fn tombstones(&self) -> impl Iterator<Item = (Index, Tombstone)> {
+        let (mut place_of, first) = (self.places(), self.first_index());
+        let entries =
+            self.runs().flat_map(|run| run.entries().map_while(Result::ok).map(move |it| (run.shard, it)));
+        entries.filter_map(move |(shard, entry)| {
+            let index = first.saturating_add(place_of(shard));
+            Some((index, entry.tombstone(shard)?))
+        })
+    }
+
     /// The same record or bundle, with what the verdicts leave of each run.
     pub(crate) fn rewrite(&self, verdicts_on: impl Fn(&Run) -> Verdicts) -> Self {
         let (mut place_of, mut bundler) = (self.places(), Bundler::default());
@@ -162,7 +197,7 @@ impl Record {
             let mut verdicts = verdicts_on(&run);
             for entry in run.entries().map_while(Result::ok) {
                 let place = place_of(run.shard);
-                if verdicts.copy(run.shard, entry, self.bytes(), &mut bundler.runs) {
+                if verdicts.copy(entry, self.bytes(), &mut bundler.runs) {
                     bundler.places.push((run.shard, place));
                 }
             }

@@ -80,17 +80,32 @@ impl Cutoffs {
     }
 }
 
+/// What an entry says if it stands for trimmed ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tombstone {
+    pub shard: Shard,
+    /// The highest stamp that it stands for.
+    pub newest: Stamp,
+    /// The cutoff that made it.
+    pub cutoff: Stamp,
+    /// The first so many regions of the cluster file had those entries by then. A later one joined too late.
+    pub regions: u8,
+}
+
 impl RunEntry<'_> {
-    /// For a tombstone, the cutoff that made it.
-    pub fn cutoff(&self) -> Option<Stamp> {
-        self.is_tombstone.then(|| Stamp::take(&mut &self.data[..]).unwrap_or_default().max(self.stamp))
+    #[inline]
+    pub fn tombstone(&self, shard: Shard) -> Option<Tombstone> {
+        self.is_tombstone.then(|| {
+            let (cutoff, regions) = Wire::from_bytes(Bytes::copy_from_slice(self.data)).unwrap_or_default();
+            Tombstone { shard, newest: self.stamp, cutoff: self.stamp.max(cutoff), regions }
+        })
     }
 }
 
 impl Record {
     /// The same record or bundle, with one tombstone for each shard that loses entries or had lost some.
-    /// None if it is so already.
-    pub fn with_tombstones(&self, cutoff: impl Fn(Shard) -> Stamp) -> Option<Self> {
+    /// None if it is so already. The first so many `regions` must have all that goes.
+    pub fn with_tombstones(&self, regions: u8, cutoff: impl Fn(Shard) -> Stamp) -> Option<Self> {
         let would_change = |run: Run| {
             let (cutoff, mut tombstones) = (cutoff(run.shard), 0);
             cutoff > Stamp::ZERO
@@ -99,7 +114,9 @@ impl Record {
                     if entry.is_tombstone { tombstones > 1 } else { entry.stamp <= cutoff }
                 })
         };
-        self.runs().any(would_change).then(|| self.rewrite(|run| Verdicts::of(run, cutoff(run.shard))))
+        self.runs()
+            .any(would_change)
+            .then(|| self.rewrite(|run| Verdicts::of(run, cutoff(run.shard), regions)))
     }
 }
 
@@ -107,13 +124,13 @@ impl Record {
 pub fn runs_with_tombstones(chunk: &Bytes, cutoff: impl Fn(Shard) -> Stamp) -> Bytes {
     let (mut builder, mut out) = (RunsBuilder::default(), Vec::new());
     for run in runs(chunk).map_while(Result::ok) {
-        let mut verdicts = Verdicts::of(&run, cutoff(run.shard));
+        let mut verdicts = Verdicts::of(&run, cutoff(run.shard), 0);
         if verdicts.gone == 0 {
             out.extend_from_slice(run.bytes);
             continue;
         }
         for entry in run.entries().map_while(Result::ok) {
-            verdicts.copy(run.shard, entry, chunk, &mut builder);
+            verdicts.copy(entry, chunk, &mut builder);
         }
         builder.finish(0, &mut out);
     }
@@ -128,39 +145,33 @@ pub(crate) struct Verdicts {
     cutoff: Stamp,
     /// How many entries are still to go.
     gone: usize,
-    newest: Stamp,
+    tombstone: Tombstone,
     time_ms: u64,
-    /// The highest cutoff that any of them was dropped under.
-    recorded: Stamp,
 }
 
 impl Verdicts {
-    fn of(run: &Run, cutoff: Stamp) -> Self {
-        let mut verdicts = Self { cutoff, gone: 0, newest: Stamp::ZERO, time_ms: 0, recorded: cutoff };
+    fn of(run: &Run, cutoff: Stamp, regions: u8) -> Self {
+        let (mut gone, mut time_ms) = (0, 0);
+        let mut tombstone = Tombstone { shard: run.shard, newest: Stamp::ZERO, cutoff, regions };
         for entry in run.entries().map_while(Result::ok).filter(|it| it.is_tombstone || it.stamp <= cutoff) {
-            verdicts.gone += 1;
-            verdicts.newest = verdicts.newest.max(entry.stamp);
-            verdicts.time_ms = verdicts.time_ms.max(entry.time_ms);
-            verdicts.recorded = verdicts.recorded.max(entry.cutoff().unwrap_or_default());
+            (gone, time_ms) = (gone + 1, time_ms.max(entry.time_ms));
+            tombstone.newest = tombstone.newest.max(entry.stamp);
+            tombstone.cutoff =
+                entry.tombstone(run.shard).map_or(cutoff, |it| it.cutoff).max(tombstone.cutoff);
         }
-        verdicts
+        Self { cutoff, gone, tombstone, time_ms }
     }
 
     /// To be called with each of the run's entries in turn. Returns whether it added anything.
-    pub(crate) fn copy(
-        &mut self,
-        shard: Shard,
-        entry: RunEntry,
-        within: &Bytes,
-        out: &mut RunsBuilder,
-    ) -> bool {
+    pub(crate) fn copy(&mut self, entry: RunEntry, within: &Bytes, out: &mut RunsBuilder) -> bool {
+        let Tombstone { shard, newest, cutoff, regions } = self.tombstone;
         if !entry.is_tombstone && entry.stamp > self.cutoff {
             out.copy(shard, entry, within);
             return true;
         }
         self.gone -= 1;
         if self.gone == 0 {
-            out.add_tombstone(shard, self.newest, self.time_ms, self.recorded.to_bytes());
+            out.add_tombstone(shard, newest, self.time_ms, (cutoff, regions).to_bytes());
         }
         self.gone == 0
     }
@@ -202,12 +213,22 @@ mod tests {
     #[test]
     fn a_bundle_keeps_one_tombstone_for_whoever_starts_at_or_before_a_dropped_entry() {
         let bundle = Record::join(&(1..=6).map(record).collect::<Vec<_>>());
-        let trimmed = bundle.with_tombstones(first_shard_through(4)).unwrap();
+        let trimmed = bundle.with_tombstones(1, first_shard_through(4)).unwrap();
         assert_eq!(times(&runs_of(&trimmed), 1), [-4, 5, 6]);
         assert_eq!(times(&runs_of(&trimmed.entries_from(4)), 1), [-4, 5, 6]);
         assert_eq!(times(&runs_of(&trimmed.entries_from(5)), 1), [5, 6]);
         assert_eq!(times(&runs_of(&trimmed.entries_from(3)), 2), [3, 4, 5, 6]);
-        assert_eq!(trimmed.with_tombstones(first_shard_through(4)), None);
+        assert_eq!(trimmed.with_tombstones(1, first_shard_through(4)), None);
+    }
+
+    #[test]
+    fn the_end_of_a_bundle_after_its_tombstones_is_as_if_nothing_had_been_trimmed() {
+        let records: Vec<_> = (1..=6).map(record).collect();
+        let trimmed = Record::join(&records).with_tombstones(1, first_shard_through(4)).unwrap();
+        assert_eq!(trimmed.tombstones().map(|(index, it)| (index, it.regions)).collect::<Vec<_>>(), [(4, 1)]);
+        assert_eq!(trimmed.tail_from(5), Some(Record::join(&records[4..])));
+        assert_eq!(trimmed.tail_from(6).map(|it| runs_of(&it)), Some(runs_of(&records[5])));
+        assert_eq!(trimmed.tail_from(7), None);
     }
 
     #[test]
@@ -215,11 +236,11 @@ mod tests {
         let records: Vec<_> = (1..=6).map(record).collect();
         let cutoff = first_shard_through(4);
         let trimmed: Vec<_> =
-            records.iter().map(|it| it.with_tombstones(&cutoff).unwrap_or(it.clone())).collect();
+            records.iter().map(|it| it.with_tombstones(1, &cutoff).unwrap_or(it.clone())).collect();
         assert_eq!(trimmed[0].changes(), "changes");
         assert_eq!(
-            rebundle(&trimmed)[0].with_tombstones(&cutoff),
-            Record::join(&records).with_tombstones(&cutoff)
+            rebundle(&trimmed)[0].with_tombstones(1, &cutoff),
+            Record::join(&records).with_tombstones(1, &cutoff)
         );
     }
 
@@ -229,7 +250,7 @@ mod tests {
         let trimmed = runs_with_tombstones(&chunk, first_shard_through(4));
         assert_eq!((times(&trimmed, 1), times(&trimmed, 2)), (vec![-3, -4, 5], vec![3, 4, 5]));
         let first = runs(&trimmed).flatten().flat_map(|run| run.entries()).flatten().next().unwrap();
-        assert_eq!((first.stamp, first.cutoff()), (stamp(3), Some(stamp(4))));
+        assert_eq!(first.tombstone(Shard(1)).map(|it| (it.newest, it.cutoff)), Some((stamp(3), stamp(4))));
     }
 
     #[test]

@@ -13,7 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sennit_wire::{
-    Cutoffs, Lane, Layout, Origin, Refusal, Retain, Selection, SharedCutoff, Stamp, Stream, TopicId, Wire,
+    Cutoffs, Lane, Layout, Origin, Refusal, Retain, Selection, Shard, SharedCutoff, Stamp, Stream, TopicId,
+    Wire,
 };
 
 use super::size::{Place, place_at};
@@ -101,18 +102,27 @@ pub(crate) fn trim_shards(host: &Host, pen: &mut Pen, wanted: &[SharedCutoff]) -
     if !wanted.iter().all(|it| end.covers(&it.place)) {
         return Err(Refusal::BeyondEnd);
     }
+    reached!("a lane committed an explicit trim");
     for origin in host.cluster.origins() {
-        let before = pen.state.retention.cutoffs.get(&origin);
         let shards = wanted.iter().flat_map(|it| it.shards.iter().map(|shard| (*shard, it.place[origin])));
-        let shards: BTreeMap<_, _> =
-            shards.filter(|(shard, stamp)| *stamp > before.map_or(Stamp::ZERO, |it| it.of(*shard))).collect();
-        if !shards.is_empty() {
-            reached!("a lane committed an explicit trim");
-            tracing::debug!(lane = %pen.stream.lane, %origin, shards = shards.len(), "trimming shards");
-            raise(host, pen, origin, Cutoffs { shards, ..Cutoffs::default() });
-        }
+        raise_shards(host, pen, origin, shards);
     }
     Ok(())
+}
+
+pub(super) fn raise_shards(
+    host: &Host,
+    pen: &mut Pen,
+    origin: Origin,
+    shards: impl Iterator<Item = (Shard, Stamp)>,
+) {
+    let before = pen.state.retention.cutoffs.get(&origin);
+    let shards: BTreeMap<_, _> =
+        shards.filter(|(shard, stamp)| *stamp > before.map_or(Stamp::ZERO, |it| it.of(*shard))).collect();
+    if !shards.is_empty() {
+        tracing::debug!(lane = %pen.stream.lane, %origin, shards = shards.len(), "trimming shards");
+        raise(host, pen, origin, Cutoffs { shards, ..Cutoffs::default() });
+    }
 }
 
 fn check_shards(layout: Layout, lane: Lane, wanted: &[SharedCutoff]) -> Result<(), Refusal> {

@@ -155,6 +155,7 @@ impl Server {
             );
         }
         server.checkpoint();
+        server.host.store.set_regions(server.host.cluster.regions.len() as u8);
         server.replicas.iter().for_each(|replica| replica.log().apply_trims(&mut server.host));
         server.follow_map();
         server.announced_outage = server.outage();

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use sennit_wire::{Index, Record, Stamp, Time};
 
-use super::damage::{DamageDetector, Gap};
+use super::damage::{DamageDetector, Gap, damage_at};
 use super::puller::{Fault, Puller, Source};
+use super::tombstones::foreign_tombstones;
 use super::{Neighbours, Subject};
 use crate::history::{RangeMap, Repair};
 use crate::host::Host;
@@ -41,9 +42,7 @@ impl Backfill {
             puller.tick(host);
         }
         if let Some(puller) = self.puller.take_if(|puller| puller.fault.is_some() && !puller.is_ready()) {
-            self.damage.handle_failure(&puller);
-            self.turn += 1;
-            self.resume_at = host.now + PAUSE;
+            self.fail(host, &puller);
         }
         if self.puller.take_if(|puller| puller.next > puller.until).is_some() {
             (self.turn, host.ranges.is_stale) = (0, true);
@@ -67,6 +66,12 @@ impl Backfill {
         if self.puller.is_none() && host.now >= self.resume_at {
             self.begin(host, replica.log(), repairs);
         }
+    }
+
+    fn fail(&mut self, host: &Host, puller: &Puller) {
+        self.damage.handle_failure(puller);
+        self.turn += 1;
+        self.resume_at = host.now + PAUSE;
     }
 
     /// A repair can take hours, so it is interrupted for records that something waits for. Those come first
@@ -118,7 +123,8 @@ impl Backfill {
     /// Stores the next records, and returns their size.
     pub fn store_next(&mut self, host: &mut Host, log: &Log) -> u64 {
         let Some(puller) = &mut self.puller else { return 0 };
-        let (stream, records) = (puller.subject.stream, puller.take(host).unwrap_or_default());
+        let (stream, wanted) = (puller.subject.stream, puller.next);
+        let records = puller.take(host).unwrap_or_default();
         let tip = host.store.tip(stream).position.index;
         let is_unfit = if stream.origin == host.origin {
             // A bundle may go beyond the range that was asked for. It can be stored only behind the tip.
@@ -139,7 +145,24 @@ impl Backfill {
         reached!("a gap was filled from a peer");
         let bytes = records.iter().map(Record::bytes).map(|bytes| bytes.len() as u64).sum();
         host.totals.repaired_bytes += bytes;
-        records.into_iter().for_each(|record| host.store.add(record));
+        for record in records {
+            let is_incomplete =
+                |record: &Record| puller.is_foreign && foreign_tombstones(host, record).next().is_some();
+            let Some(record) = (if is_incomplete(&record) { record.tail_from(wanted) } else { Some(record) })
+            else {
+                continue;
+            };
+            // Another region's tombstones will do only once no node of any region has the entries.
+            let first = record.first_index().max(wanted);
+            if is_incomplete(&record) && damage_at(host, stream, first).is_none() {
+                reached!("a repair passed over records that another region had trimmed");
+                let mut puller = self.puller.take().expect("it has just given records");
+                (puller.next, puller.lacks) = (first, Some(first..=puller.until.max(first)));
+                self.fail(host, &puller);
+                return bytes;
+            }
+            host.store.add(record);
+        }
         puller.extend_credit(host);
         bytes
     }

@@ -13,6 +13,7 @@ use sennit_wire::{Epoch, Index, Layout, NodeId, Origin, Position, Record, Stamp,
 use super::damage::damage_at;
 use super::puller::{Fault, Puller, Source};
 use super::scout::{Scout, pull_nothing};
+use super::tombstones::MissedCutoffs;
 use super::{Neighbours, Subject};
 use crate::control::Placement;
 use crate::history::RangeMap;
@@ -51,6 +52,7 @@ pub(super) struct Copy {
     trimmed: Index,
     /// It began with a [hole](end_of_hole), and reports no epoch as copied until that is filled.
     has_hole: bool,
+    missed: MissedCutoffs,
 }
 
 impl Copy {
@@ -70,7 +72,7 @@ impl Copy {
     }
 
     fn store(&mut self, host: &mut Host, stream: Stream, records: Vec<Record>) -> u64 {
-        let mut bytes = 0;
+        let (mut bytes, is_foreign) = (0, self.puller.as_ref().is_some_and(|puller| puller.is_foreign));
         for record in records {
             if contradicts(&record, host.store.tip(stream).position) {
                 if self.diverged.replace(host.now).is_none() {
@@ -79,6 +81,8 @@ impl Copy {
                 self.puller = None;
                 break;
             }
+            let screened = if is_foreign { self.missed.screen(host, record) } else { Some(record) };
+            let Some(record) = screened else { continue };
             // The last inventory promised the records that a leap passes over.
             host.ranges.is_stale |= record.first_index() > host.store.tip(stream).position.index + 1;
             bytes += record.bytes().len() as u64;
@@ -120,6 +124,7 @@ impl Copy {
     /// Keeps the puller while its source serves, and otherwise replaces it.
     pub fn tick(&mut self, host: &mut Host, stream: Stream, placement: &Placement) {
         self.follow_trim(host, stream);
+        self.missed.tick(host, stream);
         if self.has_hole {
             self.fill_hole(host, stream);
         }

@@ -22,6 +22,7 @@ mod neighbours;
 mod packer;
 mod puller;
 mod scout;
+mod tombstones;
 mod window;
 
 use std::collections::BTreeSet;

@@ -34,6 +34,8 @@ pub(super) enum Fault {
 pub(super) struct Puller {
     pub subject: Subject,
     pub source: Source,
+    /// Whether it may be given records from another region, by its source or by one that it succeeded.
+    pub is_foreign: bool,
     /// The next index wanted, and the last.
     pub next: Index,
     pub until: Index,
@@ -76,6 +78,7 @@ impl Puller {
         Self {
             subject,
             source,
+            is_foreign: source.0 != host.origin,
             next: range.0,
             until: range.1,
             offered: None,
@@ -109,6 +112,7 @@ impl Puller {
     pub fn succeeding(mut self, earlier: Option<&Self>) -> Self {
         let Some(earlier) = earlier else { return self };
         self.window.carry_from(&earlier.window);
+        self.is_foreign |= earlier.is_foreign;
         Self { first_token: earlier.first_token, token: earlier.token + 1, ..self }
     }
 

@@ -19,6 +19,7 @@ use crate::catalog::Segment;
 pub struct Sweep {
     cutoffs: BTreeMap<Stream, Arc<Cutoffs>>,
     shipped: Links,
+    regions: u8,
 }
 
 impl Sweep {
@@ -26,7 +27,9 @@ impl Sweep {
     pub fn apply(&self, record: &Record) -> Option<Record> {
         let stream = record.header().stream;
         let (cutoffs, shipped) = (self.cutoffs.get(&stream)?, Stamp::end_of(self.shipped[stream.origin]));
-        record.with_tombstones(|shard| cutoffs.of(shard).min(shipped))
+        // Another region takes only what follows a tombstone, so it must have admitted all of that record.
+        let is_shipped = record.summary().clock <= shipped;
+        is_shipped.then(|| record.with_tombstones(self.regions, |shard| cutoffs.of(shard).min(shipped)))?
     }
 
     /// Whether the cluster's retention has passed the record, so that only some topics keep it.
@@ -38,6 +41,11 @@ impl Sweep {
 impl Store {
     pub fn cutoffs(&self, stream: Stream) -> &Cutoffs {
         &self.log(stream).cutoffs
+    }
+
+    /// Says how many regions [`Self::maintain`] is told about.
+    pub fn set_regions(&mut self, regions: u8) {
+        self.retention.regions = regions;
     }
 
     /// Takes on what the stream's lane has committed.
@@ -73,7 +81,7 @@ impl Store {
     pub(super) fn sweep(&self) -> Sweep {
         let cut = self.catalog.streams.iter().filter(|(_, log)| log.cutoffs.version > 0);
         let cutoffs = cut.map(|(stream, log)| (*stream, log.cutoffs.clone())).collect();
-        Sweep { cutoffs, shipped: self.retention.shipped }
+        Sweep { cutoffs, shipped: self.retention.shipped, regions: self.retention.regions }
     }
 
     /// How far the cluster's retention has got through a segment, when some topic keeps it from taking whole records.

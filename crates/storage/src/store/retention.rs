@@ -27,6 +27,8 @@ const MAX_PIECES: usize = 4096;
 pub struct Retention {
     /// For each origin, the newest epoch that no other region still needs from here.
     pub shipped: Links,
+    /// How many regions that counts, retired ones included.
+    pub regions: u8,
     requested: BTreeMap<Stream, TrimLimit>,
     surveyed: BTreeMap<Stream, Trim>,
     /// A segment that is out of the catalog, and still on disk, with its size.

@@ -97,8 +97,8 @@ pub struct Buffer {
     bytes: usize,
     /// Each shard that has lost an entry which the reader wanted, with its cutoff.
     pub trimmed: BTreeMap<Shard, Stamp>,
-    /// Has each tombstone pass for an entry instead, for a reader that only counts.
-    pub keeps_tombstones: bool,
+    /// For a reader that only counts, each tombstone passes for an entry instead. This is then the newest so far.
+    pub counted_tombstone: Option<Stamp>,
 }
 
 /// What an entry counts for, beyond its data.
@@ -192,11 +192,14 @@ impl Buffer {
             for entry in run.entries() {
                 let entry = entry?;
                 // It may stand for one that ends a hold, so it counts while looking ahead too.
-                if entry.is_tombstone && (entry.stamp <= sieve.watermark || !self.keeps_tombstones) {
-                    let cutoff = entry.cutoff().filter(|_| entry.stamp > sieve.watermark);
-                    self.trimmed.extend(cutoff.map(|cutoff| (run.shard, cutoff)));
-                    continue;
-                } else if !sieve.keeps(&entry) {
+                if let Some(tombstone) = entry.tombstone(run.shard) {
+                    match &mut self.counted_tombstone {
+                        _ if entry.stamp <= sieve.watermark => continue,
+                        Some(newest) => *newest = entry.stamp.max(*newest),
+                        None => drop(self.trimmed.insert(run.shard, tombstone.cutoff)),
+                    }
+                }
+                if !sieve.keeps(&entry) {
                     continue;
                 }
                 if entry.stamp <= sieve.watermark {

@@ -8,6 +8,7 @@ use sennit_wire::{
     Stamp, Stream, Summary, Time, runs,
 };
 
+use super::cursor::Cursor;
 use super::scope::Scope;
 use super::{Reader, Until, damaged, forbidden, place_of, trimmed};
 use crate::ReadError;
@@ -319,7 +320,12 @@ impl LastSearch {
         }
         let stretch = self.stretch.as_mut().expect("one has begun");
         let Some(outcome) = stretch.read(desk, self.wanted, has_progressed) else { return Ok(None) };
-        let Stretch { from, stamps, start, .. } = self.stretch.take().expect("one has ended");
+        let Stretch { from, stamps, start, mut reader } = self.stretch.take().expect("one has ended");
+        // A tombstone may stand for many entries, so the count is right only if all of them are before the start.
+        let is_among_last = |it: &&mut Cursor| it.buffer.counted_tombstone > Some(start[it.stream.origin]);
+        if let Some(cursor) = reader.merge.cursors().find(is_among_last).filter(|_| outcome.is_ok()) {
+            return Err(trimmed(desk, cursor.stream.origin));
+        }
         match outcome {
             Ok(()) if stamps.len() as u64 == self.wanted || from.clock == Stamp::ZERO => {
                 return Ok(Some(start));
@@ -352,8 +358,7 @@ impl LastSearch {
         let mut reader = Reader::new(desk, session, self.scope.clone(), bookmark, Until::End)?;
         (reader.merge.newest, reader.merge.end) = (self.counted, Some(self.counted.clock));
         reader.merge.cursors().for_each(|cursor| cursor.allow_pages_of(SCAN_BYTES as usize));
-        // Then the read fails if a trimmed entry is among the last ones, and only then.
-        reader.merge.cursors().for_each(|cursor| cursor.buffer.keeps_tombstones = true);
+        reader.merge.cursors().for_each(|cursor| cursor.buffer.counted_tombstone = Some(Stamp::ZERO));
         self.stretch = Some(Stretch { from, reader, stamps: Default::default(), start });
         Ok(())
     }

@@ -1,0 +1,54 @@
+//! Keeping another region's trims out of this one.
+//!
+//! A trim applies in one region, but its tombstones are in the records, and another region may be sent those: a
+//! bundle can begin before the record that was asked for, and a repair takes any copy. Stored here, they would take the
+//! place of entries that this region must keep. See journal/114.
+
+use sennit_wire::{Cutoffs, Index, Record, Stream, Tombstone};
+
+use super::Neighbours;
+use crate::host::Host;
+use crate::lane::{Kind, ReplicaMessage};
+use crate::retention::RetentionMessage;
+
+/// The record's tombstones that stand for entries which this region has not trimmed.
+pub(super) fn foreign_tombstones(host: &Host, record: &Record) -> impl Iterator<Item = (Index, Tombstone)> {
+    let cutoffs = host.store.cutoffs(record.header().stream);
+    record.tombstones().filter(|(_, tombstone)| tombstone.newest > cutoffs.of(tombstone.shard))
+}
+
+/// What was trimmed before this region joined the cluster. The lane commits that as a trim of its own, so
+/// that a reader of what is left can begin after it.
+#[derive(Default)]
+pub(super) struct MissedCutoffs(Cutoffs);
+
+impl MissedCutoffs {
+    /// The part of another region's record that a copy may store. What it leaves out has been admitted here, so
+    /// other nodes have it, and it may lie in a gap.
+    pub fn screen(&mut self, host: &Host, record: Record) -> Option<Record> {
+        let foreign: Vec<_> = foreign_tombstones(host, &record).collect();
+        let was_here = |it: &Tombstone| {
+            host.origin.0 < it.regions
+                || it.newest.epoch() <= Neighbours::admitted_here(host)[it.newest.origin()]
+        };
+        let left_out = foreign.iter().filter(|(_, it)| was_here(it)).map(|(index, _)| *index).max();
+        for (_, tombstone) in foreign.iter().filter(|(index, _)| Some(*index) > left_out) {
+            let cutoff = self.0.shards.entry(tombstone.shard).or_default();
+            *cutoff = tombstone.cutoff.max(*cutoff);
+        }
+        let Some(last) = left_out else { return Some(record) };
+        reached!("a copy left out records that another region had trimmed");
+        record.tail_from(last + 1)
+    }
+
+    /// Forgets those that the lane has committed, and tells its head of the rest.
+    pub fn tick(&mut self, host: &mut Host, stream: Stream) {
+        self.0.shards.retain(|shard, cutoff| *cutoff > host.store.cutoffs(stream).of(*shard));
+        if let Some(placement) = host.map.placement(stream.lane).filter(|_| !self.0.shards.is_empty()) {
+            let kind =
+                Kind::Retention(RetentionMessage::MissedCutoffs(stream.origin, Box::new(self.0.clone())));
+            let (head, generation) = (placement.head().node, placement.generation());
+            host.tell_replica(head, stream.lane, ReplicaMessage { generation, kind });
+        }
+    }
+}
