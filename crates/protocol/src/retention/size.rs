@@ -84,7 +84,7 @@ impl SizesElsewhere {
             .collect()
     }
 
-    /// Asks about the first unknown part of each gap. After a trim that is the front again, in new detail.
+    /// Asks about the first unknown part of each gap. After a trim or a new cutoff that is the front again, in new detail.
     pub fn query(&mut self, host: &mut Host, log: &Log, generation: Generation) {
         let stream = |origin| Stream { lane: log.lane, origin };
         self.0.retain(|(origin, _), parts| {
@@ -93,7 +93,12 @@ impl SizesElsewhere {
         for origin in host.cluster.origins() {
             for gap in host.store.gaps(stream(origin)).collect::<Vec<_>>() {
                 let (mut first, last) = gap.into_inner();
-                while let Some(known) = self.0.get(&(origin, first)).and_then(|parts| parts.last()) {
+                let expired = host.store.cutoffs(stream(origin)).default;
+                let is_current =
+                    |parts: &&Vec<HeldRange>| parts.iter().all(|it| it.bytes == 0 || it.end.clock >= expired);
+                while let Some(known) =
+                    self.0.get(&(origin, first)).filter(is_current).and_then(|parts| parts.last())
+                {
                     first = known.last + 1;
                 }
                 if first <= last
@@ -129,7 +134,10 @@ pub(crate) fn measure(host: &Host, stream: Stream, range: RangeInclusive<Index>)
     for piece in host.store.pieces(stream, range.clone()) {
         let (first, last) = (piece.first.max(*range.start()), piece.last.min(*range.end()));
         // Records differ in size, so a part of an extent counts as nothing. That can only make the lane keep more.
-        let bytes = if (first, last) == (piece.first, piece.last) { piece.bytes } else { 0 };
+        let is_whole = (first, last) == (piece.first, piece.last);
+        // Nor does what retention has passed, which some topic may keep here. The detail is wanted after it.
+        let bytes =
+            if is_whole && piece.end.clock >= host.store.cutoffs(stream).default { piece.bytes } else { 0 };
         match parts.last_mut().filter(|part| (part.bytes + bytes) * SIZE_PARTS_PER_DOUBLING <= earlier_bytes)
         {
             Some(part) => (part.last, part.bytes, part.end) = (last, part.bytes + bytes, piece.end),
