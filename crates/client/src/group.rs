@@ -24,6 +24,9 @@ const MAX_LAG_BYTES: usize = 8 << 20;
 
 const MAX_DESCRIBED_AT_ONCE: usize = 8;
 
+/// A group that reads a short-lived topic keeps its place through a pause of this long.
+const MIN_LOG_AGE: Duration = Duration::from_secs(3600);
+
 /// One member of a consumer group. The members in a region share a topic's shards, store their places in the log, and
 /// take over from one that dies.
 ///
@@ -111,8 +114,11 @@ impl Session {
         options: GroupOptions,
     ) -> Result<Member, GroupError> {
         let client = self.client().clone();
-        // A place in a topic that is kept for ever must not expire. A group that exists keeps its retention.
-        let retain = if topic.retain() == Retain::Forever { Retain::Forever } else { Retain::Default };
+        // A place must last as long as any entry that it covers. A group that exists keeps its retention.
+        let retain = match topic.retain() {
+            Retain::For(age) => Retain::For(age.max(MIN_LOG_AGE)),
+            other => other,
+        };
         let log = match client.create_topic_with(&log_name(name)?, 1, retain).await {
             Err(TopicError::OtherRetention { name, .. }) => client.topic(&name).await?,
             created => created?,
