@@ -48,6 +48,7 @@ mod run;
 mod shape;
 mod surge;
 mod topics;
+mod trims;
 mod workload;
 mod world;
 

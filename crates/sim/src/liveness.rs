@@ -96,13 +96,13 @@ fn straggler(world: &World, probes: &[(u32, AppendId)], unstarted: &[ReaderId]) 
             reading.shards.contains(shard)
                 && !(world.shape.may_trim() && reading.from_oldest && reading.delivered.is_empty())
         };
-        let was_too_late = |probe| {
+        let was_too_late = |shard, probe| {
             unstarted.contains(&reader)
                 && !reading.delivered.iter().any(|earlier| precedes(world, *earlier, probe))
-                && is_trimmed(world, world.home_of(reading.session), probe)
+                && is_trimmed(world, world.home_of(reading.session), shard, probe)
         };
         let (_, missed) = probes.iter().find(|(shard, probe)| {
-            is_owed(shard) && !reading.delivered.contains(probe) && !was_too_late(*probe)
+            is_owed(shard) && !reading.delivered.contains(probe) && !was_too_late(*shard, *probe)
         })?;
         Some(format!("a follower is stuck: {reader:?} lacks {missed:?}"))
     })
@@ -113,11 +113,13 @@ fn precedes(world: &World, one: AppendId, other: AppendId) -> bool {
     stamp(one).zip(stamp(other)).is_some_and(|(one, other)| one.origin() == other.origin() && one < other)
 }
 
-fn is_trimmed(world: &World, region: Origin, probe: AppendId) -> bool {
+fn is_trimmed(world: &World, region: Origin, shard: u32, probe: AppendId) -> bool {
     let Some(Ok(stamp)) = world.result(probe) else { return false };
     let stream = Stream { lane: stamp.lane(), origin: stamp.origin() };
     let mut servers = world.nodes_of(region).into_iter().filter_map(|node| world.server(node));
-    servers.any(|server| server.store().trim(stream).through.clock >= stamp)
+    servers.any(|it| {
+        it.store().trim(stream).through.clock.max(it.store().cutoffs(stream).of(shard.into())) >= stamp
+    })
 }
 
 fn read_everything(world: &mut World, faults: &Faults) {

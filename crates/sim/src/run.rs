@@ -16,6 +16,7 @@ use crate::dice::{Dice, ms};
 use crate::faults::{Fault, Faults, Operator, Recipe, Roaming};
 use crate::surge::{self, Surge};
 use crate::topics::TopicWork;
+use crate::trims::TrimWork;
 use crate::workload::Workload;
 use crate::{Limits, MARKS, Shape, Transcript, World, liveness};
 
@@ -91,6 +92,7 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
         // More clients than a lane remembers would rightly be told "too old" for ever.
         shape.tuning.remembered = shape.tuning.remembered.max(64);
     }
+    let mut trims = TrimWork::is_in(seed).then(|| TrimWork::prepare(seed, &mut shape));
     *choices = format!("{shape}\n{length:?} of {mix:?}, surge: {surge:?}, operator: {has_operator}");
     choices.push_str(if is_roaming { ", and its lanes roam" } else { "" });
 
@@ -103,7 +105,8 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
         world.regions().into_iter().for_each(|region| world.declare_calm(region));
     }
     let mut workload = Workload::new(&mut world, random.fork(), length);
-    workload.topics = TopicWork::of(seed);
+    workload.topics = TopicWork::of(seed, trims.as_mut().map(TrimWork::retentions));
+    workload.trims = trims;
     let mut faults = Faults::new(&world, random.fork(), mix, length);
     if is_roaming {
         faults.begin_roaming(&mut world);
@@ -123,6 +126,7 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     }
     liveness::demand(&mut world, &faults, ms(if random.one_in(16) { 5000 } else { 600 }));
     workload.topics.inspect(|topics| topics.conclude(&mut world));
+    workload.trims.inspect(|trims| trims.conclude(&mut world));
 
     (tally.simulated, tally.steps, tally.faults) =
         (Duration::from_nanos(world.now().0), world.steps, faults.counts);

@@ -30,6 +30,8 @@ pub struct Shape {
     pub limits: Limits,
     /// The longest payload.
     pub entry_bytes: usize,
+    /// Whether clients trim shards, or give topics a retention of their own.
+    pub trims_shards: bool,
 }
 
 impl Shape {
@@ -67,6 +69,7 @@ impl Shape {
             reaction: Duration::from_micros(50),
             limits: Limits::default(),
             entry_bytes: 64,
+            trims_shards: false,
         }
     }
 
@@ -142,7 +145,7 @@ impl Shape {
     }
 
     pub fn may_trim(&self) -> bool {
-        self.storage.retain_age.is_some() || self.storage.retain_bytes.is_some()
+        self.storage.retain_age.is_some() || self.storage.retain_bytes.is_some() || self.trims_shards
     }
 }
 
@@ -159,6 +162,7 @@ impl fmt::Display for Shape {
             reaction,
             limits,
             entry_bytes,
+            trims_shards,
         } = self;
         let sizes: Vec<_> = cluster.regions.iter().map(|region| region.nodes.len()).collect();
         writeln!(f, "regions of {sizes:?} nodes, {} shards in {} lanes", cluster.shards, cluster.lanes)?;
@@ -167,6 +171,6 @@ impl fmt::Display for Shape {
             writeln!(f, "{limits:?}")?;
         }
         write!(f, "hops {local_hop:?} and {remote_hop:?}, disks {disk_job:?}, waking {reaction:?}, ")?;
-        write!(f, "entries up to {entry_bytes} bytes")
+        write!(f, "entries up to {entry_bytes} bytes{}", if *trims_shards { ", with trims" } else { "" })
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use fastrand::Rng;
-use sennit::{Metadata, Start, Until};
+use sennit::{Metadata, Retain, Start, Until};
 use sennit_history as history;
 use sennit_wire::{Bookmark, PerOrigin, Shard, ShardSet, Stamp};
 
@@ -15,22 +15,26 @@ use crate::world::MAX_TOPIC_SHARDS;
 use crate::{ReaderId, SessionId, World};
 
 /// Few enough that regions often create the same one at once.
-const NAMES: [&str; 3] = ["orders", "ledger", "audit"];
+pub const NAMES: [&str; 3] = ["orders", "ledger", "audit"];
 
 /// How many of its readers may be open at once.
 const MAX_READERS: usize = 6;
 
 pub struct TopicWork {
     random: Rng,
+    /// What each name is created with.
+    retentions: [Retain; NAMES.len()],
     readers: Vec<ReaderId>,
     /// The readers of the pieces of each bookmark that was split, and what that was for.
     splits: Vec<(Vec<ReaderId>, Vec<ShardSet>)>,
 }
 
 impl TopicWork {
-    pub fn of(seed: u64) -> Option<Self> {
+    /// A seed that has retentions for its topics always has this work.
+    pub fn of(seed: u64, retentions: Option<[Retain; NAMES.len()]>) -> Option<Self> {
         let random = Rng::with_seed(seed.rotate_left(32));
-        seed.is_multiple_of(4).then_some(Self { random, readers: Vec::new(), splits: Vec::new() })
+        let retentions = retentions.or(seed.is_multiple_of(4).then(Default::default))?;
+        Some(Self { random, retentions, readers: Vec::new(), splits: Vec::new() })
     }
 
     pub fn act(&mut self, world: &mut World, session: SessionId) {
@@ -45,7 +49,9 @@ impl TopicWork {
             _ if !world.is_awake(client) => {}
             0 => world.find_topic(client, name, self.random.bool()),
             number if number == 1 || topics.is_empty() && number < 9 => {
-                world.create_topic(client, name, self.random.u32(1..=MAX_TOPIC_SHARDS))
+                let retain =
+                    self.retentions[NAMES.iter().position(|it| *it == name).expect("it is one of them")];
+                world.create_topic_with(client, name, self.random.u32(1..=MAX_TOPIC_SHARDS), retain)
             }
             2..9 => (0..self.random.u8(1..4)).for_each(|_| self.append(world, session)),
             9..14 if may_read => self.read(world, session),

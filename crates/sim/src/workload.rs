@@ -8,6 +8,7 @@ use sennit_wire::{Origin, Time};
 
 use crate::dice::{Dice, ms};
 use crate::topics::TopicWork;
+use crate::trims::TrimWork;
 use crate::{AppendId, Keepsake, Notice, SessionId, World, WriterId};
 
 const MAX_READERS: usize = 8;
@@ -51,6 +52,7 @@ pub struct Workload {
     writers: Vec<WriterId>,
     bookmarks: Vec<Keepsake>,
     pub topics: Option<TopicWork>,
+    pub trims: Option<TrimWork>,
 }
 
 impl Workload {
@@ -85,6 +87,7 @@ impl Workload {
             writers: Vec::new(),
             bookmarks: Vec::new(),
             topics: None,
+            trims: None,
             random,
         };
         for region in world.regions() {
@@ -170,6 +173,7 @@ impl Workload {
             return;
         }
         self.topics.iter_mut().for_each(|topics| topics.act(world, session));
+        self.trims.iter_mut().for_each(|trims| trims.act(world, session));
         let readers = world.live_readers();
         match work {
             Work::Append => drop(world.append(session, &self.shards(world, 1))),

@@ -176,3 +176,49 @@ async fn a_trim_in_a_split_frees_nothing_until_the_other_region_has_it_and_trims
     until("east's disks to shrink", async || largest_disk_bytes(&rig, EAST) <= 3 * MIB).await;
     assert_eq!(rig.shell.run("read --shard 1 --region central --json").await.json().len(), 8 * 64);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
+async fn a_region_that_joins_after_a_trim_is_told_and_reads_what_is_left() {
+    let mut rig = Rig::one_region(compact_soon).await;
+    // Shards 1 and 7 share a lane.
+    rig.shell.run("append --shard 7 a").await.succeeds();
+    for _ in 0..8 {
+        pour(&rig, EAST, 1).await.unwrap();
+    }
+    rig.client(EAST).session().trim([1], &end_of(&rig, EAST, 1).await).await.unwrap();
+    rig.shell.run("append --shard 1 b").await.succeeds();
+    until("the disks to shrink", async || largest_disk_bytes(&rig, EAST) <= 3 * MIB).await;
+
+    rig.apply(Fault::AddRegion { region: "late".into() });
+    for node in rig.nodes(EAST) {
+        rig.apply(Fault::Restart { node, wipe: false });
+        rig.until_whole(EAST).await;
+    }
+    rig.join(CENTRAL).await;
+    let read = async |words| rig.shell.run(&format!("read --region late {words}")).await;
+    until("what is left to arrive", async || read("--shard 1,7 --from oldest").await.stdout.ends_with("b\n"))
+        .await;
+    read("--shard 1").await.fails(1, "a trim or retention");
+    assert_eq!(data(&rig, "--region late --shard 7").await, "a");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
+async fn an_idle_group_keeps_its_place_for_as_long_as_its_topic_keeps_entries() {
+    let rig = Rig::one_region(|plan| plan.set("storage", "retain_age", "1s")).await;
+    let run = async |words: &str| rig.shell.run(words).await;
+    run("topic create ledger --shards 2 --retain forever").await.succeeds();
+    run("append --topic ledger --shard 0 a").await.succeeds();
+    assert_eq!(data(&rig, "--topic ledger --group audit").await, "a");
+    run("append --shard 1 later").await.succeeds();
+    until("retention to pass it", async || run("read --shard 1").await.stderr.contains("retention")).await;
+
+    // The group's own log can be trimmed up to any place that it has been active after.
+    run("read --topic _group.audit --from end --bookmark old").await.succeeds();
+    run("append --topic ledger b").await.succeeds();
+    assert_eq!(data(&rig, "--topic ledger --group audit").await, "b");
+    run("trim --topic _group.audit --before old").await.succeeds();
+    run("append --topic ledger c").await.succeeds();
+    assert_eq!(data(&rig, "--topic ledger --group audit").await, "c");
+}

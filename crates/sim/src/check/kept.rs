@@ -6,12 +6,14 @@
 //! set of nodes, and be read.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sennit_protocol::Server;
 use sennit_storage::{Options, Store};
 use sennit_wire::{
-    Epoch, Lane, Layout, Links, NodeId, Origin, PerOrigin, Record, Shard, Stamp, Stream, Summary, Time,
+    Bookmark, Cutoffs, Epoch, Index, Lane, Layout, Links, NodeId, Origin, PerOrigin, Record, Retain, Shard,
+    ShardSet, Stamp, Stream, Summary, Time, TopicDefinition, TopicId, Wire,
 };
 
 use crate::{AppendId, ReaderId, World};
@@ -24,6 +26,34 @@ pub struct Kept {
     admissions: BTreeMap<Origin, Vec<Admission>>,
     /// How far each region's monotonic clocks have been made to leap. Its servers cannot tell that from time.
     leaps: BTreeMap<Origin, Duration>,
+    /// Each retention that a topic has had in a region, by the region's true log, and since when.
+    retentions: BTreeMap<(Origin, TopicId), Vec<(Time, Retain)>>,
+    /// Each retention that some client has asked for.
+    wanted: BTreeSet<(TopicId, Retain)>,
+    pub trims: Vec<Trim>,
+    /// The entries that some node's cutoff has passed, and that have been judged for that.
+    cut: BTreeSet<(Origin, Shard, Stamp)>,
+}
+
+/// A trim that some client has begun.
+#[derive(Debug)]
+pub struct Trim {
+    pub region: Origin,
+    shards: Vec<Shard>,
+    before: Bookmark,
+    /// The region's end as it began. It need take nothing that came later.
+    pub end: PerOrigin<Stamp>,
+    /// It must be refused, and change nothing.
+    pub is_beyond_end: bool,
+    pub is_acknowledged: bool,
+}
+
+impl Trim {
+    pub fn covers(&self, Entry { shard, stamp, .. }: &Entry) -> bool {
+        !self.is_beyond_end
+            && self.shards.contains(shard)
+            && self.before.place_on(*shard, stamp.origin()) >= Some(*stamp)
+    }
 }
 
 struct Committed {
@@ -46,6 +76,8 @@ pub struct Entry {
     pub stamp: Stamp,
     pub time_ms: u64,
     pub committed_at: Time,
+    /// Its record's.
+    pub index: Index,
 }
 
 impl Committed {
@@ -57,6 +89,7 @@ impl Committed {
                 shard: run.shard,
                 stamp: entry.stamp,
                 committed_at: self.at,
+                index: self.record.index(),
             })
         })
     }
@@ -68,8 +101,8 @@ impl Committed {
 
 impl Kept {
     pub fn new(layout: Layout, &Options { retain_age, retain_bytes, .. }: &Options) -> Self {
-        let (streams, admissions, leaps) = Default::default();
-        Self { layout, retain_age, retain_bytes, streams, admissions, leaps }
+        let (streams, admissions, leaps, retentions, wanted, trims, cut) = Default::default();
+        Self { layout, retain_age, retain_bytes, streams, admissions, leaps, retentions, wanted, trims, cut }
     }
 
     pub fn note_committed(&mut self, at: Time, record: &Record) {
@@ -81,14 +114,71 @@ impl Kept {
         {
             admissions.push(Admission { at, epoch, links });
         }
+        for entry in
+            record.runs().filter(|run| run.shard == Shard::CATALOGUE).flat_map(|run| run.entries()).flatten()
+        {
+            let definition =
+                TopicDefinition::from_bytes(entry.data.to_vec().into()).expect("it is a definition");
+            let (topic, retain) = (definition.validate().expect("it is sound"), definition.retention.retain);
+            assert!(
+                retain == Retain::Default || self.wanted.contains(&(topic, retain)),
+                "nobody asked for a retention: {definition:?}"
+            );
+            self.retentions.entry((stream.origin, topic)).or_default().push((at, retain));
+        }
+    }
+
+    pub fn note_retention_wanted(&mut self, topic: TopicId, retain: Retain) {
+        self.wanted.insert((topic, retain));
+    }
+
+    /// Returns its number.
+    pub fn note_trim(&mut self, region: Origin, sets: &[ShardSet], before: Bookmark) -> usize {
+        let mut end = PerOrigin::default();
+        let links =
+            self.admissions.get(&region).and_then(|it| it.last()).map(|it| it.links).unwrap_or_default();
+        links.iter().for_each(|(origin, epoch)| end[origin] = Stamp::end_of(epoch));
+        let local = self.streams.iter().filter(|(stream, _)| stream.origin == region);
+        end[region] =
+            local.filter_map(|(_, log)| Some(log.last()?.record.summary().clock)).max().unwrap_or_default();
+        let is_beyond_end = before.began[region] > Stamp::end_of(end[region].epoch());
+        let shards = sets.iter().flat_map(|set| set.known_shards()).collect();
+        self.trims.push(Trim { region, shards, before, end, is_beyond_end, is_acknowledged: false });
+        self.trims.len() - 1
+    }
+
+    /// Each topic's present retention.
+    pub fn retentions_in(&self, region: Origin) -> BTreeMap<TopicId, Retain> {
+        let own = self.retentions.iter().filter(|((of, _), _)| *of == region);
+        own.filter_map(|((_, topic), changes)| Some((*topic, changes.last()?.1))).collect()
     }
 
     pub fn note_leap(&mut self, region: Origin, by: Duration) {
         *self.leaps.entry(region).or_default() += by;
     }
 
-    /// Whether the entry is old enough in the region, or has enough of the region's log after it.
-    fn may_go(&self, now: Time, region: Origin, entry: &Entry) -> bool {
+    /// Whether a trim covers the entry in the region, or it has expired under a retention while that was in force.
+    pub fn may_go(&self, now: Time, region: Origin, entry: &Entry) -> bool {
+        let changes = entry.shard.topic().and_then(|topic| self.retentions.get(&(region, topic)));
+        let changes = changes.map_or(&[(Time(0), Retain::Default)][..], |it| it);
+        let ends = changes.iter().skip(1).map(|(since, _)| *since).chain([now]);
+        self.trims.iter().any(|trim| trim.region == region && trim.covers(entry))
+            || changes.iter().zip(ends).any(|((_, retain), end)| match retain {
+                Retain::Default => self.has_expired(end, region, entry, self.retain_age, self.retain_bytes),
+                Retain::For(age) => self.has_expired(end, region, entry, Some(*age), None),
+                Retain::Forever => false,
+            })
+    }
+
+    /// Whether the entry was old enough in the region by then, or had enough of the region's log after it.
+    fn has_expired(
+        &self,
+        now: Time,
+        region: Origin,
+        entry: &Entry,
+        max_age: Option<Duration>,
+        max_bytes: Option<u64>,
+    ) -> bool {
         let (origin, admissions) =
             (entry.stamp.origin(), self.admissions.get(&region).map_or(&[][..], |it| it));
         let admitting = admissions.partition_point(|it| it.links[origin] < entry.stamp.epoch());
@@ -97,6 +187,9 @@ impl Kept {
             Some(admission) => (admission.at, Stamp::start_of(admission.epoch)),
             None => return false,
         };
+        if now < since {
+            return false;
+        }
         let age = now - since + self.leaps.get(&region).copied().unwrap_or_default();
         // Inside an admission, the region's order is that of the stamps.
         let through = admissions.partition_point(|it| it.epoch <= place.epoch());
@@ -109,13 +202,12 @@ impl Kept {
                 it if origin == region => admitted(through, it),
                 it => entry.stamp.clamp(admitted(admitting, it), admitted(through, it)),
             };
+            let log = &log[..log.partition_point(|it| it.at <= now)];
             let first = log.get(log.partition_point(|it| it.record.summary().clock < first));
             first.zip(log.last()).map_or(0, |(first, last)| last.end() - first.offset)
         };
-        self.retain_age.is_some_and(|limit| age >= limit)
-            || self
-                .retain_bytes
-                .is_some_and(|limit| self.streams.iter().map(bytes_after).sum::<u64>() >= limit)
+        max_age.is_some_and(|limit| age >= limit)
+            || max_bytes.is_some_and(|limit| self.streams.iter().map(bytes_after).sum::<u64>() >= limit)
     }
 
     /// The node's trim of the stream has moved from `before` to `through`.
@@ -135,9 +227,29 @@ impl Kept {
         }
     }
 
+    /// The node's cutoffs of the stream have changed.
+    pub fn judge_cutoffs(
+        &mut self,
+        now: Time,
+        (node, region): (NodeId, Origin),
+        stream: Stream,
+        cutoffs: &Cutoffs,
+    ) {
+        let passed = self.entries_in(stream, 1..=Index::MAX).filter(|it| it.stamp <= cutoffs.of(it.shard));
+        for entry in passed.filter(|it| !self.cut.contains(&(region, it.shard, it.stamp))).collect::<Vec<_>>()
+        {
+            assert!(
+                self.may_go(now, region, &entry),
+                "a cutoff passed an entry that must be kept: n{node} dropped {entry:?}"
+            );
+            self.cut.insert((region, entry.shard, entry.stamp));
+        }
+    }
+
     /// A reader of `shards`, with all that it wanted up to `place`, has been told that entries are gone.
-    pub fn judge_told_trimmed(&self, now: Time, region: Origin, shards: &[Shard], place: &PerOrigin<Stamp>) {
-        let is_wanted = |it: &Entry| shards.contains(&it.shard) && it.stamp > place[it.stamp.origin()];
+    pub fn judge_told_trimmed(&self, now: Time, region: Origin, shards: &[Shard], place: Option<&Bookmark>) {
+        let place_of = |it: &Entry| place.and_then(|place| place.place_on(it.shard, it.stamp.origin()));
+        let is_wanted = |it: &Entry| shards.contains(&it.shard) && Some(it.stamp) > place_of(it);
         assert!(
             self.entries().any(|entry| is_wanted(&entry) && self.may_go(now, region, &entry)),
             "a reader was told \"trimmed\" of entries that retention must keep: shards {shards:?} after {place:?}"
@@ -157,6 +269,11 @@ impl Kept {
     pub fn has_steady_clock(&self, entry: &Entry) -> bool {
         let stream = Stream { lane: self.layout.lane_of(entry.shard), origin: entry.stamp.origin() };
         self.streams[&stream].is_sorted_by_key(|it| it.record.summary().wall_ms)
+    }
+
+    pub fn entries_in(&self, stream: Stream, records: RangeInclusive<Index>) -> impl Iterator<Item = Entry> {
+        let log = self.streams.get(&stream).into_iter().flatten().skip(*records.start() as usize - 1);
+        log.take_while(move |it| records.contains(&it.record.index())).flat_map(Committed::entries)
     }
 
     /// An atomic entry comes once for each of its shards.

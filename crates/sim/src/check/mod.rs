@@ -11,6 +11,7 @@
 //! admissions   an epoch is admitted only when it is copied, and what it links to is admitted
 //! retention    nothing is trimmed that some region has yet to admit
 //! kept         nothing is trimmed, called trimmed or lost that the settings say to keep
+//! cutoffs      what was trimmed or has expired is gone, and no disk lacks anything else
 //! holdings     no copy is false, no needed one is deleted, and a settled cluster keeps no surplus
 //! starts       a read from a stamp, a time, the last entries or a joined bookmark gives exactly what it should
 //! flow         entries find their way round a cut, and cross soon after a heal
@@ -23,6 +24,7 @@
 mod admissions;
 mod commits;
 mod copies;
+pub mod cutoffs;
 mod durability;
 mod ends;
 mod entries;
@@ -74,6 +76,7 @@ struct Seen {
     last: Position,
     tip: Position,
     trimmed: Position,
+    cutoffs: u64,
 }
 
 impl Checks {
@@ -131,6 +134,10 @@ impl Checks {
             if has_moved(&mut seen.trimmed, trim.position) {
                 retention::judge(node, region, stream, trim, &self.living, &self.admissions);
                 self.kept.judge_trim(now, (node, region), stream, before, trim.position.index);
+            }
+            let cutoffs = store.cutoffs(stream);
+            if std::mem::replace(&mut seen.cutoffs, cutoffs.version) != cutoffs.version {
+                self.kept.judge_cutoffs(now, (node, region), stream, cutoffs);
             }
         }
         for (stream, closed) in self.unsynced[usize::from(node.0)].take_synced(store) {

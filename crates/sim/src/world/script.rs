@@ -97,6 +97,11 @@ impl World {
         self.nodes_of(region).into_iter().find(leads)
     }
 
+    /// Checks that no disk lacks an entry which its region must keep.
+    pub fn judge_disks(&self) {
+        crate::check::cutoffs::judge_disks(self);
+    }
+
     /// Judges all that the clients saw against the promises.
     #[track_caller]
     pub fn finish(self) -> Report {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use sennit::machine::{
     self, CreateTopic, FindLinks, FindTopics, Follow, Mailbox, NamedWriter, OpenReader, OpenWriter, Running,
-    Topic,
+    SetRetention, Topic, Trim,
 };
 use sennit_history::Event as Mark;
 use sennit_wire::{Context, Origin, Stamp, Time, TopicId};
@@ -44,6 +44,8 @@ pub(super) enum Errand {
     CreateTopic(TopicId, Time, Box<Running<CreateTopic>>),
     FindTopic(TopicId, Time, Box<Running<FindTopics>>),
     FindLinks(Stamp, Box<Running<FindLinks>>),
+    SetRetention(TopicId, Box<Running<SetRetention>>),
+    Trim(SessionId, usize, Box<Running<Trim>>),
 }
 
 impl Errand {
@@ -56,6 +58,8 @@ impl Errand {
             Self::CreateTopic(.., running) => running.mailbox(),
             Self::FindTopic(.., running) => running.mailbox(),
             Self::FindLinks(_, running) => running.mailbox(),
+            Self::SetRetention(_, running) => running.mailbox(),
+            Self::Trim(.., running) => running.mailbox(),
         }
     }
 }
@@ -104,6 +108,8 @@ impl World {
             let mut errands = client.errands.iter().filter_map(|(_, errand)| match errand {
                 Errand::Follow(session, ..) => Some(format!("a context for {session:?}")),
                 Errand::CreateTopic(id, ..) | Errand::FindTopic(id, ..) => Some(format!("asking about {id}")),
+                Errand::SetRetention(id, _) => Some(format!("setting the retention of {id}")),
+                Errand::Trim(_, number, _) => Some(format!("trim {number}")),
                 Errand::FindLinks(stamp, _) => Some(format!("finding the links of {stamp}")),
                 Errand::OpenWriter(writer, _) => Some(format!("opening {writer:?}")),
                 Errand::OpenReader(reader, _) => Some(format!("opening {reader:?}")),
@@ -153,6 +159,14 @@ impl World {
             Errand::FindLinks(stamp, running) => match running.poll(machine, now) {
                 None => return Some(errand),
                 Some(answer) => self.judge_links(*stamp, answer),
+            },
+            Errand::SetRetention(id, running) => match running.poll(machine, now) {
+                None => return Some(errand),
+                Some(answer) => trace!("c{} set the retention of {id}: {answer:?}", client.0),
+            },
+            Errand::Trim(session, number, running) => match running.poll(machine, now) {
+                None => return Some(errand),
+                Some(result) => self.end_trim(*session, *number, result),
             },
             Errand::Read(id, reader) => return self.poll_reader(client, id, reader).then_some(errand),
         }

@@ -79,6 +79,10 @@ impl World {
         &mut self.book.readings[reader.0]
     }
 
+    pub fn reader_count(&self) -> usize {
+        self.book.readings.len()
+    }
+
     pub fn reading(&self, reader: ReaderId) -> &Reading {
         &self.book.readings[reader.0]
     }
@@ -233,10 +237,7 @@ impl World {
             Err(ReadError::Trimmed { .. }) => {
                 let Reading { session, ids, bookmark, .. } = self.reading(id);
                 // A search for a start can be told too.
-                let Bookmark { mut began, delivered, .. } =
-                    bookmark.clone().unwrap_or_else(|| Bookmark::new(self.cluster.id, Default::default()));
-                began.merge(&delivered);
-                self.checks.kept.judge_told_trimmed(self.now, self.home_of(*session), ids, &began);
+                self.checks.kept.judge_told_trimmed(self.now, self.home_of(*session), ids, bookmark.as_ref());
                 Ending::Trimmed
             }
             Err(ReadError::Unavailable(_) | ReadError::EndUnknown(_)) => Ending::Failed,

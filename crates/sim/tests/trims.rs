@@ -1,0 +1,209 @@
+//! Explicit trims, and topics with a retention of their own (promise 10).
+
+use std::time::Duration;
+
+use sennit::{Metadata, ReadError, Retain, Start, Until};
+use sennit_sim::{AppendId, Fate, Party, SessionId, Shape, Transcript, World};
+use sennit_wire::{Bookmark, Lane, NodeId, Origin, Request, ShardSet, Stream};
+
+const EAST: Origin = Origin(0);
+const WEST: Origin = Origin(1);
+const AMPLE: Duration = Duration::from_secs(3);
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Shards 0 and 1 share the one lane.
+fn shape(region_sizes: &[u16]) -> Shape {
+    let mut shape = Shape { trims_shards: true, ..Shape::of(region_sizes, 1, 2) };
+    (shape.storage.compact_after, shape.storage.segment_bytes) = (Some(ms(200)), 256 << 10);
+    // Otherwise records would be shipped from memory, as they were before the trim.
+    shape.storage.cache_bytes = 0;
+    shape
+}
+
+fn append_all(world: &mut World, session: SessionId, count: usize, bytes: usize) -> Vec<AppendId> {
+    let append = |_| {
+        let append = world.append_sized(session, &[0], bytes);
+        world.await_append(append).unwrap();
+        append
+    };
+    (0..count).map(append).collect()
+}
+
+fn read(
+    world: &mut World,
+    region: Origin,
+    shards: ShardSet,
+    start: Start,
+) -> (Result<Vec<AppendId>, ReadError>, Bookmark) {
+    let session = world.new_session(region);
+    let id = world.read_sets(session, vec![shards], (start, None), Until::End);
+    world.run_until("the end of a read", |world| world.reading(id).ending.is_some());
+    let reading = world.reading(id);
+    (reading.ending.clone().unwrap().map(|()| reading.delivered.clone()), reading.bookmark.clone().unwrap())
+}
+
+fn trim_all(world: &mut World, session: SessionId, shards: ShardSet) {
+    let (_, end) = read(world, world.home_of(session), shards, Start::End);
+    world.trim(session, vec![shards], end);
+    world.outwait(|world| world.unfinished_operation());
+}
+
+fn held_bytes(world: &World, node: NodeId) -> u64 {
+    let streams = world.shape().cluster.origins().map(|origin| Stream { lane: Lane(0), origin });
+    streams.map(|stream| world.server(node).unwrap().store().held_bytes(stream)).sum()
+}
+
+fn create(world: &mut World, session: SessionId, retain: Retain) -> ShardSet {
+    world.create_topic_with(world.client_of(session), "orders", 1, retain);
+    world.outwait(|world| world.unfinished_operation());
+    (&world.topics_of(world.client_of(session))[0]).into()
+}
+
+fn retention_in(world: &mut World, region: Origin) -> Retain {
+    let client = world.new_client(region);
+    world.find_topic(client, "orders", false);
+    world.outwait(|world| world.unfinished_operation());
+    world.topics_of(client)[0].retain()
+}
+
+#[test]
+fn a_bundle_that_begins_among_trimmed_records_takes_nothing_from_the_region_that_it_is_shipped_to() {
+    Transcript::begin(false);
+    let mut shape = shape(&[3, 3]);
+    shape.storage.compact_after = Some(AMPLE);
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    world.run_for(ms(1100));
+    let mut appends = append_all(&mut world, session, 10, 2000);
+    world.await_health();
+    world.run_for(ms(1100));
+    // East bundles what west has admitted with what it has not, and can drop only the first.
+    world.isolate(WEST);
+    trim_all(&mut world, session, 0.into());
+    appends.extend(append_all(&mut world, session, 10, 2000));
+    world.run_for(4 * AMPLE);
+    assert!(held_bytes(&world, NodeId(0)) < 30_000);
+
+    world.mend_all();
+    world.await_health();
+    assert!(Transcript::times_reached("a copy left out records that another region had trimmed") > 0);
+    world.judge_disks();
+    assert_eq!(read(&mut world, WEST, 0.into(), Start::Beginning).0, Ok(appends));
+    world.finish();
+}
+
+#[test]
+fn a_repair_waits_for_a_copy_at_home_when_the_other_region_has_only_tombstones() {
+    Transcript::begin(false);
+    let mut world = World::healthy(shape(&[3, 3]));
+    let session = world.new_session(EAST);
+    let appends = append_all(&mut world, session, 50, 2000);
+    world.await_health();
+    trim_all(&mut world, session, 0.into());
+    world.run_for(AMPLE);
+
+    let west = world.nodes_of(WEST);
+    let (wiped, at_home) = (west[0], west[1..].to_vec());
+    world.drop_messages(move |it| {
+        it.is_backfill() && at_home.iter().any(|node| it.from == Party::Node(*node))
+    });
+    world.wipe(wiped);
+    world.start(wiped);
+    world.run_for(4 * AMPLE);
+    assert!(Transcript::times_reached("a repair passed over records that another region had trimmed") > 0);
+    world.clear_filter();
+    world.await_health();
+    world.judge_disks();
+    assert_eq!(read(&mut world, WEST, 0.into(), Start::Beginning).0, Ok(appends));
+    world.finish();
+}
+
+#[test]
+fn a_former_member_learns_of_a_trim_and_frees_its_disk() {
+    let mut shape = shape(&[6]);
+    shape.tuning.repair_after = ms(300_000);
+    let mut world = World::healthy(shape);
+    let (session, former) = (world.new_session(EAST), world.replicas(EAST, Lane(0))[1]);
+    append_all(&mut world, session, 100, 4000);
+    world.crash(former);
+    world.run_until("a new member", |world| !world.replicas(EAST, Lane(0)).contains(&former));
+    world.start(former);
+    world.await_health();
+    world.run_for(AMPLE);
+    assert!(!world.replicas(EAST, Lane(0)).contains(&former) && held_bytes(&world, former) > 400_000);
+
+    trim_all(&mut world, session, 0.into());
+    world.run_for(AMPLE);
+    assert!(held_bytes(&world, former) < 40_000);
+    assert!(matches!(read(&mut world, EAST, 0.into(), Start::Beginning).0, Err(ReadError::Trimmed { .. })));
+    world.finish();
+}
+
+#[test]
+fn size_retention_goes_on_around_a_topic_that_is_kept_forever() {
+    const RETAIN_BYTES: u64 = 512 << 10;
+    let mut shape = shape(&[3, 3]);
+    shape.storage.retain_bytes = Some(RETAIN_BYTES);
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    let (orders, mut kept) = (create(&mut world, session, Retain::Forever), Vec::new());
+    for _ in 0..40 {
+        kept.push(world.append_to(session, &[orders], Metadata::default()));
+        append_all(&mut world, session, 25, 8000);
+    }
+    world.run_for(AMPLE);
+    for node in [EAST, WEST].into_iter().flat_map(|region| world.nodes_of(region)) {
+        assert!(held_bytes(&world, node) < 2 * RETAIN_BYTES, "n{node} holds {}", held_bytes(&world, node));
+    }
+    for region in [EAST, WEST] {
+        assert_eq!(read(&mut world, region, orders, Start::Beginning).0, Ok(kept.clone()));
+    }
+    world.judge_disks();
+    world.finish();
+}
+
+#[test]
+fn regions_that_change_a_retention_in_a_split_end_with_the_longer() {
+    let mut world = World::healthy(shape(&[3, 3]));
+    let sessions = [EAST, WEST].map(|region| world.new_session(region));
+    create(&mut world, sessions[0], Retain::Default);
+    world.await_health();
+    world.isolate(WEST);
+    for (session, age) in sessions.into_iter().zip([60, 5]) {
+        world.set_retention(world.client_of(session), "orders", Retain::For(Duration::from_secs(age)));
+    }
+    world.run_for(AMPLE);
+    world.mend_all();
+    world.await_health();
+    for region in [EAST, WEST] {
+        assert_eq!(retention_in(&mut world, region), Retain::For(Duration::from_secs(60)));
+    }
+    world.finish();
+}
+
+#[test]
+fn a_delayed_change_of_retention_cannot_undo_a_later_one() {
+    let mut world = World::healthy(shape(&[3]));
+    let session = world.new_session(EAST);
+    create(&mut world, session, Retain::Default);
+    world.filter(|it| match it.request() {
+        Some(Request::SetRetention { retention, .. }) if retention.revision > 0 => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    let slow = world.new_client(EAST);
+    world.set_retention(slow, "orders", Retain::For(ms(1000)));
+    world.run_until("the change to be held", |world| !world.held().is_empty());
+    world.freeze_client(slow);
+    world.clear_filter();
+    world.set_retention(world.client_of(session), "orders", Retain::For(ms(9000)));
+    world.run_for(ms(300));
+    world.set_retention(world.client_of(session), "orders", Retain::Forever);
+    world.run_for(ms(300));
+    world.take_held().into_iter().for_each(|it| world.deliver(it));
+    world.run_for(ms(300));
+    assert_eq!(retention_in(&mut world, EAST), Retain::Forever);
+    world.finish();
+}
