@@ -33,3 +33,4 @@ but it is several times the records wanted. The likely cause, which was not conf
 Repeating the plan also keeps a live group's places ahead of retention. An idle group has nobody to do that. The options were to have servers
 keep each group's last plan, which teaches them about groups and pins its segments, or to let it go. It goes, as Kafka's offsets do after a week. Unlike there, the next
 member is told, since a group whose log was trimmed can be told from one that never had any. Patches 143 to 145 break these rules.
+A group's log has since been given [the retention of the topic that it reads](115-a-topics-retention-moves-cutoffs.md#consumer-groups).

@@ -80,6 +80,8 @@ Sennit differs from it, the entry says so.
 | 101 | [Fresh seeds for 0.3: what each run found](101-fresh-seeds-for-0.3.md) |
 | 109 | [One tag fences every member of a consumer group](109-one-tag-fences-a-group.md) |
 | 110 | [A group's places are merged across regions, and repeated in each plan](110-places-are-merged-and-repeated.md) |
+| 114 | [A shard is trimmed by a cutoff, and its entries leave tombstones](114-trimmed-entries-leave-tombstones.md) |
+| 115 | [A topic's retention moves cutoffs, and holds back whole records on every lane](115-a-topics-retention-moves-cutoffs.md) |
 | 117 | [Each region has its own newest snapshot, which covers its floor](117-each-region-has-its-own-newest-snapshot.md) |
 | 118 | [An update settles an unknown outcome with its own guard](118-an-update-settles-its-own-outcome.md) |
 | 119 | [Deleting a group begins a new generation of it](119-deleting-a-group-begins-a-generation.md) |

@@ -394,3 +394,8 @@ What was wrong, how it was found, and how it was fixed.
   `Host`. See [journal 121](121-pages-are-refused-by-origin-and-host.md). Test: `without_tokens_another_sites_page_can_neither_append_nor_read`.
 - **G1 (medium, never released): the recipe for a full disk stopped half-way.** No lane takes a full node back after its restart, so the lanes stayed at two replicas,
   and `status --excuse-full-disks` did not excuse that. Test: `a_rolling_restart_gets_past_a_full_node_that_no_lane_takes_back`, and planted 210.
+- **T1 (data loss, never released): one region's trim could take entries from another.** A bundle that was shipped after a split could begin among records that its
+  source had trimmed, and replaced the receiver's own copies. Found by review. A copy now [leaves out such tombstones](114-trimmed-entries-leave-tombstones.md#a-wrong-guess).
+  Tests: the first two in `crates/sim/tests/trims.rs`, and planted 174 and 175.
+- **T2 (low, never released): just after a trim, a read of the last N could give more than N.** Its search counted a tombstone as one entry, and its read went to a node that
+  had yet to hear of the trim. The search now fails by itself. Found by seed 5454.

@@ -112,6 +112,16 @@ fn the_snippets_on_topics_and_conditional_appends_do_what_they_say() {
 }
 
 #[test]
+fn the_snippet_on_trims_does_what_it_says() {
+    let terminal = Terminal::new();
+    let _dev = start_small_dev(&terminal);
+    let [trim] = snippets("docs/TRIM.md", "sh");
+    let (first, last) = trim.trim_end().rsplit_once('\n').unwrap();
+    let printed = terminal.run(&format!("{first}\n({last}\n) && exit 1 || [ $? = 1 ]"));
+    assert_eq!(["deposit 50", "withdraw 20"].map(|entry| printed.matches(entry).count()), [0, 2]);
+}
+
+#[test]
 fn the_example_of_settings_is_valid() {
     let [settings] = snippets("docs/reference/settings.md", "toml");
     let config = format!("name = 'east-1'\ncluster = 'cluster.toml'\ndata = 'data'\n{settings}");
