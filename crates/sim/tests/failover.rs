@@ -78,6 +78,7 @@ fn a_node_cut_off_from_its_peers_costs_at_most_a_second() {
 
 /// F15. The other region can still reach the node, and so has no silence to tell it that its source is gone.
 #[test]
+#[ignore = "long; .ci/run runs it"]
 fn shipping_goes_on_within_a_second_when_a_node_is_cut_from_its_region_only() {
     for (victim, seed) in (0..4).flat_map(|node| [0, 5].map(|seed| (NodeId(node), seed))) {
         let mut world = World::new(Shape::of(&[4, 3], 11, 11), seed);

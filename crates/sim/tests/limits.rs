@@ -211,6 +211,7 @@ fn local_delivery_around_a_split(limits: Limits) -> [Duration; 2] {
 }
 
 #[test]
+#[ignore = "long; .ci/run runs it"]
 fn known_limit_a_catch_up_on_full_links_stalls_local_delivery() {
     let [_, unlimited] = local_delivery_around_a_split(Limits::default());
     let [before, after] =

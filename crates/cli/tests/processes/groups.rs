@@ -28,6 +28,7 @@ async fn bill(client: Client) -> Result<(), GroupError> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long; .ci/run runs it"]
 async fn each_order_gets_one_invoice_while_members_and_nodes_die_and_the_group_changes_region() {
     let rig = Rig::three_regions(|_| {}).await;
     let (east, central) = (rig.client(EAST).clone(), rig.client(CENTRAL).clone());

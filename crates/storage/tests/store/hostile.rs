@@ -62,6 +62,7 @@ fn forge_items(bytes: &mut [u8], salt: u64, random: &mut Rng) {
 }
 
 #[test]
+#[ignore = "long; .ci/run runs it"]
 fn a_forged_folder_never_causes_a_panic_or_a_hang() {
     let options =
         Options { retain_bytes: Some(160 << 10), retain_age: Some(Duration::from_secs(8)), ..compacting() };

@@ -58,11 +58,13 @@ fn random_operations_and_faults_never_give_a_wrong_answer_or_lose_what_was_durab
 }
 
 #[test]
+#[ignore = "long; .ci/run runs it"]
 fn nor_do_they_among_bundles() {
     for_many_seeds(run_with_bundles);
 }
 
 #[test]
+#[ignore = "long; .ci/run runs it"]
 fn nor_do_they_while_space_is_short() {
     for_many_seeds(|seed| {
         let mut world = World::new(seed, true);
@@ -76,6 +78,7 @@ fn nor_do_they_while_space_is_short() {
 }
 
 #[test]
+#[ignore = "long; .ci/run runs it"]
 fn nor_do_they_while_ranges_are_released() {
     for_many_seeds(|seed| {
         let mut world = World::new(seed, true);
@@ -86,6 +89,7 @@ fn nor_do_they_while_ranges_are_released() {
 }
 
 #[test]
+#[ignore = "long; .ci/run runs it"]
 fn nor_do_they_while_everything_is_compacted() {
     for_many_seeds(|seed| {
         let mut world = World::new(seed, true);
