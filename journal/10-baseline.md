@@ -3,7 +3,7 @@
 `b51cae68fda9d068568ebdd5c1cdb8134737269d` is the first commit on which the main job worked from start to finish. No
 speed work had been done. Later versions are measured against it.
 
-On a 32-core AMD EPYC virtual machine with one disk, with `compare/brief`, and the workload files of `46eca04` less
+On a 32-core AMD EPYC virtual machine with one disk, with `testing/compare/brief`, and the workload files of `46eca04` less
 the `ramp_up` and `node.threads` settings. The warm-up was 8 s. Times are in milliseconds.
 
 | Workload | Runs | Acknowledged | Append p50 / p99 | Delivery p99 | CPU-s a million | Needless failovers |

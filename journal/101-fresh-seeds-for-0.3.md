@@ -1,6 +1,6 @@
 # Fresh seeds for 0.3: what each run found
 
-2027-01-01. Status: open. **No run of 250,000 fresh seeds has been clean yet.** Code: `crates/sim`.
+2027-01-01. Status: open. **No run of 250,000 fresh seeds has been clean yet.** Code: `testing/sim`.
 To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUNT`. Any change to the code changes what a seed does.
 
 | Code | Seeds | About how many | Failed | Causes, in [bugs.md](bugs.md) |

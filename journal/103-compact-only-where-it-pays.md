@@ -1,7 +1,7 @@
 # A segment is compacted only where that pays
 
 2027-01-01. Status: current. Code: `crates/storage/src/store/compaction.rs`.
-To repeat: `sennit bench` with `workloads/replay.toml` and `workloads/fresh-writes.toml`, and `crates/lab/examples/history.rs`.
+To repeat: `sennit bench` with `testing/workloads/replay.toml` and `testing/workloads/fresh-writes.toml`, and `testing/lab/examples/history.rs`.
 
 [Journal 12](12-four-trade-offs.md) found that writing everything twice hurts at full load. That was before there was a scheduler, so we built
 both ways again. On a 32-core VM with one disk, the two sides alternately, three runs each. Entries are random bytes, which do not

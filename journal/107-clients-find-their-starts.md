@@ -1,7 +1,7 @@
 # Clients find where a read starts, with ordinary reads
 
 2027-01-01. Status: current. Code: `crates/client/src/machine/read/seek.rs`, `crates/wire/src/bookmark.rs`,
-`crates/sim/src/check/starts.rs`. To repeat: any simulator seed that 4 divides.
+`testing/sim/src/check/starts.rs`. To repeat: any simulator seed that 4 divides.
 
 A reader's place is one stamp for each origin. Each new start only has to work that out, so the server has nothing new.
 

@@ -1,6 +1,6 @@
 # Wake-ups, not work, were the cost
 
-All figures are from a 32-core virtual machine. Unless it says otherwise each is one short run of `compare/brief`, which
+All figures are from a 32-core virtual machine. Unless it says otherwise each is one short run of `testing/compare/brief`, which
 is enough to see the large effects here and not the small ones.
 
 ## The problem

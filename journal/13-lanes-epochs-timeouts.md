@@ -6,7 +6,7 @@ has three runs of 6 or 7 s, taken in turn with the other settings'. Times are in
 ## Lanes
 
 ```sh
-compare/brief 6 one-region:1000000:lanes={6,12,24,48}
+testing/compare/brief 6 one-region:1000000:lanes={6,12,24,48}
 ```
 
 | Lanes, on six nodes | Append p50 | Append p99 | CPU-s a million |
@@ -24,7 +24,7 @@ three or four for each server.
 ## The epoch
 
 ```sh
-compare/brief 6 'kestrel:500000:node.tuning.epoch="'{2,10,40}'ms"'
+testing/compare/brief 6 'kestrel:500000:node.tuning.epoch="'{2,10,40}'ms"'
 ```
 
 | Epoch | Remote delivery p50 | Its p99 | CPU-s a million |

@@ -1,6 +1,6 @@
 # References are generated in a test, and the OpenAPI file stays hand-written
 
-2027-01-01. Status: adopted. Code: `crates/cli/tests/documents/`, `crates/lab/src/bench/results/plot.rs`.
+2027-01-01. Status: adopted. Code: `crates/cli/tests/documents/`, `testing/lab/src/bench/results/plot.rs`.
 To regenerate: `SENNIT_RECORD=1 cargo test -p sennit-cli --test documents generated`. To repeat a row of the table, time
 `cargo build --release` in an empty crate with and without the library.
 

@@ -1,7 +1,7 @@
 # Can the checks fail?
 
 A clean run says nothing unless a bug would have spoiled it. So 22 bugs were planted, one at a time, with
-`CHECKS="simulator model scripts" planted/run`. They are patches to a temporary copy, and not switches in the source,
+`CHECKS="simulator model scripts" testing/mutants/run`. They are patches to a temporary copy, and not switches in the source,
 so none can be in a release and none clutters the code.
 
 The simulator catches every one by itself, each within 10 s on 8 cores, the build included. *Seed* is the first that

@@ -2,7 +2,7 @@
 
 **The problem.** On 48 machines, 32 million entries took 41 s after a ten-minute split. Local p99 rose fivefold, memory
 nearly trebled, and after short splits under load nothing flowed for up to 4.3 s. Three shortened copies of
-`workloads/split.toml` showed the same on one machine:
+`testing/workloads/split.toml` showed the same on one machine:
 
 - *Tiny:* 60,000 a second over 24 lanes, a 32 MiB cache, and 32 s apart. The backlog is 1.3 million.
 - *Busy:* 450,000 a second, and 15 s apart. The backlog is 4.5 million.

@@ -4,7 +4,7 @@ The aim was under 15% on the main job, and one noisy pair of runs had shown abou
 certificates and tokens, so the two are measured alike:
 
 ```sh
-compare/brief 20 one-region:1000000 one-region:1000000:tls=true flat-out flat-out::tls=true
+testing/compare/brief 20 one-region:1000000 one-region:1000000:tls=true flat-out flat-out::tls=true
 ```
 
 These are alternate runs of `5909749` on a shared 32-core Xeon. They are short: 5 s after a warm-up of 4 or 5, with the

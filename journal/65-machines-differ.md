@@ -17,7 +17,7 @@ others cannot give. So every record is still on three disks.
 | A draft in which no move for balance waits | 430 ms | 2.7 s |
 
 **It has a price.** The newcomer becomes a gateway before it has a connection to the other region. In
-`workloads/hot-spot.toml` on one machine, three runs each:
+`testing/workloads/hot-spot.toml` on one machine, three runs each:
 
 | | Remote p99 |
 |---|---|
@@ -37,7 +37,7 @@ none failed.
 
 Heads time their followers, and the controller looks for the fewest nodes that account for the long times. That works
 whether a machine is short of disk, network or cores. The separate machines were too noisy to tune on, so we gave six nodes
-[capped links](../compare/machines/capped), one at half speed, and ran flat out. Equal shares give 435,000 a second, and the
+[capped links](../testing/compare/machines/capped), one at half speed, and ran flat out. Equal shares give 435,000 a second, and the
 links allow about 775,000. Each row adds to the one above, and other work was running.
 
 | | Thousands a second | What was still wrong |

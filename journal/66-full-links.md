@@ -22,7 +22,7 @@ every 36, and now and then for 100 to 220. Each figure is from one run. Before i
 | The audit's `catch_up`: its last backlogs | before | | 51 s | |
 | | after | | 2.6 s | |
 
-A shortened `workloads/split.toml` was readable after 4.4 s, against 5.3.
+A shortened `testing/workloads/split.toml` was readable after 4.4 s, against 5.3.
 
 **So the gain is in flow, in latency and in never collapsing, and not in the speed of a healthy drain.** That uses about
 two thirds of what the cap leaves. This set-up never showed the separate machines' 20%, unless the catch-up gave no way at
@@ -106,7 +106,7 @@ harsher than the audit. Rows in a pair ran side by side, on a shared 32-core mac
 | TLS, alone, load 25 | after | 0.58 s | 0.65 s | 0.66 s | 0 |
 
 So there is now a third of a second to spare, and **a machine that is short of CPU can still miss the second.** Without
-TLS nothing was gained. In a shortened `workloads/split.toml`, flow resumed after 0.56 s against 0.61, and the backlog took
+TLS nothing was gained. In a shortened `testing/workloads/split.toml`, flow resumed after 0.56 s against 0.61, and the backlog took
 2.9 s against 2.7, in one run each. That may be the price of widening later.
 
 The larger cause was [found afterwards](68-the-dear-curve.md).

@@ -42,4 +42,4 @@ use a named writer, whose fence does give that answer.
 The history checker used to allow a refused attempt beside one that succeeded. That is now a violation, and the simulator rewrites nothing.
 The checker also reports two entries under one key, a false "key reused", and "too old" inside the window. One seed in eight adds a
 stream of keys that are repeated, reused, expired and pushed back. The model checker races entries for one key. Patches 35 to 39 in
-`planted/` put the defects back, and each is caught.
+`testing/mutants/` put the defects back, and each is caught.

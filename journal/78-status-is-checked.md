@@ -1,7 +1,7 @@
 # `status` is checked against facts that no report gives
 
-2027-01-01. Status: adopted. Code: `crates/sim/src/check/status.rs`, `crates/lab/src/bench/status_check.rs`.
-Repeat with `sennit-sim --seeds 3000` and `sennit bench workloads/chaos.toml --rate 600`.
+2027-01-01. Status: adopted. Code: `testing/sim/src/check/status.rs`, `testing/lab/src/bench/status_check.rs`.
+Repeat with `sennit-sim --seeds 3000` and `sennit bench testing/workloads/chaos.toml --rate 600`.
 
 ## The problem
 
@@ -35,7 +35,7 @@ and a node that never joined could not be forgotten (1). `healthy` also had no b
 
 | Lie | What caught it |
 |---|---|
-| Lag is the newest missing entry's age (`planted/52`) | The simulator by seed 1, and 70 s of chaos |
+| Lag is the newest missing entry's age (`testing/mutants/52`) | The simulator by seed 1, and 70 s of chaos |
 | A node that is down is no problem | The simulator by seed 1, and the same chaos run |
 | A learner is no problem; nor is a missing replica; nor a full disk | The simulator, by seeds 2, 2 and 3 |
-| A stalled lane is serving (`planted/53`); old lag is no problem | A script for each |
+| A stalled lane is serving (`testing/mutants/53`); old lag is no problem | A script for each |

@@ -1,6 +1,6 @@
 # Scripts select messages by type, and fail if their fault never fired
 
-2027-01-01. Status: adopted. Code: `crates/sim/src/world/filter.rs`.
+2027-01-01. Status: adopted. Code: `testing/sim/src/world/filter.rs`.
 Repeat with `cargo test -p sennit-sim --test unfired`.
 
 ## The problem

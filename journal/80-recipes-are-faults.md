@@ -1,7 +1,7 @@
 # The operator's recipes run as faults, and a history says what must be kept
 
-2027-01-01. Status: adopted. Code: `crates/sim/src/faults/{operator,recipes}.rs`, `crates/lab/src/bench/faults/recipes.rs`,
-`crates/history/src/check/kept.rs`. Repeat with `sennit bench workloads/recipes.toml` and `sennit-sim --seeds 2000`.
+2027-01-01. Status: adopted. Code: `testing/sim/src/faults/{operator,recipes}.rs`, `testing/lab/src/bench/faults/recipes.rs`,
+`testing/checker/src/check/kept.rs`. Repeat with `sennit bench testing/workloads/recipes.toml` and `sennit-sim --seeds 2000`.
 
 ## The problem
 
@@ -34,8 +34,8 @@ The history's header gives that number and an age. From them the checker derives
 On the code of 0.2, with 128 MiB and 350 appends a second, a region kept about 8,000 entries. After its disks were replaced,
 it kept 3,500 or fewer. But `retain_bytes` then counted padding, so the sound bound was only 3,122, and the run caught the loss in
 one of three tries. It caught the replay that silently skipped the beginning at its first chance. Now that retention counts
-only records, the bound is a little over half of what is kept. With that loss planted again (`planted/30`), a run of 100 s
-reports it, and likewise a replica that calls a gap trimmed (`planted/31`).
+only records, the bound is a little over half of what is kept. With that loss planted again (`testing/mutants/30`), a run of 100 s
+reports it, and likewise a replica that calls a gap trimmed (`testing/mutants/31`).
 
 ## What the recipes found
 

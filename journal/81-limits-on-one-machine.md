@@ -1,8 +1,8 @@
 # Proxies and a disk layer reproduce full links and disks on one machine
 
-2027-01-01. Status: in use. Code: `crates/lab/src/links`, `crates/lab/src/faulty_disk.rs`, `crates/sim/src/limits.rs`.
+2027-01-01. Status: in use. Code: `testing/lab/src/links`, `testing/lab/src/faulty_disk.rs`, `testing/sim/src/limits.rs`.
 Repeat with `cargo test -p sennit-lab --test bandwidth -- --ignored --nocapture`, `cargo test -p sennit-sim --test limits`,
-and `sennit bench workloads/model.toml --duration 6` with and without its `bandwidth` line.
+and `sennit bench testing/workloads/model.toml --duration 6` with and without its `bandwidth` line.
 
 ## The problem
 

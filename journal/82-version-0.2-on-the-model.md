@@ -1,7 +1,7 @@
 # Version 0.2 on the model: the baseline for the new data path
 
-2027-01-01. Status: a baseline. Code: `workloads/model.toml`, `workloads/targets`.
-Repeat with `sennit bench workloads/targets/NAME.toml --duration 10 --json`, on a release build.
+2027-01-01. Status: a baseline. Code: `testing/workloads/model.toml`, `testing/workloads/targets`.
+Repeat with `sennit bench testing/workloads/targets/NAME.toml --duration 10 --json`, on a release build.
 
 The servers and the SDK are those of commit 46e5bf0, with only [journal 81](81-limits-on-one-machine.md)'s changes on top.
 The machine was an otherwise idle VM with 32 AMD EPYC cores and 125 GB. **Each figure is from one run,** with a 5 s warm-up

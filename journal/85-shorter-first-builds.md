@@ -42,7 +42,7 @@ machine, but in proportion the one that took 4 minutes will take 3.5.
 The surprise was that `[profile.dev.package."*"]` also applies to procedural macros and what they use: optimising `syn`,
 `serde_derive` and their like was about a quarter of the build. `Cargo.lock` holds `idna_adapter` at 1.0.0, its version with no tables.
 
-Our crates' level 0 applies only to `cargo test`. `.ci/run` and `planted/run` test with `--profile dev`, so the fault tests
+Our crates' level 0 applies only to `cargo test`. `.ci/run` and `testing/mutants/run` test with `--profile dev`, so the fault tests
 still drive optimised nodes.
 
 ## The tests

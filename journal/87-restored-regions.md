@@ -108,7 +108,7 @@ region has admitted, since stuck survivors would be worse than a mixture that ne
 
 ## What these cost
 
-Three regions of three nodes on one 32-core VM, with logs in memory, took 300,000 plain appends a second. That is `workloads/model.toml`
+Three regions of three nodes on one 32-core VM, with logs in memory, took 300,000 plain appends a second. That is `testing/workloads/model.toml`
 with those figures, and without its limits or atomic appends. The two commits ran alternately, three times each, for 12 s.
 
 | | Server CPU-seconds for a million appends | Append p99, ms |

@@ -5,7 +5,7 @@
 | Date | 2027-01-01 |
 | Status | In use. It succeeds the fixed threads of [11](11-rounds.md). |
 | Code | `crates/node/src/engine/offload.rs`, `crates/node/src/net/switchboard.rs` |
-| Repeat | `sennit bench workloads/targets/cost-1m.toml`, also with `node.threads = 1`, and `cost-3m` |
+| Repeat | `sennit bench testing/workloads/targets/cost-1m.toml`, also with `node.threads = 1`, and `cost-3m` |
 
 ## The problem
 
@@ -27,11 +27,11 @@ The gain at 100,000 is within the noise. Sending only large records from the sec
 acknowledgements could no longer share a write with records.
 
 Each thread has its own links, because a socket belongs to one thread's runtime. A change of thread can reorder a few messages, which the
-protocol allows. With the thread changing every 100 ms, a minute of `workloads/chaos.toml` had no violation.
+protocol allows. With the thread changing every 100 ms, a minute of `testing/workloads/chaos.toml` had no violation.
 
 ## Many connections
 
 The protocol's thread also serves the first 32 clients. Beyond that, one more thread is used for every 64, up to four. With 5,000
 connections and one entry to a request, those threads spend 19 µs on a request. A bare echo server
-(`compare/echo.c`) spends 12 µs on the same machine, and has a p99 of 2.5 ms at 500,000 a second. So the hardware is not the whole reason
+(`testing/compare/echo.c`) spends 12 µs on the same machine, and has a p99 of 2.5 ms at 500,000 a second. So the hardware is not the whole reason
 that Sennit misses its target there.

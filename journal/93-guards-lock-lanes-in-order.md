@@ -2,7 +2,7 @@
 
 2027-01-01. Status: adopted. Code: `crates/protocol/src/atomic/guards.rs`, `crates/protocol/src/lane/tags.rs`,
 `crates/client/src/machine/append/conditions.rs`. Repeat with `cargo test -p sennit-protocol -- conditional guards`, and
-`sennit bench` on `workloads/targets/conditional.toml` and `conditional-one-tag.toml`.
+`sennit bench` on `testing/workloads/targets/conditional.toml` and `conditional-one-tag.toml`.
 
 ## The problem
 
@@ -63,7 +63,7 @@ Each winner costs about 65 refusals, since every loser reads and tries again at 
 ## How it is checked
 
 The model checker runs the real server with failovers, and requires every append to end. One simulator seed in eight races for tags. The
-history checker has promise 11. Patches 75 to 77 in `planted/` leave out rule 1, rule 2 and the eviction check. Patch 78 has a new head forget
+history checker has promise 11. Patches 75 to 77 in `testing/mutants/` leave out rule 1, rule 2 and the eviction check. Patch 78 has a new head forget
 the tags, and 79 lets a key's lane check out of turn.
 
 The model checker missed rule 1 at first. No time passes in it, so the guarded entry tied with the reserved one, and sorted below it. That

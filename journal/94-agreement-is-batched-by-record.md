@@ -1,7 +1,7 @@
 # Atomic agreement is batched by record, and followers do not decode it
 
 2027-01-01. Status: adopted. Code: `crates/protocol/src/atomic/`, and `reserve_slots` in `crates/protocol/src/head/mod.rs`. Repeat with
-`sennit bench` on `workloads/targets/only-atomics.toml`, `atomics-one-shard.toml`, `cost-1m.toml` and `no-atomics.toml`.
+`sennit bench` on `testing/workloads/targets/only-atomics.toml`, `atomics-one-shard.toml`, `cost-1m.toml` and `no-atomics.toml`.
 
 ## The problem
 
@@ -33,7 +33,7 @@ is large enough. So each append keeps its own attempt, slots and stamp, the agre
 - The head has one table of slots and one of decisions, and finds a retried append by its stamp.
 - Slots are stamped as their record is finished, and not as their proposals arrive. They then hold back nothing in that record.
 
-Patches 88 and 89 in `planted/` break the two new rules. The scripts and the model checker also compare what a replica keeps with what
+Patches 88 and 89 in `testing/mutants/` break the two new rules. The scripts and the model checker also compare what a replica keeps with what
 reading every batch would give.
 
 ## Figures

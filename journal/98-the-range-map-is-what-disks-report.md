@@ -66,7 +66,7 @@ each would put its records in fewer zones.
 
 ## What an independent review found in the first draft
 
-The draft passed 800 simulator seeds. A reviewer then reproduced seven faults in 25 minutes. Each is a test in `crates/sim/tests/history_faults.rs`.
+The draft passed 800 simulator seeds. A reviewer then reproduced seven faults in 25 minutes. Each is a test in `testing/sim/tests/history_faults.rs`.
 
 | Fault | Wrong guess | Fix |
 |---|---|---|

@@ -5,7 +5,7 @@
 | Date | 2027-01-01 |
 | Status | In use. It replaces the speeds of [65](65-machines-differ.md). |
 | Code | `crates/protocol/src/control/slow.rs`, `load.rs` and `moves.rs` |
-| Repeat | `cargo test -p sennit-sim --test balance`, and `sennit bench workloads/sick-nodes.toml` |
+| Repeat | `cargo test -p sennit-sim --test balance`, and `sennit bench testing/workloads/sick-nodes.toml` |
 
 ## The problem
 
@@ -30,7 +30,7 @@ heads in its first second. It took each node's work from the balancer's smoothed
 which have the same lane. Work is now measured over the same half second, and a late link is compared with the median node, and only a late disk with the busiest. A healthy node that is the first to fill its link can still be mistaken.
 It then passes its probes, and is back in 2 s.
 
-Scripts for the targets (`crates/sim/tests/history.rs`) found three more faults.
+Scripts for the targets (`testing/sim/tests/history.rs`) found three more faults.
 
 | Fault | Cause | Fix |
 |---|---|---|

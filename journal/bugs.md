@@ -88,7 +88,7 @@ What was wrong, how it was found, and how it was fixed.
   10% to 3-5%.
 - **On real sockets, a heal could still take over a second.** Dialling costs two round trips, which the simulator leaves
   out. A head then waited for the answer to a hail, threw away the records on their way from its last source, and, if a
-  head had moved during the cut, waited for one more link to be dialled. Found by [the audit](../audit/README.md). A new
+  head had moved during the cut, waited for one more link to be dialled. Found by [the audit](../testing/audit/README.md). A new
   connection now counts as an answer, those records are taken, and the links are dialled during the cut. A plain heal
   fell from about 0.8 s to 0.65 s. On a machine with twice the work that it has cores for, some still miss.
 - **A node that died in a region's first moments stopped some lanes until it returned.** A lane's first head had to hear
@@ -229,16 +229,16 @@ What was wrong, how it was found, and how it was fixed.
   refused, the first by the controller too. Test: `enlisting_undoes_an_exclusion_and_a_running_node_is_never_struck_out`.
 - **F6, lost data: an idempotency key vouched for any entry.** With other shards or another body it was acknowledged and dropped, or
   appended again in another lane. [A key now has one lane and a fingerprint](72-keys-in-immutable-runs.md). Tests:
-  `a_key_is_refused_to_other_shards_and_to_other_data`, `crates/sim/tests/keys.rs`, and the model checker.
+  `a_key_is_refused_to_other_shards_and_to_other_data`, `testing/sim/tests/keys.rs`, and the model checker.
 - **F6, duplicate: a key was forgotten after 65,536 others,** which took seconds. It now lasts ten minutes, and a full table pushes back.
   Tests: `a_key_lasts_ten_minutes_while_clocks_leap_and_every_disk_is_replaced_and_then_expires`, and one simulator seed in eight.
 - **F6, wrong answer: a retry of a committed keyed append was told "not appended".** [It never is now](73-a-keyed-append-is-never-refused.md).
   Tests: `a_keyed_append_that_is_refused_or_never_sent_is_unknown_and_holds_up_no_other` and `no_failure_of_a_keyed_request_is_called_refused`.
 - **F7, wrong answer: lag was wrong on quiet lanes.** It was the difference of two records' times, so a 3 s split showed 26 s,
   and the metric stayed 0 while an entry was stuck. [The origin now measures it](77-the-origin-measures-lag.md). Tests:
-  `crates/sim/tests/status.rs`, every simulator seed, and `every_alert_fires_when_its_trouble_is_real`.
+  `testing/sim/tests/status.rs`, every simulator seed, and `every_alert_fires_when_its_trouble_is_real`.
 - **F8, outage: regions lost each other once one's nodes had all been replaced** and the other restarted.
-  [Addresses are now saved and passed on](76-nodes-save-and-pass-on-addresses.md). Tests: `crates/sim/tests/addresses.rs`, and
+  [Addresses are now saved and passed on](76-nodes-save-and-pass-on-addresses.md). Tests: `testing/sim/tests/addresses.rs`, and
   `regions_keep_in_touch_when_every_node_is_replaced_and_old_cluster_files_stay` on real processes.
 - **F9, outage: a region that was replaced before another had heard from it was never found** (seeds 5022816 and 5042821 of
   0.2). It looked like F8, but no restart was needed, and saving addresses would not have helped. The new node's hails arrived,
@@ -396,6 +396,6 @@ What was wrong, how it was found, and how it was fixed.
   and `status --excuse-full-disks` did not excuse that. Test: `a_rolling_restart_gets_past_a_full_node_that_no_lane_takes_back`, and planted 210.
 - **T1 (data loss, never released): one region's trim could take entries from another.** A bundle that was shipped after a split could begin among records that its
   source had trimmed, and replaced the receiver's own copies. Found by review. A copy now [leaves out such tombstones](114-trimmed-entries-leave-tombstones.md#a-wrong-guess).
-  Tests: the first two in `crates/sim/tests/trims.rs`, and planted 174 and 175.
+  Tests: the first two in `testing/sim/tests/trims.rs`, and planted 174 and 175.
 - **T2 (low, never released): just after a trim, a read of the last N could give more than N.** Its search counted a tombstone as one entry, and its read went to a node that
   had yet to hear of the trim. The search now fails by itself. Found by seed 5454.

@@ -17,7 +17,7 @@ pub struct Check {
 
 impl Check {
     pub fn run(self) -> anyhow::Result<()> {
-        let report = sennit_history::check_file(&self.history);
+        let report = sennit_checker::check_file(&self.history);
         let report = report.with_context(|| format!("cannot check {}", self.history.display()))?;
         let verdict = if self.json { serde_json::to_string(&report)? } else { report.to_string() };
         writeln!(io::stdout(), "{verdict}")?;

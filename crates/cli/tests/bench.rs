@@ -61,7 +61,7 @@ fn a_run_with_faults_is_measured_checked_and_plotted() {
         assert!(figures[field].is_number(), "{field} in {figures}");
     }
     assert_eq!(figures["replays"].as_array().unwrap().len(), 1);
-    assert!(sennit_history::check_file(folder.path().join("history.jsonl")).unwrap().is_clean());
+    assert!(sennit_checker::check_file(folder.path().join("history.jsonl")).unwrap().is_clean());
     let report = fs::read_to_string(folder.path().join("report.html")).unwrap();
     assert!(report.contains("<svg") && report.contains("split far from east"));
     assert!(fs::read_to_string(folder.path().join("plot.svg")).unwrap().contains("acknowledged"));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use sennit::Until;
-use sennit_history::{Event, Outcome};
+use sennit_checker::{Event, Outcome};
 use sennit_wire::Lane;
 use tokio::io::AsyncWriteExt;
 

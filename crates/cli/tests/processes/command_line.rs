@@ -1,7 +1,7 @@
 //! The client commands: what they print, the files that they keep, and how they exit.
 
 use rustix::process::Signal;
-use sennit_history::{Event, Header, HistoryWriter, Outcome, Stamp};
+use sennit_checker::{Event, Header, HistoryWriter, Outcome, Stamp};
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 

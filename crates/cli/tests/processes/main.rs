@@ -1,5 +1,5 @@
 //! Real node processes under load, while things go wrong. All that the clients send and get is
-//! recorded, and judged by `sennit-history`.
+//! recorded, and judged by `sennit-checker`.
 //!
 //! A test that fails leaves its nodes' logs and its history behind, and says where.
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit::{AppendError, ReadError};
-use sennit_history::{Event, Outcome};
+use sennit_checker::{Event, Outcome};
 use sennit_lab::cluster::{Fault, Plan};
 use sennit_wire::{Lane, Origin, Stamp};
 

@@ -1,7 +1,7 @@
 //! A session that writes down everything that it does.
 
 use sennit::{AppendError, Client, ContextError, Entry, Pending, ReadError, Reader, Session, Start, Until};
-use sennit_history::{self as history, Ending, Event, Outcome};
+use sennit_checker::{self as history, Ending, Event, Outcome};
 use sennit_wire::{Bookmark, Context, Origin, Shard, Stamp};
 
 use super::patiently;

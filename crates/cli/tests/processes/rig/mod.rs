@@ -14,7 +14,7 @@ pub use actor::{Actor, Begin};
 use load::Load;
 use recorder::Recorder;
 use sennit::{Client, ClientOptions};
-use sennit_history::{Event, Header, HistoryWriter};
+use sennit_checker::{Event, Header, HistoryWriter};
 use sennit_lab::cluster::{Fault, LocalCluster, Plan};
 use sennit_wire::{Lane, Origin, Stamp};
 pub use shell::{BINARY, Ran, Running, Shell};
@@ -298,7 +298,7 @@ impl Rig {
         let regions = self.cluster.cluster().regions.into_iter().map(|region| region.name);
         let header = Header { may_trim: self.may_trim(), ..Header::new(regions) };
         let events = self.recorder.take_events();
-        let report = sennit_history::check(&header, &events);
+        let report = sennit_checker::check(&header, &events);
         if !report.is_clean() {
             let mut file = HistoryWriter::create(self.shell.path("history.jsonl"), &header).unwrap();
             events.iter().for_each(|(at, event)| file.record(*at, event).unwrap());

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use sennit_history::{Event, Time};
+use sennit_checker::{Event, Time};
 
 #[derive(Clone)]
 pub struct Recorder {
@@ -65,6 +65,6 @@ pub fn digest(payload: &[u8]) -> u64 {
     hasher.finish()
 }
 
-pub fn opaque(stamp: sennit_wire::Stamp) -> sennit_history::Stamp {
-    sennit_history::Stamp(stamp.wide())
+pub fn opaque(stamp: sennit_wire::Stamp) -> sennit_checker::Stamp {
+    sennit_checker::Stamp(stamp.wide())
 }

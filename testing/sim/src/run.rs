@@ -1,0 +1,272 @@
+//! One seed, from start to finish: faults under load, then healing, then the history's verdict.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+use std::time::Duration;
+
+use fastrand::Rng;
+use sennit_checker::Promise;
+use sennit_wire::Time;
+
+use crate::check::flow::Flow;
+use crate::dice::{Dice, ms};
+use crate::faults::{Fault, Faults, Operator, Recipe, Roaming};
+use crate::surge::{self, Surge};
+use crate::topics::TopicWork;
+use crate::trims::TrimWork;
+use crate::workload::Workload;
+use crate::{Limits, MARKS, Shape, Transcript, World, liveness};
+
+/// How often the flow between regions is judged, and how many times more after the last heal.
+const LOOK_EVERY: Duration = ms(20);
+const HEALING_LOOKS: u32 = 55;
+
+/// What came of one seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    pub seed: u64,
+    /// What the seed chose, in words.
+    pub choices: String,
+    /// The story of the first check that failed, or of a panic in the code under test.
+    pub failure: Option<String>,
+    pub tally: Tally,
+    /// Empty unless it was asked for.
+    pub trace: String,
+}
+
+/// How much one seed did, or many.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub simulated: Duration,
+    pub steps: u64,
+    pub marks: BTreeMap<&'static str, u64>,
+    faults: BTreeMap<Fault, u64>,
+    /// How often each recipe ran to completion.
+    recipes: BTreeMap<Recipe, u64>,
+    /// How many times `status` said healthy, and showed a lag, and was held to it.
+    healthy_statuses: u64,
+    lags: u64,
+    /// The chances that each promise had to be seen broken.
+    evidence: BTreeMap<(Promise, &'static str), u64>,
+}
+
+pub fn run_seed(seed: u64, trace: bool) -> Outcome {
+    let (mut choices, mut tally) = (String::new(), Tally::default());
+    Transcript::begin(trace);
+    let failure = catch(|| simulate(seed, &mut choices, &mut tally));
+    let Transcript { marks, trace } = Transcript::take();
+    Outcome { seed, choices, failure, tally: Tally { marks, ..tally }, trace }
+}
+
+fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
+    let mut random = Rng::with_seed(seed);
+    let mut shape = Shape::random(&mut random);
+    let is_gentle = shape.cluster.regions.len() > 1 && random.one_in(12) && !Operator::is_in(seed);
+    shape.limits = Limits::of(seed);
+    shape.tuning.repair_after = ms([0, 700, 300_000][seed as usize % 3]);
+    shape.tuning.max_ranges = [0, 6, 48, 48, 48][seed as usize % 5];
+    // Few shapes have readers that keep up, and only with those is a heal timed as far as a reader.
+    if is_gentle && random.bool() {
+        (shape.client.reader_bytes, shape.client.page_bytes) = (64 << 20, 512 << 10);
+    }
+    let mut mix = if is_gentle { Fault::gentle_mix(&mut random) } else { Fault::random_mix(&mut random) };
+    let mut length = ms(if is_gentle { 7000 } else { random.pick(&[500, 1500, 1500, 3000, 6000]) });
+    let surge = surge::Kind::of(seed);
+    if let Some(surge) = surge {
+        mix.extend(surge.faults());
+        surge.tune(&mut shape.tuning);
+        length = length.max(ms(5000));
+    }
+    let is_roaming = Roaming::is_in(seed) && !is_gentle;
+    if is_roaming {
+        Roaming::prepare(&mut random, &mut shape, &mut mix);
+        length = Roaming::LENGTH;
+    }
+    let has_operator = Operator::is_in(seed);
+    let mut operator = has_operator.then(|| Operator::new(random.fork(), seed));
+    operator.iter_mut().for_each(|operator| operator.prepare(&mut shape, &mut mix));
+    if surge.is_some() || has_operator || is_roaming {
+        // More clients than a lane remembers would rightly be told "too old" for ever.
+        shape.tuning.remembered = shape.tuning.remembered.max(64);
+    }
+    let mut trims = TrimWork::is_in(seed).then(|| TrimWork::prepare(seed, &mut shape));
+    *choices = format!("{shape}\n{length:?} of {mix:?}, surge: {surge:?}, operator: {has_operator}");
+    choices.push_str(if is_roaming { ", and its lanes roam" } else { "" });
+
+    let mut world = World::new(shape, random.u64(..));
+    world.allow_unfired_faults();
+    world.watch_status();
+    // Some clusters meet their faults while they are still being born.
+    if is_gentle || !random.one_in(6) {
+        world.await_health();
+        world.regions().into_iter().for_each(|region| world.declare_calm(region));
+    }
+    let mut workload = Workload::new(&mut world, random.fork(), length);
+    workload.topics = TopicWork::of(seed, trims.as_mut().map(TrimWork::retentions));
+    workload.trims = trims;
+    let mut faults = Faults::new(&world, random.fork(), mix, length);
+    if is_roaming {
+        faults.begin_roaming(&mut world);
+    }
+    let surge = surge.map(|kind| Surge::new(&mut world, random.fork(), kind, length));
+    let mut flow = Flow::default();
+    torment(&mut world, &mut workload, surge, operator.as_mut(), &mut faults, &mut flow, length);
+    faults.heal(&mut world);
+    if let Some(mut operator) = operator {
+        complete_recipes(&mut world, &mut operator, &mut faults);
+        tally.recipes = operator.completed;
+    }
+
+    for _ in (0..HEALING_LOOKS).take_while(|_| is_gentle) {
+        flow.judge(&mut world);
+        world.run_for(LOOK_EVERY);
+    }
+    liveness::demand(&mut world, &faults, ms(if random.one_in(16) { 5000 } else { 600 }));
+    workload.topics.inspect(|topics| topics.conclude(&mut world));
+    workload.trims.inspect(|trims| trims.conclude(&mut world));
+
+    (tally.simulated, tally.steps, tally.faults) =
+        (Duration::from_nanos(world.now().0), world.steps, faults.counts);
+    let status_check = world.status_check.take().unwrap_or_default();
+    (tally.healthy_statuses, tally.lags) = (status_check.healthy_looks, status_check.lags_judged);
+    let releases = world.checks.holdings.releases_judged;
+    tally.evidence = world.finish().evidence.iter().map(|it| ((it.promise, it.what), it.count)).collect();
+    tally.evidence.insert((Promise::Durable, "copies released"), releases);
+    tally.evidence.insert((Promise::Durable, "drains called complete"), status_check.drains_judged);
+    tally.evidence.insert((Promise::Splits, "admissions awaited during a cut"), flow.waits_judged);
+}
+
+fn torment(
+    world: &mut World,
+    workload: &mut Workload,
+    mut surge: Option<Surge>,
+    mut operator: Option<&mut Operator>,
+    faults: &mut Faults,
+    flow: &mut Flow,
+    length: Duration,
+) {
+    let (end, mut look_at) = (world.now() + length, world.now());
+    while world.now() < end {
+        let surge_at = surge.as_ref().map_or(Time::NEVER, |surge| surge.next_at);
+        let operator_at = operator.as_ref().map_or(Time::NEVER, |operator| operator.next_at);
+        world.step(end.min(workload.next_at()).min(surge_at).min(operator_at).min(faults.next_at()));
+        while let Some(notice) = world.take_notice() {
+            workload.react(world, notice);
+            faults.react(world, notice);
+        }
+        if world.now() >= workload.next_at() {
+            workload.act(world);
+        }
+        if let Some(surge) = surge.as_mut().filter(|_| world.now() >= surge_at) {
+            surge.act(world);
+        }
+        if let Some(operator) = operator.as_mut().filter(|_| world.now() >= operator_at) {
+            operator.act(world, faults);
+        }
+        if world.now() >= faults.next_at() {
+            faults.act(world).into_iter().for_each(|region| workload.stir(world, region));
+            look_at = world.now();
+        }
+        if world.now() >= look_at {
+            flow.judge(world);
+            look_at = world.now() + LOOK_EVERY;
+        }
+    }
+}
+
+fn complete_recipes(world: &mut World, operator: &mut Operator, faults: &mut Faults) {
+    while !operator.is_done() {
+        world.run_for(operator.next_at - world.now());
+        operator.supervise(world);
+        world.repeat_founding();
+        faults.repeat_orders(world);
+        operator.act(world, faults);
+    }
+}
+
+/// Runs `work`, and returns the story of its panic in place of printing it.
+fn catch(work: impl FnOnce()) -> Option<String> {
+    thread_local! {
+        static CAUGHT: RefCell<Option<String>> = const { RefCell::new(None) };
+    }
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |info| match CAUGHT.take() {
+            None => usual(info),
+            Some(_) => {
+                let story = info.to_string();
+                let (place, message) = story.split_once(":\n").unwrap_or(("", &story));
+                CAUGHT.set(Some(format!("{message}\n({place})")));
+            }
+        }));
+    });
+    CAUGHT.set(Some(String::new()));
+    let result = panic::catch_unwind(AssertUnwindSafe(work));
+    CAUGHT.take().filter(|_| result.is_err())
+}
+
+impl Tally {
+    pub fn add(&mut self, other: &Self) {
+        fn add_counts<K: Ord + Copy>(sum: &mut BTreeMap<K, u64>, more: &BTreeMap<K, u64>) {
+            more.iter().for_each(|(key, count)| *sum.entry(*key).or_default() += count);
+        }
+        self.simulated += other.simulated;
+        self.steps += other.steps;
+        self.healthy_statuses += other.healthy_statuses;
+        self.lags += other.lags;
+        add_counts(&mut self.marks, &other.marks);
+        add_counts(&mut self.faults, &other.faults);
+        add_counts(&mut self.recipes, &other.recipes);
+        add_counts(&mut self.evidence, &other.evidence);
+    }
+
+    /// The recipes that never ran to completion.
+    pub fn untested_recipes(&self) -> impl Iterator<Item = Recipe> {
+        Recipe::ALL.into_iter().filter(|recipe| !self.recipes.contains_key(recipe))
+    }
+
+    /// The marks in the code under test that were never reached.
+    pub fn unreached(&self) -> impl Iterator<Item = &'static str> {
+        MARKS.iter().copied().filter(|mark| !self.marks.contains_key(mark))
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "Faults injected:")?;
+        self.faults.iter().try_for_each(|(fault, count)| writeln!(f, "{count:>12}  {fault:?}"))?;
+        writeln!(f, "Recipes completed:")?;
+        self.recipes.iter().try_for_each(|(recipe, count)| writeln!(f, "{count:>12}  {recipe:?}"))?;
+        self.untested_recipes().try_for_each(|recipe| writeln!(f, "{:>12}  {recipe:?}", "never"))?;
+        writeln!(f, "Chances for a promise to be seen broken:")?;
+        for ((promise, what), count) in &self.evidence {
+            writeln!(f, "{count:>12}  {}: {what}", promise.title())?;
+        }
+        writeln!(f, "{:>12}  Status: verdicts of healthy", self.healthy_statuses)?;
+        writeln!(f, "{:>12}  Status: lags with an entry missing", self.lags)?;
+        writeln!(f, "Rare branches reached:")?;
+        self.marks.iter().try_for_each(|(mark, count)| writeln!(f, "{count:>12}  {mark}"))?;
+        self.unreached().try_for_each(|mark| writeln!(f, "{:>12}  {mark}", "never"))?;
+        let (faults, seconds) = (self.faults.values().sum::<u64>(), self.simulated.as_secs_f64());
+        write!(
+            f,
+            "{seconds:.1} s simulated ({:.1} h) in {} steps, with {faults} faults",
+            seconds / 3600.0,
+            self.steps
+        )
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}{}", self.trace, self.choices)?;
+        match &self.failure {
+            None => write!(f, "{}\nSeed {} passed.", self.tally, self.seed),
+            Some(failure) => write!(f, "Seed {} failed: {failure}", self.seed),
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! A client's process: the real client machine, driven as the real driver does it.
+//!
+//! An errand or a reader is polled only when the machine has woken it, so a lost wake-up hangs here
+//! as it would in production.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Wake, Waker};
+use std::time::Duration;
+
+use sennit::machine::{self};
+use sennit_checker::Event as Mark;
+use sennit_protocol::ConnectionId;
+use sennit_wire::{NodeId, Origin, Response, Time};
+
+use super::operations::{Attempt, Errand};
+use super::{AppendId, Event, Message, Party, SessionId, World};
+use crate::dice::Dice;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClientId(pub usize);
+
+pub(super) struct Client {
+    pub region: Origin,
+    pub machine: machine::Client,
+    pub lines: BTreeMap<NodeId, Line>,
+    pub appends: Vec<(AppendId, SessionId, Attempt)>,
+    pub errands: Vec<(Arc<Bell>, Errand)>,
+    programs: Vec<(Arc<Bell>, Program)>,
+    inbox: Vec<News>,
+    life: Life,
+}
+
+/// An application, which is polled whenever its waker has been woken.
+type Program = Box<dyn FnMut(&mut machine::Client, Time, &Waker)>;
+
+/// One client's way to one node.
+#[derive(Default)]
+pub(super) struct Line {
+    pub connection: Option<ConnectionId>,
+    /// The latest arrival at the node, and at the client.
+    pub arrivals: [Time; 2],
+    pub failures: u32,
+    /// If all that the node has sent says that its region is unfounded: when it first and last said so.
+    pub unfounded: Option<(Time, Time)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Life {
+    Awake,
+    Paused,
+    Dead,
+}
+
+pub(super) enum News {
+    Connected(NodeId),
+    Disconnected(NodeId),
+    Response(NodeId, Response),
+}
+
+pub(super) struct Bell(AtomicBool);
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+impl World {
+    pub fn new_client(&mut self, region: Origin) -> ClientId {
+        // The first cluster file, however stale, unless every node in it is gone.
+        let is_replaced = self.nodes_of(region) == [self.spare_of(region)];
+        let machine = machine::Client::new(
+            if is_replaced { Arc::new(self.cluster_file(region)) } else { self.cluster.clone() },
+            region,
+            self.shape.client.clone(),
+            self.random.u64(..),
+        );
+        let (lines, appends, errands, programs, inbox) = Default::default();
+        self.clients.push(Client {
+            region,
+            machine,
+            lines,
+            appends,
+            errands,
+            programs,
+            inbox,
+            life: Life::Awake,
+        });
+        self.alarms.push(self.now);
+        ClientId(self.clients.len() - 1)
+    }
+
+    /// The region's living clients.
+    pub fn clients_of(&self, region: Origin) -> Vec<ClientId> {
+        let all = (0..self.clients.len()).map(ClientId);
+        all.filter(|client| self.clients[client.0].region == region && self.is_alive(*client)).collect()
+    }
+
+    /// False if every node that the client has ever been told of is gone for good.
+    pub(crate) fn knows_a_node(&self, client: ClientId) -> bool {
+        let Client { region, lines, .. } = &self.clients[client.0];
+        self.nodes_of(*region).iter().any(|node| lines.contains_key(node) || *node != self.spare_of(*region))
+    }
+
+    pub fn is_alive(&self, client: ClientId) -> bool {
+        self.clients[client.0].life != Life::Dead
+    }
+
+    pub fn is_awake(&self, client: ClientId) -> bool {
+        self.clients[client.0].life == Life::Awake
+    }
+
+    /// Kills the client, which closes its connections.
+    pub fn kill_client(&mut self, client: ClientId) {
+        self.freeze_client(client);
+        self.nodes_of(self.clients[client.0].region)
+            .into_iter()
+            .for_each(|node| self.disconnect(client, node));
+    }
+
+    /// Stops the client for good, with its connections open.
+    pub fn freeze_client(&mut self, client: ClientId) {
+        self.change_life(client, Life::Dead, Mark::ClientDied { client: client.0 as u64 });
+    }
+
+    pub fn pause_client(&mut self, client: ClientId) {
+        self.change_life(client, Life::Paused, Mark::ClientPaused { client: client.0 as u64 });
+    }
+
+    pub fn resume_client(&mut self, client: ClientId) {
+        self.change_life(client, Life::Awake, Mark::ClientResumed { client: client.0 as u64 });
+    }
+
+    fn change_life(&mut self, id: ClientId, life: Life, mark: Mark) {
+        if self.is_alive(id) && std::mem::replace(&mut self.clients[id.0].life, life) != life {
+            self.alarms[self.nodes.len() + id.0] = if life == Life::Awake { self.now } else { Time::NEVER };
+            self.record(mark);
+        }
+    }
+
+    pub(super) fn tell(&mut self, client: ClientId, news: News) {
+        if self.is_alive(client) {
+            self.clients[client.0].inbox.push(news);
+            self.rouse(client);
+        }
+    }
+
+    pub(super) fn rouse(&mut self, client: ClientId) {
+        if self.is_awake(client) {
+            let alarm = &mut self.alarms[self.nodes.len() + client.0];
+            *alarm = (self.now + self.random.up_to(self.shape.reaction)).min(*alarm);
+        }
+    }
+
+    pub(super) fn add_errand(&mut self, client: ClientId, errand: Errand) {
+        self.clients[client.0].errands.push((Arc::new(Bell(AtomicBool::new(true))), errand));
+        self.rouse(client);
+    }
+
+    /// Runs an application in the client's process, and returns its waker. Its appends and reads are not in the
+    /// history, so this ends the world's own checks, and the script must judge the outcome.
+    pub fn run_program(
+        &mut self,
+        client: ClientId,
+        program: impl FnMut(&mut machine::Client, Time, &Waker) + 'static,
+    ) -> Waker {
+        let bell = Arc::new(Bell(AtomicBool::new(true)));
+        self.clients[client.0].programs.push((bell.clone(), Box::new(program)));
+        self.is_checked = false;
+        self.rouse(client);
+        bell.into()
+    }
+
+    /// Has a program polled, as a timer of its own would.
+    pub fn wake_program(&mut self, client: ClientId, waker: &Waker) {
+        waker.wake_by_ref();
+        self.rouse(client);
+    }
+
+    fn poll_programs(&mut self, id: ClientId) {
+        let Client { machine, programs, .. } = &mut self.clients[id.0];
+        for (bell, program) in programs {
+            while bell.0.swap(false, Ordering::Relaxed) {
+                program(machine, self.now, &bell.clone().into());
+                machine.take_wakers().into_iter().for_each(Waker::wake);
+            }
+        }
+    }
+
+    pub(super) fn run_client(&mut self, id: ClientId) {
+        let (now, Client { machine, inbox, .. }) = (self.now, &mut self.clients[id.0]);
+        for news in inbox.drain(..) {
+            match news {
+                News::Connected(node) => machine.handle_connected(now, node),
+                News::Disconnected(node) => machine.handle_disconnected(now, node),
+                News::Response(node, response) => machine.handle_response(now, node, response),
+            }
+        }
+        machine.advance(now);
+        self.poll_appends(id);
+        self.poll_errands(id);
+        self.poll_programs(id);
+
+        while let Some(node) = self.clients[id.0].machine.poll_new_node() {
+            let hop = self.hop(Party::Client(id), Party::Node(node.id));
+            self.schedule(hop, Event::Dial(id, node.id));
+        }
+        while let Some((node, request)) = self.clients[id.0].machine.poll_request() {
+            if let Some(connection) = self.line(id, node).connection {
+                self.transmit(Party::Client(id), Party::Node(node), Message::Request(connection, request));
+            }
+        }
+        let soonest = now + Duration::from_micros(1);
+        self.alarms[self.nodes.len() + id.0] = self.clients[id.0].machine.wake_at().max(soonest);
+    }
+
+    fn poll_errands(&mut self, id: ClientId) {
+        self.clients[id.0].machine.take_wakers().into_iter().for_each(Waker::wake);
+        for (bell, errand) in std::mem::take(&mut self.clients[id.0].errands) {
+            if !bell.0.swap(false, Ordering::Relaxed) {
+                self.clients[id.0].errands.push((bell, errand));
+            } else if let Some(errand) = self.poll_errand(id, errand) {
+                let client = &mut self.clients[id.0];
+                client.machine.wake_on_mail(errand.mailbox(), &Waker::from(bell.clone()));
+                client.errands.push((bell, errand));
+            }
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! The world: machines, a network and clients, and one clock that jumps from event to event.
+
+mod agenda;
+mod bandwidth;
+mod client;
+mod connection;
+mod disk;
+mod filter;
+mod harm;
+mod network;
+mod node;
+mod operations;
+mod process;
+mod script;
+mod status;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use sennit_checker::{Bounds, Checker, Header};
+use sennit_protocol::{ConnectionId, Server};
+use sennit_storage::Scratch;
+use sennit_wire::{Cluster, NodeId, Origin, Time};
+
+pub(crate) use self::agenda::Agenda;
+use self::bandwidth::{Bandwidth, Flow};
+use self::client::Client;
+pub use self::client::ClientId;
+pub use self::filter::{Counter, Fate, Shipment};
+use self::filter::{Script, Trigger};
+pub use self::harm::Death;
+use self::network::Network;
+pub use self::network::{Envelope, Message, Party, Scope, Weather};
+pub(crate) use self::node::{DAWN_MS, MAX_WALL_LEAD_MS, Node, Standing};
+use self::operations::Book;
+pub(crate) use self::operations::topics::MAX_SHARDS as MAX_TOPIC_SHARDS;
+pub use self::operations::{AppendId, Keepsake, ReaderId, Reading, SessionId, WriterId};
+pub use self::process::{Output, Process};
+use crate::check::Checks;
+use crate::check::status::StatusCheck;
+use crate::{Shape, transcript};
+
+/// No healthy run comes near this, so a world that passes it is spinning.
+const MAX_STEPS: u64 = 20_000_000;
+/// A script need not take its notices.
+const MAX_NOTICES: usize = 1024;
+
+/// The timed promises. A local wait has no figure in them, and is held to less than any timeout
+/// that could depend on a remote link.
+const BOUNDS: Bounds = Bounds {
+    key_window_ms: None,
+    dead_client_ms: Some(2000),
+    local_wait_ms: Some(500),
+    relay_ms: Some(2000),
+    heal_ms: Some(1000),
+};
+
+/// A whole cluster and its clients. Any method may panic with the story of a broken promise.
+pub struct World {
+    pub(crate) shape: Shape,
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) checks: Checks,
+    pub(crate) history: Checker,
+    pub(crate) status_check: Option<StatusCheck>,
+    pub(crate) steps: u64,
+    /// False once a region has a second history, or a client runs a program. The checks cannot follow either.
+    pub(crate) is_checked: bool,
+    now: Time,
+    random: Rng,
+    agenda: Agenda<Event>,
+    /// When each node next runs, and then each client.
+    alarms: Vec<Time>,
+    network: Network,
+    script: Script,
+    bandwidth: Bandwidth,
+    clients: Vec<Client>,
+    book: Book,
+    troubled: BTreeSet<Origin>,
+    notices: VecDeque<Notice>,
+    scratch: Scratch,
+}
+
+/// Something that a workload or a source of faults may want to react to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// The process ended by itself: it had left, or its disk failed.
+    Exited(NodeId),
+    /// The node has started, or has taken a rare branch. Like moments set the same bits.
+    Recovering {
+        node: NodeId,
+        moments: u32,
+    },
+    /// The session has had an entry acknowledged or delivered, or has taken on a context.
+    Learned(SessionId),
+    WriterOpened(WriterId),
+}
+
+enum Event {
+    Arrival(Box<Envelope>),
+    /// The node's disk finishes the job that has this number.
+    Disk(NodeId, u64),
+    /// A disk of limited bandwidth has moved the bytes of the job that has this number.
+    DiskTransfer(NodeId, u64),
+    /// A connection of limited bandwidth ends its turn.
+    Turn(Flow),
+    PeerDown {
+        hearer: NodeId,
+        gone: NodeId,
+    },
+    Dial(ClientId, NodeId),
+    Reset(ClientId, NodeId, ConnectionId),
+}
+
+impl World {
+    /// Starts every node on an empty disk. The timed promises are not judged until a region is
+    /// declared [calm](Self::declare_calm).
+    pub fn new(shape: Shape, seed: u64) -> Self {
+        transcript::listen();
+        transcript::set_time(Time(0));
+        let mut random = Rng::with_seed(seed);
+        let cluster = Arc::new(shape.cluster.clone());
+        let members = cluster.nodes().map(|(origin, _)| (origin, Standing::Member));
+        let machines = members.chain(cluster.origins().map(|origin| (origin, Standing::Spare)));
+        let nodes: Vec<_> =
+            machines.map(|(origin, standing)| Node::new(origin, standing, &mut random)).collect();
+        let regions = cluster.regions.iter().map(|region| &region.name);
+        // A history cannot tell a slow disk or reader from a slow heal. The simulator's own check can,
+        // and holds every shape to the same bounds.
+        let bounds =
+            if shape.keeps_up() { BOUNDS } else { Bounds { relay_ms: None, heal_ms: None, ..BOUNDS } };
+        let bounds = Bounds { key_window_ms: Some(shape.tuning.key_window.as_millis() as u64), ..bounds };
+        let mut world = Self {
+            history: Checker::new(Header { may_trim: shape.may_trim(), bounds, ..Header::new(regions) }),
+            checks: Checks::new(&shape, nodes.len()),
+            alarms: vec![Time::NEVER; nodes.len()],
+            network: Network::new(nodes.len()),
+            bandwidth: Bandwidth::default(),
+            shape,
+            cluster,
+            nodes,
+            status_check: None,
+            steps: 0,
+            is_checked: true,
+            now: Time(0),
+            random,
+            agenda: Agenda::default(),
+            script: Script::default(),
+            clients: Vec::new(),
+            book: Book::default(),
+            troubled: BTreeSet::new(),
+            notices: VecDeque::new(),
+            scratch: Scratch::default(),
+        };
+        world.cluster.origins().for_each(|region| world.declare_troubled(region));
+        world.all_nodes().for_each(|node| world.start(node));
+        world
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    /// Every machine, with each region's spare.
+    pub fn all_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.nodes.len() as u16).map(NodeId)
+    }
+
+    /// The region's nodes, with any that were added and without any that were destroyed.
+    pub fn nodes_of(&self, region: Origin) -> Vec<NodeId> {
+        self.all_nodes()
+            .filter(|node| self.region_of(*node) == region && self.node(*node).standing == Standing::Member)
+            .collect()
+    }
+
+    /// The regions that were not destroyed.
+    pub fn regions(&self) -> Vec<Origin> {
+        self.cluster.origins().filter(|region| !self.nodes_of(*region).is_empty()).collect()
+    }
+
+    pub fn region_of(&self, node: NodeId) -> Origin {
+        self.node(node).region
+    }
+
+    /// The node's server, if its process is running.
+    pub fn server(&self, node: NodeId) -> Option<&Server> {
+        self.node(node).process.as_ref().map(|process| &process.server)
+    }
+
+    pub(crate) fn node(&self, node: NodeId) -> &Node {
+        &self.nodes[usize::from(node.0)]
+    }
+
+    fn node_mut(&mut self, node: NodeId) -> &mut Node {
+        &mut self.nodes[usize::from(node.0)]
+    }
+
+    pub fn take_notice(&mut self) -> Option<Notice> {
+        self.notices.pop_front()
+    }
+
+    fn notify(&mut self, notice: Notice) {
+        if self.notices.len() >= MAX_NOTICES {
+            self.notices.pop_front();
+        }
+        self.notices.push_back(notice);
+    }
+
+    fn record(&mut self, event: sennit_checker::Event) {
+        trace!("history: {event:?}");
+        if self.is_checked {
+            self.history.record(self.now.0, &event);
+        }
+    }
+
+    /// Does the next thing that happens by `limit`. If there is none, moves the clock there and
+    /// returns false.
+    pub fn step(&mut self, limit: Time) -> bool {
+        let alarms = self.alarms.iter().copied().enumerate();
+        let (place, alarm) = alarms.min_by_key(|(_, alarm)| *alarm).expect("there are nodes");
+        let next = alarm.min(self.agenda.next_at());
+        // No two steps share a time, so that the history's order is never in doubt.
+        self.now = next.min(limit).max(Time(self.now.0 + 1));
+        transcript::set_time(self.now);
+        self.judge_status_if_due();
+        if next > limit {
+            return false;
+        }
+        self.steps += 1;
+        assert!(self.steps < MAX_STEPS, "the world is spinning");
+        match (self.agenda.pop_due(next), place.checked_sub(self.nodes.len())) {
+            (Some(event), _) => self.happen(event),
+            (None, None) => self.run_node(NodeId(place as u16)),
+            (None, Some(client)) => self.run_client(ClientId(client)),
+        }
+        true
+    }
+
+    fn happen(&mut self, event: Event) {
+        match event {
+            Event::Arrival(envelope) => self.arrive(*envelope),
+            Event::Disk(node, job) => self.finish_job(node, job),
+            Event::DiskTransfer(node, job) => self.finish_transfer(node, job),
+            Event::Turn(flow) => self.end_turn(flow),
+            Event::PeerDown { hearer, gone } => self.give(hearer, sennit_protocol::Input::PeerDown(gone)),
+            Event::Dial(client, node) => self.dial(client, node),
+            Event::Reset(client, node, connection) => self.reset(client, node, connection),
+        }
+    }
+
+    fn schedule(&mut self, delay: Duration, event: Event) {
+        self.agenda.push(self.now + delay, event);
+    }
+}

@@ -1,0 +1,112 @@
+//! Waiting for things, which is most of what a script does.
+
+use std::time::Duration;
+
+use sennit::{AppendError, KeyedError, Start, Until};
+use sennit_checker::Report;
+use sennit_wire::{Lane, NodeId, Origin, Stamp};
+
+use super::{AppendId, World};
+use crate::Shape;
+use crate::check::health;
+use crate::dice::ms;
+
+/// Longer than the controller ever passes over a node that held up a lane.
+const PATIENCE: Duration = ms(120_000);
+
+impl World {
+    /// Where most scripts begin.
+    pub fn healthy(shape: Shape) -> Self {
+        let mut world = Self::new(shape, 1);
+        world.await_health();
+        world
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.step(end) {}
+    }
+
+    /// Stops at the very step after which `condition` holds. Returns false if time runs out first.
+    pub fn run_at_most(&mut self, duration: Duration, mut condition: impl FnMut(&Self) -> bool) -> bool {
+        let end = self.now + duration;
+        while !condition(self) {
+            if !self.step(end) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Stops at the very step after which `condition` holds, and panics if it never does.
+    #[track_caller]
+    pub fn run_until(&mut self, what: &str, condition: impl FnMut(&Self) -> bool) {
+        assert!(self.run_at_most(PATIENCE, condition), "waited in vain for {what}");
+    }
+
+    /// Looks now and then until there is no obstacle, and panics with the one that never goes.
+    #[track_caller]
+    pub fn outwait(&mut self, mut obstacle: impl FnMut(&mut Self) -> Option<String>) {
+        let end = self.now + PATIENCE;
+        while let Some(obstacle) = obstacle(self) {
+            assert!(self.now < end, "no progress: {obstacle}");
+            self.run_for(ms(50));
+        }
+    }
+
+    /// Waits until every lane is whole and serving, and every region has all entries.
+    #[track_caller]
+    pub fn await_health(&mut self) {
+        self.outwait(|world| health::obstacle(world));
+    }
+
+    #[track_caller]
+    pub fn await_append(&mut self, append: AppendId) -> Result<Stamp, AppendError> {
+        self.run_until("an append's answer", |world| world.result(append).is_some());
+        self.result(append).expect("it has an answer")
+    }
+
+    #[track_caller]
+    pub fn await_keyed(&mut self, append: AppendId) -> Result<Stamp, KeyedError> {
+        self.run_until("a keyed append's answer", |world| world.keyed_result(append).is_some());
+        self.keyed_result(append).expect("it has an answer")
+    }
+
+    /// What a new client of the region reads from the oldest entry to the end.
+    #[track_caller]
+    pub fn replay(&mut self, region: Origin, shards: &[u32]) -> Vec<AppendId> {
+        let session = self.new_session(region);
+        let reader = self.read(session, shards, Start::Oldest, Until::End);
+        self.run_until("the end of a read", |world| world.reading(reader).ending.is_some());
+        assert_eq!(self.reading(reader).ending, Some(Ok(())));
+        self.reading(reader).delivered.clone()
+    }
+
+    /// The lane's replicas, the head first, by the newest map that a running node has.
+    pub fn replicas(&self, region: Origin, lane: Lane) -> Vec<NodeId> {
+        let reports = self.nodes_of(region).into_iter().filter_map(|node| Some(self.server(node)?.report()));
+        let routes =
+            reports.map(|report| report.routes).max_by_key(|routes| routes.version).unwrap_or_default();
+        routes.lanes.get(usize::from(lane.0)).map_or_else(Vec::new, |route| route.replicas.clone())
+    }
+
+    /// The controller's leader, by its own account.
+    pub fn leader(&self, region: Origin) -> Option<NodeId> {
+        let leads =
+            |node: &NodeId| self.server(*node).is_some_and(|it| it.report().controller.leader == Some(*node));
+        self.nodes_of(region).into_iter().find(leads)
+    }
+
+    /// Checks that no disk lacks an entry which its region must keep.
+    pub fn judge_disks(&self) {
+        crate::check::cutoffs::judge_disks(self);
+    }
+
+    /// Judges all that the clients saw against the promises.
+    #[track_caller]
+    pub fn finish(self) -> Report {
+        let report = self.history.finish();
+        assert!(report.is_clean(), "{report}");
+        report
+    }
+}
