@@ -7,12 +7,17 @@ mod print;
 
 mod admin;
 mod append;
+#[cfg(feature = "testing")]
 mod bench;
 mod bookmark;
+#[cfg(feature = "testing")]
 mod check;
+#[cfg(feature = "testing")]
 mod control;
+#[cfg(feature = "testing")]
 mod dev;
 mod exit;
+#[cfg(feature = "testing")]
 mod fault;
 mod group;
 mod help;
@@ -49,6 +54,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Run a whole cluster on this machine, until Ctrl-C
+    #[cfg(feature = "testing")]
     Dev(dev::Dev),
     /// Make the certificates, configs and first token of a real cluster
     Init(init::Init),
@@ -90,12 +96,15 @@ enum Command {
     Status(status::Status),
     /// Break a `dev` cluster, or mend it
     #[command(subcommand)]
+    #[cfg(feature = "testing")]
     Fault(fault::Fault),
     /// Drain a node, or declare something lost for good
     Admin(admin::Admin),
     /// Drive a cluster with a workload, measure it, and check what comes back
+    #[cfg(feature = "testing")]
     Bench(bench::Bench),
     /// Check a recorded history against every promise
+    #[cfg(feature = "testing")]
     Check(check::Check),
     /// Print a script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
@@ -108,14 +117,19 @@ fn main() -> ExitCode {
         Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     match command {
         Command::Node { .. } => memory::keep_a_warm_reserve(128 << 20),
+        #[cfg(feature = "testing")]
         Command::Bench(_) => memory::keep_a_warm_reserve(512 << 20),
         _ => {}
     }
     exit::report(match command {
+        #[cfg(feature = "testing")]
         Command::Dev(dev) => block_on(dev.run()),
         Command::Init(init) => init.run(),
         Command::AddNode(add) => add.run(&target),
         Command::Token(token) => token.run(&target),
+        #[cfg(not(feature = "testing"))]
+        Command::Node { config, insecure } => sennit_node::run(&config, insecure).map_err(Into::into),
+        #[cfg(feature = "testing")]
         Command::Node { config, insecure } => {
             sennit_node::run_with_disk(&config, insecure, sennit_lab::faulty_disk::wrap).map_err(Into::into)
         }
@@ -128,9 +142,12 @@ fn main() -> ExitCode {
         Command::Snapshot(snapshot) => block_on(snapshot.run(&target)),
         Command::Bookmark(bookmark) => bookmark.run(),
         Command::Status(status) => block_on(status.run(&target)),
+        #[cfg(feature = "testing")]
         Command::Fault(fault) => fault.run(&target),
         Command::Admin(admin) => block_on(admin.run(&target)),
+        #[cfg(feature = "testing")]
         Command::Bench(bench) => block_on(bench.run(&target)),
+        #[cfg(feature = "testing")]
         Command::Check(check) => check.run(),
         Command::Completions { shell } => help::print_completions(shell, Arguments::command()),
     })
