@@ -88,5 +88,6 @@ Sennit differs from it, the entry says so.
 | 130 | [References are generated in a test, and the OpenAPI file stays hand-written](130-references-are-generated-in-a-test.md) |
 | 131 | [Live shipping is paced by the log's own time, and the pacer learns its noise](131-shipping-on-noisy-machines.md) |
 | 132 | [A connection between regions starts with a large receive window](132-cold-connections.md) |
+| 133 | [Each origin writes a shard in another lane](133-origins-are-staggered.md) |
 | 120 | [A value is encoded at a version, and the cluster's version travels like a term](120-values-are-encoded-at-a-version.md) |
 | 121 | [A node without tokens refuses web pages by Origin and Host](121-pages-are-refused-by-origin-and-host.md) |

@@ -36,7 +36,7 @@ pub struct Dev {
     /// How many shards there are [default: 400]
     #[arg(long)]
     shards: Option<u32>,
-    /// Groups of shards that are replicated together [default: 16, or one for each shard]
+    /// Groups of shards that are replicated together [default: two for each node, and at least 16]
     #[arg(long)]
     lanes: Option<u16>,
     /// The round trip between regions

@@ -4,10 +4,9 @@ use std::path::PathBuf;
 
 use clap::Args;
 use sennit_node::provision::{self, ADMIN_TOKEN_FILE, CLUSTER_FILE, Site};
+use sennit_wire::Cluster;
 
 use crate::target::Target;
-
-const USUAL_LANES: u32 = 16;
 
 #[derive(Args)]
 pub struct Init {
@@ -20,7 +19,7 @@ pub struct Init {
     /// How many shards there will ever be
     #[arg(long, default_value_t = 400)]
     shards: u32,
-    /// How many lanes share them out; allow a few for each node of the largest region to come [default: 16]
+    /// How many lanes share them out; allow two for each node of the largest region to come [default: two for each node, and at least 16]
     #[arg(long)]
     lanes: Option<u16>,
 }
@@ -36,7 +35,8 @@ pub struct AddNode {
 
 impl Init {
     pub fn run(self) -> anyhow::Result<()> {
-        let lanes = self.lanes.unwrap_or(self.shards.min(USUAL_LANES) as u16);
+        let nodes = self.regions.iter().map(|(_, sites)| sites.len()).max().unwrap_or(0);
+        let lanes = self.lanes.unwrap_or(Cluster::default_lanes(self.shards, nodes));
         let cluster = provision::init(&self.dir, self.shards, lanes, &self.regions)?;
         let dir = self.dir.display();
         eprintln!("Made a cluster in {dir}. Keep authority.key and {ADMIN_TOKEN_FILE} to yourself.\n");

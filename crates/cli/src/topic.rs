@@ -70,7 +70,8 @@ impl Topic {
             }
             Self::List { json } => client.topics().await?.iter().for_each(|topic| print(topic, json)),
             Self::Describe { name, key, json } => {
-                let (topic, layout) = (client.topic(&name).await?, client.cluster().layout());
+                let (topic, layout) =
+                    (client.topic(&name).await?, client.cluster().layout().of(client.origin()));
                 let lanes: Vec<_> = topic.shards().map(|shard| layout.lane_of(shard)).collect();
                 let key_shard = key.map(|key| client.shard_name(topic.shard_for(key.as_bytes())));
                 if json {

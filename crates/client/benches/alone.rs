@@ -18,7 +18,7 @@ use tokio::net::{TcpListener, TcpStream};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const LAYOUT: Layout = Layout { shards: 400, lanes: 16, max_entry_bytes: 1 << 20 };
+const LAYOUT: Layout = Layout::new(400, 16, 1 << 20);
 const NODES: u16 = 4;
 const EPOCHS: u64 = 200;
 const RECORDS_PER_EPOCH: u64 = 10;
@@ -129,8 +129,16 @@ async fn start_nodes() -> Cluster {
             }
         });
     }
-    let Layout { shards, lanes, max_entry_bytes } = LAYOUT;
-    Cluster { id: ClusterId(1), shards, lanes, max_entry_bytes, authority: None, regions: regions.into() }
+    let Layout { shards, lanes, stagger, max_entry_bytes, .. } = LAYOUT;
+    Cluster {
+        id: ClusterId(1),
+        shards,
+        lanes,
+        stagger,
+        max_entry_bytes,
+        authority: None,
+        regions: regions.into(),
+    }
 }
 
 /// Each client has one task, which keeps `depth` appends in flight across its sessions.

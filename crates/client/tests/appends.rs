@@ -30,8 +30,15 @@ impl Script {
     fn unmet(tuning: Tuning) -> Self {
         let nodes = (0..2).map(|id| NodeInfo { id: NodeId(id), ..NodeInfo::default() }).collect();
         let regions = vec![Region { name: "east".into(), nodes }];
-        let cluster =
-            Cluster { id: ClusterId(1), shards: 4, lanes: 2, max_entry_bytes: 100, authority: None, regions };
+        let cluster = Cluster {
+            id: ClusterId(1),
+            shards: 4,
+            lanes: 2,
+            stagger: 0,
+            max_entry_bytes: 100,
+            authority: None,
+            regions,
+        };
         let client = Client::new(Arc::new(cluster), Origin(0), tuning, 1);
         let mut script = Self { session: client.session(), client, now: Time(0) };
         (0..2).for_each(|node| script.client.handle_connected(Time(0), NodeId(node)));

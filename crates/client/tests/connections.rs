@@ -69,8 +69,15 @@ async fn listen() -> (TcpListener, ClientOptions) {
     let address = listener.local_addr().unwrap().to_string();
     let nodes = vec![NodeInfo { id: NodeId(1), name: "east-1".into(), address, ..NodeInfo::default() }];
     let regions = vec![Region { name: "east".into(), nodes }];
-    let cluster =
-        Cluster { id: ClusterId(1), shards: 4, lanes: 1, max_entry_bytes: 1 << 20, authority: None, regions };
+    let cluster = Cluster {
+        id: ClusterId(1),
+        shards: 4,
+        lanes: 1,
+        stagger: 0,
+        max_entry_bytes: 1 << 20,
+        authority: None,
+        regions,
+    };
     (listener, ClientOptions::new(cluster).token("secret"))
 }
 

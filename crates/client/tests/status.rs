@@ -12,8 +12,15 @@ fn status(change: impl FnOnce(&mut Reports)) -> Status {
         Region { name: name.into(), nodes: vec![node(1), node(2)] }
     };
     let regions = vec![region("east"), region("far")];
-    let cluster =
-        Cluster { id: ClusterId(1), shards: 2, lanes: 1, max_entry_bytes: 1, authority: None, regions };
+    let cluster = Cluster {
+        id: ClusterId(1),
+        shards: 2,
+        lanes: 1,
+        stagger: 0,
+        max_entry_bytes: 1,
+        authority: None,
+        regions,
+    };
     let report = |node, other| {
         let (generation, copies) =
             (Generation(1), vec![CopyReport { origin: other, ..CopyReport::default() }]);
@@ -126,8 +133,15 @@ fn lag_and_old_slots_name_their_lane() {
 fn a_region_is_called_a_relay_only_while_it_reaches_the_origin() {
     let region = |name: &str| Region { name: name.into(), nodes: vec![NodeInfo::default()] };
     let regions = ["east", "central", "far"].map(region).into();
-    let cluster =
-        Cluster { id: ClusterId(1), shards: 1, lanes: 1, max_entry_bytes: 1, authority: None, regions };
+    let cluster = Cluster {
+        id: ClusterId(1),
+        shards: 1,
+        lanes: 1,
+        stagger: 0,
+        max_entry_bytes: 1,
+        authority: None,
+        regions,
+    };
     // What central and far say of east, when far pulls east's stream from central.
     let reports = |reachable, source| -> Reports {
         let copies = vec![CopyReport { origin: Origin(0), source: Some(source), ..CopyReport::default() }];

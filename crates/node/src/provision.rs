@@ -81,6 +81,7 @@ pub fn init(
         id: ClusterId(u64::from_le_bytes(random())),
         shards,
         lanes,
+        stagger: Cluster::default_stagger(lanes),
         max_entry_bytes: Cluster::default_max_entry_bytes(),
         authority: None,
         regions: Vec::new(),

@@ -15,7 +15,7 @@ use fastrand::Rng;
 use sennit_storage::*;
 use sennit_wire::*;
 
-const LAYOUT: Layout = Layout { shards: 400, lanes: 16, max_entry_bytes: 1 << 20 };
+const LAYOUT: Layout = Layout::new(400, 16, 1 << 20);
 const IDENTITY: Identity =
     Identity { cluster: ClusterId(1), node: NodeId(1), origin: Origin(0), layout: LAYOUT };
 const ORIGINS: u8 = 3;

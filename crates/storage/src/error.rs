@@ -19,10 +19,10 @@ pub enum OpenError {
     )]
     OtherNode { node: NodeId, origin: Origin },
     #[error(
-        "the data folder was written with {shards} shards in {lanes} lanes, and these cannot change; \
-         restore them in the cluster file"
+        "the data folder was written with {shards} shards in {lanes} lanes and a stagger of {stagger}, and these \
+         cannot change; restore them in the cluster file"
     )]
-    OtherLayout { shards: u32, lanes: u16 },
+    OtherLayout { shards: u32, lanes: u16, stagger: u16 },
     #[error(
         "the data folder has format version {0}, and this program reads versions {MIN_VERSION} to {VERSION}; \
          run the release that wrote it, or a later one"

@@ -7,35 +7,74 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Key, Lane, MAX_ATOMIC_SHARDS, MAX_ORIGINS, NodeId, Origin, Refusal, Shard, Stamp, Tagging, Wire, WriterId,
+    Key, Lane, MAX_ATOMIC_SHARDS, MAX_ORIGINS, NodeId, Origin, Refusal, Shard, Stamp, Stream, Tagging, Wire,
+    WriterId,
 };
+
+const MIN_DEFAULT_LANES: u16 = 16;
 
 /// Chosen at random when a cluster is made, so that its nodes, disks and contexts fit no other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Wire)]
 #[serde(try_from = "String", into = "String")]
 pub struct ClusterId(pub u64);
 
-/// How shards map to lanes. It is fixed for the life of a cluster.
+/// How one origin's shards map to lanes. It is fixed for the life of a cluster.
+///
+/// ```text
+/// stagger = 2      lane 0    lane 1    lane 2    lane 3
+/// origin 0         0 4 8     1 5 9     2 6       3 7
+/// origin 1         2 6       3 7       0 4 8     1 5 9
+/// ```
+///
+/// Shards that share a lane do so for every origin. With a stagger, a shard that is hot everywhere has each origin's
+/// stream on another lane, and so on other nodes. See journal/133.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct Layout {
     pub shards: u32,
     /// The lanes that hold shards. The epoch lane is one more.
     pub lanes: u16,
     pub max_entry_bytes: u32,
+    /// How many lanes further on a shard is for each origin than for the one before.
+    pub stagger: u16,
+    pub origin: Origin,
 }
 
 impl Layout {
+    /// With no stagger.
+    pub const fn new(shards: u32, lanes: u16, max_entry_bytes: u32) -> Self {
+        Self { shards, lanes, max_entry_bytes, stagger: 0, origin: Origin(0) }
+    }
+
+    /// The same cluster's layout for another origin.
+    pub fn of(self, origin: Origin) -> Self {
+        Self { origin, ..self }
+    }
+
+    fn offset(&self) -> u32 {
+        u32::from(self.stagger) * u32::from(self.origin.0)
+    }
+
     #[inline]
     pub fn lane_of(&self, shard: Shard) -> Lane {
         // A topic's shards take consecutive lanes, from one that its id chooses.
         let place = shard.topic().map_or(shard.0, |topic| topic.0 + u64::from(shard.number()));
-        Lane((place % u64::from(self.lanes)) as u16)
+        Lane(((place + u64::from(self.offset())) % u64::from(self.lanes)) as u16)
     }
 
     /// The lane's numbered shards.
     pub fn shards_of(&self, lane: Lane) -> impl Iterator<Item = Shard> + use<> {
-        let first = if lane == self.epoch_lane() { self.shards } else { lane.0.into() };
+        let first = if lane == self.epoch_lane() { self.shards } else { self.first_shard(lane) };
         (first..self.shards).step_by(self.lanes.into()).map(Shard::from)
+    }
+
+    fn first_shard(&self, lane: Lane) -> u32 {
+        let lanes = u32::from(self.lanes);
+        (u32::from(lane.0) + lanes - self.offset() % lanes) % lanes
+    }
+
+    /// The stream in which `origin` writes the shards that this layout has on `lane`.
+    pub fn stream_of(&self, lane: Lane, origin: Origin) -> Stream {
+        Stream { lane: self.of(origin).lane_of(self.first_shard(lane).into()), origin }
     }
 
     /// The lane with no shards, whose head opens the region's epochs.
@@ -134,8 +173,12 @@ pub struct Cluster {
     pub id: ClusterId,
     /// How many numbered shards there are, besides those of topics. `sennit init` gives 400.
     pub shards: u32,
-    /// How many lanes hold the shards. Allow three or four for each node of a region. `sennit init` gives 16.
+    /// How many lanes hold the shards. Allow two for each node of a region. `sennit init` gives that, and at least 16.
     pub lanes: u16,
+    /// How many lanes apart the regions write one shard. That spreads a shard that is hot everywhere over more nodes, but its
+    /// readers then need several lanes. `sennit init` sets it when there are more than 16 lanes. It can never change.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub stagger: u16,
     /// The size of the largest entry. The default is 1 MiB.
     #[serde(default = "Cluster::default_max_entry_bytes")]
     pub max_entry_bytes: u32,
@@ -156,6 +199,17 @@ impl Cluster {
         1 << 20
     }
 
+    /// How many lanes a new cluster gets, if its largest region has so many nodes.
+    pub fn default_lanes(shards: u32, nodes: usize) -> u16 {
+        (2 * nodes).clamp(MIN_DEFAULT_LANES.into(), 1024).min(shards.max(1) as usize) as u16
+    }
+
+    /// Few lanes mean few nodes, each of which can take a hot shard's three streams. Otherwise it is about two fifths of
+    /// the lanes, so that any number of origins lie well apart.
+    pub fn default_stagger(lanes: u16) -> u16 {
+        if lanes > MIN_DEFAULT_LANES { (u32::from(lanes) * 382 / 1000) as u16 } else { 0 }
+    }
+
     pub fn parse(text: &str) -> Result<Self, BadCluster> {
         let cluster: Self = toml::from_str(text).map_err(|error| BadCluster(error.to_string()))?;
         cluster.check().map(|()| cluster)
@@ -171,6 +225,7 @@ impl Cluster {
         require((1..=1 << 20).contains(&self.shards), "shards must be from 1 to 1048576")?;
         require((1..Stamp::MAX_LANE.0).contains(&self.lanes), "lanes must be from 1 to 4094")?;
         require(u32::from(self.lanes) <= self.shards, "there must be no more lanes than shards")?;
+        require(self.stagger < self.lanes, "stagger must be less than lanes")?;
         require((1..=4 << 20).contains(&self.max_entry_bytes), "max_entry_bytes must be from 1 to 4194304")?;
         require((1..=MAX_ORIGINS).contains(&self.regions.len()), "there must be 1 to 16 regions")?;
         require(distinct(self.regions.iter().map(|region| &region.name)), "two regions have the same name")?;
@@ -179,8 +234,9 @@ impl Cluster {
         require(distinct(nodes().map(|node| &node.address)), "two nodes have the same address")
     }
 
+    /// The first origin's. [`Layout::of`] gives the others'.
     pub fn layout(&self) -> Layout {
-        Layout { shards: self.shards, lanes: self.lanes, max_entry_bytes: self.max_entry_bytes }
+        Layout { stagger: self.stagger, ..Layout::new(self.shards, self.lanes, self.max_entry_bytes) }
     }
 
     pub fn origins(&self) -> impl Iterator<Item = Origin> + use<> {
@@ -199,6 +255,10 @@ impl Cluster {
         let regions = self.origins().zip(&self.regions);
         regions.flat_map(|(origin, region)| region.nodes.iter().map(move |node| (origin, node)))
     }
+}
+
+fn is_zero(number: &u16) -> bool {
+    *number == 0
 }
 
 fn distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
@@ -223,5 +283,26 @@ impl TryFrom<String> for ClusterId {
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
         u64::from_str_radix(&text, 16).map(Self).map_err(|_| "a cluster's id is up to 16 hexadecimal digits")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_origin_has_a_lanes_shards_together_on_a_lane_of_its_own() {
+        let layout = Layout { stagger: Cluster::default_stagger(18), ..Layout::new(400, 18, 1) };
+        let origins = [0, 1, 2].map(Origin);
+        for (here, lane) in
+            origins.into_iter().flat_map(|it| (0..18).map(move |lane| (layout.of(it), Lane(lane))))
+        {
+            let streams = origins.map(|origin| here.stream_of(lane, origin));
+            assert!(distinct(streams.iter().map(|stream| stream.lane)));
+            for Stream { lane: theirs, origin } in streams {
+                assert!(layout.of(origin).shards_of(theirs).eq(here.shards_of(lane)));
+                assert!(here.shards_of(lane).all(|shard| layout.of(origin).lane_of(shard) == theirs));
+            }
+        }
     }
 }

@@ -72,7 +72,7 @@ impl Hello {
         Self {
             versions: VersionRange::SUPPORTED,
             cluster: ClusterId(0),
-            layout: Layout { shards: 0, lanes: 0, max_entry_bytes: 0 },
+            layout: Layout::new(0, 0, 0),
             callee: NodeId(0),
             caller: Caller::Discovery { token },
         }
@@ -89,7 +89,7 @@ pub enum Rejection {
     Version(u32),
     #[error("the node belongs to another cluster; check the addresses in the cluster file")]
     OtherCluster,
-    #[error("the node disagrees about shards, lanes or the entry limit; use its cluster file")]
+    #[error("the node disagrees about shards, lanes, stagger or the entry limit; use its cluster file")]
     OtherLayout,
     #[error("that address belongs to node {0}; check the addresses in the cluster file")]
     OtherNode(NodeId),

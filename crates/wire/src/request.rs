@@ -2,8 +2,8 @@
 
 use crate::{
     Anchor, Append, AppendId, Generation, Lane, NodeId, NodeInfo, Origin, Position, Read, ReadAnswer, ReadId,
-    Receipt, Refusal, Report, Selection, SharedCutoff, Stamp, Standing, Summary, TopicDefinition, TopicId,
-    TopicListing, TopicRetention, Wire, WriterId,
+    Receipt, Refusal, Report, Selection, SharedCutoff, Stamp, Standing, Stream, Summary, TopicDefinition,
+    TopicId, TopicListing, TopicRetention, Wire, WriterId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -76,11 +76,11 @@ pub enum Request {
         lane: Lane,
         cutoffs: Vec<SharedCutoff>,
     },
-    /// To any replica of the lane: asks how far the selected shards are trimmed. One that cannot tell answers
+    /// To any replica of the lane: asks how far the stream's selected shards are trimmed. One that cannot tell answers
     /// [`ReadAnswer::Elsewhere`].
     Cutoffs {
         id: u64,
-        lane: Lane,
+        stream: Stream,
         selection: Selection,
     },
 }

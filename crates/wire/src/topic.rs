@@ -269,7 +269,7 @@ mod tests {
 
     #[test]
     fn small_topics_spread_over_the_lanes_and_one_topic_fills_them_evenly() {
-        let layout = Layout { shards: 400, lanes: 16, max_entry_bytes: 1 };
+        let layout = Layout::new(400, 16, 1);
         let lanes = |shards: Vec<Shard>| {
             shards
                 .into_iter()

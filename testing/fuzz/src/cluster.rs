@@ -29,7 +29,15 @@ pub fn file() -> Cluster {
         nodes: ids.iter().copied().map(node).collect(),
     };
     let regions = vec![region("east", &[0, 1]), region("far", &[2])];
-    Cluster { id: ClusterId(7), shards: 6, lanes: 2, max_entry_bytes: 1000, authority: None, regions }
+    Cluster {
+        id: ClusterId(7),
+        shards: 6,
+        lanes: 2,
+        stagger: 0,
+        max_entry_bytes: 1000,
+        authority: None,
+        regions,
+    }
 }
 
 /// Small segments and no cache, so that checkpoints, indexes, trims and reads from disk all happen.

@@ -72,7 +72,14 @@ impl Samples {
         let (lane, shards) = (sennit_wire::Lane(0), vec![sennit_wire::Shard(0)]);
         let cutoffs = vec![sennit_wire::SharedCutoff { shards, place: user.session.context().seen }];
         self.value("request", &Request::Trim { id: 1, lane, cutoffs });
-        self.value("request", &Request::Cutoffs { id: 1, lane, selection: sennit_wire::Selection::All });
+        self.value(
+            "request",
+            &Request::Cutoffs {
+                id: 1,
+                stream: sennit_wire::Stream { lane, origin: sennit_wire::Origin(0) },
+                selection: sennit_wire::Selection::All,
+            },
+        );
         self.value("context", &user.session.context());
         self.value("token", &token);
         for text in [

@@ -66,6 +66,7 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     let mut shape = Shape::random(&mut random);
     let is_gentle = shape.cluster.regions.len() > 1 && random.one_in(12) && !Operator::is_in(seed);
     shape.limits = Limits::of(seed);
+    shape.cluster.stagger = [0, 0, 0, 0, 1, 1, 3][seed as usize % 7] % shape.cluster.lanes;
     shape.tuning.repair_after = ms([0, 700, 300_000][seed as usize % 3]);
     shape.tuning.max_ranges = [0, 6, 48, 48, 48][seed as usize % 5];
     // Few shapes have readers that keep up, and only with those is a heal timed as far as a reader.

@@ -56,6 +56,7 @@ impl Shape {
                 id: ClusterId(1),
                 shards,
                 lanes,
+                stagger: 0,
                 max_entry_bytes: 1 << 20,
                 authority: None,
                 regions,

@@ -67,7 +67,7 @@ impl Samples {
 }
 
 fn greetings(samples: &mut Samples) {
-    let layout = Layout { shards: 400, lanes: 16, max_entry_bytes: 1 << 20 };
+    let layout = Layout::new(400, 16, 1 << 20);
     let versions = VersionRange { max: 5, min: 4 };
     let hello = |caller| Hello { versions, cluster: CLUSTER, layout, callee: NodeId(2), caller };
     samples.frames(
@@ -225,7 +225,7 @@ fn responses(samples: &mut Samples) {
     let requests = [
         Request::SetRetention { id: 1, topic: TopicId(5), retention },
         Request::Trim { id: 1, lane: LANE, cutoffs: cutoffs.clone() },
-        Request::Cutoffs { id: 1, lane: LANE, selection: Selection::All },
+        Request::Cutoffs { id: 1, stream: STREAM, selection: Selection::All },
     ];
     samples.frames("trim-request", requests);
     samples.frames("trim-response", [Response::Trimmed { id: 1 }, Response::Cutoffs { id: 1, cutoffs }]);

@@ -1,10 +1,10 @@
 //! Trimming shards up to a bookmark, and finding how far they are trimmed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, Lane, PerOrigin, Refusal, Request, Response, Selection, Shard, ShardSet,
-    SharedCutoff, Stamp, has_shard, shard_ranges,
+    Bookmark, BookmarkPart, Lane, Origin, PerOrigin, Refusal, Request, Response, Selection, Shard, ShardSet,
+    SharedCutoff, Stamp, Stream, has_shard, shard_ranges,
 };
 
 use super::calls::{CallId, Target};
@@ -19,7 +19,7 @@ use crate::TrimError;
 pub struct Trim {
     shards: Vec<Shard>,
     before: Bookmark,
-    /// Each lane's shards, with their places. Empty until the first poll.
+    /// The shards of each of this region's lanes, with their places. Empty until the first poll.
     lanes: BTreeMap<Lane, Vec<(Shard, PerOrigin<Stamp>)>>,
     stage: Stage,
 }
@@ -29,7 +29,7 @@ enum Stage {
     Following(Box<Follow>),
     /// Bringing every lane up to the region's end.
     FindingEnd(Box<EndSearch>),
-    Trimming(BTreeMap<Lane, CallId>),
+    Trimming(Vec<(Lane, CallId)>),
 }
 
 impl Trim {
@@ -55,6 +55,12 @@ impl Trim {
         if self.lanes.is_empty() { Err(TrimError::NoShards) } else { Ok(()) }
     }
 
+    /// The lanes in which the bookmark's origins write the shards that this region has on `lane`.
+    fn lanes_like(&self, view: &View, lane: Lane) -> BTreeSet<Lane> {
+        let origins = self.lanes[&lane].iter().flat_map(|(_, place)| place.iter().map(|(origin, _)| origin));
+        origins.chain([view.origin]).map(|origin| view.layout.stream_of(lane, origin).lane).collect()
+    }
+
     /// Returns whether every lane has committed it.
     fn step(&mut self, desk: &mut Desk) -> Result<bool, TrimError> {
         if self.lanes.is_empty() {
@@ -64,7 +70,9 @@ impl Trim {
             return Err(TrimError::Outage(outage));
         }
         // Asking for no shard's end needs no grant to read.
-        let lanes: Vec<_> = self.lanes.keys().map(|lane| (*lane, Selection::Only(Vec::new()))).collect();
+        let lanes: BTreeSet<_> =
+            self.lanes.keys().flat_map(|lane| self.lanes_like(desk.view, *lane)).collect();
+        let lanes: Vec<_> = lanes.into_iter().map(|lane| (lane, Selection::Only(Vec::new()))).collect();
         if let Stage::Following(follow) = &mut self.stage
             && follow.poll(desk).transpose().map_err(TrimError::Bookmark)?.is_some()
         {
@@ -80,11 +88,11 @@ impl Trim {
             self.stage = Stage::Trimming(self.ask_lanes(desk, &end)?);
         }
         let Stage::Trimming(calls) = &mut self.stage else { return Ok(false) };
-        for (lane, call) in calls.clone() {
+        for (_, call) in calls.clone() {
             match desk.calls.take(call) {
                 None => {}
                 Some(Response::Refused { refusal, .. }) => return Err(refusal.into()),
-                Some(_) => drop(calls.remove(&lane)),
+                Some(_) => calls.retain(|(_, other)| *other != call),
             }
         }
         Ok(calls.is_empty())
@@ -92,21 +100,21 @@ impl Trim {
 
     /// Where a reader began is a bound and no entry, so it may lie in a remote epoch that is empty and is never
     /// admitted. The trim stops at the end there.
-    fn ask_lanes(
-        &self,
-        desk: &mut Desk,
-        end: &PerOrigin<Stamp>,
-    ) -> Result<BTreeMap<Lane, CallId>, TrimError> {
+    fn ask_lanes(&self, desk: &mut Desk, end: &PerOrigin<Stamp>) -> Result<Vec<(Lane, CallId)>, TrimError> {
         let (here, newest) = (desk.view.origin, desk.view.after);
         if self.lanes.values().flatten().any(|(_, place)| place[here] > newest.max(end[here])) {
             return Err(TrimError::BeyondEnd);
         }
-        let ask = |(&lane, shards): (&Lane, &Vec<(Shard, PerOrigin<Stamp>)>)| {
+        let mut calls = Vec::new();
+        for (local_lane, shards) in &self.lanes {
             let cutoffs =
                 SharedCutoff::group(shards.iter().map(|(shard, place)| (*shard, place.lowest(end))));
-            (lane, desk.ask(Target::Head(lane), |id| Request::Trim { id, lane, cutoffs }))
-        };
-        Ok(self.lanes.iter().map(ask).collect())
+            for lane in self.lanes_like(desk.view, *local_lane) {
+                let request = |id| Request::Trim { id, lane, cutoffs: cutoffs.clone() };
+                calls.push((lane, desk.ask(Target::Head(lane), request)));
+            }
+        }
+        Ok(calls)
     }
 }
 
@@ -121,39 +129,51 @@ impl Errand for Trim {
         Err(TrimError::Unavailable(match &mut self.stage {
             Stage::Following(follow) => return follow.give_up(desk).map_err(TrimError::Bookmark),
             Stage::FindingEnd(search) => search.awaited(desk),
-            Stage::Trimming(calls) => *calls.keys().next().expect("some lane has yet to answer"),
+            Stage::Trimming(calls) => calls.first().expect("some lane has yet to answer").0,
         }))
     }
 }
 
-/// Asks each of a reader's lanes where what is left of its shards begins.
+/// Asks where what is left of a reader's shards begins, in each of their streams.
 #[derive(Default)]
 pub(super) struct FindCutoffs {
-    calls: BTreeMap<Lane, CallId>,
-    found: BTreeMap<Lane, Vec<SharedCutoff>>,
+    /// None once it has been answered.
+    calls: BTreeMap<Stream, Option<CallId>>,
+    found: BTreeMap<Shard, PerOrigin<Stamp>>,
 }
 
 impl FindCutoffs {
-    /// Gives the cutoffs once every lane has answered.
+    /// Gives the cutoffs once every stream has answered.
     pub fn poll(
         &mut self,
         desk: &mut Desk,
         lanes: &[(Lane, Selection)],
     ) -> Result<Option<Vec<SharedCutoff>>, Refusal> {
-        for &(lane, ref selection) in lanes {
-            if self.found.contains_key(&lane) {
-                continue;
-            }
-            let request = |id| Request::Cutoffs { id, lane, selection: selection.clone() };
-            let call = *self.calls.entry(lane).or_insert_with(|| desk.ask(Target::Replica(lane), request));
-            match desk.calls.take(call) {
-                None => {}
-                Some(Response::Cutoffs { cutoffs, .. }) => drop(self.found.insert(lane, cutoffs)),
-                Some(Response::Refused { refusal, .. }) => return Err(refusal),
-                Some(_) => unreachable!("a call takes only answers that fit it"),
+        for (lane, selection) in lanes {
+            for origin in (0..desk.view.origins).map(Origin) {
+                self.poll_stream(desk, desk.view.layout.stream_of(*lane, origin), selection)?;
             }
         }
-        Ok((self.found.len() == lanes.len()).then(|| self.found.values().flatten().cloned().collect()))
+        let is_done = self.calls.values().all(Option::is_none);
+        Ok(is_done.then(|| SharedCutoff::group(self.found.clone().into_iter())))
+    }
+
+    fn poll_stream(&mut self, desk: &mut Desk, stream: Stream, selection: &Selection) -> Result<(), Refusal> {
+        let request = |id| Request::Cutoffs { id, stream, selection: selection.clone() };
+        let call =
+            self.calls.entry(stream).or_insert_with(|| Some(desk.ask(Target::Replica(stream.lane), request)));
+        match call.and_then(|call| desk.calls.take(call)) {
+            None => {}
+            Some(Response::Cutoffs { cutoffs, .. }) => {
+                *call = None;
+                for SharedCutoff { shards, place } in cutoffs {
+                    shards.into_iter().for_each(|shard| self.found.entry(shard).or_default().merge(&place));
+                }
+            }
+            Some(Response::Refused { refusal, .. }) => return Err(refusal),
+            Some(_) => unreachable!("a call takes only answers that fit it"),
+        }
+        Ok(())
     }
 }
 

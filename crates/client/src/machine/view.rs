@@ -84,7 +84,7 @@ impl View {
     pub fn new(cluster: Arc<Cluster>, origin: Origin, tuning: Tuning, seed: u64) -> Self {
         let listed = cluster.region(origin).expect("the origin is one of the cluster's").nodes.clone();
         let mut view = Self {
-            layout: cluster.layout(),
+            layout: cluster.layout().of(origin),
             origins: cluster.regions.len() as u8,
             cluster,
             origin,

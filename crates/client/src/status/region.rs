@@ -380,7 +380,13 @@ impl<'a> Region<'a> {
         LaneStatus {
             region: self.name.clone(),
             lane: lane.0,
-            shards: self.cluster.layout().shards_of(lane).map(|shard| shard.number()).collect(),
+            shards: self
+                .cluster
+                .layout()
+                .of(self.origin)
+                .shards_of(lane)
+                .map(|shard| shard.number())
+                .collect(),
             generation: route.generation.0,
             head: route.replicas.first().map(|head| self.node_name(*head)),
             replicas: self.node_names(&route.replicas),

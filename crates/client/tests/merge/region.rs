@@ -55,11 +55,12 @@ impl Region {
         let regions = world
             .origins()
             .map(|origin| sennit_wire::Region { name: format!("r{origin}"), nodes: nodes.clone() });
-        let Layout { shards, lanes, max_entry_bytes } = world.layout;
+        let Layout { shards, lanes, stagger, max_entry_bytes, .. } = world.layout;
         let cluster = Cluster {
             id: ClusterId(7),
             shards,
             lanes,
+            stagger,
             max_entry_bytes,
             authority: None,
             regions: regions.collect(),

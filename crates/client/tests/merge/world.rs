@@ -53,7 +53,7 @@ impl World {
     pub fn new(seed: u64, origins: u8) -> Self {
         let mut random = Rng::with_seed(seed);
         let lanes = random.u16(1..=4);
-        let layout = Layout { shards: u32::from(lanes) * random.u32(1..=3), lanes, max_entry_bytes: 1000 };
+        let layout = Layout::new(u32::from(lanes) * random.u32(1..=3), lanes, 1000);
         let (sloth, entries) = ([1, 4, 40][random.usize(..3)], BTreeMap::new());
         let mut world =
             Self { random, layout, sites: Vec::new(), entries, cut_off: None, agreements: Vec::new(), sloth };
@@ -63,8 +63,7 @@ impl World {
 
     /// An overloaded region: on lane 1, every hold stays open for a thousand records.
     pub fn with_slow_holds() -> Self {
-        let mut world =
-            Self { layout: Layout { shards: 2, lanes: 2, max_entry_bytes: 1000 }, ..Self::new(0, 0) };
+        let mut world = Self { layout: Layout::new(2, 2, 1000), ..Self::new(0, 0) };
         world.add_region();
         for _ in 0..500 {
             (0..20).for_each(|_| world.append(Stream { lane: Lane(1), origin: Origin(0) }));

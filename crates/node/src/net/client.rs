@@ -268,7 +268,7 @@ impl Clients {
         };
         client.owed_bytes.set(client.owed_bytes.get() + charge);
         self.collect(client, CREDIT_BYTES).await;
-        if let Some(refusal) = client.pass.refusal(&request, host.cluster.layout()) {
+        if let Some(refusal) = client.pass.refusal(&request, host.cluster.layout().of(host.origin)) {
             host.metrics.forbidden.inc();
             self.queue(client, &refusal, Outbox::push);
             return Ok(());

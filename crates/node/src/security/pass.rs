@@ -33,10 +33,15 @@ impl Pass {
                 receipt: Receipt::Refused(Refusal::Forbidden),
                 position: Default::default(),
             }),
-            Request::Read(read) => (!self.may_read(read.stream.lane, &read.selection, layout))
-                .then_some(Response::Read { id: read.id, answer: ReadAnswer::Forbidden }),
-            Request::End { id, lane, selection } | Request::Cutoffs { id, lane, selection } => {
+            Request::Read(read) => {
+                (!self.may_read(read.stream.lane, &read.selection, layout.of(read.stream.origin)))
+                    .then_some(Response::Read { id: read.id, answer: ReadAnswer::Forbidden })
+            }
+            Request::End { id, lane, selection } => {
                 (!self.may_read(*lane, selection, layout)).then(|| refused(id))
+            }
+            Request::Cutoffs { id, stream, selection } => {
+                (!self.may_read(stream.lane, selection, layout.of(stream.origin))).then(|| refused(id))
             }
             Request::Fence { id, .. } => self.grants.append.is_empty().then(|| refused(id)),
             Request::Order { id, .. } => (!self.grants.admin).then(|| refused(id)),

@@ -13,8 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sennit_wire::{
-    Cutoffs, Lane, Layout, Origin, Refusal, Retain, Selection, Shard, SharedCutoff, Stamp, Stream, TopicId,
-    Wire,
+    Cutoffs, Lane, MAX_ORIGINS, Origin, Refusal, Retain, Selection, Shard, SharedCutoff, Stamp, Stream,
+    TopicId, Wire,
 };
 
 use super::size::{Place, place_at};
@@ -49,8 +49,9 @@ impl TopicHorizons {
             let place = ages
                 .map_or(Place::default(), |it| place_at(host.origin, it.expired.stamp, &it.expired.links));
             lowest = Some(lowest.map_or(place, |lowest| lowest.lowest(&place)));
-            for number in 0..shards.min(host.layout.lanes.into()) {
-                lanes[usize::from(host.layout.lane_of(topic.shard(number)).0)].topics.push((topic, place));
+            let shards = (0..shards.min(host.layout.lanes.into())).map(|number| topic.shard(number));
+            for lane in shards.flat_map(|shard| lanes_of(host, shard)).collect::<BTreeSet<_>>() {
+                lanes[usize::from(lane.0)].topics.push((topic, place));
             }
         }
         let lowest = lowest?;
@@ -96,7 +97,8 @@ pub(super) fn drop_unused_ages(host: &Host, pen: &mut Pen, used: &BTreeSet<Durat
 
 /// Carries out a client's trim, unless any of it is mistaken. The answer must wait for the draft's commit.
 pub(crate) fn trim_shards(host: &Host, pen: &mut Pen, wanted: &[SharedCutoff]) -> Result<(), Refusal> {
-    check_shards(host.layout, pen.stream.lane, wanted)?;
+    let lane = pen.stream.lane;
+    check_shards(host, lane, wanted)?;
     // A cutoff beyond the end would take entries that have yet to be appended.
     let end = place_at(host.origin, pen.clock.newest(), pen.links());
     if !wanted.iter().all(|it| end.covers(&it.place)) {
@@ -105,6 +107,7 @@ pub(crate) fn trim_shards(host: &Host, pen: &mut Pen, wanted: &[SharedCutoff]) -
     reached!("a lane committed an explicit trim");
     for origin in host.cluster.origins() {
         let shards = wanted.iter().flat_map(|it| it.shards.iter().map(|shard| (*shard, it.place[origin])));
+        let shards = shards.filter(|(shard, _)| host.layout.of(origin).lane_of(*shard) == lane);
         raise_shards(host, pen, origin, shards);
     }
     Ok(())
@@ -125,12 +128,19 @@ pub(super) fn raise_shards(
     }
 }
 
-fn check_shards(layout: Layout, lane: Lane, wanted: &[SharedCutoff]) -> Result<(), Refusal> {
+/// The lanes that have some origin's entries of the shard.
+fn lanes_of(host: &Host, shard: Shard) -> impl Iterator<Item = Lane> {
+    host.cluster.origins().map(move |origin| host.layout.of(origin).lane_of(shard))
+}
+
+/// The shards must be those of one stream. That may be of a region which only the client has heard of yet.
+fn check_shards(host: &Host, lane: Lane, wanted: &[SharedCutoff]) -> Result<(), Refusal> {
     let mut shards: Vec<_> = wanted.iter().flat_map(|it| it.shards.iter().copied()).collect();
     shards.sort_unstable();
-    shards.iter().try_for_each(|shard| layout.check_entry(*shard, &[]))?;
+    shards.iter().try_for_each(|shard| host.layout.check_entry(*shard, &[]))?;
+    let is_on_lane = |origin| shards.iter().all(|shard| host.layout.of(origin).lane_of(*shard) == lane);
     let is_sound =
-        shards.iter().all(|shard| layout.lane_of(*shard) == lane) && Selection::Only(shards).fits(layout);
+        (0..MAX_ORIGINS as u8).map(Origin).any(is_on_lane) && Selection::Only(shards).fits(host.layout);
     if is_sound { Ok(()) } else { Err(Refusal::Malformed) }
 }
 
@@ -139,17 +149,19 @@ fn raise(host: &Host, pen: &mut Pen, origin: Origin, change: Cutoffs) {
 }
 
 /// Where a reader of what is left of the selected shards begins, as far as this node knows.
-pub(crate) fn cutoffs_of(host: &Host, lane: Lane, selection: Selection) -> Vec<SharedCutoff> {
-    let streams = host.cluster.origins().map(|origin| (origin, host.store.cutoffs(Stream { lane, origin })));
-    let streams: Vec<_> = streams.filter(|(_, cutoffs)| cutoffs.version > 0).collect();
+pub(crate) fn cutoffs_of(host: &Host, stream: Stream, selection: Selection) -> Vec<SharedCutoff> {
+    if host.cluster.region(stream.origin).is_none() {
+        return Vec::new();
+    }
+    let cutoffs = host.store.cutoffs(stream);
     let shards = match selection {
-        _ if streams.is_empty() => Vec::new(),
-        Selection::All => host.layout.shards_of(lane).collect(),
+        _ if cutoffs.version == 0 => Vec::new(),
+        Selection::All => host.layout.of(stream.origin).shards_of(stream.lane).collect(),
         Selection::Only(shards) => shards,
     };
     SharedCutoff::group(shards.into_iter().map(|shard| {
         let mut place = Place::default();
-        streams.iter().for_each(|(origin, cutoffs)| place[*origin] = cutoffs.of(shard));
+        place[stream.origin] = cutoffs.of(shard);
         (shard, place)
     }))
 }

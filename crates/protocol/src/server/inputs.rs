@@ -182,12 +182,12 @@ impl Server {
                 });
                 self.replay.read(host, from, principal, *read, is_serving);
             }
-            Request::Cutoffs { id, lane, selection } => {
-                let replica = self.replicas.get(usize::from(lane.0));
+            Request::Cutoffs { id, stream, selection } => {
+                let replica = self.replicas.get(usize::from(stream.lane.0));
                 let response = if !selection.fits(host.layout) {
                     Response::Refused { id, refusal: Refusal::Malformed }
                 } else if replica.is_some_and(|it| it.serves_reads() || it.is_verified(host)) {
-                    Response::Cutoffs { id, cutoffs: cutoffs_of(host, lane, selection) }
+                    Response::Cutoffs { id, cutoffs: cutoffs_of(host, stream, selection) }
                 } else {
                     Response::Read { id: ReadId { cursor: id, serial: 0 }, answer: ReadAnswer::Elsewhere }
                 };

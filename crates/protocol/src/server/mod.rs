@@ -95,7 +95,7 @@ impl Server {
             me: Member { node, run },
             boots: boots.and(run),
             origin,
-            layout: cluster.layout(),
+            layout: cluster.layout().of(origin),
             commit_delays: Default::default(),
             sent_bytes: cluster.layout().all_lanes().map(|_| 0).collect(),
             backlog: Backlog::new(baseline, cluster.regions.len() as u8),

@@ -51,6 +51,7 @@ pub fn cluster(nodes: u16, lanes: u16) -> Cluster {
         id: ClusterId(1),
         shards: 2 * u32::from(lanes),
         lanes,
+        stagger: 0,
         max_entry_bytes: 100,
         authority: None,
         regions,

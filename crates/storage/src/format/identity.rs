@@ -1,12 +1,12 @@
 //! Whose folder this is. It is written in a file of its own, and at the start of every segment.
 
 use bytes::Bytes;
-use sennit_wire::{ClusterId, Decoder, Layout, NodeId, Origin, Wire};
+use sennit_wire::{ClusterId, Decoder, Encoder, Layout, Malformed, NodeId, Origin, Wire};
 
 use super::{MIN_VERSION, VERSION};
 use crate::OpenError;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Identity {
     pub cluster: ClusterId,
     pub node: NodeId,
@@ -33,10 +33,44 @@ impl Identity {
             Err(OpenError::OtherCluster { found: cluster, expected: self.cluster })
         } else if (node, origin) != (self.node, self.origin) {
             Err(OpenError::OtherNode { node, origin })
-        } else if (layout.shards, layout.lanes) != (self.layout.shards, self.layout.lanes) {
-            Err(OpenError::OtherLayout { shards: layout.shards, lanes: layout.lanes })
+        } else if fixed_part(layout) != fixed_part(self.layout) {
+            Err(OpenError::OtherLayout {
+                shards: layout.shards,
+                lanes: layout.lanes,
+                stagger: layout.stagger,
+            })
         } else {
             Ok(Some(version))
         }
+    }
+}
+
+fn fixed_part(layout: Layout) -> (u32, u16, u16) {
+    (layout.shards, layout.lanes, layout.stagger)
+}
+
+/// The stagger comes last, and only if there is one, since version 1 had none.
+impl Wire for Identity {
+    fn encode(&self, out: &mut Encoder) {
+        let Layout { shards, lanes, max_entry_bytes, stagger, .. } = self.layout;
+        self.cluster.encode(out);
+        (self.node, self.origin).encode(out);
+        (shards, lanes).encode(out);
+        max_entry_bytes.encode(out);
+        if stagger != 0 {
+            stagger.encode(out);
+        }
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        let (cluster, (node, origin)) = Wire::decode(input)?;
+        let ((shards, lanes), max_entry_bytes) = Wire::decode(input)?;
+        let stagger = if input.remaining() == 0 { 0 } else { u16::decode(input)? };
+        Ok(Self {
+            cluster,
+            node,
+            origin,
+            layout: Layout { stagger, ..Layout::new(shards, lanes, max_entry_bytes) },
+        })
     }
 }

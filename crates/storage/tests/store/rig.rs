@@ -14,7 +14,7 @@ pub const IDENTITY: Identity = Identity {
     cluster: ClusterId(7),
     node: NodeId(1),
     origin: Origin(0),
-    layout: Layout { shards: 16, lanes: 2, max_entry_bytes: 1 << 20 },
+    layout: Layout::new(16, 2, 1 << 20),
 };
 
 /// Small segments and no cache, so that a short test rolls often and reads from disk. Records stay as they were written.

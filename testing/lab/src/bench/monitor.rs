@@ -96,7 +96,7 @@ impl Monitor {
 
     /// The name of the node that is now the target, if any is.
     pub fn find(&self, run: &Run, target: &Target) -> Option<String> {
-        let (picture, layout) = (self.latest.borrow(), run.cluster.layout());
+        let (picture, layout) = (self.latest.borrow(), run.cluster.layout().of(self.origin));
         let replicas = |lane: Lane| Some(&picture.routes().get(usize::from(lane.0))?.replicas);
         let id = match target {
             Target::Named(name) => return Some(name.clone()),

@@ -13,7 +13,7 @@ const MAX_REGIONS: usize = 8;
 const MAX_NODES: usize = 64;
 
 /// Each pair of proxied nodes takes two ports, and several connections.
-pub const MAX_PROXIED_NODES: usize = 48;
+pub const MAX_PROXIED_NODES: usize = 72;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -97,7 +97,7 @@ impl Plan {
     }
 
     pub fn lane_count(&self) -> u16 {
-        self.lanes.unwrap_or(self.shards.clamp(1, 16) as u16)
+        self.lanes.unwrap_or(sennit_wire::Cluster::default_lanes(self.shards, self.nodes))
     }
 
     pub fn proxies_all(&self) -> bool {

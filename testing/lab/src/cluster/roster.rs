@@ -33,6 +33,7 @@ impl Roster {
             id: ClusterId(fastrand::u64(..)),
             shards: plan.shards,
             lanes: plan.lane_count(),
+            stagger: Cluster::default_stagger(plan.lane_count()),
             max_entry_bytes: Cluster::default_max_entry_bytes(),
             authority: None,
             regions: Vec::new(),

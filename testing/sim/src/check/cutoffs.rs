@@ -35,7 +35,8 @@ pub fn obstacle(world: &World) -> Option<String> {
 }
 
 fn would_serve(world: &World, node: NodeId, entry: &Entry) -> bool {
-    let stream = Stream { lane: world.cluster.layout().lane_of(entry.shard), origin: entry.stamp.origin() };
+    let origin = entry.stamp.origin();
+    let stream = Stream { lane: world.cluster.layout().of(origin).lane_of(entry.shard), origin };
     world.server(node).map(|server| server.store()).is_some_and(|store| {
         store.holds(stream, entry.index..=entry.index) && store.cutoffs(stream).of(entry.shard) < entry.stamp
     })

@@ -267,7 +267,8 @@ impl Kept {
 
     /// Whether the heads of the entry's stream have had clocks that never went back.
     pub fn has_steady_clock(&self, entry: &Entry) -> bool {
-        let stream = Stream { lane: self.layout.lane_of(entry.shard), origin: entry.stamp.origin() };
+        let origin = entry.stamp.origin();
+        let stream = Stream { lane: self.layout.of(origin).lane_of(entry.shard), origin };
         self.streams[&stream].is_sorted_by_key(|it| it.record.summary().wall_ms)
     }
 

@@ -58,7 +58,8 @@ impl Merge {
             (tuning.reader_bytes / groups.len() / usize::from(origins)).min(PAGES_AHEAD * tuning.page_bytes);
         let streams = (0..origins).map(Origin).flat_map(|origin| groups.iter().map(move |it| (origin, it)));
         let cursors = streams.map(|(origin, Group { lane, selection, start })| {
-            Cursor::new(desk, Stream { lane: *lane, origin }, selection.clone(), start[origin], limit_bytes)
+            let stream = desk.view.layout.stream_of(*lane, origin);
+            Cursor::new(desk, stream, selection.clone(), start[origin], limit_bytes)
         });
         let (local, remote) = cursors.partition(|cursor| cursor.stream.origin == here);
         let lane = groups[desk.view.random.usize(..groups.len())].lane;

@@ -15,7 +15,7 @@ use crate::machine::view::View;
 #[derive(Clone)]
 pub struct Scope(pub Vec<ShardSet>);
 
-/// Some shards of one lane, and the place that they all start from.
+/// Some shards of one of this region's lanes, and the place that they all start from.
 pub struct Group {
     pub lane: Lane,
     pub selection: Selection,

@@ -166,7 +166,7 @@ impl TimeSearch {
         let (start, mut streams) = (place_of(end, desk.view.origin), Vec::new());
         for (origin, _) in start.iter() {
             for (lane, selection) in lanes {
-                let probe = Probe::new(desk, Stream { lane: *lane, origin });
+                let probe = Probe::new(desk, desk.view.layout.stream_of(*lane, origin));
                 streams.push(Bisection { probe, selection: selection.clone(), low: 0, high: Index::MAX });
             }
         }
