@@ -183,10 +183,26 @@ impl Catalog {
             let table = Table::Draft(Arc::new(Draft { rows: vec![row], last: *summary }));
             let (first, is_bundle) = (record.first_index(), record.is_bundle());
             segment.extents.push(Extent { stream, first, last: index, is_bundle, bytes, table });
-            let piece = Piece { first, last: index, extent, bound: Bound::new(summary), bytes };
+            let piece =
+                Piece { first, last: index, extent, bound: Bound::new(summary), bytes, is_estimate: false };
             history.insert(piece.part(first.max(trim.index() + 1).min(index), index));
+            [first - 1, index + 1].into_iter().for_each(|neighbour| self.measure(stream, neighbour));
         }
         record
+    }
+
+    /// Replaces the estimated size of the piece that has this record, if its rows are in memory. A split leaves
+    /// its large records in such pieces, between the bundles of its small ones.
+    fn measure(&mut self, stream: Stream, index: Index) {
+        let history = &mut self.streams.entry(stream).or_default().history;
+        let Some(piece) = history.piece_at(index).filter(|piece| piece.is_estimate) else { return };
+        let extent = &self.segments[&piece.extent.segment].extents[piece.extent.number];
+        if let (Table::Draft(draft), false) = (&extent.table, extent.is_bundle) {
+            let rows =
+                &draft.rows[(piece.first - extent.first) as usize..=(piece.last - extent.first) as usize];
+            let bytes = rows.iter().map(|row| u64::from(row.spot.body_bytes)).sum();
+            history.insert(Piece { bytes, is_estimate: false, ..piece.clone() });
+        }
     }
 
     /// Indexes a second copy of a record, which yields to any release of the first.
@@ -205,7 +221,14 @@ impl Catalog {
             let extent = ExtentId { segment: id.number, number };
             segment.note_entries(stream, &listing.last);
             let bound = Bound::new(&listing.last);
-            self.stream(stream).history.insert(Piece { first, last, extent, bound, bytes });
+            self.stream(stream).history.insert(Piece {
+                first,
+                last,
+                extent,
+                bound,
+                bytes,
+                is_estimate: false,
+            });
         }
         self.segments.insert(id.number, segment);
     }
@@ -222,7 +245,7 @@ impl Catalog {
             self.invalidate_live_bytes(stream, first..=last);
             let (extent, bound) = (ExtentId { segment: id.number, number }, Bound::new(summary));
             let StreamLog { history, trim, released, .. } = self.stream(stream);
-            let whole = Piece { first, last, extent, bound, bytes };
+            let whole = Piece { first, last, extent, bound, bytes, is_estimate: false };
             for kept in released.gaps(first.max(trim.index() + 1)..=last) {
                 history.insert(whole.part(*kept.start(), *kept.end()));
             }
@@ -240,8 +263,8 @@ impl Catalog {
             let gaps: Vec<_> =
                 log.history.gaps(extent.first.max(log.trim.index() + 1)..=extent.last).collect();
             let (&Extent { first, last, bytes, .. }, bound) = (extent, Bound::new(&draft.last));
-            let whole =
-                Piece { first, last, extent: ExtentId { segment: segment.id.number, number }, bound, bytes };
+            let id = ExtentId { segment: segment.id.number, number };
+            let whole = Piece { first, last, extent: id, bound, bytes, is_estimate: false };
             gaps.into_iter().for_each(|gap| log.history.insert(whole.part(*gap.start(), *gap.end())));
             log.carve_released(first..=last);
         }

@@ -25,8 +25,10 @@ pub struct Piece {
     pub extent: ExtentId,
     /// The *extent's* last record, which lies beyond a piece whose end was carved away.
     pub bound: Bound,
-    /// The size of its records. Of an extent that was carved, it is in proportion to their number.
+    /// The size of its records.
     pub bytes: u64,
+    /// It was carved from a larger piece, and took a share of that one's size by its number of records.
+    pub is_estimate: bool,
 }
 
 impl Piece {
@@ -35,11 +37,17 @@ impl Piece {
         self.last != self.bound.position.index
     }
 
+    /// What its records are sure to take. Retention must never count more than there is.
+    pub fn min_bytes(&self) -> u64 {
+        if self.is_estimate { 0 } else { self.bytes }
+    }
+
     /// The part of it from `first` to `last`.
     pub fn part(&self, first: Index, last: Index) -> Self {
         let bytes =
             u128::from(self.bytes) * u128::from(last - first + 1) / u128::from(self.last - self.first + 1);
-        Self { first, last, bytes: bytes as u64, ..self.clone() }
+        let is_estimate = self.is_estimate || (first, last) != (self.first, self.last);
+        Self { first, last, bytes: bytes as u64, is_estimate, ..self.clone() }
     }
 }
 
@@ -78,6 +86,7 @@ pub struct History {
     /// The records that they cover.
     held: RangeSet,
     bytes: u64,
+    min_bytes: u64,
 }
 
 impl History {
@@ -92,6 +101,10 @@ impl History {
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    pub fn min_bytes(&self) -> u64 {
+        self.min_bytes
     }
 
     pub fn last(&self) -> Index {
@@ -128,6 +141,7 @@ impl History {
         self.carve(piece.first..=piece.last);
         self.held.insert(piece.first..=piece.last);
         self.bytes += piece.bytes;
+        self.min_bytes += piece.min_bytes();
         self.pieces.insert(self.slot(piece.first), piece);
     }
 
@@ -140,6 +154,7 @@ impl History {
         self.pieces[slot].bytes += bytes;
         self.held.insert(index..=index);
         self.bytes += bytes;
+        self.min_bytes += if self.pieces[slot].is_estimate { 0 } else { bytes };
     }
 
     /// Makes a gap.
@@ -150,6 +165,7 @@ impl History {
         while self.pieces.get(slot).is_some_and(|piece| piece.first <= last) {
             let piece = self.pieces.remove(slot).expect("it was just looked at");
             self.bytes -= piece.bytes;
+            self.min_bytes -= piece.min_bytes();
             let before = (piece.first < first).then(|| piece.part(piece.first, first - 1));
             let after = (piece.last > last).then(|| piece.part(last + 1, piece.last));
             for part in before.into_iter().chain(after) {

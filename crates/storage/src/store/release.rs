@@ -44,7 +44,7 @@ impl HeldRange {
 
 impl From<&Piece> for HeldRange {
     fn from(piece: &Piece) -> Self {
-        Self { first: piece.first, last: piece.last, bytes: piece.bytes, end: piece.bound.summary() }
+        Self { first: piece.first, last: piece.last, bytes: piece.min_bytes(), end: piece.bound.summary() }
     }
 }
 
@@ -68,7 +68,7 @@ impl Store {
         })
     }
 
-    /// Each extent that has some of these records, as far as it is still read from.
+    /// Each extent that has some of these records, as far as it is still read from. No size is too high.
     pub fn pieces(&self, stream: Stream, range: RangeInclusive<Index>) -> impl Iterator<Item = HeldRange> {
         self.log(stream).history.overlapping(range).map(HeldRange::from)
     }

@@ -80,6 +80,14 @@ impl Store {
     pub fn apply_trim(&mut self, stream: Stream, trim: &Trim) {
         let (log, is_local) = (self.log(stream), stream.origin == self.identity.origin);
         let index = if is_local { trim.index().min(log.tip.index()) } else { trim.index() };
+        // A torn write can leave records beyond a local tip, and those go all the same.
+        if index < trim.index() && log.history.held().overlaps(index + 1..=trim.index()) {
+            reached!("a trim dropped records beyond a local tip");
+            self.catalog.invalidate_live_bytes(stream, index + 1..=trim.index());
+            self.catalog.stream(stream).history.carve(index + 1..=trim.index());
+            self.upkeep.due = true;
+        }
+        let log = self.log(stream);
         if index <= log.trim.index() {
             return;
         }
@@ -135,7 +143,7 @@ impl Store {
             merged.take_while(|piece| piece.end.clock <= through)
         };
         let mut newer_bytes = match log.tip.summary.clock <= through {
-            true => log.history.bytes() + elsewhere.iter().map(|it| it.bytes).sum::<u64>(),
+            true => log.history.min_bytes() + elsewhere.iter().map(|it| it.bytes).sum::<u64>(),
             false => pieces().map(|piece| piece.bytes).sum(),
         };
         let sample = |piece: HeldRange| {

@@ -159,3 +159,44 @@ fn a_read_that_races_with_a_deletion_is_not_damage() {
     let answered = rig.store.handle_done(read.run(&rig.disk, &mut Scratch::default())).unwrap();
     assert_eq!((answered.unwrap().1, rig.store.report().damage_found), (Answer::Trimmed, 0));
 }
+
+#[test]
+fn a_trim_drops_records_that_damage_left_beyond_the_tip() {
+    let (mut whole, mut rig) = (Rig::new(small()), Rig::new(Options::default()));
+    whole.fill(LOCAL, 1..=300);
+    rig.fill(LOCAL, 1..=20);
+    rig.spoil_entry(8);
+    let mut rig = rig.restart();
+    rig.store.apply_trim(LOCAL, &whole.survey(LOCAL, through(200)).unwrap());
+    assert_eq!((rig.store.first_held(LOCAL), rig.store.held_bytes(LOCAL)), (None, 0));
+}
+
+/// Checks that no sample counts more than `records` have from its own on, and returns the largest.
+fn largest_sample(rig: &Rig, records: &[Record]) -> u64 {
+    let samples = rig.store.sample_sizes(REMOTE, Stamp::MAX, &[]);
+    for sample in &samples {
+        let later = records.iter().filter(|record| record.summary().clock >= sample.clock);
+        let bytes = later.map(|record| record.bytes().len() as u64).sum();
+        assert!(sample.bytes <= bytes, "{sample:?} counts more than {bytes}");
+    }
+    samples.iter().map(|sample| sample.bytes).max().unwrap()
+}
+
+#[test]
+fn what_is_left_of_an_extent_or_a_bundle_never_counts_for_more_than_its_size() {
+    let length = |index| if (21..=30).contains(&index) { 4000 } else { 10 };
+    let records: Vec<_> = (1..=60).map(|index| build(header(REMOTE, index), &[0], length(index))).collect();
+    for is_bundle in [false, true] {
+        let mut rig = Rig::new(Options { segment_bytes: 1 << 20, ..compacting() });
+        rig.store.add(records[0].clone());
+        rig.roll();
+        let rest = if is_bundle { vec![Record::join(&records[1..])] } else { records[1..].to_vec() };
+        rest.into_iter().for_each(|record| rig.store.add(record));
+        rig.store.repack(Record::join(&records[20..30]));
+        rig.settle();
+        assert!(largest_sample(&rig, &records) > 40_000);
+        (0..60).for_each(|_| rig.pass(1000));
+        assert!(!rig.files(".pack").is_empty());
+        largest_sample(&rig, &records);
+    }
+}

@@ -28,6 +28,7 @@ pub struct PackWriter {
     listings: Vec<PackListing>,
     /// The extent in hand: its records, its finished blocks and their shards, and the rows of its next block.
     held: Option<(Record, RangeInclusive<Index>)>,
+    held_bytes: usize,
     table: PackTable,
     shards: BTreeMap<Shard, PackedShard>,
     rows: Vec<Record>,
@@ -49,6 +50,7 @@ impl PackWriter {
             out: Output { offset: 0, bytes: vec![0; POINTER_BYTES] },
             listings: Vec::new(),
             held: None,
+            held_bytes: 0,
             table: PackTable::default(),
             shards: BTreeMap::new(),
             rows: Vec::new(),
@@ -77,6 +79,7 @@ impl PackWriter {
             *so_far.start()
         });
         self.held = Some((row.clone(), first..=*held.end()));
+        self.held_bytes += bytes_within(&row, held);
         self.rows_bytes += row.bytes().len();
         self.rows.push(row);
     }
@@ -127,7 +130,7 @@ impl PackWriter {
             first: *held.start(),
             last: *held.end(),
             summary: *last.summary(),
-            bytes: self.extent_bytes() as u32,
+            bytes: mem::take(&mut self.held_bytes) as u32,
             table: self.out.put(&mem::take(&mut self.table).to_bytes()),
         });
     }
@@ -156,6 +159,12 @@ impl PackWriter {
         let pointers = [(0, pointer(first)), (self.out.end(), pointer(second))];
         Ending { directory, body: self.take_output(), pointers }
     }
+}
+
+/// The size of these records of a row. A bundle's others are listed in another extent, and must not count twice.
+fn bytes_within(row: &Record, held: RangeInclusive<Index>) -> usize {
+    let bytes_from = |index| if index > row.index() { 0 } else { row.entries_from(index).bytes().len() };
+    bytes_from(*held.start()).saturating_sub(bytes_from(held.end() + 1))
 }
 
 fn pointer(directory: Chunk) -> Vec<u8> {
