@@ -9,7 +9,7 @@ A reader's place is one stamp for each origin. Each new start only has to work t
 |---|---|---|
 | A stamp | The entry's links give the other origins' places. | One read |
 | A time | Each stream is bisected by its records' times, and then read until nothing lower can come. | About 30 round trips, for all streams at once |
-| The last N | Any local record is a place in the region's order. Step back through one lane's, twice as far each time, and count with a real reader. | Reading up to twice the stretch that holds them |
+| The last N | Any local record is a place in the region's order. Step back through one lane's, 2 to 16 times as far each time by how many are still wanted, and count with a real reader. | Reading about twice the stretch that holds them |
 
 ## Choices
 

@@ -143,6 +143,10 @@ pub enum BadConditions {
     OtherCluster,
     #[error("entry {0} is from another region, and guards count only this region's entries")]
     OtherRegion(Stamp),
+    #[error(
+        "the bookmark is from a history that this region lost when it was restored; read again from the start"
+    )]
+    OtherHistory,
 }
 
 impl Refused {

@@ -78,6 +78,10 @@ impl ReadSlots {
         shares.admits(*next, capacity).then_some(*next)
     }
 
+    pub fn has_queue(&self, class: Class) -> bool {
+        !self.pools[class as usize].queued.is_empty()
+    }
+
     pub fn can_dequeue(&self, class: Class) -> bool {
         self.next_principal(class).is_some()
     }

@@ -4,7 +4,7 @@
 //! | A read that | Gets its next page |
 //! |---|---|
 //! | is new, and finds it in memory | at once |
-//! | has reached the end before (class 3) | in its connection's [turn](turns) |
+//! | has reached the end before, or is near it (class 3) | in its connection's [turn](turns) |
 //! | is further behind, and so a replay (class 4) | when the [scheduler](crate::scheduler) allows |
 
 mod queue;
@@ -60,7 +60,7 @@ impl Replay {
             Some(held) if held.is_renewed_by(&read) => {
                 let is_crowded = queue.count_renewal(key);
                 queue.update(host, &mut self.turns, key, |held, host| {
-                    held.renew(host.now, &read, is_crowded);
+                    held.renew(host, &read, is_crowded);
                     true
                 });
             }

@@ -146,6 +146,17 @@ pub enum ReadAnswer {
     Damaged(Damage),
     /// This node does not have those records, and these nodes do.
     HeldBy(Vec<NodeId>),
+    /// The next page is large, or follows large ones. It is on its way, so to ask again would only fill the link.
+    Delayed,
+    /// The read waits behind others for this node's disk.
+    Queued,
+}
+
+impl ReadAnswer {
+    /// Whether it only says that the next page will be late. It may overtake pages.
+    pub fn is_warning(&self) -> bool {
+        matches!(self, Self::Delayed | Self::Queued)
+    }
 }
 
 /// Consecutive records that every node which might hold them has said that it lacks.

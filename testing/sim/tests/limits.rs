@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sennit::{Start, Until};
 use sennit_sim::{AppendId, CpuCost, Limits, Party, SessionId, Shape, World};
-use sennit_wire::{Lane, Origin};
+use sennit_wire::{Lane, Origin, ReadAnswer, Response};
 
 const EAST: Origin = Origin(0);
 const FAR: Origin = Origin(1);
@@ -258,4 +258,25 @@ fn a_reader_on_a_slow_link_is_not_sent_its_backlog_again_and_again() {
     let (delivered, sent_mb) = (world.reading(reader).delivered.len(), (sent_bytes(&world) - before) / MB);
     assert!(delivered == ENTRIES as usize && sent_mb < 60, "{delivered} entries for {sent_mb} MB");
     world.finish();
+}
+
+#[test]
+fn a_page_that_is_slow_to_cross_is_not_asked_for_again() {
+    let limits = Limits { connection_bytes_per_s: Some(MB / 4), ..Limits::default() };
+    let mut shape = Shape { limits, ..Shape::of(&[3], 1, 1) };
+    shape.client.resend_after = Duration::from_millis(20);
+    let mut world = World::healthy(shape);
+    let session = world.new_session(EAST);
+    let appends = [(); 8].map(|()| {
+        let append = world.append_sized(session, &[0], 100_000);
+        world.await_append(append).unwrap();
+        append
+    });
+    let is_large = |answer: &ReadAnswer| matches!(answer, ReadAnswer::Page(page) if page.bytes() > 100_000);
+    let pages = world.count_messages(
+        move |it| matches!(it.response(), Some(Response::Read { answer, .. }) if is_large(answer)),
+    );
+    assert_eq!(world.replay(EAST, &[0]), appends);
+    world.run_for(Duration::from_secs(5));
+    assert!(pages.count() <= appends.len(), "{} pages", pages.count());
 }

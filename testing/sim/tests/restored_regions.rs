@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use sennit::machine::{Start, Until};
-use sennit::{AppendError, ContextError, Outage, ReadError, Refused, Unknown};
+use sennit::{AppendError, BadConditions, Conditions, ContextError, Outage, ReadError, Refused, Unknown};
 use sennit_protocol::messages::ShippingMessage;
 use sennit_sim::{AppendId, Keepsake, Party, SessionId, Shape, World};
 use sennit_wire::{Lane, NodeId, Order, Origin, Report};
@@ -511,4 +511,27 @@ fn survivors_agree_if_a_region_dies_before_all_of_its_lanes_have_shipped_since_a
         world.run_for(2 * AMPLE);
         assert_eq!(visible(&mut world, CENTRAL), [first, deposit, spend]);
     }
+}
+
+#[test]
+fn a_guard_counts_only_from_a_bookmark_of_the_regions_history() {
+    let (mut world, _) = three_regions();
+    let tagged = || Conditions::new().tag("account");
+    let kept = bookmark_at_end(&mut world, EAST).bookmark();
+    let backups = world.back_up_region(EAST);
+    outgrow(&mut world, EAST);
+    let lost = bookmark_at_end(&mut world, EAST).bookmark();
+    [CENTRAL, FAR].into_iter().for_each(|other| cut(&mut world, EAST, other));
+    world.roll_back(&backups);
+    world.run_for(AMPLE);
+
+    // This gets a lower stamp than the lost bookmark's.
+    let session = world.new_session(EAST);
+    let withdrawal = world.append_if(session, None, &[0], tagged().unless_changed(&kept));
+    world.await_append(withdrawal).unwrap();
+    (0..2).for_each(|_| drop(outgrow(&mut world, EAST)));
+    let overdraft = world.append_if(session, None, &[0], tagged().unless_changed(&lost));
+    let refused = Refused::BadConditions(BadConditions::OtherHistory);
+    assert_eq!(world.await_append(overdraft), Err(AppendError::Refused(refused)));
+    append(&mut world, session, 0);
 }

@@ -169,6 +169,8 @@ fn responses(samples: &mut Samples) {
         trimmed,
         ReadAnswer::Elsewhere,
         ReadAnswer::HeldBy(vec![NodeId(3)]),
+        ReadAnswer::Delayed,
+        ReadAnswer::Queued,
         ReadAnswer::Forbidden,
         ReadAnswer::RolledBack,
     ];

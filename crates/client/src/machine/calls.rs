@@ -54,6 +54,8 @@ struct Call {
     sent_to: Option<NodeId>,
     sends: u32,
     due: Time,
+    /// For a read whose next page is [delayed](ReadAnswer::Delayed): it is not repeated before this, however often it is renewed.
+    patient_until: Time,
     /// For a read: which replica to try, counted from the one that it prefers.
     turn: usize,
     /// It prefers the gateway, which is the first to have what is new, until a replica says that it is crowded.
@@ -108,6 +110,8 @@ impl Call {
             read.id.serial = self.flow.serial;
             if read.need == Stamp::MAX {
                 self.due = now + WAITING_READ_TIMEOUT;
+            } else if holder == Some(node) {
+                self.due = self.due.max(self.patient_until);
             }
         }
         view.outbox.push_back((node, request.clone()));
@@ -168,6 +172,7 @@ impl Calls {
             sent_to,
             sends: 0,
             due,
+            patient_until: Time::default(),
             turn: 0,
             is_spread: false,
             holders: Vec::new(),
@@ -243,7 +248,7 @@ impl Calls {
                 call.send(now, view);
                 self.next_due = self.next_due.min(call.due);
             }
-            Heard::Taken => (call.request, call.due) = (None, Time::NEVER),
+            Heard::Taken => (call.request, call.due, call.patient_until) = (None, Time::NEVER, now),
         }
         if let Some((_, ReadAnswer::Page(page))) = call.flow.answers.back() {
             if let Target::Replica(lane) = call.target
@@ -258,14 +263,42 @@ impl Calls {
             if page.is_crowded
                 && !std::mem::replace(&mut call.is_spread, true)
                 && let Target::Replica(lane) = call.target
-                && view.replicas(lane).get(call.mailbox.choose(view.replicas(lane))) != Some(&from)
             {
-                call.flow.is_open = false;
-                view.outbox.push_back((from, Request::Cancel { cursor: id.cursor, lane }));
+                call.turn = 0;
+                if view.replicas(lane).get(call.mailbox.choose(view.replicas(lane))) != Some(&from) {
+                    call.flow.is_open = false;
+                    view.outbox.push_back((from, Request::Cancel { cursor: id.cursor, lane }));
+                }
             }
         }
         let mailbox = call.mailbox;
         self.wake(mailbox, view);
+    }
+
+    /// A node has taken a read on, and says that its next page will be late.
+    pub fn wait_longer(&mut self, now: Time, id: ReadId) {
+        let call = self.calls.get_mut(&CallId(id.cursor));
+        if let Some(call) = call.filter(|call| call.flow.is_wanted(id.serial)) {
+            call.patient_until = now + WAITING_READ_TIMEOUT;
+            call.due = call.due.max(call.patient_until);
+        }
+    }
+
+    /// A replica's disk has a queue. A reader's cursors then share out the replicas among them, and each waits at its own.
+    pub fn spread_or_wait(&mut self, now: Time, id: ReadId, view: &mut View) {
+        let call = self.calls.get_mut(&CallId(id.cursor)).filter(|call| call.flow.serial == id.serial);
+        if let Some(call) = call.filter(|call| {
+            call.request.is_some() && call.turn == 0 && !call.is_spread && call.holders.is_empty()
+        }) && let (Target::Replica(lane), Some(node)) = (call.target, call.sent_to)
+            && let turn @ 1.. = id.cursor as usize % view.replicas(lane).len().max(1)
+        {
+            view.outbox.push_back((node, Request::Cancel { cursor: id.cursor, lane }));
+            call.turn = turn;
+            call.send(now, view);
+            self.next_due = self.next_due.min(call.due);
+        } else {
+            self.wait_longer(now, id);
+        }
     }
 
     /// The node has turned a read away, and may have named the nodes that hold its records.

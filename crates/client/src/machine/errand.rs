@@ -155,7 +155,7 @@ impl Desk<'_> {
         self.calls.ask(self.now, cursor, self.view, |id| Request::Read(Box::new(build(id))));
     }
 
-    /// Never [`ReadAnswer::Elsewhere`] or [`ReadAnswer::HeldBy`], which the client deals with.
+    /// Never an answer that sends the read elsewhere or has it wait, which the client deals with.
     pub(super) fn take_read(&mut self, cursor: CallId) -> Option<ReadAnswer> {
         self.calls.take_read(cursor).map(|(_, answer)| answer)
     }

@@ -41,9 +41,14 @@ impl Flow {
         renews
     }
 
+    /// Whether a read with this serial sought what is still sought.
+    pub fn is_wanted(&self, serial: u64) -> bool {
+        serial >= self.first_serial
+    }
+
     /// `is_waiting` says whether the last read is still without an answer.
     pub fn hear(&mut self, from: NodeId, serial: u64, answer: ReadAnswer, is_waiting: bool) -> Heard {
-        if serial < self.first_serial || !is_waiting && !self.is_open {
+        if !self.is_wanted(serial) || !is_waiting && !self.is_open {
             return Heard::Stale;
         }
         let is_current = serial == self.serial;

@@ -3,11 +3,20 @@
 //! A region that is restored from a backup forms a new controller. So whenever the routes come from
 //! another incarnation, the client sends no append and opens no reader until a replica has confirmed
 //! the newest record that it had seen. That takes one round trip.
+//!
+//! A guard's bookmark from another incarnation is confirmed in the same way, and holds up only conditional appends.
+//! A stamp of a lost history may lie above entries of the new one, which the guard would then pass over.
+
+use std::collections::BTreeMap;
 
 use sennit_wire::{Anchor, Outage, Refusal, Selection, Stamp, Time};
 
 use super::calls::{CallId, Mailbox};
+use super::view::View;
 use super::{Client, Desk};
+
+/// How many answers about guards' anchors are kept.
+const MAX_GUARD_ANCHORS: usize = 1024;
 
 /// Asks whether the region's history has diverged from an anchor's.
 ///
@@ -43,6 +52,10 @@ pub struct History {
     /// The newest local stamp that has an anchor, and that anchor.
     newest: (Stamp, Anchor),
     state: State,
+    /// The anchors of guards' bookmarks that have been asked about under this incarnation.
+    guards: BTreeMap<Anchor, State>,
+    /// Those that have yet to be.
+    unasked: Vec<(Stamp, Anchor)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -70,31 +83,81 @@ impl History {
     }
 }
 
+impl View {
+    /// Whether the region has the history that a local stamp is from. None has that asked, unless it has been.
+    pub(super) fn has_history_of(&mut self, stamp: Stamp, anchor: Anchor) -> Option<bool> {
+        match self.history.guards.get(&anchor) {
+            _ if anchor.position.generation.incarnation() == self.routes.version.0 => Some(true),
+            _ if anchor.lane > self.layout.epoch_lane() || stamp.origin() != self.origin => Some(false),
+            Some(State::Verified) => Some(true),
+            Some(State::RolledBack) => Some(false),
+            Some(State::Verifying(..)) => None,
+            None => {
+                self.history.unasked.push((stamp, anchor));
+                None
+            }
+        }
+    }
+}
+
 impl Client {
+    /// Asks about the anchors that conditional appends are waiting for.
+    pub(super) fn verify_guards(&mut self, now: Time) {
+        while let Some((stamp, anchor)) = self.view.history.unasked.pop() {
+            let guards = &mut self.view.history.guards;
+            if guards.len() >= MAX_GUARD_ANCHORS {
+                guards.retain(|_, state| matches!(state, State::Verifying(..)));
+            }
+            if !guards.contains_key(&anchor) {
+                let state = self.begin_verification(now, stamp, anchor);
+                self.view.history.guards.insert(anchor, state);
+            }
+        }
+    }
+
+    fn begin_verification(&mut self, now: Time, stamp: Stamp, anchor: Anchor) -> State {
+        let mailbox = self.calls.open();
+        State::Verifying(mailbox, Verification::begin(&mut self.desk(mailbox, now), stamp, anchor))
+    }
+
+    fn poll_verification(&mut self, now: Time, state: State) -> State {
+        let State::Verifying(mailbox, mut verification) = state else { return state };
+        let Some(answer) = verification.poll(&mut self.desk(mailbox, now)) else {
+            return State::Verifying(mailbox, verification);
+        };
+        self.close(mailbox);
+        if answer == Ok(true) { State::RolledBack } else { State::Verified }
+    }
+
     /// The routes have come from another incarnation of the controller.
     pub(super) fn verify_history(&mut self, now: Time) {
-        let History { newest: (stamp, anchor), state } = self.view.history;
+        for state in std::mem::take(&mut self.view.history.guards).into_values() {
+            if let State::Verifying(mailbox, _) = state {
+                self.close(mailbox);
+            }
+        }
+        let History { newest: (stamp, anchor), state, .. } = self.view.history;
         match state {
             _ if stamp == Stamp::ZERO || !self.view.tuning.stops_on_rollback => return,
             State::RolledBack => return,
             State::Verifying(mailbox, _) => self.close(mailbox),
             State::Verified => {}
         }
-        let mailbox = self.calls.open();
-        let verification = Verification::begin(&mut self.desk(mailbox, now), stamp, anchor);
-        self.view.history.state = State::Verifying(mailbox, verification);
+        self.view.history.state = self.begin_verification(now, stamp, anchor);
     }
 
-    /// A call has been answered, which may be one of the verification's.
+    /// A call has been answered, which may be one of a verification's.
     pub(super) fn handle_verified(&mut self, now: Time) {
-        let State::Verifying(mailbox, mut verification) = self.view.history.state else { return };
-        let Some(answer) = verification.poll(&mut self.desk(mailbox, now)) else {
-            self.view.history.state = State::Verifying(mailbox, verification);
-            return;
-        };
-        self.close(mailbox);
-        self.view.history.state = if answer == Ok(true) { State::RolledBack } else { State::Verified };
-        self.update_outage(now);
-        self.wake_everything(now);
+        let (mut own, mut guards) = (self.view.history.state, std::mem::take(&mut self.view.history.guards));
+        let mut has_ended = false;
+        for state in guards.values_mut().chain([&mut own]).filter(|it| matches!(it, State::Verifying(..))) {
+            *state = self.poll_verification(now, *state);
+            has_ended |= !matches!(state, State::Verifying(..));
+        }
+        (self.view.history.state, self.view.history.guards) = (own, guards);
+        if has_ended {
+            self.update_outage(now);
+            self.wake_everything(now);
+        }
     }
 }

@@ -122,6 +122,8 @@ impl Client {
             Response::Read { id, answer: ReadAnswer::HeldBy(nodes) } => {
                 self.calls.look_elsewhere(now, id, Some(nodes), view)
             }
+            Response::Read { id, answer: ReadAnswer::Delayed } => self.calls.wait_longer(now, id),
+            Response::Read { id, answer: ReadAnswer::Queued } => self.calls.spread_or_wait(now, id, view),
             Response::Read { id, answer } => self.calls.answer_read(now, from, id, answer, view),
             Response::Fenced { id, .. }
             | Response::Report { id, .. }
@@ -188,6 +190,7 @@ impl Client {
     pub fn advance(&mut self, now: Time) {
         self.view.ping(now);
         self.appends.advance(now, &mut self.view);
+        self.verify_guards(now);
         self.calls.advance(now, &mut self.view);
     }
 

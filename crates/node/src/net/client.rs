@@ -141,7 +141,7 @@ impl Clients {
             self.answered.borrow_mut().push(client.clone());
         }
         // A client that replays must not wait behind its own pages for its acknowledgements.
-        let is_bulk = matches!(response, Response::Read { .. });
+        let is_bulk = matches!(&response, Response::Read { answer, .. } if !answer.is_warning());
         self.queue(client, &response, if is_bulk { Outbox::push_bulk_quietly } else { Outbox::push_quietly });
     }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{
-    Epoch, Index, Page, Principal, Read, ReadAnswer, Selection, Shard, Stamp, Stream, Summary, Time, runs,
-    runs_with_tombstones,
+    Epoch, Index, Page, Principal, Read, ReadAnswer, Seek, Selection, Shard, Stamp, Stream, Summary, Time,
+    runs, runs_with_tombstones,
 };
 
 use super::searches::{Search, Searches};
@@ -30,6 +30,12 @@ const MAX_WINDOW_BYTES: u32 = 8 << 20;
 /// A replay's page is a few milliseconds' worth at the scheduler's rate: long enough for a disk to fill.
 const REPLAY_PAGE_QUANTA: u64 = 4;
 const MIN_REPLAY_PAGE_BYTES: u64 = 32 << 10;
+
+/// A reader is told before it is sent more than this, which a slow link may take longer to carry than the reader waits.
+const MAX_PROMPT_BYTES: usize = 16 << 10;
+
+/// A read with no more of its stream left than this is as good as a tail, and must not queue behind long replays.
+const MAX_TAIL_BYTES: u64 = 256 << 10;
 
 const MAX_FEW_SHARDS: usize = 64;
 
@@ -69,6 +75,8 @@ pub(super) struct Subscription {
     pub was_renewed: bool,
     /// It has been sent a page since then.
     is_answered: bool,
+    /// It has been told since then that its next page will be late.
+    is_warned: bool,
     /// Its `need` may be met already, so it is to be tried even if the stream has not grown.
     is_untried: bool,
     /// It is no tail, and needs the disk or more than one page, so the scheduler paces it.
@@ -95,6 +103,7 @@ impl Subscription {
             renewed: now,
             was_renewed: false,
             is_answered: false,
+            is_warned: false,
             is_untried: true,
             is_replay: false,
             is_crowded: false,
@@ -134,12 +143,18 @@ impl Subscription {
         self.read.id == read.id && read.seek.from <= self.next
     }
 
-    pub fn renew(&mut self, now: Time, renewal: &Read, is_crowded: bool) {
+    pub fn renew(&mut self, host: &mut Host, renewal: &Read, is_crowded: bool) {
         self.unconfirmed.retain(|(next, _)| *next > renewal.seek.from);
         (self.read.need, self.read.window_bytes) = (renewal.need, renewal.window_bytes);
         self.read.is_tailing = renewal.is_tailing;
         self.is_replay &= !renewal.is_tailing;
-        (self.renewed, self.is_answered, self.is_crowded) = (now, false, is_crowded);
+        (self.renewed, self.is_answered, self.is_crowded) = (host.now, false, is_crowded);
+        self.is_warned = false;
+        if self.unconfirmed_bytes() > MAX_PROMPT_BYTES {
+            self.warn(host, ReadAnswer::Delayed);
+        } else if matches!(self.wait, Wait::Slot(_)) {
+            self.warn(host, ReadAnswer::Queued);
+        }
         if renewal.need != Stamp::MAX {
             (self.is_untried, self.quiet_through) = (true, None);
         }
@@ -153,10 +168,21 @@ impl Subscription {
         }
     }
 
+    /// A reader that has a `need` asks another replica if it hears nothing for a moment. Any other waits anyway.
+    fn warn(&mut self, host: &mut Host, warning: ReadAnswer) {
+        if self.read.need != Stamp::MAX && !self.is_answered && !std::mem::replace(&mut self.is_warned, true)
+        {
+            answer(host, self.from, self.read.id, warning);
+        }
+    }
+
+    fn unconfirmed_bytes(&self) -> usize {
+        self.unconfirmed.iter().map(|(_, bytes)| bytes).sum()
+    }
+
     pub fn has_room(&self) -> bool {
-        let bytes: usize = self.unconfirmed.iter().map(|(_, bytes)| bytes).sum();
         let has_room = self.unconfirmed.len() < Read::WINDOW_PAGES
-            && bytes < self.read.window_bytes.min(MAX_WINDOW_BYTES) as usize;
+            && self.unconfirmed_bytes() < self.read.window_bytes.min(MAX_WINDOW_BYTES) as usize;
         self.unconfirmed.is_empty() || has_room
     }
 
@@ -190,6 +216,9 @@ impl Subscription {
     }
 
     fn await_slot(&mut self, host: &mut Host) {
+        if host.read_slots.has_queue(self.class()) {
+            self.warn(host, ReadAnswer::Queued);
+        }
         self.wait = Wait::Slot(host.read_slots.enqueue(self.class(), self.principal, self.key()));
     }
 
@@ -225,13 +254,19 @@ impl Subscription {
     }
 
     fn attempt(&mut self, host: &mut Host) -> bool {
-        let may_use_disk = self.read.is_tailing && host.read_slots.is_free_for(self.principal);
+        let is_tail = self.is_tail(host, self.read.seek.from);
+        let may_use_disk = is_tail && host.read_slots.is_free_for(self.principal);
         if may_use_disk || !host.store.needs_disk(&self.query(host, 0)) {
             return self.find(host);
         }
-        self.is_replay = !self.read.is_tailing;
+        self.is_replay = !is_tail;
         self.await_slot(host);
         true
+    }
+
+    fn is_tail(&self, host: &Host, from: Index) -> bool {
+        let Read { stream, seek, is_tailing, .. } = self.read;
+        is_tailing || host.store.is_near_end(stream, &Seek { from, ..seek }, MAX_TAIL_BYTES)
     }
 
     fn query(&self, host: &Host, max_bytes: u32) -> Query {
@@ -286,7 +321,7 @@ impl Subscription {
                 runs.any(|run| run.newest > *after && selection.contains(run.shard))
             });
             self.closed = self.closed.max(page.through.closed);
-            self.is_replay = !page.at_end && !self.read.is_tailing;
+            self.is_replay = !page.at_end && !self.is_tail(host, page.next_after(self.read.seek.from));
         }
         let last_word = match found {
             Answer::Page(page) if self.is_worth_sending(host, &page) => {
@@ -320,6 +355,9 @@ impl Subscription {
     }
 
     fn send(&mut self, host: &mut Host, mut page: Box<Page>) {
+        if page.bytes() > MAX_PROMPT_BYTES {
+            answer(host, self.from, self.read.id, ReadAnswer::Delayed);
+        }
         let Read { id, stream, seek, need, .. } = &mut self.read;
         (page.from, self.next) = (self.next, page.next_after(self.next));
         (seek.from, seek.after) = (seek.from.max(self.next), seek.after.max(page.watermark()));

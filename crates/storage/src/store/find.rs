@@ -79,6 +79,15 @@ impl Store {
         records.next().filter(|record| record.first_index() <= index)
     }
 
+    /// Whether all that is here from the seek on is small enough for one read, and no larger than `max_bytes`.
+    pub fn is_near_end(&self, stream: Stream, seek: &Seek, max_bytes: u64) -> bool {
+        let history = &self.log(stream).history;
+        let first = history.seek(seek).map_or(Index::MAX, |piece| piece.first);
+        let mut pieces = history.overlapping(first..=Index::MAX);
+        pieces.by_ref().take(MAX_SPANS).map(|piece| piece.bytes).sum::<u64>() <= max_bytes
+            && pieces.next().is_none()
+    }
+
     /// Whether [`Self::find`] would make a job of this query.
     pub fn needs_disk(&self, query: &Query) -> bool {
         !matches!(self.plan(query), Plan::Answer(_))

@@ -1,6 +1,6 @@
 //! Tags and guards as an application gives them, before they are tied to an append's shards.
 
-use sennit_wire::{Bookmark, ClusterId, Guard, Origin, Shard, Stamp, Tag, Tagging};
+use sennit_wire::{Anchor, Bookmark, ClusterId, Guard, Origin, Shard, Stamp, Tag, Tagging};
 
 use super::key;
 use crate::BadConditions;
@@ -97,6 +97,12 @@ impl Conditions {
     /// Whether there are none, so that an append under them is like any other.
     pub fn is_empty(&self) -> bool {
         self.tags.len() + self.guards.len() + self.stamped_guards.len() == 0 && self.bookmark.is_none()
+    }
+
+    /// The bookmark's newest stamp from the region `here`, if it has an anchor to say which history that is from.
+    pub(super) fn anchored_stamp(&self, here: Origin) -> Option<(Stamp, Anchor)> {
+        let context = self.bookmark.as_ref()?.context();
+        Some((context.seen[here], context.anchors.0[here])).filter(|(_, anchor)| anchor.position.index > 0)
     }
 
     /// What they come to for an append to `shards`, in the region `here`.

@@ -25,7 +25,7 @@ pub use self::room::NoRoom;
 use self::room::Room;
 use self::window::Parcel;
 use super::view::View;
-use crate::{AppendError, Refused, Unknown};
+use crate::{AppendError, BadConditions, Refused, Unknown};
 
 /// After a lane says that a disk is full, its new appends fail here for this long.
 const DISK_FULL_PAUSE: Duration = Duration::from_secs(1);
@@ -195,6 +195,10 @@ impl Appends {
     }
 
     fn expire(&mut self, now: Time, writer: WriterId, lane: Lane, view: &mut View) {
+        while let Some(parcel) = self.pipe(writer, lane).and_then(|pipe| pipe.atomics.pop_unanchored(view)) {
+            let error = AppendError::Refused(Refused::BadConditions(BadConditions::OtherHistory));
+            self.finish(writer, lane, parcel, Err(error), view);
+        }
         // Once the token is refused everywhere, or waiting will not help, every deadline counts as past.
         let (now, unknown, refused) = match view.outage {
             _ if view.is_shut_out() => (Time::NEVER, Unknown::ShutOut, Refused::Because(Refusal::Forbidden)),

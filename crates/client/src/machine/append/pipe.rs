@@ -120,6 +120,7 @@ impl Pipe {
         self.last_bytes = open.encoded.len();
         self.batches.waiting.push_back(Parcel {
             body: Body::Batch(open.encoded.into()),
+            guarded_from: None,
             number: open.number,
             entries: open.entries,
             bytes: open.room_bytes,

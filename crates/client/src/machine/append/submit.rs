@@ -223,6 +223,7 @@ impl Client {
         self.appends.room.take_for_atomic(lane, &shards, bytes)?;
         let parcel = Parcel {
             body: Body::Atomic { shards, key, tagging, data: Bytes::copy_from_slice(data) },
+            guarded_from: conditions.and_then(|it| it.anchored_stamp(self.view.origin)),
             number,
             entries: 1,
             bytes,

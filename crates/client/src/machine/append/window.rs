@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_wire::{
-    Append, AppendId, Body, Lane, NodeId, Request, Sequence, Stamp, Time, WRITER_WINDOW, WriterId,
+    Anchor, Append, AppendId, Body, Lane, NodeId, Request, Sequence, Stamp, Time, WRITER_WINDOW, WriterId,
 };
 
 use super::key::UNDATED;
@@ -28,6 +28,8 @@ const MAX_IN_FLIGHT: usize = 1024;
 /// A batch or an atomic append, whole and ready to go.
 pub struct Parcel {
     pub body: Body,
+    /// Where its guards' bookmark is. It is sent only while the region is known to have that history.
+    pub guarded_from: Option<(Stamp, Anchor)>,
     pub number: u64,
     pub entries: u32,
     /// The room that it takes.
@@ -36,6 +38,13 @@ pub struct Parcel {
     /// Whose its entries are: each session, and the place of the last of its consecutive entries.
     pub sessions: Vec<(Session, u32)>,
     pub ticket: Arc<Ticket>,
+}
+
+impl Parcel {
+    /// Whether its guards count from a place in the region's history. None until the region has said.
+    fn is_anchored(&self, view: &mut View) -> Option<bool> {
+        self.guarded_from.map_or(Some(true), |(stamp, anchor)| view.has_history_of(stamp, anchor))
+    }
 }
 
 struct Sent {
@@ -126,7 +135,7 @@ impl Window {
             self.resend_at = now + self.patience(self.resends.min(3), view);
         }
         while self.has_serial()
-            && let Some(mut parcel) = self.waiting.pop_front()
+            && let Some(mut parcel) = self.waiting.pop_front_if(|next| next.is_anchored(view) == Some(true))
         {
             // A bookmark may come from another client, which has seen more than this one.
             let mut after = parcel.body.tagging().map_or(view.after, |it| it.since().max(view.after));
@@ -154,6 +163,9 @@ impl Window {
 
     fn send(&self, place: usize, head: NodeId, view: &mut View) {
         let Some(Sent { parcel, after, .. }) = &self.sent[place] else { return };
+        if parcel.is_anchored(view) != Some(true) {
+            return;
+        }
         let append = Append {
             lane: self.lane,
             id: AppendId { writer: self.writer, sequence: self.sequence, serial: self.first + place as u64 },
@@ -199,6 +211,11 @@ impl Window {
     pub fn abandon_after(&mut self, now: Time, serial: u64, view: &mut View) -> Vec<Parcel> {
         let later = serial + 1..self.first + self.sent.len() as u64;
         later.filter_map(|serial| self.settle(now, serial, false, view)).collect()
+    }
+
+    /// The next parcel to be sent, if its guards' bookmark is from a history that the region has lost.
+    pub fn pop_unanchored(&mut self, view: &mut View) -> Option<Parcel> {
+        self.waiting.pop_front_if(|next| view.has_pong && next.is_anchored(view) == Some(false))
     }
 
     /// The oldest parcel if its time is up, and whether it was ever sent.

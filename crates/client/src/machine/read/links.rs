@@ -75,7 +75,11 @@ impl Errand for FindLinks {
             ReadAnswer::Trimmed(_) => Err(trimmed(desk, stamp.origin())),
             ReadAnswer::Damaged(damage) => Err(super::damaged(desk, damage, None)),
             ReadAnswer::RolledBack => Err(ReadError::RolledBack),
-            ReadAnswer::Forbidden | ReadAnswer::Elsewhere | ReadAnswer::HeldBy(_) => Err(forbidden(desk)),
+            ReadAnswer::Forbidden
+            | ReadAnswer::Elsewhere
+            | ReadAnswer::HeldBy(_)
+            | ReadAnswer::Delayed
+            | ReadAnswer::Queued => Err(forbidden(desk)),
         })
     }
 

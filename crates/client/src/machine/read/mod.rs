@@ -369,7 +369,11 @@ impl Reader {
                         return Ok(true);
                     }
                     ReadAnswer::RolledBack => return Err(ReadError::RolledBack),
-                    ReadAnswer::Forbidden | ReadAnswer::Elsewhere | ReadAnswer::HeldBy(_) => {
+                    ReadAnswer::Forbidden
+                    | ReadAnswer::Elsewhere
+                    | ReadAnswer::HeldBy(_)
+                    | ReadAnswer::Delayed
+                    | ReadAnswer::Queued => {
                         return Err(forbidden(desk));
                     }
                 }
@@ -387,7 +391,13 @@ impl Reader {
             Some(ReadAnswer::Trimmed(_)) => return Err(trimmed(desk, here)),
             Some(ReadAnswer::Damaged(damage)) => return Err(damaged(desk, damage, None)),
             Some(ReadAnswer::RolledBack) => return Err(ReadError::RolledBack),
-            Some(ReadAnswer::Forbidden | ReadAnswer::Elsewhere | ReadAnswer::HeldBy(_)) => {
+            Some(
+                ReadAnswer::Forbidden
+                | ReadAnswer::Elsewhere
+                | ReadAnswer::HeldBy(_)
+                | ReadAnswer::Delayed
+                | ReadAnswer::Queued,
+            ) => {
                 return Err(forbidden(desk));
             }
         }

@@ -21,6 +21,9 @@ const SCAN_BYTES: u32 = 32 << 10;
 /// How many records the first step back covers.
 const FIRST_STEP: Index = 4;
 
+/// Each step is at least twice the last, and up to this many times if the last had few of the entries.
+const MAX_GROWTH: u64 = 16;
+
 pub enum Search {
     Time(Box<TimeSearch>),
     Last(Box<LastSearch>),
@@ -91,9 +94,13 @@ impl Probe {
             Some(ReadAnswer::Trimmed(last)) => Ok(Some(Probed::Trimmed(last))),
             Some(ReadAnswer::Damaged(damage)) => Err(damaged(desk, damage, None)),
             Some(ReadAnswer::RolledBack) => Err(ReadError::RolledBack),
-            Some(ReadAnswer::Forbidden | ReadAnswer::Elsewhere | ReadAnswer::HeldBy(_)) => {
-                Err(forbidden(desk))
-            }
+            Some(
+                ReadAnswer::Forbidden
+                | ReadAnswer::Elsewhere
+                | ReadAnswer::HeldBy(_)
+                | ReadAnswer::Delayed
+                | ReadAnswer::Queued,
+            ) => Err(forbidden(desk)),
         }
     }
 }
@@ -249,7 +256,7 @@ impl Bisection {
 }
 
 /// Finds the place that has `count` entries after it, up to the end. Any local record is a place in the region's
-/// order, so it steps back through one lane's, twice as far each time, and counts the entries of each stretch.
+/// order, so it steps back through one lane's, further each time, and counts the entries of each stretch.
 pub struct LastSearch {
     scope: Scope,
     /// Its place is that of the stretch.
@@ -333,7 +340,8 @@ impl LastSearch {
             Ok(()) => {
                 (self.wanted, self.counted) = (self.wanted - stamps.len() as u64, from);
                 self.index = self.index.map(|index| index.saturating_sub(self.step));
-                self.step = if self.has_overshot { self.step } else { self.step.saturating_mul(2) };
+                let growth = (self.wanted / (stamps.len() as u64).max(1)).clamp(2, MAX_GROWTH);
+                self.step = if self.has_overshot { self.step } else { self.step.saturating_mul(growth) };
             }
             Err(ReadError::Trimmed { .. }) if self.step > 1 => {
                 (self.step, self.has_overshot) = (self.step / 2, true)

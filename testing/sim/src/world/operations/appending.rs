@@ -2,8 +2,8 @@
 
 use sennit::machine::{NamedWriter, NoRoom, OpenWriter};
 use sennit::{
-    Addressed, AppendError, AppendKey, Conditions, Entry, KeyedError, KeyedPending, KeyedUnknown, Metadata,
-    Pending, Refused, Unknown, WithMetadata,
+    Addressed, AppendError, AppendKey, BadConditions, Conditions, Entry, KeyedError, KeyedPending,
+    KeyedUnknown, Metadata, Pending, Refused, Unknown, WithMetadata,
 };
 use sennit_checker::{self as history, Event as Mark, Outcome};
 use sennit_wire::{Lane, Origin, Refusal, RunEntry, Shard, ShardSet, Stamp, Tag, Time, checksum};
@@ -304,7 +304,10 @@ impl World {
             let append = &mut self.book.appends[id.0 as usize];
             append.answer = Some(answer);
             let judge = |refused| {
-                assert!(is_deserved(refused, append), "{id:?} was sound, but was refused: {refused}");
+                assert!(
+                    is_deserved(refused, append, !self.is_checked),
+                    "{id:?} was sound, but was refused: {refused}"
+                );
             };
             let outcome = match answer {
                 Answer::Plain(Ok(stamp)) | Answer::Keyed(Ok(stamp)) => {
@@ -377,11 +380,12 @@ impl World {
 }
 
 /// Whether a well-formed append can rightly be refused for this reason.
-fn is_deserved(refused: Refused, append: &Append) -> bool {
+fn is_deserved(refused: Refused, append: &Append, was_rolled_back: bool) -> bool {
     match refused {
         Refused::NeverSent(_) | Refused::Outage(_) | Refused::Because(Refusal::DiskFull) => true,
         Refused::Because(Refusal::Fenced | Refusal::Interrupted) => append.writer.is_some(),
         Refused::Because(Refusal::TooManyKeys) => append.key.is_some(),
+        Refused::BadConditions(BadConditions::OtherHistory) => was_rolled_back,
         // The history's checker judges the entry that it names.
         Refused::Because(refusal) if refusal.conflict().is_some() => !append.conditions.is_empty(),
         _ => false,

@@ -50,6 +50,12 @@ pub struct Keepsake {
     text: String,
 }
 
+impl Keepsake {
+    pub fn bookmark(&self) -> Bookmark {
+        self.text.parse().expect("a bookmark parses")
+    }
+}
+
 impl World {
     /// Begins a read from the beginning, the oldest entry or the end. For a bookmark, see [`Self::resume_reading`].
     pub fn read(&mut self, session: SessionId, shards: &[u32], start: Start, until: Until) -> ReaderId {
@@ -69,7 +75,7 @@ impl World {
     }
 
     pub fn resume_reading(&mut self, session: SessionId, from: &Keepsake, until: Until) -> ReaderId {
-        let start = Start::Bookmark(from.text.parse().expect("a bookmark parses"));
+        let start = Start::Bookmark(from.bookmark());
         let told =
             history::Start::Bookmark { reader: from.reader.0 as u64, deliveries: from.deliveries as u64 };
         self.read_sets(session, self.reading(from.reader).sets.clone(), (start, Some(told)), until)
