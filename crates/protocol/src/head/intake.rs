@@ -167,6 +167,18 @@ impl Head {
                 reached!("a keyed append waited for its head to fetch the lane's keys");
                 return Err((Need::Lane, submission));
             }
+            // The batch before it may have been answered, and would then never come. A resend says so.
+            Known::Early
+                if self
+                    .pen
+                    .state
+                    .writers
+                    .may_have_forgotten_batches((submission.principal, append.id.writer)) =>
+            {
+                reached!("a batch followed one that its lane had forgotten");
+                host.respond(submission.from, Response::Retry { lane: self.lane });
+                return Ok(());
+            }
             Known::Early => return Err((Need::News, submission)),
             Known::Settled(receipt) => {
                 reached!("a retry was answered from memory");

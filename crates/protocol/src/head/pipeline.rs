@@ -174,9 +174,11 @@ impl Pipeline {
     }
 
     /// Whether appends should wait, and not be refused, because a member that is full is about to be replaced.
+    ///
+    /// The controller may decide otherwise. The wait and two rounds of refusals must then fit in promise 8's half second.
     pub fn awaits_disk(&self, host: &Host) -> bool {
         self.is_disk_full(host)
-            && host.now - self.had_room_at < host.tuning.failure_timeout
+            && host.now - self.had_room_at < host.tuning.failure_timeout / 2
             && RangeMap::has_spare_node(host, self.lane)
     }
 

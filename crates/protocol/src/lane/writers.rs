@@ -145,6 +145,14 @@ impl Writers {
         }
     }
 
+    /// Whether the writer may have had batches here, of which none is remembered.
+    pub fn may_have_forgotten_batches(&self, author: Author) -> bool {
+        match self.writers.get(&author) {
+            Some(writer) => writer.blind_through > Stamp::ZERO && writer.batches.next() == 0,
+            None => self.writers_forgotten > Stamp::ZERO,
+        }
+    }
+
     /// Whether version 0.2 may have appended under the key in this lane. Nobody can tell which entry
     /// that was, so a repeat is neither appended nor acknowledged: it is too old.
     pub fn may_be_legacy_key(&self, principal: Principal, key: Key) -> bool {
