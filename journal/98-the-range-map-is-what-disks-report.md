@@ -104,4 +104,4 @@ stays below 5 KB, and start-up reads 535 KB, which is two segments.
 - A drain does not end while another node is down, until that returns or `repair_after` has passed, since its ranges count as short too.
 - No test fails if a node takes an unadmitted record beyond a gap for repair, or a member takes a state for repair. Those halves of H3 and H4 rest on the argument.
 - A voucher does not read its copy back. That would triple the reading of every merge, against a loss that needs three unnoticed faults in one record.
-- A node that *rejoins* a lane with an unadmitted copy from a lost history, and leaps over the end of it, does not notice. Version 0.2 did not either.
+- A node that *rejoins* a lane with a copy of a lost history is noticed in most cases, and not in all: see [101](101-fresh-seeds-for-0.3.md#two-histories-on-one-node).

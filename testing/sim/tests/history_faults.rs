@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit::machine::{Start, Until};
-use sennit_protocol::messages::ShippingMessage;
+use sennit_protocol::messages::{HeadMessage, ShippingMessage};
 use sennit_sim::{AppendId, Death, Envelope, Party, SessionId, Shape, World};
 use sennit_wire::{Generation, Lane, NodeId, Order, Origin, Stream};
 
@@ -204,9 +204,10 @@ fn a_state_that_was_taken_for_repair_does_not_pass_for_the_whole_log() {
     assert!(tried > 0);
 }
 
-#[test]
-fn a_former_members_unadmitted_copy_is_not_served_once_its_origin_has_written_another() {
-    let mut world = World::healthy(Shape::of(&[3, 6], 1, 1));
+/// Leaves one node of central down, with a copy of records that east has since lost and written again. Returns
+/// the history, that node, and the members that the lane had with it.
+fn strand_a_lost_copy(central_nodes: u16) -> (World, Vec<AppendId>, NodeId, Vec<NodeId>) {
+    let mut world = World::healthy(Shape::of(&[3, central_nodes], 1, 1));
     let session = world.new_session(EAST);
     let mut history = append(&mut world, session, 3);
     world.run_for(3 * SECOND);
@@ -217,7 +218,7 @@ fn a_former_members_unadmitted_copy_is_not_served_once_its_origin_has_written_an
         let is_from_east = east.iter().any(|node| it.from == Party::Node(*node));
         it.shipment().is_some_and(|it| it.stream.origin == EAST && !(is_from_east && it.stream == STREAM))
     });
-    let lost = append(&mut world, session, 3);
+    append(&mut world, session, 3);
     world.run_for(SECOND / 5);
     let has_them = |it: &&NodeId| world.server(**it).unwrap().store().tip(STREAM).entries == 6;
     let holders: Vec<_> = members.iter().filter(has_them).copied().collect();
@@ -233,7 +234,27 @@ fn a_former_members_unadmitted_copy_is_not_served_once_its_origin_has_written_an
     let session = world.new_session(EAST);
     history.extend(append(&mut world, session, 20));
     assert_eq!(visible(&mut world, CENTRAL), history);
+    (world, history, gateway, members)
+}
 
+#[test]
+fn a_node_with_a_copy_of_a_lost_history_does_not_serve_it_by_joining_the_lane_again() {
+    let (mut world, history, gateway, _) = strand_a_lost_copy(3);
+    world.start(gateway);
+    for _ in 0..5 {
+        assert_eq!(visible(&mut world, CENTRAL), history);
+    }
+    assert_eq!(world.server(gateway).unwrap().report().history.diverged_lanes, [LANE]);
+
+    world.wipe(gateway);
+    world.start(gateway);
+    world.outwait(|world| world.status().problems.first().cloned());
+    assert_eq!(visible(&mut world, CENTRAL), history);
+}
+
+#[test]
+fn a_former_members_unadmitted_copy_is_not_served_once_its_origin_has_written_another() {
+    let (mut world, history, gateway, members) = strand_a_lost_copy(6);
     give(&mut world, CENTRAL, Order::Drain(gateway));
     world.start(gateway);
     for node in world.replicas(CENTRAL, LANE).into_iter().filter(|it| members.contains(it)) {
@@ -242,7 +263,7 @@ fn a_former_members_unadmitted_copy_is_not_served_once_its_origin_has_written_an
     world.run_for(10 * SECOND);
     for _ in 0..10 {
         let read = visible(&mut world, CENTRAL);
-        assert_eq!(read, history, "lost: {lost:?}, problems: {:?}", world.status().problems);
+        assert_eq!(read, history, "problems: {:?}", world.status().problems);
     }
 }
 
@@ -342,4 +363,74 @@ fn admission_does_not_wait_for_the_repair_of_an_empty_disk() {
     world.drop_messages(is_repair);
     world.run_for(SECOND);
     assert_eq!(visible(&mut world, CENTRAL), expected);
+}
+
+#[test]
+fn a_copy_with_a_hole_from_a_torn_write_is_not_admitted_until_that_is_filled() {
+    let mut holes = 0;
+    for seed in 0..12 {
+        let mut shape = Shape::of(&[1, 1], 1, 1);
+        (shape.tuning.replicas, shape.tuning.min_replicas) = (1, 1);
+        let mut world = World::new(shape, seed);
+        world.await_health();
+        world.run_for(2 * SECOND);
+        let (session, node) = (world.new_session(EAST), world.nodes_of(CENTRAL)[0]);
+        world.drop_messages(|it| it.shipment().is_some());
+        let large = |_| {
+            let append = world.append_sized(session, &[0], 9000);
+            world.await_append(append).unwrap();
+            append
+        };
+        let history: Vec<_> = (0..6).map(large).collect();
+        world.run_for(SECOND / 5);
+
+        // They arrive together, and the power goes while they are being written.
+        world.clear_filter();
+        world.run_until("the copy", |world| world.server(node).unwrap().store().tip(STREAM).entries == 6);
+        world.light_fuse(node, 1, Death::PowerLoss);
+        world.run_until("the power cut", |world| world.server(node).is_none());
+        world.start(node);
+        world.run_until("the start", |world| world.server(node).is_some());
+        holes += world.server(node).unwrap().store().gaps(STREAM).count();
+        let has_admitted = |world: &World| {
+            let store = world.server(node).unwrap().store();
+            let admitted = store.tip(Stream { lane: LANE, origin: CENTRAL }).links[EAST];
+            store.tip(STREAM).entries == 6 && admitted >= store.tip(STREAM).newest_entry
+        };
+        world.run_until("the admission", has_admitted);
+        assert_eq!(world.server(node).unwrap().store().gaps(STREAM).next(), None);
+        assert_eq!(world.replay(CENTRAL, &[0]), history);
+    }
+    assert!(holes > 0, "no write was torn");
+}
+
+#[test]
+fn a_new_disk_is_not_whole_without_an_epoch_that_its_lane_has_yet_to_adopt() {
+    let mut world = World::healthy(Shape::of(&[3, 6], 1, 1));
+    let (session, central) = (world.new_session(EAST), world.nodes_of(CENTRAL));
+    let victim = *world.replicas(CENTRAL, LANE).last().unwrap();
+    let is_news = move |it: &Envelope| {
+        central.iter().any(|node| it.to == Party::Node(*node))
+            && matches!(it.to_head(), Some((LANE, HeadMessage::News { .. })))
+    };
+    world.drop_messages(is_news.clone());
+    let history = append(&mut world, session, 3);
+    world.run_for(SECOND / 2);
+    let admitted = |world: &World, lane| {
+        let head = world.server(world.replicas(CENTRAL, lane)[0]).unwrap();
+        head.store().tip(Stream { lane, origin: CENTRAL }).links[EAST]
+    };
+
+    world.drop_messages(move |it| is_news(it) || it.shipment().is_some_and(|it| it.stream == STREAM));
+    world.wipe(victim);
+    world.start(victim);
+    world.run_for(3 * SECOND);
+    assert!(admitted(&world, LANE) < admitted(&world, Lane(1)));
+    let problems = world.status().problems;
+    assert!(problems.iter().any(|it| it.contains("catching up")), "{problems:?}");
+
+    world.clear_filter();
+    world.await_health();
+    assert_eq!(world.replay(CENTRAL, &[0]), history);
+    world.finish();
 }

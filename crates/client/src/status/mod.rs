@@ -81,6 +81,9 @@ pub struct RegionStatus {
     pub unavailable_ranges: u64,
     /// The ranges that would be short without the nodes that are draining.
     pub unkept_ranges: u64,
+    /// That count still rests on the last word of a node that does not answer, which may have released some since.
+    #[serde(skip)]
+    counts_on_a_silent_node: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -254,7 +257,9 @@ impl Status {
         let has_moved = |lane: &LaneStatus| {
             !lane.replicas.contains(&node.name) && lane.waiting.is_none() && lane.learners.is_empty()
         };
-        let is_spare = |region: &RegionStatus| region.unkept_ranges == 0 && node.needed_ranges == 0;
+        let is_spare = |region: &RegionStatus| {
+            region.unkept_ranges == 0 && !region.counts_on_a_silent_node && node.needed_ranges == 0
+        };
         node.draining
             && self.regions.iter().any(|it| it.name == node.region && it.leader.is_some() && is_spare(it))
             && lanes.peek().is_some()

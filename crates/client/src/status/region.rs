@@ -191,8 +191,14 @@ impl<'a> Region<'a> {
             short_ranges: history.short_ranges,
             short_bytes: history.short_bytes,
             unkept_ranges: self.reports().map(|report| report.history.unkept_ranges).max().unwrap_or(0),
+            counts_on_a_silent_node: self.reports().all(|report| self.counts_on_a_silent_node(report)),
             unavailable_ranges: history.unavailable_ranges,
         });
+    }
+
+    fn counts_on_a_silent_node(&self, report: &Report) -> bool {
+        let mut nodes = report.routes.nodes.iter().map(|node| node.id);
+        nodes.any(|node| self.report(node).is_none() && !report.history.unheard.contains(&node))
     }
 
     /// Of the nodes that hear the most others, the one with the worst to say. A node is the first to know of its own loss.

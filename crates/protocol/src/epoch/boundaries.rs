@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use sennit_wire::{Epoch, Lane, Origin, Record, Stream, Summary, Wire};
+use sennit_wire::{Epoch, Lane, Links, Origin, Position, Record, Stream, Summary, Wire};
 
 use super::Progress;
 use crate::control::Incarnation;
@@ -15,6 +15,9 @@ use crate::host::Host;
 
 /// How many unadmitted incarnations of a stream are remembered.
 const MAX_STRETCHES: usize = 16;
+
+/// How many admitted ones a lane remembers, of all origins together.
+const MAX_SUCCESSIONS: usize = 64;
 
 /// The part of a copy that one incarnation of its origin's controller wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
@@ -27,9 +30,56 @@ pub(super) struct Stretch {
     is_final: bool,
 }
 
+/// The place in a remote stream where one incarnation gave way to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub(crate) struct Succession {
+    origin: Origin,
+    /// The earlier incarnation's last record.
+    last: Position,
+    next: Incarnation,
+}
+
+/// The part of a lane's replicated state that says which history of each origin the region has admitted.
+///
+/// A node that was away may have copied further than the members had, and those records may since have been lost
+/// and written again. It would leap over the end of its copy, and so never compare that with anything.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Successions(VecDeque<Succession>);
+
+impl Successions {
+    pub fn push(&mut self, succession: Succession) {
+        self.0.push_back(succession);
+        if self.0.len() > MAX_SUCCESSIONS {
+            self.0.pop_front();
+        }
+    }
+
+    pub fn newest(&self) -> Option<Succession> {
+        self.0.back().copied()
+    }
+
+    /// Whether a copy that ends here is of another history.
+    pub fn contradict(&self, origin: Origin, end: Position) -> bool {
+        let incarnation = Incarnation::of(end.generation);
+        self.0.iter().filter(|it| it.origin == origin).any(|it| match end.index > it.last.index {
+            true => incarnation < it.next,
+            false => incarnation > Incarnation::of(it.last.generation),
+        })
+    }
+
+    /// Those that this node has seen, that `links` admit, and that have yet to be logged.
+    pub fn unlogged(&self, host: &Host, lane: Lane, links: &Links) -> Vec<Succession> {
+        let is_new = |new: &Succession| self.0.iter().all(|it| it.origin != new.origin || it.next < new.next);
+        let streams =
+            host.remote_origins().filter_map(|origin| host.boundaries.0.get(&Stream { lane, origin }));
+        let admitted = streams.flatten().filter(|(it, _)| it.is_final && it.closed < links[it.origin]);
+        admitted.map(|(_, succession)| *succession).filter(is_new).collect()
+    }
+}
+
 /// The stretches that this process has seen its copies leave behind.
 #[derive(Default)]
-pub(crate) struct Boundaries(BTreeMap<Stream, VecDeque<Stretch>>);
+pub(crate) struct Boundaries(BTreeMap<Stream, VecDeque<(Stretch, Succession)>>);
 
 impl Boundaries {
     /// `record` is about to be added to a copy that ends at `tip`.
@@ -41,7 +91,8 @@ impl Boundaries {
             let is_final = record.generation_at(tip.position.index + 1).map(Incarnation::of) == Some(next)
                 && record.first_index() == tip.position.index + 1;
             let stretches = self.0.entry(stream).or_default();
-            stretches.push_back(Stretch { origin: stream.origin, incarnation, closed: tip.closed, is_final });
+            let stretch = Stretch { origin: stream.origin, incarnation, closed: tip.closed, is_final };
+            stretches.push_back((stretch, Succession { origin: stream.origin, last: tip.position, next }));
             if stretches.len() > MAX_STRETCHES {
                 stretches.pop_front();
             }
@@ -52,7 +103,7 @@ impl Boundaries {
         let mut stretches = Vec::new();
         for origin in host.remote_origins() {
             let (stream, admitted) = (Stream { lane, origin }, host.tip(lane).links[origin]);
-            let earlier = host.boundaries.0.get(&stream).into_iter().flatten();
+            let earlier = host.boundaries.0.get(&stream).into_iter().flatten().map(|(stretch, _)| stretch);
             stretches.extend(earlier.filter(|it| it.closed >= admitted));
             // What has been copied bounds the last stretch.
             let incarnation = Incarnation::of(host.copy_end(lane, origin).generation);

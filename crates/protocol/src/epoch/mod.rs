@@ -19,8 +19,8 @@ use std::collections::VecDeque;
 
 use sennit_wire::{Epoch, Generation, Lane, Links, Stamp, Stream, Wire};
 
-pub(crate) use self::boundaries::Boundaries;
 use self::boundaries::Stretch;
+pub(crate) use self::boundaries::{Boundaries, Succession, Successions};
 pub(crate) use self::catalogue::{Catalogue, CatalogueChange, create_topic, set_retention};
 pub(crate) use self::cut::Remote;
 pub(crate) use self::opener::Opener;

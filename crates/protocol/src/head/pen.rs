@@ -232,6 +232,10 @@ impl Pen {
             );
             self.summary.links = admission.links;
             self.change(host, Change::Admit(Box::new(*admission)));
+            for succession in self.state.successions.0.unlogged(host, self.stream.lane, &admission.links) {
+                reached!("a lane admitted records of an origin's next incarnation");
+                self.change(host, Change::Succession(succession));
+            }
         }
         self.clock.enter(host.now, epoch);
     }

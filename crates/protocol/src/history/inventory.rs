@@ -25,6 +25,8 @@ pub(crate) struct Holding {
     pub trimmed: Index,
     /// The version of the stream's cutoffs that it has.
     pub cutoffs: u64,
+    /// It lacks records that are admitted, so its growing range may yet leap over some and not get them.
+    pub may_leap: bool,
     /// Ascending.
     pub ranges: Vec<(HeldRange, RangeState)>,
 }
@@ -100,7 +102,15 @@ fn holding(host: &Host, replica: &Replica, stream: Stream, leaving: &BTreeSet<(S
         split_off(host, stream, &mut ranges, first, state);
     }
     let (verified, trimmed) = (log.verified_generation(host), log.trimmed_through(stream.origin));
-    Holding { verified, has_diverged: false, trimmed, cutoffs: host.store.cutoffs(stream).version, ranges }
+    let may_leap = replica.serves_reads() && tip.closed < RangeMap::admitted(host, stream);
+    Holding {
+        verified,
+        has_diverged: false,
+        trimmed,
+        cutoffs: host.store.cutoffs(stream).version,
+        may_leap,
+        ranges,
+    }
 }
 
 /// For a former member's copy of a remote stream: from where on it may be of another history than the region has.

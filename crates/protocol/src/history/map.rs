@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sennit_storage::HeldRange;
-use sennit_wire::{Index, Lane, NodeId, ReadAnswer, RunId, Seek, Stream, Time};
+use sennit_wire::{Epoch, Index, Lane, Links, NodeId, ReadAnswer, RunId, Seek, Stream, Time};
 
 use super::inventory::{Holding, Inventory, RangeState};
 use crate::host::Host;
@@ -21,6 +21,8 @@ pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(1600);
 pub(crate) struct RangeMap {
     /// This node is among them.
     pub(super) nodes: BTreeMap<NodeId, Holder>,
+    /// What the inventories show the epoch lane to have admitted.
+    admitted: Links,
     /// What this node holds has changed in a way that should not wait for the next inventory.
     pub is_stale: bool,
     /// Records that this node needs for its own work, and when it last did.
@@ -92,6 +94,21 @@ impl RangeMap {
         Self::holdings(host, stream)
             .map(|(_, holding)| holding)
             .filter(move |holding| holding.verified >= active)
+    }
+
+    /// The newest epoch of a remote stream that the region is known to have admitted, though the stream's lane may
+    /// have yet to adopt it. The members that were counted for it may have been replaced since.
+    pub fn admitted(host: &Host, Stream { lane, origin }: Stream) -> Epoch {
+        host.tip(lane).links[origin].max(host.ranges.admitted[origin])
+    }
+
+    pub(super) fn update_admitted(host: &mut Host) {
+        let (stream, mut admitted) = (host.local(host.layout.epoch_lane()), Links::default());
+        let ranges = Self::holdings(host, stream).flat_map(|(_, holding)| &holding.ranges);
+        ranges
+            .filter(|(_, state)| *state == RangeState::Growing)
+            .for_each(|(it, _)| admitted.merge(&it.end.links));
+        host.ranges.admitted = admitted;
     }
 
     /// Whether the node holds something of the lane that makes it unfit to be given more.

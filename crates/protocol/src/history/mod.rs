@@ -72,6 +72,8 @@ pub(crate) struct History {
     /// Requests to answer once all that had been written when they came is durable.
     vouch_requests: VecDeque<(Mark, NodeId, VouchRequest)>,
     loss_count: u64,
+    /// The version of this node's inventory that first showed its latest damage.
+    damaged_version: Option<InventoryVersion>,
 }
 
 impl History {
@@ -89,6 +91,7 @@ impl History {
             releaser: Releaser::default(),
             vouch_requests: VecDeque::new(),
             loss_count: 0,
+            damaged_version: None,
         }
     }
 
@@ -162,6 +165,9 @@ impl History {
         let has_damage = std::mem::replace(&mut self.loss_count, loss_count) != loss_count;
         if std::mem::take(&mut host.ranges.is_stale) || has_damage {
             self.is_send_due |= self.take_inventory(host, replicas);
+            if has_damage {
+                self.damaged_version = Some(host.ranges.nodes[&host.me.node].version);
+            }
             self.replan(host);
         }
     }
@@ -212,8 +218,17 @@ impl History {
         }
     }
 
-    fn replan(&mut self, host: &Host) {
+    fn replan(&mut self, host: &mut Host) {
+        RangeMap::update_admitted(host);
         (self.plan, self.is_plan_stale) = (Plan::make(host, self.began), false);
+        // Another node may have lost or released the same records, and each would still count on the other.
+        let has_heard = |node, (run, number): InventoryVersion| {
+            node == host.me.node
+                || self.acknowledged.get(&node).is_some_and(|it| it.0 == run && it.1 >= number)
+        };
+        self.damaged_version
+            .take_if(|version| RangeMap::live(host).all(|(node, _)| has_heard(node, *version)));
+        self.plan.report.is_complete &= self.damaged_version.is_none();
         // A node that has only just started has yet to hear from the others.
         if host.now - self.began < SILENCE_TIMEOUT && !self.plan.report.unheard.is_empty() {
             self.plan.repairs.clear();

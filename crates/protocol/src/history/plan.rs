@@ -48,10 +48,9 @@ struct Range {
     holders: Vec<NodeId>,
     /// Those of them that are going to keep it.
     keepers: Vec<NodeId>,
-    /// The holders that are sure to have it. A range is still called growing for a while after its node has left the lane.
+    /// The holders that are sure to have it, or to get it. A range is still called growing for a while after its node
+    /// has left the lane, or has leapt.
     sure_holders: Vec<NodeId>,
-    /// How many of the holders are members that have nothing yet. They may leap over it.
-    promised: usize,
     /// How many nodes that are up may have it, and will soon know.
     unverified: usize,
     /// How many nodes that may have it have been down for less than `repair_after`.
@@ -115,6 +114,7 @@ impl StreamPlanner<'_> {
         let growing = self.all_ranges().filter(|(.., state)| *state == RangeState::Growing);
         // With no member serving, nothing says how far the history should reach.
         let frontier = growing.map(|(_, range, _)| range.first).max().unwrap_or(0);
+        let frontier = frontier.min(self.first_unneeded());
         let is_open = |(node, _, state): &(NodeId, _, _)| {
             *node == me && matches!(state, RangeState::Growing | RangeState::Unverified)
         };
@@ -131,7 +131,7 @@ impl StreamPlanner<'_> {
             if range.first < frontier {
                 self.count_short(range, &mut plan.report);
                 is_settled &= range.keepers.len() >= self.wanted;
-                if self.repairers(range, plan.report.unheard.len()).contains(&me) {
+                if self.repairers(range, &ranges, plan.report.unheard.len()).contains(&me) {
                     let Range { first, last, .. } = *range;
                     let copies = range.holders.len();
                     plan.repairs.push(Repair { stream, first, last, is_requested: false, copies });
@@ -152,9 +152,26 @@ impl StreamPlanner<'_> {
         if is_settled {
             plan.merges.extend(self.ranges_to_merge(&ranges).into_iter().map(|range| (stream, range.last)));
         }
+        for (leaver, held, _) in self.all_ranges().filter(|(.., state)| *state == RangeState::Leaving) {
+            let bridge = self.bridge(leaver, held, &ranges).filter(|(heir, _)| *heir == me);
+            plan.repairs.extend(bridge.map(|(_, repair)| repair));
+        }
         let leaving = self.all_ranges().filter(|it| it.0 == me && it.2 == RangeState::Leaving);
         let blocked = leaving.filter(|(_, held, _)| !self.can_merge(me, held, &ranges));
         plan.blocked_merges.extend(blocked.map(|(_, held, _)| (stream, held.indexes())));
+    }
+
+    /// What a retired region had sent in part is never admitted, so it is no loss if nobody has some of that.
+    fn first_unneeded(&self) -> Index {
+        let Self { host, stream, .. } = *self;
+        if !host.map.retired.contains(&stream.origin) {
+            return Index::MAX;
+        }
+        let admitted = RangeMap::admitted(host, stream).max(Neighbours::admitted_here(host)[stream.origin]);
+        let ends =
+            self.all_ranges().filter(|(.., state)| state.is_verified()).map(|(_, range, _)| &range.end);
+        let whole = ends.chain([&host.store.trim(stream).through]).filter(|end| end.closed >= admitted);
+        whole.map(|end| end.position.index + 1).min().unwrap_or(Index::MAX)
     }
 
     fn all_ranges(&self) -> impl Iterator<Item = (NodeId, &HeldRange, RangeState)> {
@@ -181,17 +198,8 @@ impl StreamPlanner<'_> {
         let may_have = |holding: &&Option<&Holding>| holding.is_none_or(|it| it.range_at(first).is_some());
         let absent = self.absent.iter().filter(may_have).count();
         let (holders, keepers, sure_holders) = Default::default();
-        let mut range = Range {
-            first,
-            last,
-            bytes: 0,
-            holders,
-            keepers,
-            sure_holders,
-            promised: 0,
-            unverified: 0,
-            absent,
-        };
+        let mut range =
+            Range { first, last, bytes: 0, holders, keepers, sure_holders, unverified: 0, absent };
         for (node, holding) in &self.holdings {
             let Some((held, state)) = holding.range_at(first) else { continue };
             if !state.is_verified() {
@@ -200,12 +208,13 @@ impl StreamPlanner<'_> {
             }
             range.bytes = held.bytes_within(first..=last);
             range.holders.push(*node);
-            range.promised += usize::from(held.last < held.first);
             range
                 .keepers
                 .extend((*state != RangeState::Leaving && self.host.map.is_serving(*node)).then_some(*node));
             let is_member = self.host.map.placement(self.stream.lane).is_some_and(|it| it.has_node(*node));
-            range.sure_holders.extend((last <= held.last || is_member).then_some(*node));
+            range
+                .sure_holders
+                .extend((last <= held.last || (is_member && !holding.may_leap)).then_some(*node));
         }
         range
     }
@@ -218,7 +227,7 @@ impl StreamPlanner<'_> {
 
     fn count_short(&self, range: &Range, report: &mut HistoryReport) {
         report.unkept_ranges += u64::from(self.staying(range).count() < self.host.tuning.replicas.into());
-        let copies = range.holders.len() - range.promised;
+        let copies = range.sure_holders.len();
         // A member that has just left still has its copy, and needs a round trip to learn that the lane kept it.
         report.is_complete &= copies >= self.wanted || range.unverified == 0;
         if copies + range.unverified < self.wanted {
@@ -237,7 +246,7 @@ impl StreamPlanner<'_> {
     }
 
     /// The nodes that should copy the range now.
-    fn repairers(&self, range: &Range, down: usize) -> Vec<NodeId> {
+    fn repairers(&self, range: &Range, ranges: &[Range], down: usize) -> Vec<NodeId> {
         let Self { host, wanted, .. } = *self;
         if range.holders.is_empty() {
             // A node that is cut off sees no holder of anything, and must not ask other regions for it all.
@@ -258,12 +267,32 @@ impl StreamPlanner<'_> {
             // A merge must add no range. Nor should a small hole in a node's own range become one elsewhere.
             let fit = if is_merge { (before, after) } else { (before && after, false) };
             if is_able && !holds(range.first) && (!is_merge || (has_room && (before || after))) {
-                candidates.push((!has_room, Reverse((fit, self.rank(node))), node));
+                candidates.push((
+                    !has_room,
+                    Reverse((self.reach(node, range, ranges), fit, self.rank(node))),
+                    node,
+                ));
             }
         }
         let chosen = self.choose(candidates, &range.keepers, missing);
         let adds_no_clash = |node: &NodeId| self.clashes(*node, &range.keepers) <= self.leaver_clashes(range);
         chosen.into_iter().filter(|node| !is_merge || adds_no_clash(node)).collect()
+    }
+
+    /// How many parts of a merging range the node could take, if it began with this one. A merge that was begun for
+    /// one heir would be stranded half-way by another, and two nodes could then hand a part to and fro for ever.
+    fn reach(&self, node: NodeId, range: &Range, ranges: &[Range]) -> usize {
+        let mut leaving = self.all_ranges().filter(|(.., state)| *state == RangeState::Leaving);
+        let Some((leaver, held, _)) = leaving.find(|(_, held, _)| held.indexes().contains(&range.first))
+        else {
+            return 0;
+        };
+        let can_take = |part: &&Range| {
+            held.indexes().contains(&part.first)
+                && self.heirs(leaver, part, &[node]).is_some_and(|heirs| heirs.contains(&node))
+        };
+        let (before, after) = ranges.split_at(ranges.partition_point(|it| it.first < range.first));
+        before.iter().rev().take_while(can_take).count() + after.iter().take_while(can_take).count()
     }
 
     fn has_room(&self, node: NodeId, holder: &Holder, range: &Range) -> bool {
@@ -282,8 +311,11 @@ impl StreamPlanner<'_> {
             let (_, holding) = self.holdings.iter().find(|(holder, _)| *holder == node)?;
             holding.range_at(range.first)
         };
+        let is_leaving = |node: &NodeId| state(*node).is_some_and(|(_, it)| *it == RangeState::Leaving);
         match state(me) {
             Some((_, RangeState::Suspect)) => return range.keepers.len() >= replicas,
+            // It may be a [bridge](Self::bridge).
+            Some((_, RangeState::Sealed)) if range.holders.iter().any(is_leaving) => return false,
             Some((_, RangeState::Sealed | RangeState::Leaving)) if self.host.map.is_serving(me) => {}
             _ => return false,
         }
@@ -334,13 +366,33 @@ impl StreamPlanner<'_> {
         parts.clone().try_fold(Vec::new(), take).or_else(|| parts.rev().try_fold(Vec::new(), take)).is_some()
     }
 
+    /// If no neighbour can take the records that a merge would leave short, one that is further off must first
+    /// copy those in between, though they have copies enough. This gives that node, and those records.
+    fn bridge(&self, leaver: NodeId, held: &HeldRange, ranges: &[Range]) -> Option<(NodeId, Repair)> {
+        let parts: Vec<_> =
+            ranges.iter().filter(|it| held.first <= it.first && it.last <= held.last).collect();
+        let is_short = |part: &&Range| part.keepers.len() < self.wanted;
+        if parts.iter().copied().filter(is_short).any(|part| !self.repairers(part, ranges, 0).is_empty()) {
+            return None;
+        }
+        let from_an_end = |parts: &[&Range]| {
+            let between = &parts[..parts.iter().position(is_short)?];
+            let take = |earlier: Vec<NodeId>, part: &&Range| self.heirs(leaver, part, &earlier);
+            let heir = *parts[..=between.len()].iter().try_fold(Vec::new(), take)?.first()?;
+            let lacking = between.iter().rev().take_while(|part| !part.holders.contains(&heir));
+            let (first, last) = (lacking.clone().map(|it| it.first).min()?, lacking.map(|it| it.last).max()?);
+            Some((
+                heir,
+                Repair { stream: self.stream, first, last, is_requested: false, copies: self.wanted },
+            ))
+        };
+        from_an_end(&parts).or_else(|| from_an_end(&Vec::from_iter(parts.iter().copied().rev())))
+    }
+
     /// The nodes that could take the leaver's place for this part, if `earlier` could for the one next to it.
-    /// It is empty if the part needs no more copies, and None if it needs one that no node can take.
+    /// It is None if the part needs a copy that no node can take.
     fn heirs(&self, leaver: NodeId, part: &Range, earlier: &[NodeId]) -> Option<Vec<NodeId>> {
         let keepers: Vec<_> = part.keepers.iter().copied().filter(|node| *node != leaver).collect();
-        if keepers.len() >= self.wanted {
-            return Some(Vec::new());
-        }
         let is_heir = |&(node, holder): &(NodeId, &Holder)| {
             let holding = holder.inventory.streams.get(&self.stream);
             let holds = |index| holding.is_some_and(|it| it.range_at(index).is_some());

@@ -73,6 +73,7 @@ impl Log {
             }
             records.iter().try_for_each(|record| log.state.apply_record(record, &host.tuning))?;
             log.state.agreements.read_all()?;
+            log.diverged = log.has_lost_copy(host, &log.state);
             for (name, body) in attachments {
                 log.state.keys.supply(RunName(name), body);
             }
@@ -106,6 +107,15 @@ impl Log {
             tracing::error!(lane = %self.lane, "this disk has committed records that the lane has lost");
             host.ranges.is_stale = true;
         }
+    }
+
+    /// Whether this node's copy of some remote stream is of another history than `state` has admitted.
+    fn has_lost_copy(&self, host: &Host, state: &State) -> bool {
+        host.remote_origins().any(|origin| {
+            let end = host.copy_end(self.lane, origin);
+            end.index > state.retention.0.trimmed_through(origin)
+                && state.successions.0.contradict(origin, end)
+        })
     }
 
     /// The newest committed log that this one is known to be a prefix of. It may be this one.
@@ -167,10 +177,13 @@ impl Log {
     }
 
     pub fn commit(&mut self, host: &mut Host, through: Index) {
-        let key_clock_ms = self.state.keys.clock_ms();
+        let (key_clock_ms, succession) = (self.state.keys.clock_ms(), self.state.successions.0.newest());
         while let Some(record) = host.store.commit_next(self.lane, through) {
             self.state.apply_record(&record, &host.tuning).expect("a head writes only valid changes");
             self.apply_trims(host);
+        }
+        if self.state.successions.0.newest() != succession && self.has_lost_copy(host, &self.state) {
+            self.diverge(host);
         }
         // Runs come and go only as the key clock advances.
         if self.state.keys.clock_ms() != key_clock_ms {
@@ -307,6 +320,9 @@ impl Log {
         if host.tip(self.lane).position.index < tip.position.index {
             let Some(state) = state else { return };
             let Ok(mut decoded) = State::from_versioned_bytes(state.clone()) else { return };
+            if self.has_lost_copy(host, &decoded) {
+                return self.diverge(host);
+            }
             reached!("a replica leapt to another's state");
             decoded.keys.share_bodies(&self.state.keys);
             self.state = decoded;

@@ -156,7 +156,7 @@ impl Replica {
     }
 
     pub fn serves_reads(&self) -> bool {
-        self.caught_up
+        self.caught_up && !self.log.has_diverged()
     }
 
     /// H1: whether its records are known to be the lane's, as of the last generation known to have committed.
@@ -444,7 +444,7 @@ impl Replica {
         let waiting = match &self.role {
             _ if self.is_active(host) => self.as_head().and_then(|head| head.stall(host)),
             _ if self.log.has_diverged() => {
-                Some("its disk holds records that the lane was overruled to go on without; wipe it".into())
+                Some("its disk holds records that the lane has gone on without; wipe it".into())
             }
             Role::Idle => Some(self.why_idle(host)),
             Role::Recovering(recovery) => Some(recovery.obstacle(host, &self.log)),

@@ -12,7 +12,7 @@ use super::writers::{Name, Writers};
 use super::{Known, Lineage, Settlement};
 use crate::Tuning;
 use crate::atomic::{AgreementBatch, AgreementChange, AgreementLog, Attempt, Decision, Slot};
-use crate::epoch::{Admission, Admissions, Catalogue, CatalogueChange};
+use crate::epoch::{Admission, Admissions, Catalogue, CatalogueChange, Succession, Successions};
 use crate::retention::{RetentionChange, RetentionState};
 
 /// The same on every replica at the same record. Checkpoints and transfers carry all of it but the
@@ -32,6 +32,7 @@ pub(crate) struct State {
     pub tags: Added<TagLog>,
     /// Only the epoch lane's has any topics.
     pub catalogue: Added<Catalogue>,
+    pub successions: Added<Successions>,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -63,6 +64,7 @@ pub(crate) enum Change {
     Agreements(AgreementBatch),
     /// The generation that opens here may have gone on without some committed records.
     Fork(Position),
+    Succession(Succession),
 }
 
 impl Change {
@@ -102,6 +104,7 @@ impl State {
             Change::Agreements(_) => unreachable!("a batch is applied with its record"),
             Change::Admit(admission) => self.admissions.push(*admission),
             Change::Fork(first) => self.lineage.add_fork(first),
+            Change::Succession(succession) => self.successions.0.push(succession),
             Change::Born(birth) => self.birth = Added(birth),
             Change::Retention(change) => self.retention.0.apply(*change),
             Change::Tags(change) => self.tags.apply(change),

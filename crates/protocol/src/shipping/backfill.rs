@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sennit_wire::{Index, Record, Stamp, Time};
+use sennit_wire::{Index, Record, Stamp, Summary, Time};
 
 use super::damage::{DamageDetector, Gap, damage_at};
 use super::puller::{Fault, Puller, Source};
@@ -132,8 +132,12 @@ impl Backfill {
             records.iter().any(|record| log.state.lineage.contradicts(record.position()))
         } else {
             // H3: a node that joins the lane reports its tip as whole, so only admitted records may lie in a gap before that.
-            let admitted = Stamp::end_of(host.tip(stream.lane).links[stream.origin]);
-            let is_early = |record: &Record| record.index() > tip && record.summary().clock > admitted;
+            // A bundle of those may end with the record that closes the last admitted epoch.
+            let admitted = host.tip(stream.lane).links[stream.origin];
+            let is_early = |record: &Record| {
+                let Summary { closed, newest_entry, .. } = *record.summary();
+                record.index() > tip && closed.max(newest_entry) > admitted
+            };
             self.needs_state |= records.iter().any(is_early);
             records.first().is_some_and(|first| first.first_index() > tip + 1 && is_early(first))
         };

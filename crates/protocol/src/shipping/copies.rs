@@ -13,7 +13,7 @@ use super::packer::Packer;
 use super::puller::{Fault, Puller};
 use super::{Neighbours, Pacing, Status, Subject};
 use crate::control::Births;
-use crate::history::Repair;
+use crate::history::{RangeMap, Repair};
 use crate::host::Host;
 use crate::lane::{Log, Replica};
 
@@ -54,10 +54,9 @@ impl Copies {
     }
 
     pub fn is_whole(host: &Host, log: &Log) -> bool {
-        let admitted = host.tip(log.lane).links;
-        let has_admitted =
-            |(origin, epoch)| host.store.tip(Stream { lane: log.lane, origin }).closed >= epoch;
-        admitted.iter().all(has_admitted) && log.has_all_keys()
+        let mut streams = host.remote_origins().map(|origin| Stream { lane: log.lane, origin });
+        streams.all(|stream| host.store.tip(stream).closed >= RangeMap::admitted(host, stream))
+            && log.has_all_keys()
     }
 
     fn puller(&mut self, Subject { stream, history }: Subject) -> Option<&mut Puller> {

@@ -87,7 +87,6 @@ impl Copy {
             host.ranges.is_stale |= record.first_index() > host.store.tip(stream).position.index + 1;
             bytes += record.bytes().len() as u64;
             host.boundaries.handle_record(stream, host.store.tip(stream), &record);
-            host.ranges.is_stale |= record.first_index() > host.store.tip(stream).position.index + 1;
             host.store.add(record);
         }
         bytes
@@ -243,7 +242,7 @@ fn contradicts(record: &Record, tip: Position) -> bool {
 }
 
 fn lacks_admitted(host: &Host, stream: Stream) -> bool {
-    host.store.tip(stream).closed < host.tip(stream.lane).links[stream.origin]
+    host.store.tip(stream).closed < RangeMap::admitted(host, stream)
 }
 
 /// Whether the source has not supplied what some other replica here must have.
