@@ -8,29 +8,35 @@ To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUN
 | 53be198 | from 20,100,000 | 48,000 | 17 | S1 to S3; floods that no link could carry in time |
 | 0bb49fb | from 21,000,000 | 90,000 | 27 | S4 to S9; two faults of the simulator |
 | d4401dd, with S10 fixed | from 23,000,000 | 100,000 | 6 | S11 to S13 |
-| 41deace, with S10 to S13 fixed | from 25,000,000 | 35,000 | 31 | S15 to S19, and see below |
+| 41deace, with S10 to S13 fixed | from 25,000,000 | 35,000 | 31 | S15 to S19, S22, S24 and C5 |
 | fbbbfce, with S16 fixed | from 26,000,000 | 38,000 | 8 | S17 to S20 |
-| b70c5e9, with S17 to S19 fixed | from 27,000,000 | 49,000 | 6 | See below |
+| b70c5e9, with S17 to S19 fixed | from 27,000,000 | 49,000 | 6 | S20 to S23 |
+| ff5c6fa | from 30,000,000 and 31,000,000 | 80,000 | 3 | S22 and S23; one read that timed out, probably S24 |
+| 33b9d79, with S21 to S27 fixed | from 32,000,000 and 33,000,000 | 30,000 | 22 | C5, S24 and S28 to S30, found by new checks of history |
+| The same, with C5 fixed | from 34,000,000 | 35,000 | 6 | S28 and S31 |
+| a796f6e, with S21 to S30 fixed | from 35,000,000 | 55,000 | 4 | S31 and S32 |
+| 1d566b0 and later, with S21 to S31 fixed | from 32,300,000, 32,400,000 and 38,000,000 | 15,000 | 5 | S33 to S35 |
 
-The second to fifth runs were ended by a time limit, and each machine began 50,000 seeds after the last. Their counts are estimates.
+All but the first were ended by a time limit, and each machine began 20,000 or 50,000 seeds after the last. Their counts are estimates.
 A seed costs about 0.3 core-seconds before the range map, and 0.5 with it. Each new feature brought new failures, so the clean run must
 come after the last of them.
 
-## Still open
+## Two histories on one node
 
-| Seeds | Failure | What is known |
+A node is down with an unadmitted copy. Its origin is restored, and its region admits the new history. The node comes back, leaps to the tip, and serves the old records as admitted.
+
+| Option | For | Against |
 |---|---|---|
-| 27023547, 27034031, 27034111 | An entry was trimmed that retention must keep. | All have `retain_bytes` and packs. In the one that we looked at, the log was within a few KiB of the limit. We suspect that the size of a bundle which was carved is an estimate, and can be too high. |
-| 27041352, 25101842 | A former member keeps what its lane has trimmed. | In the second its local tip equals its trim, and it holds 57 bytes beyond that tip. |
-| 27020311, 27026748, 25101880 | A local wait of over 0.5 s in a split. | Not examined. The first two were run before S20 was fixed. |
-| 25350901, 25251052 | With one replica, a range of another region's stream is on no node and is never repaired. | The first member had leapt over records 1 and 2. |
-| 20100942, 20125526 | A read of a flood times out behind a link of 4 MB/s. | A read that is sent again after 20 ms gets its whole window again. Not seen since. |
+| Drop the unadmitted end on every return | Simple | That end may have been counted for an admission, and be the last copy. |
+| Serve nothing until a peer has compared the end | Exact | Every power cut of an origin would make returning nodes wait for one old record, perhaps for ever. |
+| **Log where each admitted incarnation begins, in the lane's state** | The node can judge before it takes the state, and is never wrongly accused. Nothing is deleted. | The operator must wipe the node. A head logs only what it saw pass. |
 
-An epoch can also be admitted just before a disk is replaced, and its lane adopt that only after the new disk was called whole. No seed has shown it.
+A lost history whose controller was *later* than the new one's looks like the future, and is not noticed in this way. docs/PROMISES.md says so.
 
 ## Checks that were replaced
 
 - **Floods.** A flood that takes over 0.1 s to cross one hop now excuses its region from the timed promises. 14 MiB cannot cross 4 MB/s in a second.
+  The excuse at first lasted to the end of the seed. It now lasts only while the flood is crossing a link.
 - **What may be trimmed.** The rest of an entry's own admission now counts as following it: see [100](100-the-size-horizon-enters-admissions.md).
 - **"The folders are empty".** A client may say so after the founding, but only if every node last told it that, and for at least a second.
 - **Settled.** The regions are declared settled only at a moment when they are healthy. And the operator repeats `admin found` during recipes too.

@@ -399,3 +399,29 @@ What was wrong, how it was found, and how it was fixed.
   Tests: the first two in `testing/sim/tests/trims.rs`, and planted 174 and 175.
 - **T2 (low, never released): just after a trim, a read of the last N could give more than N.** Its search counted a tombstone as one entry, and its read went to a node that
   had yet to hear of the trim. The search now fails by itself. Found by seed 5454.
+- **S21 (loses data): retention dropped entries a few KiB before `retain_bytes` followed them** (seeds 27023547, 27034031 and 27034111). A pack counted all of a bundle
+  in each extent that had some of it, and what was left of an extent counted by its share of the records. An estimate now counts as nothing.
+  Test: `what_is_left_of_an_extent_or_a_bundle_never_counts_for_more_than_its_size`, and planted 148 and 149.
+- **S22 (leak): a former member kept trimmed records that damage had left beyond its tip** (seeds 27041352 and 30100533).
+  Test: `a_trim_drops_records_that_damage_left_beyond_the_tip`, and planted 154.
+- **S23 (late): a head held appends for a whole failure timeout for a move that the controller had ruled out,** and only then said that its disks were full
+  (seeds 27020311 and 31001997). It waits half as long.
+- **S24 (slow): a read that was only queued, for the disk or on a slow link, was sent again to every replica** (seeds 25101880, 20100942 and 33182253).
+  A replica now says so. Test: `a_page_that_is_slow_to_cross_is_not_asked_for_again`.
+- **S25 (misleading): a new disk was whole without an epoch that was admitted, and that its lane had yet to adopt.** It now goes by the epoch lane's inventories too.
+  Test: `a_new_disk_is_not_whole_without_an_epoch_that_its_lane_has_yet_to_adopt`, and planted 152.
+- **S26 (wrong answer): a node that joined a lane again served its copy of a history that the origin had lost.**
+  Test: `a_node_with_a_copy_of_a_lost_history_does_not_serve_it_by_joining_the_lane_again`, and planted 151.
+- **S27 (wrong answer): a guard passed over a change if its bookmark was from a lost history,** whose stamps can lie above the new one's.
+  Test: `a_guard_counts_only_from_a_bookmark_of_the_regions_history`, and planted 150.
+- **S28 (misleading): `status` counted copies that were only promised.** It was healthy on the word of a node that had left its lane without hearing of it (seed 32000541 and
+  seven more; planted 153). It called a node drained on that of two members that were about to leap (seed 33080929), or of a node that had released its copy and died (seed 33220349).
+  S28 to S35 have only their seeds for tests.
+- **S29 (misleading): `status` counted holes in what a retired region had sent in part as short of a copy, for ever** (seed 32000153).
+- **S30 (short of a copy): a repair refused a bundle that ended with the record that closes the last admitted epoch** (seed 33100121).
+- **S31 (untidy): a range was never merged if its near end had copies enough,** since its only heir was then no neighbour of the rest (seed 34040390 and five more).
+- **S32 (late): a batch waited for the one before it, which its lane had answered and then forgotten,** until its client sent it again (seed 35221765).
+- **S33 (untidy): two nodes handed one part of a range to and fro for ever,** since a merge's first heir could not take the rest (seed 32305450).
+- **S34 (slow): a read of the last few entries queued for the disk behind long replays,** and searched in steps that were too short (seeds 32305868, 32401436 and 38009964).
+  A read with little of its stream left now counts as a tail.
+- **S35 (misleading): `status` was healthy when one node had just found damage and another had just released the same records,** since each knew only of its own (seed 38002896).

@@ -239,12 +239,13 @@ impl Workload {
                 self.mix.retain(|work| *work != Work::Flood);
 
                 let (shards, count) = (self.shards(world, 1), self.random.pick(&[3, 14]));
-                if !world.shape.limits.can_carry_at_once(count * FLOOD_ENTRY_BYTES as u64) {
-                    world.declare_troubled(region);
-                }
-                for _ in 0..count {
+                let append = |_| {
                     let session = self.random.choice(self.sessions_in(world, region)).unwrap_or(session);
-                    world.append_sized(session, &shards, FLOOD_ENTRY_BYTES);
+                    world.append_sized(session, &shards, FLOOD_ENTRY_BYTES)
+                };
+                let appends = (0..count).map(append).collect();
+                if !world.shape.limits.can_carry_at_once(count * FLOOD_ENTRY_BYTES as u64) {
+                    world.declare_flood(region, &shards, appends);
                 }
             }
             Work::Abandon => {

@@ -37,6 +37,8 @@ impl Flow {
             }
         }
         let cuts = world.cuts_between_regions();
+        let origins: Vec<_> = world.cluster.origins().collect();
+        world.follow_flood(|region| joined_to(&origins, &cuts, region));
         if cuts != self.cuts || !world.is_calm() {
             self.waits.clear();
             return self.cuts = cuts;
@@ -46,7 +48,7 @@ impl Flow {
             if !world.shape.copies_keep_up() {
                 self.excuse_slow_disks(world, region);
             }
-            for origin in self.joined_to(world, region).into_iter().filter(|origin| *origin != region) {
+            for origin in joined_to(&origins, &cuts, region).into_iter().filter(|origin| *origin != region) {
                 let lanes = world.cluster.layout().all_lanes();
                 let newest =
                     lanes.map(|lane| world.checks.commits.tip(Stream { lane, origin }).newest_entry).max();
@@ -87,18 +89,16 @@ impl Flow {
             waiting != region || !(copying.contains(&origin) || (!copying.is_empty() && is_ready()))
         });
     }
+}
 
-    /// The regions that whole links lead to.
-    fn joined_to(&self, world: &World, region: Origin) -> Vec<Origin> {
-        let is_whole = |one: Origin, other: Origin| !self.cuts.contains(&(one.min(other), one.max(other)));
-        let mut joined = vec![region];
-        while let Some(next) = world
-            .cluster
-            .origins()
-            .find(|next| !joined.contains(next) && joined.iter().any(|it| is_whole(*it, *next)))
-        {
-            joined.push(next);
-        }
-        joined
+/// The regions that whole links lead to.
+fn joined_to(origins: &[Origin], cuts: &[(Origin, Origin)], region: Origin) -> Vec<Origin> {
+    let is_whole = |one: Origin, other: Origin| !cuts.contains(&(one.min(other), one.max(other)));
+    let mut joined = vec![region];
+    while let Some(next) =
+        origins.iter().find(|next| !joined.contains(next) && joined.iter().any(|it| is_whole(*it, **next)))
+    {
+        joined.push(*next);
     }
+    joined
 }

@@ -7,12 +7,21 @@ use sennit_protocol::{ConnectionId, Input};
 use sennit_storage::{MemoryDisk, Space};
 use sennit_wire::{NodeId, Order, Origin, Principal, Request, Time};
 
-use super::{Event, Party, Standing, Trigger, World};
+use super::{AppendId, Event, Party, ReaderId, Standing, Trigger, World};
 
 /// The size of a disk that has not been filled.
 const ROOMY_BYTES: u64 = 1 << 40;
 /// No client has this connection, so the answers go nowhere.
 const OPERATOR: ConnectionId = ConnectionId(0);
+
+/// Appends that are too large for the links to carry in time. They excuse their region only while they cross one.
+pub(super) struct Flood {
+    region: Origin,
+    appends: Vec<AppendId>,
+    /// The region's readers that were to get them.
+    readers: Vec<ReaderId>,
+    is_crossing: bool,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Death {
@@ -245,6 +254,40 @@ impl World {
         self.record(Mark::NodeFault { region: region.0, node: "any".into(), what: "faults".into() });
     }
 
+    pub(crate) fn declare_flood(&mut self, region: Origin, shards: &[u32], appends: Vec<AppendId>) {
+        let mut readers = self.live_readers();
+        readers.retain(|reader| {
+            let reading = self.reading(*reader);
+            self.home_of(reading.session) == region && shards.iter().any(|it| reading.shards.contains(it))
+        });
+        self.flood = Some(Flood { region, appends, readers, is_crossing: false });
+        self.follow_flood(|_| Vec::new());
+    }
+
+    /// Begins or ends the flood's excuse. `joined_to` gives the regions that whole links lead to from one.
+    pub(crate) fn follow_flood(&mut self, joined_to: impl Fn(Origin) -> Vec<Origin>) {
+        let Some(flood) = self.flood.take() else { return };
+        let (region, living, reading) = (flood.region, self.regions(), self.live_readers());
+        let is_crossing = flood.appends.iter().any(|append| {
+            let Some(stamp) = self.checks.entries.stamp_of(*append) else {
+                return self.result(*append).is_none();
+            };
+            let lacks = |other: &Origin| self.checks.admissions.admitted_by(*other)[region] < stamp.epoch();
+            let awaits =
+                |it: &ReaderId| reading.contains(it) && !self.reading(*it).delivered.contains(append);
+            joined_to(region).iter().filter(|it| **it != region && living.contains(it)).any(lacks)
+                || flood.readers.iter().any(awaits)
+        });
+        match (flood.is_crossing, is_crossing) {
+            (false, true) => {
+                self.record(Mark::NodeFault { region: region.0, node: "links".into(), what: "flood".into() })
+            }
+            (true, false) => self.record(Mark::NodeRecovered { region: region.0, node: "links".into() }),
+            _ => {}
+        }
+        self.flood = Some(Flood { is_crossing, ..flood });
+    }
+
     /// Tells the history that some link between two regions is cut, or with none given that all
     /// are whole.
     pub fn declare_split(&mut self, between: Option<[Origin; 2]>) {
@@ -256,7 +299,7 @@ impl World {
     }
 
     pub(crate) fn is_calm(&self) -> bool {
-        self.troubled.is_empty()
+        self.troubled.is_empty() && self.flood.as_ref().is_none_or(|flood| !flood.is_crossing)
     }
 
     pub(crate) fn declare_settled(&mut self) {

@@ -79,6 +79,7 @@ pub struct World {
     clients: Vec<Client>,
     book: Book,
     troubled: BTreeSet<Origin>,
+    flood: Option<harm::Flood>,
     notices: VecDeque<Notice>,
     scratch: Scratch,
 }
@@ -151,6 +152,7 @@ impl World {
             clients: Vec::new(),
             book: Book::default(),
             troubled: BTreeSet::new(),
+            flood: None,
             notices: VecDeque::new(),
             scratch: Scratch::default(),
         };
