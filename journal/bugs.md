@@ -338,11 +338,24 @@ What was wrong, how it was found, and how it was fixed.
   a block. Test: `a_small_page_passes_over_records_that_have_no_entries`.
 - **S9 (outage): a large checkpoint kept its segment open after the states had shrunk, and a small disk full** (seed 21408046). While space is short,
   the states are measured again. Test: `a_checkpoint_of_states_that_have_shrunk_does_not_keep_the_disk_full`.
+- **F11, high: one slow disk degraded its region for as long as it lasted, and `status` said healthy.** Each move copied a history, so the node kept most of
+  its lanes. It now loses all of them: see [journal 99](99-slow-nodes-are-set-aside-and-probed.md). Test: `a_node_whose_syncs_take_a_second_is_set_aside_until_it_is_cured`.
+- **F12, high: one full disk stopped most writes, with room on other nodes.** A full node now loses its lanes as a slow one does.
+  Tests: `a_node_with_a_full_disk_has_no_lanes_until_it_has_room` and `no_append_is_refused_while_three_nodes_have_room`.
 - **F13, medium: replays delayed appends by up to a second.** Each got a page in every round, on the protocol thread. They are now
   class 4 work, on the disk's threads. Test: `replays_take_what_appends_leave_of_a_link`.
 - **F14, medium: a poll of a quiet shard got slower with time, and many tails cost many times what a few did.** See
   [journal 96](96-tails-share-a-budget-of-writes.md). Tests: `a_poll_of_a_quiet_shard_goes_on_from_where_the_last_one_found_nothing`
   and `many_tails_share_a_budget_of_writes_and_none_waits_long`.
+- **F15, medium: a node that was cut from its region only held up shipping for 2 to 4 s.** It went on answering other regions, which heard of no move. New routes are
+  now announced. Test: `shipping_goes_on_within_a_second_when_a_node_is_cut_from_its_region_only`, and planted 135.
+  The same finding had a pause of 6.6 s after a second split during a catch-up. The pacing of backlogs has since been [replaced](88-one-scheduler.md), and that has no test of its own.
+- **F16, high: a rebuild took 43 s for each GiB under a light load,** since a replica had to copy its lane's whole history. Now a new member owes nothing, and repair is
+  many to many: see [journal 98](98-the-range-map-is-what-disks-report.md). Test: `a_wiped_or_drained_node_is_rebuilt_from_many_nodes_to_many`.
+- **F17, high: a quiet region kept hundreds of times its payload,** nearly all of it padding. See [journal 102](102-packs.md).
+  Test: `within_a_minute_a_quiet_log_takes_little_more_than_its_entries_and_then_it_rests`.
+- **F19, high: under heavy atomic load, a region took 45 s to be whole after a node came back.** A node that returns no longer copies what it missed before it serves.
+  Test of that: `a_short_absence_copies_no_history`. The journal has no repeat of the original measurement, on a saturated machine.
 - **Hang, high: a reader with a backlog behind a slow link made almost no progress.** Its pages queued for longer than a read's timeout,
   so each arrived after the read had been sent again, and was dropped. A read's window now follows what has lately arrived
   ([journal 90](90-striped-streams.md#what-went-wrong)). Test: `a_reader_on_a_slow_link_is_not_sent_its_backlog_again_and_again`.
