@@ -29,7 +29,7 @@ My first guess was the third, because I expected a trim to reach every region. I
 - **A manifest is guarded from before its first chunk.** So of writers that overlap, the first to finish wins, and the rest can never finish. That makes it safe to trim every chunk before the
   winner's first, with no timeout to decide that a writer is dead. If the last to begin won instead, a stream of writers could starve each other.
 - **Each region's chunks have a shard of their own.** A trim cuts a prefix of a chain, and a load must not meet another region's trimmed chunks.
-- **Every record repeats the index,** as a group's plans do (journal 110). A lookup reads the last record, and what its writer had not seen. It fetched 1,094 bytes after 5 snapshots, and 933 after 205.
+- **Every record repeats the index,** as a group's plans do (journal 110). A lookup reads the last record, and what its writer had not seen. It fetched 1,120 bytes after 5 snapshots, and 949 after 205.
 - **A load that a trim overtakes begins again.** A lease would keep the old snapshot, but needs clocks, and lets a dead reader hold the disk. To make this rare, a save trims only what was
   already superseded when it began, and the state machine trims to the old floor before it raises it.
 
@@ -38,5 +38,6 @@ My first guess was the third, because I expected a trim to reach every region. I
 - The index is never trimmed. A record from a split can point at any earlier place in it.
 - Chunks that follow the last finished snapshot cannot be trimmed, so a writer that always dies halfway fills the disk. Two shards for each region, used in turn, would cure that.
 - A region with no client never trims.
+- A full disk refuses a new floor, so a trim then stops at the old one.
 
 Patches 180 to 182, 186, 187 and 189 break these rules, and the scripts catch each.

@@ -24,7 +24,8 @@ an application that cares must keep request ids in its state.
 
 - **`update` takes keys, and not shards and tags.** A guard works only on the entry's own shards, so an application that chose both could guard nothing without noticing.
 - **It always catches up before deciding.** Deciding on the state at hand would save a read, and the guard would catch local changes. But it would miss remote entries that the session
-  had followed, and could decline on a stale balance.
+  had followed, and could decline on a stale balance. It also reads its own entry back. The two reads are most of the cost: with the simulator's plain
+  hardware and three regions, 100 updates in a row took 10.0 ms each, and bare tagged appends 1.5 ms. A reader that went on following would save one of them.
 - **Snapshots wait until the entries are as large as the last one,** as the Raft thesis suggests, so saving costs at most as much again as the log. Each replica adds a random delay, and skips its turn if another has saved.
 - **Python calls the Rust machine,** with its functions as callbacks. Its default encoding checks that the state comes back from JSON unchanged, because numeric keys and tuples do not.
   Pickle would let whoever can save a snapshot run code in every replica.

@@ -471,12 +471,16 @@ pub enum GroupError {
     Active,
     #[error("the group has been deleted")]
     Deleted,
+    #[error(
+        "the token does not grant this; it must read the group's topic and _group.NAME, and to join also append to the latter"
+    )]
+    Forbidden,
     #[error("the member has left its group")]
     Left,
     #[error(transparent)]
-    Topic(#[from] TopicError),
+    Topic(TopicError),
     #[error(transparent)]
-    Read(#[from] ReadError),
+    Read(ReadError),
     /// If a commit's outcome is unknown, its result and its place were both stored or neither was.
     #[error(transparent)]
     Append(#[from] AppendError),
@@ -516,18 +520,42 @@ pub enum SnapshotError {
         "the snapshot is incomplete or fails its checksum, so its topic was changed by hand; save another"
     )]
     Damaged,
+    #[error(
+        "the token does not grant this; to load a snapshot it must read the topic _snapshot.NAME, to save one also \
+         append to it and trim it, and to trim behind one also trim its shards"
+    )]
+    Forbidden,
     #[error("the bookmark cannot be used: {0}")]
     Bookmark(#[from] ContextError),
     #[error(transparent)]
-    Topic(#[from] TopicError),
+    Topic(TopicError),
     #[error(transparent)]
-    Read(#[from] ReadError),
+    Read(ReadError),
     /// If the outcome is unknown, the snapshot was saved whole or not at all.
     #[error(transparent)]
-    Append(#[from] AppendError),
+    Append(AppendError),
     #[error(transparent)]
-    Trim(#[from] TrimError),
+    Trim(TrimError),
 }
+
+/// Wraps an error, unless it is for want of a grant. Its own message would not say which topic the token lacks.
+macro_rules! wrap_unless_forbidden {
+    ($outer:ident: $($variant:ident($inner:ident) unless $forbidden:pat),+) => {$(
+        impl From<$inner> for $outer {
+            fn from(error: $inner) -> Self {
+                if matches!(error, $forbidden) { Self::Forbidden } else { Self::$variant(error) }
+            }
+        }
+    )+};
+}
+wrap_unless_forbidden!(GroupError:
+    Topic(TopicError) unless TopicError::Refused(Refusal::Forbidden),
+    Read(ReadError) unless ReadError::Forbidden);
+wrap_unless_forbidden!(SnapshotError:
+    Topic(TopicError) unless TopicError::Refused(Refusal::Forbidden),
+    Read(ReadError) unless ReadError::Forbidden,
+    Append(AppendError) unless AppendError::Refused(Refused::Because(Refusal::Forbidden)),
+    Trim(TrimError) unless TrimError::Forbidden);
 
 impl SnapshotError {
     /// Whether to save, load or trim again, from the beginning.
@@ -539,7 +567,7 @@ impl SnapshotError {
             Self::Read(error) => error.is_retryable(),
             Self::Append(error) => error.is_passing(),
             Self::Trim(error) => error.is_retryable(),
-            Self::BadName | Self::Behind | Self::OtherShards | Self::Damaged => false,
+            Self::BadName | Self::Behind | Self::OtherShards | Self::Damaged | Self::Forbidden => false,
         }
     }
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use ring::digest::{SHA256, digest};
 
-use crate::{Added, Decoder, Encoder, MAX_TOPIC_SHARDS, Malformed, Schema, Shard, TopicId, Wire, checksum};
+use crate::{
+    Added, Decoder, Encoder, MAX_ORIGINS, MAX_TOPIC_SHARDS, Malformed, Schema, Shard, TopicId, Wire, checksum,
+};
 
 /// A region refuses to create a topic once it knows of this many.
 pub const MAX_TOPICS: usize = 10_000;
@@ -18,6 +20,9 @@ pub const GROUP_PREFIX: &str = "_group.";
 
 /// Snapshots are kept in the topic of this prefix and their name. No other name begins with `_`.
 pub const SNAPSHOT_PREFIX: &str = "_snapshot.";
+
+/// Such a topic has a shard for its index, and one for each origin's chunks.
+pub const SNAPSHOT_SHARDS: u32 = 1 + MAX_ORIGINS as u32;
 
 /// The most topics in one answer.
 pub const TOPICS_PER_PAGE: u32 = 256;
@@ -71,6 +76,8 @@ pub enum BadTopic {
     ShardCount,
     #[error("a consumer group's own topic has one shard")]
     GroupShardCount,
+    #[error("a topic of snapshots has {SNAPSHOT_SHARDS} shards")]
+    SnapshotShardCount,
     #[error(
         "a topic's retention is `default`, `forever`, or a time of a second or more, such as 90s, 12h or 30d"
     )]
@@ -233,6 +240,8 @@ impl TopicDefinition {
         self.retention.retain.validate()?;
         if self.name.starts_with(GROUP_PREFIX) && self.shards != 1 {
             return Err(BadTopic::GroupShardCount);
+        } else if self.name.starts_with(SNAPSHOT_PREFIX) && self.shards != SNAPSHOT_SHARDS {
+            return Err(BadTopic::SnapshotShardCount);
         }
         if (1..=MAX_TOPIC_SHARDS).contains(&self.shards) { Ok(id) } else { Err(BadTopic::ShardCount) }
     }

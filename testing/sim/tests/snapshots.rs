@@ -140,6 +140,7 @@ fn a_snapshot_that_would_go_back_or_is_mistaken_changes_nothing() {
         assert_eq!(session.save_snapshot("count", &early, "").await, Err(SnapshotError::Behind));
         assert_eq!(session.save_snapshot("count", &part, "").await, Err(SnapshotError::OtherShards));
         assert_eq!(session.save_snapshot("7up", &early, "").await, Err(SnapshotError::BadName));
+        assert!(session.client().create_topic("_snapshot.other", 1).await.is_err(), "the name would be lost");
         assert_eq!(session.trim_behind_snapshot("other").await, Ok(None));
         assert_eq!(session.describe_snapshot("count").await, Ok(Some(newest)));
         assert_eq!(session.client().snapshots().await.unwrap(), ["count"]);

@@ -21,7 +21,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use ring::digest::{self, SHA256};
 use sennit_wire::{
-    Bookmark, BookmarkPart, MAX_ORIGINS, Origin, SNAPSHOT_PREFIX, Shard, ShardSet, Stamp, TopicId,
+    Bookmark, BookmarkPart, Origin, SNAPSHOT_PREFIX, SNAPSHOT_SHARDS, Shard, ShardSet, Stamp, TopicId,
 };
 
 use self::index::{Index, Manifest};
@@ -30,8 +30,6 @@ use crate::{
     Client, Entry, Pending, ReadError, Reader, Retain, Session, SnapshotError, Start, Topic, TopicError,
     Until,
 };
-
-const TOPIC_SHARDS: u32 = 1 + MAX_ORIGINS as u32;
 
 /// The size of a full batch. A chunk is smaller if the cluster's entries must be.
 const MAX_CHUNK_BYTES: usize = 256 << 10;
@@ -114,7 +112,8 @@ impl Session {
         let topic_name = topic_name(name)?;
         // So no region has the snapshot before it has the entries that the bookmark names.
         self.follow(&bookmark.context()).await?;
-        let topic = self.client().create_topic_with(&topic_name, TOPIC_SHARDS, Retain::Forever).await?.id();
+        let topic =
+            self.client().create_topic_with(&topic_name, SNAPSHOT_SHARDS, Retain::Forever).await?.id();
         let series = Series::load(self, name, topic).await?;
         // S1. The newest may be another region's, and need not cover this one's last.
         for earlier in series.newest().into_iter().chain(series.index.manifests.get(&series.here())) {
@@ -123,6 +122,10 @@ impl Session {
             } else if !bookmark.covers(&earlier.bookmark.0) {
                 return Err(SnapshotError::Behind);
             }
+        }
+        if series.index.manifests.is_empty() {
+            // This trims nothing. It has a token that may not trim fail at its first save, and not at its second.
+            series.trim_chunks(series.here(), Stamp::ZERO).await?;
         }
         series.trim_superseded().await?;
         Ok(SnapshotWriter::new(series, bookmark.clone()))
@@ -138,7 +141,7 @@ impl Session {
     pub async fn load_snapshot(&self, name: &str) -> Result<Option<SnapshotReader>, SnapshotError> {
         let Some(series) = Series::find(self, name).await? else { return Ok(None) };
         let Some(manifest) = series.newest().cloned() else { return Ok(None) };
-        let (shard, start) = series.start_of(&manifest);
+        let (shard, start) = series.before(manifest.stamp.origin(), manifest.stamp);
         let reader = self.read([shard], Start::Bookmark(start), Until::End).await?;
         let digest = Some(digest::Context::new(&SHA256));
         Ok(Some(SnapshotReader {
@@ -159,8 +162,10 @@ impl Session {
         loop {
             let Some(mut series) = Series::find(self, name).await? else { return Ok(None) };
             let Some(newest) = series.newest().map(|it| Snapshot::new(name, it)) else { return Ok(None) };
+            // A full disk refuses a new floor, and these need none.
+            series.trim_superseded().await?;
+            series.trim_to_floor().await?;
             if series.raise_floor().await? {
-                series.trim_superseded().await?;
                 return series.trim_to_floor().await.map(|()| Some(newest));
             }
         }
@@ -209,20 +214,23 @@ impl Series {
         self.topic.shard(1 + u32::from(origin.0))
     }
 
-    /// The shard with its chunks, and the place just before the first.
-    fn start_of(&self, manifest: &Manifest) -> (Shard, Bookmark) {
-        let (origin, cluster) = (manifest.stamp.origin(), self.session.client().cluster().id);
+    /// The shard with the origin's chunks, and the place just before one of them.
+    fn before(&self, origin: Origin, chunk: Stamp) -> (Shard, Bookmark) {
         let shard = self.chunk_shard(origin);
         let mut part = BookmarkPart { shards: vec![(shard, shard)], ..BookmarkPart::default() };
-        part.began[origin] = manifest.stamp.just_before();
-        (shard, Bookmark::new(cluster, part))
+        part.began[origin] = chunk.just_before();
+        (shard, Bookmark::new(self.session.client().cluster().id, part))
+    }
+
+    async fn trim_chunks(&self, origin: Origin, first_kept: Stamp) -> Result<(), SnapshotError> {
+        let (shard, place) = self.before(origin, first_kept);
+        Ok(self.session.trim([shard], &place).await?)
     }
 
     /// By S1, this takes the superseded snapshots, and the unfinished ones that were begun before the last.
     pub async fn trim_superseded(&self) -> Result<(), SnapshotError> {
-        for manifest in self.index.manifests.values() {
-            let (shard, start) = self.start_of(manifest);
-            self.session.trim([shard], &start).await?;
+        for (origin, manifest) in &self.index.manifests {
+            self.trim_chunks(*origin, manifest.stamp).await?;
         }
         Ok(())
     }

@@ -243,6 +243,7 @@ impl From<GroupError> for Problem {
             GroupError::Replaced => (StatusCode::CONFLICT, "replaced"),
             GroupError::NothingToCommit | GroupError::BadName => (StatusCode::BAD_REQUEST, "bad_request"),
             GroupError::Unknown(_) => (StatusCode::NOT_FOUND, "unknown_group"),
+            GroupError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             GroupError::Active => (StatusCode::CONFLICT, "group_active"),
             GroupError::Deleted => (StatusCode::GONE, "deleted"),
             GroupError::Left => (StatusCode::NOT_FOUND, "unknown_member"),

@@ -120,6 +120,7 @@ impl From<SnapshotError> for Problem {
             SnapshotError::Trim(error) => return error.into(),
             SnapshotError::BadName => (StatusCode::BAD_REQUEST, "bad_request"),
             SnapshotError::OtherShards => (StatusCode::BAD_REQUEST, "bad_bookmark"),
+            SnapshotError::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
             SnapshotError::Behind => (StatusCode::CONFLICT, "behind"),
             SnapshotError::Superseded => (StatusCode::CONFLICT, "superseded"),
             SnapshotError::Interrupted => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
