@@ -9,6 +9,8 @@ FROM debian:bookworm-slim
 # A new volume takes the owner of the folder that it is mounted on.
 RUN useradd --system --uid 10001 --user-group sennit \
     && install -d -o sennit -g sennit /var/lib/sennit /var/lib/sennit-cluster
+# For a bucket that is reached over HTTPS.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /src/target/dist/sennit /usr/local/bin/sennit
 USER 10001
 EXPOSE 7400 8400

@@ -120,6 +120,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no room, so appends are refused. Free space, or shorten retention."
 
+      - alert: SennitBackupBehind
+        expr: max by (region) (sennit_bucket_behind) == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.region }} is not uploading to its bucket, so its backup ages and its disks fill. `sennit status` has the error."
+
       - alert: SennitDiskReadErrors
         expr: increase(sennit_disk_read_errors_total[1h]) > 0
         labels: { severity: warning }

@@ -91,3 +91,5 @@ Sennit differs from it, the entry says so.
 | 133 | [Each origin writes a shard in another lane](133-origins-are-staggered.md) |
 | 120 | [A value is encoded at a version, and the cluster's version travels like a term](120-values-are-encoded-at-a-version.md) |
 | 121 | [A node without tokens refuses web pages by Origin and Host](121-pages-are-refused-by-origin-and-host.md) |
+| 111 | [A lane commits its objects, which form a Fenwick tree](111-a-lane-commits-its-objects.md) |
+| 112 | [A restore cuts every stream at an epoch, and copies it](112-a-restore-cuts-at-epochs.md) |

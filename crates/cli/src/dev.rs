@@ -54,6 +54,9 @@ pub struct Dev {
     /// Drop a region's oldest entries when its log is larger than this, such as 1GiB
     #[arg(long, value_name = "SIZE")]
     retain_bytes: Option<ByteSize>,
+    /// Keep history and a backup in s3://BUCKET/PREFIX, or in a folder that exists
+    #[arg(long, value_name = "URL")]
+    bucket: Option<String>,
     /// Give each node a disk of only this size
     #[arg(long, value_name = "SIZE")]
     max_bytes: Option<ByteSize>,
@@ -99,6 +102,9 @@ impl Dev {
         };
         plan.proxy_all = !self.direct && plan.regions.len().saturating_mul(plan.nodes) <= MAX_PROXIED_NODES;
         plan.node_config.insert("dev_socket".into(), format!("../{}", control::NAME).into());
+        if let Some(bucket) = &self.bucket {
+            plan.set("storage", "bucket", sennit_node::provision::bucket_of(bucket, "dev")?);
+        }
         if let Some(age) = self.retain_age {
             plan.set("storage", "retain_age", format_duration(age).to_string());
         }

@@ -25,6 +25,12 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         ],
     ),
     ("init", &["sennit init --dir prod east=10.0.1.1,10.0.1.2,10.0.1.3 far=10.0.2.1,10.0.2.2,10.0.2.3"]),
+    (
+        "restore",
+        &[
+            "sennit restore --from s3://acme-east/prod --bucket s3://acme-{region}/again east=10.0.1.1 far=10.0.2.1",
+        ],
+    ),
     ("add-node", &["sennit add-node east 10.0.1.4@rack-b --cluster prod/cluster.toml"]),
     ("token", &["sennit token add billing --append 0-99,invoices --read all", "sennit token revoke billing"]),
     ("node", &["sennit node --config prod/east-1/node.toml"]),

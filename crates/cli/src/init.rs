@@ -1,11 +1,14 @@
-//! `sennit init` and `sennit add-node`: the certificates and configs of a real cluster.
+//! `sennit init`, `sennit restore` and `sennit add-node`: the certificates and configs of a real cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use clap::Args;
 use sennit_node::provision::{self, ADMIN_TOKEN_FILE, CLUSTER_FILE, Site};
+use sennit_node::restore::{RegionPoint, RestoreOptions, restore};
 use sennit_wire::Cluster;
 
+use crate::progress::Progress;
 use crate::target::Target;
 
 #[derive(Args)]
@@ -22,6 +25,28 @@ pub struct Init {
     /// How many lanes share them out; allow two for each node of the largest region to come [default: two for each node, and at least 16]
     #[arg(long)]
     lanes: Option<u16>,
+    /// Keep history and a backup in s3://BUCKET/PREFIX or a shared folder; {region} stands for a region's name
+    #[arg(long, value_name = "URL")]
+    bucket: Option<String>,
+}
+
+#[derive(Args)]
+pub struct Restore {
+    /// Each of the old cluster's regions and its new nodes, as for `sennit init`
+    #[arg(value_name = "REGION=HOST[:PORT][@ZONE],…", required = true, value_parser = parse_region)]
+    regions: Vec<(String, Vec<Site>)>,
+    /// The bucket of any one of the old regions. It is only read
+    #[arg(long, value_name = "URL")]
+    from: String,
+    /// If several regions used that bucket, whose backup to restore [default: the newest]
+    #[arg(long, value_name = "REGION")]
+    source: Option<String>,
+    /// The new cluster's bucket, to which the history is copied; {region} stands for a region's name
+    #[arg(long, value_name = "URL")]
+    bucket: String,
+    /// The folder to write to
+    #[arg(long, default_value = "sennit-cluster")]
+    dir: PathBuf,
 }
 
 #[derive(Args)]
@@ -37,22 +62,46 @@ impl Init {
     pub fn run(self) -> anyhow::Result<()> {
         let nodes = self.regions.iter().map(|(_, sites)| sites.len()).max().unwrap_or(0);
         let lanes = self.lanes.unwrap_or(Cluster::default_lanes(self.shards, nodes));
-        let cluster = provision::init(&self.dir, self.shards, lanes, &self.regions)?;
-        let dir = self.dir.display();
-        eprintln!("Made a cluster in {dir}. Keep authority.key and {ADMIN_TOKEN_FILE} to yourself.\n");
-        eprintln!(
-            "Copy {CLUSTER_FILE}, authority.pem, tokens.toml and a node's folder to its machine, and run:"
-        );
-        for (_, node) in cluster.nodes() {
-            eprintln!("  sennit node --config {dir}/{}/node.toml    # {}", node.name, node.address);
-        }
-        eprintln!(
-            "\nThen:\n  export SENNIT_CLUSTER={dir}/{CLUSTER_FILE} SENNIT_TOKEN=$(cat {dir}/{ADMIN_TOKEN_FILE})"
-        );
+        let cluster = provision::init(&self.dir, self.shards, lanes, &self.regions, self.bucket.as_deref())?;
+        print_next_steps(&self.dir, &cluster);
         eprintln!("  sennit admin found    # once, when every node is up");
         eprintln!("  sennit status");
         Ok(())
     }
+}
+
+impl Restore {
+    pub fn run(self) -> anyhow::Result<()> {
+        let Self { from, bucket, regions, dir, source } = &self;
+        let options = RestoreOptions { from, source: source.as_deref(), bucket, folder: dir, regions };
+        let mut progress = Progress::start();
+        let restored = restore(&options, |copied, total| {
+            progress.report(format!("copied {copied} of {total} records ({}%)", 100 * copied / total.max(1)));
+        })?;
+        println!("Restored from {}'s backup, to this causally consistent point:", restored.source);
+        for RegionPoint { region, epoch, entries, newest_entry_ms } in &restored.point {
+            let newest =
+                humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(*newest_entry_ms));
+            let newest =
+                if *newest_entry_ms > 0 { format!(", the newest at {newest}") } else { String::new() };
+            println!("  {region}: {entries} entries, through epoch {epoch}{newest}");
+        }
+        print_next_steps(dir, &restored.cluster);
+        eprintln!("  sennit status --wait 60    # its regions are founded already");
+        Ok(())
+    }
+}
+
+fn print_next_steps(dir: &Path, cluster: &Cluster) {
+    let dir = dir.display();
+    eprintln!("Made a cluster in {dir}. Keep authority.key and {ADMIN_TOKEN_FILE} to yourself.\n");
+    eprintln!("Copy {CLUSTER_FILE}, authority.pem, tokens.toml and a node's folder to its machine, and run:");
+    for (_, node) in cluster.nodes() {
+        eprintln!("  sennit node --config {dir}/{}/node.toml    # {}", node.name, node.address);
+    }
+    eprintln!(
+        "\nThen:\n  export SENNIT_CLUSTER={dir}/{CLUSTER_FILE} SENNIT_TOKEN=$(cat {dir}/{ADMIN_TOKEN_FILE})"
+    );
 }
 
 impl AddNode {

@@ -58,6 +58,8 @@ enum Command {
     Dev(dev::Dev),
     /// Make the certificates, configs and first token of a real cluster
     Init(init::Init),
+    /// Make a new cluster from the backup in a bucket
+    Restore(init::Restore),
     /// Make the certificate and config of one more node
     AddNode(init::AddNode),
     /// Make, revoke or list client tokens
@@ -125,6 +127,7 @@ fn main() -> ExitCode {
         #[cfg(feature = "testing")]
         Command::Dev(dev) => block_on(dev.run()),
         Command::Init(init) => init.run(),
+        Command::Restore(restore) => restore.run(),
         Command::AddNode(add) => add.run(&target),
         Command::Token(token) => token.run(&target),
         #[cfg(not(feature = "testing"))]

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use sennit_protocol::Tuning;
-use sennit_storage::Options;
+use sennit_storage::{Bucket, Options};
 use sennit_wire::{Cluster, NodeInfo, Origin};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -72,6 +73,10 @@ pub struct TlsConfig {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StorageConfig {
+    /// Where to keep history and a backup: `s3://BUCKET/PREFIX`, or a folder that all of the region's nodes share.
+    pub bucket: Option<String>,
+    #[serde(deserialize_with = "size")]
+    pub local_bytes: Option<u64>,
     #[serde(with = "humantime_serde")]
     pub retain_age: Option<Duration>,
     #[serde(deserialize_with = "size")]
@@ -94,6 +99,7 @@ pub(crate) struct Settings {
     pub cluster: Cluster,
     pub origin: Origin,
     pub info: NodeInfo,
+    pub bucket: Option<Arc<dyn Bucket>>,
 }
 
 impl NodeConfig {
@@ -139,6 +145,8 @@ impl StorageConfig {
             retain_bytes: self.retain_bytes,
             retain_age: self.retain_age,
             compact_after: self.compact_after.or(usual.compact_after),
+            has_bucket: self.bucket.is_some(),
+            local_bytes: self.local_bytes,
         }
     }
 
@@ -147,6 +155,10 @@ impl StorageConfig {
             Err("segment_bytes must be from 4KiB to 2GiB".into())
         } else if self.compact_after.is_some_and(|after| after < Duration::from_millis(100)) {
             Err("compact_after must be 100ms or more".into())
+        } else if self.local_bytes.is_some() && self.bucket.is_none() {
+            Err("local_bytes needs a bucket; without one, use retain_bytes".into())
+        } else if self.local_bytes.is_some_and(|bytes| bytes < 1 << 20) {
+            Err("local_bytes must be 1MiB or more".into())
         } else if self.max_bytes.is_some_and(|max_bytes| max_bytes <= self.reserve_bytes.unwrap_or(0)) {
             Err("max_bytes leaves no room above reserve_bytes".into())
         } else {
@@ -172,7 +184,11 @@ impl Settings {
             return Err(NodeError::mistake(path, mistake));
         };
         config.check(&cluster).map_err(|mistake| NodeError::mistake(path, mistake))?;
-        Ok(Self { origin, info: info.clone(), config, cluster })
+        let bucket =
+            config.storage.bucket.as_ref().map(|it| crate::bucket::open(it, &beside(path, Path::new(""))));
+        let bucket =
+            bucket.transpose().map_err(|error| NodeError::mistake(path, format!("[storage] {error}")))?;
+        Ok(Self { origin, info: info.clone(), bucket, config, cluster })
     }
 }
 

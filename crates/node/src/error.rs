@@ -26,6 +26,10 @@ pub enum NodeError {
     Folder { path: PathBuf, cause: io::Error },
     #[error("cannot use the data in {path}: {cause}")]
     Data { path: PathBuf, cause: Box<OpenError> },
+    #[error("cannot use the bucket {location}: {cause}")]
+    Bucket { location: String, cause: io::Error },
+    #[error("the restore failed, and can be run again: {0}")]
+    Restore(io::Error),
     #[error("cannot make a certificate: {0}")]
     Certificate(#[from] rcgen::Error),
     #[error("the system would not give the node a thread or a signal handler: {0}")]

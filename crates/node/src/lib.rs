@@ -3,12 +3,14 @@
 //! ```text
 //!            ┌▶ net-N    clients, and records to peers ─┐           ┌▶ disk-log
 //! door ──────┼▶ control  heartbeats and Raft ───────────┼▶ engine ──┼▶ disk-background
-//! TLS, Hello └▶ bulk-N   shipping and repair ───────────┘  Server   └▶ disk-read-N
+//! TLS, Hello └▶ bulk-N   shipping and repair ───────────┘  Server   ├▶ disk-read-N
+//!                                                                   └▶ bucket-read-N, bucket-write-N
 //! ```
 //!
 //! Each name is a thread. Waking one costs more than anything else here, so every hand-over carries
 //! all that is ready: a whole read on the way in, and a whole round on the way out.
 
+mod bucket;
 mod clock;
 mod config;
 mod engine;
@@ -21,6 +23,7 @@ mod node;
 mod peer;
 mod process;
 pub mod provision;
+pub mod restore;
 mod rounds;
 mod security;
 

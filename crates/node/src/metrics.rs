@@ -195,8 +195,8 @@ struct Scrape {
 }
 
 impl Scrape {
-    fn counters(&self) -> [(&str, &str, f64); 13] {
-        let Report { totals, disk, cpu_ms, .. } = &self.report;
+    fn counters(&self) -> [(&str, &str, f64); 16] {
+        let Report { totals, disk, bucket, cpu_ms, .. } = &self.report;
         [
             ("entries", "Entries appended in the lanes that this node leads", totals.entries as f64),
             (
@@ -222,12 +222,23 @@ impl Scrape {
             ("disk_syncs", "Calls of fsync", disk.syncs as f64),
             ("disk_damage", "Places on its disk that failed their checksum", disk.damage_found as f64),
             ("disk_read_errors", "Reads that the disk failed", disk.read_errors as f64),
+            ("bucket_uploaded_bytes", "Bytes written to the bucket", bucket.uploaded_bytes as f64),
+            (
+                "bucket_downloaded_bytes",
+                "Bytes read from the bucket, to verify or to replay",
+                bucket.downloaded_bytes as f64,
+            ),
+            (
+                "bucket_errors",
+                "Jobs that the bucket failed, or answered with damaged bytes",
+                bucket.errors as f64,
+            ),
             ("cpu_seconds", "Processor time used", seconds(*cpu_ms)),
         ]
     }
 
-    fn gauges(&self) -> [(&str, &str, f64); 31] {
-        let Report { disk, replicas, routes, controller, history, scheduler, peak_rss_bytes, .. } =
+    fn gauges(&self) -> [(&str, &str, f64); 33] {
+        let Report { disk, bucket, replicas, routes, controller, history, scheduler, peak_rss_bytes, .. } =
             &self.report;
         let wanted = usize::from(controller.replicas_wanted);
         let short = routes.lanes.iter().filter(|route| route.replicas.len() < wanted).count();
@@ -344,6 +355,16 @@ impl Scrape {
             ("disk_free_bytes", "Room left for the log", disk.free_bytes as f64),
             ("disk_full", "Whether appends are refused for want of space", disk.full.into()),
             ("disk_busy_seconds", "How long the write in progress has taken", seconds(disk.busy_ms)),
+            (
+                "bucket_lag_seconds",
+                "How far behind the backup of the lanes that it leads is",
+                seconds(bucket.lag_ms),
+            ),
+            (
+                "bucket_behind",
+                "Whether that is much more than `upload_after` explains",
+                bucket.is_behind.into(),
+            ),
             ("peak_memory_bytes", "The most memory that the process has held", *peak_rss_bytes as f64),
         ]
     }

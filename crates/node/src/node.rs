@@ -15,6 +15,7 @@ use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::{oneshot, watch};
 use tracing::{info, warn};
 
+use crate::bucket::BucketThreads;
 use crate::config::Settings;
 use crate::engine::{Engine, disks::Disks};
 use crate::host::Host;
@@ -60,7 +61,7 @@ impl Node {
         wrap_disk: WrapDisk,
     ) -> Result<Self, NodeError> {
         let tls = Tls::load(&settings)?;
-        let Settings { config, cluster, origin, info } = settings;
+        let Settings { config, cluster, origin, info, bucket } = settings;
         let tokens = Tokens::load(config.tokens.clone())?;
         let may_be_exposed = insecure || (tls.is_some() && config.tokens.is_some());
         let address = resolve(config.listen.as_ref().unwrap_or(&info.address), may_be_exposed)?;
@@ -112,8 +113,10 @@ impl Node {
             let disk = disk.clone();
             node.spawn(name, move |host| jobs.run(&*disk, &host.inbox))?;
         }
+        let bucket =
+            bucket.map(|it| BucketThreads::spawn(&node.host, &it)).transpose().map_err(NodeError::System)?;
         let mut engine = Some(move |host| async move {
-            end.send(Engine::new(host, server, started, disks).run().await).ok();
+            end.send(Engine::new(host, server, started, disks, bucket).run().await).ok();
         });
         for Desk { name, number, is_paced, errands } in desks {
             let engine = engine.take();

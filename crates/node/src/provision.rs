@@ -25,11 +25,13 @@ use sennit_wire::{Cluster, ClusterId, DEFAULT_PORT, Grants, NodeId, NodeInfo, Re
 use crate::config::read_cluster;
 use crate::error::read_text;
 use crate::security::{random, tls};
-use crate::{NodeConfig, NodeError, TlsConfig, TokensFile};
+use crate::{NodeConfig, NodeError, StorageConfig, TlsConfig, TokensFile};
 
 pub const CLUSTER_FILE: &str = "cluster.toml";
 pub const TOKENS_FILE: &str = "tokens.toml";
 pub const ADMIN_TOKEN_FILE: &str = "admin.token";
+const CONFIG_FILE: &str = "node.toml";
+pub(crate) const DATA_FOLDER: &str = "data";
 const AUTHORITY_FILE: &str = "authority.pem";
 const AUTHORITY_KEY_FILE: &str = "authority.key";
 
@@ -66,17 +68,16 @@ impl FromStr for Site {
     }
 }
 
-/// Makes a new cluster's authority, certificates, configs and first token in `folder`.
+/// Makes a new cluster's authority, certificates, configs and first token in `folder`. In `bucket`, `{region}` stands
+/// for the name of each node's region.
 pub fn init(
     folder: &Path,
     shards: u32,
     lanes: u16,
     regions: &[(String, Vec<Site>)],
+    bucket: Option<&str>,
 ) -> Result<Cluster, NodeError> {
-    let path = folder.join(CLUSTER_FILE);
-    if path.exists() || folder.join(AUTHORITY_KEY_FILE).exists() {
-        return Err(NodeError::mistake(folder, "there is already a cluster here; choose another folder"));
-    }
+    expect_no_cluster(folder)?;
     let mut cluster = Cluster {
         id: ClusterId(u64::from_le_bytes(random())),
         shards,
@@ -86,16 +87,48 @@ pub fn init(
         authority: None,
         regions: Vec::new(),
     };
-    for (region, site) in
-        regions.iter().flat_map(|(region, sites)| sites.iter().map(move |site| (region, site)))
-    {
-        enlist(&mut cluster, region, site).map_err(|mistake| NodeError::mistake(&path, mistake))?;
-    }
-    cluster.check().map_err(|mistake| NodeError::mistake(&path, mistake))?;
+    enlist_all(&mut cluster, regions)
+        .map_err(|mistake| NodeError::mistake(&folder.join(CLUSTER_FILE), mistake))?;
+    write_cluster(folder, &mut cluster, bucket).map(|()| cluster)
+}
 
-    secure(folder, &mut cluster)?;
-    cluster.nodes().try_for_each(|(_, node)| equip(folder, cluster.id, node))?;
-    write_file(&path, &cluster.to_toml(), Secrecy::Public).map(|()| cluster)
+pub(crate) fn expect_no_cluster(folder: &Path) -> Result<(), NodeError> {
+    if folder.join(CLUSTER_FILE).exists() || folder.join(AUTHORITY_KEY_FILE).exists() {
+        return Err(NodeError::mistake(folder, "there is already a cluster here; choose another folder"));
+    }
+    Ok(())
+}
+
+pub(crate) fn enlist_all(cluster: &mut Cluster, regions: &[(String, Vec<Site>)]) -> Result<(), String> {
+    for (region, sites) in regions {
+        sites.iter().try_for_each(|site| enlist(cluster, region, site).map(drop))?;
+    }
+    cluster.check().map_err(|mistake| mistake.0)
+}
+
+pub(crate) fn write_cluster(
+    folder: &Path,
+    cluster: &mut Cluster,
+    bucket: Option<&str>,
+) -> Result<(), NodeError> {
+    let location = |region: &Region| bucket.map(|bucket| bucket_of(bucket, &region.name)).transpose();
+    let buckets = cluster.regions.iter().map(location).collect::<Result<Vec<_>, _>>()?;
+    secure(folder, cluster)?;
+    for (origin, node) in cluster.nodes() {
+        equip_with(folder, cluster.id, node, buckets[usize::from(origin.0)].clone())?;
+    }
+    write_file(&folder.join(CLUSTER_FILE), &cluster.to_toml(), Secrecy::Public)
+}
+
+/// What a region's configs should call a bucket. A folder is made absolute, since their paths are relative to them.
+pub fn bucket_of(pattern: &str, region: &str) -> Result<String, NodeError> {
+    let location = pattern.replace("{region}", region);
+    let resolved =
+        crate::bucket::open(&location, Path::new("")).and_then(|_| match location.contains("://") {
+            true => Ok(location.clone()),
+            false => std::path::absolute(&location).map(|path| path.to_string_lossy().into_owned()),
+        });
+    resolved.map_err(|cause| NodeError::Bucket { location, cause })
 }
 
 /// Makes a cluster's authority and its first token in `folder`, and names the authority in `cluster`.
@@ -110,13 +143,18 @@ pub fn secure(folder: &Path, cluster: &mut Cluster) -> Result<(), NodeError> {
     write_file(&folder.join(ADMIN_TOKEN_FILE), &format!("{token}\n"), Secrecy::Secret)
 }
 
-/// Adds a node to a region that [`init`] made, or to a new region.
+/// Adds a node to a region that [`init`] made, or to a new region. It gets the bucket of its region's
+/// other nodes, if their configs are here.
 pub fn add_node(cluster_file: &Path, region: &str, site: &Site) -> Result<NodeInfo, NodeError> {
     let folder = cluster_file.parent().unwrap_or(Path::new(""));
     let mut cluster = read_cluster(cluster_file)?;
     let node =
         enlist(&mut cluster, region, site).map_err(|mistake| NodeError::mistake(cluster_file, mistake))?;
-    equip(folder, cluster.id, &node)?;
+    let peers = cluster.regions.iter().filter(|it| it.name == region).flat_map(|it| &it.nodes);
+    let configs = peers.filter_map(|peer| read_text(&folder.join(&peer.name).join(CONFIG_FILE)).ok());
+    let bucket =
+        configs.filter_map(|text| toml::from_str::<NodeConfig>(&text).ok()?.storage.bucket).next_back();
+    equip_with(folder, cluster.id, &node, bucket)?;
     write_file(cluster_file, &cluster.to_toml(), Secrecy::Public).map(|()| node)
 }
 
@@ -155,6 +193,15 @@ fn authority(cluster: ClusterId) -> CertificateParams {
 
 /// Writes a node's folder inside the one that [`secure`] was given.
 pub fn equip(folder: &Path, cluster: ClusterId, node: &NodeInfo) -> Result<(), NodeError> {
+    equip_with(folder, cluster, node, None)
+}
+
+fn equip_with(
+    folder: &Path,
+    cluster: ClusterId,
+    node: &NodeInfo,
+    bucket: Option<String>,
+) -> Result<(), NodeError> {
     let key_path = folder.join(AUTHORITY_KEY_FILE);
     let key = KeyPair::from_pem(&read_text(&key_path)?);
     let issuer = Issuer::new(authority(cluster), key.map_err(|error| NodeError::mistake(&key_path, error))?);
@@ -180,9 +227,10 @@ pub fn equip(folder: &Path, cluster: ClusterId, node: &NodeInfo) -> Result<(), N
     let config = NodeConfig {
         tls: Some(files),
         tokens: Some(Path::new("..").join(TOKENS_FILE)),
-        ..NodeConfig::new(&node.name, Path::new("..").join(CLUSTER_FILE), "data")
+        storage: StorageConfig { bucket, ..StorageConfig::default() },
+        ..NodeConfig::new(&node.name, Path::new("..").join(CLUSTER_FILE), DATA_FOLDER)
     };
-    write_file(&folder.join("node.toml"), &config.to_toml(), Secrecy::Public)
+    write_file(&folder.join(CONFIG_FILE), &config.to_toml(), Secrecy::Public)
 }
 
 /// What [`equip`] calls a node's certificate and key.

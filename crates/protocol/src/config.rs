@@ -44,6 +44,9 @@ pub struct Tuning {
     /// copied at once.
     #[serde(with = "humantime_serde")]
     pub repair_after: Duration,
+    /// With a bucket: the longest that a stream's entries gather before they are uploaded. A restore loses about this much.
+    #[serde(with = "humantime_serde")]
+    pub upload_after: Duration,
     /// How many ranges of one stream the nodes may hold between them before the smallest are merged.
     pub max_ranges: u32,
     /// How many recent clients each lane remembers, to deduplicate their retries of appends without a key.
@@ -72,6 +75,7 @@ impl Default for Tuning {
             failure_timeout: Duration::from_millis(400),
             exclude_after: None,
             repair_after: Duration::from_secs(300),
+            upload_after: Duration::from_secs(10),
             max_ranges: 48,
             remembered: 1 << 16,
             remembered_tags: 1 << 16,
@@ -97,6 +101,10 @@ impl Tuning {
         require(
             (1..=30 * 86_400).contains(&self.key_window.as_secs()),
             "key_window must be from 1s to 30days",
+        )?;
+        require(
+            (100..=3_600_000).contains(&milliseconds(self.upload_after)),
+            "upload_after must be from 100ms to 1h",
         )?;
         require(self.max_keys > 0, "max_keys must be at least 1")?;
         require(

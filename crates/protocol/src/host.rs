@@ -71,6 +71,7 @@ pub(crate) enum Asker {
     Reader(ReadKey),
     Feed(FeedKey),
     Packer(Lane),
+    Uploader(Stream),
     Opener(Origin),
     Verifier(Verification),
 }
@@ -198,9 +199,18 @@ impl Host {
 
     /// The answer now, or else the ticket under which `asker` will be given it.
     pub fn find(&mut self, query: Query, asker: Asker) -> Result<Answer, Ticket> {
-        let seek = RangeMap::narrow(self, query.stream, query.seek);
-        let found = self.store.find(Query { seek, ..query });
+        let query = Query { seek: RangeMap::narrow(self, query.stream, query.seek), ..query };
+        let found = self.find_with(query, Store::find);
         self.await_found(found, asker)
+    }
+
+    /// Looks on this node's disk, and then in the bucket if no other node has the records.
+    pub fn find_with(&mut self, query: Query, find: fn(&mut Store, Query) -> Found) -> Found {
+        if !RangeMap::is_only_archived(self, query.stream, &query.seek) {
+            return find(&mut self.store, query);
+        }
+        let found = find(&mut self.store, query.clone());
+        self.store.or_from_bucket(found, query)
     }
 
     pub fn await_found(&mut self, found: Found, asker: Asker) -> Result<Answer, Ticket> {

@@ -12,6 +12,7 @@
 //! | `epoch` | When does a region admit another's entries? |
 //! | `shipping` | How do committed records reach those who lack them? |
 //! | `history` | Which nodes hold a lane's old records, and are there enough copies? |
+//! | `archive` | What goes to the bucket, and how is a cluster restored from it? |
 //! | `rollback` | Has this region lost records that another holds? |
 //! | `replay` | When is a reader answered? |
 //! | `retention` | What may a lane drop? |
@@ -28,6 +29,7 @@ macro_rules! reached {
 }
 
 mod addresses;
+mod archive;
 mod atomic;
 mod config;
 mod control;
@@ -50,6 +52,7 @@ pub mod stored;
 #[cfg(test)]
 mod tests;
 
+pub use archive::restore;
 /// So that a script can exceed it.
 #[doc(hidden)]
 pub use atomic::MAX_UNDER_WAY as MAX_ATOMICS_UNDER_WAY;
@@ -61,6 +64,7 @@ pub use shares::Shares;
 /// The messages between servers, so that the simulator's scripts can select them by type.
 #[doc(hidden)]
 pub mod messages {
+    pub use crate::archive::ArchiveMessage;
     pub use crate::atomic::{Step, Steps, ToDecider, ToParticipant};
     pub use crate::control::ControlMessage;
     pub use crate::head::HeadMessage;

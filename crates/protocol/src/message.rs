@@ -1,11 +1,12 @@
 //! All that goes into a server and comes out of it.
 
-use sennit_storage::{Done, Failure, Job};
+use sennit_storage::{BucketDone, BucketJob, Done, Failure, Job};
 use sennit_wire::{
     Decoder, Encoder, Generation, Lane, Malformed, NodeId, NodeInfo, Origin, Principal, Request, Response,
     Schema, Time, Wire,
 };
 
+use crate::archive::ArchiveMessage;
 use crate::control::ControlMessage;
 use crate::head::HeadMessage;
 use crate::history::HistoryMessage;
@@ -41,6 +42,7 @@ pub enum Input {
     },
     Disconnected(ConnectionId),
     Disk(Done),
+    Bucket(BucketDone),
     /// Hand over every lane, and then say [`Output::Left`].
     Leave,
 }
@@ -55,6 +57,8 @@ pub enum Output {
         response: Response,
     },
     Disk(Job),
+    /// Only if the store was opened with a bucket.
+    Bucket(BucketJob),
     /// A node that the cluster file does not list, or lists at another address.
     Meet(Origin, NodeInfo),
     Left,
@@ -82,6 +86,7 @@ pub enum Message {
     Head(Lane, HeadMessage),
     Shipping(ShippingMessage),
     History(HistoryMessage),
+    Archive(ArchiveMessage),
 }
 
 /// Messages that should share a connection, so that small urgent ones never queue behind large ones.
@@ -122,10 +127,12 @@ impl PeerMessage {
             Message::Control(_) | Message::Shipping(_) | Message::Head(_, HeadMessage::Copied(..)) => {
                 Some(self.message)
             }
-            Message::Replica(..) | Message::Head(..) | Message::History(_) if self.birth == birth => {
+            Message::Replica(..) | Message::Head(..) | Message::History(_) | Message::Archive(_)
+                if self.birth == birth =>
+            {
                 Some(self.message)
             }
-            Message::Replica(..) | Message::Head(..) | Message::History(_) => {
+            Message::Replica(..) | Message::Head(..) | Message::History(_) | Message::Archive(_) => {
                 reached!("a message came from another life of the region, or before the first map");
                 None
             }
@@ -168,7 +175,9 @@ impl Message {
             Message::Shipping(ShippingMessage::Records { .. } | ShippingMessage::Sent { .. }) => {
                 Channel::Bulk
             }
-            Message::Control(_) | Message::Shipping(_) | Message::History(_) => Channel::Control,
+            Message::Control(_) | Message::Shipping(_) | Message::History(_) | Message::Archive(_) => {
+                Channel::Control
+            }
         }
     }
 }

@@ -16,6 +16,9 @@ const MAX_RUNNING: usize = 64;
 /// Replays leave some of the disk's threads idle, so that tails and feeds never queue behind them.
 const MAX_RUNNING_REPLAYS: usize = 2;
 
+/// A bucket is slow to answer, and can answer many at once.
+const MAX_RUNNING_IN_BUCKET: usize = 8;
+
 /// A place in a queue. It tells a queued read from a later one of the same cursor.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Place(u64);
@@ -25,11 +28,13 @@ pub(crate) struct Place(u64);
 pub(crate) enum Class {
     Tail,
     Replay,
+    /// A replay of records that are only in the bucket. If that hangs, other replays go on.
+    Bucket,
 }
 
 #[derive(Default)]
 pub(crate) struct ReadSlots {
-    pools: [Pool; 2],
+    pools: [Pool; 3],
     /// Whose each read is, and what it has reserved with the scheduler.
     running: BTreeMap<Ticket, (Class, Principal, u64)>,
     last_place: Place,
@@ -74,7 +79,11 @@ impl ReadSlots {
     fn next_principal(&self, class: Class) -> Option<Principal> {
         let Pool { shares, queued, last_served } = &self.pools[class as usize];
         let next = queued.keys().min_by_key(|it| (shares.held(**it), Some(**it) <= *last_served))?;
-        let capacity = if class == Class::Replay { MAX_RUNNING_REPLAYS } else { MAX_RUNNING };
+        let capacity = match class {
+            Class::Tail => MAX_RUNNING,
+            Class::Replay => MAX_RUNNING_REPLAYS,
+            Class::Bucket => MAX_RUNNING_IN_BUCKET,
+        };
         shares.admits(*next, capacity).then_some(*next)
     }
 

@@ -118,13 +118,18 @@ impl Replay {
         while let Some((place, key)) = host.read_slots.dequeue(Class::Tail) {
             self.resume(host, key, Wait::Slot(place), Subscription::find);
         }
-        // A page from memory takes this thread's time, so a round has one at most.
-        while host.read_slots.can_dequeue(Class::Replay) {
+        self.advance_replays(host, Class::Bucket);
+        self.advance_replays(host, Class::Replay);
+    }
+
+    /// A page from memory takes this thread's time, so a round has one at most.
+    fn advance_replays(&mut self, host: &mut Host, class: Class) {
+        while host.read_slots.can_dequeue(class) {
             if !host.scheduler.may_send(host.now, Background::Replay) {
                 reached!("a replay waited for the scheduler");
                 return;
             }
-            let (place, key) = host.read_slots.dequeue(Class::Replay).expect("there is a read and a slot");
+            let (place, key) = host.read_slots.dequeue(class).expect("there is a read and a slot");
             self.resume(host, key, Wait::Slot(place), Subscription::find);
             if !matches!(self.wait_of(key), Some(Wait::Disk(_))) {
                 return host.scheduler.wake_by(host.now);

@@ -185,6 +185,11 @@ impl RetentionState {
         }
     }
 
+    /// What still holds in another region, or in a restored one.
+    pub fn without_ages(&self) -> Self {
+        Self { ages: Ages::default(), topic_ages: BTreeMap::new(), ..self.clone() }
+    }
+
     /// For each origin, the last record dropped.
     pub fn trimmed(&self) -> Vec<(Origin, Summary)> {
         self.trims.iter().map(|(origin, point)| (*origin, point.trim.through)).collect()

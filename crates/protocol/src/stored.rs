@@ -8,6 +8,7 @@ use sennit_storage::RecoveredLane;
 use sennit_wire::{Cluster, Decoder, PROTOCOL_VERSION, Schema, Wire};
 
 use crate::Tuning;
+use crate::archive::Manifest;
 use crate::atomic::Step;
 use crate::control::HardState;
 use crate::lane::{Change, State};
@@ -52,6 +53,7 @@ pub fn map(bytes: &Bytes, cluster: &Cluster) -> bool {
 pub fn describe(schema: &mut Schema) {
     State::describe(schema);
     HardState::describe(schema);
+    Manifest::describe(schema);
 }
 
 /// The same for what is encoded with no label, and so can never gain a field.

@@ -9,6 +9,7 @@
 //!
 //! Nothing on disk is ever cut or changed. What fails its checksum becomes a gap, and the protocol
 //! fills gaps from peers. Segments that are mostly padding, or that compress well, are rewritten as packs.
+//! With a [`Bucket`], older records are also kept as objects, and the disk caches them.
 
 /// Notes that a rare branch was taken, so that the simulator can show that it got here.
 macro_rules! reached {
@@ -17,6 +18,7 @@ macro_rules! reached {
     };
 }
 
+mod archive;
 mod cache;
 mod catalog;
 mod disk;
@@ -38,6 +40,10 @@ mod tip;
 mod trim;
 mod writer;
 
+pub use archive::{
+    Archive, ArchiveReader, Bucket, BucketDone, BucketJob, MAX_OBJECT_BYTES, MemoryBucket, Object,
+    RegionFolder, Upload, read_manifest, upload, write_manifest,
+};
 pub use disk::{Capacity, Disk, FileDisk, MemoryDisk};
 pub use error::{Failure, OpenError};
 pub use format::describe as describe_format;
@@ -46,6 +52,6 @@ pub use job::{Done, Job, Queue, Scratch};
 pub use options::Options;
 pub use query::{Answer, Found, Query, Ticket, Want};
 pub use recovery::{Recovered, RecoveredLane};
-pub use store::{HeldRange, SizeSample, Space, Store, TrimLimit};
+pub use store::{BucketOutcome, HeldRange, SizeSample, Space, Store, TrimLimit};
 pub use trim::Trim;
 pub use writer::Mark;

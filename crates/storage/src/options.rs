@@ -9,9 +9,12 @@ const DEFAULT_RESERVE_BYTES: u64 = 1 << 30;
 /// Each stream may keep up to an extent more than `retain_bytes` calls for, so extents must be a small part of it.
 const EXTENTS_IN_RETAINED_BYTES: u64 = 256;
 
+/// A smaller `local_bytes`, which only tests have, makes segments no smaller.
+const MIN_LOCAL_BYTES: u64 = 128 << 10;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// The size of a log file. It is lowered to an eighth of `retain_bytes` or `max_bytes`, since space is freed by the segment.
+    /// The size of a log file. It is lowered to an eighth of `retain_bytes`, `max_bytes` or `local_bytes`, since space is freed by the segment.
     pub segment_bytes: u64,
     /// Memory for the newest committed records of all streams together.
     pub cache_bytes: u64,
@@ -27,6 +30,10 @@ pub struct Options {
     /// A segment is sealed after this long, and compacted when it has been sealed for as long again.
     // None turns compaction off, which only tests do.
     pub compact_after: Option<Duration>,
+    /// Whether the driver has a [`Bucket`](crate::Bucket) to run jobs on.
+    pub has_bucket: bool,
+    /// With a bucket: what is uploaded is evicted once the log is larger than this, or than half of its room.
+    pub local_bytes: Option<u64>,
 }
 
 impl Default for Options {
@@ -39,13 +46,18 @@ impl Default for Options {
             retain_bytes: None,
             retain_age: None,
             compact_after: Some(Duration::from_secs(20)),
+            has_bucket: false,
+            local_bytes: None,
         }
     }
 }
 
 impl Options {
     pub(crate) fn full_segment_bytes(&self) -> u64 {
-        let limits = [self.retain_bytes, self.max_bytes].into_iter().flatten();
+        let limits =
+            [self.retain_bytes, self.max_bytes, self.local_bytes.map(|bytes| bytes.max(MIN_LOCAL_BYTES))]
+                .into_iter()
+                .flatten();
         limits.map(|limit| limit / 8).fold(self.segment_bytes, u64::min).max(2 * BLOCK_BYTES)
     }
 

@@ -45,6 +45,11 @@ impl Trim {
         }
     }
 
+    /// Each shard that has lost entries, and the newest of them.
+    pub fn shards(&self) -> impl Iterator<Item = (Shard, Stamp)> {
+        self.newest.iter().map(|(shard, stamp)| (*shard, *stamp))
+    }
+
     /// Notes that `shard` lost entries up to `stamp`, or up to the trim's clock if that is lower.
     pub(crate) fn account_for(&mut self, shard: Shard, stamp: Stamp) {
         if shard != Shard::ADMISSIONS {

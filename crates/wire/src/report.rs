@@ -17,6 +17,7 @@ pub struct Report {
     pub routes: Routes,
     pub controller: ControllerReport,
     pub disk: DiskReport,
+    pub bucket: BucketReport,
     /// The lanes that this node is a replica of.
     pub replicas: Vec<ReplicaReport>,
     /// The other regions.
@@ -76,6 +77,23 @@ pub struct DiskReport {
     pub full: bool,
     /// How long the write in progress has taken so far.
     pub busy_ms: u64,
+}
+
+/// One node's use of its region's bucket.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct BucketReport {
+    /// Whether the node has one.
+    pub is_set: bool,
+    /// Of the lanes that it leads: the longest that anything has been waiting to be in the backup.
+    pub lag_ms: u64,
+    /// Whether that is much longer than `upload_after` explains.
+    pub is_behind: bool,
+    /// These three count since the process started.
+    pub uploaded_bytes: u64,
+    pub downloaded_bytes: u64,
+    pub errors: u64,
+    /// The last of those errors, if it was within ten seconds.
+    pub error: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]

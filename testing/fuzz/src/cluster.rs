@@ -147,6 +147,7 @@ impl Rig {
                         Output::Disk(job) => {
                             inputs.push((from, Input::Disk(job.run(disk, &mut self.scratch))))
                         }
+                        Output::Bucket(_) => unreachable!("it has no bucket"),
                         Output::Halt(failure) => panic!("{failure}"),
                         Output::Response { .. } | Output::Meet(..) | Output::Left => {}
                     }

@@ -139,7 +139,7 @@ impl Victim {
         let (folder, leases) = (TempDir::new().unwrap(), [lease(), lease()]);
         let [address, http] = leases.each_ref().map(|lease| lease.local_addr().unwrap().to_string());
         let site = Site { address, http: Some(http), zone: String::new() };
-        let cluster = provision::init(folder.path(), 4, 2, &[("east".into(), vec![site])]).unwrap();
+        let cluster = provision::init(folder.path(), 4, 2, &[("east".into(), vec![site])], None).unwrap();
         let token: String = fs::read_to_string(folder.path().join(ADMIN_TOKEN_FILE)).unwrap().trim().into();
 
         let path = folder.path().join("east-1/node.toml");

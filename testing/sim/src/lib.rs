@@ -59,6 +59,6 @@ pub use run::{Outcome, Tally, run_seed};
 pub use shape::Shape;
 pub use transcript::{MARKS, Transcript};
 pub use world::{
-    AppendId, ClientId, Counter, Death, Envelope, Fate, Keepsake, Message, Notice, Output, Party, Process,
-    ReaderId, Reading, Scope, SessionId, Shipment, Weather, World, WriterId,
+    AppendId, BucketFault, ClientId, Counter, Death, Envelope, Fate, Keepsake, Message, Notice, Output,
+    Party, Process, ReaderId, Reading, Scope, SessionId, Shipment, Weather, World, WriterId,
 };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use sennit::{ReadError, Start, Until};
 use sennit_wire::{Origin, Stream};
 
-use crate::check::{health, holdings, kept};
+use crate::check::{archives, health, holdings, kept};
 use crate::dice::ms;
 use crate::faults::Faults;
 use crate::{AppendId, ReaderId, SessionId, World};
@@ -177,9 +177,12 @@ fn demand_rest(world: &mut World, faults: &Faults, rest: Duration) {
         }
         match world.now() - since < rest {
             true => Some(format!("an idle cluster keeps writing: node {writer:?}")),
-            false => health::obstacle(world).or_else(|| holdings::untidy_stream(world)).or_else(|| {
-                world.status().problems.first().map(|problem| format!("status is not healthy: {problem}"))
-            }),
+            false => health::obstacle(world)
+                .or_else(|| holdings::untidy_stream(world))
+                .or_else(|| archives::obstacle(world))
+                .or_else(|| {
+                    world.status().problems.first().map(|problem| format!("status is not healthy: {problem}"))
+                }),
         }
     });
 }

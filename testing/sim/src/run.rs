@@ -13,7 +13,7 @@ use sennit_wire::Time;
 
 use crate::check::flow::Flow;
 use crate::dice::{Dice, ms};
-use crate::faults::{Fault, Faults, Operator, Recipe, Roaming};
+use crate::faults::{BucketFaults, Fault, Faults, Operator, Recipe, Roaming};
 use crate::surge::{self, Surge};
 use crate::topics::TopicWork;
 use crate::trims::TrimWork;
@@ -94,6 +94,7 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
         shape.tuning.remembered = shape.tuning.remembered.max(64);
     }
     let mut trims = TrimWork::is_in(seed).then(|| TrimWork::prepare(seed, &mut shape));
+    let mut bucket = BucketFaults::of(seed, &mut shape);
     *choices = format!("{shape}\n{length:?} of {mix:?}, surge: {surge:?}, operator: {has_operator}");
     choices.push_str(if is_roaming { ", and its lanes roam" } else { "" });
 
@@ -114,7 +115,16 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     }
     let surge = surge.map(|kind| Surge::new(&mut world, random.fork(), kind, length));
     let mut flow = Flow::default();
-    torment(&mut world, &mut workload, surge, operator.as_mut(), &mut faults, &mut flow, length);
+    torment(
+        &mut world,
+        &mut workload,
+        surge,
+        operator.as_mut(),
+        (&mut faults, bucket.as_mut()),
+        &mut flow,
+        length,
+    );
+    bucket.iter().for_each(|bucket| bucket.heal(&mut world));
     faults.heal(&mut world);
     if let Some(mut operator) = operator {
         complete_recipes(&mut world, &mut operator, &mut faults);
@@ -134,9 +144,13 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     let status_check = world.status_check.take().unwrap_or_default();
     (tally.healthy_statuses, tally.lags) = (status_check.healthy_looks, status_check.lags_judged);
     let releases = world.checks.holdings.releases_judged;
+    let objects = world.checks.archives.objects_judged();
+    let restored = bucket.map_or(0, |bucket| bucket.restore(&mut world));
     tally.evidence = world.finish().evidence.iter().map(|it| ((it.promise, it.what), it.count)).collect();
     tally.evidence.insert((Promise::Durable, "copies released"), releases);
     tally.evidence.insert((Promise::Durable, "drains called complete"), status_check.drains_judged);
+    tally.evidence.insert((Promise::Durable, "objects committed"), objects);
+    tally.evidence.insert((Promise::Durable, "entries restored from a bucket"), restored as u64);
     tally.evidence.insert((Promise::Splits, "admissions awaited during a cut"), flow.waits_judged);
 }
 
@@ -145,7 +159,7 @@ fn torment(
     workload: &mut Workload,
     mut surge: Option<Surge>,
     mut operator: Option<&mut Operator>,
-    faults: &mut Faults,
+    (faults, mut bucket): (&mut Faults, Option<&mut BucketFaults>),
     flow: &mut Flow,
     length: Duration,
 ) {
@@ -166,6 +180,9 @@ fn torment(
         }
         if let Some(operator) = operator.as_mut().filter(|_| world.now() >= operator_at) {
             operator.act(world, faults);
+        }
+        if let Some(bucket) = bucket.as_mut().filter(|bucket| world.now() >= bucket.next_at) {
+            bucket.act(world);
         }
         if world.now() >= faults.next_at() {
             faults.act(world).into_iter().for_each(|region| workload.stir(world, region));

@@ -75,6 +75,8 @@ fn every_recipe_works_as_it_is_written() {
         recreate,
         introduce,
         abandon,
+        _,
+        _,
     ] = snippets("docs/OPERATIONS.md", "sh");
     let mut operator = Operator::new();
     operator
@@ -125,4 +127,27 @@ fn every_recipe_works_as_it_is_written() {
     operator.assert_status_says("south has stopped");
     operator.follow(&abandon);
     operator.assert_nothing_is_lost("east");
+}
+
+/// Folders stand in for the buckets. `processes/buckets.rs` restores from a real S3 server.
+#[test]
+#[ignore = "needs Linux, and runs six nodes twice"]
+fn a_cluster_that_is_lost_is_restored_from_one_regions_bucket() {
+    let [.., deploy, restore]: [_; 17] = snippets("docs/OPERATIONS.md", "sh");
+    let mut operator = Operator::new();
+    operator.terminal.run("mkdir -p acme-{east,far}/{prod,restored}");
+    let [deploy, restore] = [deploy, restore].map(|recipe| recipe.replace("s3://", "$PWD/"));
+    operator.follow(&deploy);
+    operator.terminal.run("sennit append --region far --shard 2,3 effect --context seen");
+    let look = "sennit read --shard 1-3 --region east --context seen";
+    let before = operator.terminal.run(look);
+    let is_uploaded = "[ $(sennit status | grep -c 'bucket: has everything') = 2 ]";
+    operator.terminal.run(&format!("until {is_uploaded}; do ((SECONDS < 60)); sleep 0.2; done"));
+
+    operator.suffer("destroy", "{east,far}-{1..3}");
+    operator.terminal.run("rm -r prod acme-far/prod seen");
+    operator.terminal.profile = operator.terminal.profile.lines().take(1).collect::<String>() + "\n";
+    operator.follow(&restore);
+    assert!(before.contains("effect") && operator.terminal.run(look).starts_with(&before));
+    operator.assert_nothing_is_lost("far");
 }

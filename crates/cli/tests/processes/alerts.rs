@@ -325,6 +325,19 @@ async fn unreadable_disk() -> Prometheus {
     prometheus
 }
 
+async fn absent_bucket() -> Prometheus {
+    let rig = Rig::one_region(|plan| {
+        plan.set("storage", "bucket", "not-mounted");
+        plan.set("tuning", "upload_after", "100ms");
+    })
+    .await;
+    let mut prometheus = Prometheus::default();
+    rig.until(EAST, "the uploads to lag", |view| view.reports().any(|it| it.bucket.is_behind)).await;
+    prometheus.scrape_for(&rig, 10).await;
+    prometheus.assert_firing(&rig, "SennitBackupBehind", "");
+    prometheus
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "it needs promtool, and takes a minute; .ci/run runs it"]
 async fn every_alert_fires_when_its_trouble_is_real() {
@@ -339,6 +352,7 @@ async fn every_alert_fires_when_its_trouble_is_real() {
         undecided_append().await,
         bad_disk().await,
         unreadable_disk().await,
+        absent_bucket().await,
     ];
     let rules = std::fs::read_to_string(RULES).unwrap();
     let shipped = rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).map(String::from);

@@ -6,6 +6,7 @@
 mod alerts;
 mod atomics;
 mod bad_input;
+mod buckets;
 mod command_line;
 mod damage;
 mod dev;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{NodeStatus, RegionStatus, Status};
+use super::{BucketStatus, NodeStatus, RegionStatus, Status};
 
 /// One dead node can trouble every lane, and the first few lines tell the story.
 const MAX_LINES: usize = 12;
@@ -78,6 +78,10 @@ impl Status {
                 .map(|(from, entries)| format!("{entries} entries from {from}"))
                 .collect();
             writeln!(f, "  trimmed: the oldest {}", parts.join(", "))?;
+        }
+        if let Some(BucketStatus { lag_ms, errors }) = region.bucket {
+            let lag = if lag_ms == 0 { "has everything".into() } else { format!("{lag_ms} ms behind") };
+            writeln!(f, "  bucket: {lag}, {errors} errors")?;
         }
         let width = self.nodes.iter().map(|node| node.name.len()).max().unwrap_or_default();
         for node in self.nodes.iter().filter(|node| node.region == region.name) {

@@ -84,6 +84,16 @@ pub struct RegionStatus {
     /// That count still rests on the last word of a node that does not answer, which may have released some since.
     #[serde(skip)]
     counts_on_a_silent_node: bool,
+    /// None if it has no bucket.
+    pub bucket: Option<BucketStatus>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct BucketStatus {
+    /// The longest that anything has been waiting to be in the backup. It is zero if the backup has everything.
+    pub lag_ms: u64,
+    /// Since its nodes started.
+    pub errors: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]

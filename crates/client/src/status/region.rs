@@ -10,8 +10,8 @@ use sennit_wire::{
 };
 
 use super::{
-    CATCHING_UP, HeldShard, LaneStatus, NO_ROOM, NodeStatus, REFUSING, RegionStatus, Reports, Status, UNSURE,
-    WAITING,
+    BucketStatus, CATCHING_UP, HeldShard, LaneStatus, NO_ROOM, NodeStatus, REFUSING, RegionStatus, Reports,
+    Status, UNSURE, WAITING,
 };
 use crate::machine::region_name;
 
@@ -174,6 +174,7 @@ impl<'a> Region<'a> {
         } else if founded {
             problems.push(format!("{}'s lanes have not been placed, or no node can say where", self.name));
         }
+        let bucket = self.describe_bucket(&mut status.warnings);
         if !retired {
             status.problems.append(&mut problems);
         }
@@ -193,12 +194,37 @@ impl<'a> Region<'a> {
             unkept_ranges: self.reports().map(|report| report.history.unkept_ranges).max().unwrap_or(0),
             counts_on_a_silent_node: self.reports().all(|report| self.counts_on_a_silent_node(report)),
             unavailable_ranges: history.unavailable_ranges,
+            bucket,
         });
     }
 
     fn counts_on_a_silent_node(&self, report: &Report) -> bool {
         let mut nodes = report.routes.nodes.iter().map(|node| node.id);
         nodes.any(|node| self.report(node).is_none() && !report.history.unheard.contains(&node))
+    }
+
+    /// These are only warnings. Appends go on, and the cure is often a rolling restart, which waits for health.
+    fn describe_bucket(&self, warnings: &mut Vec<String>) -> Option<BucketStatus> {
+        let buckets = || self.reports().map(|report| &report.bucket);
+        let (is_used, lag_ms) = (buckets().any(|it| it.is_set), buckets().map(|it| it.lag_ms).max()?);
+        if buckets().any(|it| it.is_behind) {
+            warnings.push(format!("{}'s uploads to its bucket are {} s behind", self.name, lag_ms / 1000));
+        }
+        for Report { node, bucket, .. } in self.reports() {
+            let name = self.node_name(*node);
+            if !bucket.is_set && (is_used || bucket.error.is_some()) {
+                warnings.push(format!(
+                    "{} keeps history in a bucket, and {name} has no `storage.bucket`",
+                    self.name
+                ));
+            } else if let Some(error) = &bucket.error {
+                warnings.push(format!(
+                    "{name}'s bucket has failed {} requests, lately with: {error}",
+                    bucket.errors
+                ));
+            }
+        }
+        is_used.then(|| BucketStatus { lag_ms, errors: buckets().map(|it| it.errors).sum() })
     }
 
     /// Of the nodes that hear the most others, the one with the worst to say. A node is the first to know of its own loss.

@@ -19,6 +19,7 @@ use sennit_wire::Time;
 use self::disks::Disks;
 use self::inbox::Delivery;
 use self::offload::Offload;
+use crate::bucket::BucketThreads;
 use crate::clock::now;
 use crate::host::Host;
 use crate::net::switchboard::Round;
@@ -27,14 +28,29 @@ pub struct Engine {
     host: Arc<Host>,
     server: Server,
     disks: Disks,
+    bucket: Option<BucketThreads>,
     round: Round,
     offload: Offload,
     started: Instant,
 }
 
 impl Engine {
-    pub fn new(host: Arc<Host>, server: Server, started: Instant, disks: Disks) -> Self {
-        Self { round: Round::new(&host.switchboard), offload: Offload::new(), host, server, disks, started }
+    pub fn new(
+        host: Arc<Host>,
+        server: Server,
+        started: Instant,
+        disks: Disks,
+        bucket: Option<BucketThreads>,
+    ) -> Self {
+        Self {
+            round: Round::new(&host.switchboard),
+            offload: Offload::new(),
+            host,
+            server,
+            disks,
+            bucket,
+            started,
+        }
     }
 
     /// Runs until the server has left or halted.
@@ -86,6 +102,9 @@ impl Engine {
                 Output::Peer { to, message } => self.round.send(&self.host.switchboard, to, message),
                 Output::Response { to, response } => self.round.respond(&self.host.switchboard, to, response),
                 Output::Disk(job) => self.disks.submit(job),
+                Output::Bucket(job) => {
+                    self.bucket.as_ref().expect("only a store with a bucket uses one").submit(job)
+                }
                 Output::Meet(origin, node) => self.host.directory.meet(origin, node),
                 Output::Left => ending = Some(Ok(())),
                 Output::Halt(failure) => return Some(Err(failure)),

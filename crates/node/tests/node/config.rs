@@ -95,11 +95,11 @@ fn init_never_overwrites_a_cluster_and_writes_nothing_for_a_bad_one() {
     let region = |name: &str, sites: &[&str]| {
         [(name.into(), sites.iter().map(|site| site.parse().unwrap()).collect())]
     };
-    assert!(provision::init(&fixture.path(""), 8, 2, &region("east", &["a"])).is_err());
+    assert!(provision::init(&fixture.path(""), 8, 2, &region("east", &["a"]), None).is_err());
     for (shards, regions) in
         [(8, region("east", &["a", "a"])), (8, region("far east", &["a"])), (1, region("east", &["a"]))]
     {
-        assert!(provision::init(&fixture.path("second"), shards, 2, &regions).is_err());
+        assert!(provision::init(&fixture.path("second"), shards, 2, &regions, None).is_err());
         assert!(!fixture.path("second").exists());
     }
     assert!(["", ":1", "a:b", "a:65000"].iter().all(|site| site.parse::<Site>().is_err()));

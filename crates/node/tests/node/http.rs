@@ -20,7 +20,9 @@ pub struct Port {
 impl Port {
     pub fn of(fixture: &Fixture, name: &str, token: &str) -> Self {
         let authority = Certificate::from_pem(&fs::read(fixture.path("authority.pem")).unwrap()).unwrap();
-        let client = reqwest::Client::builder().no_proxy().add_root_certificate(authority).build().unwrap();
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only a C compiler")]
+        rustls::crypto::ring::default_provider().install_default().ok();
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([authority]).build().unwrap();
         let scheme = if fixture.cluster.authority.is_some() { "https" } else { "http" };
         Self {
             client,

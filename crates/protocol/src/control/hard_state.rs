@@ -51,6 +51,13 @@ impl HardState {
         host.addresses.is_unsaved = false;
     }
 
+    /// For the disk that a restore writes. Its map places no lane, so the first controller asks every node for its logs.
+    pub fn of_restored_region(promised: Incarnation, births: Births, retired: BTreeSet<Origin>) -> Bytes {
+        let map =
+            Map { version: Version { incarnation: promised, number: 1 }, births, retired, ..Map::default() };
+        (FORMAT, Self { promised, map, ..Self::default() }).to_bytes()
+    }
+
     pub fn load(bytes: Bytes) -> Result<Self, Malformed> {
         match bytes.first() {
             Some(&FORMAT) => Self::from_versioned_bytes(bytes.slice(1..)),

@@ -22,7 +22,7 @@ impl Incarnation {
         Self(((self.0 >> Self::RANDOM_BITS) + 1) << Self::RANDOM_BITS | u64::from(random))
     }
 
-    fn generation_after(self, generation: Generation) -> Generation {
+    pub fn generation_after(self, generation: Generation) -> Generation {
         Generation(generation.0.max(self.0 << Generation::COUNT_BITS) + 1)
     }
 }

@@ -63,6 +63,13 @@ impl Catalogue {
         topics.filter(|(.., retain)| *retain != Retain::Default)
     }
 
+    /// For a restored cluster, whose regions all begin with the same topics.
+    pub fn as_logged_by_all(&self, regions: u8) -> Self {
+        let logged_by = (0..regions).map(Origin).fold(0, |bits, origin| bits | bit(origin));
+        let topics = self.topics.iter().map(|(id, topic)| (*id, Topic { logged_by, ..topic.clone() }));
+        Self { topics: topics.collect(), logged_for: regions }
+    }
+
     /// `clock` is the lane's as of this state.
     pub fn answer(&self, host: &Host, id: u64, clock: Stamp, from: TopicId, limit: u32) -> Response {
         // A region that has only just been retired may have a definition on its way, or in a survivor's copy.

@@ -497,6 +497,11 @@ impl Head {
         }
     }
 
+    /// None if the head cannot commit, and so must not pile up records.
+    pub fn pen_for_upkeep(&mut self, host: &Host) -> Option<&mut Pen> {
+        (self.pipeline.is_active(host) && !self.pipeline.is_choked()).then_some(&mut self.pen)
+    }
+
     pub fn handle_retention(&mut self, host: &Host, from: NodeId, message: RetentionMessage) {
         if !self.pipeline.is_choked() {
             self.trimmer.handle(host, &mut self.pen, from, message);

@@ -27,6 +27,11 @@ pub(crate) struct Holding {
     pub cutoffs: u64,
     /// It lacks records that are admitted, so its growing range may yet leap over some and not get them.
     pub may_leap: bool,
+    /// How far it knows the stream to be in the bucket.
+    pub archived: Index,
+    /// With a bucket: how each range's first extent ends. No range tells where the evicted records before it do, so a
+    /// seek by clock needs these to see that it is not among those.
+    pub landmarks: Vec<Summary>,
     /// Ascending.
     pub ranges: Vec<(HeldRange, RangeState)>,
 }
@@ -101,6 +106,10 @@ fn holding(host: &Host, replica: &Replica, stream: Stream, leaving: &BTreeSet<(S
     } else if let Some((first, state)) = doubtful_end(host, stream).filter(|_| is_verified) {
         split_off(host, stream, &mut ranges, first, state);
     }
+    let archived = host.store.archived(stream);
+    let cached = ranges.iter().filter(|(range, state)| range.first <= archived && state.is_verified());
+    let first_extents = cached.filter_map(|(range, _)| host.store.pieces(stream, range.indexes()).next());
+    let landmarks = first_extents.map(|extent| extent.end).collect();
     let (verified, trimmed) = (log.verified_generation(host), log.trimmed_through(stream.origin));
     let may_leap = replica.serves_reads() && tip.closed < RangeMap::admitted(host, stream);
     Holding {
@@ -109,6 +118,8 @@ fn holding(host: &Host, replica: &Replica, stream: Stream, leaving: &BTreeSet<(S
         trimmed,
         cutoffs: host.store.cutoffs(stream).version,
         may_leap,
+        archived,
+        landmarks,
         ranges,
     }
 }

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use sennit_storage::HeldRange;
-use sennit_wire::{Epoch, Index, Lane, Links, NodeId, ReadAnswer, RunId, Seek, Stream, Time};
+use sennit_storage::{Archive, HeldRange};
+use sennit_wire::{Epoch, Index, Lane, Links, NodeId, ReadAnswer, RunId, Seek, Stream, Summary, Time};
 
 use super::inventory::{Holding, Inventory, RangeState};
 use crate::host::Host;
@@ -89,6 +89,11 @@ impl RangeMap {
             .any(|holding| holding.cutoffs > host.store.cutoffs(stream).version)
     }
 
+    /// How far any node knows the stream to be in the bucket.
+    pub fn archived(host: &Host, stream: Stream) -> Index {
+        Self::current_holdings(host, stream).map(|holding| holding.archived).max().unwrap_or(0)
+    }
+
     fn current_holdings(host: &Host, stream: Stream) -> impl Iterator<Item = &Holding> {
         let active = host.map.placement(stream.lane).map(|placement| placement.active).unwrap_or_default();
         Self::holdings(host, stream)
@@ -109,6 +114,20 @@ impl RangeMap {
             .filter(|(_, state)| *state == RangeState::Growing)
             .for_each(|(it, _)| admitted.merge(&it.end.links));
         host.ranges.admitted = admitted;
+    }
+
+    /// Whether a seek that has been [narrowed](Self::narrow) begins in the bucket, and on no node that is up.
+    /// A disk is the better source: it is faster, and works when the bucket does not. Only members read the
+    /// bucket, since a node that holds nothing of a lane does not hear of its trims.
+    pub fn is_only_archived(host: &Host, stream: Stream, seek: &Seek) -> bool {
+        host.store.is_archived(stream, seek) && !host.is_outside(stream.lane) && {
+            let from = seek.from.max(host.store.trim(stream).index() + 1);
+            // A growing range counts only as far as it has got, since its node may be about to leap.
+            let has_it = |(it, state): &(HeldRange, RangeState)| state.is_verified() && from <= it.last;
+            let mut others = Self::holdings(host, stream).filter(|(node, _)| *node != host.me.node);
+            !host.store.holds(stream, from..=from)
+                && !others.any(|(_, it)| it.range_at(from).is_some_and(has_it))
+        }
     }
 
     /// Whether the node holds something of the lane that makes it unfit to be given more.
@@ -134,16 +153,18 @@ impl RangeMap {
         let Some(placement) = host.map.placement(stream.lane).filter(|_| has_gap_ahead) else { return seek };
         // A range that the lane has since lost would say nothing of the records that took its place.
         let holdings = host.ranges.nodes.values().filter_map(|holder| holder.inventory.streams.get(&stream));
-        let ranges = holdings.filter(|it| it.verified >= placement.active).flat_map(|it| &it.ranges);
-        let falls_short = |(range, state): &&(HeldRange, RangeState)| {
-            state.is_verified()
-                && range.first <= range.last
-                && !Seek { from: 0, ..seek }.is_reached_by(&range.end)
+        let holdings = holdings.filter(|it| it.verified >= placement.active);
+        let falls_short = |end: &Summary| !Seek { from: 0, ..seek }.is_reached_by(end);
+        let is_passed = |(range, state): &&(HeldRange, RangeState)| {
+            state.is_verified() && range.first <= range.last && falls_short(&range.end)
         };
-        Seek {
-            from: ranges.filter(falls_short).map(|(range, _)| range.last + 1).fold(seek.from, Index::max),
-            ..seek
-        }
+        let ranges =
+            holdings.clone().flat_map(|it| &it.ranges).filter(is_passed).map(|(range, _)| range.last);
+        let archived = host.store.archive(stream).map(Archive::end).filter(|end| end.position.index > 0);
+        let landmarks =
+            holdings.flat_map(|it| it.landmarks.iter().copied()).chain(archived).filter(falls_short);
+        let passed = ranges.chain(landmarks.map(|end| end.position.index));
+        Seek { from: passed.map(|last| last + 1).fold(seek.from, Index::max), ..seek }
     }
 
     /// For a seek that this node could not answer: the first record that it would have needed, and lacks.
@@ -160,6 +181,11 @@ impl RangeMap {
             (None, holders) if holders.is_empty() => ReadAnswer::Elsewhere,
             (None, holders) => ReadAnswer::HeldBy(holders),
         }
+    }
+
+    /// Whether some of the stream has been [requested](Self::request) lately.
+    pub fn is_needed(&self, stream: Stream) -> bool {
+        self.needed.contains_key(&stream)
     }
 
     /// Has some records copied to this node, whether or not they are short of a copy.

@@ -27,8 +27,7 @@ use self::inventory::{Inventory, RangeState};
 pub(crate) use self::map::RangeMap;
 use self::map::{Holder, InventoryVersion, SILENCE_TIMEOUT};
 use self::plan::Plan;
-pub(crate) use self::plan::Repair;
-use self::plan::admitted_clock;
+pub(crate) use self::plan::{Repair, admitted_clock};
 pub(crate) use self::release::{Releaser, Vouch, VouchRequest};
 use crate::host::Host;
 use crate::lane::Replica;
@@ -118,7 +117,7 @@ impl History {
             }
             HistoryMessage::Vouch(vouch) => {
                 if let Some(range) = self.releaser.handle_vouch(host.now, from, vouch, host.tuning.replicas) {
-                    self.release(host, range);
+                    self.release(host, range.stream, range.indexes());
                 }
             }
         }
@@ -260,6 +259,11 @@ impl History {
         while let Some((stream, surplus)) = self.plan.surpluses.pop() {
             let Some(indexes) = releasable(host, stream, surplus) else { continue };
             let (first, last) = indexes.into_inner();
+            // O2: the bucket has vouched for these.
+            if last <= host.store.archived(stream) {
+                self.release(host, stream, first..=last);
+                continue;
+            }
             let verified = host.map.placement(stream.lane).expect("only placed lanes are planned").active;
             let request = VouchRequest { id: host.random.u64(..), stream, first, last, verified };
             self.releaser.begin(host.now, request);
@@ -278,7 +282,7 @@ impl History {
         if !host.map.is_serving(host.me.node) || !self.releaser.may_vouch(host.now, request) {
             return None;
         }
-        let trimmed = (0, replica.log().trimmed_through(stream.origin));
+        let trimmed = (0, replica.log().trimmed_through(stream.origin).max(host.store.archived(stream)));
         let end = doubtful_end(host, stream).map_or(request.last, |(first, _)| request.last.min(first - 1));
         let held = host.store.held(stream).map(|it| (request.first.max(*it.start()), end.min(*it.end())));
         let is_durable = |&(first, last): &(Index, Index)| host.store.holds_durably(stream, first..=last);
@@ -286,7 +290,8 @@ impl History {
         Some(Vouch { id, parts })
     }
 
-    fn release(&mut self, host: &mut Host, VouchRequest { stream, first, last, .. }: VouchRequest) {
+    fn release(&mut self, host: &mut Host, stream: Stream, indexes: RangeInclusive<Index>) {
+        let (first, last) = indexes.into_inner();
         // A node that has joined the lane meanwhile may be serving from this range.
         if host.map.placement(stream.lane).is_some_and(|placement| placement.includes(host.me))
             && host.store.holds(stream, last..=host.store.tip(stream).position.index)
@@ -310,7 +315,7 @@ impl History {
 /// It is made of whole extents. The store knows the clock only of an extent's last record, and a range that
 /// ended elsewhere could not tell a seek to go on to the next.
 fn releasable(host: &Host, stream: Stream, surplus: RangeInclusive<Index>) -> Option<RangeInclusive<Index>> {
-    if host.ranges.needed.contains_key(&stream) {
+    if host.ranges.is_needed(stream) {
         return None;
     }
     let (admitted, tip) = (admitted_clock(host, stream), host.store.tip(stream).position.index);

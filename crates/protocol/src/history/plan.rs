@@ -65,6 +65,8 @@ struct StreamPlanner<'a> {
     absent: Vec<Option<&'a Holding>>,
     /// How many copies each range should have.
     wanted: usize,
+    /// The bucket has the records up to this one, so they need no other copy.
+    archived: Index,
 }
 
 impl Plan {
@@ -89,7 +91,8 @@ impl Plan {
                 };
                 let (holdings, absent) =
                     (RangeMap::holdings(host, stream).collect(), awaited.iter().filter_map(held).collect());
-                StreamPlanner { host, stream, holdings, absent, wanted }.add_to(&mut plan);
+                let archived = RangeMap::archived(host, stream);
+                StreamPlanner { host, stream, holdings, absent, wanted, archived }.add_to(&mut plan);
             }
         }
         // The newest local records come first among equals, because no other region may have them yet.
@@ -124,6 +127,7 @@ impl StreamPlanner<'_> {
             self.host.map.placement(stream.lane).is_some_and(|it| it.nodes().all(is_growing));
         // A member that has yet to be given a new region's name reports nothing of its streams.
         plan.report.is_complete &= is_settled || stream.origin != self.host.origin;
+        plan.surpluses.extend(self.unwanted_cache().map(|indexes| (stream, indexes)));
         let ranges = self.ranges();
         for range in &ranges {
             self.count_needed(range, &mut plan.report);
@@ -180,9 +184,24 @@ impl StreamPlanner<'_> {
             .flat_map(|(node, it)| it.ranges.iter().map(|(range, state)| (*node, range, *state)))
     }
 
-    /// Cuts the stream wherever some node's range begins or ends, from the trim to the last such place.
+    /// This node's copies of what is in the bucket stay until space is short, unless they are in the way.
+    fn unwanted_cache(&self) -> impl Iterator<Item = RangeInclusive<Index>> {
+        let is_crowded = self.all_ranges().count() > self.host.tuning.max_ranges as usize;
+        let is_unwanted = move |held: &HeldRange, state| match state {
+            RangeState::Suspect | RangeState::Leaving => true,
+            RangeState::Sealed => is_crowded && held.last <= self.archived,
+            RangeState::Growing | RangeState::Unverified => false,
+        };
+        let own = self
+            .all_ranges()
+            .filter(|(node, held, _)| *node == self.host.me.node && held.first <= self.archived);
+        own.filter(move |(_, held, state)| is_unwanted(held, *state))
+            .map(|(_, it, _)| it.first..=it.last.min(self.archived))
+    }
+
+    /// Cuts the stream wherever some node's range begins or ends, from the trim or the bucket's end to the last such place.
     fn ranges(&self) -> Vec<Range> {
-        let start = RangeMap::trimmed(self.host, self.stream) + 1;
+        let start = RangeMap::trimmed(self.host, self.stream).max(self.archived) + 1;
         let mut cuts = vec![start];
         for (_, range, state) in self.all_ranges() {
             cuts.push(range.first);
@@ -341,7 +360,10 @@ impl StreamPlanner<'_> {
         }
         let admitted = admitted_clock(self.host, self.stream);
         let is_movable = |(node, range, state): &(NodeId, &HeldRange, RangeState)| {
-            *state == RangeState::Sealed && self.host.map.is_serving(*node) && range.end.clock <= admitted
+            *state == RangeState::Sealed
+                && self.host.map.is_serving(*node)
+                && range.end.clock <= admitted
+                && range.last > self.archived
         };
         let mut movable: Vec<_> =
             self.all_ranges().filter(is_movable).map(|(node, it, _)| (node, it)).collect();
@@ -445,7 +467,7 @@ impl StreamPlanner<'_> {
 ///
 /// H3: a node that joins a lane reports its copy's tip as whole. A gap behind that tip must therefore hold
 /// only what the region has admitted.
-pub(super) fn admitted_clock(host: &Host, stream: Stream) -> Stamp {
+pub(crate) fn admitted_clock(host: &Host, stream: Stream) -> Stamp {
     match stream.origin == host.origin {
         true => Stamp::MAX,
         false => Stamp::end_of(Neighbours::admitted_here(host)[stream.origin]),

@@ -34,7 +34,7 @@ pub(crate) struct VouchRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Wire)]
 pub(crate) struct Vouch {
     pub id: u64,
-    /// The first and last index of each part that the voucher has, or knows to be trimmed.
+    /// The first and last index of each part that the voucher has, or knows to be trimmed or in the bucket.
     pub parts: Vec<(Index, Index)>,
 }
 

@@ -140,6 +140,11 @@ pub(crate) struct KeyTable {
 }
 
 impl KeyTable {
+    /// For a restored lane, which knows none of the keys that were used up to this stamp.
+    pub fn having_forgotten(expired_through: Stamp) -> Self {
+        Self { expired_through, ..Self::default() }
+    }
+
     pub fn len(&self) -> u64 {
         self.counts.total
     }

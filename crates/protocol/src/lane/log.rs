@@ -11,6 +11,7 @@ use sennit_wire::{
 
 use super::keys::{RunFetcher, RunName};
 use super::{Change, Kind, Lineage, ReplicaMessage, State};
+use crate::archive::{Archives, apply_archives};
 use crate::control::Placement;
 use crate::control::RecentBoots;
 use crate::host::Host;
@@ -59,6 +60,7 @@ pub(crate) struct CommitInfo {
     tip: Position,
     trims: BTreeMap<Origin, TrimPoint>,
     cutoffs: BTreeMap<Origin, Cutoffs>,
+    archives: Archives,
 }
 
 impl Log {
@@ -136,13 +138,13 @@ impl Log {
 
     pub fn commit_info(&self, host: &Host) -> CommitInfo {
         let (lineage, trims) = (self.state.lineage.clone(), self.state.retention.0.trims.clone());
-        let cutoffs = self.state.retention.cutoffs.clone();
-        CommitInfo { lineage, tip: host.tip(self.lane).position, trims, cutoffs }
+        let (cutoffs, archives) = (self.state.retention.cutoffs.clone(), self.state.archives.0.clone());
+        CommitInfo { lineage, tip: host.tip(self.lane).position, trims, cutoffs, archives }
     }
 
     /// Settles the tail, verifies the rest of the log, and drops what the lane has trimmed.
     pub fn handle_commit_info(&mut self, host: &mut Host, info: CommitInfo) {
-        let CommitInfo { lineage, tip, trims, cutoffs } = info;
+        let CommitInfo { lineage, tip, trims, cutoffs, archives } = info;
         // An older account could be from a log that the lane has since gone on without.
         if host.map.placement(self.lane).is_none_or(|placement| tip.generation < placement.active) {
             return;
@@ -157,6 +159,7 @@ impl Log {
         }
         if tip >= self.verified_log(host).1 {
             replace_cutoffs(host, self.lane, &cutoffs);
+            apply_archives(host, self.lane, &archives);
             self.heard_trims = PerOrigin::default();
             trims.iter().for_each(|(origin, point)| self.heard_trims[*origin] = point.trim.index());
             // Version 0.2 let each disk trim for itself.
@@ -232,9 +235,13 @@ impl Log {
         }
     }
 
+    /// Tells the store what is trimmed, and what is in the bucket unless a member has said more of that.
     pub fn apply_trims(&self, host: &mut Host) {
         apply_trims(host, self.lane, &self.state.retention.0.trims);
         apply_cutoffs(host, self.lane, &self.state.retention.cutoffs);
+        if !self.state.archives.is_empty() && self.verified_log(host).1 == host.tip(self.lane).position {
+            apply_archives(host, self.lane, &self.state.archives);
+        }
     }
 
     /// Commits as much of the tail as another replica's committed lineage confirms.

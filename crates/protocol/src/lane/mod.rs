@@ -28,12 +28,12 @@ use sennit_wire::{
 
 use self::follower::Follower;
 use self::keys::RunName;
-pub(crate) use self::keys::{Aging, KeyClaim};
+pub(crate) use self::keys::{Aging, KeyClaim, KeyTable};
 pub(crate) use self::lineage::Lineage;
 pub(crate) use self::log::{CommitInfo, Log, Sealed, Transfer};
 use self::recovery::Recovery;
 pub(crate) use self::state::{Change, State};
-pub(crate) use self::tags::{TagChange, TagIndex, TagLocks};
+pub(crate) use self::tags::{TagChange, TagIndex, TagLocks, TagLog};
 pub(crate) use self::writers::{Known, Name, Settlement};
 use crate::control::LaneNews;
 use crate::control::Placement;
@@ -360,7 +360,7 @@ impl Replica {
         }
     }
 
-    /// Asks a member about the lane, if the lane has got beyond what this node has verified or trimmed.
+    /// Asks a member about the lane, if the lane has got beyond what this node has verified, trimmed or archived.
     ///
     /// That settles a former member's tail too. Every checkpoint repeats a tail, and retention cannot touch it.
     /// Yet it may not just be dropped, since it may be the only copy of some committed records.
@@ -376,6 +376,7 @@ impl Replica {
             host.store.held_bytes(stream) > 0
                 && (log.verified_generation(host) < placement.active
                     || log.trimmed_through(stream.origin) < RangeMap::trimmed(host, stream)
+                    || host.store.archived(stream) < RangeMap::archived(host, stream)
                     || RangeMap::has_newer_cutoffs(host, stream))
         };
         if !log.has_diverged()

@@ -1,7 +1,8 @@
 //! What a lane remembers besides its entries, and the changes by which records alter it.
 
+use sennit_storage::Upload;
 use sennit_wire::{
-    Added, Append, Decoder, Lane, Malformed, Position, Principal, Receipt, Record, Stamp, Wire,
+    Added, Append, Decoder, Lane, Malformed, Origin, Position, Principal, Receipt, Record, Stamp, Wire,
 };
 
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
@@ -11,6 +12,7 @@ use super::tags::{TagChange, TagLog};
 use super::writers::{Name, Writers};
 use super::{Known, Lineage, Settlement};
 use crate::Tuning;
+use crate::archive::Archives;
 use crate::atomic::{AgreementBatch, AgreementChange, AgreementLog, Attempt, Decision, Slot};
 use crate::epoch::{Admission, Admissions, Catalogue, CatalogueChange, Succession, Successions};
 use crate::retention::{RetentionChange, RetentionState};
@@ -33,6 +35,7 @@ pub(crate) struct State {
     /// Only the epoch lane's has any topics.
     pub catalogue: Added<Catalogue>,
     pub successions: Added<Successions>,
+    pub archives: Added<Archives>,
 }
 
 #[derive(Clone, Debug, Wire)]
@@ -65,6 +68,8 @@ pub(crate) enum Change {
     /// The generation that opens here may have gone on without some committed records.
     Fork(Position),
     Succession(Succession),
+    /// The next object of this origin's stream is in the bucket.
+    Archive(Origin, Box<Upload>),
 }
 
 impl Change {
@@ -105,6 +110,7 @@ impl State {
             Change::Admit(admission) => self.admissions.push(*admission),
             Change::Fork(first) => self.lineage.add_fork(first),
             Change::Succession(succession) => self.successions.0.push(succession),
+            Change::Archive(origin, upload) => self.archives.entry(origin).or_default().push(*upload),
             Change::Born(birth) => self.birth = Added(birth),
             Change::Retention(change) => self.retention.0.apply(*change),
             Change::Tags(change) => self.tags.apply(change),

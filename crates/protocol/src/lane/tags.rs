@@ -47,6 +47,11 @@ impl TagChange {
 }
 
 impl TagLog {
+    /// For a restored lane, which knows each shard's newest entry and none of their tags.
+    pub fn having_forgotten(evicted: BTreeMap<Shard, Stamp>) -> Self {
+        Self { evicted, ..Self::default() }
+    }
+
     pub fn reserved(&self, decider: Lane, attempt: Attempt) -> Option<&Tagging> {
         self.reserved.get(&(decider, attempt))
     }

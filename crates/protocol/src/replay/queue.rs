@@ -65,6 +65,7 @@ impl Queue {
 
     pub fn insert(&mut self, host: &Host, cursor: Cursor, mut read: Subscription) {
         read.resume_search(host, &self.searches);
+        read.skip_archive(host);
         self.shares.add(read.principal, 1);
         assert!(self.reads.insert(cursor, read).is_none(), "a cursor has one read of a stream");
     }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use sennit_storage::{Answer, Query, Ticket, Want};
+use sennit_storage::{Answer, Query, Store, Ticket, Want};
 use sennit_wire::{
     Epoch, Index, Page, Principal, Read, ReadAnswer, Seek, Selection, Shard, Stamp, Stream, Summary, Time,
     runs, runs_with_tombstones,
@@ -123,6 +123,13 @@ impl Subscription {
         self.read.seek.from = self.read.seek.from.max(next);
     }
 
+    /// A quiet shard's bookmark may be older than all that the disks have. It must not need the bucket for that.
+    pub fn skip_archive(&mut self, host: &Host) {
+        let Read { stream, selection, seek, max_bytes, .. } = &mut self.read;
+        let next = host.store.skip_archive(*stream, selection, seek.after).filter(|_| *max_bytes > 0);
+        seek.from = seek.from.max(next.unwrap_or(0));
+    }
+
     pub fn end_search(self, searches: &mut Searches) {
         self.search.into_iter().for_each(|search| searches.record(search, self.read.seek.from));
     }
@@ -216,14 +223,24 @@ impl Subscription {
     }
 
     fn await_slot(&mut self, host: &mut Host) {
-        if host.read_slots.has_queue(self.class()) {
+        if host.read_slots.has_queue(self.class(host)) {
             self.warn(host, ReadAnswer::Queued);
         }
-        self.wait = Wait::Slot(host.read_slots.enqueue(self.class(), self.principal, self.key()));
+        self.wait = Wait::Slot(host.read_slots.enqueue(self.class(host), self.principal, self.key()));
     }
 
-    fn class(&self) -> Class {
-        if self.is_replay { Class::Replay } else { Class::Tail }
+    fn class(&self, host: &Host) -> Class {
+        match self.is_replay {
+            _ if self.needs_bucket(host) => Class::Bucket,
+            true => Class::Replay,
+            false => Class::Tail,
+        }
+    }
+
+    fn needs_bucket(&self, host: &Host) -> bool {
+        let Read { stream, seek, .. } = self.read;
+        host.store.is_archived(stream, &seek)
+            && RangeMap::is_only_archived(host, stream, &RangeMap::narrow(host, stream, seek))
     }
 
     fn key(&self) -> ReadKey {
@@ -256,7 +273,7 @@ impl Subscription {
     fn attempt(&mut self, host: &mut Host) -> bool {
         let is_tail = self.is_tail(host, self.read.seek.from);
         let may_use_disk = is_tail && host.read_slots.is_free_for(self.principal);
-        if may_use_disk || !host.store.needs_disk(&self.query(host, 0)) {
+        if !self.needs_bucket(host) && (may_use_disk || !host.store.needs_disk(&self.query(host, 0))) {
             return self.find(host);
         }
         self.is_replay = !is_tail;
@@ -287,13 +304,13 @@ impl Subscription {
         let max_bytes = self.read.max_bytes.min(MAX_PAGE_BYTES);
         let max_bytes = if self.is_replay { paced_bytes.min(max_bytes.into()) as u32 } else { max_bytes };
         let query = self.query(host, max_bytes);
-        let found = if self.is_replay { host.store.find_for_replay(query) } else { host.store.find(query) };
+        let found = host.find_with(query, if self.is_replay { Store::find_for_replay } else { Store::find });
         match host.await_found(found, Asker::Reader(self.key())) {
             Ok(answer) => self.handle_answer(host, answer),
             Err(ticket) => {
                 let reserved_bytes = if self.is_replay { max_bytes.into() } else { 0 };
                 host.scheduler.reserve(Background::Replay, reserved_bytes);
-                host.read_slots.acquire(self.class(), self.principal, ticket, reserved_bytes);
+                host.read_slots.acquire(self.class(host), self.principal, ticket, reserved_bytes);
                 self.wait = Wait::Disk(ticket);
                 true
             }

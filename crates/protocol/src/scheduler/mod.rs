@@ -5,7 +5,7 @@
 //! | 1 | Heartbeats and acknowledgements | Whatever it needs, on a connection and a thread of its own |
 //! | 2 | Local appends and their replication | Whatever it needs, up to each lane's [`RateWindow`] |
 //! | 3 | Live shipping, and tailing readers | A quarter faster than the stream was written |
-//! | 4 | Backlogs, repair, replays and compaction | What is left, as the [`Pacer`]s find it |
+//! | 4 | Backlogs, repair, replays, uploads and compaction | What is left, as the [`Pacer`]s find it |
 //!
 //! Only class 4 is paced. Its signal is the standing queue in front of class 2, wherever that is:
 //! on a link, at the disk, or waiting for this thread. docs/FLOW_CONTROL.md has the whole picture.
@@ -34,6 +34,7 @@ pub(crate) enum Background {
     CatchUp,
     Repair,
     Replay,
+    Upload,
 }
 
 /// What a message inside a region carries so that queues can be measured.
@@ -57,7 +58,7 @@ pub(crate) struct Scheduler {
     compaction: Pacer,
     compaction_bucket: TokenBucket,
     compacted_bytes: u64,
-    shares: [Share; 3],
+    shares: [Share; 4],
     /// When the first bucket that refused someone in this round will have tokens again.
     wake_at: Option<Time>,
     /// What all of this node's copies have yet to receive from other regions.

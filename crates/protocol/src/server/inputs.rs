@@ -1,6 +1,6 @@
 //! Handing each input to the part of the server that it is for.
 
-use sennit_storage::Done;
+use sennit_storage::{Answer, BucketOutcome, Done, Ticket};
 use sennit_wire::{Append, NodeId, Principal, ReadAnswer, ReadId, Refusal, Request, Response, Routes, Stamp};
 
 use super::{Life, Server};
@@ -48,6 +48,11 @@ impl Server {
                 self.replay.disconnect(client);
             }
             Input::Disk(done) => self.hear_disk(done),
+            Input::Bucket(done) => match self.host.store.handle_bucket_done(done) {
+                Some((ticket, BucketOutcome::Answer(answer))) => self.handle_answer(ticket, answer),
+                Some((ticket, outcome)) => self.archiver.handle_outcome(&mut self.host, ticket, &outcome),
+                None => {}
+            },
             Input::Leave if self.life == Life::Serving => {
                 self.life = Life::Leaving;
                 self.control.hurry(now.time);
@@ -77,6 +82,7 @@ impl Server {
                 }
             }
             Message::History(message) => self.history.handle(host, from, message),
+            Message::Archive(message) => self.archiver.handle(host, &self.replicas, from, message),
             Message::Shipping(message) => self.hear_shipping(from, message),
         }
     }
@@ -243,11 +249,18 @@ impl Server {
             host.scheduler.record_sync(host.now - since);
             host.commit_delays.record(host.now, host.me.node, host.now - since);
         }
-        let Some((ticket, answer)) = answered else { return };
+        if let Some((ticket, answer)) = answered {
+            self.handle_answer(ticket, answer);
+        }
+    }
+
+    fn handle_answer(&mut self, ticket: Ticket, answer: Answer) {
+        let host = &mut self.host;
         match host.askers.remove(&ticket) {
             Some(Asker::Reader(key)) => self.replay.hear_answer(host, key, ticket, answer),
             Some(Asker::Feed(key)) => self.feeds.hear_answer(host, key, ticket, answer),
             Some(Asker::Packer(lane)) => self.copies.hear_packed(host, lane, ticket, answer),
+            Some(Asker::Uploader(stream)) => self.archiver.handle_records(host, stream, ticket, answer),
             Some(Asker::Verifier(verification)) => verification.handle_answer(host, answer),
             Some(Asker::Opener(origin)) => {
                 if let Some((head, _)) = self.replicas.last_mut().and_then(Replica::head) {

@@ -12,6 +12,7 @@ use sennit_storage::{OpenError, Recovered, Store};
 use sennit_wire::{Lane, Links, Outage, Response, RunId, Time, Totals, Wire};
 
 use crate::addresses::AddressBook;
+use crate::archive::Archiver;
 use crate::config::TICK;
 use crate::control::{Control, HardState, Map, Member, Placement};
 use crate::head::Head;
@@ -44,6 +45,7 @@ pub struct Server {
     replicas: Vec<Replica>,
     copies: Copies,
     history: History,
+    archiver: Archiver,
     feeds: Feeds,
     replay: Replay,
     clients: BTreeSet<ConnectionId>,
@@ -131,6 +133,7 @@ impl Server {
             followed: Arc::new(Map { nodes: host.map.nodes.clone(), ..Map::default() }),
             host,
             copies: Copies::default(),
+            archiver: Archiver::default(),
             feeds: Feeds::default(),
             replay: Replay::default(),
             clients: BTreeSet::new(),
@@ -233,6 +236,7 @@ impl Server {
         self.host.uncommitted_bytes =
             self.replicas.iter().filter_map(Replica::as_head).map(Head::uncommitted_bytes).sum();
         self.history.advance(&mut self.host, &self.replicas);
+        self.archiver.advance(&mut self.host, &self.replicas);
         self.feeds.advance(&mut self.host);
         self.replay.advance(&mut self.host);
         let outage = self.outage();
@@ -327,6 +331,9 @@ impl Server {
         while let Some(job) = self.host.store.poll_job() {
             self.host.outputs.push_back(Output::Disk(job));
         }
+        while let Some(job) = self.host.store.poll_bucket_job() {
+            self.host.outputs.push_back(Output::Bucket(job));
+        }
         if self.host.store.is_writing() {
             self.writing_since.get_or_insert(self.host.now);
         }
@@ -361,6 +368,7 @@ impl Server {
         Neighbours::tick(host);
         self.replicas.iter_mut().for_each(|replica| replica.tick(host));
         self.replicas.iter_mut().for_each(|replica| replica.tick_retention(host));
+        self.archiver.tick(host, &mut self.replicas);
         self.history.tick(host, &self.replicas);
         self.copies.tick(host, &self.replicas, self.history.repairs());
         self.replay.tick(host, |lane| self.replicas[usize::from(lane.0)].serves_reads());

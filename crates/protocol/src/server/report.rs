@@ -83,6 +83,7 @@ impl Server {
                 full: host.is_disk_full(),
                 ..host.store.report()
             },
+            bucket: self.archiver.report(host),
             replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
             regions,
             history: self.history.report(&self.replicas),

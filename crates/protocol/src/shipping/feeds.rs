@@ -422,7 +422,9 @@ impl Feed {
 fn describe_missing(host: &Host, stream: Stream, first: Index) -> Status {
     let beyond_tip = host.store.tip(stream).position.index + 1..=Index::MAX;
     let gap = host.store.gaps(stream).chain([beyond_tip]).find(|gap| gap.contains(&first));
-    gap.map_or(Status::Missing, |gap| Status::Lacks { first, last: *gap.end() })
+    // O4: a bucket that does not answer has lost nothing.
+    gap.filter(|_| first > host.store.archived(stream))
+        .map_or(Status::Missing, |gap| Status::Lacks { first, last: *gap.end() })
 }
 
 pub(super) fn size(records: &[Record]) -> u64 {

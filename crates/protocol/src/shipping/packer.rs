@@ -53,7 +53,8 @@ impl Packer {
         let (stream, seek) = (host.local(self.lane), Seek { from: self.next, ..Seek::default() });
         let query = Query { stream, seek, want: Want::Bundles, max_bytes: PACK_BYTES, last_epoch: None };
         let is_newest = |last: &Record| last.index() >= self.seen.0;
-        match host.find(query, Asker::Packer(self.lane)) {
+        let found = host.store.find(query);
+        match host.await_found(found, Asker::Packer(self.lane)) {
             Err(ticket) => self.reading = Some(ticket),
             // There are too few for a bundle so far.
             Ok(Answer::Records(records)) if records.last().is_none_or(is_newest) => {}

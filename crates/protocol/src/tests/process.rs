@@ -153,6 +153,7 @@ impl Process {
                 Output::Peer { to, message } => effects.push(Effect::Send(to, message.message)),
                 Output::Response { response, .. } => effects.push(Effect::Respond(response)),
                 Output::Disk(job) => self.jobs.push(job),
+                Output::Bucket(_) => unreachable!("it has no bucket"),
                 Output::Halt(failure) => panic!("{failure}"),
                 Output::Meet(..) | Output::Left => {}
             }

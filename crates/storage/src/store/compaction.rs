@@ -97,6 +97,7 @@ impl Store {
     fn is_due(&self, segment: &Segment) -> bool {
         self.options.is_compaction_due(segment.sealed_ms(), self.wall_ms)
             || self.is_over_retained_bytes()
+            || self.is_cache_crowded()
             || self.space() != Space::Plenty
     }
 

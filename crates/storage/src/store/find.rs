@@ -44,20 +44,23 @@ enum Plan {
 
 impl Store {
     pub fn find(&mut self, query: Query) -> Found {
-        self.reads.tickets += 1;
         if let Some(log) = self.catalog.streams.get_mut(&query.stream) {
             log.cache.read_ms = self.wall_ms;
         }
-        let ticket = Ticket(self.reads.tickets);
+        let ticket = self.new_ticket();
         self.begin(ticket, query).map_or(Found::Later(ticket), Found::Now)
+    }
+
+    pub(super) fn new_ticket(&mut self) -> Ticket {
+        self.reads.tickets += 1;
+        Ticket(self.reads.tickets)
     }
 
     /// Like [`Self::find`], for a reader that is far behind. Picking its runs out of hundreds of cached records
     /// would take the protocol's thread, so a job finds them by the disk's index, unless few records are left.
     pub fn find_for_replay(&mut self, query: Query) -> Found {
         let Some(plan) = self.plan_past_cache(&query) else { return self.find(query) };
-        self.reads.tickets += 1;
-        let ticket = Ticket(self.reads.tickets);
+        let ticket = self.new_ticket();
         self.start(ticket, query, plan).map_or(Found::Later(ticket), Found::Now)
     }
 
@@ -93,7 +96,7 @@ impl Store {
         !matches!(self.plan(query), Plan::Answer(_))
     }
 
-    fn begin(&mut self, ticket: Ticket, query: Query) -> Option<Answer> {
+    pub(super) fn begin(&mut self, ticket: Ticket, query: Query) -> Option<Answer> {
         let plan = self.plan(&query);
         self.start(ticket, query, plan)
     }
@@ -124,7 +127,7 @@ impl Store {
         None
     }
 
-    fn basis(&self, query: &Query) -> Basis {
+    pub(super) fn basis(&self, query: &Query) -> Basis {
         let StreamLog { trim, tip, .. } = self.log(query.stream);
         let trimmed = if query.seek.is_reached_by(&trim.through) { trim.index() } else { 0 };
         let short_tip = (!query.seek.is_reached_by(&tip.summary)).then(|| tip.index());
@@ -213,7 +216,7 @@ impl Store {
     }
 
     /// Adds to a page what only the store knows.
-    fn complete(&self, query: &Query, mut answer: Answer) -> Answer {
+    pub(super) fn complete(&self, query: &Query, mut answer: Answer) -> Answer {
         if let Answer::Page(page) = &mut answer {
             let log = self.log(query.stream);
             page.at_end =

@@ -5,6 +5,7 @@
 //!        trim                          tip                        last
 //! ```
 
+mod archive;
 mod attachments;
 mod checkpoint;
 mod compaction;
@@ -21,6 +22,8 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use sennit_wire::{DiskReport, Hold, Index, Lane, Links, Position, Record, Stream, Summary};
 
+use self::archive::Archives;
+pub use self::archive::BucketOutcome;
 use self::attachments::Attachments;
 use self::checkpoint::Checkpoints;
 use self::compaction::Compactor;
@@ -64,6 +67,7 @@ pub struct Store {
     cached_bytes: u64,
     checkpoints: Checkpoints,
     attachments: Attachments,
+    archives: Archives,
     compactor: Compactor,
     reads: Reads,
     retention: Retention,
@@ -88,6 +92,7 @@ impl Store {
             recover(disk, &identity, &options, wall_ms)?;
         let mut store = Self {
             room: Room::new(disk, &options)?,
+            archives: Archives::new(&options),
             identity,
             version: replay.version,
             options,
@@ -349,7 +354,8 @@ impl Store {
             Outcome::Write(batch, written) => self.handle_written(batch, written?),
             Outcome::Chore(finished, capacity) => self.handle_chore(finished?, capacity),
             Outcome::Read { ticket, query, basis, result } => {
-                return Ok(self.handle_read(ticket, query, basis, result).map(|answer| (ticket, answer)));
+                let answer = self.handle_read(ticket, query, basis, result);
+                return Ok(answer.and_then(|it| self.fall_back(ticket, it)).map(|answer| (ticket, answer)));
             }
         }
         Ok(None)

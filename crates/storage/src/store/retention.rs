@@ -114,6 +114,7 @@ impl Store {
 
     /// Asks what the furthest trim within `limit` would be. This drops nothing.
     pub fn request_survey(&mut self, stream: Stream, limit: TrimLimit) {
+        self.survey_archive(stream, limit);
         self.retention.requested.insert(stream, limit);
         self.upkeep.due = true;
     }
@@ -131,9 +132,13 @@ impl Store {
     /// Samples the oldest part of a stream, oldest first. Records with clocks above `through` do not count.
     /// `elsewhere` has the parts that only other nodes hold, ascending.
     pub fn sample_sizes(&self, stream: Stream, through: Stamp, elsewhere: &[HeldRange]) -> Vec<SizeSample> {
-        let log = self.log(stream);
+        let (log, archived) = (self.log(stream), self.archived_parts(stream));
+        let after = archived.last().map_or(0, |part| part.last);
+        let elsewhere: Vec<_> =
+            archived.iter().chain(elsewhere.iter().filter(|it| it.first > after)).copied().collect();
         let pieces = || {
-            let mut here = self.pieces(stream, 0..=log.tip.index()).peekable();
+            let mut here =
+                self.pieces(stream, after..=log.tip.index()).filter(|it| it.first > after).peekable();
             let mut elsewhere = elsewhere.iter().copied().peekable();
             let merged = std::iter::from_fn(move || {
                 elsewhere
@@ -142,7 +147,7 @@ impl Store {
             });
             merged.take_while(|piece| piece.end.clock <= through)
         };
-        let mut newer_bytes = match log.tip.summary.clock <= through {
+        let mut newer_bytes = match log.tip.summary.clock <= through && after == 0 {
             true => log.history.min_bytes() + elsewhere.iter().map(|it| it.bytes).sum::<u64>(),
             false => pieces().map(|piece| piece.bytes).sum(),
         };
@@ -229,7 +234,10 @@ impl Store {
             Some(_) => segment.disk_bytes(),
             None => self.writer.segment_bytes(),
         };
-        let held_bytes: u64 = held.map(bytes).sum();
+        let mut held_bytes: u64 = held.map(bytes).sum();
+        if self.options.has_bucket && held_bytes > self.options.full_segment_bytes() {
+            held_bytes = held_bytes.min(self.unarchived_bytes());
+        }
         Some(held_bytes.saturating_sub(self.options.full_segment_bytes()) + self.tail_bytes())
     }
 

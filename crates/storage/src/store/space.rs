@@ -85,7 +85,7 @@ impl Store {
         quota.min(self.room.capacity.free_bytes.saturating_sub(self.writer.unsynced_bytes))
     }
 
-    pub(super) fn used_bytes(&self) -> u64 {
+    pub fn used_bytes(&self) -> u64 {
         self.room.sealed_bytes + self.writer.segment_bytes() + self.compactor.file_bytes
     }
 

@@ -45,7 +45,8 @@ struct SeenDisk {
     lost_at: Option<Time>,
 }
 
-/// Records that a node had at its last step, and that it has neither kept, trimmed nor found to be damaged.
+/// Records that a node had at its last step, and that it has neither kept, trimmed nor found to be damaged, and
+/// that are not in the bucket.
 pub struct Release {
     stream: Stream,
     indexes: Vec<Index>,
@@ -103,7 +104,8 @@ impl Holdings {
                 let trimmed = self.trimmed.entry((region, stream)).or_default();
                 *trimmed = store.trim(stream).index().max(*trimmed);
                 let before = std::mem::replace(before, store.held(stream).collect());
-                let untrimmed = before.into_iter().map(|it| *it.start().max(&(*trimmed + 1))..=*it.end());
+                let kept_from = world.checks.archives.archived(region, stream).max(*trimmed) + 1;
+                let untrimmed = before.into_iter().map(|it| kept_from.max(*it.start())..=*it.end());
                 let changed = untrimmed.filter(|range| !store.holds(stream, range.clone()));
                 let indexes: Vec<_> =
                     changed.flatten().filter(|it| !store.holds(stream, *it..=*it)).collect();
@@ -153,12 +155,15 @@ impl Holdings {
         held.any(|(of, ranges)| of == stream && ranges.iter().any(|range| range.contains(&index)))
     }
 
-    /// The untrimmed records at which the number of copies can change.
+    /// The records, neither trimmed nor in the bucket, at which the number of copies can change.
     pub fn boundaries(&self, world: &World, region: Origin, stream: Stream) -> BTreeSet<Index> {
         let place = streams(world).position(|it| it == stream).expect("the cluster has this stream");
         let disks = world.nodes_of(region).into_iter().filter_map(|node| self.disks.get(&node));
         let ranges = disks.filter_map(|disk| disk.held.get(place)).flatten();
-        let (first, last) = (self.trimmed(region, stream) + 1, kept::owed_records(world, region, stream));
+        let (first, last) = (
+            self.trimmed(region, stream).max(world.checks.archives.archived(region, stream)) + 1,
+            kept::owed_records(world, region, stream),
+        );
         let ends = ranges.flat_map(|range| [*range.start(), range.end() + 1]);
         ends.chain([first]).filter(|index| (first..=last).contains(index)).collect()
     }
@@ -216,7 +221,8 @@ pub fn untidy_stream(world: &World) -> Option<String> {
                 true => Stamp::MAX,
                 false => Stamp::end_of(world.checks.admissions.admitted_by(region)[stream.origin]),
             };
-            let layout = Layout { world, stream, admitted, servers };
+            let archived = world.checks.archives.archived(region, stream);
+            let layout = Layout { world, stream, admitted, archived, servers };
             layout
                 .surplus()
                 .or_else(|| layout.excess_of_ranges())
@@ -230,6 +236,8 @@ struct Layout<'a> {
     world: &'a World,
     stream: Stream,
     admitted: Stamp,
+    /// Copies of the records up to this one are a cache, of which there may be any number.
+    archived: Index,
     servers: Vec<(NodeId, &'a Server)>,
 }
 
@@ -266,7 +274,9 @@ impl Layout<'_> {
             let stores = self.servers.iter().map(|(node, server)| (*node, server.store()));
             let has_loose_extent = |(_, store): &(NodeId, &Store)| {
                 let mut extents = store.pieces(self.stream, first..=end - 1);
-                extents.any(|it| first <= it.first && it.last < end && !self.is_pinned(store, &it))
+                extents.any(|it| {
+                    first.max(self.archived + 1) <= it.first && it.last < end && !self.is_pinned(store, &it)
+                })
             };
             let holders = stores.filter(|(_, store)| store.holds(self.stream, first..=end - 1));
             let loose: Vec<_> = holders.filter(has_loose_extent).map(|(node, _)| node).collect();

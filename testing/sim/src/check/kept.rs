@@ -318,8 +318,8 @@ pub fn owed_records(world: &World, region: Origin, stream: Stream) -> u64 {
     }
 }
 
-/// The first record that the region has committed or admitted, that its lane's head has not trimmed, and that is on
-/// fewer running nodes than it should be. `counts` says whether a node stands for a copy of a record.
+/// The first record that the region has committed or admitted, that its lane's head has not trimmed, and that is neither
+/// in the bucket nor on as many running nodes as it should be. `counts` says whether a node stands for a copy of a record.
 pub fn short_record(
     world: &World,
     (region, head): (Origin, NodeId),
@@ -329,7 +329,8 @@ pub fn short_record(
     let nodes = world.nodes_of(region);
     let servers = || nodes.iter().filter_map(|node| Some((*node, world.server(*node)?)));
     let wanted = usize::from(world.shape.tuning.replicas).min(nodes.len());
-    let first = world.server(head).map_or(0, |head| head.store().trim(stream).index()) + 1;
+    let first = world.server(head).map_or(0, |head| head.store().trim(stream).index());
+    let first = first.max(world.checks.archives.archived(region, stream)) + 1;
     // The number of copies can fall only where some node's range ends.
     let ends = servers().flat_map(|(_, server)| {
         let tail = server.store().tail(stream.lane).map(Record::index);

@@ -22,6 +22,7 @@
 //! What clients saw is judged apart from all this, by `sennit-checker`.
 
 mod admissions;
+pub mod archives;
 mod commits;
 mod copies;
 pub mod cutoffs;
@@ -43,6 +44,7 @@ use sennit_protocol::Server;
 use sennit_wire::{Layout, NodeId, Origin, Position, Record, Region, Stream, Time};
 
 use self::admissions::Admissions;
+use self::archives::Archives;
 use self::commits::Commits;
 use self::copies::Unsynced;
 use self::durability::Durability;
@@ -61,6 +63,7 @@ pub struct Checks {
     pub admissions: Admissions,
     pub kept: Kept,
     pub holdings: Holdings,
+    pub archives: Archives,
     durability: Durability,
     /// For each node.
     unsynced: Vec<Unsynced>,
@@ -97,6 +100,7 @@ impl Checks {
             admissions: Admissions::new(cluster.layout(), fewest.clone()),
             kept: Kept::new(cluster.layout(), storage),
             holdings: Holdings::default(),
+            archives: Archives::default(),
             durability: Durability::new(fewest),
             fencing: Fencing::default(),
             unsynced: vec![Unsynced::default(); nodes],

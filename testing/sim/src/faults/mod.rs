@@ -5,11 +5,13 @@
 //! strike   how each is done
 //! usurp    those that replace a head without its knowing
 //! roaming  those that move lanes again and again, in some seeds
+//! bucket   those of the bucket, in the seeds that have one
 //! model    which disks may be damaged without breaking what Sennit assumes
 //! recipes  the steps of what operators do
 //! operator follows them, in some seeds
 //! ```
 
+mod bucket;
 mod kinds;
 mod model;
 mod operator;
@@ -25,6 +27,7 @@ use fastrand::Rng;
 use sennit_storage::MemoryDisk;
 use sennit_wire::{Lane, NodeId, Order, Origin, Time};
 
+pub use self::bucket::BucketFaults;
 pub use self::kinds::Fault;
 pub use self::model::durable_records;
 pub use self::operator::Operator;

@@ -107,7 +107,7 @@ impl Keepers {
     }
 }
 
-/// The copies of each record that the region has committed or admitted, and has not trimmed.
+/// The copies of each record that the region has committed or admitted, and has not trimmed or uploaded.
 fn copies_of_records(
     world: &World,
     region: Origin,
@@ -148,7 +148,7 @@ fn copies_of_records(
             }
         }
     }
-    copies
+    copies.split_off(world.checks.archives.archived(region, stream).min(owed) as usize)
 }
 
 /// For each of the stream's first records, whether the node's disk would have it, or its trim, after a power cut.

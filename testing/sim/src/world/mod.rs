@@ -2,6 +2,7 @@
 
 mod agenda;
 mod bandwidth;
+mod bucket;
 mod client;
 mod connection;
 mod disk;
@@ -14,18 +15,19 @@ mod process;
 mod script;
 mod status;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
 use sennit_checker::{Bounds, Checker, Header};
 use sennit_protocol::{ConnectionId, Server};
-use sennit_storage::Scratch;
+use sennit_storage::{BucketJob, MemoryBucket, Scratch};
 use sennit_wire::{Cluster, NodeId, Origin, Time};
 
 pub(crate) use self::agenda::Agenda;
 use self::bandwidth::{Bandwidth, Flow};
+pub use self::bucket::BucketFault;
 use self::client::Client;
 pub use self::client::ClientId;
 pub use self::filter::{Counter, Fate, Shipment};
@@ -68,6 +70,8 @@ pub struct World {
     pub(crate) steps: u64,
     /// False once a region has a second history, or a client runs a program. The checks cannot follow either.
     pub(crate) is_checked: bool,
+    /// Its regions were founded by a restore, so no operator founds them.
+    is_restored: bool,
     now: Time,
     random: Rng,
     agenda: Agenda<Event>,
@@ -76,6 +80,8 @@ pub struct World {
     network: Network,
     script: Script,
     bandwidth: Bandwidth,
+    bucket: MemoryBucket,
+    bucket_faults: BTreeMap<Origin, BucketFault>,
     clients: Vec<Client>,
     book: Book,
     troubled: BTreeSet<Origin>,
@@ -105,6 +111,8 @@ enum Event {
     Disk(NodeId, u64),
     /// A disk of limited bandwidth has moved the bytes of the job that has this number.
     DiskTransfer(NodeId, u64),
+    /// The bucket finishes the job that has this number.
+    Bucket(NodeId, u64, BucketJob),
     /// A connection of limited bandwidth ends its turn.
     Turn(Flow),
     PeerDown {
@@ -145,6 +153,9 @@ impl World {
             status_check: None,
             steps: 0,
             is_checked: true,
+            is_restored: false,
+            bucket: MemoryBucket::default(),
+            bucket_faults: BTreeMap::new(),
             now: Time(0),
             random,
             agenda: Agenda::default(),
@@ -249,6 +260,7 @@ impl World {
             Event::Arrival(envelope) => self.arrive(*envelope),
             Event::Disk(node, job) => self.finish_job(node, job),
             Event::DiskTransfer(node, job) => self.finish_transfer(node, job),
+            Event::Bucket(node, number, job) => self.finish_bucket_job(node, number, job),
             Event::Turn(flow) => self.end_turn(flow),
             Event::PeerDown { hearer, gone } => self.give(hearer, sennit_protocol::Input::PeerDown(gone)),
             Event::Dial(client, node) => self.dial(client, node),

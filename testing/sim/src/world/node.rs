@@ -9,6 +9,7 @@ use sennit_storage::{Done, Identity, Job, MemoryDisk, Store};
 use sennit_wire::{Cluster, NodeId, NodeInfo, Order, Origin, RunId, Time};
 
 use super::{ClientId, Death, Message, Notice, Party, Trigger, World};
+use crate::check::archives::Archives;
 use crate::check::holdings::Holdings;
 use crate::dice::{Dice, ms};
 use crate::transcript;
@@ -61,6 +62,8 @@ pub struct Process {
     pub jobs: Vec<(u64, Job)>,
     /// Jobs that have run, but whose bytes the disk is still moving.
     pub transfers: Vec<(u64, Done)>,
+    /// The numbers of its jobs that the bucket has yet to finish.
+    pub bucket_jobs: Vec<u64>,
     pub connections: BTreeMap<ConnectionId, ClientId>,
     /// The nodes whose addresses it knows.
     pub met: Vec<NodeId>,
@@ -138,6 +141,7 @@ impl World {
             inbox: Vec::new(),
             jobs: Vec::new(),
             transfers: Vec::new(),
+            bucket_jobs: Vec::new(),
             connections: BTreeMap::new(),
             met,
             paused_until: self.now,
@@ -148,7 +152,8 @@ impl World {
         self.checks.note_started(id);
         self.all_nodes().filter(|other| *other != id).for_each(|other| self.give(other, Input::PeerUp(id)));
         // An operator repeats the order until a lane has committed a record, and never after that.
-        if self.node(id).standing == Standing::Impostor || !self.checks.commits.has_any(self.region_of(id)) {
+        let is_new = !self.is_restored && !self.checks.commits.has_any(self.region_of(id));
+        if self.node(id).standing == Standing::Impostor || is_new {
             self.give_order(id, Order::Found);
         }
         self.notify(Notice::Recovering { node: id, moments: 1 });
@@ -227,6 +232,9 @@ impl World {
             self.now + (server.wake_at() - now.time).max(Duration::from_micros(1));
         if node.standing == Standing::Member && self.is_checked {
             self.checks.observe(self.now, id, node.region, server);
+            if self.shape.storage.has_bucket {
+                Archives::observe(self, id);
+            }
             Holdings::observe(self, id);
         }
         if let moments @ 1.. = transcript::take_moments() {
@@ -267,6 +275,7 @@ impl World {
                 }
             }
             Output::Disk(job) => self.begin_job(id, job),
+            Output::Bucket(job) => self.begin_bucket_job(id, job),
             Output::Meet(_, node) => process.met.push(node.id),
             Output::Left => {
                 self.crash(id);

@@ -3,6 +3,7 @@
 mod actor;
 mod load;
 pub mod recorder;
+pub mod s3;
 mod shell;
 mod view;
 

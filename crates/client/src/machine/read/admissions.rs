@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use sennit_wire::{
     Epoch, Lane, Links, Malformed, Origin, Page, Position, Read, Seek, Selection, Shard, Stamp, Stream,
-    Summary, Wire, runs,
+    Summary, Time, Wire, runs,
 };
 
 use crate::machine::Desk;
@@ -49,7 +49,9 @@ pub struct Admissions {
     /// The merge cannot go on without knowing more.
     pub is_needed: bool,
     pub has_answered: bool,
-    is_asking: bool,
+    pub is_asking: bool,
+    /// What its first read awaits, and when that was sent.
+    first_read: Option<(Links, Time)>,
     undecoded: Option<Page>,
     /// How many of the last page's admissions gave entries. It sizes the next page.
     pub fruitful: u32,
@@ -66,6 +68,7 @@ impl Admissions {
             is_needed: false,
             has_answered: false,
             is_asking: false,
+            first_read: None,
             undecoded: None,
             fruitful: 0,
         }
@@ -112,6 +115,14 @@ impl Admissions {
     }
 
     pub fn ask(&mut self, desk: &mut Desk, newest: Stamp) {
+        // The first read is sent before the cursors have said how far their shards are quiet. So it may be for an
+        // admission that is of no use, and that only a failing bucket has.
+        let is_outdated = |(awaited, sent): &mut (Links, Time)| {
+            *awaited != self.awaited && desk.has_come(*sent + desk.view.tuning.resend_after)
+        };
+        if !self.has_answered && self.first_read.take_if(is_outdated).is_some() {
+            self.is_asking = false;
+        }
         if !self.is_needed || self.is_asking {
             return;
         }
@@ -136,5 +147,6 @@ impl Admissions {
             is_tailing: true,
         });
         self.is_asking = true;
+        self.first_read.get_or_insert((self.awaited, desk.now));
     }
 }

@@ -75,7 +75,10 @@ impl Merge {
     /// Whether every stream has been heard from, and so has had its chance to say "trimmed".
     pub fn has_heard_all(&mut self) -> bool {
         if !self.remote.is_empty() && !self.admissions.has_answered {
-            self.admissions.next(self.awaited(), &Summary::default());
+            // Once the cursors have pages, they know what they await only when those are decoded.
+            if !self.admissions.is_asking {
+                self.admissions.next(self.awaited(), &Summary::default());
+            }
             self.admissions.is_needed = true;
             return false;
         }

@@ -26,7 +26,7 @@ use bytes::Bytes;
 use sennit_wire::{Decoder, Index, Shard, Stamp, Stream, Summary, Wire};
 
 pub use self::block::Block;
-pub use self::chunk::Chunk;
+pub use self::chunk::{Chunk, Output};
 pub use self::writer::PackWriter;
 use super::{MAX_NUMBER, blob};
 

@@ -1,0 +1,248 @@
+//! Object storage: with a folder, and with a real S3 server that fails in every way.
+
+use std::fs;
+use std::net::TcpListener;
+use std::time::Duration;
+
+use sennit::{Client, ClientOptions, GroupOptions, Start, Until};
+use sennit_lab::cluster::{Fault, Plan};
+use sennit_wire::{Lane, Origin, Stamp};
+
+use crate::rig::s3::{S3, S3Fault, bytes_under};
+use crate::rig::{Begin, CENTRAL, EAST, Rig, Running, Scratch, View, patiently, until};
+
+const MIB: u64 = 1 << 20;
+const DISK_BYTES: u64 = 32 * MIB;
+
+fn small_disks(plan: &mut Plan) {
+    plan.set("storage", "segment_bytes", "1MiB");
+    plan.set("storage", "cache_bytes", "4MiB");
+    plan.set("storage", "max_bytes", DISK_BYTES as i64);
+}
+
+fn downloaded_bytes(view: &View) -> u64 {
+    view.reports().map(|it| it.bucket.downloaded_bytes.saturating_sub(it.bucket.uploaded_bytes)).sum()
+}
+
+/// Appends so many mebibytes to shard 1, no faster than the disks are freed. None may be refused.
+async fn pour(rig: &Rig, region: Origin, mebibytes: u64) -> Vec<Stamp> {
+    let (mut actor, mut stamps) = (rig.actor(region), Vec::new());
+    (actor.entry_bytes, actor.is_incompressible) = (16 << 10, true);
+    for _ in 0..mebibytes {
+        let has_room = |view: &View| view.reports().all(|it| it.disk.used_bytes < DISK_BYTES / 8 * 7);
+        rig.until(region, "the disks to have room", has_room).await;
+        stamps.extend(actor.append_all(&vec![vec![1]; 64]).await.into_iter().map(Result::unwrap));
+    }
+    stamps
+}
+
+async fn until_uploaded(rig: &Rig, region: Origin) -> View {
+    rig.until(region, "the bucket to have everything", |view| view.reports().all(|it| it.bucket.lag_ms == 0))
+        .await
+}
+
+async fn until_status_says(rig: &Rig, words: &str) {
+    until(&format!("status to say {words:?}"), async || rig.shell.run("status").await.stdout.contains(words))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn history_outgrows_the_disks_and_replays_from_a_folder() {
+    let folder = Scratch::new();
+    let bucket = folder.shell().path("mount");
+    let rig = Rig::one_region(|plan| {
+        small_disks(plan);
+        plan.set("storage", "bucket", bucket.to_str().unwrap());
+    })
+    .await;
+    // Until the folder exists, as if it were not mounted, nothing may leave the disks.
+    let mut stamps = pour(&rig, EAST, 20).await;
+    until_status_says(&rig, "No such file or directory").await;
+    assert_eq!(rig.actor(EAST).replay(&[1], Begin::Oldest).await.unwrap().0, stamps);
+
+    fs::create_dir(&bucket).unwrap();
+    stamps.extend(pour(&rig, EAST, 30).await);
+    until("the bucket to hold more than a disk", async || bytes_under(&bucket) > DISK_BYTES).await;
+    let lost = rig.view(EAST).await.replicas(Lane(1)).remove(0);
+    rig.apply(Fault::Restart { node: lost, wipe: true });
+    assert_eq!(rig.actor(EAST).replay(&[1], Begin::Oldest).await.unwrap().0, stamps);
+    assert!(downloaded_bytes(&rig.view(EAST).await) > 8 * MIB, "the replay never went to the bucket");
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it needs versitygw; .ci/run runs it"]
+async fn s3_lets_a_split_outlast_the_disks() {
+    let s3 = S3::start().await;
+    let rig = Rig::three_regions(|plan| {
+        plan.regions.truncate(2);
+        small_disks(plan);
+        s3.serve(plan, "shared");
+        // With this, a split refuses appends once what is not in the bucket takes a third of a disk.
+        plan.set("storage", "retain_age", "1h");
+    })
+    .await;
+    rig.split(EAST, CENTRAL);
+    let pour_for_long = async |region, mebibytes| {
+        let mut stamps = Vec::new();
+        for _ in 0..mebibytes / 4 {
+            stamps.extend(pour(&rig, region, 4).await);
+            until_uploaded(&rig, region).await;
+        }
+        stamps
+    };
+    let (east, central) = tokio::join!(pour_for_long(EAST, 96), pour_for_long(CENTRAL, 48));
+    let before = downloaded_bytes(&rig.view(EAST).await);
+    rig.apply(Fault::Heal);
+    let probe = rig.actor(EAST);
+    probe.append(&[2]).await.unwrap();
+    patiently("central to catch up", rig.actor(CENTRAL).take_over(&probe.hand_over())).await.unwrap();
+    assert!(
+        downloaded_bytes(&rig.view(EAST).await) > before + 48 * MIB,
+        "the backlog did not come from the bucket"
+    );
+    assert_eq!(rig.actor(CENTRAL).replay(&[1], Begin::Oldest).await.unwrap().0, [central, east].concat());
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it needs versitygw; .ci/run runs it"]
+async fn s3_that_dies_hangs_errs_or_lies_stops_no_append_and_loses_nothing() {
+    let mut s3 = S3::start().await;
+    let rig = Rig::three_regions(|plan| {
+        plan.regions.truncate(2);
+        s3.serve(plan, "shared");
+        plan.set("storage", "cache_bytes", "1MiB");
+        plan.set("storage", "local_bytes", "1MiB");
+    });
+    let rig = rig.await.loaded().await;
+    let errors = async || rig.view(EAST).await.reports().map(|it| it.bucket.errors).sum::<u64>();
+    let old = pour(&rig, EAST, 8).await;
+
+    for fault in [Some(S3Fault::Damage), Some(S3Fault::Errors), Some(S3Fault::Hang), None] {
+        let is_evicted = |view: &View| view.reports().all(|it| it.disk.used_bytes < 6 * MIB);
+        rig.until(EAST, "the old entries to leave the disks", is_evicted).await;
+        let before = errors().await;
+        match fault {
+            Some(fault) => s3.inflict(fault).await,
+            None => s3.kill().await,
+        }
+        let actor = rig.actor(EAST);
+        let mut replay = tokio::spawn(async move { actor.replay(&[1], Begin::Oldest).await });
+        pour(&rig, EAST, 2).await;
+        rig.progress().await;
+        rig.flows(EAST, CENTRAL).await;
+        if fault == Some(S3Fault::Hang) {
+            until_status_says(&rig, "east's uploads to its bucket are").await;
+        } else {
+            until("the errors to be counted", async || errors().await > before).await;
+            until_status_says(&rig, "bucket has failed").await;
+        }
+        rig.progress().await;
+        assert!(
+            tokio::time::timeout(Duration::ZERO, &mut replay).await.is_err(),
+            "the replay needed no bucket"
+        );
+
+        match fault {
+            Some(_) => s3.inflict(S3Fault::None).await,
+            None => s3.restart().await,
+        }
+        let (stamps, _) = patiently("the replay", replay).await.unwrap().unwrap();
+        assert!(old.iter().all(|stamp| stamps.contains(stamp)));
+    }
+    rig.kill("east-1");
+    rig.progress().await;
+    rig.restart("east-1");
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it needs versitygw; .ci/run runs it"]
+async fn s3_holds_what_retention_keeps_and_no_more() {
+    let s3 = S3::start().await;
+    let rig = Rig::one_region(|plan| {
+        small_disks(plan);
+        s3.serve(plan, "log");
+        plan.set("storage", "retain_bytes", "48MiB");
+    })
+    .await;
+    let stamps = pour(&rig, EAST, 128).await;
+    until_uploaded(&rig, EAST).await;
+    until("all that is trimmed to be deleted", async || {
+        let view = rig.view(EAST).await;
+        let replicas = view.reports().flat_map(|report| &report.replicas).filter(|it| it.lane == Lane(1));
+        let trimmed = replicas.flat_map(|it| &it.trimmed).map(|(_, last)| *last).max_by_key(|it| it.entries);
+        // An object is kept whole, and the largest is 32 MiB.
+        trimmed.is_some_and(|it| {
+            it.entries >= (128 - 48 - 32) * 64 && s3.oldest_object("log", Lane(1)) > it.position.index
+        })
+    })
+    .await;
+    let mut kept = Vec::new();
+    until("a replay that retention does not overtake", async || {
+        kept =
+            rig.actor(EAST).replay(&[1], Begin::Oldest).await.map(|(stamps, _)| stamps).unwrap_or_default();
+        !kept.is_empty()
+    })
+    .await;
+    assert!(kept.len() >= 47 * 64 && stamps.ends_with(&kept), "{} entries are left", kept.len());
+    rig.shell.run("read --shard 1").await.fails(1, "retention");
+    rig.judge();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it needs versitygw; .ci/run runs it"]
+async fn s3_restores_a_cluster_with_its_topics_groups_and_bookmarks() {
+    let s3 = S3::start().await;
+    let rig = Rig::one_region(|plan| s3.serve(plan, "old")).await;
+    let (old, key) = (rig.client(EAST), rig.client(EAST).new_key());
+    let (orders, session) = (old.create_topic("orders", 3).await.unwrap(), old.session());
+    let mut member = session.join_group("billing", &orders, GroupOptions::default()).await.unwrap();
+    session.append(&orders, "billed").await.unwrap();
+    member.next().await.unwrap().unwrap();
+    member.commit().await.unwrap();
+    member.leave().await;
+    session.append_keyed(&key, [3], "once").await.unwrap();
+    rig.shell.run("read --shard 3 --bookmark mark").await.succeeds();
+    session.append(3, "unread").await.unwrap();
+    session.append(&orders, "unbilled").await.unwrap();
+    until_uploaded(&rig, EAST).await;
+    rig.nodes(EAST).iter().for_each(|node| rig.kill(node));
+
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let node = format!("east=127.{}.0.1:{}", fastrand::u8(1..), port.min(60_000));
+    let restore = async |prefix: &str| {
+        let words = format!("restore --from {} --bucket {} --dir new {node}", s3.url("old"), s3.url(prefix));
+        s3.command(&rig.shell, &words).stderr(std::process::Stdio::piped()).output().await.unwrap()
+    };
+    assert!(
+        String::from_utf8(restore("old").await.stderr).unwrap().contains("give the new one another prefix")
+    );
+    let (damaged, ()) = tokio::join!(restore("new"), s3.inflict(S3Fault::Damage));
+    assert!(!damaged.status.success());
+    s3.inflict(S3Fault::None).await;
+    let restored = restore("new").await;
+    assert!(String::from_utf8_lossy(&restored.stdout).contains("through epoch"), "{restored:?}");
+
+    let _node = Running::spawn(s3.command(&rig.shell, "node --config new/east-1/node.toml"));
+    let token = fs::read_to_string(rig.shell.path("new/admin.token")).unwrap();
+    let target = format!("--cluster new/cluster.toml --token {}", token.trim());
+    rig.shell.run(&format!("status --wait 50 {target}")).await.succeeds();
+    let resumed = rig.shell.run(&format!("read --shard 3 --bookmark mark {target}")).await.succeeds();
+    assert!(resumed.ends_with("unread\n") && !resumed.contains("once"), "{resumed}");
+
+    let options = ClientOptions::from_file(rig.shell.path("new/cluster.toml")).unwrap().token(token.trim());
+    let new = Client::connect(options).await.unwrap();
+    let (orders, session) = (new.topic("orders").await.unwrap(), new.session());
+    let mut member = session.join_group("billing", &orders, GroupOptions::default()).await.unwrap();
+    assert_eq!(patiently("the group to go on", member.next()).await.unwrap().unwrap().data, "unbilled");
+    member.commit().await.unwrap();
+    let retried = session.append_keyed(&key, [3], "once").await;
+    assert!(retried.is_err(), "a key from before the restore was taken for new");
+    session.append_keyed(&new.new_key(), [3], "new").await.unwrap();
+    let mut reader = session.read([3], Start::Beginning, Until::End).await.unwrap();
+    for data in ["once", "unread", "new"] {
+        assert_eq!(reader.next().await.unwrap().unwrap().data, data);
+    }
+}

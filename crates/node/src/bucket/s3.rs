@@ -1,0 +1,109 @@
+//! S3, and servers that speak its protocol, through the `object_store` crate.
+
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{TryStreamExt, future};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use sennit_storage::Bucket;
+use tokio::runtime::{Builder, Runtime};
+
+/// The protocol tries everything again, so these only ride out a lost connection or a throttled request.
+const RETRIES: usize = 2;
+const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct S3Bucket {
+    store: PrefixStore<AmazonS3>,
+    /// It is None only while this is being dropped.
+    runtime: Option<Runtime>,
+}
+
+impl S3Bucket {
+    /// The URL is `s3://BUCKET/PREFIX?endpoint=URL&region=NAME`, where only the bucket is needed. Credentials, and
+    /// whatever else it leaves out, come from the usual `AWS_` variables or the machine's role.
+    pub fn open(url: &str) -> io::Result<Self> {
+        let (location, query) =
+            url.trim_start_matches("s3://").split_once('?').unwrap_or((&url["s3://".len()..], ""));
+        let (name, prefix) = location.split_once('/').unwrap_or((location, ""));
+        if name.is_empty() {
+            return Err(io::Error::other("the URL names no bucket"));
+        }
+        let retry =
+            RetryConfig { max_retries: RETRIES, retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
+        let mut builder = AmazonS3Builder::from_env().with_bucket_name(name).with_retry(retry);
+        for option in query.split('&').filter(|option| !option.is_empty()) {
+            builder = match option.split_once('=') {
+                Some(("region", region)) => builder.with_region(region),
+                Some(("endpoint", endpoint)) if endpoint.starts_with("https://") => {
+                    builder.with_endpoint(endpoint)
+                }
+                Some(("endpoint", endpoint)) if endpoint.starts_with("http://") => builder
+                    .with_endpoint(endpoint)
+                    .with_allow_http(true)
+                    .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates), "true"),
+                _ => {
+                    return Err(io::Error::other(format!(
+                        "{option:?} should be region=NAME or endpoint=https://HOST"
+                    )));
+                }
+            };
+        }
+        // The HTTP client takes its cryptography from the process. It is no error if that has been set already.
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but needs only a C compiler")]
+        rustls::crypto::ring::default_provider().install_default().ok();
+        let store = PrefixStore::new(builder.build()?, Path::parse(prefix).map_err(io::Error::other)?);
+        let runtime =
+            Builder::new_multi_thread().worker_threads(2).thread_name("bucket-net").enable_all().build()?;
+        Ok(Self { store, runtime: Some(runtime) })
+    }
+
+    fn wait<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
+        Ok(self.runtime.as_ref().expect("it has not been dropped").block_on(request)?)
+    }
+}
+
+impl Drop for S3Bucket {
+    /// A plain drop would block, which the thread of another runtime may not.
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+impl Bucket for S3Bucket {
+    fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.wait(self.store.put(&path.into(), bytes.into())).map(drop)
+    }
+
+    fn get(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        match range {
+            Some(range) => self.wait(self.store.get_range(&path.into(), range)),
+            None => self.wait(async { self.store.get(&path.into()).await?.bytes().await }),
+        }
+    }
+
+    fn delete(&self, path: &str) -> io::Result<()> {
+        let deleted = self.wait(self.store.delete(&path.into()));
+        deleted.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+
+    /// S3 lists in order, so this reads no page beyond the one with `end`.
+    fn list(&self, folder: &str, end: &str) -> io::Result<Vec<String>> {
+        self.wait(async {
+            let names = self.store.list(Some(&folder.into())).map_ok(|object| name_of(&object.location));
+            names.try_take_while(|name| future::ok(name.as_str() < end)).try_collect().await
+        })
+    }
+
+    fn folders(&self) -> io::Result<Vec<String>> {
+        Ok(self.wait(self.store.list_with_delimiter(None))?.common_prefixes.iter().map(name_of).collect())
+    }
+}
+
+fn name_of(path: &Path) -> String {
+    path.filename().unwrap_or_default().into()
+}

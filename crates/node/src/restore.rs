@@ -1,0 +1,207 @@
+//! Makes the files of a new cluster from a backup. [`sennit_protocol::restore`] says what is restored.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{io, thread};
+
+use parking_lot::Mutex;
+use sennit_protocol::restore::{Backup, Restore, RestoredStream};
+use sennit_storage::{Bucket, FileDisk, Identity, read_manifest};
+use sennit_wire::{Cluster, Epoch, Layout, Origin, Region, Stream};
+
+use crate::provision::{self, DATA_FOLDER, Site};
+use crate::security::random;
+use crate::{NodeError, bucket, clock};
+
+/// How many streams are copied at once. Each holds an object in memory.
+const THREADS: usize = 8;
+
+/// A stream whose copy fails is begun again, so that a passing error does not cost all the others.
+const ATTEMPTS: u32 = 3;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct RestoreOptions<'a> {
+    /// The old cluster's bucket, which is only read.
+    pub from: &'a str,
+    /// Whose uploads to use, as a region's name or its folder's. By default, those with the newest record.
+    pub source: Option<&'a str>,
+    /// The new cluster's bucket, as for [`provision::init`].
+    pub bucket: &'a str,
+    pub folder: &'a Path,
+    /// Each region that was not retired, with its new nodes.
+    pub regions: &'a [(String, Vec<Site>)],
+}
+
+pub struct Restored {
+    pub cluster: Cluster,
+    /// The region whose uploads were used.
+    pub source: String,
+    /// One for each region.
+    pub point: Vec<RegionPoint>,
+}
+
+/// How much of what one region appended has been restored.
+pub struct RegionPoint {
+    pub region: String,
+    /// Every entry of this epoch or an earlier one, and no other.
+    pub epoch: Epoch,
+    /// With any that retention had dropped.
+    pub entries: u64,
+    /// The time of the newest that is left, or zero.
+    pub newest_entry_ms: u64,
+}
+
+/// `progress` is told how many records have been copied, and how many there are.
+pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Result<Restored, NodeError> {
+    let RestoreOptions { from, source, bucket, folder, regions } = *options;
+    let old = open(from)?;
+    let backup = Backup::find_all(&*old).and_then(|all| choose(all, source)).map_err(about(from))?;
+    let mut cluster = new_cluster(&backup, regions).map_err(|mistake| NodeError::mistake(folder, mistake))?;
+    provision::expect_no_cluster(folder)?;
+    let plan = backup.plan(&*old, u64::from_le_bytes(random()), clock::wall_ms()).map_err(about(from))?;
+
+    let mut targets = Vec::new();
+    for (origin, region) in cluster.origins().zip(&cluster.regions).filter(|(_, it)| !it.nodes.is_empty()) {
+        let location = provision::bucket_of(bucket, &region.name)?;
+        let new = open(&location)?;
+        expect_unused(&*new, &plan, origin).map_err(about(&location))?;
+        targets.push((origin, new));
+    }
+    let streams = copy(&plan, &*old, &targets, progress).map_err(NodeError::Restore)?;
+
+    provision::write_cluster(folder, &mut cluster, Some(bucket))?;
+    for (origin, _) in targets {
+        let node = &cluster.regions[usize::from(origin.0)].nodes[0];
+        let path = folder.join(&node.name).join(DATA_FOLDER);
+        let identity = Identity { cluster: cluster.id, node: node.id, origin, layout: cluster.layout() };
+        let seeded = FileDisk::open(&path).and_then(|disk| plan.seed(&disk, identity, &streams));
+        seeded.map_err(|cause| NodeError::Unwritable { path, cause })?;
+    }
+    let point = |(origin, region): (Origin, &Region)| {
+        let own =
+            || streams.iter().filter(|(stream, _)| stream.origin == origin).map(|(_, restored)| restored);
+        RegionPoint {
+            region: region.name.clone(),
+            epoch: plan.cut()[origin],
+            entries: own().map(RestoredStream::entries).sum(),
+            newest_entry_ms: own().map(|it| it.newest_entry_ms).max().unwrap_or(0),
+        }
+    };
+    let point = cluster.origins().zip(&cluster.regions).map(point).collect();
+    Ok(Restored { source: region_of(plan.backup()).into(), point, cluster })
+}
+
+fn open(location: &str) -> Result<Arc<dyn Bucket>, NodeError> {
+    bucket::open(location, Path::new("")).map_err(about(location))
+}
+
+fn about(location: &str) -> impl FnOnce(io::Error) -> NodeError {
+    move |cause| NodeError::Bucket { location: location.into(), cause }
+}
+
+fn region_of(backup: &Backup) -> &str {
+    &backup.regions()[usize::from(backup.folder().region.0)]
+}
+
+fn choose(mut backups: Vec<Backup>, source: Option<&str>) -> io::Result<Backup> {
+    let describe =
+        |it: &Backup| format!("{} ({} of cluster {})", it.folder().name(), region_of(it), it.cluster());
+    let found = backups.iter().map(describe).collect::<Vec<_>>().join(", ");
+    backups.retain(|it| source.is_none_or(|source| source == region_of(it) || source == it.folder().name()));
+    if backups.iter().any(|it| it.cluster() != backups[0].cluster()) {
+        return Err(io::Error::other(format!(
+            "it has several clusters, so name a folder with --source: {found}"
+        )));
+    }
+    backups.into_iter().max_by_key(Backup::newest_ms).ok_or_else(|| match source {
+        Some(source) if !found.is_empty() => {
+            io::Error::other(format!("it has no backup of {source}, only {found}"))
+        }
+        _ => io::Error::other("it has no backup"),
+    })
+}
+
+/// It keeps the old cluster's id and the places of its regions, which bookmarks and stamps name.
+fn new_cluster(backup: &Backup, regions: &[(String, Vec<Site>)]) -> Result<Cluster, String> {
+    let origins = (0..).map(Origin).zip(backup.regions());
+    let living: Vec<_> =
+        origins.filter(|(origin, _)| !backup.is_retired(*origin)).map(|(_, name)| name.as_str()).collect();
+    let is_given = |name: &&str| regions.iter().any(|(given, _)| given == name);
+    if !living.iter().all(is_given) || regions.iter().any(|(name, _)| !living.contains(&name.as_str())) {
+        return Err(format!(
+            "give nodes for each of the backup's regions, and for no other: {}",
+            living.join(", ")
+        ));
+    }
+    let Layout { shards, lanes, max_entry_bytes, stagger, .. } = backup.layout();
+    let empty =
+        backup.regions().iter().map(|name| Region { name: name.clone(), nodes: Vec::new() }).collect();
+    let mut cluster = Cluster {
+        id: backup.cluster(),
+        shards,
+        lanes,
+        max_entry_bytes,
+        stagger,
+        authority: None,
+        regions: empty,
+    };
+    provision::enlist_all(&mut cluster, regions).map(|()| cluster)
+}
+
+/// A restored region has the folder of the one that it replaces, and its retention would delete that one's objects.
+fn expect_unused(bucket: &dyn Bucket, plan: &Restore, region: Origin) -> io::Result<()> {
+    for lane in plan.backup().layout().all_lanes() {
+        if read_manifest(bucket, plan.folder_of(region), lane)?.is_some() {
+            return Err(io::Error::other(
+                "it has a backup of this cluster already; give the new one another prefix",
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn copy(
+    plan: &Restore,
+    source: &dyn Bucket,
+    targets: &[(Origin, Arc<dyn Bucket>)],
+    mut progress: impl FnMut(u64, u64),
+) -> io::Result<BTreeMap<Stream, RestoredStream>> {
+    let targets: Vec<_> = targets.iter().map(|(origin, bucket)| (*origin, &**bucket)).collect();
+    let (waiting, copied) = (Mutex::new(Vec::from_iter(plan.backup().streams())), AtomicU64::new(0));
+    let attempt = |stream| {
+        let own = AtomicU64::new(0);
+        let count =
+            |records| [&own, &copied].iter().for_each(|it| _ = it.fetch_add(records, Ordering::Relaxed));
+        plan.copy(stream, source, &targets, count).inspect_err(|_| {
+            copied.fetch_sub(own.load(Ordering::Relaxed), Ordering::Relaxed);
+        })
+    };
+    thread::scope(|scope| {
+        let (sender, results) = mpsc::channel();
+        for sender in vec![sender; THREADS] {
+            let (next, attempt) = (|| waiting.lock().pop(), &attempt);
+            scope.spawn(move || {
+                while let Some(stream) = next() {
+                    let result =
+                        (1..ATTEMPTS).fold(attempt(stream), |result, _| result.or_else(|_| attempt(stream)));
+                    if sender.send((stream, result)).is_err() {
+                        return;
+                    }
+                }
+            });
+        }
+        let mut streams = BTreeMap::new();
+        loop {
+            match results.recv_timeout(PROGRESS_INTERVAL) {
+                Ok((stream, result)) => drop(streams.insert(stream, result?)),
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                Err(mpsc::RecvTimeoutError::Disconnected) => return Ok(streams),
+            }
+            progress(copied.load(Ordering::Relaxed), plan.record_count());
+        }
+    })
+}

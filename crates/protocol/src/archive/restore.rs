@@ -1,0 +1,488 @@
+//! Making a whole cluster anew from one region's part of a bucket.
+//!
+//! ```text
+//! Backup::find_all ──▶ plan: choose the cut ──▶ copy each stream to every region's new bucket
+//!                                                    └──▶ seed one disk in each region
+//! ```
+//!
+//! Lanes upload at their own pace, so their archives end at different epochs. The *cut* is the newest epoch of each
+//! origin such that every lane has closed it, and none links beyond the cut. An atomic entry has one stamp in all its
+//! lanes, so it is wholly on one side.
+//!
+//! Each stream keeps its records, and so their positions, up to the first that has something beyond the cut. Those from
+//! there to the cut's closing are written again without that. A last record then admits the whole cut in every region.
+//! The source is only read. See journal/112.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use sennit_storage::{
+    Archive, ArchiveReader, Bucket, Disk, Identity, MAX_OBJECT_BYTES, Options, RegionFolder, Scratch, Store,
+    read_manifest, upload,
+};
+use sennit_wire::{
+    Added, ClusterId, Epoch, Generation, Header, Lane, Layout, Links, Origin, Position, Record, RunEntry,
+    RunsBuilder, Shard, Stamp, Stream, Summary, Trailing, Wire,
+};
+
+use super::Manifest;
+use crate::control::{Births, HardState, Incarnation};
+use crate::epoch::{Admission, Sources};
+use crate::lane::{KeyTable, Lineage, State, TagLog};
+
+/// What one region has uploaded.
+pub struct Backup {
+    folder: RegionFolder,
+    /// One for each lane.
+    manifests: Vec<Manifest>,
+}
+
+/// A backup, and the point that it is to be restored to.
+pub struct Restore {
+    backup: Backup,
+    /// The newest epoch of each origin that is restored.
+    cut: Links,
+    births: Births,
+    /// Both are above any in the backup. They are those of each stream's last record.
+    generation: Generation,
+    epoch: Epoch,
+    seed: u64,
+    wall_ms: u64,
+}
+
+/// A stream that is in every region's new bucket, but for its last record.
+pub struct RestoredStream {
+    last: Record,
+    archive: Archive,
+    lineage: Lineage,
+    newest: BTreeMap<Shard, Stamp>,
+    /// The time of its newest entry that is not trimmed, or zero.
+    pub newest_entry_ms: u64,
+}
+
+impl Backup {
+    /// Those in the bucket. A region that has yet to write a manifest for each of its lanes has none.
+    pub fn find_all(bucket: &dyn Bucket) -> io::Result<Vec<Self>> {
+        let folders = bucket.folders()?;
+        let folders = folders.iter().filter_map(|name| RegionFolder::parse(name));
+        folders.filter_map(|folder| Self::read(bucket, folder).transpose()).collect()
+    }
+
+    fn read(bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<Option<Self>> {
+        let mut manifests = Vec::<Manifest>::new();
+        while manifests.first().is_none_or(|first| manifests.len() <= first.layout.lanes.into()) {
+            let Some(bytes) = read_manifest(bucket, folder, Lane(manifests.len() as u16))? else {
+                return Ok(None);
+            };
+            manifests.push(Manifest::from_versioned_bytes(bytes).map_err(io::Error::other)?);
+        }
+        Ok(Some(Self { folder, manifests }))
+    }
+
+    pub fn folder(&self) -> RegionFolder {
+        self.folder
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.manifests[0].cluster
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.manifests[0].layout
+    }
+
+    /// The names of the cluster's regions, in their order.
+    pub fn regions(&self) -> &[String] {
+        self.manifests.iter().map(|it| &it.regions).max_by_key(|names| names.len()).expect("it has a lane")
+    }
+
+    pub fn is_retired(&self, region: Origin) -> bool {
+        self.manifests.iter().any(|manifest| manifest.retired.contains(&region))
+    }
+
+    /// The time of its newest record.
+    pub fn newest_ms(&self) -> u64 {
+        self.streams().map(|stream| self.end(stream).wall_ms).max().unwrap_or(0)
+    }
+
+    fn origins(&self) -> impl Iterator<Item = Origin> + use<> {
+        (0..self.regions().len() as u8).map(Origin)
+    }
+
+    pub fn streams(&self) -> impl Iterator<Item = Stream> {
+        self.layout().all_lanes().flat_map(|lane| self.origins().map(move |origin| Stream { lane, origin }))
+    }
+
+    fn manifest(&self, lane: Lane) -> &Manifest {
+        &self.manifests[usize::from(lane.0)]
+    }
+
+    fn archive(&self, stream: Stream) -> Archive {
+        self.manifest(stream.lane).archives.get(&stream.origin).cloned().unwrap_or_default()
+    }
+
+    /// The last record that retention dropped.
+    fn trimmed(&self, stream: Stream) -> Summary {
+        let trims = &self.manifest(stream.lane).retention.trims;
+        trims.get(&stream.origin).map(|point| point.trim.through).unwrap_or_default()
+    }
+
+    /// The last record that is in the bucket or trimmed.
+    fn end(&self, stream: Stream) -> Summary {
+        std::cmp::max_by_key(self.trimmed(stream), self.archive(stream).end(), |end| end.position.index)
+    }
+
+    /// Gives `each` the stream's records after its trim, until that returns false.
+    fn scan(
+        &self,
+        bucket: &dyn Bucket,
+        stream: Stream,
+        mut each: impl FnMut(Record) -> io::Result<bool>,
+    ) -> io::Result<()> {
+        let reader = ArchiveReader::new(self.folder, stream, self.archive(stream));
+        let mut next = self.trimmed(stream).position.index + 1;
+        while next <= self.end(stream).position.index {
+            let records = reader.records_from(bucket, next)?;
+            let lacking = || io::Error::other(format!("the backup lacks record {next} of {stream:?}"));
+            next = records.last().ok_or_else(lacking)?.index() + 1;
+            for record in records {
+                if !each(record)? {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Follows the region's admissions for as long as it has all that they admit. Each is closed under links.
+    fn cut(&self, bucket: &dyn Bucket) -> io::Result<Links> {
+        let (region, mut closed) = (self.folder.region, Links::default());
+        for origin in self.origins() {
+            let lanes = self.layout().all_lanes().map(|lane| self.end(Stream { lane, origin }).closed);
+            closed[origin] = lanes.min().unwrap_or_default();
+        }
+        // An admission links only to what came before its epoch, so that epoch need not be closed.
+        let is_whole = |it: &Admission| it.epoch.0 <= closed[region].0 + 1 && closed.covers(&it.links);
+        let stream = Stream { lane: self.layout().epoch_lane(), origin: region };
+        let Summary { clock, links, .. } = self.trimmed(stream);
+        if links != Links::default() && !is_whole(&Admission { epoch: clock.epoch(), links }) {
+            return Err(io::Error::other(
+                "retention has overtaken the uploads, so the backup has no consistent point",
+            ));
+        }
+        let (mut cut, mut local) = (links, closed[region]);
+        self.scan(bucket, stream, |record| {
+            for admission in admissions_in(&record) {
+                if !is_whole(&admission) {
+                    local = local.min(Epoch(admission.epoch.0 - 1));
+                    return Ok(false);
+                }
+                cut.merge(&admission.links);
+            }
+            Ok(true)
+        })?;
+        cut[region] = local;
+        Ok(cut)
+    }
+
+    /// `seed` must be random.
+    pub fn plan(self, bucket: &dyn Bucket, seed: u64, wall_ms: u64) -> io::Result<Restore> {
+        let (mut random, mut births) = (fastrand::Rng::with_seed(seed), Births::default());
+        self.manifests.iter().for_each(|manifest| births.fill_from(&manifest.births));
+        for origin in self.origins().filter(|origin| !births.is_known(*origin)).collect::<Vec<_>>() {
+            births.0[origin] = random.u64(1..);
+        }
+        let ends = || self.streams().map(|stream| self.end(stream));
+        let newest = ends().map(|end| end.position.generation).max().unwrap_or_default();
+        let generation = Incarnation::of(newest).next(random.u16(..)).generation_after(newest);
+        // A cutoff can be newer than all that was uploaded, and must not take new entries.
+        let cutoffs = self.manifests.iter().flat_map(|manifest| manifest.retention.cutoffs.values());
+        let cutoffs =
+            cutoffs.flat_map(|it| it.topics.values().chain(it.shards.values()).chain([&it.default]));
+        let highest = ends().map(|end| end.clock).chain(cutoffs.copied()).max().unwrap_or_default();
+        let epoch = Epoch(highest.epoch().0 + 2);
+        Ok(Restore {
+            cut: self.cut(bucket)?,
+            backup: self,
+            births,
+            generation,
+            epoch,
+            seed: random.u64(..),
+            wall_ms,
+        })
+    }
+}
+
+impl Restore {
+    pub fn backup(&self) -> &Backup {
+        &self.backup
+    }
+
+    /// The newest epoch of each origin that is restored.
+    pub fn cut(&self) -> Links {
+        self.cut
+    }
+
+    /// Where a region of the new cluster keeps its objects.
+    pub fn folder_of(&self, region: Origin) -> RegionFolder {
+        RegionFolder { region, birth: self.births.0[region] }
+    }
+
+    /// Copies a stream to each region's new bucket. `progress` is told of each record that is copied.
+    pub fn copy(
+        &self,
+        stream: Stream,
+        source: &dyn Bucket,
+        targets: &[(Origin, &dyn Bucket)],
+        progress: impl Fn(u64),
+    ) -> io::Result<RestoredStream> {
+        let salt = u64::from(stream.lane.0) << 8 | u64::from(stream.origin.0);
+        let (random, last) = (fastrand::Rng::with_seed(self.seed ^ salt), self.backup.trimmed(stream));
+        let (archive, lineage, newest, waiting) = Default::default();
+        let first = last.position.index + 1;
+        let mut copier = Copier {
+            restore: self,
+            targets,
+            random,
+            last,
+            archive,
+            lineage,
+            newest,
+            newest_entry_ms: 0,
+            first,
+            waiting,
+            waiting_bytes: 0,
+        };
+        let (cut, mut is_cut, mut next) = (self.cut[stream.origin], false, first);
+        self.backup.scan(source, stream, |record| {
+            is_cut |= record.summary().newest_entry > cut
+                || admissions_in(&record).any(|it| it.epoch.0 > cut.0 + 1);
+            if is_cut && copier.last.closed >= cut {
+                return Ok(false);
+            }
+            progress(record.index() + 1 - next);
+            let from = std::mem::replace(&mut next, record.index() + 1);
+            copier.add(if is_cut {
+                self.cut_down(&record.entries_from(from), &copier.last)
+            } else {
+                record
+            })?;
+            Ok(true)
+        })?;
+        progress(self.backup.end(stream).position.index + 1 - next);
+        copier.finish(stream)
+    }
+
+    /// How many records [`Self::copy`] will report, for all streams together.
+    pub fn record_count(&self) -> u64 {
+        let count =
+            |stream| self.backup.end(stream).position.index - self.backup.trimmed(stream).position.index;
+        self.backup.streams().map(count).sum()
+    }
+
+    /// A record to follow `before`, with what this one has inside the cut.
+    fn cut_down(&self, record: &Record, before: &Summary) -> Record {
+        reached!("a restore wrote a record again without what lay beyond the cut");
+        let (stream, layout) =
+            (record.header().stream, self.backup.layout().of(record.header().stream.origin));
+        let (cut, mut runs) = (self.cut[stream.origin], RunsBuilder::default());
+        let Summary { clock, closed, wall_ms, .. } = *record.summary();
+        let mut summary = Summary { clock, closed, wall_ms, ..*before };
+        for run in record.runs() {
+            for entry in run.entries().map_while(Result::ok) {
+                let epoch = entry.stamp.epoch();
+                if run.shard == Shard::ADMISSIONS && epoch.0 <= cut.0 + 1 {
+                    summary.links.merge(&admission_of(&entry).links);
+                } else if run.shard != Shard::ADMISSIONS && epoch <= cut {
+                    summary.entries += u64::from(is_counted(layout, run.shard, &entry));
+                    summary.newest_entry = summary.newest_entry.max(epoch);
+                } else {
+                    continue;
+                }
+                runs.copy(run.shard, entry, record.bytes());
+            }
+        }
+        let holds = record.header().holds.clone();
+        Record::build(Header { holds, ..self.header_after(stream, before, summary) }, &[], &mut runs)
+    }
+
+    fn header_after(&self, stream: Stream, before: &Summary, summary: Summary) -> Header {
+        let Position { generation: previous, index } = before.position;
+        let summary =
+            Summary { position: Position { generation: self.generation, index: index + 1 }, ..summary };
+        Header { stream, summary, previous, committed: index, ..Header::default() }
+    }
+
+    /// What a region's last record admits: everything. So no region reads an earlier admission of another's, whose
+    /// sources may lie beyond the cut.
+    fn last_admission(&self, region: Origin) -> Option<Admission> {
+        let mut links = Links::default();
+        self.backup
+            .origins()
+            .filter(|it| *it != region)
+            .for_each(|origin| links[origin] = Epoch(self.epoch.0 - 1));
+        (links != Links::default()).then_some(Admission { epoch: self.epoch, links })
+    }
+
+    fn last_record(&self, stream: Stream, before: &Summary) -> Record {
+        let (clock, mut runs) =
+            (Stamp::new(self.epoch, 0, stream.lane, stream.origin), RunsBuilder::default());
+        let links = self.last_admission(stream.origin).map(|admission| admission.links);
+        if let Some(links) = links {
+            runs.add(Shard::ADMISSIONS, clock, None, (links, Trailing(Sources::default())).to_bytes());
+        }
+        let (closed, links) = (Epoch(self.epoch.0 - 1), links.unwrap_or_default());
+        let summary = Summary { clock, closed, links, wall_ms: self.wall_ms, ..*before };
+        Record::build(self.header_after(stream, before, summary), &[], &mut runs)
+    }
+
+    /// Nothing is known of writers, keys or tags, so a key or a guard from before the restore is refused as too old.
+    fn state(&self, local: Stream, streams: &BTreeMap<Stream, RestoredStream>) -> State {
+        let (manifest, restored) = (self.backup.manifest(local.lane), &streams[&local]);
+        let in_lane =
+            streams.iter().filter(|(stream, it)| stream.lane == local.lane && it.archive.index() > 0);
+        let mut newest = restored.newest.clone();
+        for (shard, stamp) in
+            manifest.retention.trims.get(&local.origin).into_iter().flat_map(|it| it.trim.shards())
+        {
+            newest.entry(shard).or_insert(stamp);
+        }
+        let mut state = State {
+            lineage: restored.lineage.clone(),
+            birth: Added(self.births.0[local.origin]),
+            keys: Added(KeyTable::having_forgotten(Stamp::end_of(self.cut[local.origin]))),
+            retention: Added(manifest.retention.clone()),
+            tags: Added(TagLog::having_forgotten(newest)),
+            catalogue: Added(manifest.catalogue.as_logged_by_all(self.backup.regions().len() as u8)),
+            archives: Added(in_lane.map(|(stream, it)| (stream.origin, it.archive.clone())).collect()),
+            ..State::default()
+        };
+        self.last_admission(local.origin).into_iter().for_each(|admission| state.admissions.push(admission));
+        state
+    }
+
+    /// Writes each lane's state and last records to an empty disk. One such disk founds a region, and its other nodes
+    /// start empty. `streams` must have all that were [copied](Self::copy).
+    pub fn seed(
+        &self,
+        disk: &dyn Disk,
+        identity: Identity,
+        streams: &BTreeMap<Stream, RestoredStream>,
+    ) -> io::Result<()> {
+        let (region, layout) = (identity.origin, self.backup.layout());
+        let (mut store, recovered) = Store::open(disk, identity, Options::default(), self.seed, self.wall_ms)
+            .map_err(io::Error::other)?;
+        if recovered.note.is_some() || layout.all_lanes().any(|lane| store.last(lane).index > 0) {
+            return Err(io::Error::other("the data folder is not empty"));
+        }
+        store.checkpoint(Vec::new());
+        let retired = self.backup.origins().filter(|origin| self.backup.is_retired(*origin)).collect();
+        store.set_note(HardState::of_restored_region(Incarnation::of(self.generation), self.births, retired));
+        for local in layout.all_lanes().map(|lane| Stream { lane, origin: region }) {
+            store.install(local.lane, *streams[&local].last.summary(), self.state(local, streams).to_bytes());
+        }
+        streams.values().for_each(|restored| store.add(restored.last.clone()));
+        while store.durable() < store.written() {
+            let job = store.poll_job().ok_or_else(|| io::Error::from(io::ErrorKind::StorageFull))?;
+            store.handle_done(job.run(disk, &mut Scratch::default())).map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+}
+
+impl RestoredStream {
+    /// How many entries it has had, with any that were trimmed.
+    pub fn entries(&self) -> u64 {
+        self.last.summary().entries
+    }
+}
+
+/// Builds one stream's new archive. It is the same in every region, since the objects are.
+struct Copier<'a> {
+    restore: &'a Restore,
+    targets: &'a [(Origin, &'a dyn Bucket)],
+    random: fastrand::Rng,
+    last: Summary,
+    archive: Archive,
+    lineage: Lineage,
+    newest: BTreeMap<Shard, Stamp>,
+    newest_entry_ms: u64,
+    /// The next object's first record, and all that it has so far.
+    first: u64,
+    waiting: Vec<Record>,
+    waiting_bytes: u64,
+}
+
+impl Copier<'_> {
+    fn add(&mut self, record: Record) -> io::Result<()> {
+        self.follow(&record);
+        self.waiting_bytes += record.bytes().len() as u64;
+        self.waiting.push(record);
+        if self.waiting_bytes >= MAX_OBJECT_BYTES { self.flush() } else { Ok(()) }
+    }
+
+    fn follow(&mut self, record: &Record) {
+        let mut before = self.last.position;
+        while before.generation != record.position().generation {
+            let index = before.index + 1;
+            let next =
+                Position { generation: record.generation_at(index).unwrap_or(before.generation), index };
+            if next.generation.incarnation() != before.generation.incarnation() {
+                self.lineage.add_fork(next);
+            }
+            self.lineage.extend(next);
+            before = next;
+        }
+        for run in record.runs().filter(|run| !run.shard.is_reserved()) {
+            self.newest.entry(run.shard).and_modify(|it| *it = run.newest.max(*it)).or_insert(run.newest);
+            let times = run.entries().flatten().map(|entry| entry.time_ms);
+            self.newest_entry_ms = times.fold(self.newest_entry_ms, u64::max);
+        }
+        self.last = *record.summary();
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let (records, id, mut object) = (std::mem::take(&mut self.waiting), self.random.u64(..), None);
+        for (region, bucket) in self.targets.iter().filter(|_| !records.is_empty()) {
+            let uploaded =
+                upload(*bucket, (self.restore.folder_of(*region), &self.archive), id, self.first, &records)?;
+            assert!(
+                object.replace(uploaded.clone()).is_none_or(|it| it == uploaded),
+                "the same records make the same object"
+            );
+        }
+        object.into_iter().for_each(|object| self.archive.push(object));
+        (self.first, self.waiting_bytes) = (self.last.position.index + 1, 0);
+        Ok(())
+    }
+
+    fn finish(mut self, stream: Stream) -> io::Result<RestoredStream> {
+        self.flush()?;
+        let last = self.restore.last_record(stream, &self.last);
+        self.follow(&last);
+        let Self { archive, lineage, newest, newest_entry_ms, .. } = self;
+        Ok(RestoredStream { last, archive, lineage, newest, newest_entry_ms })
+    }
+}
+
+/// Oldest first.
+fn admissions_in(record: &Record) -> impl Iterator<Item = Admission> {
+    let runs = record.runs().filter(|run| run.shard == Shard::ADMISSIONS);
+    runs.flat_map(|run| run.entries()).flatten().map(|entry| admission_of(&entry))
+}
+
+fn admission_of(entry: &RunEntry) -> Admission {
+    let (links, _): (Links, Trailing<Sources>) =
+        Wire::from_bytes(Bytes::copy_from_slice(entry.data)).expect("an admission holds links");
+    Admission { epoch: entry.stamp.epoch(), links }
+}
+
+/// An atomic entry is counted once: under its first shard in its decider's lane, or else under its first shard.
+fn is_counted(layout: Layout, shard: Shard, entry: &RunEntry) -> bool {
+    let Some(shards) = entry.atomic.as_ref().map(|spread| &spread.shards) else {
+        return !shard.is_reserved();
+    };
+    let in_decider = shards.iter().find(|it| layout.lane_of(**it) == entry.stamp.lane());
+    in_decider.or(shards.first()) == Some(&shard)
+}

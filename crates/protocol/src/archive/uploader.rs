@@ -1,0 +1,211 @@
+//! A holder's part: it gathers a stream's records as class 4 work, and has the store upload them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sennit_storage::{Answer, BucketOutcome, MAX_OBJECT_BYTES, Query, Ticket, Want};
+use sennit_wire::{Index, NodeId, Record, Seek, Stream, Time};
+
+use super::{ArchiveMessage, SILENCE_TIMEOUT, UploadProgress, UploadRequest, send};
+use crate::history::doubtful_end;
+use crate::host::{Asker, Host};
+use crate::lane::Replica;
+use crate::scheduler::Background;
+
+/// This many objects may be in memory, whether they are being gathered or sent.
+const MAX_OBJECTS: usize = 4;
+
+/// One read is a few milliseconds' worth at the scheduler's rate.
+const READ_QUANTA: u64 = 4;
+const MIN_READ_BYTES: u64 = 64 << 10;
+
+/// An object is sent in one burst, so it is a second's worth at most.
+const OBJECT_QUANTA: u64 = 1000;
+
+/// Small records cost far more in memory than their size.
+const MAX_RECORDS: usize = 1 << 16;
+
+#[derive(Default)]
+pub(super) struct Uploader {
+    uploads: BTreeMap<Stream, PendingUpload>,
+    /// The objects that the store has, even if their uploads have been given up.
+    sending: BTreeSet<Ticket>,
+}
+
+struct PendingUpload {
+    request: UploadRequest,
+    head: NodeId,
+    began: Time,
+    heard: Time,
+    stage: Stage,
+}
+
+enum Stage {
+    Queued,
+    Gathering(Gathered),
+    Sending(Ticket),
+    /// It is kept in case the head asks again.
+    Ended(UploadProgress),
+}
+
+struct Gathered {
+    records: Vec<Record>,
+    bytes: u64,
+    until: Index,
+    reading: Option<Ticket>,
+    is_complete: bool,
+}
+
+impl Uploader {
+    pub fn handle_request(
+        &mut self,
+        host: &mut Host,
+        replicas: &[Replica],
+        head: NodeId,
+        request: UploadRequest,
+    ) {
+        let (stream, id) = (request.stream, request.id);
+        if self.uploads.get(&stream).is_none_or(|upload| upload.request.id != id) {
+            let is_able = host.store.options().has_bucket && is_trusted(host, replicas, stream);
+            let stage = if is_able { Stage::Queued } else { Stage::Ended(UploadProgress::Failed) };
+            self.uploads
+                .insert(stream, PendingUpload { request, head, began: host.now, heard: host.now, stage });
+        }
+        let upload = self.uploads.get_mut(&stream).expect("it was there, or has just been added");
+        upload.heard = host.now;
+        upload.send_progress(host);
+    }
+
+    pub fn tick(&mut self, host: &Host) {
+        self.uploads.retain(|_, upload| host.now - upload.heard < SILENCE_TIMEOUT);
+    }
+
+    pub fn advance(&mut self, host: &mut Host, replicas: &[Replica]) {
+        let gathering = self.uploads.values().filter(|it| matches!(it.stage, Stage::Gathering(_))).count();
+        for _ in gathering + self.sending.len()..MAX_OBJECTS {
+            let queued = self.uploads.values_mut().filter(|it| matches!(it.stage, Stage::Queued));
+            let Some(upload) = queued.min_by_key(|it| it.began) else { break };
+            let until = host.store.tip(upload.request.stream).position.index;
+            upload.stage = Stage::Gathering(Gathered {
+                records: Vec::new(),
+                bytes: 0,
+                until,
+                reading: None,
+                is_complete: false,
+            });
+        }
+        for upload in self.uploads.values_mut() {
+            upload.read(host);
+            self.sending.extend(upload.send_if_complete(host, replicas));
+        }
+    }
+
+    pub fn handle_records(&mut self, host: &mut Host, stream: Stream, ticket: Ticket, answer: Answer) {
+        if let Some(PendingUpload { request, stage: Stage::Gathering(gathered), .. }) =
+            self.uploads.get_mut(&stream)
+            && gathered.reading.take_if(|reading| *reading == ticket).is_some()
+        {
+            gathered.take(host, request, answer);
+        }
+    }
+
+    pub fn handle_outcome(&mut self, host: &mut Host, ticket: Ticket, outcome: &BucketOutcome) {
+        self.sending.remove(&ticket);
+        let is_awaiting =
+            |upload: &&mut PendingUpload| matches!(upload.stage, Stage::Sending(it) if it == ticket);
+        match (self.uploads.values_mut().find(is_awaiting), outcome) {
+            (Some(upload), BucketOutcome::Uploaded(uploaded)) => {
+                upload.end(host, UploadProgress::Uploaded(uploaded.clone()))
+            }
+            (Some(upload), _) => upload.end(host, UploadProgress::Failed),
+            (None, _) => {}
+        }
+    }
+}
+
+/// O1: a node uploads only what it would give to a reader.
+fn is_trusted(host: &Host, replicas: &[Replica], stream: Stream) -> bool {
+    replicas.get(usize::from(stream.lane.0)).is_some_and(|replica| replica.is_verified(host))
+        && doubtful_end(host, stream).is_none()
+}
+
+impl PendingUpload {
+    /// A page from memory takes this thread's time, so a round has one at most.
+    fn read(&mut self, host: &mut Host) {
+        let Stage::Gathering(gathered @ Gathered { reading: None, is_complete: false, .. }) = &mut self.stage
+        else {
+            return;
+        };
+        if !host.scheduler.may_send(host.now, Background::Upload) {
+            return;
+        }
+        let (stream, from) = (self.request.stream, gathered.next(&self.request));
+        let (seek, want) = (Seek { from, ..Seek::default() }, Want::Records { until: gathered.until });
+        let max_bytes =
+            (READ_QUANTA * host.scheduler.quantum_bytes()).clamp(MIN_READ_BYTES, MAX_OBJECT_BYTES) as u32;
+        let found = host.store.find(Query { stream, seek, want, max_bytes, last_epoch: None });
+        match host.await_found(found, Asker::Uploader(stream)) {
+            Ok(answer) => {
+                gathered.take(host, &self.request, answer);
+                host.scheduler.wake_by(host.now);
+            }
+            Err(ticket) => gathered.reading = Some(ticket),
+        }
+    }
+
+    fn send_if_complete(&mut self, host: &mut Host, replicas: &[Replica]) -> Option<Ticket> {
+        let Stage::Gathering(Gathered { records, is_complete: true, .. }) = &mut self.stage else {
+            return None;
+        };
+        let UploadRequest { stream, ref archive, first, .. } = self.request;
+        if records.is_empty() || !is_trusted(host, replicas, stream) {
+            self.end(host, UploadProgress::Failed);
+            return None;
+        }
+        // O1: a request may be carried out twice, and the second upload must not touch the first's object.
+        let id = host.random.u64(..);
+        let ticket = host.store.upload(host.birth(), archive.clone(), id, first, std::mem::take(records));
+        self.stage = Stage::Sending(ticket);
+        Some(ticket)
+    }
+
+    fn end(&mut self, host: &mut Host, progress: UploadProgress) {
+        self.stage = Stage::Ended(progress);
+        self.send_progress(host);
+    }
+
+    fn send_progress(&self, host: &mut Host) {
+        let progress =
+            if let Stage::Ended(end) = &self.stage { end.clone() } else { UploadProgress::Working };
+        send(
+            host,
+            self.head,
+            ArchiveMessage::Progress { stream: self.request.stream, id: self.request.id, progress },
+        );
+    }
+}
+
+impl Gathered {
+    fn next(&self, request: &UploadRequest) -> Index {
+        self.records.last().map_or(request.first, |last| last.index() + 1)
+    }
+
+    /// The object ends early at whatever is not here. The next may come from another node.
+    fn take(&mut self, host: &mut Host, request: &UploadRequest, answer: Answer) {
+        let records = if let Answer::Records(records) = answer { records } else { Vec::new() };
+        let max_bytes = (OBJECT_QUANTA * host.scheduler.quantum_bytes()).min(MAX_OBJECT_BYTES);
+        self.is_complete =
+            records.first().is_none_or(|it| !it.header().indexes().contains(&self.next(request)));
+        for record in records {
+            if self.is_complete {
+                break;
+            }
+            host.scheduler.record_sent(Background::Upload, record.bytes().len() as u64);
+            self.bytes += record.bytes().len() as u64;
+            self.is_complete = record.summary().closed >= request.through
+                || record.index() >= self.until
+                || self.bytes >= max_bytes
+                || self.records.len() >= MAX_RECORDS;
+            self.records.push(record);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! What the store needs of an object store.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard};
+
+use bytes::Bytes;
+
+/// Objects, under paths such as `folder/name`. Every call blocks, and ends within some time limit.
+///
+/// It is trusted to keep what it has acknowledged and given back once. It is not trusted to answer, nor to
+/// return the right bytes. It need not support conditional writes.
+pub trait Bucket: Send + Sync {
+    /// Stores an object whole or not at all, and returns once it would survive a power cut.
+    fn put(&self, path: &str, bytes: Bytes) -> io::Result<()>;
+
+    /// Part of an object, or all of it.
+    fn get(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes>;
+
+    /// It is no error if there is no such object.
+    fn delete(&self, path: &str) -> io::Result<()>;
+
+    /// The names of a folder's objects that sort before `end`, ascending.
+    fn list(&self, folder: &str, end: &str) -> io::Result<Vec<String>>;
+
+    /// The names of the folders at the top.
+    fn folders(&self) -> io::Result<Vec<String>>;
+}
+
+/// A bucket for tests and the simulator.
+#[derive(Debug, Default)]
+pub struct MemoryBucket(Mutex<BTreeMap<String, Bytes>>);
+
+impl MemoryBucket {
+    pub fn objects(&self) -> MutexGuard<'_, BTreeMap<String, Bytes>> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Clone for MemoryBucket {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.objects().clone()))
+    }
+}
+
+impl Bucket for MemoryBucket {
+    fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.objects().insert(path.into(), bytes);
+        Ok(())
+    }
+
+    fn get(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        let object = self.objects().get(path).cloned().ok_or(io::ErrorKind::NotFound)?;
+        let within = |offset: u64| offset.min(object.len() as u64) as usize;
+        Ok(range.map_or(object.clone(), |range| object.slice(within(range.start)..within(range.end))))
+    }
+
+    fn delete(&self, path: &str) -> io::Result<()> {
+        self.objects().remove(path);
+        Ok(())
+    }
+
+    fn list(&self, folder: &str, end: &str) -> io::Result<Vec<String>> {
+        let paths = format!("{folder}/")..format!("{folder}/{end}");
+        Ok(self.objects().range(paths).map(|(path, _)| path[folder.len() + 1..].to_owned()).collect())
+    }
+
+    fn folders(&self) -> io::Result<Vec<String>> {
+        let objects = self.objects();
+        let folders: BTreeSet<_> = objects.keys().filter_map(|path| Some(path.split_once('/')?.0)).collect();
+        Ok(folders.into_iter().map(String::from).collect())
+    }
+}

@@ -1,0 +1,85 @@
+//! The directories and blocks that a node has lately read from its bucket. A page is much smaller than a block.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use sennit_wire::Record;
+
+use super::Directory;
+
+/// An object's id, and an offset in it.
+type Key = (u64, u64);
+
+#[derive(Debug)]
+pub(crate) struct ObjectCache {
+    pub(super) directories: Lru<Directory>,
+    pub(super) blocks: Lru<Vec<Record>>,
+}
+
+impl ObjectCache {
+    pub fn new(bytes: u64) -> Self {
+        Self { directories: Lru::new(bytes / 8), blocks: Lru::new(bytes - bytes / 8) }
+    }
+}
+
+/// Evicts the least recently used.
+#[derive(Debug)]
+pub(super) struct Lru<T> {
+    max_bytes: u64,
+    contents: Mutex<Contents<T>>,
+}
+
+#[derive(Debug)]
+struct Contents<T> {
+    /// Each with its size, and when it was last used.
+    values: BTreeMap<Key, (Arc<T>, u64, u64)>,
+    by_use: BTreeMap<u64, Key>,
+    uses: u64,
+    bytes: u64,
+}
+
+impl<T> Lru<T> {
+    fn new(max_bytes: u64) -> Self {
+        let contents = Contents { values: BTreeMap::new(), by_use: BTreeMap::new(), uses: 0, bytes: 0 };
+        Self { max_bytes, contents: Mutex::new(contents) }
+    }
+
+    /// `load` gives a value and its size. It runs outside the lock, so two threads may both run it.
+    pub fn get(&self, key: Key, load: impl FnOnce() -> io::Result<(T, u64)>) -> io::Result<Arc<T>> {
+        let lock = || self.contents.lock().expect("nothing panics under this lock");
+        let mut contents = lock();
+        let (value, bytes) = match contents.remove(key) {
+            Some(cached) => cached,
+            None => {
+                drop(contents);
+                let (value, bytes) = load()?;
+                contents = lock();
+                contents.remove(key);
+                (Arc::new(value), bytes)
+            }
+        };
+        while contents.bytes + bytes > self.max_bytes
+            && let Some((_, &oldest)) = contents.by_use.first_key_value()
+        {
+            contents.remove(oldest);
+        }
+        contents.insert(key, value.clone(), bytes);
+        Ok(value)
+    }
+}
+
+impl<T> Contents<T> {
+    fn insert(&mut self, key: Key, value: Arc<T>, bytes: u64) {
+        (self.uses, self.bytes) = (self.uses + 1, self.bytes + bytes);
+        self.by_use.insert(self.uses, key);
+        self.values.insert(key, (value, bytes, self.uses));
+    }
+
+    fn remove(&mut self, key: Key) -> Option<(Arc<T>, u64)> {
+        let (value, bytes, used) = self.values.remove(&key)?;
+        self.by_use.remove(&used);
+        self.bytes -= bytes;
+        Some((value, bytes))
+    }
+}

@@ -1,0 +1,195 @@
+//! The bucket that all regions share, each region's faults on the way to it, and restoring from it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use sennit_protocol::Input;
+use sennit_protocol::restore::{Backup, Restore};
+use sennit_storage::{Bucket, BucketDone, BucketJob, MemoryBucket, MemoryDisk};
+use sennit_wire::{NodeId, Origin};
+
+use super::{DAWN_MS, Event, Standing, World};
+use crate::check::archives::Archives;
+use crate::dice::{Dice, ms};
+
+/// The longest that a healthy bucket takes over a job.
+const USUAL_DELAY: Duration = ms(40);
+
+/// What is wrong with the bucket, as one region sees it. The default is nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BucketFault {
+    /// How much longer each job may take.
+    pub delay: Duration,
+    /// Of requests that fail. A write that fails may have been carried out.
+    pub error_percent: u8,
+    /// Of reads and writes that have a bit flipped or lose their end, and of writes that are dropped, with no error.
+    pub damage_percent: u8,
+}
+
+impl BucketFault {
+    pub const DOWN: Self = Self { delay: Duration::ZERO, error_percent: 100, damage_percent: 0 };
+}
+
+impl World {
+    pub fn bucket(&self) -> &MemoryBucket {
+        &self.bucket
+    }
+
+    pub fn set_bucket_fault(&mut self, region: Origin, fault: BucketFault) {
+        trace!("region {region} has {fault:?}");
+        self.bucket_faults.insert(region, fault);
+    }
+
+    fn bucket_fault(&self, id: NodeId) -> BucketFault {
+        self.bucket_faults.get(&self.region_of(id)).copied().unwrap_or_default()
+    }
+
+    pub(super) fn begin_bucket_job(&mut self, id: NodeId, job: BucketJob) {
+        self.excuse_reads(id, &job);
+        let delay = self.random.up_to(USUAL_DELAY) + self.random.up_to(self.bucket_fault(id).delay);
+        let number = self.random.u64(..);
+        self.node_mut(id).process.as_mut().expect("the job has an owner").bucket_jobs.push(number);
+        self.schedule(delay, Event::Bucket(id, number, job));
+    }
+
+    /// A job does all its work as it ends. It does so even if its process has died, as a request in flight may.
+    pub(super) fn finish_bucket_job(&mut self, id: NodeId, number: u64, job: BucketJob) {
+        trace!("n{id} finishes {job:?}");
+        self.excuse_reads(id, &job);
+        let done = self.run_bucket_job(id, job);
+        let Some(process) = &mut self.node_mut(id).process else { return };
+        if process.bucket_jobs.extract_if(.., |own| *own == number).next().is_some() {
+            self.give(id, Input::Bucket(done));
+        }
+    }
+
+    /// A failing bucket excuses a region from the timed promises only if something there has to read from it.
+    fn excuse_reads(&mut self, id: NodeId, job: &BucketJob) {
+        let region = self.region_of(id);
+        if job.is_read() && self.bucket_fault(id) != BucketFault::default() && !self.is_troubled(region) {
+            self.declare_troubled(region);
+        }
+    }
+
+    fn run_bucket_job(&mut self, id: NodeId, job: BucketJob) -> BucketDone {
+        let (fault, random) = (self.bucket_fault(id), Mutex::new(self.random.fork()));
+        let is_watched = self.is_checked && self.node(id).standing != Standing::Impostor;
+        job.run(&Faulty {
+            bucket: &self.bucket,
+            fault,
+            random,
+            checks: is_watched.then_some(&self.checks.archives),
+        })
+    }
+
+    /// Loses every disk, every client and the bucket, and restores the cluster from what `region` had uploaded to
+    /// `backup`. The cluster then has a second history, so the usual checks stop.
+    pub fn restore_cluster(&mut self, backup: &MemoryBucket, region: Origin) -> io::Result<Restore> {
+        let mut backups = Backup::find_all(backup)?.into_iter();
+        let found = backups.find(|it| it.folder().region == region).ok_or(io::ErrorKind::NotFound)?;
+        let restore = found.plan(backup, self.random.u64(..), DAWN_MS + self.now.0 / 1_000_000)?;
+        let living: Vec<_> = self.cluster.origins().filter(|it| !restore.backup().is_retired(*it)).collect();
+        let target = MemoryBucket::default();
+        let targets: Vec<_> = living.iter().map(|region| (*region, &target as &dyn Bucket)).collect();
+        let copy = |stream| Ok((stream, restore.copy(stream, backup, &targets, |_| {})?));
+        let streams = restore.backup().streams().map(copy).collect::<io::Result<BTreeMap<_, _>>>()?;
+
+        (self.is_checked, self.is_restored, self.status_check) = (false, true, None);
+        for region in self.cluster.origins() {
+            self.clients_of(region).into_iter().for_each(|client| self.kill_client(client));
+        }
+        let machines: Vec<_> =
+            self.all_nodes().filter(|node| self.node(*node).standing != Standing::Spare).collect();
+        machines.iter().for_each(|node| self.destroy(*node));
+        // The new machines have the old ones' addresses, so what is in flight must first be lost.
+        self.run_for(ms(10_000));
+        self.bucket = target;
+        for node in
+            machines.into_iter().filter(|node| living.contains(&self.region_of(*node))).collect::<Vec<_>>()
+        {
+            self.restore(node, &MemoryDisk::new());
+            self.node_mut(node).standing = Standing::Member;
+        }
+        for region in living {
+            let seeded = self.random.pick(&self.nodes_of(region));
+            restore.seed(self.disk(seeded), self.identity(seeded), &streams)?;
+            self.disk(seeded).power_loss(0);
+        }
+        self.all_nodes().for_each(|node| self.start(node));
+        Ok(restore)
+    }
+}
+
+struct Faulty<'a> {
+    bucket: &'a MemoryBucket,
+    fault: BucketFault,
+    random: Mutex<Rng>,
+    checks: Option<&'a Archives>,
+}
+
+impl Faulty<'_> {
+    fn draw(&self, below: usize) -> usize {
+        self.random.lock().expect("nothing panicked").usize(..below)
+    }
+
+    fn may_fail(&self) -> io::Result<()> {
+        if self.draw(100) < self.fault.error_percent.into() {
+            Err(io::Error::other("the bucket is failing"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn is_damaging(&self) -> bool {
+        self.draw(100) < self.fault.damage_percent.into()
+    }
+
+    fn may_damage(&self, bytes: Bytes) -> Bytes {
+        if bytes.is_empty() || !self.is_damaging() {
+            return bytes;
+        }
+        let (place, mut bytes) = (self.draw(bytes.len()), bytes.to_vec());
+        match self.draw(2) {
+            0 => bytes[place] ^= 1 << self.draw(8),
+            _ => bytes.truncate(place),
+        }
+        bytes.into()
+    }
+}
+
+impl Bucket for Faulty<'_> {
+    fn put(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.may_fail()?;
+        if !self.is_damaging() {
+            self.bucket.put(path, self.may_damage(bytes))?;
+        }
+        self.may_fail()
+    }
+
+    fn get(&self, path: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        self.may_fail()?;
+        self.bucket.get(path, range).map(|bytes| self.may_damage(bytes))
+    }
+
+    fn delete(&self, path: &str) -> io::Result<()> {
+        self.may_fail()?;
+        self.checks.inspect(|checks| checks.judge_deletion(path));
+        self.bucket.delete(path)?;
+        self.may_fail()
+    }
+
+    fn list(&self, folder: &str, end: &str) -> io::Result<Vec<String>> {
+        self.may_fail()?;
+        self.bucket.list(folder, end)
+    }
+
+    fn folders(&self) -> io::Result<Vec<String>> {
+        self.may_fail()?;
+        self.bucket.folders()
+    }
+}

@@ -1,0 +1,201 @@
+//! Object storage, in the moments that a random seed seldom meets or does not time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use sennit::{Start, Until};
+use sennit_protocol::messages::{ArchiveMessage, Message};
+use sennit_sim::{AppendId, BucketFault, Shape, World};
+use sennit_storage::Bucket;
+use sennit_wire::{Lane, Order, Origin, Stream};
+
+const EAST: Origin = Origin(0);
+const CENTRAL: Origin = Origin(1);
+const STREAM: Stream = Stream { lane: Lane(0), origin: EAST };
+
+fn with_bucket(mut shape: Shape) -> Shape {
+    (shape.storage.has_bucket, shape.storage.local_bytes) = (true, Some(0));
+    shape.tuning.upload_after = Duration::from_millis(100);
+    shape
+}
+
+/// Appends to shard 0, one entry at a time. Returns them, and the longest that any took.
+fn append(world: &mut World, region: Origin, count: usize) -> (Vec<AppendId>, Duration) {
+    let (session, mut longest) = (world.new_session(region), Duration::ZERO);
+    let appends = (0..count).map(|_| {
+        let (began, append) = (world.now(), world.append(session, &[0]));
+        world.await_append(append).unwrap();
+        longest = longest.max(world.now() - began);
+        world.run_for(Duration::from_millis(20));
+        append
+    });
+    (appends.collect(), longest)
+}
+
+fn holders(world: &World, index: u64) -> usize {
+    let servers = world.nodes_of(EAST).into_iter().filter_map(|node| world.server(node));
+    servers.filter(|server| server.store().holds(STREAM, index..=index)).count()
+}
+
+fn await_uploads(world: &mut World) {
+    world.outwait(|world| {
+        let status = world.status();
+        let is_done =
+            status.healthy && status.regions.iter().all(|it| it.bucket.as_ref().unwrap().lag_ms == 0);
+        (!is_done).then(|| status.to_string())
+    });
+}
+
+#[test]
+fn a_failing_bucket_delays_no_append_and_takes_nothing_from_the_disks() {
+    let hanging = BucketFault { delay: Duration::from_secs(3600), ..BucketFault::default() };
+    let lying = BucketFault { damage_percent: 100, ..BucketFault::default() };
+    let without = append(&mut World::healthy(Shape::plain(1)), EAST, 100).1;
+    for fault in [BucketFault::DOWN, hanging, lying] {
+        let mut world = World::new(with_bucket(Shape::plain(1)), 1);
+        world.set_bucket_fault(EAST, fault);
+        world.await_health();
+        let (appends, longest) = append(&mut world, EAST, 100);
+        assert!(
+            longest <= without + Duration::from_millis(2),
+            "{longest:?} with {fault:?}, and {without:?} without"
+        );
+        world.run_for(Duration::from_secs(12));
+        assert_eq!((holders(&world, 1), world.replay(EAST, &[0])), (3, appends));
+        let status = world.status();
+        assert!(status.healthy && status.warnings[0].contains("uploads to its bucket are 1"), "{status}");
+        assert_eq!(
+            status.warnings.iter().any(|it| it.contains("bucket has failed")),
+            fault != hanging,
+            "{status}"
+        );
+    }
+}
+
+#[test]
+fn history_that_only_the_bucket_has_outlives_each_disk_and_is_never_called_lost() {
+    let mut world = World::healthy(with_bucket(Shape::of(&[4], 1, 2)));
+    world.watch_status();
+    let (appends, _) = append(&mut world, EAST, 200);
+    world.run_until("the first record to be evicted", |world| holders(world, 1) == 0);
+    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    for node in world.nodes_of(EAST) {
+        world.wipe(node);
+        world.start(node);
+        world.await_health();
+    }
+    world.set_bucket_fault(EAST, BucketFault::default());
+    assert_eq!((world.replay(EAST, &[0]), holders(&world, 1)), (appends, 0));
+    world.finish();
+}
+
+/// Each origin's stream is quiet on shard 3, and busy on shard 0 of the same lane.
+#[test]
+fn a_quiet_shards_old_bookmark_needs_no_bucket() {
+    for regions in [1, 2] {
+        let mut world = World::healthy(with_bucket(Shape::plain(regions)));
+        let append_quietly = |world: &mut World| {
+            let sessions: Vec<_> = world.regions().into_iter().map(|it| world.new_session(it)).collect();
+            let appends = BTreeSet::from_iter(sessions.into_iter().map(|it| world.append(it, &[3])));
+            appends.iter().for_each(|append| _ = world.await_append(*append).unwrap());
+            world.await_health();
+            appends
+        };
+        append_quietly(&mut world);
+        let session = world.new_session(EAST);
+        let reader = world.read(session, &[3], Start::Beginning, Until::End);
+        world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+        world.regions().into_iter().for_each(|region| drop(append(&mut world, region, 200)));
+        assert_eq!(holders(&world, 50), 0);
+
+        world.set_bucket_fault(EAST, BucketFault::DOWN);
+        let (appends, bookmark) = (append_quietly(&mut world), world.keepsake(reader).unwrap());
+        let reader = world.resume_reading(session, &bookmark, Until::End);
+        world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+        assert_eq!(world.reading(reader).ending, Some(Ok(())), "with {regions} regions");
+        assert_eq!(BTreeSet::from_iter(world.reading(reader).delivered.clone()), appends);
+    }
+}
+
+#[test]
+fn what_only_former_members_have_cached_needs_no_bucket() {
+    let mut shape = with_bucket(Shape::of(&[6], 1, 2));
+    (shape.storage.local_bytes, shape.storage.compact_after) =
+        (Some(256 << 10), Some(Duration::from_millis(100)));
+    shape.entry_bytes = 3000;
+    let mut world = World::healthy(shape);
+    append(&mut world, EAST, 300);
+    let session = world.new_session(EAST);
+    let reader = world.read(session, &[0], Start::End, Until::End);
+    world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+    let (appends, _) = append(&mut world, EAST, 20);
+    await_uploads(&mut world);
+    let former = world.replicas(EAST, Lane(0));
+    world.outwait(|world| {
+        former.iter().for_each(|node| world.order(EAST, Order::Drain(*node)));
+        world
+            .replicas(EAST, Lane(0))
+            .iter()
+            .any(|it| former.contains(it))
+            .then(|| "the lane has not moved".into())
+    });
+    world.run_for(Duration::from_secs(2));
+    assert_eq!(holders(&world, 1), 0);
+
+    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    let reader = world.resume_reading(session, &world.keepsake(reader).unwrap(), Until::End);
+    world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+    assert_eq!(world.reading(reader).delivered, appends);
+}
+
+#[test]
+fn a_region_that_is_far_behind_catches_up_from_the_origins_bucket() {
+    let mut shape = with_bucket(Shape::plain(2));
+    (shape.storage.max_bytes, shape.entry_bytes) = (Some(1 << 20), 6000);
+    let mut world = World::healthy(shape);
+    world.isolate(CENTRAL);
+    let (appends, _) = append(&mut world, EAST, 1000);
+    assert_eq!(holders(&world, 5), 0);
+    world.mend_all();
+    world.await_health();
+    assert_eq!(world.replay(CENTRAL, &[0]), appends);
+    world.finish();
+}
+
+#[test]
+fn retention_by_age_empties_the_bucket_of_an_idle_region() {
+    let mut shape = with_bucket(Shape::plain(1));
+    shape.storage.retain_age = Some(Duration::from_secs(10));
+    let mut world = World::healthy(shape);
+    append(&mut world, EAST, 200);
+    let objects = |world: &World| {
+        let folder = format!("{}/0/0", world.bucket().folders().unwrap()[0]);
+        world.bucket().list(&folder, "~").unwrap().len()
+    };
+    assert!(objects(&world) > 10 && holders(&world, 1) == 0);
+    world.run_until("every object to be deleted", |world| objects(world) == 0);
+    world.finish();
+}
+
+#[test]
+fn a_restore_leaves_out_an_effect_whose_cause_was_not_uploaded() {
+    let mut world = World::healthy(with_bucket(Shape::plain(2)));
+    let (early, _) = append(&mut world, CENTRAL, 3);
+    world.await_health();
+    await_uploads(&mut world);
+    // Lane 0 uploads nothing more, and the other lanes go on.
+    world.drop_messages(|it| {
+        matches!(it.peer(), Some(Message::Archive(ArchiveMessage::Progress { stream: STREAM, .. })))
+    });
+    let session = world.new_session(EAST);
+    for shards in [&[0][..], &[1], &[0, 1]] {
+        let append = world.append(session, shards);
+        world.await_append(append).unwrap();
+    }
+    world.run_for(Duration::from_secs(2));
+    world.clear_filter();
+
+    world.restore_cluster(&world.bucket().clone(), EAST).unwrap();
+    await_uploads(&mut world);
+    assert_eq!([EAST, CENTRAL].map(|region| world.replay(region, &[0, 1])), [early.clone(), early]);
+}
