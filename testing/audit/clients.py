@@ -14,6 +14,7 @@ from pathlib import Path
 from random import Random
 
 import sennit
+from applications import Programs
 from cluster import REGIONS, Cluster
 from doors import CommandLine, Http, Luggage, Python, from_python, listed, outcome_of
 from record import Recorder
@@ -26,7 +27,7 @@ WRITER_WINDOW = 24
 FLOOD_BYTES = 100_000
 
 
-class Role:
+class Role(Programs):
     def __init__(self, folder, recorder, seed, name, region):
         self.folder, self.recorder, self.name, self.region = folder, recorder, name, region
         self.cluster = Cluster(folder / "cluster")

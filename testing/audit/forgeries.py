@@ -116,6 +116,29 @@ def clients_meet_no_surprise(record):
     record.marks["surprise"].append({"what": "a panic"})
 
 
+def trims_take_what_they_cover(record):
+    next(each for each in record.marks["left"] if each["is_last"] and each["region"] == "east")["names"].pop()
+
+
+def groups_process_once(record):
+    results = record.marks["stock"][0]["results"]
+    results.append(["another", *next(result for result in results if result[1] == "east")[1:]])
+
+
+def snapshots_are_whole(record):
+    load = record.marks["loaded"][-1]
+    load["name"] = next(each["name"] for each in record.marks["saved"] if each["snapshot"] == load["snapshot"])
+
+
+def updates_are_checked(record):
+    record.marks["stock"][-1]["bank"][-1][2][0] -= 1
+
+
+def members_take_over(record):
+    for batch in record.marks["batch"]:
+        batch["at"] += 5 if batch["at"] > record.marks["member_death"][0]["at"] else 0
+
+
 def dead_clients_appends_finish(record):
     delay_deliveries(record, 0, 3)
     last_acknowledged(record, "-v").attempts[0].stamp = None

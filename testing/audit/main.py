@@ -9,6 +9,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
+import applications
 import forgeries
 import interface
 import safety
@@ -18,7 +19,13 @@ from cluster import Cluster, Stuck
 from record import Record
 from trial import FAULTS, ORDEALS, Trial
 
-CHECKS = safety.CHECKS + timing.CHECKS
+
+def checks_of(record):
+    return safety.CHECKS + timing.CHECKS + (applications.CHECKS if record.marks["produced"] else [])
+
+
+def is_timed(check):
+    return hasattr(check, "limit_s")
 
 
 def circumstances(record, began, seconds):
@@ -31,7 +38,7 @@ def circumstances(record, began, seconds):
 def judge(record, check):
     """Gives how many chances the check had, a remark, and its complaints."""
     found = list(check(record))
-    if check in safety.CHECKS:
+    if not is_timed(check):
         return len(found), "", [complaint for complaint in found if complaint]
     late = sorted((each for each in found if each[0] > check.limit_s), reverse=True)[:100]
     remark = f"worst {max(found)[0]:.3f} s of {check.limit_s} s" if found else ""
@@ -54,9 +61,9 @@ def in_a_copy(record, check, forge):
 
 
 def judge_all(record, forge=False):
-    width = min(8, multiprocessing.cpu_count())
-    for start in range(0, len(CHECKS), width):
-        running = [(check, in_a_copy(record, check, forge)) for check in CHECKS[start:start + width]]
+    checks, width = checks_of(record), min(8, multiprocessing.cpu_count())
+    for start in range(0, len(checks), width):
+        running = [(check, in_a_copy(record, check, forge)) for check in checks[start:start + width]]
         yield from ((check, *pipe.recv()) for check, pipe in running)
 
 
@@ -72,14 +79,14 @@ def report(folder, forge):
         print(f"  LATE     the last of those faults ended the run: {mark['what']}")
         passed = False
     for check, chances, remark, count, complaints in judge_all(record):
-        verdict = ("BROKEN" if check in safety.CHECKS else "LATE") if count else "kept" if chances else "untested"
+        verdict = ("LATE" if is_timed(check) else "BROKEN") if count else "kept" if chances else "untested"
         print(f"  {verdict:8} {check.__doc__.split(':')[0]:8} {check.__name__:30} {chances:8} chances  {remark}")
         for complaint in complaints:
             print(f"      {complaint[:1500]}")
         passed &= not count
     if forge and not record.marks["unhealthy"]:
         missed = [check.__name__ for check, _, _, count, _ in judge_all(record, forge=True) if not count]
-        print(f"  {len(CHECKS) - len(missed)} of {len(CHECKS)} forgeries were caught", *missed)
+        print(f"  {len(checks_of(record)) - len(missed)} of {len(checks_of(record))} forgeries were caught", *missed)
         passed &= not missed
     return passed
 
@@ -126,7 +133,7 @@ def main():
         def ordeal(folder):
             dev_options, faults = ORDEALS[name]
             Trial(folder, options.ordeal_seed, options.rate, dev_options).run(faults)
-            return report(folder, forge=False)
+            return report(folder, forge=name == "applications")
         results.append(in_a_folder(f"The ordeal {name}", ordeal))
     print("Every check passed." if all(results) else "The audit FAILED.")
     return all(results)

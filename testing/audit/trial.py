@@ -14,6 +14,7 @@ from itertools import combinations
 from pathlib import Path
 from random import Random
 
+from applications import KEEPER, TOPICS
 from clients import EVERY_SHARD, SHARDS
 from cluster import REGIONS, Cluster, Stuck, Unhealthy
 from doors import TIMEOUT_S, Luggage, Python
@@ -42,6 +43,8 @@ ORDEALS = {
     "moves": (["--nodes", "6", "--direct"], UPKEEP),
     "retention": (["--nodes", "5", "--direct", "--retain-age", f"{RETAIN_AGE_S}s"], UPKEEP),
     "isolation": ([], ["isolate_a_node", "cut_a_node_from_its_region", "wipe_all_but_one"] * 2),
+    "applications": ([], FAULTS + ["kill_and_freeze_members"] * 2),
+    "applications_retained": (["--nodes", "5", "--direct", "--retain-age", f"{RETAIN_AGE_S}s"], UPKEEP + ["kill_and_freeze_members"]),
 }
 
 
@@ -52,13 +55,15 @@ class Trial:
         self.recorder = Recorder(folder / "record", "trial")
         self.cluster = Cluster(folder / "cluster", *options)
         self.processes, self.writers, self.over = [], {}, threading.Event()
-        self.witnesses, self.forgotten = [], set()
+        self.witnesses, self.forgotten, self.consumers = [], set(), {}
 
     def run(self, faults):
         with self.cluster:
             try:
                 self.members = self.listed_nodes()
                 self.start_load()
+                if "kill_and_freeze_members" in faults:
+                    self.start_applications()
                 for node in self.nodes():
                     self.copy_disk(node)
                 try:
@@ -120,6 +125,21 @@ class Trial:
         self.reopen_writers()
         time.sleep(1)
 
+    def start_applications(self):
+        client = Python(self.cluster, KEEPER).client
+        for name, shards in TOPICS.items():
+            client.create_topic(name, shards, retain="forever")
+        self.await_backlogs()
+        for region in REGIONS:
+            self.start(f"{region}-p", region, ["produce"], ["save"], ["load"], ["rove" if region == KEEPER else "trim"])
+            self.start(f"{region}-q", region, ["bank"], ["bank"])
+            self.consumers[region] = [self.start_a_consumer(region) for _ in range(2)]
+
+    def start_a_consumer(self, region):
+        consumer = self.start(f"{region}-m{len(self.processes)}", region, ["consume"])
+        self.await_ready([consumer])
+        return consumer
+
     def reopen_writers(self, even_if_alive=False):
         regions = [each for each in REGIONS if even_if_alive or each not in self.writers or self.writers[each].poll() is not None]
         for region in regions:
@@ -160,14 +180,14 @@ class Trial:
                 while not Python(self.cluster, region).read(Luggage(luggage.context), [300], lambda entries: None):
                     if time.monotonic() > began + 60:
                         raise Stuck(f"{region} has not caught up with {origin} in a minute")
-        print(f"  the last backlogs were in after {time.monotonic() - began:.1f} s")
+        return time.monotonic() - began
 
     def replay_everything(self):
         # Promise 7 gives the appends of the clients that have just gone two seconds to finish.
         time.sleep(2)
         self.cluster.await_health()
         if self.cluster.options == tuple(THIN_LINKS):
-            self.await_backlogs()
+            print(f"  the last backlogs were in after {self.await_backlogs():.1f} s")
         (self.folder / "settled").touch()
         self.await_exits(self.witnesses)
         for region in REGIONS:
@@ -176,9 +196,11 @@ class Trial:
                 self.replay_what_is_left(door)
             elif not self.recorder.read(door, Luggage(), f"last-{region}", EVERY_SHARD):
                 raise Stuck(f"{region} is healthy, but cannot be replayed")
-            topics = door.client.topics()
+            topics = [each for each in door.client.topics() if each.name.startswith("topic-")]
             entries = {each.name: [got.data.decode() for got in door.client.session().read(each, start="oldest")] for each in topics}
             self.recorder.note("catalogue", region=region, counts={each.name: len(each.shards) for each in topics}, entries=entries)
+            if self.consumers:
+                self.await_exits([self.start(f"{region}-z", region, ["take_stock"])])
 
     def replay_what_is_left(self, door):
         for shard in SHARDS:
@@ -511,3 +533,16 @@ class Trial:
         self.pause(0.3)
         frozen.send_signal(signal.SIGCONT)
         self.pause(0.3)
+
+    def kill_and_freeze_members(self):
+        """In each region one member of the group is killed, or is frozen until it has been replaced."""
+        blows = dict(zip(self.random.sample(REGIONS, 3), [signal.SIGKILL, signal.SIGSTOP, signal.SIGSTOP]))
+        for region, blow in blows.items():
+            self.consumers[region][0].send_signal(blow)
+            self.recorder.note("member_death", group=region, process=self.consumers[region][0].name)
+        self.pause(5.5)
+        for region, blow in blows.items():
+            victim = self.consumers[region].pop(0)
+            victim.send_signal(signal.SIGCONT)
+            self.consumers[region].append(victim if blow == signal.SIGSTOP else self.start_a_consumer(region))
+        self.pause(1)
