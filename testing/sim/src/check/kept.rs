@@ -132,6 +132,11 @@ impl Kept {
         self.wanted.insert((topic, retain));
     }
 
+    /// Whether clients have asked for more than one retention for the topic.
+    pub fn has_rival_retentions(&self, topic: TopicId) -> bool {
+        self.wanted.iter().filter(|(of, _)| *of == topic).count() > 1
+    }
+
     /// Returns its number.
     pub fn note_trim(&mut self, region: Origin, sets: &[ShardSet], before: Bookmark) -> usize {
         let mut end = PerOrigin::default();

@@ -87,12 +87,8 @@ impl World {
             }
             Ok(None) => (0, false),
             Err(TopicError::Exists { shards, .. }) => (shards, false),
-            Err(
-                TopicError::OtherRetention { .. }
-                | TopicError::Unavailable
-                | TopicError::Outage(_)
-                | TopicError::Refused(Refusal::DiskFull),
-            ) => {
+            Err(TopicError::OtherRetention { .. }) if self.checks.kept.has_rival_retentions(id) => return,
+            Err(TopicError::Unavailable | TopicError::Outage(_) | TopicError::Refused(Refusal::DiskFull)) => {
                 return;
             }
             Err(error) => panic!("a sound request about a topic failed: {error}"),
