@@ -3,16 +3,29 @@
 //! A node binds its own TCP port, so we cannot hold that. We hold the UDP port of the same number
 //! as a lease: every local cluster honours it, and the system frees it however we die.
 
+use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket};
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use tokio::net::TcpSocket;
 
 use super::{ClusterError, eventually};
 
-/// Below the ports that systems give to outgoing connections, which honour no lease.
-const SEARCHED: Range<u16> = 10_000..32_000;
+/// Below the ports that most systems give to outgoing connections, which honour no lease.
+const USUAL_PORTS: Range<u16> = 10_000..32_000;
+
+static SEARCHED: LazyLock<Range<u16>> = LazyLock::new(|| {
+    ports_below(&fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default())
+});
+
+/// The usual ports that are below Linux's range for outgoing connections, unless that leaves too few.
+fn ports_below(outgoing: &str) -> Range<u16> {
+    let first = outgoing.split_whitespace().next().and_then(|it| it.parse().ok());
+    let end = first.filter(|it| (USUAL_PORTS.start + 1000..USUAL_PORTS.end).contains(it));
+    USUAL_PORTS.start..end.unwrap_or(USUAL_PORTS.end)
+}
 
 /// The nodes of a cluster whose owner was just killed may take a moment to die.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -26,7 +39,7 @@ pub(super) struct Ports {
 
 impl Ports {
     pub fn counting_from(first: Option<u16>) -> Self {
-        let next = first.unwrap_or_else(|| fastrand::u16(SEARCHED));
+        let next = first.unwrap_or_else(|| fastrand::u16(SEARCHED.clone()));
         Self { next, exact: first.is_some(), leases: Vec::new() }
     }
 
@@ -79,6 +92,12 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn ports_are_kept_clear_of_outgoing_connections() {
+        assert_eq!(ports_below("16384\t32767\n"), 10_000..16_384);
+        assert_eq!(["32768\t60999\n", "1024\t65535\n", ""].map(ports_below), [USUAL_PORTS; 3]);
+    }
 
     #[test]
     fn clusters_that_search_from_the_same_place_at_once_share_no_port() {
