@@ -43,6 +43,9 @@ Scripts for the targets (`testing/sim/tests/history.rs`) found three more faults
 A probe sends 128 KiB each way and waits for an fsync. The same probe goes to a healthy node, and the network and the disk are compared separately, or
 a slow network would hide a slow disk. Suspects take turns, since their probes would otherwise queue behind each other.
 
+At first a node had to pass every probe of its probation. On an 8-core VM that was short of CPU, healthy nodes then stayed out for over a minute. Now a failed probe
+costs twice the time that a passed one gains, so a node returns if it passes over two thirds.
+
 ## Balancing by measurement
 
 Version 0.2 worked out each member's sending from a formula. [Shared sending](89-replicas-share-the-sending.md) and readers that spread made that false, so each

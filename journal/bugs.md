@@ -438,3 +438,6 @@ What was wrong, how it was found, and how it was fixed.
 - **S34 (slow): a read of the last few entries queued for the disk behind long replays,** and searched in steps that were too short (seeds 32305868, 32401436 and 38009964).
   A read with little of its stream left now counts as a tail.
 - **S35 (misleading): `status` was healthy when one node had just found damage and another had just released the same records,** since each knew only of its own (seed 38002896).
+- **A2 (slow): a healthy node that had been set aside stayed out for minutes on a busy machine,** since one slow probe began its probation again. A failed probe now costs twice
+  what a passed one gains. Test: `a_cured_node_is_taken_back_though_an_fsync_is_slow_now_and_then`.
+- **A3 (failed to start): `sennit dev --port 0` chose ports that the system also gave to outgoing connections,** where that range began below 32,000.

@@ -220,6 +220,24 @@ fn a_node_with_a_slow_link_is_set_aside_until_it_is_cured() {
 }
 
 #[test]
+fn a_cured_node_is_taken_back_though_an_fsync_is_slow_now_and_then() {
+    let mut world = World::healthy(Shape::of(&[6], 6, 6));
+    let (mut load, node) = (Load::new(&mut world, ms(4), 64), NodeId(4));
+    load.run_for(&mut world, SECOND);
+    world.delay_syncs(node, ms(30));
+    load.run_until(&mut world, "setting it aside", SECOND, |world| !has_a_seat(world, node));
+    let is_back = (0..10).any(|_| {
+        world.delay_syncs(node, ms(30));
+        load.run_for(&mut world, ms(260));
+        world.delay_syncs(node, Duration::ZERO);
+        load.run_for(&mut world, ms(1500));
+        has_a_seat(&world, node)
+    });
+    assert!(is_back, "{}", world.status());
+    world.finish();
+}
+
+#[test]
 fn a_node_with_a_full_disk_has_no_lanes_until_it_has_room() {
     Sickness::FullDisk.is_survived();
 }

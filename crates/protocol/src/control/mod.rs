@@ -193,7 +193,7 @@ impl Control {
             orphan: leader.is_none(),
             founded: host.knows_of_records(),
             work_bytes_per_s: self.recent_work.bytes_per_s(host.now, &health.lanes),
-            health: Health { passing_ms: self.prober.passing_ms(host.now), ..health },
+            health: Health { passing_ms: self.prober.passing_ms(), ..health },
             births: host.neighbours.births,
         };
         let members = host.map.controllers.iter().map(|member| member.node).chain(leader);

@@ -199,8 +199,9 @@ fn latest(pairs: &[(Vec<Role>, bool)]) -> Option<Role> {
 #[derive(Default)]
 pub(super) struct Prober {
     round: Option<ProbeRound>,
-    /// Since when each node has passed every probe.
-    passing_since: BTreeMap<NodeId, Time>,
+    /// For how long each node has passed probes, less twice as long as it has failed them. So a node that passes over two
+    /// thirds is taken back in the end. A healthy machine fails one now and then.
+    passing: BTreeMap<NodeId, Duration>,
     /// The probes that this node is to answer once their writes are durable: from whom, and when they came.
     unanswered: VecDeque<(Mark, NodeId, Time, Probe)>,
 }
@@ -221,8 +222,8 @@ pub(crate) struct Probe {
 }
 
 impl Prober {
-    pub fn passing_ms(&self, now: Time) -> Vec<(NodeId, u64)> {
-        self.passing_since.iter().map(|(node, since)| (*node, (now - *since).as_millis() as u64)).collect()
+    pub fn passing_ms(&self) -> Vec<(NodeId, u64)> {
+        self.passing.iter().map(|(node, passing)| (*node, passing.as_millis() as u64)).collect()
     }
 
     /// The epoch lane's first member in good standing is the prober, and its last is the control.
@@ -233,7 +234,7 @@ impl Prober {
         let mut members: Vec<_> = members.collect();
         members.sort_by_key(|node| map.set_aside.contains(node));
         if map.set_aside.is_empty() || members.first() != Some(&host.me.node) {
-            return (self.round, self.passing_since) = Default::default();
+            return (self.round, self.passing) = Default::default();
         }
         let is_over = |round: &mut ProbeRound| {
             let is_answered = round.results.values().all(Option::is_some);
@@ -241,13 +242,16 @@ impl Prober {
         };
         let mut last = None;
         if let Some(round) = self.round.take_if(is_over) {
-            match round.has_passed(host.me.node) {
-                true => _ = self.passing_since.entry(round.suspect).or_insert(round.began),
-                false => _ = self.passing_since.remove(&round.suspect),
-            }
+            let turn = (host.now - round.began).min(PROBE_TIMEOUT) * map.set_aside.len() as u32;
+            let passing = self.passing.entry(round.suspect).or_default();
+            *passing = if round.has_passed(host.me.node) {
+                *passing + turn
+            } else {
+                passing.saturating_sub(2 * turn)
+            };
             last = Some(round.suspect);
         }
-        self.passing_since.retain(|node, _| map.set_aside.contains(node));
+        self.passing.retain(|node, _| map.set_aside.contains(node));
         // They take turns, or their probes would queue behind each other.
         let next = map.set_aside.iter().find(|node| Some(**node) > last).or(map.set_aside.first());
         if let Some(&suspect) = next.filter(|_| self.round.is_none()) {
