@@ -50,3 +50,19 @@ costs twice the time that a passed one gains, so a node returns if it passes ove
 
 Version 0.2 worked out each member's sending from a formula. [Shared sending](89-replicas-share-the-sending.md) and readers that spread made that false, so each
 member now reports its bytes, and the figure stays with its *seat* in the lane.
+
+## The first node to fill is not a sick one
+
+With skewed shards at twice the region's capacity, real runs changed heads 27 to 38 times, and the rate fell. Nodes fill one after another, so at every moment
+one is the latest, and its work is no greater than its partners'. Taking its lanes filled the next.
+
+Now a head says whether appends have queued for room in the last second. If half of the other nodes hold such lanes *without* the suspect, nobody has room for
+its work. It is then left alone, unless its lane stands still for 2 s. So in an overloaded region a hung disk costs 2 s, and not 0.4.
+
+| Simulated, six seeds: six nodes with 8 MB/s links, and 30 MB/s offered | Members blamed in a run | MB/s acknowledged, by the second |
+|---|---|---|
+| Before | 2 to 41 | 2 to 11 |
+| A third of the lanes without the suspect must queue | 0 to 2 | 9 to 17 |
+| **Half of the other nodes must hold such a lane** | 0 | 9 to 17 |
+
+A wrong guess came first: giving a member five timeouts while it kept syncing. It did not stop the real runs' set-asides, and it slowed the finding of sick nodes.

@@ -106,6 +106,8 @@ pub(crate) struct LaneNews {
     pub whole: bool,
     /// From a head: the members that are holding the lane up.
     pub laggards: Vec<NodeId>,
+    /// From a head: appends have lately had to wait for room.
+    pub is_crowded: bool,
     /// From a serving member: how each other region's copy of the lane compares with its log.
     pub remote_copies: Vec<(Origin, Comparison)>,
 }

@@ -13,7 +13,7 @@ use super::balance::Balance;
 use super::map::{Exclusion, Incarnation, Map, Member, Placement, Service};
 use super::roll::Roll;
 use super::scene::{Scene, fewest};
-use super::slow::{is_usual, slow_nodes};
+use super::slow::{is_overloaded_without, is_usual, slow_nodes};
 use crate::host::Host;
 use crate::rollback::Comparison;
 use crate::shipping::Neighbours;
@@ -399,11 +399,11 @@ impl Planner {
         if standstill.0 != tip {
             *standstill = (tip, now);
         }
-        if now - standstill.1 < STANDSTILL
-            && (!map.set_aside.is_empty()
-                || is_usual(scene, &map.set_aside, scene.host.tuning.failure_timeout))
-            && !blamed.iter().any(|node| map.set_aside.contains(node) || scene.is_disk_slow(*node))
-        {
+        let is_suspect = |node: &NodeId| map.set_aside.contains(node) || scene.is_disk_slow(*node);
+        let is_busy =
+            !map.set_aside.is_empty() || is_usual(scene, &map.set_aside, scene.host.tuning.failure_timeout);
+        let is_overloaded = blamed.iter().all(|node| is_overloaded_without(scene, *node));
+        if now - standstill.1 < STANDSTILL && (is_overloaded || (is_busy && !blamed.iter().any(is_suspect))) {
             return Vec::new();
         }
         let previous = self.complaints.insert(lane, (head, now));

@@ -1,7 +1,8 @@
 //! Finding a node that slows down every append it touches, and finding out when it has recovered.
 //!
 //! Signal:   for half a second, its commits keep taking far longer than the other nodes' do.
-//! Unless:   it is much busier than the nodes that are on time, or most nodes are late. That is overload.
+//! Unless:   it is much busier than the nodes that are on time, most nodes are late, or appends queue without it.
+//!           That is overload.
 //! Then:     it is set aside and loses its lanes, which costs no copying. As in LogDevice, at most a quarter are.
 //! Return:   when it has passed probes for a while. Users' appends are never the test.
 //! See:      journal/99.
@@ -11,10 +12,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sennit_storage::Mark;
-use sennit_wire::{NodeId, Time};
+use sennit_wire::{Lane, NodeId, Time};
 
 use super::scene::Scene;
-use super::{ControlMessage, LaneNews, send};
+use super::{ControlMessage, LaneNews, Placement, send};
 use crate::host::Host;
 
 /// A node is late if it takes this many times as long as the quicker ones, and this much more.
@@ -131,10 +132,22 @@ pub(super) fn slow_nodes(scene: &Scene, set_aside: &BTreeSet<NodeId>) -> Vec<Nod
         let proven =
             on_time.get(if has_late_disk { on_time.len().saturating_sub(1) } else { on_time.len() / 2 });
         late.len() < on_time.len()
+            && !is_overloaded_without(scene, *node)
             && proven
                 .is_some_and(|it| work(node) as f64 <= OVERLOAD_FACTOR * LIGHT_BYTES_PER_S.max(*it) as f64)
     };
     late.iter().copied().filter(is_slow).collect()
+}
+
+/// Whether half of the other nodes hold lanes in which appends queue, and in which this node has no part. Some node is
+/// always the first to fill in an overloaded region, and the others have no room for its work.
+pub(super) fn is_overloaded_without(scene: &Scene, node: NodeId) -> bool {
+    let is_crowded = |(lane, placement): &(Lane, &Placement)| {
+        scene.news(*lane, placement, placement.head().node).is_some_and(|news| news.is_crowded)
+    };
+    let others = scene.host.map.placements().filter(|(_, placement)| !placement.has_node(node));
+    let full: BTreeSet<_> = others.filter(is_crowded).flat_map(|(_, placement)| placement.nodes()).collect();
+    2 * full.len() >= scene.alive.len()
 }
 
 /// Whether the whole region's commits are so slow that a member which keeps its lane waiting for `delay` is not late.

@@ -65,6 +65,8 @@ pub(super) struct Lobby {
     bytes_each: Shares<ConnectionId>,
     /// Of those that lately waited for room, how many more bytes were batches than atomic appends.
     batch_lead_bytes: i64,
+    /// When an append that had waited long for room was last taken.
+    crowded_at: Option<Time>,
     /// For each need, whether something has happened that may meet it.
     stirred: [bool; 4],
 }
@@ -84,6 +86,11 @@ impl Lobby {
         !self.queues[need as usize].is_empty()
     }
 
+    /// Whether the lane has lately been offered more than it can commit.
+    pub fn is_crowded(&self, now: Time) -> bool {
+        self.is_anyone_waiting_for(Need::Room) || self.crowded_at.is_some_and(|at| now - at < PATIENCE)
+    }
+
     /// Whether the client of an append that has just been taken should be asked to send fewer like it.
     /// Atomic appends take three times as long as batches, so they would lose every contest for room.
     pub fn judge_crowding(&mut self, now: Time, need: Need, submission: &Submission) -> bool {
@@ -93,6 +100,7 @@ impl Lobby {
         let (is_batch, weight) =
             (submission.append.id.sequence == Sequence::Batches, submission.weight() as i64);
         if need == Need::Room {
+            self.crowded_at = Some(now);
             let lead = self.batch_lead_bytes + if is_batch { weight } else { -weight };
             self.batch_lead_bytes = lead.clamp(0, CROWD_MEMORY_BYTES);
         }

@@ -508,6 +508,10 @@ impl Head {
         }
     }
 
+    pub fn is_crowded(&self, host: &Host) -> bool {
+        self.lobby.is_crowded(host.now)
+    }
+
     /// The members, perhaps the head itself, that have kept the lane waiting for too long.
     pub fn laggards(&self, host: &Host) -> Vec<NodeId> {
         self.pipeline.laggards(host)

@@ -417,7 +417,8 @@ impl Replica {
             host.cluster.origins().map(|origin| host.store.grown_bytes(Stream { lane, origin })).sum();
         let sent_bytes = host.sent_bytes[usize::from(lane.0)];
         let (tip, remote_copies) = (host.tip(lane).position, self.compare_remote_copies(host).collect());
-        LaneNews { lane, tip, received_bytes, sent_bytes, whole, laggards, remote_copies }
+        let is_crowded = self.as_head().is_some_and(|head| head.is_crowded(host));
+        LaneNews { lane, tip, received_bytes, sent_bytes, whole, laggards, is_crowded, remote_copies }
     }
 
     /// Only a serving member compares. Another's log may be one that the lane went on without.
