@@ -1,4 +1,4 @@
-# Prometheus alert rules for Sennit. prometheus.yml has the jobs that they expect.
+# Prometheus alert rules for Sennit. prometheus.yml has the job that they expect.
 groups:
   - name: sennit
     rules:

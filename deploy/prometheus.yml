@@ -1,4 +1,4 @@
-# A Prometheus configuration for the cluster in docs/OPERATIONS.md. Put alerts.yml, authority.pem and the two tokens beside it.
+# A Prometheus configuration for the cluster in docs/OPERATIONS.md. Put alerts.yml, authority.pem and the token beside it.
 global:
   scrape_interval: 15s
 
@@ -13,14 +13,3 @@ scrape_configs:
       - targets: ["10.0.1.1:8400", "10.0.1.2:8400", "10.0.1.3:8400", "10.0.1.4:8400"]
       - targets: ["10.0.2.1:8400", "10.0.2.2:8400", "10.0.2.3:8400", "10.0.2.4:8400"]
       - targets: ["10.0.3.1:8400", "10.0.3.2:8400", "10.0.3.3:8400", "10.0.3.4:8400"]
-
-  # A node counts a consumer group's lag by reading its backlog. So this token can read entries, and only one node of
-  # each region is asked, less often. Leave the job out if you have no groups.
-  - job_name: sennit-groups
-    metrics_path: /metrics/groups
-    scrape_interval: 1m
-    scheme: https
-    tls_config: { ca_file: authority.pem }
-    authorization: { credentials_file: prometheus-groups.token }
-    static_configs:
-      - targets: ["10.0.1.1:8400", "10.0.2.1:8400", "10.0.3.1:8400"]

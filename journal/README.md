@@ -93,3 +93,4 @@ Sennit differs from it, the entry says so.
 | 121 | [A node without tokens refuses web pages by Origin and Host](121-pages-are-refused-by-origin-and-host.md) |
 | 111 | [A lane commits its objects, which form a Fenwick tree](111-a-lane-commits-its-objects.md) |
 | 112 | [A restore cuts every stream at an epoch, and copies it](112-a-restore-cuts-at-epochs.md) |
+| 145 | [Groups' lag is in every scrape, and no scrape waits long for it](145-group-lag-is-in-every-scrape.md) |

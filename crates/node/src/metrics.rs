@@ -69,10 +69,9 @@ impl Drop for LinkMetrics {
     }
 }
 
-/// The page of `/metrics/groups`. Every node of a region gives the same.
-pub fn render_groups(region: String, groups: &[(String, Result<GroupStatus, GroupError>)]) -> String {
-    let mut registry =
-        Registry::with_prefix_and_labels("sennit_group", [("region".into(), region.into())].into_iter());
+/// Every node of a region gives the same.
+fn register_groups(registry: &mut Registry, groups: &[(String, Result<GroupStatus, GroupError>)]) {
+    let registry = registry.sub_registry_with_prefix("group");
     let mut add = |name, help, value: fn(Option<&GroupStatus>) -> Option<f64>| {
         let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
         for (group, status) in groups {
@@ -90,11 +89,10 @@ pub fn render_groups(region: String, groups: &[(String, Result<GroupStatus, Grou
         Some(it?.lag_entries as f64)
     });
     add("lag_seconds", "Age of the oldest entry after the stored places", |it| Some(it?.lag_seconds));
-    add("members", "Members in the last plan of this region", |it| Some(it?.members.len() as f64));
+    add("members", "Members of the group, dead ones included until another joins", |it| {
+        Some(it?.members.len() as f64)
+    });
     add("idle_seconds", "Time since the last heartbeat or commit, in any region", |it| it?.idle_seconds);
-    let mut page = String::new();
-    text::encode(&mut page, &registry).expect("a string takes any text");
-    page
 }
 
 impl Default for Metrics {
@@ -131,10 +129,17 @@ impl Metrics {
     }
 
     /// The page that Prometheus scrapes.
-    pub fn render(&self, cluster: &Cluster, origin: Origin, report: Report) -> String {
+    pub fn render(
+        &self,
+        cluster: &Cluster,
+        origin: Origin,
+        report: Report,
+        groups: &[(String, Result<GroupStatus, GroupError>)],
+    ) -> String {
         let scrape = Scrape { cluster: cluster.clone(), origin, report };
         let labels = [("region".into(), scrape.region_name(origin).into())];
         let mut registry = Registry::with_prefix_and_labels("sennit", labels.into_iter());
+        register_groups(&mut registry, groups);
         registry.register("clients", "Clients connected", self.clients.clone());
         registry.register(
             "sender_thread_in_use",

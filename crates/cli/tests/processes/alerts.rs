@@ -25,15 +25,13 @@ struct Prometheus {
     /// For each series, its value at each scrape that had it.
     series: BTreeMap<String, BTreeMap<usize, String>>,
     scrapes: usize,
-    /// Whether it scrapes the groups' page, and not the nodes' own.
-    is_for_groups: bool,
     /// Each alert that was shown to fire.
     proven: BTreeSet<String>,
 }
 
-async fn fetch_metrics(address: &str, path: &str) -> Option<String> {
+async fn fetch_metrics(address: &str) -> Option<String> {
     let (mut socket, mut answer) = (TcpStream::connect(address).await.ok()?, String::new());
-    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.ok()?;
+    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.ok()?;
     socket.read_to_string(&mut answer).await.ok()?;
     answer.split_once("\r\n\r\n").filter(|(head, _)| head.contains(" 200 ")).map(|(_, body)| body.into())
 }
@@ -41,12 +39,9 @@ async fn fetch_metrics(address: &str, path: &str) -> Option<String> {
 impl Prometheus {
     async fn scrape(&mut self, rig: &Rig) {
         let cluster = rig.cluster.cluster();
-        let (job, path) =
-            if self.is_for_groups { ("sennit-groups", "/metrics/groups") } else { ("sennit", "/metrics") };
         let pages = cluster.nodes().map(async |(_, node)| {
-            let page =
-                timeout(Duration::from_secs(1), fetch_metrics(node.http.as_ref().unwrap(), path)).await;
-            (format!(r#"job="{job}",instance="{}""#, node.name), page.ok().flatten())
+            let page = timeout(Duration::from_secs(1), fetch_metrics(node.http.as_ref().unwrap())).await;
+            (format!(r#"job="sennit",instance="{}""#, node.name), page.ok().flatten())
         });
         for (target, page) in futures::future::join_all(pages).await {
             let up = (format!("up{{{target}}}"), u8::from(page.is_some()).to_string());
@@ -165,7 +160,6 @@ async fn restored_region() -> Prometheus {
 async fn abandoned_group() -> Prometheus {
     let (rig, mut prometheus) = start(1, 1, 1).await;
     let run = async |words| rig.shell.run(words).await.succeeds();
-    prometheus.is_for_groups = true;
     run("topic create orders --shards 1").await;
     run("read --topic orders --group billing").await;
     prometheus.scrape_for(&rig, 10).await;

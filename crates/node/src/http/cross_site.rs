@@ -19,8 +19,8 @@ use super::problem::Problem;
 /// Public DNS has no names under these.
 const PRIVATE_SUFFIXES: [&str; 3] = [".localhost", ".local", ".internal"];
 
-/// Prometheus scrapes these under whatever name its discovery gives. They have no entries.
-const SCRAPED_PATHS: [&str; 2] = ["/metrics", "/metrics/groups"];
+/// Prometheus scrapes this under whatever name its discovery gives. It has no entries.
+const SCRAPED_PATH: &str = "/metrics";
 
 pub struct CrossSiteFilter {
     /// The node's own host names, in lower case.
@@ -39,7 +39,7 @@ impl CrossSiteFilter {
         let is_this_node = |origin: &str| origin.split_once("://").map(|(_, authority)| authority) == host;
         let message = if origin.is_some_and(|origin| host.is_none() || !is_this_node(origin)) {
             "this node has no tokens, so it refuses requests from other sites' pages"
-        } else if host.is_some_and(|host| !self.is_trusted(host)) && !SCRAPED_PATHS.contains(&path) {
+        } else if host.is_some_and(|host| !self.is_trusted(host)) && path != SCRAPED_PATH {
             "this node has no tokens, so it answers only to its own names; add this one to `http_hosts` in node.toml"
         } else {
             return Ok(());

@@ -1,5 +1,4 @@
-//! `/v1/groups` and `/metrics/groups`. A caller's member is an SDK member that lives on this node, so all of its
-//! requests must come here.
+//! `/v1/groups`. A caller's member is an SDK member that lives on this node, so all of its requests must come here.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,10 +19,8 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{sleep, timeout};
 
 use super::caller::Caller;
-use super::health::OPEN_METRICS;
 use super::problem::Problem;
 use super::{append, read};
-use crate::metrics;
 use crate::net::pool::Permit;
 use crate::security::pass::Fingerprint;
 
@@ -39,9 +36,6 @@ const MAX_BATCH_ENTRIES: usize = 10_000;
 
 /// Once expanded as JSON is, this covers an entry's stamp, shards and time.
 const ENTRY_OVERHEAD_BYTES: usize = 32;
-
-/// Less than Prometheus allows a scrape by default.
-const SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Name<T> = Result<Path<T>, PathRejection>;
 type Parameters<T> = Result<Query<T>, QueryRejection>;
@@ -103,14 +97,6 @@ pub async fn delete(caller: Caller, name: Name<String>) -> Result<Json<Value>, P
     let _permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
     caller.client().await?.delete_group(&name).await?;
     Ok(Json(json!({})))
-}
-
-/// These are apart from `/metrics` because they read the log, which needs grants and a region that is serving.
-pub async fn metrics(caller: Caller) -> Result<impl IntoResponse, Problem> {
-    let _permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
-    let client = caller.client().await?;
-    let groups = client.describe_groups(client.group_names().await?, SCRAPE_TIMEOUT).await;
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], metrics::render_groups(client.region_name(client.origin()), &groups)))
 }
 
 pub async fn join(

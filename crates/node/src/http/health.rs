@@ -24,7 +24,7 @@ const ENGINE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A write that takes this long means that the disk has hung.
 const HUNG_MS: u64 = 30_000;
 
-pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(Default)]
 pub struct Health {
@@ -80,7 +80,8 @@ pub async fn ready(State(gateway): State<Arc<Gateway>>) -> Result<&'static str, 
     }
 }
 
-pub async fn metrics(State(gateway): State<Arc<Gateway>>, _: Caller) -> Result<impl IntoResponse, Problem> {
-    let (host, report) = (&gateway.host, Arc::unwrap_or_clone(report(&gateway).await?));
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], host.metrics.render(&host.cluster, host.origin, report)))
+pub async fn metrics(caller: Caller) -> Result<impl IntoResponse, Problem> {
+    let groups = caller.gateway.group_metrics.get(&caller).await;
+    let (host, report) = (&caller.gateway.host, Arc::unwrap_or_clone(report(&caller.gateway).await?));
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], host.metrics.render(&host.cluster, host.origin, report, &groups)))
 }

@@ -6,6 +6,7 @@ mod append;
 mod caller;
 mod console;
 mod cross_site;
+mod group_metrics;
 mod groups;
 mod health;
 mod problem;
@@ -35,6 +36,7 @@ use tokio::time::{sleep, timeout};
 use self::caller::{Caller, Sdk};
 use self::console::RegionClients;
 use self::cross_site::CrossSiteFilter;
+use self::group_metrics::GroupMetrics;
 use self::health::Health;
 use self::problem::Problem;
 use crate::host::Host;
@@ -62,6 +64,7 @@ struct Gateway {
     sdk: Sdk,
     console: RegionClients,
     members: groups::Members,
+    group_metrics: GroupMetrics,
     health: Health,
     connections: Arc<Pool>,
     readers: Arc<Pool>,
@@ -77,6 +80,7 @@ pub async fn serve(host: Arc<Host>, listener: TcpListener, aliases: Vec<String>)
         sdk: Sdk::default(),
         console: RegionClients::default(),
         members: groups::Members::default(),
+        group_metrics: GroupMetrics::default(),
         health: Health::default(),
         connections: Pool::new(max_connections, host.metrics.pool("http_connections")),
         readers: Pool::new(MAX_READERS, host.metrics.pool("http_readers")),
@@ -89,6 +93,7 @@ pub async fn serve(host: Arc<Host>, listener: TcpListener, aliases: Vec<String>)
         while gateway.host.tokens.are_required() {
             sleep(RELOAD_INTERVAL).await;
             gateway.sdk.forget_revoked(&gateway.host);
+            gateway.group_metrics.forget_revoked(&gateway.host);
         }
     };
     tokio::join!(callers, upkeep, gateway.console.close_idle());
@@ -119,7 +124,6 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/bookmarks/split", get(topics::split_bookmark))
         .route("/v1/bookmarks/join", get(topics::join_bookmarks))
         .route("/metrics", get(health::metrics))
-        .route("/metrics/groups", get(groups::metrics))
         .route("/healthz", get(health::alive))
         .route("/readyz", get(health::ready))
         .route("/openapi.json", get(description))

@@ -375,9 +375,14 @@ async fn a_member_reads_commits_once_and_is_replaced_when_its_caller_goes_quiet(
     let committed = success(post(&port, &first, &commit).body("A")).await;
     assert_eq!(success(post(&port, &first, &commit).body("A")).await, committed);
     assert_eq!(success(port.get("/v1/groups/billing")).await["lag_entries"], 1);
-    let scrape = async |port: &Port| port.get("/metrics/groups").send().await.unwrap().text().await.unwrap();
-    assert!(scrape(&port).await.contains(r#"sennit_group_lag_entries{region="east",group="billing"} 1"#));
-    assert!(scrape(&stranger).await.contains(r#"sennit_group_readable{region="east",group="billing"} 0"#));
+    let scrape = async |port: &Port| port.get("/metrics").send().await.unwrap().text().await.unwrap();
+    let (lag, unreadable) = (
+        r#"sennit_group_lag_entries{region="east",group="billing"} 1"#,
+        r#"sennit_group_readable{region="east",group="billing"} 0"#,
+    );
+    eventually(async || scrape(&port).await.contains(lag)).await;
+    eventually(async || scrape(&stranger).await.contains(unreadable)).await;
+    assert!(!scrape(&stranger).await.contains("sennit_group_lag_entries{"));
 
     let ((_, late), second) = (next(&first).await, success(join(&port, "")).await);
     let (data, commit) = patiently(next(&second)).await;
@@ -479,7 +484,8 @@ async fn metrics_count_appends_and_include_all_that_the_alerts_and_the_dashboard
     assert!(page.contains("sennit_lag_seconds{region=\"east\",from=\"east\",to=\"far\"}"), "{page}");
     success(port.request(Method::PUT, "/v1/topics/orders?shards=1")).await;
     success(port.request(Method::POST, "/v1/groups/billing/members?topic=orders")).await;
-    let page = page + &port.get("/metrics/groups").send().await.unwrap().text().await.unwrap();
+    eventually(async || scrape().await.contains("sennit_group_lag_seconds{")).await;
+    let page = scrape().await;
     let dashboard = include_str!("../../../../deploy/grafana.json");
     assert!(dashboard.parse::<Value>().unwrap()["panels"].is_array());
     let words = [include_str!("../../../../deploy/alerts.yml"), dashboard]
@@ -697,7 +703,7 @@ async fn without_tokens_another_sites_page_can_neither_append_nor_read() {
         for request in paths.map(|path| port.get(path)).into_iter().chain([append]) {
             assert_eq!(answer(request.header("Host", host)).await.1["error"], "cross_site", "{host}");
         }
-        for path in ["/healthz", "/readyz", "/metrics", "/metrics/groups"] {
+        for path in ["/healthz", "/readyz", "/metrics"] {
             assert_eq!(answer(port.get(path).header("Host", host)).await.0, 200, "{path}");
         }
     }

@@ -14,13 +14,15 @@ pub fn all() -> String {
     let status: serde_json::Value =
         serde_json::from_str(&terminal.run("sennit status --wait 60 --json 2>/dev/null")).unwrap();
     let address = status["nodes"][0]["http"].as_str().unwrap();
-    let section = |path| format!("## `{path}`\n\n{}", describe(&get(address, path)));
-    ["/metrics", "/metrics/groups"].map(section).concat()
+    // The labels are taken from samples, and a scrape does not wait long for those of the groups.
+    let has_groups = |page: &String| page.contains("sennit_group_lag_seconds{");
+    describe(&(0..100).map(|_| scrape(address)).find(has_groups).expect("no scrape had the group"))
 }
 
-fn get(address: &str, path: &str) -> String {
+fn scrape(address: &str) -> String {
+    std::thread::sleep(std::time::Duration::from_millis(100));
     let (mut socket, mut page) = (TcpStream::connect(address).unwrap(), String::new());
-    write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    write!(socket, "GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     socket.read_to_string(&mut page).unwrap();
     page
 }

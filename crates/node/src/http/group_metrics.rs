@@ -1,0 +1,73 @@
+//! The consumer groups' part of `/metrics`.
+//!
+//! Lag is counted by reading each group's backlog with the scraper's token. That can be slow, and fails while the
+//! region is not serving, which is when the other metrics matter most. So a count runs in a task of its own, and a
+//! scrape that cannot wait for it gets the previous one. See journal/145.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use sennit::{GroupError, GroupStatus};
+use tokio::time::timeout;
+
+use super::caller::Caller;
+use crate::host::Host;
+use crate::security::pass::Fingerprint;
+
+/// How long a scrape waits for a count that it began.
+const SCRAPE_WAIT: Duration = Duration::from_millis(500);
+
+/// For listing the groups, and again for describing them.
+const COUNT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A count that outlasted its scrape is followed by a pause of this many times its length.
+const PAUSE_FACTOR: u32 = 10;
+
+type Groups = Arc<[(String, Result<GroupStatus, GroupError>)]>;
+
+#[derive(Default)]
+pub struct GroupMetrics(Mutex<BTreeMap<Fingerprint, Count>>);
+
+struct Count {
+    groups: Groups,
+    /// When the next may begin. None while one is under way.
+    next_at: Option<Instant>,
+}
+
+impl GroupMetrics {
+    pub async fn get(&self, caller: &Caller) -> Groups {
+        let token = caller.pass.fingerprint;
+        if !caller.pass.grants.read.is_empty() && self.begin(token) {
+            timeout(SCRAPE_WAIT, tokio::spawn(count(caller.clone()))).await.ok();
+        }
+        self.0.lock().get(&token).map(|count| count.groups.clone()).unwrap_or_default()
+    }
+
+    pub fn forget_revoked(&self, host: &Host) {
+        self.0.lock().retain(|token, _| host.tokens.honours(token));
+    }
+
+    fn begin(&self, token: Fingerprint) -> bool {
+        let (mut counts, now) = (self.0.lock(), Instant::now());
+        let count = counts.entry(token).or_insert(Count { groups: Groups::default(), next_at: Some(now) });
+        count.next_at.take_if(|at| *at <= now).is_some()
+    }
+}
+
+async fn count(caller: Caller) {
+    let list = async {
+        let client = caller.client().await.ok()?;
+        Some((client.group_names().await.ok()?, client))
+    };
+    let listed = timeout(COUNT_TIMEOUT, list).await.ok().flatten();
+    let began = Instant::now();
+    let groups = match listed {
+        Some((names, client)) => client.describe_groups(names, COUNT_TIMEOUT).await,
+        None => Vec::new(),
+    };
+    let pause = if began.elapsed() > SCRAPE_WAIT { began.elapsed() * PAUSE_FACTOR } else { Duration::ZERO };
+    let count = Count { groups: groups.into(), next_at: Some(Instant::now() + pause) };
+    caller.gateway.group_metrics.0.lock().insert(caller.pass.fingerprint, count);
+}
