@@ -12,7 +12,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use sennit::json::EntryJson;
-use sennit::{GroupError, GroupOptions, GroupStatus, Member, Start, WithMetadata};
+use sennit::{GroupError, GroupOptions, GroupStatus, Member, Session, Start, WithMetadata};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -49,6 +49,8 @@ pub struct Members(parking_lot::Mutex<BTreeMap<Key, Arc<Mutex<Hosted>>>>);
 
 struct Hosted {
     member: Member,
+    /// The member's own. It has seen all that the member has read and committed.
+    session: Session,
     used_at: Instant,
     /// The number of the last read. Only that one can be committed.
     batch: u64,
@@ -63,6 +65,7 @@ pub struct Join {
     topic: String,
     start: Option<String>,
     max_idle_ms: Option<u64>,
+    context: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -78,6 +81,7 @@ pub struct Commit {
     shards: Option<String>,
     topic: Option<String>,
     key: Option<String>,
+    context: Option<String>,
 }
 
 pub async fn list(caller: Caller) -> Result<Json<Value>, Problem> {
@@ -111,12 +115,18 @@ pub async fn join(
     };
     let start = parameters.start.map_or(Ok(Start::Beginning), |start| start.parse())?;
     let _permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
-    let session = caller.session(None).await?;
+    let session = caller.session(parameters.context.as_deref()).await?;
     let topic = session.client().topic(&parameters.topic).await?;
     let member = session.join_group(&name, &topic, GroupOptions { start, ..GroupOptions::default() }).await?;
     let id = member.id().to_string();
-    let hosted =
-        Arc::new(Mutex::new(Hosted { member, used_at: Instant::now(), batch: 0, committed: None, _permit }));
+    let hosted = Arc::new(Mutex::new(Hosted {
+        member,
+        session,
+        used_at: Instant::now(),
+        batch: 0,
+        committed: None,
+        _permit,
+    }));
     let (key, gateway) = ((caller.pass.fingerprint, name, id.clone()), caller.gateway);
     gateway.members.0.lock().insert(key.clone(), hosted.clone());
     let hosted = Arc::downgrade(&hosted);
@@ -156,7 +166,9 @@ pub async fn read(
         client.learn_names(entry.shards()).await.ok();
     }
     let entries: Vec<_> = entries.iter().map(|entry| EntryJson::new(&client, entry)).collect();
-    let json = json!({ "batch": hosted.batch, "entries": entries }).to_string().into_bytes();
+    let context = hosted.session.context().to_string();
+    let json =
+        json!({ "batch": hosted.batch, "entries": entries, "context": context }).to_string().into_bytes();
     hosted.used_at = Instant::now();
     Ok(([(CONTENT_TYPE, "application/json")], read::page_body(json, memory)))
 }
@@ -169,13 +181,15 @@ pub async fn commit(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>, Problem> {
-    let Query(Commit { batch, shards, topic, key }) = parameters?;
+    let Query(Commit { batch, shards, topic, key, context }) = parameters?;
     let metadata = append::parse_metadata(key, &headers)?;
     let shards = match (shards, topic) {
         (None, None) => None,
         (shards, topic) => Some(caller.shards(shards, topic, &caller.pass.grants.append).await?),
     };
     let (data, _permit) = append::read_body(&caller, body).await?;
+    // Any wait for the context is over before the member is locked.
+    let seen = caller.session(context.as_deref()).await?.context();
     let mut hosted = find(&caller, name).await?;
     if batch != hosted.batch {
         return Err(Problem::new(
@@ -186,6 +200,7 @@ pub async fn commit(
     } else if let Some(answer) = &hosted.committed {
         return Ok(Json(answer.clone()));
     }
+    hosted.session.follow(&seen).await?;
     let outcome = match shards {
         Some(shards) => hosted
             .member
@@ -196,7 +211,9 @@ pub async fn commit(
         None => return Err(Problem::bad_request("a result needs shards or a topic")),
     };
     hosted.used_at = Instant::now();
-    Ok(Json(hosted.committed.insert(outcome?).clone()))
+    let mut answer = outcome?;
+    answer["context"] = hosted.session.context().to_string().into();
+    Ok(Json(hosted.committed.insert(answer).clone()))
 }
 
 pub async fn leave(caller: Caller, name: Name<(String, String)>) -> Result<Json<Value>, Problem> {

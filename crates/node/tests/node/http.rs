@@ -399,6 +399,38 @@ async fn a_member_reads_commits_once_and_is_replaced_when_its_caller_goes_quiet(
 }
 
 #[tokio::test]
+async fn contexts_carry_causality_into_and_out_of_a_member() {
+    let fixture = Fixture::plain(&[("east", 1), ("far", 1)]).started();
+    let (east, far) = (Port::ready(&fixture, "east-1").await, Port::ready(&fixture, "far-1").await);
+    let post = |port: &Port, path: &str| port.request(Method::POST, &format!("/v1/groups/billing/{path}"));
+    let seen = |answer: &Value| text(&answer["context"]).parse::<sennit::Context>().unwrap().seen;
+    let stamp = |answer: &Value| text(&answer["stamp"]).parse::<sennit::Stamp>().unwrap();
+    let next = async |port: &Port, member: &str| loop {
+        let page = success(post(port, &format!("members/{member}/read?limit=1"))).await;
+        if page["entries"][0].is_object() {
+            return page;
+        }
+    };
+    success(east.request(Method::PUT, "/v1/topics/orders?shards=1")).await;
+    let joined = success(post(&east, "members?topic=orders")).await;
+    let (member, order) = (text(&joined["member"]), success(east.append("topic=orders", "a")).await);
+    success(east.append("topic=orders", "b")).await;
+    let page = patiently(next(&east, member)).await;
+    assert!(seen(&page)[stamp(&order).origin()] >= stamp(&order));
+
+    let price = success(far.append("shards=3", "a price")).await;
+    let commit = format!("commit?shards=4&batch={}&context={}", page["batch"], text(&price["context"]));
+    let result = success(post(&east, &format!("members/{member}/{commit}")).body("A")).await;
+    for cause in [stamp(&price), stamp(&result)] {
+        assert!(seen(&result)[cause.origin()] >= cause);
+    }
+
+    let moved =
+        success(post(&far, &format!("members?topic=orders&context={}", text(&result["context"])))).await;
+    assert_eq!(patiently(next(&far, text(&moved["member"]))).await["entries"][0]["data"], "b");
+}
+
+#[tokio::test]
 async fn a_snapshot_is_streamed_both_ways_and_one_that_is_cut_short_is_not_saved() {
     let fixture = Fixture::plain(&[("east", 1)]).started();
     let port = Port::ready(&fixture, "east-1").await;
