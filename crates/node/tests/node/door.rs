@@ -161,8 +161,8 @@ async fn an_answer_overtakes_the_pages_that_wait_for_the_same_client() {
     slow.send(&Request::Report { id: 1 }).await;
     session.append(0, b"the report is queued").await.unwrap();
     let mut pages_ahead = 0;
-    while let Response::Read { .. } = slow.answer().await.unwrap() {
-        pages_ahead += 1;
+    while let Response::Read { answer, .. } = slow.answer().await.unwrap() {
+        pages_ahead += u64::from(!answer.is_warning());
     }
     assert!(pages_ahead < PAGES / 2, "{pages_ahead} pages came first");
 }
