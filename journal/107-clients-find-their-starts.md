@@ -20,6 +20,9 @@ A reader's place is one stamp for each origin. Each new start only has to work t
 - **Both searches begin at the end,** with every lane raised to it. Otherwise a quiet lane could later stamp an entry below the start.
 - **The last N never take "what is left".** Origins are trimmed unevenly, so that could leave out an entry in the middle without
   saying so. A step that meets a trim is halved, and the read fails if the entries are really gone.
+- **A step that finds 256 KiB more than is wanted is given up, and halved.** At first it was read to its end. Steps grow while shards are quiet, so the last 20 entries of
+  a shard that had once been busy fetched all 32 MB of it, where they now fetch 2.6. The console was blank after any large import. A step of one record is still
+  read whole, so a backlog that another region delivered at once can be too.
 
 ## Joined bookmarks
 

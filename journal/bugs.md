@@ -441,3 +441,7 @@ What was wrong, how it was found, and how it was fixed.
 - **A2 (slow): a healthy node that had been set aside stayed out for minutes on a busy machine,** since one slow probe began its probation again. A failed probe now costs twice
   what a passed one gains. Test: `a_cured_node_is_taken_back_though_an_fsync_is_slow_now_and_then`.
 - **A3 (failed to start): `sennit dev --port 0` chose ports that the system also gave to outgoing connections,** where that range began below 32,000.
+- **V1 (slow): a read of the last few entries of a shard that had gone quiet could fetch its whole history,** and so the console was blank after a large import. Found by
+  looking at it. Test: `a_read_of_the_last_few_does_not_fetch_a_long_history_that_has_gone_quiet`.
+- **V2 (slow): the console read all of the log, each second, if one shard was trimmed among the last entries.** Test: `the_console_reads_only_the_end_of_the_log_after_a_trim`.
+- **V3 (missing): a group's member over HTTP neither took nor gave a context,** so its caller's other appends could precede their causes. Test: `contexts_carry_causality_into_and_out_of_a_member`.

@@ -1,12 +1,14 @@
 //! Topics and read starts, at moments that seeds seldom reach.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
 use sennit::{Start, Until};
 use sennit_checker as history;
 use sennit_protocol::messages::HeadMessage;
-use sennit_sim::{Fate, Shape, World};
-use sennit_wire::{Lane, Origin};
+use sennit_sim::{Fate, Party, Shape, World};
+use sennit_wire::{Lane, Origin, ReadAnswer, Response};
 
 const EAST: Origin = Origin(0);
 
@@ -40,4 +42,44 @@ fn a_read_from_a_time_has_an_atomic_entry_that_was_logged_pages_after_later_ones
     world.run_until("the end of the read", |world| world.reading(reader).ending.is_some());
     assert_eq!(world.reading(reader).delivered, expected);
     world.finish();
+}
+
+#[test]
+fn a_read_of_the_last_few_does_not_fetch_a_long_history_that_has_gone_quiet() {
+    const ENTRIES: u32 = 8000;
+    const ENTRY_BYTES: usize = 4000;
+    let mut world = World::healthy(Shape::plain(1));
+    let process = world.new_process(EAST);
+    let (fetched, client) = (Rc::new(Cell::new(0)), Party::Client(process.id));
+    let counted = fetched.clone();
+    world.watch(move |it| match it.response() {
+        Some(Response::Read { answer: ReadAnswer::Page(page), .. }) if it.to == client => {
+            counted.set(counted.get() + page.bytes())
+        }
+        _ => {}
+    });
+    let session = process.client().session();
+    let (last, stamps) = world.block_on(&process, async move {
+        let topic = session.client().create_topic("busy", 64).await.unwrap();
+        let lane_of = |shard| session.client().cluster().layout().lane_of(shard);
+        let neighbour =
+            (0..64).map(|it| topic.id().shard(it)).find(|it| lane_of(*it) == lane_of(0u32.into())).unwrap();
+        let mut stamps = Vec::new();
+        for number in 0..ENTRIES {
+            stamps.push(session.append(0, [number as u8; ENTRY_BYTES].as_slice()).await.unwrap());
+        }
+        // Another shard of its lane goes on.
+        for _ in 0..2000 {
+            session.append(neighbour, "other").await.unwrap();
+        }
+        let mut reader = session.read([0], Start::Last(20), Until::End).await.unwrap();
+        let mut last = Vec::new();
+        while let Some(entry) = reader.next().await {
+            last.push(entry.unwrap().stamp);
+        }
+        (last, stamps)
+    });
+    assert_eq!(last, stamps[stamps.len() - 20..]);
+    assert!(fetched.get() < ENTRIES as usize * ENTRY_BYTES / 8, "{} bytes were fetched", fetched.get());
+    println!("{} bytes were fetched", fetched.get());
 }

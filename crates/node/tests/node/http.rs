@@ -431,6 +431,30 @@ async fn contexts_carry_causality_into_and_out_of_a_member() {
 }
 
 #[tokio::test]
+async fn the_console_reads_only_the_end_of_the_log_after_a_trim() {
+    let fixture = Fixture::plain(&[("east", 1)]).started();
+    let (port, session) = (Port::ready(&fixture, "east-1").await, fixture.client("east", "").await.session());
+    futures::future::try_join_all((0..500).map(|_| session.append(0, "old"))).await.unwrap();
+    session.append(1, "trimmed").await.unwrap();
+    let trim = format!(
+        "/v1/trim?shards=1&before={}",
+        text(&success(port.get("/v1/read?shards=1")).await["bookmark"])
+    );
+    success(port.request(Method::POST, &trim)).await;
+    session.append(0, "new").await.unwrap();
+    let mut timeline = Value::Null;
+    eventually(async || {
+        timeline = success(port.get("/console/timeline")).await;
+        timeline["unread"] == json!({})
+    })
+    .await;
+    assert_eq!(
+        Vec::from_iter(timeline["entries"].as_array().unwrap().iter().map(|it| text(&it["preview"]))),
+        ["new"]
+    );
+}
+
+#[tokio::test]
 async fn a_snapshot_is_streamed_both_ways_and_one_that_is_cut_short_is_not_saved() {
     let fixture = Fixture::plain(&[("east", 1)]).started();
     let port = Port::ready(&fixture, "east-1").await;

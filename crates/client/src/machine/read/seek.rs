@@ -24,6 +24,9 @@ const FIRST_STEP: Index = 4;
 /// Each step is at least twice the last, and up to this many times if the last had few of the entries.
 const MAX_GROWTH: u64 = 16;
 
+/// A stretch is given up for its later half once this much of it has been read, and is known to precede the start.
+const MAX_SURPLUS_BYTES: usize = 256 << 10;
+
 pub enum Search {
     Time(Box<TimeSearch>),
     Last(Box<LastSearch>),
@@ -269,7 +272,7 @@ pub struct LastSearch {
     /// Its index in the probe's lane. None until the lane has said where its tip is.
     index: Option<Index>,
     step: Index,
-    /// Some stretch reached into what is trimmed, so steps now only shorten.
+    /// Some stretch reached into what is trimmed, or far beyond the wanted entries, so steps now only shorten.
     has_overshot: bool,
     stretch: Option<Stretch>,
 }
@@ -277,10 +280,11 @@ pub struct LastSearch {
 struct Stretch {
     from: Summary,
     reader: Reader,
-    /// The last `wanted` of its entries.
-    stamps: std::collections::VecDeque<Stamp>,
-    /// The place before those.
+    /// The stamps and sizes of the last `wanted` of its entries.
+    stamps: std::collections::VecDeque<(Stamp, usize)>,
+    /// The place before those, and the size of what precedes it.
     start: PerOrigin<Stamp>,
+    surplus_bytes: usize,
 }
 
 impl LastSearch {
@@ -326,8 +330,14 @@ impl LastSearch {
             self.begin_stretch(desk, if is_first { Summary::default() } else { page.through })?;
         }
         let stretch = self.stretch.as_mut().expect("one has begun");
-        let Some(outcome) = stretch.read(desk, self.wanted, has_progressed) else { return Ok(None) };
-        let Stretch { from, stamps, start, mut reader } = self.stretch.take().expect("one has ended");
+        let outcome = stretch.read(desk, self.wanted, has_progressed);
+        if outcome.is_none() && self.step > 1 && stretch.surplus_bytes > MAX_SURPLUS_BYTES {
+            desk.cancel_all();
+            (self.stretch, self.step, self.has_overshot) = (None, self.step / 2, true);
+            self.ask_afresh(desk);
+        }
+        let Some(outcome) = outcome else { return Ok(None) };
+        let Stretch { from, stamps, start, mut reader, .. } = self.stretch.take().expect("one has ended");
         // A tombstone may stand for many entries, so the count is right only if all of them are before the start.
         let is_among_last = |it: &&mut Cursor| it.buffer.counted_tombstone > Some(start[it.stream.origin]);
         if let Some(cursor) = reader.merge.cursors().find(is_among_last).filter(|_| outcome.is_ok()) {
@@ -348,10 +358,14 @@ impl LastSearch {
             }
             Err(error) => return Err(error),
         }
-        // The reader's calls were cancelled, and the probe's with them.
+        self.ask_afresh(desk);
+        Ok(None)
+    }
+
+    /// The reader's calls were cancelled, and the probe's with them.
+    fn ask_afresh(&mut self, desk: &mut Desk) {
         self.probe = Probe::new(desk, self.probe.stream);
         self.ask(desk);
-        Ok(None)
     }
 
     fn ask(&self, desk: &mut Desk) {
@@ -367,7 +381,7 @@ impl LastSearch {
         (reader.merge.newest, reader.merge.end) = (self.counted, Some(self.counted.clock));
         reader.merge.cursors().for_each(|cursor| cursor.allow_pages_of(SCAN_BYTES as usize));
         reader.merge.cursors().for_each(|cursor| cursor.buffer.counted_tombstone = Some(Stamp::ZERO));
-        self.stretch = Some(Stretch { from, reader, stamps: Default::default(), start });
+        self.stretch = Some(Stretch { from, reader, stamps: Default::default(), start, surplus_bytes: 0 });
         Ok(())
     }
 }
@@ -383,10 +397,11 @@ impl Stretch {
         loop {
             self.reader.merge();
             for entry in self.reader.ready.drain(..) {
-                self.stamps.push_back(entry.stamp);
+                self.stamps.push_back((entry.stamp, entry.bytes() + size_of::<Stamp>()));
                 if self.stamps.len() as u64 > wanted {
-                    let passed = self.stamps.pop_front().expect("there is one too many");
+                    let (passed, bytes) = self.stamps.pop_front().expect("there is one too many");
                     self.start[passed.origin()] = passed;
+                    self.surplus_bytes += bytes;
                 }
             }
             // The reader has a timeout of its own.

@@ -142,11 +142,14 @@ async fn read_tail(client: &Client, shards: &[ShardSet]) -> Result<Tail, ReadErr
         reached.merge(&bookmark.delivered);
         Ok(Tail { entries, reached })
     };
-    let mut tail = match read(Start::Last(TAIL_ENTRIES)).await {
-        // Retention has left fewer than that.
-        Err(ReadError::Trimmed { .. }) => read(Start::Oldest).await,
-        tail => tail,
-    }?;
+    // One shard may be trimmed among the last entries. What is left of the others could be any amount.
+    let mut count = TAIL_ENTRIES;
+    let mut tail = loop {
+        match read(Start::Last(count)).await {
+            Err(ReadError::Trimmed { .. }) if count > 0 => count /= 2,
+            tail => break tail?,
+        }
+    };
     let order: Vec<_> = tail.entries.iter().map(|entry| entry.id).collect();
     for (entry, causes) in tail.entries.iter_mut().zip(causes(client.origin(), &order)) {
         entry.causes = causes.iter().map(Stamp::to_string).collect();
