@@ -94,3 +94,4 @@ Sennit differs from it, the entry says so.
 | 111 | [A lane commits its objects, which form a Fenwick tree](111-a-lane-commits-its-objects.md) |
 | 112 | [A restore cuts every stream at an epoch, and copies it](112-a-restore-cuts-at-epochs.md) |
 | 145 | [Groups' lag is in every scrape, and no scrape waits long for it](145-group-lag-is-in-every-scrape.md) |
+| 113 | [A backup dates its trims, so that a restore can leave out the later ones](113-a-backup-dates-its-trims.md) |

@@ -445,3 +445,6 @@ What was wrong, how it was found, and how it was fixed.
   looking at it. Test: `a_read_of_the_last_few_does_not_fetch_a_long_history_that_has_gone_quiet`.
 - **V2 (slow): the console read all of the log, each second, if one shard was trimmed among the last entries.** Test: `the_console_reads_only_the_end_of_the_log_after_a_trim`.
 - **V3 (missing): a group's member over HTTP neither took nor gave a context,** so its caller's other appends could precede their causes. Test: `contexts_carry_causality_into_and_out_of_a_member`.
+- **B1 (data loss, never released): a restore applied a trim and left out the snapshot behind it.** Trims are now [dated](113-a-backup-dates-its-trims.md). The tests are in
+  `testing/sim/tests/buckets.rs`, and the mutants are 200 and 201.
+- **B2 (data loss, never released): a folder that only a lane's head had passed for a bucket,** and the other replicas evicted their copies (mutant 202).

@@ -86,6 +86,11 @@ impl Restore {
                 if *newest_entry_ms > 0 { format!(", the newest at {newest}") } else { String::new() };
             println!("  {region}: {entries} entries, through epoch {epoch}{newest}");
         }
+        for shard in &restored.overtaken {
+            println!(
+                "  shard {shard} lacks entries that were trimmed after that point, before they were uploaded"
+            );
+        }
         print_next_steps(dir, &restored.cluster);
         eprintln!("  sennit status --wait 60    # its regions are founded already");
         Ok(())

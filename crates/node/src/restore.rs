@@ -1,6 +1,6 @@
 //! Makes the files of a new cluster from a backup. [`sennit_protocol::restore`] says what is restored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
@@ -10,7 +10,7 @@ use std::{io, thread};
 use parking_lot::Mutex;
 use sennit_protocol::restore::{Backup, Restore, RestoredStream};
 use sennit_storage::{Bucket, FileDisk, Identity, read_manifest};
-use sennit_wire::{Cluster, Epoch, Layout, Origin, Region, Stream};
+use sennit_wire::{Cluster, Epoch, Layout, Origin, Region, Shard, Stream};
 
 use crate::provision::{self, DATA_FOLDER, Site};
 use crate::security::random;
@@ -42,6 +42,8 @@ pub struct Restored {
     pub source: String,
     /// One for each region.
     pub point: Vec<RegionPoint>,
+    /// The shards that lack entries from before that point, because a later trim took them before they were uploaded.
+    pub overtaken: BTreeSet<Shard>,
 }
 
 /// How much of what one region appended has been restored.
@@ -92,7 +94,8 @@ pub fn restore(options: &RestoreOptions, progress: impl FnMut(u64, u64)) -> Resu
         }
     };
     let point = cluster.origins().zip(&cluster.regions).map(point).collect();
-    Ok(Restored { source: region_of(plan.backup()).into(), point, cluster })
+    let overtaken = streams.values().flat_map(|it| it.overtaken.keys().copied()).collect();
+    Ok(Restored { source: region_of(plan.backup()).into(), point, overtaken, cluster })
 }
 
 fn open(location: &str) -> Result<Arc<dyn Bucket>, NodeError> {

@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, HeldRange, Ticket, Trim, TrimLimit};
 use sennit_wire::{
-    Cutoffs, Damage, Epoch, Generation, Index, Lane, Links, NodeId, Origin, Stamp, Stream, Summary, Time,
-    Wire,
+    Cutoffs, Damage, Epoch, Generation, Index, Lane, Links, NodeId, Origin, Shard, Stamp, Stream, Summary,
+    Time, Wire,
 };
 
 use self::cutoffs::{TopicHorizons, age_ms, drop_unused_ages, raise_shards, topic_ages};
@@ -55,6 +55,9 @@ pub(crate) struct RetentionState {
     /// In the epoch lane: the same as `ages`, for each age in milliseconds that some topic is kept for.
     topic_ages: BTreeMap<u64, Ages>,
 }
+
+/// How far applications have trimmed a lane's shards, in each origin's stream.
+pub(crate) type ExplicitCutoffs = BTreeMap<Origin, BTreeMap<Shard, Stamp>>;
 
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum RetentionChange {
@@ -185,9 +188,22 @@ impl RetentionState {
         }
     }
 
-    /// What still holds in another region, or in a restored one.
-    pub fn without_ages(&self) -> Self {
-        Self { ages: Ages::default(), topic_ages: BTreeMap::new(), ..self.clone() }
+    /// What holds in a restored region, whatever point it is restored to.
+    pub fn for_manifest(&self) -> Self {
+        let mut state = Self { ages: Ages::default(), topic_ages: BTreeMap::new(), ..self.clone() };
+        state.cutoffs.values_mut().for_each(|cutoffs| cutoffs.shards.clear());
+        state
+    }
+
+    pub fn explicit_cutoffs(&self) -> ExplicitCutoffs {
+        let trimmed = self.cutoffs.iter().filter(|(_, cutoffs)| !cutoffs.shards.is_empty());
+        trimmed.map(|(origin, cutoffs)| (*origin, cutoffs.shards.clone())).collect()
+    }
+
+    pub fn raise_explicit_cutoffs(&mut self, cutoffs: ExplicitCutoffs) {
+        for (origin, shards) in cutoffs {
+            self.apply(RetentionChange::Cutoffs(origin, Cutoffs { shards, ..Cutoffs::default() }));
+        }
     }
 
     /// For each origin, the last record dropped.

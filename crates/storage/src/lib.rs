@@ -42,7 +42,7 @@ mod writer;
 
 pub use archive::{
     Archive, ArchiveReader, Bucket, BucketDone, BucketJob, MAX_OBJECT_BYTES, MemoryBucket, Object,
-    RegionFolder, Upload, read_manifest, upload, write_manifest,
+    Publication, RegionFolder, Upload, read_cutoffs, read_manifest, upload,
 };
 pub use disk::{Capacity, Disk, FileDisk, MemoryDisk};
 pub use error::{Failure, OpenError};

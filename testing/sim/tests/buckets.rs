@@ -7,7 +7,7 @@ use sennit::{Start, Until};
 use sennit_protocol::messages::{ArchiveMessage, Message};
 use sennit_sim::{AppendId, BucketFault, Shape, World};
 use sennit_storage::Bucket;
-use sennit_wire::{Lane, Order, Origin, Stream};
+use sennit_wire::{Bookmark, Lane, Order, Origin, Stream};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -198,4 +198,107 @@ fn a_restore_leaves_out_an_effect_whose_cause_was_not_uploaded() {
     world.restore_cluster(&world.bucket().clone(), EAST).unwrap();
     await_uploads(&mut world);
     assert_eq!([EAST, CENTRAL].map(|region| world.replay(region, &[0, 1])), [early.clone(), early]);
+}
+
+fn read_what_is_left(world: &mut World, shard: u32) -> (Vec<AppendId>, Bookmark) {
+    let session = world.new_session(EAST);
+    let reader = world.read(session, &[shard], Start::Oldest, Until::End);
+    world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
+    let reading = world.reading(reader);
+    assert_eq!(reading.ending, Some(Ok(())));
+    (reading.delivered.clone(), reading.bookmark.clone().unwrap())
+}
+
+fn append_to(world: &mut World, shard: u32) -> AppendId {
+    let session = world.new_session(EAST);
+    let append = world.append_sized(session, &[shard], 20_000);
+    world.await_append(append).unwrap();
+    append
+}
+
+fn trim_to_the_end(world: &mut World, shard: u32) {
+    let (session, (_, end)) = (world.new_session(EAST), read_what_is_left(world, shard));
+    world.trim(session, vec![shard.into()], end);
+    world.outwait(|world| world.unfinished_operation());
+}
+
+/// Shard 1 is a state machine's log, and shard 0, on another lane, has its snapshots.
+#[test]
+fn a_restore_leaves_out_a_trim_whose_snapshot_was_not_uploaded() {
+    let mut world = World::healthy(with_bucket(Shape { trims_shards: true, ..Shape::plain(1) }));
+    append_to(&mut world, 1);
+    let first_snapshot = append_to(&mut world, 0);
+    await_uploads(&mut world);
+    trim_to_the_end(&mut world, 1);
+    await_uploads(&mut world);
+    let idle_backup = world.bucket().clone();
+    let since_then = append_to(&mut world, 1);
+    await_uploads(&mut world);
+
+    world.drop_messages(|it| {
+        matches!(it.peer(), Some(Message::Archive(ArchiveMessage::Progress { stream: STREAM, .. })))
+    });
+    append_to(&mut world, 0);
+    trim_to_the_end(&mut world, 1);
+    world.run_for(Duration::from_secs(2));
+    world.clear_filter();
+
+    for (backup, log) in [(world.bucket().clone(), vec![since_then]), (idle_backup, vec![])] {
+        world.restore_cluster(&backup, EAST).unwrap();
+        await_uploads(&mut world);
+        assert_eq!([0, 1].map(|shard| read_what_is_left(&mut world, shard).0), [vec![first_snapshot], log]);
+    }
+}
+
+#[test]
+fn a_trim_that_overtook_the_uploads_leaves_a_shard_that_can_be_read() {
+    let mut shape = with_bucket(Shape { trims_shards: true, ..Shape::plain(1) });
+    (shape.storage.compact_after, shape.storage.cache_bytes) = (Some(Duration::from_millis(200)), 0);
+    let mut world = World::healthy(shape);
+    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    append_to(&mut world, 1);
+    trim_to_the_end(&mut world, 1);
+    world.run_for(Duration::from_secs(5));
+    world.set_bucket_fault(EAST, BucketFault::default());
+    let kept = append_to(&mut world, 1);
+    await_uploads(&mut world);
+
+    // Without these, the trim seems to lie beyond the cut, as it would if another lane's uploads had ended sooner.
+    let backup = world.bucket().clone();
+    backup.objects().retain(|path, _| !path.contains("/cutoffs/"));
+    world.restore_cluster(&backup, EAST).unwrap();
+    await_uploads(&mut world);
+    assert_eq!(read_what_is_left(&mut world, 1).0, [kept]);
+}
+
+#[test]
+fn a_folder_that_only_one_node_has_is_no_bucket() {
+    let mut world = World::new(with_bucket(Shape::plain(1)), 1);
+    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    world.await_health();
+    let head = world.replicas(EAST, Lane(0))[0];
+    world.hide_bucket_from(world.nodes_of(EAST).into_iter().filter(|node| *node != head).collect());
+    world.set_bucket_fault(EAST, BucketFault::default());
+    append(&mut world, EAST, 200);
+    assert!(world.status().warnings.iter().any(|it| it.contains("bucket has failed")));
+    assert_eq!(holders(&world, 1), 3);
+}
+
+#[test]
+fn status_says_when_the_bucket_has_lost_old_objects() {
+    let mut world = World::healthy(with_bucket(Shape::plain(1)));
+    append(&mut world, EAST, 20);
+    await_uploads(&mut world);
+    assert!(world.status().warnings.is_empty());
+    let oldest = world.bucket().objects().keys().find(|path| path.contains("/0/0/")).unwrap().clone();
+    world.bucket().delete(&oldest).unwrap();
+    world.run_for(Duration::from_secs(60));
+    for _ in 0..5 {
+        world.run_for(Duration::from_secs(3));
+        let status = world.status();
+        assert!(
+            status.warnings.iter().any(|it| it.contains("history that was uploaded is missing")),
+            "{status}"
+        );
+    }
 }

@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sennit_storage::{Archive, BucketOutcome, MAX_OBJECT_BYTES, Ticket, Upload};
+use sennit_storage::{Archive, BucketOutcome, MAX_OBJECT_BYTES, Publication, Ticket, Upload};
 use sennit_wire::{Epoch, Generation, Index, Lane, NodeId, Origin, Stream, Summary, Time, Wire};
 
-use super::{ArchiveMessage, Manifest, RETRY_INTERVAL, SILENCE_TIMEOUT, UploadProgress, UploadRequest, send};
+use super::{
+    ArchiveMessage, ExplicitCutoffs, Manifest, RETRY_INTERVAL, SILENCE_TIMEOUT, UploadProgress,
+    UploadRequest, send,
+};
 use crate::head::Pen;
 use crate::history::RangeMap;
 use crate::host::Host;
@@ -23,11 +26,15 @@ const WAITING_FRACTION: u64 = 8;
 /// An object that the head cannot read is uploaded again after this long. Each attempt leaves an object behind.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// How often a head looks for each stream's oldest object: usually, and while the bucket has errors to report.
+const PROBE_INTERVALS: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(5)];
+
 pub(super) struct Archivist {
     lane: Lane,
     pub generation: Generation,
     streams: BTreeMap<Origin, StreamUploads>,
     publisher: Publisher,
+    probed_at: Option<Time>,
 }
 
 struct StreamUploads {
@@ -71,6 +78,7 @@ struct Publisher {
 #[derive(Default)]
 struct Published {
     manifest: Bytes,
+    cutoffs: ExplicitCutoffs,
     /// Each stream's trim, and how much of what that covers had been uploaded.
     trimmed: BTreeMap<Origin, (Index, Index)>,
 }
@@ -97,6 +105,7 @@ impl Archivist {
             generation: host.tip(lane).position.generation,
             streams: host.cluster.origins().map(uploads).collect(),
             publisher: Publisher { waiting_since: [Some(host.now), None], ..Publisher::default() },
+            probed_at: None,
         }
     }
 
@@ -117,6 +126,11 @@ impl Archivist {
             if host.store.options().retain_bytes.is_some() {
                 host.store.measure_archive(uploads.stream);
             }
+        }
+        let interval = PROBE_INTERVALS[usize::from(host.store.has_recent_bucket_error())];
+        if self.probed_at.is_none_or(|last| host.now - last >= interval) {
+            self.probed_at = Some(host.now);
+            self.streams.values().for_each(|uploads| host.store.probe_archive(uploads.stream));
         }
         if pen.state.archives.values().map(Archive::newest).eq(log
             .state
@@ -227,8 +241,16 @@ impl StreamUploads {
     fn begin(&mut self, host: &mut Host, pen: &Pen, covered: &Summary) {
         let (stream, first) = (self.stream, covered.position.index + 1);
         let mut nodes = RangeMap::holders(host, stream, first);
-        nodes.extend(std::mem::take(&mut self.has_failed).then_some(host.me.node));
-        let node = host.random.choice(nodes).unwrap_or(host.me.node);
+        // O1: two nodes must see a lane's first object, or a folder that only the head has would pass for a bucket.
+        let is_alone = host.map.placement(stream.lane).is_some_and(|it| it.nodes().count() == 1);
+        let may_upload_here = is_alone || !pen.state.archives.is_empty();
+        if (std::mem::take(&mut self.has_failed) || nodes.is_empty()) && may_upload_here {
+            nodes.push(host.me.node);
+        }
+        let Some(node) = host.random.choice(nodes) else {
+            self.retry_at = host.now + RETRY_INTERVAL;
+            return;
+        };
         // A trim can go as far as the record that closes an epoch, so an object that ends there can be deleted.
         let through =
             Some(uploadable_epoch(host, stream)).filter(|it| *it > covered.closed).unwrap_or(Epoch(u64::MAX));
@@ -286,9 +308,20 @@ impl Publisher {
         let trimmed: BTreeMap<_, _> = host.cluster.origins().map(trim).filter(|(_, it)| it.0 > 0).collect();
         let news = trimmed.iter().filter(|(origin, it)| self.published.trimmed.get(origin) != Some(it));
         let news = news.map(|(&origin, (index, _))| (Stream { lane, origin }, *index)).collect();
-        let name = (host.tip(lane).position, host.random.u64(..));
-        let ticket = host.store.publish((host.birth(), lane), name, manifest.clone(), news);
-        self.running = Some((ticket, Published { manifest, trimmed }));
+        let (tip, cutoffs) = (*host.tip(lane), log.state.retention.explicit_cutoffs());
+        let publication = Publication {
+            lane,
+            as_of: tip.position,
+            id: host.random.u64(..),
+            manifest: manifest.clone(),
+            // O5: a trim raises `newest_entry` as an append would.
+            cutoffs: (cutoffs != self.published.cutoffs)
+                .then(|| (tip.newest_entry, cutoffs.to_versioned_bytes(host.version()))),
+            expired: host.store.trim(host.local(lane)).through.closed,
+            trimmed: news,
+        };
+        let ticket = host.store.publish(host.birth(), publication);
+        self.running = Some((ticket, Published { manifest, cutoffs, trimmed }));
         self.waiting_since = [None, self.waiting_since[0]];
     }
 

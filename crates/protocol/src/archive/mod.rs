@@ -8,7 +8,7 @@
 //! ```
 //!
 //! Like a trim, the archive is part of a lane's replicated state. No append waits for any of this.
-//! The reasons, and the invariants O1 to O4, are in journal/111.
+//! The reasons, and the invariants O1 to O5, are in journal/111 and 113.
 
 mod archivist;
 pub mod restore;
@@ -28,7 +28,7 @@ use crate::history::admitted_clock;
 use crate::host::Host;
 use crate::lane::{Replica, State};
 use crate::message::Message;
-use crate::retention::RetentionState;
+use crate::retention::{ExplicitCutoffs, RetentionState};
 use crate::shipping::Neighbours;
 
 /// A head repeats its request this often while an upload is under way, and waits this long after a failure.
@@ -92,7 +92,7 @@ impl Manifest {
             births: host.map.births,
             retired: host.map.retired.clone(),
             archives: state.archives.0.clone(),
-            retention: state.retention.without_ages(),
+            retention: state.retention.for_manifest(),
             catalogue: state.catalogue.0.clone(),
         }
     }

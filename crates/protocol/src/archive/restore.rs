@@ -19,14 +19,14 @@ use std::io;
 use bytes::Bytes;
 use sennit_storage::{
     Archive, ArchiveReader, Bucket, Disk, Identity, MAX_OBJECT_BYTES, Options, RegionFolder, Scratch, Store,
-    read_manifest, upload,
+    read_cutoffs, read_manifest, upload,
 };
 use sennit_wire::{
     Added, ClusterId, Epoch, Generation, Header, Lane, Layout, Links, Origin, Position, Record, RunEntry,
-    RunsBuilder, Shard, Stamp, Stream, Summary, Trailing, Wire,
+    RunsBuilder, Shard, Stamp, Stream, Summary, Tombstone, Trailing, Wire,
 };
 
-use super::Manifest;
+use super::{ExplicitCutoffs, Manifest};
 use crate::control::{Births, HardState, Incarnation};
 use crate::epoch::{Admission, Sources};
 use crate::lane::{KeyTable, Lineage, State, TagLog};
@@ -59,6 +59,8 @@ pub struct RestoredStream {
     newest: BTreeMap<Shard, Stamp>,
     /// The time of its newest entry that is not trimmed, or zero.
     pub newest_entry_ms: u64,
+    /// The shards that a trim from beyond the cut took entries from before they were uploaded, each with its cutoff.
+    pub overtaken: BTreeMap<Shard, Stamp>,
 }
 
 impl Backup {
@@ -187,7 +189,16 @@ impl Backup {
     }
 
     /// `seed` must be random.
-    pub fn plan(self, bucket: &dyn Bucket, seed: u64, wall_ms: u64) -> io::Result<Restore> {
+    pub fn plan(mut self, bucket: &dyn Bucket, seed: u64, wall_ms: u64) -> io::Result<Restore> {
+        let cut = self.cut(bucket)?;
+        // O5: a trim from beyond the cut is left out. It may rest on a snapshot that is not restored.
+        let through = cut[self.folder.region];
+        for (lane, manifest) in (0..).map(Lane).zip(&mut self.manifests) {
+            if let Some(bytes) = read_cutoffs(bucket, self.folder, lane, through)? {
+                let cutoffs = ExplicitCutoffs::from_versioned_bytes(bytes).map_err(io::Error::other)?;
+                manifest.retention.raise_explicit_cutoffs(cutoffs);
+            }
+        }
         let (mut random, mut births) = (fastrand::Rng::with_seed(seed), Births::default());
         self.manifests.iter().for_each(|manifest| births.fill_from(&manifest.births));
         for origin in self.origins().filter(|origin| !births.is_known(*origin)).collect::<Vec<_>>() {
@@ -202,15 +213,7 @@ impl Backup {
             cutoffs.flat_map(|it| it.topics.values().chain(it.shards.values()).chain([&it.default]));
         let highest = ends().map(|end| end.clock).chain(cutoffs.copied()).max().unwrap_or_default();
         let epoch = Epoch(highest.epoch().0 + 2);
-        Ok(Restore {
-            cut: self.cut(bucket)?,
-            backup: self,
-            births,
-            generation,
-            epoch,
-            seed: random.u64(..),
-            wall_ms,
-        })
+        Ok(Restore { cut, backup: self, births, generation, epoch, seed: random.u64(..), wall_ms })
     }
 }
 
@@ -255,7 +258,14 @@ impl Restore {
             waiting_bytes: 0,
         };
         let (cut, mut is_cut, mut next) = (self.cut[stream.origin], false, first);
+        let (cutoffs, mut overtaken) =
+            (self.backup.manifest(stream.lane).retention.cutoffs.get(&stream.origin), BTreeMap::new());
         self.backup.scan(source, stream, |record| {
+            for (_, Tombstone { shard, newest, .. }) in record.tombstones() {
+                if cutoffs.is_none_or(|cutoffs| cutoffs.of(shard) < newest) {
+                    overtaken.entry(shard).and_modify(|it| *it = newest.max(*it)).or_insert(newest);
+                }
+            }
             is_cut |= record.summary().newest_entry > cut
                 || admissions_in(&record).any(|it| it.epoch.0 > cut.0 + 1);
             if is_cut && copier.last.closed >= cut {
@@ -271,7 +281,7 @@ impl Restore {
             Ok(true)
         })?;
         progress(self.backup.end(stream).position.index + 1 - next);
-        copier.finish(stream)
+        copier.finish(stream, overtaken)
     }
 
     /// How many records [`Self::copy`] will report, for all streams together.
@@ -348,11 +358,17 @@ impl Restore {
         {
             newest.entry(shard).or_insert(stamp);
         }
+        let mut retention = manifest.retention.clone();
+        let overtaken =
+            streams.iter().filter(|(stream, it)| stream.lane == local.lane && !it.overtaken.is_empty());
+        retention.raise_explicit_cutoffs(
+            overtaken.map(|(stream, it)| (stream.origin, it.overtaken.clone())).collect(),
+        );
         let mut state = State {
             lineage: restored.lineage.clone(),
             birth: Added(self.births.0[local.origin]),
             keys: Added(KeyTable::having_forgotten(Stamp::end_of(self.cut[local.origin]))),
-            retention: Added(manifest.retention.clone()),
+            retention: Added(retention),
             tags: Added(TagLog::having_forgotten(newest)),
             catalogue: Added(manifest.catalogue.as_logged_by_all(self.backup.regions().len() as u8)),
             archives: Added(in_lane.map(|(stream, it)| (stream.origin, it.archive.clone())).collect()),
@@ -457,12 +473,12 @@ impl Copier<'_> {
         Ok(())
     }
 
-    fn finish(mut self, stream: Stream) -> io::Result<RestoredStream> {
+    fn finish(mut self, stream: Stream, overtaken: BTreeMap<Shard, Stamp>) -> io::Result<RestoredStream> {
         self.flush()?;
         let last = self.restore.last_record(stream, &self.last);
         self.follow(&last);
         let Self { archive, lineage, newest, newest_entry_ms, .. } = self;
-        Ok(RestoredStream { last, archive, lineage, newest, newest_entry_ms })
+        Ok(RestoredStream { last, archive, lineage, newest, newest_entry_ms, overtaken })
     }
 }
 

@@ -195,6 +195,11 @@ impl Pen {
         self.count_entries(stamp, 0);
     }
 
+    /// Has the present epoch closed and uploaded, as an entry would.
+    pub fn count_as_entry(&mut self) {
+        self.count_entries(self.clock.newest(), 0);
+    }
+
     /// An entry has been stamped. Its links are this record's, even if only a later one will hold it.
     pub fn pin_links(&mut self) {
         self.has_entries = true;

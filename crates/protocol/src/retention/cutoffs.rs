@@ -105,6 +105,10 @@ pub(crate) fn trim_shards(host: &Host, pen: &mut Pen, wanted: &[SharedCutoff]) -
         return Err(Refusal::BeyondEnd);
     }
     reached!("a lane committed an explicit trim");
+    // O5: the client has brought this lane up to the region's end, so all that came before the trim is in this epoch at most.
+    if host.store.options().has_bucket {
+        pen.count_as_entry();
+    }
     for origin in host.cluster.origins() {
         let shards = wanted.iter().flat_map(|it| it.shards.iter().map(|shard| (*shard, it.place[origin])));
         let shards = shards.filter(|(shard, _)| host.layout.of(origin).lane_of(*shard) == lane);

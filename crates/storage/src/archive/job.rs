@@ -5,10 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fmt, io};
 
 use bytes::Bytes;
-use sennit_wire::{Index, Lane, Position, Record, Stream};
+use sennit_wire::{Index, Record};
 
-use super::writer::delete_trimmed;
-use super::{Archive, ArchiveReader, Bucket, Object, RegionFolder, Upload, upload, write_manifest};
+use super::{Archive, ArchiveReader, Bucket, Object, Publication, RegionFolder, Upload, upload};
 use crate::{Answer, Query, Ticket, Trim, TrimLimit};
 
 #[must_use = "the store waits for every job that it hands out"]
@@ -21,7 +20,8 @@ pub(crate) enum Task {
     Sample(ArchiveReader, Index),
     Upload { folder: RegionFolder, archive: Archive, id: u64, first: Index, records: Vec<Record> },
     Check(ArchiveReader, Object),
-    Publish { lane: (RegionFolder, Lane), name: (Position, u64), body: Bytes, trimmed: Vec<(Stream, Index)> },
+    Probe(ArchiveReader, Index),
+    Publish(RegionFolder, Publication),
 }
 
 pub(crate) enum Product {
@@ -69,13 +69,9 @@ impl Task {
                 Product::Upload(upload(bucket, (folder, &archive), id, first, &records)?)
             }
             Self::Check(reader, object) => reader.check(bucket, &object).map(|()| Product::Nothing)?,
-            // O3: the manifest goes first, so that it never names an object that is gone.
-            Self::Publish { lane, name, body, trimmed } => {
-                write_manifest(bucket, lane, name, body)?;
-                trimmed
-                    .iter()
-                    .try_for_each(|(stream, index)| delete_trimmed(bucket, lane.0, *stream, *index))?;
-                Product::Nothing
+            Self::Probe(reader, trimmed) => reader.probe(bucket, trimmed).map(|()| Product::Nothing)?,
+            Self::Publish(folder, publication) => {
+                publication.write(bucket, folder).map(|()| Product::Nothing)?
             }
         })
     }
@@ -120,7 +116,8 @@ impl fmt::Debug for BucketJob {
             Task::Sample(..) => "sample",
             Task::Upload { .. } => "upload",
             Task::Check(..) => "check",
-            Task::Publish { .. } => "publish",
+            Task::Probe(..) => "probe",
+            Task::Publish(..) => "publish",
         };
         write!(f, "BucketJob({kind})")
     }

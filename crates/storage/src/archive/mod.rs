@@ -3,6 +3,7 @@
 //! ```text
 //! REGION-BIRTH/LANE/ORIGIN/LAST_INDEX-ID           an object:  block…  directory
 //! REGION-BIRTH/LANE/manifests/GENERATION-INDEX     what a restore starts from
+//! REGION-BIRTH/LANE/cutoffs/EPOCH-INDEX            the lane's explicit trims, as of that epoch
 //! ```
 //!
 //! A stream gains thousands of objects a day, so nobody keeps a list of them. They form a Fenwick tree: object `n`
@@ -18,15 +19,13 @@ mod writer;
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{
-    Hold, Index, Lane, Origin, Position, Schema, Selection, Shard, Stamp, Stream, Summary, Wire,
-};
+use sennit_wire::{Hold, Index, Lane, Origin, Schema, Selection, Shard, Stamp, Stream, Summary, Wire};
 
 pub use self::bucket::{Bucket, MemoryBucket};
 pub(crate) use self::cache::ObjectCache;
 pub use self::job::{BucketDone, BucketJob};
 pub use self::reader::ArchiveReader;
-pub use self::writer::{MAX_OBJECT_BYTES, read_manifest, upload, write_manifest};
+pub use self::writer::{MAX_OBJECT_BYTES, Publication, read_cutoffs, read_manifest, upload};
 use crate::format::pack::Chunk;
 
 /// Which objects hold a stream. It is part of its lane's replicated state.
@@ -181,13 +180,13 @@ impl RegionFolder {
         format!("{}/{}/manifests", self.name(), lane.0)
     }
 
+    fn of_cutoffs(self, lane: Lane) -> String {
+        format!("{}/{}/cutoffs", self.name(), lane.0)
+    }
+
     fn path_of(self, stream: Stream, object: &Object) -> String {
         format!("{}/{}-{:016x}", self.of_stream(stream), sortable(object.last()), object.id)
     }
-}
-
-fn manifest_name(Position { generation, index }: Position) -> String {
-    format!("{}-{}", sortable(generation.0), sortable(index))
 }
 
 /// A bucket lists names in the order of their bytes.

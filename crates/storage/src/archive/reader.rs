@@ -150,6 +150,18 @@ impl ArchiveReader {
         self.load::<Directory>(bucket, object, &object.directory).map(drop)
     }
 
+    /// Whether the oldest object after a trim is still there.
+    pub(super) fn probe(&self, bucket: &dyn Bucket, trimmed: Index) -> io::Result<()> {
+        let found = self.find(bucket, &Seek { from: trimmed + 1, ..Seek::default() });
+        let checked = found.and_then(|found| found.map_or(Ok(()), |(object, _)| self.check(bucket, &object)));
+        checked.map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => {
+                io::Error::other(format!("history that was uploaded is missing: {error}"))
+            }
+            _ => error,
+        })
+    }
+
     /// The furthest trim within the limit. It takes whole objects, by their directories, and goes into one
     /// only if all of that one's entries are due to go.
     pub(super) fn survey(&self, bucket: &dyn Bucket, mut trim: Trim, limit: TrimLimit) -> io::Result<Trim> {

@@ -3,11 +3,9 @@
 use std::io;
 
 use bytes::Bytes;
-use sennit_wire::{Index, Lane, Position, Record, Stream, Wire, bundle, checksum};
+use sennit_wire::{Epoch, Index, Lane, Position, Record, Stream, Wire, bundle, checksum};
 
-use super::{
-    Archive, Bucket, Directory, NewestEntries, Object, RegionFolder, Upload, manifest_name, sortable,
-};
+use super::{Archive, Bucket, Directory, NewestEntries, Object, RegionFolder, Upload, sortable};
 use crate::format::pack::Output;
 
 /// An object ends with the record that takes it to this size. Its uploader holds it in memory three times over.
@@ -84,41 +82,88 @@ pub(super) fn damaged(path: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("the bucket returned damaged bytes for {path}"))
 }
 
-/// Stores what a lane's state said as of a record, and then deletes the lane's earlier manifests. Each has a name of
-/// its own, so that a deposed head's cannot replace a newer one.
-pub fn write_manifest(
-    bucket: &dyn Bucket,
-    (folder, lane): (RegionFolder, Lane),
-    (as_of, id): (Position, u64),
-    body: Bytes,
-) -> io::Result<()> {
-    let (manifests, name) = (folder.of_manifests(lane), format!("{}-{id:016x}", manifest_name(as_of)));
-    put_and_verify(bucket, &format!("{manifests}/{name}"), (checksum(&body), body).to_bytes())?;
-    delete_before(bucket, &manifests, &name)
+/// What a lane's head puts in the bucket besides objects, and what it deletes.
+#[derive(Debug)]
+pub struct Publication {
+    pub lane: Lane,
+    /// The record that this is as of.
+    pub as_of: Position,
+    /// Random. Each file has a name of its own, so that a deposed head's cannot replace a newer one.
+    pub id: u64,
+    pub manifest: Bytes,
+    /// The lane's explicit trims if they have changed, and an epoch that none of them came after.
+    pub cutoffs: Option<(Epoch, Bytes)>,
+    /// Retention has taken this epoch, so no restore can go back before it.
+    pub expired: Epoch,
+    /// The streams with objects to delete, and each one's last trimmed record.
+    pub trimmed: Vec<(Stream, Index)>,
+}
+
+impl Publication {
+    pub(super) fn write(self, bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<()> {
+        let name =
+            |first: u64| format!("{}-{}-{:016x}", sortable(first), sortable(self.as_of.index), self.id);
+        if let Some((epoch, body)) = self.cutoffs {
+            let cutoffs = folder.of_cutoffs(self.lane);
+            put_checksummed(bucket, &format!("{cutoffs}/{}", name(epoch.0)), body)?;
+            if let Some(oldest_needed) = bucket.list(&cutoffs, &sortable(self.expired.0 + 1))?.pop() {
+                delete_before(bucket, &cutoffs, &oldest_needed)?;
+            }
+        }
+        let (manifests, name) = (folder.of_manifests(self.lane), name(self.as_of.generation.0));
+        put_checksummed(bucket, &format!("{manifests}/{name}"), self.manifest)?;
+        delete_before(bucket, &manifests, &name)?;
+        // O3: the manifest went first, so it never names an object that is gone. Objects that no archive took go too.
+        (self.trimmed.iter()).try_for_each(|(stream, last)| {
+            delete_before(bucket, &folder.of_stream(*stream), &sortable(last + 1))
+        })
+    }
+}
+
+fn put_checksummed(bucket: &dyn Bucket, path: &str, body: Bytes) -> io::Result<()> {
+    put_and_verify(bucket, path, (checksum(&body), body).to_bytes())
 }
 
 /// The body of the lane's newest manifest, if it has any.
 pub fn read_manifest(bucket: &dyn Bucket, folder: RegionFolder, lane: Lane) -> io::Result<Option<Bytes>> {
-    let (manifests, mut error) = (folder.of_manifests(lane), None);
-    // The newest may be one that failed its verification. Then the one before it is still there.
-    for name in bucket.list(&manifests, "~")?.into_iter().rev() {
-        let path = format!("{manifests}/{name}");
+    read_newest(bucket, &folder.of_manifests(lane), "~")
+}
+
+/// The lane's explicit trims, without any that came after this epoch.
+pub fn read_cutoffs(
+    bucket: &dyn Bucket,
+    folder: RegionFolder,
+    lane: Lane,
+    through: Epoch,
+) -> io::Result<Option<Bytes>> {
+    read_newest(bucket, &folder.of_cutoffs(lane), &sortable(through.0 + 1))
+}
+
+fn read_newest(bucket: &dyn Bucket, folder: &str, end: &str) -> io::Result<Option<Bytes>> {
+    let mut names = bucket.list(folder, end)?;
+    loop {
+        match read_last_sound(bucket, folder, &names) {
+            // A cluster that is still running may have replaced it since the listing.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                if std::mem::replace(&mut names, bucket.list(folder, end)?) == names {
+                    return Err(error);
+                }
+            }
+            result => return result,
+        }
+    }
+}
+
+/// The newest may be one that failed its verification. Then the one before it is still there.
+fn read_last_sound(bucket: &dyn Bucket, folder: &str, names: &[String]) -> io::Result<Option<Bytes>> {
+    let mut error = None;
+    for path in names.iter().rev().map(|name| format!("{folder}/{name}")) {
         match <(u32, Bytes)>::from_bytes(bucket.get(&path, None)?) {
             Ok((sum, body)) if sum == checksum(&body) => return Ok(Some(body)),
             _ => error = Some(damaged(&path)),
         }
     }
     error.map_or(Ok(None), Err)
-}
-
-/// Deletes the objects that end at or before `trimmed`, and with them any that no archive ever took.
-pub(super) fn delete_trimmed(
-    bucket: &dyn Bucket,
-    folder: RegionFolder,
-    stream: Stream,
-    trimmed: Index,
-) -> io::Result<()> {
-    delete_before(bucket, &folder.of_stream(stream), &sortable(trimmed + 1))
 }
 
 fn delete_before(bucket: &dyn Bucket, folder: &str, end: &str) -> io::Result<()> {

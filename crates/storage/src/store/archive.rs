@@ -8,13 +8,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use bytes::Bytes;
-use sennit_wire::{BucketReport, Index, Lane, Position, Record, Seek, Selection, Shard, Stamp, Stream};
+use sennit_wire::{BucketReport, Index, Record, Seek, Selection, Shard, Stamp, Stream};
 
 use super::{HeldRange, Store};
 use crate::archive::job::{Product, Task};
 use crate::archive::{
-    Archive, ArchiveReader, BucketDone, BucketJob, Object, ObjectCache, RegionFolder, Upload,
+    Archive, ArchiveReader, BucketDone, BucketJob, Object, ObjectCache, Publication, RegionFolder, Upload,
 };
 use crate::catalog::Segment;
 use crate::job::read::Basis;
@@ -52,6 +51,8 @@ enum Purpose {
     Read(Box<Query>, Basis),
     Survey(Stream),
     Sample(Stream, (Index, Index)),
+    /// With the stream's trim when it began.
+    Probe(Stream, Index),
     /// The store's caller began it.
     Archiving,
 }
@@ -205,17 +206,23 @@ impl Store {
         self.submit(ticket, Purpose::Archiving, Task::Check(reader, object))
     }
 
-    /// Writes a lane's manifest, and then deletes the objects of these streams that are trimmed. `name` is the record
-    /// that the manifest is as of, and a random number.
-    pub fn publish(
-        &mut self,
-        (birth, lane): (u64, Lane),
-        name: (Position, u64),
-        body: Bytes,
-        trimmed: Vec<(Stream, Index)>,
-    ) -> Ticket {
-        let (ticket, lane) = (self.new_ticket(), (self.folder(birth), lane));
-        self.submit(ticket, Purpose::Archiving, Task::Publish { lane, name, body, trimmed })
+    /// Writes a lane's manifest, and then deletes the objects that are trimmed.
+    pub fn publish(&mut self, birth: u64, publication: Publication) -> Ticket {
+        let (ticket, folder) = (self.new_ticket(), self.folder(birth));
+        self.submit(ticket, Purpose::Archiving, Task::Publish(folder, publication))
+    }
+
+    /// Looks for the stream's oldest object, and reports an error if it is gone. Uploads alone would not notice a bucket
+    /// that was emptied or swapped, or that expires old objects.
+    pub fn probe_archive(&mut self, stream: Stream) {
+        let trimmed = self.trim(stream).index();
+        if trimmed < self.archived(stream)
+            && self.may_submit()
+            && !self.archives.running.values().any(|it| matches!(it, Purpose::Probe(of, _) if *of == stream))
+        {
+            let (ticket, task) = (self.new_ticket(), Task::Probe(self.archive_reader(stream), trimmed));
+            self.submit(ticket, Purpose::Probe(stream, trimmed), task);
+        }
     }
 
     /// Surveys the bucket, if the records that follow the trim are there and not here.
@@ -367,13 +374,18 @@ impl Store {
                 (known.samples, known.sampled) = (samples, sampled);
                 return None;
             }
+            (Purpose::Probe(stream, trimmed), result)
+                if result.is_ok() || trimmed != self.trim(stream).index() =>
+            {
+                return None;
+            }
             (_, Ok(Product::Upload(upload))) => BucketOutcome::Uploaded(Box::new(upload)),
             (_, Ok(_)) => BucketOutcome::Succeeded,
             (purpose, Err(error)) => {
                 self.record_bucket_error(&error);
                 match purpose {
                     Purpose::Read(..) => BucketOutcome::Answer(Answer::Missing),
-                    Purpose::Survey(_) | Purpose::Sample(..) => return None,
+                    Purpose::Survey(_) | Purpose::Sample(..) | Purpose::Probe(..) => return None,
                     Purpose::Archiving => BucketOutcome::Failed,
                 }
             }
@@ -390,7 +402,7 @@ impl Store {
         (totals.errors, totals.error, *error_ms) = (totals.errors + 1, Some(error.to_string()), self.wall_ms);
     }
 
-    fn has_recent_bucket_error(&self) -> bool {
+    pub fn has_recent_bucket_error(&self) -> bool {
         self.archives.totals.errors > 0 && self.wall_ms.abs_diff(self.archives.error_ms) < RECENT_ERROR_MS
     }
 

@@ -31,6 +31,7 @@ impl BucketFaults {
         }
         let mut random = Rng::with_seed(seed.rotate_left(32));
         shape.storage.has_bucket = true;
+        shape.cluster.stagger = [0, 0, 1][seed as usize / 7 % 3] % shape.cluster.lanes;
         shape.storage.local_bytes = random.pick(&[Some(0), Some(0), Some(16 << 10), Some(128 << 10), None]);
         shape.tuning.upload_after = ms(random.pick(&[100, 100, 300, 1000]));
         let mean_gap = ms(random.pick(&[150, 600, 3000]));

@@ -45,8 +45,14 @@ impl World {
         self.bucket_faults.insert(region, fault);
     }
 
+    /// These nodes do not see the bucket, as if it were a folder that they had not mounted.
+    pub fn hide_bucket_from(&mut self, nodes: Vec<NodeId>) {
+        self.without_bucket = nodes;
+    }
+
     fn bucket_fault(&self, id: NodeId) -> BucketFault {
-        self.bucket_faults.get(&self.region_of(id)).copied().unwrap_or_default()
+        let usual = self.bucket_faults.get(&self.region_of(id)).copied().unwrap_or_default();
+        if self.without_bucket.contains(&id) { BucketFault::DOWN } else { usual }
     }
 
     pub(super) fn begin_bucket_job(&mut self, id: NodeId, job: BucketJob) {
