@@ -448,3 +448,4 @@ What was wrong, how it was found, and how it was fixed.
 - **B1 (data loss, never released): a restore applied a trim and left out the snapshot behind it.** Trims are now [dated](113-a-backup-dates-its-trims.md). The tests are in
   `testing/sim/tests/buckets.rs`, and the mutants are 200 and 201.
 - **B2 (data loss, never released): a folder that only a lane's head had passed for a bucket,** and the other replicas evicted their copies (mutant 202).
+- **B3 (misleading, never released): `status` showed no upload lag while the manifest lacked a trim that had overtaken the uploads** (seed 91, mutant 203).

@@ -120,8 +120,14 @@ impl Archivist {
 
     pub fn tick(&mut self, host: &mut Host, log: &Log, pen: &mut Pen) {
         for uploads in self.streams.values_mut() {
+            // Records that retention takes first are never uploaded, but a restore stops at them until a manifest says so.
+            let trimmed = log.state.retention.trimmed_through(uploads.stream.origin);
+            let is_overtaken = trimmed
+                > host.store.archived(uploads.stream).max(self.publisher.trimmed(uploads.stream.origin));
+            let overtaken = uploads.waiting_since.filter(|_| is_overtaken);
             let unpublished = &mut self.publisher.waiting_since[0];
-            *unpublished = uploads.commit(host, log, pen).into_iter().chain(*unpublished).min();
+            *unpublished =
+                [uploads.commit(host, log, pen), overtaken, *unpublished].into_iter().flatten().min();
             uploads.tick(host, pen);
             if host.store.options().retain_bytes.is_some() {
                 host.store.measure_archive(uploads.stream);
@@ -292,6 +298,12 @@ fn fills_an_object(host: &Host, stream: Stream, covered: &Summary) -> bool {
 }
 
 impl Publisher {
+    /// A stream's trim in the newest manifest, whether or not that has been written yet.
+    fn trimmed(&self, origin: Origin) -> Index {
+        let newest = self.running.as_ref().map_or(&self.published, |(_, published)| published);
+        newest.trimmed.get(&origin).map_or(0, |(trim, _)| *trim)
+    }
+
     fn tick(&mut self, host: &mut Host, lane: Lane, log: &Log) {
         if self.running.is_some() || host.now < self.next_at {
             return;
