@@ -29,6 +29,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::ConnectError;
+use crate::machine::Received;
 use crate::shared::{Failure, Shared};
 use crate::transport::{Socket, Stream};
 
@@ -324,11 +325,11 @@ async fn receive(
     });
     let mut responses = Vec::new();
     loop {
-        responses.push(Response::from_bytes_at(input.next(MAX_FRAME_BYTES).await?, version)?);
+        responses.push(Received::from(Response::from_bytes_at(input.next(MAX_FRAME_BYTES).await?, version)?));
         while let Front::Message(message) = frame::take(&mut input.buffer, MAX_FRAME_BYTES)? {
-            responses.push(Response::from_bytes_at(message, version)?);
+            responses.push(Response::from_bytes_at(message, version)?.into());
         }
-        let may_name_nodes = responses.iter().any(|response| matches!(response, Response::Routes(_)));
+        let may_name_nodes = responses.iter().any(|it| matches!(it.response, Response::Routes(_)));
         let connecting = shared.with(|state, now| {
             responses.drain(..).for_each(|response| state.machine.handle_response(now, node, response));
             state.machine.advance(now);

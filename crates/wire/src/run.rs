@@ -152,7 +152,7 @@ impl Previous {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn take_entry<'a>(input: &mut &'a [u8], last: &mut Previous) -> Result<RunEntry<'a>, Malformed> {
     let tag = take_varint(input)?;
     last.stamp = match (tag & FULL_STAMP != 0, std::mem::take(&mut last.counts_back)) {

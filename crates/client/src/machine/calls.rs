@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use sennit_wire::{Lane, Layout, NodeId, ReadAnswer, ReadId, Refusal, Request, Response, Stamp, Time};
 
-use super::flow::{Flow, Heard};
+use super::flow::{Answered, Flow, Heard};
 use super::view::{Reach, SHORT_WAIT, View};
 
 /// A replica answers a waiting read within about two seconds, with nothing if need be.
@@ -202,7 +202,7 @@ impl Calls {
     }
 
     /// A read's next answer, and who gave it.
-    pub fn take_read(&mut self, id: CallId) -> Option<(NodeId, ReadAnswer)> {
+    pub fn take_read(&mut self, id: CallId) -> Option<Answered> {
         self.calls.get_mut(&id)?.flow.answers.pop_front()
     }
 
@@ -240,9 +240,10 @@ impl Calls {
         self.wake(mailbox, view);
     }
 
-    pub fn answer_read(&mut self, now: Time, from: NodeId, id: ReadId, answer: ReadAnswer, view: &mut View) {
+    pub fn answer_read(&mut self, now: Time, id: ReadId, answered: Answered, view: &mut View) {
+        let from = answered.node;
         let Some(call) = self.calls.get_mut(&CallId(id.cursor)) else { return };
-        match call.flow.hear(from, id.serial, answer, call.request.is_some()) {
+        match call.flow.hear(id.serial, answered, call.request.is_some()) {
             Heard::Stale => return,
             Heard::Broken => {
                 call.send(now, view);
@@ -250,7 +251,7 @@ impl Calls {
             }
             Heard::Taken => (call.request, call.due, call.patient_until) = (None, Time::NEVER, now),
         }
-        if let Some((_, ReadAnswer::Page(page))) = call.flow.answers.back() {
+        if let Some(Answered { answer: ReadAnswer::Page(page), .. }) = call.flow.answers.back() {
             if let Target::Replica(lane) = call.target
                 && call.flow.origin == view.origin
             {
@@ -369,7 +370,10 @@ impl Calls {
         for (CallId(id), call) in &mut self.calls {
             call.due = Time::NEVER;
             match call.request.take() {
-                Some(Request::Read(_)) => call.flow.answers.push_back((NodeId(0), ReadAnswer::Forbidden)),
+                Some(Request::Read(_)) => {
+                    let answer = ReadAnswer::Forbidden;
+                    call.flow.answers.push_back(Answered { node: NodeId(0), answer, decoded: None });
+                }
                 Some(_) => call.answer = Some(Response::Refused { id: *id, refusal: Refusal::Forbidden }),
                 None => {}
             }

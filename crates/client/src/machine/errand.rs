@@ -157,6 +157,6 @@ impl Desk<'_> {
 
     /// Never an answer that sends the read elsewhere or has it wait, which the client deals with.
     pub(super) fn take_read(&mut self, cursor: CallId) -> Option<ReadAnswer> {
-        self.calls.take_read(cursor).map(|(_, answer)| answer)
+        self.calls.take_read(cursor).map(|it| it.answer)
     }
 }

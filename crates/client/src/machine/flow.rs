@@ -7,6 +7,8 @@ use std::collections::VecDeque;
 
 use sennit_wire::{Index, NodeId, Origin, Read, ReadAnswer};
 
+use super::read::DecodedPage;
+
 #[derive(Default)]
 pub struct Flow {
     pub origin: Origin,
@@ -18,8 +20,15 @@ pub struct Flow {
     next: Index,
     /// Whether a replica is thought to be sending pages unasked.
     pub is_open: bool,
-    /// What has yet to be taken, and who sent it. The read's window bounds it.
-    pub answers: VecDeque<(NodeId, ReadAnswer)>,
+    /// What has yet to be taken. The read's window bounds it.
+    pub answers: VecDeque<Answered>,
+}
+
+pub struct Answered {
+    pub node: NodeId,
+    pub answer: ReadAnswer,
+    /// A page's entries, if they were decoded as it arrived.
+    pub decoded: Option<DecodedPage>,
 }
 
 /// What came of an answer.
@@ -47,12 +56,12 @@ impl Flow {
     }
 
     /// `is_waiting` says whether the last read is still without an answer.
-    pub fn hear(&mut self, from: NodeId, serial: u64, answer: ReadAnswer, is_waiting: bool) -> Heard {
+    pub fn hear(&mut self, serial: u64, answered: Answered, is_waiting: bool) -> Heard {
         if !self.is_wanted(serial) || !is_waiting && !self.is_open {
             return Heard::Stale;
         }
         let is_current = serial == self.serial;
-        match &answer {
+        match &answered.answer {
             ReadAnswer::Page(page) if page.from == self.next => {
                 self.next = page.next_after(self.next);
                 self.is_open &= is_current;
@@ -65,7 +74,7 @@ impl Flow {
             // The pages before it get their chance to be delivered.
             _ => return if is_current { Heard::Broken } else { Heard::Stale },
         }
-        self.answers.push_back((from, answer));
+        self.answers.push_back(answered);
         Heard::Taken
     }
 }

@@ -39,10 +39,11 @@ pub use self::append::{AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom,
 use self::calls::Calls;
 pub use self::calls::Mailbox;
 pub use self::errand::{Desk, Errand, Running};
+use self::flow::Answered;
 pub use self::follow::Follow;
 pub use self::group::{COMMIT_HEADER, GroupOptions, Member, MemberId};
 pub(crate) use self::group::{Framed, GroupLog, GroupState, SESSION_TIMEOUT};
-pub use self::read::{Entry, FindLinks, OpenReader, Reader, Start, Until};
+pub use self::read::{Entry, FindLinks, OpenReader, Reader, Received, Start, Until};
 pub use self::session::Session;
 pub use self::topics::{CreateTopic, FindTopics, SetRetention, Topic};
 pub use self::trim::Trim;
@@ -97,7 +98,8 @@ impl Client {
         }
     }
 
-    pub fn handle_response(&mut self, now: Time, from: NodeId, response: Response) {
+    pub fn handle_response(&mut self, now: Time, from: NodeId, response: impl Into<Received>) {
+        let Received { response, decoded } = response.into();
         let view = &mut self.view;
         match response {
             Response::Pong { clock, birth } => self.handle_pong(now, from, clock, birth),
@@ -124,7 +126,9 @@ impl Client {
             }
             Response::Read { id, answer: ReadAnswer::Delayed } => self.calls.wait_longer(now, id),
             Response::Read { id, answer: ReadAnswer::Queued } => self.calls.spread_or_wait(now, id, view),
-            Response::Read { id, answer } => self.calls.answer_read(now, from, id, answer, view),
+            Response::Read { id, answer } => {
+                self.calls.answer_read(now, id, Answered { node: from, answer, decoded }, view)
+            }
             Response::Fenced { id, .. }
             | Response::Report { id, .. }
             | Response::Heard { id }

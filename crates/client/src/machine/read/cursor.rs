@@ -22,6 +22,7 @@ use sennit_wire::{
 
 use super::asking::Asking;
 use super::buffer::{Buffer, Provenance, Sieve};
+use super::page::DecodedPage;
 use crate::machine::Desk;
 use crate::machine::calls::CallId;
 use crate::machine::view::FLOOR_EVERY;
@@ -148,7 +149,7 @@ impl Cursor {
         self.search.map_or(self.index, |search| search.index)
     }
 
-    pub fn accept(&mut self, now: Time, node: NodeId, page: Page) {
+    pub fn accept(&mut self, now: Time, node: NodeId, page: Page, decoded: Option<DecodedPage>) {
         self.has_answered = true;
         (self.paged_at, self.linger) = (now, MAX_LINGER.min(Duration::from_micros(page.lingered_us.into())));
         self.received.record(now, page.bytes() as u64);
@@ -172,7 +173,7 @@ impl Cursor {
             }
         };
         let sieve = Sieve { start, watermark: before, found_through, finding_through };
-        self.buffer.add(page.chunks, sieve, provenance);
+        self.buffer.add(page.chunks, decoded, sieve, provenance);
         self.watermark = before.max(self.clock.min(held_at));
         if self.watermark > before {
             self.in_the_way_since = None;

@@ -16,7 +16,6 @@ use sennit_wire::{Epoch, Links, Origin, PerOrigin, Shard, SharedCutoff, Stamp, S
 
 use super::Entry;
 use super::admissions::{Admission, Admissions, admitted};
-use super::buffer::Scratch;
 use super::cursor::Cursor;
 use super::scope::Group;
 use crate::ReadError;
@@ -48,7 +47,6 @@ pub struct Merge {
     pub newest: Summary,
     /// The last local stamp to deliver.
     pub end: Option<Stamp>,
-    scratch: Scratch,
 }
 
 impl Merge {
@@ -64,8 +62,7 @@ impl Merge {
         let (local, remote) = cursors.partition(|cursor| cursor.stream.origin == here);
         let lane = groups[desk.view.random.usize(..groups.len())].lane;
         let admissions = Admissions::new(desk, Stream { lane, origin: here });
-        let (newest, scratch) = (Summary::default(), Scratch::default());
-        Self { local, remote, admissions, origins, position: start, newest, end: None, scratch }
+        Self { local, remote, admissions, origins, position: start, newest: Summary::default(), end: None }
     }
 
     pub fn cursors(&mut self) -> impl Iterator<Item = &mut Cursor> {
@@ -107,7 +104,7 @@ impl Merge {
     /// Moves into `out` what can be delivered, and tells the cursors what it needs to go on.
     pub fn run(&mut self, out: &mut VecDeque<Entry>) -> Result<(), Stop> {
         for cursor in self.local.iter_mut().chain(&mut self.remote) {
-            cursor.buffer.decode(&cursor.selection, &mut self.scratch).map_err(Stop::Failed)?;
+            cursor.buffer.decode(&cursor.selection).map_err(Stop::Failed)?;
         }
         // A tombstone may stand for entries from anywhere in its page, so nothing of that page can be delivered.
         if let Some(cursor) = self.cursors().find(|cursor| !cursor.buffer.trimmed.is_empty()) {

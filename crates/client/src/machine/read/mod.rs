@@ -14,6 +14,7 @@ mod frontier;
 mod links;
 mod merge;
 mod open;
+mod page;
 mod scope;
 mod seek;
 
@@ -32,8 +33,11 @@ pub use self::entry::Entry;
 pub use self::links::FindLinks;
 use self::merge::{Merge, Stop};
 pub use self::open::{OpenReader, Start, Until};
+pub(super) use self::page::DecodedPage;
+pub use self::page::Received;
 use self::scope::Scope;
 use self::seek::ResumeSearch;
+use super::flow::Answered;
 use super::trim::{FindCutoffs, skip_cutoffs};
 use super::{Client, Desk, Mailbox, Running, Session};
 use crate::ReadError;
@@ -338,7 +342,7 @@ impl Reader {
         let (here, mut has_news) = (desk.view.origin, false);
         for cursor in local.iter_mut().chain(remote) {
             let origin = cursor.stream.origin;
-            while let Some((node, answer)) = desk.calls.take_read(cursor.call) {
+            while let Some(Answered { node, answer, decoded }) = desk.calls.take_read(cursor.call) {
                 has_news = true;
                 match answer {
                     ReadAnswer::Page(page) => {
@@ -348,7 +352,7 @@ impl Reader {
                         let (before, was_in_the_way) = (cursor.watermark, cursor.is_in_the_way());
                         // The way to the end of a hold can be long, and is not the lane's silence.
                         let has_more = !page.at_end;
-                        cursor.accept(desk.now, node, *page);
+                        cursor.accept(desk.now, node, *page, decoded);
                         if was_in_the_way && (cursor.watermark > before || has_more) {
                             self.stalled_since = None;
                         }
