@@ -21,8 +21,11 @@ use crate::{Disk, Scratch};
 /// A page for a reader is 512 KiB at most, and should hold whole blocks.
 const MAX_BLOCK_BYTES: u64 = 256 << 10;
 
-/// How much a step reads, which bounds the time that appends can wait behind it at the disk.
-const MAX_STEP_BYTES: u64 = 1 << 20;
+/// How much a step reads, which bounds the time that appends can wait behind it at the disk. See journal/124.
+const MAX_STEP_BYTES: u64 = 128 << 10;
+
+/// A quiet stream's records are bundled this many at a time. Each time can add two short rows to the pack.
+const MAX_WAITING_RECORDS: usize = 8192;
 
 /// A record counts for at least this much of a step, since each costs a system call.
 const MIN_RECORD_BYTES: u64 = 256;
@@ -186,7 +189,7 @@ pub struct Packer {
     has_swept: bool,
     writer: PackWriter,
     extent: Option<OpenExtent>,
-    /// The extent's newest records, which have yet to be bundled, and what they count for.
+    /// The extent's newest records, which have yet to be bundled, and their size.
     waiting: Vec<Record>,
     waiting_bytes: u64,
     /// The size of all the records so far.
@@ -260,8 +263,8 @@ impl Packer {
             }
         }
         self.waiting.push(record);
-        self.waiting_bytes += bytes.max(MIN_RECORD_BYTES);
-        if self.waiting_bytes >= 2 * self.limits.step_bytes() {
+        self.waiting_bytes += bytes;
+        if self.waiting_bytes >= 2 * self.limits.step_bytes() || self.waiting.len() >= MAX_WAITING_RECORDS {
             self.bundle_waiting();
         }
     }
