@@ -18,6 +18,7 @@ use crate::config::Settings;
 use crate::{LogFormat, Node, NodeError, WrapDisk};
 
 const USUAL_MAX_CLIENTS: u64 = 50_000;
+const USUAL_MAX_FILES: u64 = 1 << 16;
 
 /// Runs a node until SIGTERM or SIGINT, or until its disk fails. The process should then exit.
 ///
@@ -32,6 +33,7 @@ pub fn run_with_disk(config_path: &Path, insecure: bool, wrap_disk: WrapDisk) ->
     log_to_stderr(settings.config.log.unwrap_or_default());
     abort_on_panic();
     raise_file_limit();
+    grow_file_table();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime.map_err(NodeError::System)?.block_on(async {
         let mut terminate = signal(SignalKind::terminate()).map_err(NodeError::System)?;
@@ -80,6 +82,14 @@ fn raise_file_limit() {
             return;
         }
     }
+}
+
+/// Linux doubles a process's table of files on demand. If there are several threads, each time stops all of them from
+/// opening anything for tens of milliseconds (an RCU grace period). So a burst of new clients would stall the log.
+fn grow_file_table() {
+    let highest = file_limit().min(USUAL_MAX_FILES).saturating_sub(1);
+    // The table never shrinks. Without this the process is only slower.
+    drop(rustix::io::fcntl_dupfd_cloexec(stderr(), highest as _));
 }
 
 pub(crate) fn file_limit() -> u64 {
