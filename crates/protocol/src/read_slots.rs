@@ -14,7 +14,7 @@ use crate::replay::ReadKey;
 /// Enough to keep the disk's threads busy from one round to the next.
 const MAX_RUNNING: usize = 64;
 /// Replays leave some of the disk's threads idle, so that tails and feeds never queue behind them.
-const MAX_RUNNING_REPLAYS: usize = 2;
+const MAX_RUNNING_REPLAYS: usize = 4;
 
 /// A bucket is slow to answer, and can answer many at once.
 const MAX_RUNNING_IN_BUCKET: usize = 8;

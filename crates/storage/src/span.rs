@@ -23,6 +23,8 @@ const MAX_JOINED_BYTES: u64 = 1 << 20;
 /// writes wait behind it.
 const AHEAD_READS: usize = 8;
 const AHEAD_BYTES: u64 = 512 << 10;
+/// How many reads a job may leave behind for the next.
+const NEXT_PAGE_READS: usize = 64;
 
 /// Nearly every record's header is shorter than this.
 const USUAL_HEADER_BYTES: usize = 512;
@@ -244,6 +246,20 @@ impl Span {
         })
     }
 
+    /// Has the disk begin to fetch the first of these records, up to about `max_bytes`.
+    pub fn prefetch_records(&self, disk: &dyn Disk, spots: &[Spot], max_bytes: u64) {
+        let mut bytes = 0;
+        let fits = |spot: &&Spot| {
+            bytes += u64::from(spot.body_bytes);
+            bytes - u64::from(spot.body_bytes) < max_bytes.min(AHEAD_BYTES)
+        };
+        let ranges: Vec<_> = spots.iter().take_while(fits).map(|spot| spot.offset..spot.end()).collect();
+        let name = self.segment.file_name();
+        for (read, _) in join_nearby(&ranges).into_iter().take(NEXT_PAGE_READS) {
+            disk.prefetch(&name, read.start, read.end - read.start);
+        }
+    }
+
     /// Reads and verifies runs, and appends them to `out`.
     pub fn read_runs(
         &self,
@@ -272,18 +288,7 @@ impl Span {
         ranges: &[Range<u64>],
         mut each: impl FnMut(usize, &[u8]) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
-        let mut reads: Vec<(Range<u64>, Range<usize>)> = Vec::new();
-        for (slot, range) in ranges.iter().enumerate() {
-            match reads.last_mut() {
-                Some((read, slots))
-                    if (read.end..=read.end + NEARBY_BYTES).contains(&range.start)
-                        && range.end - read.start <= MAX_JOINED_BYTES =>
-                {
-                    (read.end, slots.end) = (range.end, slot + 1);
-                }
-                _ => reads.push((range.clone(), slot..slot + 1)),
-            }
-        }
+        let reads = join_nearby(ranges);
         let name = self.segment.file_name();
         let (mut asked, mut ahead_bytes) = (0, 0);
         for (number, (read, slots)) in reads.iter().cloned().enumerate() {
@@ -326,4 +331,21 @@ impl Span {
     fn damaged(&self, index: Index) -> Fault {
         Fault::Record(self.extent.stream, index, self.id)
     }
+}
+
+/// The reads that cover these ranges, each with the places of the ranges in it.
+fn join_nearby(ranges: &[Range<u64>]) -> Vec<(Range<u64>, Range<usize>)> {
+    let mut reads: Vec<(Range<u64>, Range<usize>)> = Vec::new();
+    for (slot, range) in ranges.iter().enumerate() {
+        match reads.last_mut() {
+            Some((read, slots))
+                if (read.end..=read.end + NEARBY_BYTES).contains(&range.start)
+                    && range.end - read.start <= MAX_JOINED_BYTES =>
+            {
+                (read.end, slots.end) = (range.end, slot + 1);
+            }
+            _ => reads.push((range.clone(), slot..slot + 1)),
+        }
+    }
+    reads
 }

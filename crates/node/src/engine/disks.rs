@@ -12,7 +12,7 @@ use sennit_storage::{Disk, Job, Queue, Scratch};
 
 use super::inbox::Inbox;
 
-const READ_THREADS: usize = 4;
+const READ_THREADS: usize = 6;
 
 /// Dropping this ends the threads.
 #[derive(Default)]

@@ -157,6 +157,11 @@ impl Reader<'_> {
                 full = size >= limit_bytes || records.len() + count >= MAX_PARTS;
             }
             span.read_records(disk, scratch, first, &spots[..count], |record| records.push(record))?;
+            // A lane's records lie among the others', and a reader has one page of each at a time. So the disk
+            // fetches the next while this one is sent.
+            if full && is_page {
+                span.prefetch_records(disk, &spots[count..], limit_bytes as u64);
+            }
         }
         Ok(if query.want == Want::Bundles {
             Answer::Records(bundle(&records))
