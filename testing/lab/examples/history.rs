@@ -20,6 +20,7 @@ use sennit_lab::cluster::{LocalCluster, Plan};
 const SHARDS: u32 = 400;
 const REPLICAS: u64 = 3;
 const ENTRY_BYTES: usize = 200;
+const RUNS: usize = 3;
 
 /// Some entries: how many, their size, and a sum over their first bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -65,9 +66,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let cluster = LocalCluster::start(plan)?;
     let client = Client::connect(ClientOptions::from_file(cluster.cluster_file())?).await?;
     client.session().read(0..SHARDS, Start::End, Until::End).await?.next().await.transpose()?;
-    for (name, shards, expected) in
-        [("all shards", 0..SHARDS, all), ("the coldest", SHARDS - 1..SHARDS, cold)]
-    {
+    let replays = [("all shards", 0..SHARDS, all), ("the coldest", SHARDS - 1..SHARDS, cold)];
+    for (name, shards, expected) in replays.into_iter().flat_map(|it| std::iter::repeat_n(it, RUNS)) {
         files.iter().for_each(evict);
         let (began, mut tally) = (Instant::now(), Tally::default());
         let mut reader = client.session().read(shards, Start::Beginning, Until::End).await?;
@@ -82,7 +82,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
             entries / 1e6 / took
         );
     }
-    print_bare_read(&files)
+    (0..RUNS).try_for_each(|_| print_bare_read(&files))
 }
 
 /// Appends at a fixed rate, with shards in Zipf's proportions. Returns all entries, and those of the last shard.
