@@ -1,6 +1,6 @@
 # An entry's time is the head's, in its run; its key and headers are the client's, in its payload
 
-2027-01-01. Status: current. Code: `crates/wire/src/run.rs`, `crates/client/src/metadata.rs`.
+2027-01-01. Status: current. Code: `crates/wire/src/chunk.rs`, `crates/client/src/metadata.rs`.
 To repeat: `sennit bench testing/workloads/targets/cost-1m.toml --json`, and `cargo test -p sennit-wire run`.
 
 Entries needed a key, headers and a time, and plain appends were to get no slower or larger.

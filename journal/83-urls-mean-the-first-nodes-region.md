@@ -1,6 +1,6 @@
 # A URL means its first node's region, and never holds a token
 
-2027-01-01. Status: adopted. Code: `crates/client/src/discovery.rs`, `crates/node/src/net/door.rs`.
+2027-01-01. Status: adopted. Code: `crates/client/src/discovery.rs`, `crates/node/src/net/acceptor.rs`.
 Repeat with `cargo test --workspace -- url discovery`.
 
 ## The problem

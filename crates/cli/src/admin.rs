@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
-use sennit::{Client, Cluster, Lane, NodeId, Order, Origin, Status};
+use sennit::{AdminCommand, Client, Cluster, Lane, NodeId, Origin, Status};
 
 use crate::exit::Exit;
 use crate::progress::Progress;
@@ -56,7 +56,7 @@ impl Admin {
                 let (origin, id) = node_named(&cluster, node)?;
                 let client = connect(origin).await?;
                 client
-                    .check_order(Order::Exclude(id))
+                    .check_order(AdminCommand::Exclude(id))
                     .await
                     .with_context(|| format!("cannot exclude {node}"))?;
                 self.confirm(format!(
@@ -66,20 +66,23 @@ impl Admin {
                      {node} rejoins by itself when it returns, and `sennit admin enlist {node}` undoes this",
                     client.region_name(origin)
                 ))?;
-                client.order(Order::Exclude(id)).await?;
+                client.order(AdminCommand::Exclude(id)).await?;
                 wait_until_serving(client).await?;
                 eprintln!("{node} is excluded, and every lane is serving");
             }
             Command::Drain { node } => {
                 let (origin, id) = node_named(&cluster, node)?;
                 let client = connect(origin).await?;
-                client.order(Order::Drain(id)).await.with_context(|| format!("cannot drain {node}"))?;
+                client
+                    .order(AdminCommand::Drain(id))
+                    .await
+                    .with_context(|| format!("cannot drain {node}"))?;
                 wait_until_drained(client, node).await?;
                 eprintln!("{node} holds nothing that is needed, and may be stopped");
             }
             Command::Enlist { node } => {
                 let (origin, id) = node_named(&cluster, node)?;
-                let enlisted = connect(origin).await?.order(Order::Enlist(id)).await;
+                let enlisted = connect(origin).await?.order(AdminCommand::Enlist(id)).await;
                 enlisted.with_context(|| format!("cannot enlist {node}"))?;
                 eprintln!("{node} may hold replicas again, and is waited for like any other");
             }
@@ -89,7 +92,7 @@ impl Admin {
                     "nothing will wait for {node} again, so whatever only its disk still holds is lost. \
                      Forget a node only if that disk will never return; otherwise use `sennit admin exclude`"
                 ))?;
-                let forgotten = connect(origin).await?.order(Order::Forget(id)).await;
+                let forgotten = connect(origin).await?.order(AdminCommand::Forget(id)).await;
                 forgotten.with_context(|| format!("cannot forget {node}"))?;
                 eprintln!("{node} is forgotten");
             }
@@ -104,7 +107,7 @@ impl Admin {
                     "lane {lane} will go on without the replicas that it waits for, so acknowledged entries \
                      that only they hold are lost. Bring them back instead if you can"
                 ))?;
-                connect(target.origin(&cluster)?).await?.order(Order::Overrule(Lane(*lane))).await?;
+                connect(target.origin(&cluster)?).await?.order(AdminCommand::Overrule(Lane(*lane))).await?;
                 eprintln!("lane {lane} is serving");
             }
             Command::Finalize => self.finalize(target).await?,
@@ -141,7 +144,7 @@ impl Admin {
             ))?;
             // One node is enough, since every message between nodes carries the version.
             let client = &clients[usize::from(target.origin(&target.cluster()?)?.0)];
-            client.order(Order::Finalize(version)).await?;
+            client.order(AdminCommand::Finalize(version)).await?;
         }
         let deadline = Instant::now() + ADMIN_TIMEOUT;
         while let nodes @ [_, ..] = &lagging().await[..] {
@@ -231,7 +234,7 @@ async fn found(target: &Target, insists: bool) -> anyhow::Result<()> {
             return Ok(());
         } else if silent.is_empty() && unheard.is_empty() {
             let orders = new.into_iter().map(async |client| {
-                client.order(Order::Found).await?;
+                client.order(AdminCommand::Found).await?;
                 eprintln!("{} is founded", client.region_name(client.origin()));
                 Ok(())
             });
@@ -300,7 +303,7 @@ async fn retire(mut clients: Vec<Client>, destroyed: Origin) -> anyhow::Result<(
     let regions = Status::gather(&clients).await.regions;
     let survivors = clients.iter().zip(&regions).filter(|(_, region)| !region.retired);
     let orders = survivors.map(async |(client, region)| {
-        let outcome = client.order(Order::Retire(destroyed)).await;
+        let outcome = client.order(AdminCommand::Retire(destroyed)).await;
         outcome.with_context(|| format!("run this again when {} answers", region.name))?;
         eprintln!("{} has retired {}", region.name, client.region_name(destroyed));
         Ok(())

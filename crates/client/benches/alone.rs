@@ -29,21 +29,25 @@ type History = BTreeMap<Stream, Vec<Record>>;
 /// Three origins at about a million entries a second each, whose lanes interleave tick by tick.
 fn write_stream(stream: Stream) -> Vec<Record> {
     let (shards, data) = (LAYOUT.shards_of(stream.lane).collect::<Vec<_>>(), Bytes::from(vec![7; 200]));
-    let (mut records, mut runs, mut summary) = (Vec::new(), RunsBuilder::default(), Summary::default());
+    let (mut records, mut runs, mut summary) = (Vec::new(), ChunksBuilder::default(), StreamState::default());
     for epoch in (1..=EPOCHS + 1).map(Epoch) {
         summary.clock = Stamp::new(epoch, 0, stream.lane, stream.origin);
         (0..3)
             .map(Origin)
             .filter(|other| *other != stream.origin)
-            .for_each(|other| summary.links[other].0 = epoch.0 - 1);
-        runs.add(Shard::ADMISSIONS, summary.clock, None, summary.links.to_bytes());
+            .for_each(|other| summary.deps[other].0 = epoch.0 - 1);
+        runs.add(Shard::ADMISSIONS, summary.clock, None, summary.deps.to_bytes());
         for _ in 0..RECORDS_PER_EPOCH {
             for _ in (0..ENTRIES_PER_RECORD).filter(|_| epoch.0 <= EPOCHS) {
                 summary.clock = summary.clock.plus(fastrand::u64(1..30));
                 runs.add(shards[fastrand::usize(..shards.len())], summary.clock, None, data.clone());
             }
             summary.position.index += 1;
-            records.push(Record::build(Header { stream, summary, ..Header::default() }, &[], &mut runs));
+            records.push(Record::build(
+                Header { stream, stream_state: summary, ..Header::default() },
+                &[],
+                &mut runs,
+            ));
         }
     }
     records
@@ -51,19 +55,21 @@ fn write_stream(stream: Stream) -> Vec<Record> {
 
 fn find(records: &[Record], read: &Read) -> Option<Box<Page>> {
     let (mut page, mut bytes) = (Box::<Page>::default(), 0);
-    (page.from, page.through) = (read.seek.from, *records.last()?.summary());
-    for record in &records[records.partition_point(|record| !read.seek.is_reached_by(record.summary()))..] {
+    (page.from, page.through) = (read.seek.from, *records.last()?.stream_state());
+    for record in
+        &records[records.partition_point(|record| !read.seek.is_reached_by(record.stream_state()))..]
+    {
         let chunk = match read.selection {
-            Selection::All => Some(record.bytes().slice(record.runs_at()..)),
+            Selection::All => Some(record.bytes().slice(record.chunks_at()..)),
             _ => record
-                .runs()
+                .chunks()
                 .last()
                 .filter(|run| read.selection.contains(run.shard))
                 .map(|run| record.bytes().slice_ref(run.bytes)),
         };
         bytes += chunk.as_ref().map_or(0, Bytes::len);
-        page.chunks.extend(chunk);
-        page.through = *record.summary();
+        page.fragments.extend(chunk);
+        page.through = *record.stream_state();
         if bytes >= read.max_bytes as usize {
             break;
         }
@@ -73,7 +79,7 @@ fn find(records: &[Record], read: &Read) -> Option<Box<Page>> {
 
 fn answer(history: &History, request: Request) -> Option<Response> {
     Some(match request {
-        Request::Ping => Response::Pong { clock: Stamp::ZERO, birth: 1 },
+        Request::Ping => Response::Pong { clock: Stamp::ZERO, region_uuid: 1 },
         Request::Append(Append { lane, id, .. }) => Response::Receipt {
             lane,
             id,
@@ -96,7 +102,7 @@ async fn serve(mut socket: TcpStream, history: Arc<History>) -> std::io::Result<
         lanes: LAYOUT.all_lanes().map(route).collect(),
         ..Routes::default()
     })));
-    output.push(&Response::Pong { clock: Stamp::ZERO, birth: 1 });
+    output.push(&Response::Pong { clock: Stamp::ZERO, region_uuid: 1 });
     loop {
         socket.write_all(&output.drain().collect::<Vec<_>>().concat()).await?;
         input.reserve(64 << 10);

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use ring::rand::SystemRandom;
-use sennit_wire::{Cluster, Links, NodeInfo, Order, Origin, Report, Stamp, Token};
+use sennit_wire::{AdminCommand, Cluster, EpochVector, NodeInfo, Origin, Report, Stamp, Token};
 
 use crate::connection::{self, Dialer};
-use crate::machine::{self, FindLinks, GatherReports, GiveOrder, OpenWriter};
-use crate::shared::{Shared, State};
+use crate::machine::{self, FindDeps, GatherReports, OpenWriter, RunAdminCommand};
+use crate::shared::{LockedState, Shared};
 use crate::{
     AppendKey, ClientOptions, ConnectError, OrderError, ReadError, Session, Writer, WriterError, driver,
 };
@@ -20,15 +20,15 @@ use crate::{
 /// It closes once it and its sessions, readers and writers are dropped, and every append has its
 /// outcome.
 #[derive(Clone)]
-pub struct Client(Arc<Handle>);
+pub struct Client(Arc<ClientInner>);
 
-struct Handle {
+struct ClientInner {
     shared: Arc<Shared>,
     cluster: Arc<Cluster>,
     origin: Origin,
 }
 
-impl Drop for Handle {
+impl Drop for ClientInner {
     fn drop(&mut self) {
         self.shared.with(|state, _| state.is_closing = true);
     }
@@ -44,13 +44,12 @@ impl Client {
         let settled = poll_fn(|context| {
             let mut state = client.shared().state.lock();
             state.connecting = Some(context.waker().clone());
-            let all_failed = state.lines.values().all(|line| line.failure.is_some());
+            let all_failed = state.send_queues.values().all(|line| line.failure.is_some());
             let is_down = began.elapsed() >= refused_timeout
-                && !state.lines.is_empty()
-                && state
-                    .lines
-                    .values()
-                    .all(|line| line.failure.as_ref().is_some_and(crate::shared::Failure::is_refusal));
+                && !state.send_queues.is_empty()
+                && state.send_queues.values().all(|line| {
+                    line.failure.as_ref().is_some_and(crate::shared::ConnectionFailure::is_refusal)
+                });
             let is_settled =
                 state.machine.has_met_region() || is_down || all_failed && lasting_failure(&state).is_some();
             if is_settled { Poll::Ready(()) } else { Poll::Pending }
@@ -69,7 +68,7 @@ impl Client {
         let tls = cluster.authority.as_deref().map(connection::trust).transpose()?;
         let cluster = Arc::new(cluster);
         let seed = ring::rand::generate(&SystemRandom::new()).expect("the system has randomness").expose();
-        let mut machine = machine::Client::new(cluster.clone(), origin, tuning, u64::from_le_bytes(seed));
+        let mut machine = machine::ClientCore::new(cluster.clone(), origin, tuning, u64::from_le_bytes(seed));
         if let Some(Ok(Token { grants, .. })) = token.as_deref().map(str::parse) {
             machine.limit_trims_to(grants.trimmable());
             machine.limit_appends_to(grants.append);
@@ -81,7 +80,7 @@ impl Client {
     }
 
     pub(crate) fn new(shared: Arc<Shared>, cluster: Arc<Cluster>, origin: Origin) -> Self {
-        Self(Arc::new(Handle { shared, cluster, origin }))
+        Self(Arc::new(ClientInner { shared, cluster, origin }))
     }
 
     fn check_connected(&self) -> Result<(), ConnectError> {
@@ -90,7 +89,7 @@ impl Client {
             return Ok(());
         }
         Err(lasting_failure(&state).unwrap_or_else(|| {
-            let reasons = state.lines.values().map(|line| match &line.failure {
+            let reasons = state.send_queues.values().map(|line| match &line.failure {
                 Some(failure) => format!("{}: {failure}", line.name),
                 None => format!("{}: it is silent", line.name),
             });
@@ -101,7 +100,7 @@ impl Client {
 
     /// A session that has seen nothing yet. It is cheap: make one for each user or request.
     pub fn session(&self) -> Session {
-        Session::new(self.clone(), machine::Session::new(self.cluster().id))
+        Session::new(self.clone(), machine::SessionState::new(self.cluster().id))
     }
 
     /// Opens a named writer, and fences all who opened that name in this region before.
@@ -115,8 +114,8 @@ impl Client {
     }
 
     /// An entry's cross-links: the newest epoch of each other region that comes before it.
-    pub async fn links(&self, stamp: Stamp) -> Result<Links, ReadError> {
-        self.shared().run(FindLinks::new(stamp)).await
+    pub async fn links(&self, stamp: Stamp) -> Result<EpochVector, ReadError> {
+        self.shared().run(FindDeps::new(stamp)).await
     }
 
     /// Each node of the region, with its report if it gave one.
@@ -125,16 +124,19 @@ impl Client {
     }
 
     /// Gives the region's controller an order, and waits until a report shows that it was taken.
-    pub async fn order(&self, order: Order) -> Result<(), OrderError> {
+    pub async fn order(&self, order: AdminCommand) -> Result<(), OrderError> {
         self.check_order(order).await?;
-        self.shared().run(GiveOrder::new(order)).await
+        self.shared().run(RunAdminCommand::new(order)).await
     }
 
     /// Says whether the order makes sense, without giving it.
-    pub async fn check_order(&self, order: Order) -> Result<(), OrderError> {
+    pub async fn check_order(&self, order: AdminCommand) -> Result<(), OrderError> {
         match order {
-            Order::Found | Order::Overrule(_) | Order::Retire(_) | Order::Finalize(_) => Ok(()),
-            _ => GiveOrder::check(order, &self.reports().await),
+            AdminCommand::Found
+            | AdminCommand::Overrule(_)
+            | AdminCommand::Retire(_)
+            | AdminCommand::Finalize(_) => Ok(()),
+            _ => RunAdminCommand::check(order, &self.reports().await),
         }
     }
 
@@ -158,8 +160,8 @@ impl Client {
 }
 
 /// A node's reason for turning the client away, if trying again will not help.
-fn lasting_failure(state: &State) -> Option<ConnectError> {
-    state.lines.values().find_map(|line| line.failure.as_ref()?.lasting_error(&line.name))
+fn lasting_failure(state: &LockedState) -> Option<ConnectError> {
+    state.send_queues.values().find_map(|line| line.failure.as_ref()?.lasting_error(&line.name))
 }
 
 impl fmt::Debug for Client {

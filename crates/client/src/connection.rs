@@ -1,5 +1,5 @@
 //! The connection to one node: dialled, greeted, watched for silence, and dialled again. A busy one
-//! is a [`Stream`] over several sockets.
+//! is a [`StripedStream`] over several sockets.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -30,8 +30,8 @@ use tokio_rustls::TlsConnector;
 
 use crate::ConnectError;
 use crate::machine::Received;
-use crate::shared::{Failure, Shared};
-use crate::transport::{Socket, Stream};
+use crate::shared::{ConnectionFailure, Shared};
+use crate::transport::{Socket, StripedStream};
 
 const FIRST_REDIAL: Duration = Duration::from_millis(20);
 const LONGEST_REDIAL: Duration = Duration::from_millis(500);
@@ -96,10 +96,12 @@ pub async fn maintain(shared: Arc<Shared>, dialer: Arc<Dialer>, node: NodeInfo) 
         tracing::debug!(node = node.name, %failure, "no connection");
         let (was_connected, connecting) = shared.with(|state, now| {
             match failure {
-                Failure::Rejected(Rejection::Unauthenticated) => state.machine.handle_barred(now, node.id),
+                ConnectionFailure::Rejected(Rejection::Unauthenticated) => {
+                    state.machine.handle_barred(now, node.id)
+                }
                 _ => state.machine.handle_disconnected(now, node.id),
             }
-            let line = state.lines.entry(node.id).or_default();
+            let line = state.send_queues.entry(node.id).or_default();
             line.queue.clear();
             (line.failure.replace(failure).is_none(), state.connecting.take())
         });
@@ -110,7 +112,7 @@ pub async fn maintain(shared: Arc<Shared>, dialer: Arc<Dialer>, node: NodeInfo) 
 }
 
 impl Dialer {
-    async fn call(&self, node: &NodeInfo) -> Result<Socket, Failure> {
+    async fn call(&self, node: &NodeInfo) -> Result<Socket, ConnectionFailure> {
         dial(self.dial.get(&node.name).unwrap_or(&node.address), &node.name, self.tls.as_ref()).await
     }
 
@@ -127,13 +129,14 @@ impl Dialer {
 }
 
 /// With TLS, succeeds only if the other side has the authority's certificate for `name`.
-async fn dial(address: &str, name: &str, tls: Option<&TlsConnector>) -> Result<Socket, Failure> {
-    let tcp = timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await.or(Err(Failure::Silent))??;
+async fn dial(address: &str, name: &str, tls: Option<&TlsConnector>) -> Result<Socket, ConnectionFailure> {
+    let tcp =
+        timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await.or(Err(ConnectionFailure::Silent))??;
     let tls = tls.map(|tls| ServerName::try_from(name.to_owned()).map(|name| (tls, name))).transpose();
-    let tls = tls.map_err(|error| Failure::Untrusted(error.to_string()))?;
-    let socket = timeout(SILENCE, Socket::call(tcp, tls)).await.or(Err(Failure::Silent))?;
+    let tls = tls.map_err(|error| ConnectionFailure::Untrusted(error.to_string()))?;
+    let socket = timeout(SILENCE, Socket::call(tcp, tls)).await.or(Err(ConnectionFailure::Silent))?;
     socket.map_err(|error| match error.kind() {
-        io::ErrorKind::InvalidData => Failure::Untrusted(error.to_string()),
+        io::ErrorKind::InvalidData => ConnectionFailure::Untrusted(error.to_string()),
         _ => error.into(),
     })
 }
@@ -144,16 +147,16 @@ pub async fn ask_for_cluster(
     host: &str,
     tls: Option<&TlsConnector>,
     token: Option<&str>,
-) -> Result<Description, Failure> {
+) -> Result<Description, ConnectionFailure> {
     let (socket, hello) = (dial(address, host, tls).await?, Hello::discovery(token.map(Into::into)));
-    match timeout(SILENCE, exchange(socket, hello)).await.or(Err(Failure::Silent))?? {
+    match timeout(SILENCE, exchange(socket, hello)).await.or(Err(ConnectionFailure::Silent))?? {
         Greeting::Described(description) => Ok(description),
-        Greeting::Rejected(rejection) => Err(Failure::Rejected(rejection)),
+        Greeting::Rejected(rejection) => Err(ConnectionFailure::Rejected(rejection)),
         Greeting::Welcome(_) => Err(Malformed("it did not describe its cluster").into()),
     }
 }
 
-async fn exchange(mut socket: Socket, hello: Hello) -> Result<Greeting, Failure> {
+async fn exchange(mut socket: Socket, hello: Hello) -> Result<Greeting, ConnectionFailure> {
     let mut chunks = VecDeque::new();
     frame_all(BASE_VERSION, [hello], &mut chunks);
     socket.write_all(&chunks.make_contiguous().concat()).await?;
@@ -167,12 +170,16 @@ async fn exchange(mut socket: Socket, hello: Hello) -> Result<Greeting, Failure>
             continue;
         }
         let is_alert = buffer.len() == TLS_ALERT_BYTES && buffer.starts_with(&TLS_ALERT_PREFIX);
-        return Err(if is_alert { Failure::NeedsTls } else { Failure::Closed });
+        return Err(if is_alert { ConnectionFailure::NeedsTls } else { ConnectionFailure::Closed });
     }
 }
 
-async fn connect(shared: &Shared, dialer: &Arc<Dialer>, node: &NodeInfo) -> Result<Infallible, Failure> {
-    let stream = SharedStream(Mutex::new(Stream::new(dialer.call(node).await?)));
+async fn connect(
+    shared: &Shared,
+    dialer: &Arc<Dialer>,
+    node: &NodeInfo,
+) -> Result<Infallible, ConnectionFailure> {
+    let stream = SharedStream(Mutex::new(StripedStream::new(dialer.call(node).await?)));
     let hello = dialer.hello(node.id, Caller::Client { token: dialer.token.clone() });
     let join = |ticket| dialer.clone().join(node.clone(), ticket);
     let (heard, version) = (AtomicBool::new(false), OnceLock::new());
@@ -180,11 +187,12 @@ async fn connect(shared: &Shared, dialer: &Arc<Dialer>, node: &NodeInfo) -> Resu
         loop {
             sleep(SILENCE).await;
             if !heard.swap(false, Ordering::Relaxed) {
-                return Err(Failure::Silent);
+                return Err(ConnectionFailure::Silent);
             }
         }
     };
-    let input = Input { socket: &stream, buffer: BytesMut::new(), read_bytes: MIN_READ_BYTES, heard: &heard };
+    let input =
+        FrameReader { socket: &stream, buffer: BytesMut::new(), read_bytes: MIN_READ_BYTES, heard: &heard };
     tokio::select! {
         biased;
         failure = send(shared, node.id, hello, &version, &stream) => failure,
@@ -195,7 +203,7 @@ async fn connect(shared: &Shared, dialer: &Arc<Dialer>, node: &NodeInfo) -> Resu
 }
 
 /// A stream that the parts of one task take turns with. The lock is never contended.
-struct SharedStream(Mutex<Stream>);
+struct SharedStream(Mutex<StripedStream>);
 
 impl AsyncRead for &SharedStream {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
@@ -209,7 +217,7 @@ async fn send(
     hello: Hello,
     version: &OnceLock<u32>,
     stream: &SharedStream,
-) -> Result<Infallible, Failure> {
+) -> Result<Infallible, ConnectionFailure> {
     let (mut requests, mut chunks) = (Vec::new(), VecDeque::<Bytes>::new());
     frame_all(BASE_VERSION, [hello], &mut chunks);
     loop {
@@ -222,7 +230,7 @@ async fn send(
             };
             let mut written = poll_fn(write).await?;
             if written == 0 {
-                return Err(Failure::Closed);
+                return Err(ConnectionFailure::Closed);
             }
             while let Some(chunk) = chunks.front_mut() {
                 if written < chunk.len() {
@@ -236,7 +244,7 @@ async fn send(
         poll_fn(|context| Pin::new(&mut *stream.0.lock()).poll_flush(context)).await?;
         let version = poll_fn(|context| {
             let mut state = shared.state.lock();
-            let line = state.lines.entry(node).or_default();
+            let line = state.send_queues.entry(node).or_default();
             let Some(version) = version.get().filter(|_| !line.queue.is_empty()) else {
                 line.waker = Some(context.waker().clone());
                 return Poll::Pending;
@@ -261,15 +269,15 @@ fn frame_all(version: u32, messages: impl IntoIterator<Item = impl Wire>, chunks
     });
 }
 
-struct Input<'a, R> {
+struct FrameReader<'a, R> {
     socket: R,
     buffer: BytesMut,
     read_bytes: usize,
     heard: &'a AtomicBool,
 }
 
-impl<R: AsyncRead + Unpin> Input<'_, R> {
-    async fn next(&mut self, max_bytes: usize) -> Result<Bytes, Failure> {
+impl<R: AsyncRead + Unpin> FrameReader<'_, R> {
+    async fn next(&mut self, max_bytes: usize) -> Result<Bytes, ConnectionFailure> {
         loop {
             let missing = match frame::take(&mut self.buffer, max_bytes)? {
                 Front::Message(message) => return Ok(message),
@@ -277,7 +285,7 @@ impl<R: AsyncRead + Unpin> Input<'_, R> {
             };
             let read = poll_fn(|context| self.poll_read(context, missing)).await?;
             if read == 0 {
-                return Err(Failure::Closed);
+                return Err(ConnectionFailure::Closed);
             }
             self.read_bytes = (2 * read).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
             self.heard.store(true, Ordering::Relaxed);
@@ -304,8 +312,8 @@ async fn receive(
     shared: &Shared,
     node: NodeId,
     agreed: &OnceLock<u32>,
-    mut input: Input<'_, impl AsyncRead + Unpin>,
-) -> Result<Infallible, Failure> {
+    mut input: FrameReader<'_, impl AsyncRead + Unpin>,
+) -> Result<Infallible, ConnectionFailure> {
     let version = match Greeting::from_bytes(input.next(MAX_HELLO_BYTES).await?)? {
         Greeting::Welcome(version) if VersionRange::SUPPORTED.contains(version) => {
             *agreed.get_or_init(|| version)
@@ -313,11 +321,11 @@ async fn receive(
         Greeting::Welcome(_) => {
             return Err(Malformed("it chose a protocol version that was not offered").into());
         }
-        Greeting::Rejected(rejection) => return Err(Failure::Rejected(rejection)),
+        Greeting::Rejected(rejection) => return Err(ConnectionFailure::Rejected(rejection)),
         Greeting::Described(_) => return Err(Malformed("it described its cluster unasked").into()),
     };
     shared.with(|state, now| {
-        let line = state.lines.entry(node).or_default();
+        let line = state.send_queues.entry(node).or_default();
         line.failure = None;
         line.waker.iter().for_each(Waker::wake_by_ref);
         state.machine.handle_connected(now, node);
@@ -337,7 +345,7 @@ async fn receive(
         });
         connecting.into_iter().for_each(Waker::wake);
         if may_name_nodes {
-            shared.rouse.notify_one();
+            shared.wake_driver.notify_one();
         }
     }
 }

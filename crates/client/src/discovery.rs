@@ -12,7 +12,7 @@ use tokio::net::lookup_host;
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_rustls::TlsConnector;
 
-use crate::shared::Failure;
+use crate::shared::ConnectionFailure;
 use crate::{ConnectError, connection};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -87,10 +87,12 @@ impl ClusterUrl {
         })
     }
 
-    fn explain(&self, failures: &[(&Seed, Failure)]) -> ConnectError {
+    fn explain(&self, failures: &[(&Seed, ConnectionFailure)]) -> ConnectError {
         let is_plain = self.authority.is_none();
         let lasting = failures.iter().find_map(|(seed, failure)| match failure {
-            Failure::Rejected(Rejection::Unauthenticated) if is_plain => Some(ConnectError::TokenNeedsTls),
+            ConnectionFailure::Rejected(Rejection::Unauthenticated) if is_plain => {
+                Some(ConnectError::TokenNeedsTls)
+            }
             _ => failure.lasting_error(&seed.to_string()),
         });
         lasting.unwrap_or_else(|| {
@@ -109,9 +111,9 @@ impl Seed {
         token: Option<&str>,
         deadline: Instant,
         refused_timeout: Duration,
-    ) -> Result<Discovered, Failure> {
+    ) -> Result<Discovered, ConnectionFailure> {
         let began = Instant::now();
-        let (address, mut last) = (self.to_string(), Failure::Silent);
+        let (address, mut last) = (self.to_string(), ConnectionFailure::Silent);
         let attempts = async {
             loop {
                 match connection::ask_for_cluster(&address, &self.host, tls, token).await {

@@ -22,11 +22,11 @@ pub async fn drive(shared: Arc<Shared>, dialer: Arc<Dialer>) {
         let wake_at = shared.with(|state, now| {
             state.machine.advance(now);
             while let Some(node) = state.machine.poll_new_node() {
-                state.lines.entry(node.id).or_default().name.clone_from(&node.name);
+                state.send_queues.entry(node.id).or_default().name.clone_from(&node.name);
                 new_nodes.push(node);
             }
             state.asleep_until = state.machine.wake_at().min(now + LONGEST_SLEEP);
-            (!state.is_closing || !state.machine.is_settled()).then_some(state.asleep_until)
+            (!state.is_closing || !state.machine.is_complete()).then_some(state.asleep_until)
         });
         let Some(wake_at) = wake_at else { return };
         for node in new_nodes {
@@ -37,7 +37,7 @@ pub async fn drive(shared: Arc<Shared>, dialer: Arc<Dialer>) {
         }
         tokio::select! {
             biased;
-            () = shared.rouse.notified() => {}
+            () = shared.wake_driver.notified() => {}
             () = &mut timer => {}
         }
     }

@@ -51,7 +51,7 @@ pub struct Member(Arc<Driver>);
 
 struct Driver {
     client: Client,
-    machine: Mutex<machine::Member>,
+    machine: Mutex<machine::MemberCore>,
     tasks: Arc<Tasks>,
 }
 
@@ -70,7 +70,10 @@ impl Wake for Tasks {
 }
 
 impl Driver {
-    fn with<T>(&self, act: impl FnOnce(&mut machine::Member, &mut machine::Client, Time, &Waker) -> T) -> T {
+    fn with<T>(
+        &self,
+        act: impl FnOnce(&mut machine::MemberCore, &mut machine::ClientCore, Time, &Waker) -> T,
+    ) -> T {
         let (mut member, waker) = (self.machine.lock(), Waker::from(self.tasks.clone()));
         let had_ended = member.has_ended();
         let output =
@@ -84,7 +87,7 @@ impl Driver {
     async fn wait<T>(
         &self,
         task: &AtomicWaker,
-        mut poll: impl FnMut(&mut machine::Member, &mut machine::Client, Time, &Waker) -> Poll<T>,
+        mut poll: impl FnMut(&mut machine::MemberCore, &mut machine::ClientCore, Time, &Waker) -> Poll<T>,
     ) -> T {
         tokio::task::coop::consume_budget().await;
         poll_fn(|context| {
@@ -124,12 +127,12 @@ impl Session {
             created => created?,
         };
         let machine = client.shared().with(|state, now| {
-            machine::Member::new(&mut state.machine, now, self.state(), &log, topic.clone(), options)
+            machine::MemberCore::new(&mut state.machine, now, self.state(), &log, topic.clone(), options)
         });
         let driver = Arc::new(Driver { client, machine: Mutex::new(machine), tasks: Arc::default() });
         let member = Member(driver.clone());
         self.client().shared().spawn(async move { driver.run_to_end(&driver.tasks.background).await });
-        member.0.wait(&member.0.tasks.application, machine::Member::poll_joined).await?;
+        member.0.wait(&member.0.tasks.application, machine::MemberCore::poll_joined).await?;
         Ok(member)
     }
 }
@@ -144,7 +147,7 @@ impl Member {
 
     /// At least one entry, and up to `limit` if they are ready.
     pub async fn next_batch(&mut self, limit: usize) -> Option<Result<Vec<Entry>, GroupError>> {
-        let poll = |member: &mut machine::Member, client: &mut _, now, waker: &_| {
+        let poll = |member: &mut machine::MemberCore, client: &mut _, now, waker: &_| {
             member.poll_entries(client, now, waker, limit)
         };
         self.0.wait(&self.0.tasks.application, poll).await.transpose()
@@ -153,7 +156,7 @@ impl Member {
     /// Stores the place after every entry that it has returned. If this fails, they come again, here or to another member.
     pub async fn commit(&mut self) -> Result<(), GroupError> {
         self.0.with(|member, client, _, _| member.begin_commit(client, None::<(_, &&[u8])>));
-        self.0.wait(&self.0.tasks.application, machine::Member::poll_commit).await.map(drop)
+        self.0.wait(&self.0.tasks.application, machine::MemberCore::poll_commit).await.map(drop)
     }
 
     /// Appends a result to up to 15 shards and [commits](Self::commit), in one atomic append. So each entry counts
@@ -168,7 +171,7 @@ impl Member {
         let sets = shards.into_iter().map(Into::into).collect();
         self.0.with(|member, client, _, _| member.begin_commit(client, Some((sets, &result))));
         self.0
-            .wait(&self.0.tasks.application, machine::Member::poll_commit)
+            .wait(&self.0.tasks.application, machine::MemberCore::poll_commit)
             .await?
             .ok_or(GroupError::NothingToCommit)
     }

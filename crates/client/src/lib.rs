@@ -70,11 +70,16 @@ pub use metadata::{
 pub use options::ClientOptions;
 pub use reader::Reader;
 pub use sennit_wire::{
-    BadTopic, Bookmark, BookmarkError, Cluster, Context, Epoch, Lane, Links, Malformed, NodeId, NodeInfo,
-    Order, Origin, Outage, Refusal, Report, Retain, Shard, ShardSet, Stamp, TopicId,
+    AdminCommand, BadTopic, Bookmark, BookmarkError, Cluster, Context, Epoch, EpochVector, Lane, Malformed,
+    NodeId, NodeInfo, Origin, Outage, Refusal, Report, Retain, Shard, ShardSet, Stamp, TopicId,
 };
 pub use session::Session;
 pub use snapshot::{Snapshot, SnapshotReader, SnapshotWriter};
 pub use state_machine::{Functions, StateMachine, StateOptions, UPDATE_HEADER};
 pub use status::Status;
 pub use writer::Writer;
+
+/// What [`Client::links`] gives: the newest epoch of each other origin that comes before an entry.
+pub type Links = EpochVector;
+/// What [`Client::order`] takes.
+pub type Order = AdminCommand;

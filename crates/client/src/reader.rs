@@ -18,11 +18,11 @@ use crate::{Client, Entry, ReadError, Until, machine};
 /// [`Self::next`] or [`Self::next_batch`] loses no entry.
 pub struct Reader {
     client: Client,
-    machine: Box<machine::Reader>,
+    machine: Box<machine::ReaderCore>,
 }
 
 impl Reader {
-    pub(crate) fn new(client: Client, machine: machine::Reader) -> Self {
+    pub(crate) fn new(client: Client, machine: machine::ReaderCore) -> Self {
         Self { client, machine: Box::new(machine) }
     }
 

@@ -4,7 +4,7 @@ use std::convert::identity;
 
 use sennit_wire::{Bookmark, Context, ShardSet, Stamp};
 
-use crate::machine::{self, Follow, OpenReader, Trim};
+use crate::machine::{self, Follow, OpenReader, TrimShards};
 use crate::{
     Addressed, AppendError, AppendKey, AsEntry, Client, Conditions, ContextError, KeyedError, KeyedPending,
     NoRoom, Pending, ReadError, Reader, Start, TrimError, Until,
@@ -15,7 +15,7 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Session {
     client: Client,
-    seen: machine::Session,
+    seen: machine::SessionState,
 }
 
 /// Chooses an entry's shards and encodes it, or else returns from the function with an append that has failed.
@@ -29,11 +29,11 @@ macro_rules! address {
 }
 
 impl Session {
-    pub(crate) fn new(client: Client, seen: machine::Session) -> Self {
+    pub(crate) fn new(client: Client, seen: machine::SessionState) -> Self {
         Self { client, seen }
     }
 
-    pub(crate) fn state(&self) -> &machine::Session {
+    pub(crate) fn state(&self) -> &machine::SessionState {
         &self.seen
     }
 
@@ -200,7 +200,10 @@ impl Session {
         shards: impl IntoIterator<Item = impl Into<ShardSet>>,
         before: &Bookmark,
     ) -> Result<(), TrimError> {
-        self.client.shared().run(Trim::new(&self.seen, shards.into_iter().collect(), before.clone())).await
+        self.client
+            .shared()
+            .run(TrimShards::new(&self.seen, shards.into_iter().collect(), before.clone()))
+            .await
     }
 
     /// All that the session has read or had acknowledged. It can be passed on as a short string.

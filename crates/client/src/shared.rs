@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::ConnectError;
-use crate::machine::{self, Errand, Mailbox, NoRoom};
+use crate::machine::{self, Mailbox, NoRoom, Operation};
 use crate::simulated::Simulation;
 
 /// Requests to a node that takes none are dropped beyond this many. The machine repeats them.
@@ -20,7 +20,7 @@ const MAX_QUEUED_REQUESTS: usize = 1 << 17;
 
 /// Why a connection ended, or could not be made.
 #[derive(Debug, thiserror::Error)]
-pub enum Failure {
+pub enum ConnectionFailure {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
@@ -37,7 +37,7 @@ pub enum Failure {
     NeedsTls,
 }
 
-impl Failure {
+impl ConnectionFailure {
     /// Whether the host answered that nothing listens on the port.
     pub fn is_refusal(&self) -> bool {
         matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused)
@@ -58,18 +58,18 @@ impl Failure {
 
 /// The way to one node.
 #[derive(Default)]
-pub struct Line {
+pub struct SendQueue {
     pub name: String,
     pub queue: Vec<Request>,
     /// The connection's task, when it is waiting for something to send.
     pub waker: Option<Waker>,
     /// Why the last attempt to connect failed, if it did.
-    pub failure: Option<Failure>,
+    pub failure: Option<ConnectionFailure>,
 }
 
-pub struct State {
-    pub machine: machine::Client,
-    pub lines: BTreeMap<NodeId, Line>,
+pub struct LockedState {
+    pub machine: machine::ClientCore,
+    pub send_queues: BTreeMap<NodeId, SendQueue>,
     /// The caller that is waiting for the first connection.
     pub connecting: Option<Waker>,
     /// The last handle has been dropped.
@@ -81,23 +81,29 @@ pub struct State {
 }
 
 pub struct Shared {
-    pub state: Mutex<State>,
+    pub state: Mutex<LockedState>,
     /// Wakes the driver early.
-    pub rouse: Notify,
+    pub wake_driver: Notify,
     /// The machine counts its time from here.
     pub began: Instant,
 }
 
 impl Shared {
-    pub fn new(machine: machine::Client) -> Self {
-        let (lines, asleep_until) = (BTreeMap::new(), Time::default());
-        let state =
-            State { machine, lines, connecting: None, is_closing: false, asleep_until, simulation: None };
-        Self { state: Mutex::new(state), rouse: Notify::new(), began: Instant::now() }
+    pub fn new(machine: machine::ClientCore) -> Self {
+        let (send_queues, asleep_until) = (BTreeMap::new(), Time::default());
+        let state = LockedState {
+            machine,
+            send_queues,
+            connecting: None,
+            is_closing: false,
+            asleep_until,
+            simulation: None,
+        };
+        Self { state: Mutex::new(state), wake_driver: Notify::new(), began: Instant::now() }
     }
 
     /// Does something to the machine, and passes on what it then has to say.
-    pub fn with<T>(&self, act: impl FnOnce(&mut State, Time) -> T) -> T {
+    pub fn with<T>(&self, act: impl FnOnce(&mut LockedState, Time) -> T) -> T {
         let mut state = self.state.lock();
         if let Some(Simulation { now, .. }) = state.simulation {
             return act(&mut state, now);
@@ -106,30 +112,30 @@ impl Shared {
         let output = act(&mut state, now);
         let mut wakers = state.machine.take_wakers();
         while let Some((node, request)) = state.machine.poll_request() {
-            let line = state.lines.entry(node).or_default();
-            if line.queue.len() < MAX_QUEUED_REQUESTS {
-                line.queue.push(request);
+            let send_queue = state.send_queues.entry(node).or_default();
+            if send_queue.queue.len() < MAX_QUEUED_REQUESTS {
+                send_queue.queue.push(request);
             }
-            wakers.extend(line.waker.take());
+            wakers.extend(send_queue.waker.take());
         }
         // The driver's timer counts whole milliseconds, so it may be asleep past its time.
         let is_early = state.asleep_until > Time::default()
             && (state.machine.wake_at() < state.asleep_until.max(now)
-                || state.is_closing && state.machine.is_settled());
+                || state.is_closing && state.machine.is_complete());
         if is_early {
             state.asleep_until = Time::default();
         }
         drop(state);
         wakers.into_iter().for_each(Waker::wake);
         if is_early {
-            self.rouse.notify_one();
+            self.wake_driver.notify_one();
         }
         output
     }
 
     /// Waits for room, and submits. Batches are cut later by the driver, so that all that a task
     /// submits before it next yields can travel together.
-    pub async fn submit<P>(&self, submit: impl Fn(&mut machine::Client, Time) -> Result<P, NoRoom>) -> P {
+    pub async fn submit<P>(&self, submit: impl Fn(&mut machine::ClientCore, Time) -> Result<P, NoRoom>) -> P {
         tokio::task::coop::consume_budget().await;
         poll_fn(|context| {
             self.with(|state, now| match submit(&mut state.machine, now) {
@@ -160,8 +166,8 @@ impl Shared {
         self.state.lock().machine.random()
     }
 
-    pub async fn run<E: Errand>(&self, errand: E) -> E::Output {
-        let mut running = self.with(|state, now| state.machine.begin(now, errand));
+    pub async fn run<E: Operation>(&self, operation: E) -> E::Output {
+        let mut running = self.with(|state, now| state.machine.begin(now, operation));
         let _closer = Closer(self, running.mailbox());
         poll_fn(|context| {
             self.with(|state, now| {
@@ -174,7 +180,7 @@ impl Shared {
     }
 }
 
-/// Closes an errand's mailbox even if its future is dropped.
+/// Closes an operation's mailbox even if its future is dropped.
 struct Closer<'a>(&'a Shared, Mailbox);
 
 impl Drop for Closer<'_> {

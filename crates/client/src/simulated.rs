@@ -29,7 +29,7 @@ pub struct Application {
 impl Application {
     pub fn new(cluster: Arc<Cluster>, origin: Origin, started: SystemTime) -> Self {
         // This machine only holds the place of the simulator's, between polls.
-        let shared = Shared::new(machine::Client::new(cluster.clone(), origin, Tuning::default(), 0));
+        let shared = Shared::new(machine::ClientCore::new(cluster.clone(), origin, Tuning::default(), 0));
         shared.state.lock().simulation =
             Some(Simulation { now: Time::default(), started, spawned: Vec::new() });
         Self { client: Client::new(Arc::new(shared), cluster, origin), tasks: FuturesUnordered::new() }
@@ -46,7 +46,7 @@ impl Application {
     }
 
     /// Lends the tasks the machine, and runs those that have been woken.
-    pub fn poll(&mut self, machine: &mut machine::Client, now: Time, waker: &Waker) {
+    pub fn poll(&mut self, machine: &mut machine::ClientCore, now: Time, waker: &Waker) {
         self.swap(machine, now);
         while let Poll::Ready(Some(())) = self.tasks.poll_next_unpin(&mut Context::from_waker(waker)) {}
         for task in self.swap(machine, now) {
@@ -56,7 +56,7 @@ impl Application {
     }
 
     /// Returns the tasks that were spawned since the last swap.
-    fn swap(&self, machine: &mut machine::Client, now: Time) -> Vec<BoxFuture<'static, ()>> {
+    fn swap(&self, machine: &mut machine::ClientCore, now: Time) -> Vec<BoxFuture<'static, ()>> {
         let mut state = self.client.shared().state.lock();
         std::mem::swap(&mut state.machine, machine);
         let simulation = state.simulation.as_mut().expect("it is simulated");

@@ -94,7 +94,7 @@ struct Schedule {
 }
 
 /// An append whose outcome an update has yet to learn.
-struct Attempt {
+struct UpdateAttempt {
     id: String,
     entry: NewEntry<Vec<u8>>,
     conditions: Conditions,
@@ -213,7 +213,7 @@ impl<S> StateMachine<S> {
                 Ok(stamp) => Some(stamp),
                 Err(error) if error.conflict().is_some() => None,
                 Err(error) if error.is_definite() => return Err(error.into()),
-                Err(unknown) => self.settle(&shards, &attempt).await.ok_or(unknown)?,
+                Err(unknown) => self.resolve(&shards, &attempt).await.ok_or(unknown)?,
             };
             if let Some(stamp) = stamp {
                 // The entry is in the log, so a failure to read it back is left for the next call.
@@ -223,7 +223,7 @@ impl<S> StateMachine<S> {
         }
     }
 
-    fn prepare(&self, keys: &[Vec<u8>], decided: &impl AsEntry) -> Attempt {
+    fn prepare(&self, keys: &[Vec<u8>], decided: &impl AsEntry) -> UpdateAttempt {
         let id = format!("{:016x}", self.session.client().shared().random());
         let mut metadata = decided.metadata().cloned().unwrap_or_default();
         metadata.key.get_or_insert_with(|| keys[0].clone());
@@ -232,14 +232,14 @@ impl<S> StateMachine<S> {
         let tag = |conditions: Conditions, key| conditions.tag_on(self.topic.shard_for(key), key);
         // The reader's place is a watermark on every shard of the topic. The session's context is not.
         let conditions = keys.iter().fold(Conditions::new(), tag).unless_changed(&self.bookmark());
-        Attempt { id, entry, conditions }
+        UpdateAttempt { id, entry, conditions }
     }
 
     /// Learns whether an append whose outcome was unknown is in the log, and if so its stamp. None if it cannot.
     ///
     /// The entry guards its own tags, so at most one repeat lands. Once one has met a conflict, none can land
     /// later, and a read to the end shows whether one did.
-    async fn settle(&mut self, shards: &[Shard], attempt: &Attempt) -> Option<Option<Stamp>> {
+    async fn resolve(&mut self, shards: &[Shard], attempt: &UpdateAttempt) -> Option<Option<Stamp>> {
         let (restores, mut found) = (self.restores, None);
         for _ in 0..MAX_SETTLING_ATTEMPTS {
             match self.session.append_if(shards, attempt.entry(), &attempt.conditions).await {
@@ -391,7 +391,7 @@ impl Schedule {
     }
 }
 
-impl Attempt {
+impl UpdateAttempt {
     fn entry(&self) -> WithMetadata<'_> {
         WithMetadata(&self.entry.data, &self.entry.metadata)
     }

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sennit::machine::{Client, NamedWriter, NoRoom, OpenWriter, Pending, Session, Tuning};
+use sennit::machine::{ClientCore, NamedWriter, NoRoom, OpenWriter, Pending, SessionState, Tuning};
 use sennit::{AppendError, AppendKey, KeyedError, KeyedUnknown, Refused, Unknown, WriterError};
 use sennit_wire::*;
 
 /// Two lanes: node 0 heads lane 0 and its even shards, and node 1 heads lane 1.
 struct Script {
-    client: Client,
-    session: Session,
+    client: ClientCore,
+    session: SessionState,
     now: Time,
 }
 
@@ -19,7 +19,7 @@ fn stamp(tick: u64) -> Stamp {
 }
 
 fn serials(appends: &[Append]) -> Vec<(u64, u64)> {
-    appends.iter().map(|append| (append.id.serial, append.settled)).collect()
+    appends.iter().map(|append| (append.id.serial, append.confirmed)).collect()
 }
 
 fn error(pending: &Pending) -> AppendError {
@@ -39,7 +39,7 @@ impl Script {
             authority: None,
             regions,
         };
-        let client = Client::new(Arc::new(cluster), Origin(0), tuning, 1);
+        let client = ClientCore::new(Arc::new(cluster), Origin(0), tuning, 1);
         let mut script = Self { session: client.session(), client, now: Time(0) };
         (0..2).for_each(|node| script.client.handle_connected(Time(0), NodeId(node)));
         script.route(1, [0, 1]);
@@ -48,7 +48,7 @@ impl Script {
 
     fn new(tuning: Tuning) -> Self {
         let mut script = Self::unmet(tuning);
-        script.hear(Response::Pong { clock: stamp(5), birth: 1 });
+        script.hear(Response::Pong { clock: stamp(5), region_uuid: 1 });
         script
     }
 
@@ -96,7 +96,7 @@ impl Script {
     }
 
     /// Opens a writer, with each lane answering as `standing` says, given the incarnation asked for.
-    fn open(&mut self, standing: impl Fn(Lane, u64) -> Standing) -> Result<NamedWriter, WriterError> {
+    fn open(&mut self, standing: impl Fn(Lane, u64) -> WriterState) -> Result<NamedWriter, WriterError> {
         let mut opening = self.client.begin(self.now, OpenWriter::new("billing"));
         loop {
             if let Some(outcome) = opening.poll(&mut self.client, self.now) {
@@ -104,7 +104,10 @@ impl Script {
             }
             for request in self.requests(0) {
                 let Request::Fence { id, lane, writer } = request else { continue };
-                self.hear(Response::Fenced { id, standing: Box::new(standing(lane, writer.incarnation)) });
+                self.hear(Response::Fenced {
+                    id,
+                    writer_state: Box::new(standing(lane, writer.incarnation)),
+                });
             }
         }
     }
@@ -124,7 +127,7 @@ fn nothing_is_sent_before_the_region_has_told_its_time() {
     let mut script = Script::unmet(eager());
     script.submit(0);
     assert_eq!(script.sent(100), []);
-    script.hear(Response::Pong { clock: stamp(9), birth: 1 });
+    script.hear(Response::Pong { clock: stamp(9), region_uuid: 1 });
     assert_eq!(script.sent(0)[0].after, stamp(9));
 }
 
@@ -137,7 +140,7 @@ fn entries_gather_while_the_lane_is_busy_and_get_consecutive_stamps() {
     assert_eq!(script.sent(100), []);
     script.answer(&first, Receipt::Stamped(stamp(10)));
     let third = script.sent(0).remove(0);
-    assert_eq!((third.id.serial, third.settled, third.after), (2, 1, stamp(10)));
+    assert_eq!((third.id.serial, third.confirmed, third.after), (2, 1, stamp(10)));
     script.answer(&third, Receipt::Stamped(stamp(20)));
     assert_eq!(gathered.map(|pending| pending.try_result().unwrap().unwrap()), [20, 21, 22].map(stamp));
     assert_eq!((script.client.after(), script.session.context().seen[Origin(0)]), (stamp(22), stamp(22)));
@@ -147,7 +150,7 @@ fn entries_gather_while_the_lane_is_busy_and_get_consecutive_stamps() {
 fn a_retry_is_the_same_append_and_goes_in_order() {
     let mut script = Script::new(eager());
     let sent = [script.send(0).1, script.send(0).1];
-    script.hear(Response::Pong { clock: stamp(99), birth: 1 });
+    script.hear(Response::Pong { clock: stamp(99), region_uuid: 1 });
     assert_eq!(script.sent(390), []);
     assert_eq!(script.sent(120), sent, "after a timeout");
     assert_eq!(script.sent(600), [], "the timeout has doubled");
@@ -346,7 +349,7 @@ fn a_keyed_append_follows_its_key_and_raises_no_other() {
     let made = script.client.new_key();
     assert_eq!(made.to_string().parse(), Ok(made));
     assert_ne!(script.client.new_key(), made);
-    script.hear(Response::Pong { clock: stamp(8), birth: 1 });
+    script.hear(Response::Pong { clock: stamp(8), region_uuid: 1 });
     let mut since = |key: AppendKey| {
         script.client.submit_keyed(Time(0), &script.session, &key, &[Shard(0)], b"").unwrap();
         match script.sent(0).pop()? {
@@ -365,7 +368,7 @@ fn a_keyed_append_follows_its_key_and_raises_no_other() {
 #[test]
 fn a_named_writer_learns_what_was_committed() {
     let mut script = Script::new(eager());
-    let standing = |lane: Lane, _| Standing {
+    let standing = |lane: Lane, _| WriterState {
         incarnation: 3,
         batched_through: [7, 4][usize::from(lane.0)],
         atomics: vec![3, 9],
@@ -385,14 +388,14 @@ fn a_named_writer_learns_what_was_committed() {
     let sent = script.sent(0).remove(0);
     assert_eq!((sent.id.writer.incarnation, sent.number, sent.after), (3, 6, stamp(50)));
 
-    let raced = script.open(|_, asked| Standing { incarnation: asked + 1, ..Standing::default() });
+    let raced = script.open(|_, asked| WriterState { incarnation: asked + 1, ..WriterState::default() });
     assert_eq!(raced.err(), Some(WriterError::LostRace));
 }
 
 #[test]
 fn a_named_writer_stops_at_its_first_failure_and_never_settles_past_it() {
     let mut script = Script::new(eager());
-    let writer = script.open(|_, _| Standing { incarnation: 1, ..Standing::default() }).unwrap();
+    let writer = script.open(|_, _| WriterState { incarnation: 1, ..WriterState::default() }).unwrap();
     let first = script.numbered(&writer, 1, 0);
     script.sent(15_000);
     let second = script.numbered(&writer, 2, 0);
@@ -408,14 +411,14 @@ fn a_named_writer_stops_at_its_first_failure_and_never_settles_past_it() {
 #[test]
 fn a_node_from_another_life_of_the_region_is_not_heard_until_it_returns() {
     let mut script = Script::unmet(Tuning::default());
-    // A birth with no history binds nobody.
-    script.hear(Response::Pong { clock: Stamp::ZERO, birth: 3 });
-    script.hear(Response::Pong { clock: stamp(5), birth: 1 });
-    script.hear(Response::Pong { clock: stamp(99), birth: 2 });
+    // A region UUID with no history binds nobody.
+    script.hear(Response::Pong { clock: Stamp::ZERO, region_uuid: 3 });
+    script.hear(Response::Pong { clock: stamp(5), region_uuid: 1 });
+    script.hear(Response::Pong { clock: stamp(99), region_uuid: 2 });
     script.route(2, [1, 0]);
     assert_eq!((script.client.after(), script.client.routes().version), (stamp(5), (1, 1)));
 
-    script.hear(Response::Pong { clock: stamp(6), birth: 1 });
+    script.hear(Response::Pong { clock: stamp(6), region_uuid: 1 });
     script.route(2, [1, 0]);
     assert_eq!((script.client.after(), script.client.routes().version), (stamp(6), (1, 2)));
 }

@@ -111,18 +111,19 @@ fn each_kind_of_trouble_is_named() {
 }
 
 #[test]
-fn lag_and_old_slots_name_their_lane() {
+fn lag_and_old_reservations_name_their_lane() {
     let status = with_each(|report| {
-        let at = |index, wall_ms| Summary {
+        let at = |index, wall_ms| StreamState {
             position: Position { index, ..Position::default() },
             entries: 10 * index,
             newest_entry: Epoch(index),
             wall_ms,
-            ..Summary::default()
+            ..StreamState::default()
         };
         (report.replicas[0].copies[0].tip, report.replicas[0].copies[0].offered) = (at(1, 1000), at(5, 4000));
         report.wall_ms = 4000;
-        report.replicas[0].slots = vec![SlotReport { shard: Shard(1), decider: Lane(3), age_ms: 5000 }];
+        report.replicas[0].reservations =
+            vec![ReservationReport { shard: Shard(1), coordinator: Lane(3), age_ms: 5000 }];
     });
     let lag = &status.lag[0];
     assert_eq!((lag.lag_ms, lag.entries, lag.cause.as_deref()), (3000, 40, Some("east's lane 0 is behind")));
@@ -186,7 +187,7 @@ fn a_drain_is_complete_only_once_the_lanes_serve_without_the_node() {
 
 #[test]
 fn a_region_that_has_stopped_is_not_said_to_serve() {
-    let status = with_each(|report| report.controller.rollback_witnesses = vec![Origin(1)]).to_string();
+    let status = with_each(|report| report.controller.regions_ahead = vec![Origin(1)]).to_string();
     assert!(status.starts_with("east: 0 of 2 lanes serving"), "{status}");
     assert!(status.contains("east has stopped, because it has lost entries that far holds"), "{status}");
 }

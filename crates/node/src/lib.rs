@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!            ┌▶ net-N    clients, and records to peers ─┐           ┌▶ disk-log
-//! door ──────┼▶ control  heartbeats and Raft ───────────┼▶ engine ──┼▶ disk-background
+//! acceptor ──────┼▶ control  heartbeats and Raft ───────────┼▶ engine ──┼▶ disk-background
 //! TLS, Hello └▶ bulk-N   shipping and repair ───────────┘  Server   ├▶ disk-read-N
 //!                                                                   └▶ bucket-read-N, bucket-write-N
 //! ```
@@ -15,7 +15,6 @@ mod clock;
 mod config;
 mod engine;
 mod error;
-mod host;
 mod http;
 mod metrics;
 mod net;
@@ -26,11 +25,12 @@ pub mod provision;
 pub mod restore;
 mod rounds;
 mod security;
+mod shared;
 
 pub use config::{LogFormat, NodeConfig, StorageConfig, TlsConfig};
 pub use error::NodeError;
 pub use node::{Node, WrapDisk};
 #[doc(hidden)]
-pub use peer::{Opening, parcel::Packer, parcel::Parcel};
+pub use peer::{LinkHeader, frame::Compressor, frame::PeerFrame};
 pub use process::{cpu_time, peak_rss_bytes, run, run_with_disk};
 pub use security::tokens::{TokenEntry, TokensFile};

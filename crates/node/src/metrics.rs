@@ -14,7 +14,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use sennit::transport::Stream;
+use sennit::transport::StripedStream;
 use sennit::{GroupError, GroupStatus};
 use sennit_protocol::Channel;
 use sennit_wire::{AppendId, Cluster, CopyReport, Lane, Origin, Receipt, Report, Request, Response};
@@ -53,7 +53,7 @@ pub struct LinkMetrics {
 }
 
 impl LinkMetrics {
-    pub fn record(&mut self, stream: &Stream, delivered_bytes: u64) {
+    pub fn record(&mut self, stream: &StripedStream, delivered_bytes: u64) {
         let connections = stream.connections() as i64;
         self.connections.inc_by(connections - std::mem::replace(&mut self.own_connections, connections));
         self.delivered_bytes.inc_by(delivered_bytes);
@@ -247,7 +247,7 @@ impl Scrape {
             &self.report;
         let wanted = usize::from(controller.replicas_wanted);
         let short = routes.lanes.iter().filter(|route| route.replicas.len() < wanted).count();
-        let slots = replicas.iter().flat_map(|replica| &replica.slots);
+        let slots = replicas.iter().flat_map(|replica| &replica.reservations);
         let waiting = replicas.iter().filter(|replica| replica.waiting.is_some()).count();
         [
             ("protocol_version", "The protocol version that it runs at", self.report.version.into()),
@@ -314,7 +314,7 @@ impl Scrape {
             (
                 "rolled_back",
                 "Whether its region has stopped, having lost entries that another holds",
-                (!controller.rollback_witnesses.is_empty()).into(),
+                (!controller.regions_ahead.is_empty()).into(),
             ),
             (
                 "excluded_nodes",
@@ -440,12 +440,12 @@ fn seconds(milliseconds: u64) -> f64 {
 
 /// The appends that are being timed on one connection.
 #[derive(Default)]
-pub struct Stopwatches {
+pub struct LatencySamples {
     running: Vec<(Lane, AppendId, Instant)>,
     last_started: Option<Instant>,
 }
 
-impl Stopwatches {
+impl LatencySamples {
     pub fn start(&mut self, request: &Request) {
         if let Request::Append(append) = request
             && let now = Instant::now()

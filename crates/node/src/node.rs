@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use sennit_protocol::{Config, Input, Server};
 use sennit_storage::{Disk, Failure, FileDisk, Identity, Store};
-use sennit_wire::RunId;
+use sennit_wire::BootId;
 use socket2::{Domain, Socket, Type};
 use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::{oneshot, watch};
@@ -18,22 +18,22 @@ use tracing::{info, warn};
 use crate::bucket::BucketThreads;
 use crate::config::Settings;
 use crate::engine::{Engine, disks::Disks};
-use crate::host::Host;
 use crate::metrics::Metrics;
 use crate::net::client::MAX_PARTIAL_REQUEST_BYTES;
+use crate::net::io_threads::{IoThreads, ThreadSpec};
 use crate::net::pool::Pool;
-use crate::net::switchboard::{Desk, Switchboard};
-use crate::net::{dispatch, door};
-use crate::peer::directory::Directory;
+use crate::net::{acceptor, dispatch};
+use crate::peer::directory::NodeDirectory;
 use crate::rounds::Rounds;
 use crate::security::{random, tls::Tls, tokens::Tokens};
+use crate::shared::Shared;
 use crate::{NodeError, clock, http, process};
 
 /// How long a node waits for its lanes to be taken over before it stops anyway.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Time for the network threads to send what the engine said last.
-const LAST_WORDS: Duration = Duration::from_millis(30);
+const FINAL_FLUSH_DELAY: Duration = Duration::from_millis(30);
 
 /// Room for thousands of clients that all connect at once. The kernel may allow less.
 const LISTEN_BACKLOG: i32 = 8192;
@@ -43,7 +43,7 @@ pub type WrapDisk = fn(FileDisk, &Path) -> Arc<dyn Disk>;
 
 /// A running node. Dropping it stops it abruptly, as a crash would.
 pub struct Node {
-    host: Arc<Host>,
+    shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
     ended: oneshot::Receiver<Result<(), Failure>>,
 }
@@ -79,24 +79,25 @@ impl Node {
                 .map_err(unusable)?;
         let rounds = Rounds::new(config.tuning.round);
         let protocol = Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning };
-        let (run, started) = (RunId(u64::from_le_bytes(random())), Instant::now());
-        let server = Server::new(protocol, run, store, recovered, clock::now(started)).map_err(unusable)?;
+        let (boot_id, started) = (BootId(u64::from_le_bytes(random())), Instant::now());
+        let server =
+            Server::new(protocol, boot_id, store, recovered, clock::now(started)).map_err(unusable)?;
         let (listener, http_listener) = (listen(address)?, http_address.map(listen).transpose()?);
 
-        let (switchboard, desks) = Switchboard::new(config.threads.unwrap_or_else(usual_threads));
+        let (io_threads, specs) = IoThreads::new(config.threads.unwrap_or_else(usual_threads));
         let metrics = Metrics::default();
-        let host = Arc::new(Host {
-            directory: Directory::new(&cluster, config.dial),
+        let shared = Arc::new(Shared {
+            directory: NodeDirectory::new(&cluster, config.dial),
             cluster,
             origin,
             me: info,
-            run,
+            boot_id,
             version: server.version().into(),
             inbox: Default::default(),
             partial_requests: Pool::new(MAX_PARTIAL_REQUEST_BYTES, metrics.pool("partial_request_bytes")),
             invitations: Default::default(),
             rounds,
-            switchboard,
+            io_threads,
             tls,
             tokens,
             dev_socket: config.dev_socket,
@@ -104,31 +105,33 @@ impl Node {
             leaving: false.into(),
             stopping: watch::Sender::new(false),
         });
-        info!(node = host.me.name, %address, tls = host.tls.is_some(), run = %host.run, "starting");
+        info!(node = shared.me.name, %address, tls = shared.tls.is_some(), run = %shared.boot_id, "starting");
 
         let (end, ended) = oneshot::channel();
-        let mut node = Self { host, threads: Vec::new(), ended };
+        let mut node = Self { shared, threads: Vec::new(), ended };
         let disks = Disks::default();
-        for (name, jobs) in disks.crew() {
+        for (name, jobs) in disks.threads() {
             let disk = disk.clone();
-            node.spawn(name, move |host| jobs.run(&*disk, &host.inbox))?;
+            node.spawn(name, move |shared| jobs.run(&*disk, &shared.inbox))?;
         }
-        let bucket =
-            bucket.map(|it| BucketThreads::spawn(&node.host, &it)).transpose().map_err(NodeError::System)?;
-        let mut engine = Some(move |host| async move {
-            end.send(Engine::new(host, server, started, disks, bucket).run().await).ok();
+        let bucket = bucket
+            .map(|it| BucketThreads::spawn(&node.shared, &it))
+            .transpose()
+            .map_err(NodeError::System)?;
+        let mut engine = Some(move |shared| async move {
+            end.send(Engine::new(shared, server, started, disks, bucket).run().await).ok();
         });
-        for Desk { name, number, is_paced, errands } in desks {
+        for ThreadSpec { name, number, is_paced, commands } in specs {
             let engine = engine.take();
-            node.spawn_async(name, is_paced, move |host| async move {
-                engine.map(|engine| tokio::task::spawn_local(engine(host.clone())));
-                dispatch::serve(host, number, errands).await;
+            node.spawn_async(name, is_paced, move |shared| async move {
+                engine.map(|engine| tokio::task::spawn_local(engine(shared.clone())));
+                dispatch::serve(shared, number, commands).await;
             })?;
         }
         let max_clients = config.max_clients.unwrap_or_else(process::room_for_clients);
-        node.spawn_async("door", false, move |host| door::serve(host, listener, max_clients))?;
+        node.spawn_async("door", false, move |shared| acceptor::serve(shared, listener, max_clients))?;
         if let Some(listener) = http_listener {
-            node.spawn_async("http", false, move |host| http::serve(host, listener, config.http_hosts))?;
+            node.spawn_async("http", false, move |shared| http::serve(shared, listener, config.http_hosts))?;
         }
         Ok(node)
     }
@@ -139,15 +142,15 @@ impl Node {
         let leave = async {
             shutdown.await;
             info!("leaving");
-            self.host.leaving.store(true, Ordering::Relaxed);
-            self.host.inbox.tell(Input::Leave);
+            self.shared.leaving.store(true, Ordering::Relaxed);
+            self.shared.inbox.send(Input::Leave);
             tokio::time::sleep(LEAVE_TIMEOUT).await;
         };
         tokio::select! {
             ended = &mut self.ended => ended.expect("the engine panicked").map_err(NodeError::Halted)?,
             () = leave => warn!("stopping before every lane was handed over"),
         }
-        tokio::time::sleep(LAST_WORDS).await;
+        tokio::time::sleep(FINAL_FLUSH_DELAY).await;
         Ok(())
     }
 
@@ -159,10 +162,10 @@ impl Node {
     fn spawn(
         &mut self,
         name: impl Into<String>,
-        work: impl FnOnce(Arc<Host>) + Send + 'static,
+        work: impl FnOnce(Arc<Shared>) + Send + 'static,
     ) -> Result<(), NodeError> {
-        let host = self.host.clone();
-        let thread = thread::Builder::new().name(name.into()).spawn(move || work(host));
+        let shared = self.shared.clone();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || work(shared));
         self.threads.push(thread.map_err(NodeError::System)?);
         Ok(())
     }
@@ -172,24 +175,24 @@ impl Node {
         &mut self,
         name: impl Into<String>,
         is_paced: bool,
-        serve: impl FnOnce(Arc<Host>) -> F + Send + 'static,
+        serve: impl FnOnce(Arc<Shared>) -> F + Send + 'static,
     ) -> Result<(), NodeError> {
-        self.spawn(name, move |host| {
-            let (mut builder, paced) = (Builder::new_current_thread(), host.clone());
+        self.spawn(name, move |shared| {
+            let (mut builder, paced) = (Builder::new_current_thread(), shared.clone());
             if is_paced {
                 builder.on_thread_unpark(Rounds::begin).on_thread_park(move || paced.rounds.finish());
             }
             let runtime = builder.enable_all().max_blocking_threads(4).build_local(LocalOptions::default());
             let runtime = runtime.expect("a starting node has files to spare for a runtime");
-            runtime.spawn_local(serve(host.clone()));
-            runtime.block_on(host.stopped());
+            runtime.spawn_local(serve(shared.clone()));
+            runtime.block_on(shared.stopped());
         })
     }
 }
 
 impl Drop for Node {
     fn drop(&mut self) {
-        self.host.stopping.send_replace(true);
+        self.shared.stopping.send_replace(true);
         for thread in self.threads.drain(..) {
             thread.join().ok();
         }

@@ -19,7 +19,7 @@ use rcgen::{
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use rustls::pki_types::DnsName;
-use sennit::{Client, ClientOptions, Order};
+use sennit::{AdminCommand, Client, ClientOptions};
 use sennit_wire::{Cluster, ClusterId, DEFAULT_PORT, Grants, NodeId, NodeInfo, Region};
 
 use crate::config::read_cluster;
@@ -115,7 +115,7 @@ pub(crate) fn write_cluster(
     let buckets = cluster.regions.iter().map(location).collect::<Result<Vec<_>, _>>()?;
     secure(folder, cluster)?;
     for (origin, node) in cluster.nodes() {
-        equip_with(folder, cluster.id, node, buckets[usize::from(origin.0)].clone())?;
+        write_node_files_with(folder, cluster.id, node, buckets[usize::from(origin.0)].clone())?;
     }
     write_file(&folder.join(CLUSTER_FILE), &cluster.to_toml(), Secrecy::Public)
 }
@@ -154,7 +154,7 @@ pub fn add_node(cluster_file: &Path, region: &str, site: &Site) -> Result<NodeIn
     let configs = peers.filter_map(|peer| read_text(&folder.join(&peer.name).join(CONFIG_FILE)).ok());
     let bucket =
         configs.filter_map(|text| toml::from_str::<NodeConfig>(&text).ok()?.storage.bucket).next_back();
-    equip_with(folder, cluster.id, &node, bucket)?;
+    write_node_files_with(folder, cluster.id, &node, bucket)?;
     write_file(cluster_file, &cluster.to_toml(), Secrecy::Public).map(|()| node)
 }
 
@@ -192,11 +192,11 @@ fn authority(cluster: ClusterId) -> CertificateParams {
 }
 
 /// Writes a node's folder inside the one that [`secure`] was given.
-pub fn equip(folder: &Path, cluster: ClusterId, node: &NodeInfo) -> Result<(), NodeError> {
-    equip_with(folder, cluster, node, None)
+pub fn write_node_files(folder: &Path, cluster: ClusterId, node: &NodeInfo) -> Result<(), NodeError> {
+    write_node_files_with(folder, cluster, node, None)
 }
 
-fn equip_with(
+fn write_node_files_with(
     folder: &Path,
     cluster: ClusterId,
     node: &NodeInfo,
@@ -233,7 +233,7 @@ fn equip_with(
     write_file(&folder.join(CONFIG_FILE), &config.to_toml(), Secrecy::Public)
 }
 
-/// What [`equip`] calls a node's certificate and key.
+/// What [`write_node_files`] calls a node's certificate and key.
 pub fn tls_files() -> TlsConfig {
     TlsConfig { certificate: "node.pem".into(), key: "node.key".into() }
 }
@@ -260,7 +260,7 @@ pub(crate) fn write_file(path: &Path, text: &str, secrecy: Secrecy) -> Result<()
 /// Founds a region whose nodes are all running, as `sennit admin found` does, and blocks until that is
 /// on their disks. It is for programs that start nodes themselves, and may be called from any thread.
 pub fn found(options: ClientOptions) -> Result<(), Box<dyn Error + Send + Sync>> {
-    let order = async { Ok(Client::start(options)?.order(Order::Found).await?) };
+    let order = async { Ok(Client::start(options)?.order(AdminCommand::Found).await?) };
     let run = || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(order);
     std::thread::scope(|scope| scope.spawn(run).join().expect("the client does not panic"))
 }

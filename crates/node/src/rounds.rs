@@ -1,4 +1,4 @@
-//! Rounds: while the server is batching, its threads wake only a few times in each beat.
+//! Rounds: while the server is batching, its threads wake only a few times in each batch interval.
 //!
 //! A thread that runs out of work sleeps out its round *before* it waits for its sockets. What arrives
 //! meanwhile wakes nobody, and is then read in one go. A server that is not batching answers at once.
@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-/// An append waits for one beat and then for about four rounds, which adds half as much again.
+/// An append waits for one batch interval and then for about four rounds, which adds half as much again.
 const ROUNDS_PER_BEAT: u32 = 8;
 
 /// A shorter sleep would cost more than it saved.

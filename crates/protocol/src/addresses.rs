@@ -1,6 +1,6 @@
 //! Where the other nodes are, when the cluster file does not say or is out of date.
 //!
-//! Addresses come from maps, heartbeats, hails and their answers. They are kept on disk, because after
+//! Addresses come from maps, heartbeats, pings and their answers. They are kept on disk, because after
 //! a restart they may be this node's only way to reach a region whose machines have all been replaced.
 
 use std::collections::BTreeMap;
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use sennit_wire::{Cluster, NodeId, NodeInfo, Origin, Wire};
 
 use crate::Output;
-use crate::host::Host;
+use crate::context::NodeContext;
 
 #[derive(Default)]
 pub(crate) struct AddressBook {
@@ -32,7 +32,7 @@ fn listed(cluster: &Cluster, node: NodeId) -> Option<&NodeInfo> {
     cluster.nodes().map(|(_, info)| info).find(|info| info.id == node)
 }
 
-impl Host {
+impl NodeContext {
     /// Takes up the addresses that an earlier process saved, and any others that are in its map.
     pub fn restore_addresses(&mut self, saved: LearnedAddresses) {
         for LearnedAddress { origin, info, listed: listed_then } in saved.into_values() {

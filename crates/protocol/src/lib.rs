@@ -32,15 +32,15 @@ mod addresses;
 mod archive;
 mod atomic;
 mod config;
-mod control;
+mod context;
+mod controller;
 mod epoch;
 mod head;
 mod history;
-mod host;
 mod lane;
 mod message;
 mod read_slots;
-mod replay;
+mod reads;
 mod retention;
 mod rollback;
 mod scheduler;
@@ -65,11 +65,11 @@ pub use shares::Shares;
 #[doc(hidden)]
 pub mod messages {
     pub use crate::archive::ArchiveMessage;
-    pub use crate::atomic::{Step, Steps, ToDecider, ToParticipant};
-    pub use crate::control::ControlMessage;
+    pub use crate::atomic::{AtomicMessage, AtomicMessages, ToCoordinator, ToParticipant};
+    pub use crate::controller::ControlMessage;
     pub use crate::head::HeadMessage;
     pub use crate::history::HistoryMessage;
-    pub use crate::lane::{Kind, ReplicaMessage};
+    pub use crate::lane::{ReplicaMessage, ReplicationMessage};
     pub use crate::message::Message;
-    pub use crate::shipping::{Pull, ShippingMessage, Subject};
+    pub use crate::shipping::{FeedKey, Pull, ShippingMessage};
 }

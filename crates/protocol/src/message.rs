@@ -7,10 +7,10 @@ use sennit_wire::{
 };
 
 use crate::archive::ArchiveMessage;
-use crate::control::ControlMessage;
+use crate::controller::ControlMessage;
 use crate::head::HeadMessage;
 use crate::history::HistoryMessage;
-use crate::lane::{Kind, ReplicaMessage};
+use crate::lane::{ReplicaMessage, ReplicationMessage};
 use crate::scheduler::Timing;
 use crate::shipping::ShippingMessage;
 
@@ -72,7 +72,7 @@ pub struct PeerMessage {
     /// What the sender [runs at](crate::Server::version), and encodes this at.
     pub(crate) version: u32,
     /// Of the sender's region. One that is made anew has the same node ids, and counts generations afresh.
-    pub(crate) birth: u64,
+    pub(crate) region_uuid: u64,
     pub(crate) timing: Timing,
     pub(crate) message: Message,
 }
@@ -107,28 +107,28 @@ impl Wire for PeerMessage {
 
     fn encode(&self, out: &mut Encoder) {
         out.versioned(self.version, |out| {
-            (self.birth, self.timing).encode(out);
+            (self.region_uuid, self.timing).encode(out);
             self.message.encode(out);
         });
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
         input.versioned(|input| {
-            let (birth, timing) = Wire::decode(input)?;
-            Ok(Self { version: input.version(), birth, timing, message: Message::decode(input)? })
+            let (region_uuid, timing) = Wire::decode(input)?;
+            Ok(Self { version: input.version(), region_uuid, timing, message: Message::decode(input)? })
         })
     }
 }
 
 impl PeerMessage {
     /// The message, unless it is about the lanes of another life of the receiver's region.
-    pub(crate) fn open(self, birth: u64) -> Option<Message> {
+    pub(crate) fn open(self, region_uuid: u64) -> Option<Message> {
         match self.message {
             Message::Control(_) | Message::Shipping(_) | Message::Head(_, HeadMessage::Copied(..)) => {
                 Some(self.message)
             }
             Message::Replica(..) | Message::Head(..) | Message::History(_) | Message::Archive(_)
-                if self.birth == birth =>
+                if self.region_uuid == region_uuid =>
             {
                 Some(self.message)
             }
@@ -155,7 +155,7 @@ impl PeerMessage {
     /// For a simulator's checks: the deciding lane and generation of each attempt that this aborts.
     #[doc(hidden)]
     pub fn aborted_attempts(&self) -> Vec<(Lane, Generation)> {
-        let Message::Head(_, HeadMessage::News { from, steps, .. }) = &self.message else {
+        let Message::Head(_, HeadMessage::ClockUpdate { from, steps, .. }) = &self.message else {
             return Vec::new();
         };
         steps.iter().filter_map(|step| Some((*from, step.aborted_generation()?))).collect()
@@ -169,7 +169,9 @@ impl PeerMessage {
 impl Message {
     pub(crate) fn channel(&self) -> Channel {
         match self {
-            Message::Replica(_, ReplicaMessage { kind: Kind::KeyRun { .. }, .. }) => Channel::Bulk,
+            Message::Replica(_, ReplicaMessage { body: ReplicationMessage::KeyRun { .. }, .. }) => {
+                Channel::Bulk
+            }
             Message::Replica(..) | Message::Head(..) => Channel::Data,
             Message::Control(ControlMessage::Probe(_) | ControlMessage::ProbeAck { .. }) => Channel::Bulk,
             Message::Shipping(ShippingMessage::Records { .. } | ShippingMessage::Sent { .. }) => {

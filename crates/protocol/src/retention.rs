@@ -1,7 +1,7 @@
 //! Retention: a lane commits one trim point in its log, and every disk follows it.
 //!
 //! ```text
-//! each head ──Usage──▶ the epoch lane's head ──Horizons──▶ each head ──▶ survey ──▶ commits the trim
+//! each head ──Usage──▶ the epoch lane's head ──Horizons──▶ each head ──▶ trim scan ──▶ commits the trim
 //! ```
 //!
 //! A horizon is a place in the region's order, so a remote entry is as old as its admission here.
@@ -19,19 +19,19 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, HeldRange, Ticket, Trim, TrimLimit};
 use sennit_wire::{
-    Cutoffs, Damage, Epoch, Generation, Index, Lane, Links, NodeId, Origin, Shard, Stamp, Stream, Summary,
-    Time, Wire,
+    Cutoffs, Damage, Epoch, EpochVector, Generation, Index, Lane, NodeId, Origin, Shard, Stamp, Stream,
+    StreamState, Time, Wire,
 };
 
 use self::cutoffs::{TopicHorizons, age_ms, drop_unused_ages, raise_shards, topic_ages};
 pub(crate) use self::cutoffs::{apply_cutoffs, cutoffs_of, replace_cutoffs, trim_shards};
 pub(crate) use self::size::measure;
-use self::size::{Place, SizeHorizon, Sizes, SizesElsewhere, links_before, place_at};
-use crate::head::{HeadMessage, Pen};
+use self::size::{OrderPlace, SizeHorizon, Sizes, SizesElsewhere, deps_before, place_at};
+use crate::context::NodeContext;
+use crate::head::{HeadMessage, RecordBuilder};
 use crate::history::RangeMap;
-use crate::host::Host;
-use crate::lane::{Change, Kind, Log};
-use crate::shipping::Neighbours;
+use crate::lane::{Change, Log, ReplicationMessage};
+use crate::shipping::RemoteRegions;
 
 /// How often a head measures its lane, and looks for something to trim.
 const TRIM_INTERVAL: Duration = Duration::from_millis(100);
@@ -81,7 +81,7 @@ struct Horizon {
     /// Local entries are before it up to this stamp.
     stamp: Stamp,
     /// Remote entries are before it if these admit them.
-    links: Links,
+    deps: EpochVector,
 }
 
 /// In the epoch lane: how old the region's entries are at the least. Only time that a head saw pass is counted.
@@ -113,14 +113,14 @@ pub(crate) struct Horizons {
     /// All before it is older than `retain_age`.
     age: Horizon,
     /// The region has `retain_bytes` from here on.
-    size: Place,
+    size: OrderPlace,
     /// None if every topic has the cluster's retention.
     topics: Option<TopicHorizons>,
 }
 
 /// Where one member's part of a stream begins, while the lane has committed no trim of it.
 #[derive(Clone, Debug, Wire)]
-pub(crate) struct Holding {
+pub(crate) struct DiskTrim {
     origin: Origin,
     first: Index,
     /// What version 0.2 trimmed on this disk.
@@ -135,8 +135,8 @@ pub(crate) enum RetentionMessage {
     /// To the head: the same, for single shards.
     MissedCutoffs(Origin, Box<Cutoffs>),
     /// From a head that lacks the oldest records, and so cannot work out the next trim itself.
-    Survey(Box<SurveyRequest>),
-    Surveyed(Origin, Box<Trim>),
+    TrimScan(Box<TrimScanRequest>),
+    TrimScanned(Origin, Box<Trim>),
     /// From a head, about records that it lacks.
     QuerySizes {
         origin: Origin,
@@ -144,33 +144,33 @@ pub(crate) enum RetentionMessage {
         last: Index,
     },
     Sizes(Origin, Vec<HeldRange>),
-    QueryHoldings,
-    Holdings(Vec<Holding>),
+    QueryDiskTrims,
+    DiskTrims(Vec<DiskTrim>),
 }
 
 /// Asks for the furthest trim of a stream that is within a limit.
 #[derive(Clone, Debug, Wire)]
-pub(crate) struct SurveyRequest {
+pub(crate) struct TrimScanRequest {
     pub origin: Origin,
     /// The trim so far.
     pub trimmed: Index,
     stamp: Stamp,
-    links: Option<Links>,
+    deps: Option<EpochVector>,
     /// The records that no region has.
     lost: Vec<Damage>,
 }
 
-impl SurveyRequest {
-    pub fn begin(&self, host: &mut Host, log: &Log) {
-        if !has_uncommitted_trim(host, log, self.origin) {
+impl TrimScanRequest {
+    pub fn begin(&self, ctx: &mut NodeContext, log: &Log) {
+        if !has_uncommitted_trim(ctx, log, self.origin) {
             // Only lost records are passed over, so that a trim otherwise says exactly which shards lost entries.
             let stream = Stream { lane: log.lane, origin: self.origin };
             let is_lost = |gap: &RangeInclusive<Index>| {
                 self.lost.iter().any(|lost| lost.first <= *gap.start() && *gap.end() <= lost.last)
             };
-            let gaps_through = host.store.gaps(stream).take_while(is_lost).last().map_or(0, |gap| *gap.end());
-            host.store
-                .request_survey(stream, TrimLimit { stamp: self.stamp, links: self.links, gaps_through });
+            let gaps_through = ctx.store.gaps(stream).take_while(is_lost).last().map_or(0, |gap| *gap.end());
+            ctx.store
+                .request_trim_scan(stream, TrimLimit { stamp: self.stamp, deps: self.deps, gaps_through });
         }
     }
 }
@@ -207,7 +207,7 @@ impl RetentionState {
     }
 
     /// For each origin, the last record dropped.
-    pub fn trimmed(&self) -> Vec<(Origin, Summary)> {
+    pub fn trimmed(&self) -> Vec<(Origin, StreamState)> {
         self.trims.iter().map(|(origin, point)| (*origin, point.trim.through)).collect()
     }
 
@@ -222,41 +222,41 @@ impl RetentionState {
 }
 
 /// Lets the store drop what a lane has committed to trimming.
-pub(crate) fn apply_trims(host: &mut Host, lane: Lane, trims: &BTreeMap<Origin, TrimPoint>) {
+pub(crate) fn apply_trims(ctx: &mut NodeContext, lane: Lane, trims: &BTreeMap<Origin, TrimPoint>) {
     for (&origin, point) in trims {
-        host.store.apply_trim(Stream { lane, origin }, &point.trim);
+        ctx.store.apply_trim(Stream { lane, origin }, &point.trim);
     }
 }
 
 /// Whether the disk lacks records that the lane has not trimmed, and takes them to be trimmed.
-pub(crate) fn has_uncommitted_trim(host: &Host, log: &Log, origin: Origin) -> bool {
-    host.store.trim(Stream { lane: log.lane, origin }).index() > log.trimmed_through(origin)
+pub(crate) fn has_uncommitted_trim(ctx: &NodeContext, log: &Log, origin: Origin) -> bool {
+    ctx.store.trim(Stream { lane: log.lane, origin }).index() > log.trimmed_through(origin)
 }
 
 /// For a member that is up to date: turns what only its own disk has trimmed into a gap to be refilled.
 /// Returns whether that must wait, since the lane has yet to commit any trim of the stream.
-pub(crate) fn undo_uncommitted_trims(host: &mut Host, log: &Log) -> bool {
+pub(crate) fn undo_uncommitted_trims(ctx: &mut NodeContext, log: &Log) -> bool {
     let mut is_undecided = false;
-    for origin in host.cluster.origins() {
-        if has_uncommitted_trim(host, log, origin) {
+    for origin in ctx.cluster.origins() {
+        if has_uncommitted_trim(ctx, log, origin) {
             let Some(point) = log.state.retention.0.trims.get(&origin) else {
                 is_undecided = true;
                 continue;
             };
             tracing::warn!(lane = %log.lane, %origin, "this disk trimmed more than its lane; refilling it");
-            host.store.lower_trim(Stream { lane: log.lane, origin }, &point.trim);
+            ctx.store.lower_trim(Stream { lane: log.lane, origin }, &point.trim);
         }
     }
     is_undecided
 }
 
-pub(crate) fn holdings(host: &Host, lane: Lane) -> Vec<Holding> {
-    let holding = |origin| {
+pub(crate) fn disk_trims(ctx: &NodeContext, lane: Lane) -> Vec<DiskTrim> {
+    let disk_trim = |origin| {
         let stream = Stream { lane, origin };
-        let first = host.store.first_held(stream).unwrap_or(Index::MAX);
-        Holding { origin, first, trim: host.store.trim(stream).clone() }
+        let first = ctx.store.first_held(stream).unwrap_or(Index::MAX);
+        DiskTrim { origin, first, trim: ctx.store.trim(stream).clone() }
     };
-    host.cluster.origins().map(holding).collect()
+    ctx.cluster.origins().map(disk_trim).collect()
 }
 
 /// The head's part: it decides the lane's trims.
@@ -264,52 +264,52 @@ pub(crate) fn holdings(host: &Host, lane: Lane) -> Vec<Holding> {
 pub(crate) struct Trimmer {
     lane: Lane,
     /// No entry before it is to be kept, on any lane. It only rises.
-    horizon: Place,
+    horizon: OrderPlace,
     /// The horizons of the topics that have a retention of their own, and of all other shards, as last heard.
-    by_topic: Option<(TopicHorizons, Place)>,
-    is_survey_due: bool,
+    by_topic: Option<(TopicHorizons, OrderPlace)>,
+    is_trim_scan_due: bool,
     reported: Usage,
     /// At the epoch lane: what each lane last reported, and whether any of it is new.
     usages: BTreeMap<Lane, Usage>,
     has_new_usage: bool,
     size_horizon: SizeHorizon,
     /// At the epoch lane: the region's horizons by age and by size, as it last told the lanes.
-    sent: (Horizon, Place),
+    sent: (Horizon, OrderPlace),
     /// At the epoch lane: the ages that topics are kept for.
     topic_ages: BTreeSet<Duration>,
     /// At the epoch lane: up to when each of those has been counted. None stands for `retain_age`.
     aged_at: BTreeMap<Option<Duration>, Time>,
-    holdings: BTreeMap<NodeId, Vec<Holding>>,
+    disk_trims: BTreeMap<NodeId, Vec<DiskTrim>>,
     elsewhere: SizesElsewhere,
 }
 
 impl Trimmer {
-    pub fn new(host: &Host, lane: Lane) -> Self {
+    pub fn new(ctx: &NodeContext, lane: Lane) -> Self {
         Self {
             lane,
             sent: Default::default(),
             topic_ages: BTreeSet::new(),
-            aged_at: [(None, host.now)].into(),
-            horizon: Place::default(),
+            aged_at: [(None, ctx.now)].into(),
+            horizon: OrderPlace::default(),
             by_topic: None,
-            is_survey_due: false,
+            is_trim_scan_due: false,
             reported: Usage::default(),
             usages: BTreeMap::new(),
             has_new_usage: false,
-            size_horizon: SizeHorizon::new(host),
-            holdings: BTreeMap::new(),
+            size_horizon: SizeHorizon::new(ctx),
+            disk_trims: BTreeMap::new(),
             elsewhere: SizesElsewhere::default(),
         }
     }
 
-    pub fn tick(&mut self, host: &mut Host, log: &Log, pen: &mut Pen) {
-        self.decide_first_trims(host, log, pen);
-        let (retain_age, retain_bytes) = (host.store.options().retain_age, host.store.options().retain_bytes);
-        let is_epoch_lane = self.lane == host.layout.epoch_lane();
-        if is_epoch_lane && host.is_beat(TRIM_INTERVAL) {
+    pub fn tick(&mut self, ctx: &mut NodeContext, log: &Log, builder: &mut RecordBuilder) {
+        self.decide_first_trims(ctx, log, builder);
+        let (retain_age, retain_bytes) = (ctx.store.options().retain_age, ctx.store.options().retain_bytes);
+        let is_epoch_lane = self.lane == ctx.layout.epoch_lane();
+        if is_epoch_lane && ctx.is_period_start(TRIM_INTERVAL) {
             self.topic_ages = topic_ages(&log.state);
             self.aged_at.retain(|age, _| age.is_none_or(|age| self.topic_ages.contains(&age)));
-            drop_unused_ages(host, pen, &self.topic_ages);
+            drop_unused_ages(ctx, builder, &self.topic_ages);
         }
         if retain_age.is_none()
             && retain_bytes.is_none()
@@ -318,112 +318,132 @@ impl Trimmer {
         {
             return;
         }
-        for origin in host.cluster.origins() {
-            if let Some(trim) = host.store.take_survey(Stream { lane: self.lane, origin }) {
-                self.handle_surveyed(host, pen, origin, trim);
+        for origin in ctx.cluster.origins() {
+            if let Some(trim) = ctx.store.take_trim_scan(Stream { lane: self.lane, origin }) {
+                self.handle_trim_scanned(ctx, builder, origin, trim);
             }
         }
         if is_epoch_lane {
-            self.count_ages(host, pen, retain_age);
-            self.send_horizons(host, log, retain_bytes);
+            self.count_ages(ctx, builder, retain_age);
+            self.send_horizons(ctx, log, retain_bytes);
         }
-        if !std::mem::take(&mut self.is_survey_due) && !host.is_beat(TRIM_INTERVAL) {
+        if !std::mem::take(&mut self.is_trim_scan_due) && !ctx.is_period_start(TRIM_INTERVAL) {
             return;
         }
         let mut sizes = Sizes::default();
         if retain_bytes.is_some() {
-            self.elsewhere.query(host, log, pen.generation);
-            sizes = Sizes::measure(host, self.lane, &self.elsewhere);
+            self.elsewhere.query(ctx, log, builder.generation);
+            sizes = Sizes::measure(ctx, self.lane, &self.elsewhere);
         }
-        self.send_usage(host, sizes);
+        self.send_usage(ctx, sizes);
 
         if let Some((topics, default)) = &self.by_topic {
-            topics.commit(host, pen, default);
+            topics.commit(ctx, builder, default);
         }
-        self.request_surveys(host, log, pen.generation, self.horizon);
+        self.request_trim_scans(ctx, log, builder.generation, self.horizon);
     }
 
-    fn request_surveys(&self, host: &mut Host, log: &Log, generation: Generation, mut horizon: Place) {
-        let trimmed_links = host.store.trim(host.local(self.lane)).through.links;
-        horizon.merge(&place_at(host.origin, Stamp::ZERO, &trimmed_links));
-        let shipped = Neighbours::shipped(host);
-        for origin in host.cluster.origins() {
-            let links = (origin == host.origin).then(|| links_before(origin, &horizon));
+    fn request_trim_scans(
+        &self,
+        ctx: &mut NodeContext,
+        log: &Log,
+        generation: Generation,
+        mut horizon: OrderPlace,
+    ) {
+        let trimmed_deps = ctx.store.trim(ctx.local(self.lane)).through.deps;
+        horizon.merge(&place_at(ctx.origin, Stamp::ZERO, &trimmed_deps));
+        let shipped = RemoteRegions::shipped(ctx);
+        for origin in ctx.cluster.origins() {
+            let deps = (origin == ctx.origin).then(|| deps_before(origin, &horizon));
             let stamp = horizon[origin].min(Stamp::end_of(shipped[origin]));
             if stamp.epoch() == Epoch(0) {
                 continue;
             }
             let stream = Stream { lane: self.lane, origin };
-            let lost = host.damaged.get(&self.lane).into_iter().flatten().filter(|it| it.stream == stream);
+            let lost = ctx.damaged.get(&self.lane).into_iter().flatten().filter(|it| it.stream == stream);
             let (trimmed, lost) = (log.trimmed_through(origin), lost.copied().collect::<Vec<_>>());
             let next = lost.iter().find(|it| it.first <= trimmed + 1).map_or(trimmed, |it| it.last) + 1;
-            let request = Box::new(SurveyRequest { origin, trimmed, stamp, links, lost });
-            request.begin(host, log);
-            if !host.store.holds(stream, next..=next) {
-                for node in RangeMap::holders(host, stream, next) {
-                    log.tell(
-                        host,
+            let request = Box::new(TrimScanRequest { origin, trimmed, stamp, deps, lost });
+            request.begin(ctx, log);
+            if !ctx.store.holds(stream, next..=next) {
+                for node in RangeMap::holders(ctx, stream, next) {
+                    log.send(
+                        ctx,
                         node,
                         generation,
-                        Kind::Retention(RetentionMessage::Survey(request.clone())),
+                        ReplicationMessage::Retention(RetentionMessage::TrimScan(request.clone())),
                     );
                 }
             }
         }
     }
 
-    pub fn handle(&mut self, host: &Host, pen: &mut Pen, from: NodeId, message: RetentionMessage) {
+    pub fn handle(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        from: NodeId,
+        message: RetentionMessage,
+    ) {
         match message {
-            RetentionMessage::Missed(origin, point) => self.handle_missed(host, pen, origin, *point),
+            RetentionMessage::Missed(origin, point) => self.handle_missed(ctx, builder, origin, *point),
             RetentionMessage::MissedCutoffs(origin, missed) => {
                 tracing::info!(lane = %self.lane, %origin, "entries were trimmed before this region could copy them");
-                raise_shards(host, pen, origin, missed.shards.into_iter());
+                raise_shards(ctx, builder, origin, missed.shards.into_iter());
             }
-            RetentionMessage::Surveyed(origin, trim) => self.handle_surveyed(host, pen, origin, *trim),
+            RetentionMessage::TrimScanned(origin, trim) => {
+                self.handle_trim_scanned(ctx, builder, origin, *trim)
+            }
             RetentionMessage::Sizes(origin, parts) => self.elsewhere.handle_sizes(origin, parts),
-            RetentionMessage::Holdings(holdings) => self.handle_holdings(from, holdings),
-            RetentionMessage::Survey(_)
+            RetentionMessage::DiskTrims(disk_trims) => self.handle_disk_trims(from, disk_trims),
+            RetentionMessage::TrimScan(_)
             | RetentionMessage::QuerySizes { .. }
-            | RetentionMessage::QueryHoldings => {}
+            | RetentionMessage::QueryDiskTrims => {}
         }
     }
 
-    fn handle_surveyed(&self, host: &Host, pen: &mut Pen, origin: Origin, trim: Trim) {
-        self.commit_trim(host, pen, origin, TrimPoint { trim, regions: host.cluster.regions.len() as u8 });
+    fn handle_trim_scanned(
+        &self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        origin: Origin,
+        trim: Trim,
+    ) {
+        self.commit_trim(ctx, builder, origin, TrimPoint { trim, regions: ctx.cluster.regions.len() as u8 });
     }
 
-    fn commit_trim(&self, host: &Host, pen: &mut Pen, origin: Origin, point: TrimPoint) {
-        let before = pen.state.retention.0.trims.get(&origin);
+    fn commit_trim(&self, ctx: &NodeContext, builder: &mut RecordBuilder, origin: Origin, point: TrimPoint) {
+        let before = builder.state.retention.0.trims.get(&origin);
         if before.is_none_or(|before| before.trim.index() < point.trim.index()) {
-            let Summary { position, clock, entries, .. } = point.trim.through;
+            let StreamState { position, clock, entries, .. } = point.trim.through;
             tracing::debug!(lane = %self.lane, %origin, through = position.index, %clock, entries, "trimming");
-            pen.change(host, Change::Retention(Box::new(RetentionChange::Trim(origin, point))));
+            builder.change(ctx, Change::Retention(Box::new(RetentionChange::Trim(origin, point))));
         }
     }
 
-    fn count_ages(&mut self, host: &Host, pen: &mut Pen, retain_age: Option<Duration>) {
+    fn count_ages(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder, retain_age: Option<Duration>) {
         let topic_ages = self.topic_ages.iter().map(|age| (Some(*age), *age));
         for (topic_age, age) in retain_age.map(|age| (None, age)).into_iter().chain(topic_ages) {
-            let aged_at = self.aged_at.entry(topic_age).or_insert(host.now);
-            if host.now - *aged_at < (age / SAMPLES_PER_AGE).min(MAX_AGE_INTERVAL) {
+            let aged_at = self.aged_at.entry(topic_age).or_insert(ctx.now);
+            if ctx.now - *aged_at < (age / SAMPLES_PER_AGE).min(MAX_AGE_INTERVAL) {
                 continue;
             }
-            let (elapsed, state) = (host.now - std::mem::replace(aged_at, host.now), &pen.state.retention);
+            let (elapsed, state) = (ctx.now - std::mem::replace(aged_at, ctx.now), &builder.state.retention);
             let before = match topic_age {
                 None => state.ages.clone(),
                 Some(age) => state.topic_ages.get(&age_ms(age)).cloned().unwrap_or_default(),
             };
-            let change = match (self.aged(host, before.clone(), age, elapsed), topic_age) {
+            let change = match (self.aged(ctx, before.clone(), age, elapsed), topic_age) {
                 (ages, _) if ages == before => continue,
                 (ages, None) => RetentionChange::Age(ages),
                 (ages, Some(age)) => RetentionChange::TopicAge(age_ms(age), ages),
             };
-            pen.change(host, Change::Retention(Box::new(change)));
+            builder.change(ctx, Change::Retention(Box::new(change)));
         }
     }
 
     /// Samples the order if it has new entries, and ages the samples. An idle region stops once all have expired.
-    fn aged(&self, host: &Host, mut ages: Ages, retain_age: Duration, elapsed: Duration) -> Ages {
+    fn aged(&self, ctx: &NodeContext, mut ages: Ages, retain_age: Duration, elapsed: Duration) -> Ages {
         let spacing = retain_age / SAMPLES_PER_AGE;
         ages.samples
             .iter_mut()
@@ -433,115 +453,127 @@ impl Trimmer {
         ages.expired = expired.map_or(ages.expired, |sample| sample.horizon);
 
         let closed = |lane| self.usages.get(&lane).map_or(Epoch(0), |usage| usage.closed);
-        let epoch = host.layout.all_lanes().map(closed).min().unwrap_or_default();
+        let epoch = ctx.layout.all_lanes().map(closed).min().unwrap_or_default();
         let newest_entry = self.usages.values().map(|usage| usage.newest_entry).max().unwrap_or_default();
-        let (links, last) =
-            (host.tip(self.lane).links, ages.samples.last().map_or(ages.expired, |it| it.horizon));
-        let has_news = newest_entry.min(epoch) > last.stamp.epoch() || links != last.links;
-        if has_news && ages.samples.last().is_none_or(|sample| is_as_old(sample, spacing)) {
-            let horizon = Horizon { stamp: Stamp::end_of(epoch).max(last.stamp), links };
+        let (deps, last) =
+            (ctx.tip(self.lane).deps, ages.samples.last().map_or(ages.expired, |it| it.horizon));
+        let has_changed = newest_entry.min(epoch) > last.stamp.epoch() || deps != last.deps;
+        if has_changed && ages.samples.last().is_none_or(|sample| is_as_old(sample, spacing)) {
+            let horizon = Horizon { stamp: Stamp::end_of(epoch).max(last.stamp), deps };
             ages.samples.push(AgeSample { horizon, age_ms: 0 });
         }
         ages
     }
 
-    fn send_usage(&mut self, host: &mut Host, sizes: Sizes) {
-        let Summary { closed, newest_entry, .. } = *host.tip(self.lane);
+    fn send_usage(&mut self, ctx: &mut NodeContext, sizes: Sizes) {
+        let StreamState { closed, newest_entry, .. } = *ctx.tip(self.lane);
         let usage = Usage { closed, newest_entry, sizes };
-        if usage != self.reported || host.is_beat(RESEND_INTERVAL) {
-            host.tell_head(host.layout.epoch_lane(), HeadMessage::Usage(self.lane, Box::new(usage.clone())));
+        if usage != self.reported || ctx.is_period_start(RESEND_INTERVAL) {
+            ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::Usage(self.lane, Box::new(usage.clone())));
             self.reported = usage;
         }
     }
 
-    pub fn handle_usage(&mut self, host: &Host, lane: Lane, mut usage: Usage) {
-        if self.lane == host.layout.epoch_lane() && lane <= self.lane {
+    pub fn handle_usage(&mut self, ctx: &NodeContext, lane: Lane, mut usage: Usage) {
+        if self.lane == ctx.layout.epoch_lane() && lane <= self.lane {
             self.size_horizon.handle_sizes(lane, std::mem::take(&mut usage.sizes));
             self.usages.insert(lane, usage);
             self.has_new_usage = true;
         }
     }
 
-    pub fn handle_answer(&mut self, host: &mut Host, ticket: Ticket, answer: Answer) {
-        self.size_horizon.handle_answer(host, ticket, answer);
+    pub fn handle_answer(&mut self, ctx: &mut NodeContext, ticket: Ticket, answer: Answer) {
+        self.size_horizon.handle_answer(ctx, ticket, answer);
         self.has_new_usage = true;
     }
 
-    fn send_horizons(&mut self, host: &mut Host, log: &Log, retain_bytes: Option<u64>) {
+    fn send_horizons(&mut self, ctx: &mut NodeContext, log: &Log, retain_bytes: Option<u64>) {
         if let Some(bytes) = retain_bytes.filter(|_| std::mem::take(&mut self.has_new_usage)) {
-            self.size_horizon.advance(host, bytes);
+            self.size_horizon.advance(ctx, bytes);
         }
         let (age, size) = (log.state.retention.0.ages.expired, self.size_horizon.place);
         let has_moved = std::mem::replace(&mut self.sent, (age, size)) != (age, size);
         // The epoch lane has no topic's entries, and no reader takes admissions from it.
-        self.handle_horizons(host, Horizons { age, size, topics: None });
+        self.handle_horizons(ctx, Horizons { age, size, topics: None });
         let is_due = match self.topic_ages.is_empty() {
-            true => host.is_beat(RESEND_INTERVAL) && self.sent != Default::default(),
-            false => host.is_beat(TRIM_INTERVAL),
+            true => ctx.is_period_start(RESEND_INTERVAL) && self.sent != Default::default(),
+            false => ctx.is_period_start(TRIM_INTERVAL),
         };
         if has_moved || is_due {
-            let mut topics = TopicHorizons::for_each_lane(host, &log.state).map(Vec::into_iter);
-            for lane in (0..host.layout.lanes).map(Lane) {
+            let mut topics = TopicHorizons::for_each_lane(ctx, &log.state).map(Vec::into_iter);
+            for lane in (0..ctx.layout.lanes).map(Lane) {
                 let topics = topics.as_mut().and_then(Iterator::next);
-                host.tell_head(lane, HeadMessage::Horizons(Box::new(Horizons { age, size, topics })));
+                ctx.send_to_head(lane, HeadMessage::Horizons(Box::new(Horizons { age, size, topics })));
             }
         }
     }
 
-    pub fn handle_horizons(&mut self, host: &Host, Horizons { age, size, topics }: Horizons) {
-        let (options, before) = (host.store.options(), self.horizon);
-        let Horizon { stamp, links } = options.retain_age.map(|_| age).unwrap_or_default();
-        let mut default = place_at(host.origin, stamp, &links);
+    pub fn handle_horizons(&mut self, ctx: &NodeContext, Horizons { age, size, topics }: Horizons) {
+        let (options, before) = (ctx.store.options(), self.horizon);
+        let Horizon { stamp, deps } = options.retain_age.map(|_| age).unwrap_or_default();
+        let mut default = place_at(ctx.origin, stamp, &deps);
         default.merge(&options.retain_bytes.map(|_| size).unwrap_or_default());
         self.horizon.merge(&topics.as_ref().map_or(default, |topics| default.lowest(&topics.lowest)));
         self.by_topic = topics.map(|topics| (topics, default));
-        self.is_survey_due |= self.horizon != before;
+        self.is_trim_scan_due |= self.horizon != before;
     }
 
     /// A new region can never have what the others trimmed before it joined, so it commits that loss as its
     /// own trim. What it has admitted is on its own replicas, and no source's word takes that.
-    fn handle_missed(&self, host: &Host, pen: &mut Pen, origin: Origin, point: TrimPoint) {
-        let (copied, missed) = (host.store.tip(Stream { lane: self.lane, origin }), &point.trim.through);
-        if origin != host.origin
+    fn handle_missed(
+        &self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        origin: Origin,
+        point: TrimPoint,
+    ) {
+        let (copied, missed) = (ctx.store.tip(Stream { lane: self.lane, origin }), &point.trim.through);
+        if origin != ctx.origin
             && copied.position.index < missed.position.index
-            && copied.closed >= pen.links()[origin]
+            && copied.closed >= builder.deps()[origin]
         {
             reached!("a copy began after its source's trim");
             tracing::info!(lane = %self.lane, %origin, missed.entries, "entries were trimmed before this region joined");
-            self.commit_trim(host, pen, origin, point);
+            self.commit_trim(ctx, builder, origin, point);
         }
     }
 
-    fn handle_holdings(&mut self, from: NodeId, holdings: Vec<Holding>) {
-        self.holdings.insert(from, holdings);
+    fn handle_disk_trims(&mut self, from: NodeId, disk_trims: Vec<DiskTrim>) {
+        self.disk_trims.insert(from, disk_trims);
     }
 
     /// In version 0.2 each disk trimmed by itself. The lane's first trim is the furthest of those that drops
     /// nothing that any member still has.
-    fn decide_first_trims(&mut self, host: &mut Host, log: &Log, pen: &mut Pen) {
-        let is_undecided = |pen: &Pen, origin| !pen.state.retention.0.trims.contains_key(&origin);
-        let is_open = |origin| is_undecided(pen, origin) && has_uncommitted_trim(host, log, origin);
-        if self.holdings.is_empty() && !host.cluster.origins().any(is_open) {
+    fn decide_first_trims(&mut self, ctx: &mut NodeContext, log: &Log, builder: &mut RecordBuilder) {
+        let is_undecided =
+            |builder: &RecordBuilder, origin| !builder.state.retention.0.trims.contains_key(&origin);
+        let is_open = |origin| is_undecided(builder, origin) && has_uncommitted_trim(ctx, log, origin);
+        if self.disk_trims.is_empty() && !ctx.cluster.origins().any(is_open) {
             return;
         }
-        self.holdings.insert(host.me.node, holdings(host, self.lane));
-        let members = host.map.placement(self.lane).into_iter().flat_map(|placement| placement.nodes());
-        let silent: Vec<_> = members.filter(|node| !self.holdings.contains_key(node)).collect();
+        self.disk_trims.insert(ctx.me.node, disk_trims(ctx, self.lane));
+        let members = ctx.map.placement(self.lane).into_iter().flat_map(|placement| placement.nodes());
+        let silent: Vec<_> = members.filter(|node| !self.disk_trims.contains_key(node)).collect();
         if !silent.is_empty() {
             for node in silent {
-                log.tell(host, node, pen.generation, Kind::Retention(RetentionMessage::QueryHoldings));
+                log.send(
+                    ctx,
+                    node,
+                    builder.generation,
+                    ReplicationMessage::Retention(RetentionMessage::QueryDiskTrims),
+                );
             }
             return;
         }
-        let holdings = std::mem::take(&mut self.holdings);
-        for origin in host.cluster.origins() {
-            let of_origin = || holdings.values().flatten().filter(|holding| holding.origin == origin);
-            if is_undecided(pen, origin) && of_origin().any(|holding| holding.trim.index() > 0) {
-                let first = of_origin().map(|holding| holding.first).min().unwrap_or(0);
-                let lost = of_origin().map(|holding| &holding.trim).filter(|trim| trim.index() < first);
+        let disk_trims = std::mem::take(&mut self.disk_trims);
+        for origin in ctx.cluster.origins() {
+            let of_origin = || disk_trims.values().flatten().filter(|disk_trim| disk_trim.origin == origin);
+            if is_undecided(builder, origin) && of_origin().any(|disk_trim| disk_trim.trim.index() > 0) {
+                let first = of_origin().map(|disk_trim| disk_trim.first).min().unwrap_or(0);
+                let lost = of_origin().map(|disk_trim| &disk_trim.trim).filter(|trim| trim.index() < first);
                 let trim = lost.max_by_key(|trim| trim.index()).cloned().unwrap_or_default();
                 // Version 0.2 dropped records without entries whether or not they had been copied.
-                self.commit_trim(host, pen, origin, TrimPoint { trim, regions: 0 });
+                self.commit_trim(ctx, builder, origin, TrimPoint { trim, regions: 0 });
             }
         }
     }

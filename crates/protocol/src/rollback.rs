@@ -26,8 +26,8 @@ use sennit_wire::{
 };
 
 use crate::ConnectionId;
-use crate::host::{Asker, Host};
-use crate::lane::{Lineage, Replica};
+use crate::context::{NodeContext, ReadWaiter};
+use crate::lane::{GenerationHistory, Replica};
 
 /// After a cold start, appends wait this long at most for the other regions to be verified.
 pub(crate) const VERIFICATION_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -47,11 +47,11 @@ pub(crate) enum Comparison {
 
 impl Comparison {
     /// Compares a copy that ends at `theirs` with a log that is committed up to `tip`.
-    pub fn of(theirs: Position, lineage: &Lineage, tip: Position) -> Self {
+    pub fn of(theirs: Position, generation_history: &GenerationHistory, tip: Position) -> Self {
         if theirs.generation == tip.generation {
             Self::Prefix
         } else if theirs.index <= tip.index {
-            if lineage.contradicts(theirs) { Self::Diverged } else { Self::Prefix }
+            if generation_history.contradicts(theirs) { Self::Diverged } else { Self::Prefix }
         } else if theirs.generation > tip.generation {
             Self::Newer(theirs.generation)
         } else {
@@ -71,27 +71,27 @@ pub(crate) struct Verification {
 }
 
 impl Verification {
-    pub fn begin(self, host: &mut Host, replicas: &[Replica], stamp: Stamp) {
+    pub fn begin(self, ctx: &mut NodeContext, replicas: &[Replica], stamp: Stamp) {
         let Anchor { lane, position } = self.anchor;
         let stream = Stream { lane, origin: stamp.origin() };
-        let Some(replica) = replicas.get(usize::from(lane.0)) else { return self.respond(host, None) };
-        if stream.origin == host.origin {
-            return match replica.refuse_reader(host, position) {
-                None => self.respond(host, Some(false)),
-                Some(ReadAnswer::RolledBack) => self.respond(host, Some(true)),
-                Some(_) => self.respond(host, None),
+        let Some(replica) = replicas.get(usize::from(lane.0)) else { return self.respond(ctx, None) };
+        if stream.origin == ctx.origin {
+            return match replica.refuse_reader(ctx, position) {
+                None => self.respond(ctx, Some(false)),
+                Some(ReadAnswer::RolledBack) => self.respond(ctx, Some(true)),
+                Some(_) => self.respond(ctx, None),
             };
         }
-        let tip = host.store.tip(stream);
+        let tip = ctx.store.tip(stream);
         let has_diverged = if tip.closed < stamp.epoch() {
             None
-        } else if tip.position.generation.incarnation() == position.generation.incarnation() {
+        } else if tip.position.generation.controller_epoch() == position.generation.controller_epoch() {
             Some(false)
         } else if tip.position.index < position.index {
             // Generations rise along a log. A later one may yet come, or may be of another history.
             (tip.position.generation > position.generation).then_some(true)
-        } else if host.lookups.admits(self.principal, MAX_LOOKUPS) {
-            host.lookups.add(self.principal, 1);
+        } else if ctx.lookups.admits(self.principal, MAX_LOOKUPS) {
+            ctx.lookups.add(self.principal, 1);
             let seek = Seek { from: position.index, ..Seek::default() };
             let query = Query {
                 stream,
@@ -100,18 +100,18 @@ impl Verification {
                 max_bytes: 0,
                 last_epoch: None,
             };
-            if let Ok(answer) = host.find(query, Asker::Verifier(self)) {
-                self.handle_answer(host, answer);
+            if let Ok(answer) = ctx.find(query, ReadWaiter::Verifier(self)) {
+                self.handle_answer(ctx, answer);
             }
             return;
         } else {
             None
         };
-        self.respond(host, has_diverged);
+        self.respond(ctx, has_diverged);
     }
 
-    pub fn handle_answer(self, host: &mut Host, answer: Answer) {
-        host.lookups.remove(self.principal, 1);
+    pub fn handle_answer(self, ctx: &mut NodeContext, answer: Answer) {
+        ctx.lookups.remove(self.principal, 1);
         let Position { generation, index } = self.anchor.position;
         let has_diverged = match answer {
             Answer::Records(records) => {
@@ -120,26 +120,26 @@ impl Verification {
             Answer::Trimmed => Some(false),
             Answer::Page(_) | Answer::Missing => {
                 // The client asks again.
-                host.ranges.request(
-                    host.now,
+                ctx.ranges.request(
+                    ctx.now,
                     Stream { lane: self.anchor.lane, origin: self.origin },
                     index..=index,
                 );
                 None
             }
         };
-        self.respond(host, has_diverged);
+        self.respond(ctx, has_diverged);
     }
 
     /// None says that this replica cannot tell.
-    fn respond(self, host: &mut Host, has_diverged: Option<bool>) {
+    fn respond(self, ctx: &mut NodeContext, has_diverged: Option<bool>) {
         let response = match has_diverged {
             Some(has_diverged) => Response::Verified { id: self.id, has_diverged },
             None => {
                 Response::Read { id: ReadId { cursor: self.id, serial: 0 }, answer: ReadAnswer::Elsewhere }
             }
         };
-        host.respond(self.from, response);
+        ctx.respond(self.from, response);
     }
 }
 
@@ -148,23 +148,23 @@ impl Verification {
 pub(crate) struct RemoteCopies {
     /// The furthest that any replica in each region has said it holds of each lane.
     ends: BTreeMap<(Lane, Origin), Position>,
-    /// A lane has heard from a region for the first time since [`Self::take_news`].
-    has_news: bool,
+    /// A lane has heard from a region for the first time since [`Self::take_has_new_region`].
+    has_new_region: bool,
     /// The regions that this node's own replicas contradict. They stop it before the map can.
-    pub witnesses: BTreeSet<Origin>,
+    pub regions_ahead: BTreeSet<Origin>,
 }
 
 impl RemoteCopies {
     pub fn record(&mut self, lane: Lane, region: Origin, end: Position) {
-        self.has_news |= !self.ends.contains_key(&(lane, region));
+        self.has_new_region |= !self.ends.contains_key(&(lane, region));
         let known = self.ends.entry((lane, region)).or_insert(end);
         if end.index > known.index {
             *known = end;
         }
     }
 
-    pub fn take_news(&mut self) -> bool {
-        std::mem::take(&mut self.has_news)
+    pub fn take_has_new_region(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_region)
     }
 
     pub fn of_lane(&self, lane: Lane) -> impl Iterator<Item = (Origin, Position)> {
@@ -183,9 +183,9 @@ mod tests {
 
     #[test]
     fn a_copy_diverges_exactly_when_the_log_can_never_contain_its_end() {
-        let mut lineage = Lineage::default();
-        [at(1, 1), at(5, 11)].into_iter().for_each(|first| lineage.extend(first));
-        let compare = |theirs| Comparison::of(theirs, &lineage, at(5, 20));
+        let mut generation_history = GenerationHistory::default();
+        [at(1, 1), at(5, 11)].into_iter().for_each(|first| generation_history.extend(first));
+        let compare = |theirs| Comparison::of(theirs, &generation_history, at(5, 20));
 
         for prefix in [Position::default(), at(1, 10), at(5, 11), at(5, 99)] {
             assert_eq!(compare(prefix), Comparison::Prefix, "{prefix:?}");

@@ -8,24 +8,24 @@ use sennit_storage::RecoveredLane;
 use sennit_wire::{Cluster, Decoder, PROTOCOL_VERSION, Schema, Wire};
 
 use crate::Tuning;
-use crate::archive::Manifest;
-use crate::atomic::Step;
-use crate::control::HardState;
-use crate::lane::{Change, State};
+use crate::archive::LaneManifest;
+use crate::atomic::AtomicMessage;
+use crate::controller::HardState;
+use crate::lane::{Change, LaneState};
 
 pub fn state(bytes: &Bytes) -> bool {
-    State::from_versioned_bytes(bytes.clone())
+    LaneState::from_versioned_bytes(bytes.clone())
         .map(|state| {
             black_box((
                 state.to_versioned_bytes(PROTOCOL_VERSION),
-                state.agreements.into_open().holds().count(),
+                state.agreements.into_open().open_reservations().count(),
             ))
         })
         .is_ok()
 }
 
 pub fn changes(bytes: &Bytes) -> bool {
-    let (mut state, mut input) = (State::default(), Decoder::new(bytes.clone()));
+    let (mut state, mut input) = (LaneState::default(), Decoder::new(bytes.clone()));
     let tuning = Tuning { remembered: 2, ..Tuning::default() };
     while input.remaining() > 0 {
         match Change::decode(&mut input) {
@@ -40,24 +40,24 @@ pub fn changes(bytes: &Bytes) -> bool {
 /// For a simulator's fault model: whether a disk gives back every idempotency key that its lane's state names.
 pub fn has_all_keys(recovered: &RecoveredLane) -> bool {
     let mut state =
-        recovered.state.clone().and_then(|it| State::from_versioned_bytes(it).ok()).unwrap_or_default();
+        recovered.state.clone().and_then(|it| LaneState::from_versioned_bytes(it).ok()).unwrap_or_default();
     recovered.records.iter().all(|record| state.apply_record(record, &Tuning::default()).is_ok())
         && state.keys.missing_runs().all(|name| recovered.attachments.contains_key(&name.0))
 }
 
 pub fn map(bytes: &Bytes, cluster: &Cluster) -> bool {
-    HardState::load(bytes.clone()).map(|note| black_box(note.map.routes(cluster))).is_ok()
+    HardState::load(bytes.clone()).map(|hard_state| black_box(hard_state.map.routes(cluster))).is_ok()
 }
 
 /// Lists what a server keeps on disk, for the test that holds a released format still.
 pub fn describe(schema: &mut Schema) {
-    State::describe(schema);
+    LaneState::describe(schema);
     HardState::describe(schema);
-    Manifest::describe(schema);
+    LaneManifest::describe(schema);
 }
 
 /// The same for what is encoded with no label, and so can never gain a field.
 pub fn describe_unversioned(schema: &mut Schema) {
     Change::describe(schema);
-    Step::describe(schema);
+    AtomicMessage::describe(schema);
 }

@@ -65,7 +65,7 @@ fn write(folder: &Path, bytes: u64, payloads: &[Bytes], entries: u64) -> Result<
     let (disk, mut scratch, mut compacting) = (FileDisk::open(folder)?, Scratch::default(), Duration::ZERO);
     let (mut store, _) = Store::open(&disk, IDENTITY, Options::default(), 1, 0)?;
     let mut work = |store: &mut Store, wall_ms| -> Result<(), Failure> {
-        store.maintain(wall_ms, &Links::default());
+        store.maintain(wall_ms, &EpochVector::default());
         loop {
             if store.wants_checkpoint() {
                 store.checkpoint(LAYOUT.all_lanes().map(|lane| (lane, Bytes::new())).collect());
@@ -77,8 +77,8 @@ fn write(folder: &Path, bytes: u64, payloads: &[Bytes], entries: u64) -> Result<
         }
     };
     work(&mut store, 0)?;
-    let (mut payloads, mut random, mut runs) =
-        (payloads.iter().cycle(), Rng::with_seed(2), RunsBuilder::default());
+    let (mut payloads, mut random, mut chunks) =
+        (payloads.iter().cycle(), Rng::with_seed(2), ChunksBuilder::default());
     let records = bytes / (entries * ENTRY_BYTES as u64);
     for (number, stream) in (1..=records).zip(std::iter::repeat_with(streams).flatten()) {
         let index = store.tip(stream).position.index + 1;
@@ -87,14 +87,15 @@ fn write(folder: &Path, bytes: u64, payloads: &[Bytes], entries: u64) -> Result<
             // Of the lane's 25 shards, the last has about one entry in 1,500.
             let shard = u64::from(stream.lane.0) + 16 * (24.05f64.powf(random.f64()) as u64);
             clock = clock.plus(1);
-            runs.add(Shard(shard), clock, None, payload.clone());
+            chunks.add(Shard(shard), clock, None, payload.clone());
         }
         let position = Position { index, ..Position::default() };
-        let summary = Summary { position, clock, newest_entry: Epoch(index), ..Summary::default() };
+        let stream_state =
+            StreamState { position, clock, newest_entry: Epoch(index), ..StreamState::default() };
         let record = Record::build(
-            Header { stream, summary, committed: index - 1, ..Header::default() },
+            Header { stream, stream_state, committed: index - 1, ..Header::default() },
             &[],
-            &mut runs,
+            &mut chunks,
         );
         if store.stage(record.clone()) {
             store.commit_next(stream.lane, index);
@@ -133,7 +134,7 @@ fn read(folder: &Path) -> Result<(), Box<dyn Error>> {
         for stream in streams().filter(|stream| stream.lane == Lane(0)) {
             let mut from = 1;
             while from <= store.tip(stream).position.index {
-                let (seek, want) = (Seek { from, ..Seek::default() }, Want::Runs(selection.clone()));
+                let (seek, want) = (Seek { from, ..Seek::default() }, Want::Chunks(selection.clone()));
                 store.find(Query { stream, seek, want, max_bytes: 512 << 10, last_epoch: None });
                 let job = store.poll_job().ok_or("nothing is cached after a start-up")?;
                 let Some((_, Answer::Page(page))) = store.handle_done(job.run(&disk, &mut scratch))? else {

@@ -37,7 +37,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 fn write(disk: &FileDisk, mut store: Store, rate: f64) -> Result<(), Box<dyn Error>> {
     let (finished, dones) = mpsc::channel();
     let (mut count, mut rounds, mut writes) = (0, Vec::new(), Vec::new());
-    let (mut runs, mut shipped) = (RunsBuilder::default(), Links::default());
+    let (mut chunks, mut shipped) = (ChunksBuilder::default(), EpochVector::default());
     shipped[Origin(0)] = Epoch(u64::MAX);
     let began = Instant::now();
     std::thread::scope(|scope| {
@@ -57,12 +57,12 @@ fn write(disk: &FileDisk, mut store: Store, rate: f64) -> Result<(), Box<dyn Err
             let first = dones.recv_timeout(Duration::from_micros(200)).ok();
             let due = (began.elapsed().as_secs_f64() * rate) as u64;
             let due = if store.unsynced_bytes() < 32 << 20 { due.min(count + 64) } else { count };
-            let records: Vec<_> = (count..due).map(|number| record(number, &mut runs)).collect();
+            let records: Vec<_> = (count..due).map(|number| record(number, &mut chunks)).collect();
             count = due;
 
             let round = Instant::now();
             for (done, took) in first.into_iter().chain(dones.try_iter()) {
-                writes.extend((done.queue() == Queue::Log).then_some(took));
+                writes.extend((done.queue() == JobQueue::Log).then_some(took));
                 store.handle_done(done)?;
             }
             if store.wants_checkpoint() {
@@ -81,7 +81,7 @@ fn write(disk: &FileDisk, mut store: Store, rate: f64) -> Result<(), Box<dyn Err
             let jobs: Vec<_> = std::iter::from_fn(|| store.poll_job()).collect();
             rounds.push(round.elapsed());
             for job in jobs {
-                if job.queue() == Queue::Log { &log } else { &background }.send(job)?;
+                if job.queue() == JobQueue::Log { &log } else { &background }.send(job)?;
             }
         }
         Ok::<_, Box<dyn Error>>(())
@@ -102,16 +102,16 @@ fn write(disk: &FileDisk, mut store: Store, rate: f64) -> Result<(), Box<dyn Err
 fn trim(store: &mut Store) {
     let kept_records = (2 << 30) / (ENTRIES_PER_RECORD * ENTRY.len() as u64 * u64::from(LAYOUT.lanes));
     for stream in LAYOUT.all_lanes().map(|lane| Stream { lane, origin: Origin(0) }) {
-        store.take_survey(stream).inspect(|trim| store.apply_trim(stream, trim));
+        store.take_trim_scan(stream).inspect(|trim| store.apply_trim(stream, trim));
         let index = store.tip(stream).position.index.saturating_sub(kept_records);
-        store.request_survey(
+        store.request_trim_scan(
             stream,
-            sennit_storage::TrimLimit { stamp: Stamp::end_of(Epoch(index)), links: None, gaps_through: 0 },
+            sennit_storage::TrimLimit { stamp: Stamp::end_of(Epoch(index)), deps: None, gaps_through: 0 },
         );
     }
 }
 
-fn record(number: u64, runs: &mut RunsBuilder) -> Record {
+fn record(number: u64, chunks: &mut ChunksBuilder) -> Record {
     let (lane, index) =
         (Lane((number % u64::from(LAYOUT.lanes)) as u16), number / u64::from(LAYOUT.lanes) + 1);
     let mut clock = Stamp::new(Epoch(index), 0, lane, Origin(0));
@@ -119,16 +119,16 @@ fn record(number: u64, runs: &mut RunsBuilder) -> Record {
         std::iter::repeat(lane).flat_map(|lane| LAYOUT.shards_of(lane)).take(ENTRIES_PER_RECORD as usize)
     {
         clock = clock.plus(1);
-        runs.add(shard, clock, None, Bytes::from_static(&ENTRY));
+        chunks.add(shard, clock, None, Bytes::from_static(&ENTRY));
     }
-    let summary = Summary {
+    let stream_state = StreamState {
         position: Position { index, ..Position::default() },
         clock,
         newest_entry: Epoch(index),
-        ..Summary::default()
+        ..StreamState::default()
     };
     let stream = Stream { lane, origin: Origin(0) };
-    Record::build(Header { stream, summary, committed: index - 1, ..Header::default() }, &[], runs)
+    Record::build(Header { stream, stream_state, committed: index - 1, ..Header::default() }, &[], chunks)
 }
 
 fn replay(
@@ -144,7 +144,7 @@ fn replay(
         store.find(Query {
             stream,
             seek,
-            want: Want::Runs(selection.clone()),
+            want: Want::Chunks(selection.clone()),
             max_bytes: 1 << 20,
             last_epoch: None,
         });
@@ -153,7 +153,7 @@ fn replay(
             return Err("a read failed".into());
         };
         through = page.through.position.index;
-        bytes += page.chunks.iter().map(Bytes::len).sum::<usize>();
+        bytes += page.fragments.iter().map(Bytes::len).sum::<usize>();
     }
     println!("replay of {name}: {:.1} MB in {:.0?}", bytes as f64 / 1e6, began.elapsed());
     Ok(())

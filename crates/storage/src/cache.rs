@@ -4,9 +4,9 @@
 
 use std::collections::VecDeque;
 
-use sennit_wire::{Index, Record, Seek, Summary};
+use sennit_wire::{Index, Record, Seek, StreamState};
 
-use crate::Mark;
+use crate::Lsn;
 
 /// About what a parsed header and the allocations around it take.
 const OVERHEAD_BYTES: u64 = 448;
@@ -18,9 +18,9 @@ const UNREAD_BYTES: u64 = 1 << 20;
 /// Consecutive records that end at the tip.
 #[derive(Debug, Default)]
 pub struct Cache {
-    records: VecDeque<(Record, Mark)>,
+    records: VecDeque<(Record, Lsn)>,
     /// The record before the first, if it is known.
-    before: Option<Summary>,
+    before: Option<StreamState>,
     bytes: u64,
     /// When the stream was last asked for, by the wall clock.
     pub read_ms: u64,
@@ -36,25 +36,25 @@ impl Cache {
     }
 
     /// Adds the record that is about to replace `tip`.
-    pub fn push(&mut self, tip: &Summary, record: Record, mark: Mark) {
+    pub fn push(&mut self, tip: &StreamState, record: Record, lsn: Lsn) {
         if record.first_index() != tip.position.index + 1 {
             *self = Self { read_ms: self.read_ms, ..Self::default() };
         } else if self.records.is_empty() {
             self.before = Some(*tip);
         }
         self.bytes += cost(&record);
-        self.records.push_back((record, mark));
+        self.records.push_back((record, lsn));
     }
 
     /// A follower's streams are seldom read. Letting their records go at once leaves the budget to
     /// the others, and has their memory used again while the processor still has it cached.
-    pub fn shed_if_unread(&mut self, wall_ms: u64, durable: Mark) {
+    pub fn shed_if_unread(&mut self, wall_ms: u64, durable: Lsn) {
         if wall_ms.abs_diff(self.read_ms) > UNREAD_AFTER_MS {
             self.shed_to(UNREAD_BYTES, durable);
         }
     }
 
-    pub fn shed_to(&mut self, bytes: u64, durable: Mark) {
+    pub fn shed_to(&mut self, bytes: u64, durable: Lsn) {
         self.evict(self.bytes.saturating_sub(bytes), durable);
     }
 
@@ -62,23 +62,23 @@ impl Cache {
     pub fn drop_through(&mut self, index: Index) {
         while let Some((record, _)) = self.records.pop_front_if(|(record, _)| record.first_index() <= index) {
             self.bytes -= cost(&record);
-            self.before = Some(*record.summary());
+            self.before = Some(*record.stream_state());
         }
     }
 
-    pub fn can_evict(&self, durable: Mark) -> bool {
-        self.records.front().is_some_and(|(_, mark)| *mark <= durable)
+    pub fn can_evict(&self, durable: Lsn) -> bool {
+        self.records.front().is_some_and(|(_, lsn)| *lsn <= durable)
     }
 
     /// Drops the oldest records until `bytes` are freed, or the next is not on disk yet.
-    pub fn evict(&mut self, bytes: u64, durable: Mark) {
+    pub fn evict(&mut self, bytes: u64, durable: Lsn) {
         let target = self.bytes.saturating_sub(bytes);
         while self.bytes > target
             && self.can_evict(durable)
             && let Some((record, _)) = self.records.pop_front()
         {
             self.bytes -= cost(&record);
-            self.before = Some(*record.summary());
+            self.before = Some(*record.stream_state());
         }
         if self.records.capacity() > 4 * self.records.len().max(64) {
             self.records.shrink_to(2 * self.records.len());
@@ -89,7 +89,7 @@ impl Cache {
     /// disk needs to be asked about.
     pub fn seek(&self, seek: &Seek) -> Result<impl Iterator<Item = &Record> + use<'_>, Index> {
         let first = self.records.front().ok_or(Index::MAX)?.0.first_index();
-        let reaches = |(record, _): &(Record, Mark)| seek.is_reached_by(record.summary());
+        let reaches = |(record, _): &(Record, Lsn)| seek.is_reached_by(record.stream_state());
         // A reader that keeps up names the very record that it wants.
         let mut slot = seek.from.saturating_sub(first) as usize;
         if !self.records.get(slot).is_some_and(|cached| cached.0.index() == seek.from && reaches(cached)) {

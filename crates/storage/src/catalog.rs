@@ -5,18 +5,18 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use sennit_wire::{Cutoffs, Index, Links, Record, Stamp, Stream, Summary};
+use sennit_wire::{Cutoffs, EpochVector, Index, Record, Stamp, Stream, StreamState};
 
 use crate::cache::Cache;
-use crate::format::index::{Directory, Draft, Extent, MAX_EXTENT_ROWS, Table};
+use crate::extent_map::{Bound, ExtentId, ExtentMap, Piece};
+use crate::format::index::{Draft, Extent, ExtentTable, IndexDirectory, MAX_EXTENT_ROWS};
 use crate::format::names::SegmentId;
 use crate::format::pack::{PackDirectory, PackListing};
-use crate::history::{Bound, ExtentId, History, Piece};
 use crate::ranges::RangeSet;
 use crate::span::Span;
 use crate::tail::{Placed, Tail};
 use crate::tip::Tip;
-use crate::{Mark, Options, Trim};
+use crate::{Lsn, Options, Trim};
 
 #[derive(Debug, Default)]
 pub struct StreamLog {
@@ -25,10 +25,10 @@ pub struct StreamLog {
     /// Cutoffs have moved between these stamps, and the segments there have yet to be marked.
     pub newly_cut: Option<(Stamp, Stamp)>,
     /// After damage this can go beyond the tip. That part counts only once the tip gets there.
-    pub history: History,
-    /// What was carved from `history` for damage. Other shards' runs in it may still be intact.
+    pub extent_map: ExtentMap,
+    /// What was carved from `extent_map` for damage. Other shards' chunks in it may still be intact.
     pub damaged: Vec<Piece>,
-    /// What was carved from `history` on request, and may still be in some file.
+    /// What was carved from `extent_map` on request, and may still be in some file.
     pub released: RangeSet,
     pub tip: Tip,
     pub tail: Tail,
@@ -43,23 +43,23 @@ pub struct StreamLog {
 
 impl StreamLog {
     pub fn gaps(&self) -> impl Iterator<Item = RangeInclusive<Index>> {
-        self.history.gaps(self.trim.index() + 1..=self.tip.index())
+        self.extent_map.gaps(self.trim.index() + 1..=self.tip.index())
     }
 
     /// The damaged pieces that have been neither repaired nor trimmed.
     pub fn unrepaired(&self) -> impl Iterator<Item = &Piece> {
         let untrimmed = |piece: &Piece| piece.first.max(self.trim.index() + 1)..=piece.last;
-        self.damaged.iter().filter(move |piece| self.history.gaps(untrimmed(piece)).next().is_some())
+        self.damaged.iter().filter(move |piece| self.extent_map.gaps(untrimmed(piece)).next().is_some())
     }
 
     /// Takes on a trim that goes further than the present one, raising the tip to it if need be.
     pub fn raise_trim(&mut self, trim: Trim) {
         if trim.index() > self.trim.index() {
             if trim.index() >= self.tip.index() {
-                self.tip.jump_to(trim.through, trim.holds.clone());
+                self.tip.jump_to(trim.through, trim.open_reservations.clone());
                 self.cache = Cache::default();
             }
-            self.history.carve(0..=trim.index());
+            self.extent_map.carve(0..=trim.index());
             self.released.remove(0..=trim.index());
             self.trim = Arc::new(trim);
         }
@@ -67,7 +67,7 @@ impl StreamLog {
 
     /// To be called after these records were indexed other than by being added.
     pub fn carve_released(&mut self, range: RangeInclusive<Index>) {
-        self.released.within(range).for_each(|released| self.history.carve(released));
+        self.released.within(range).for_each(|released| self.extent_map.carve(released));
     }
 }
 
@@ -78,16 +78,16 @@ pub struct Segment {
     pub log_bytes: u64,
     /// Nothing until the index is written.
     pub index_bytes: Option<u64>,
-    /// When it was sealed, and the mark at which all of it is durable.
-    pub sealed: Option<(u64, Mark)>,
+    /// When it was rolled, and the LSN at which all of it is durable.
+    pub rolled: Option<(u64, Lsn)>,
     pub extents: Vec<Extent>,
     /// For each origin, the newest epoch with an entry here.
-    pub newest_entry: Links,
+    pub newest_entry: EpochVector,
     /// A segment is then scanned again. A pack has lost one of its two directories, and is written again.
     pub index_is_damaged: bool,
     /// A burst can stretch a segment without bound. Its extents stop at this size, since a trim ends where one does.
     pub max_extent_bytes: Option<u64>,
-    /// The size of the records that are still read from it. It is counted once the segment is sealed, and
+    /// The size of the records that are still read from it. It is counted once the segment is rolled, and
     /// again whenever it may have fallen.
     pub live_bytes: Option<u64>,
     /// The size of some of its records in a pack, and their size as records. A segment's come from a sample.
@@ -99,16 +99,16 @@ pub struct Segment {
 }
 
 impl Segment {
-    pub fn sealed(id: SegmentId, log_bytes: u64, sealed_ms: u64) -> Self {
-        Self { id, log_bytes, sealed: Some((sealed_ms, Mark::default())), ..Self::default() }
+    pub fn rolled(id: SegmentId, log_bytes: u64, rolled_ms: u64) -> Self {
+        Self { id, log_bytes, rolled: Some((rolled_ms, Lsn::default())), ..Self::default() }
     }
 
     pub fn with_extents_for(self, options: &Options) -> Self {
         Self { max_extent_bytes: options.max_extent_bytes(), ..self }
     }
 
-    pub fn sealed_ms(&self) -> u64 {
-        self.sealed.map_or(0, |(sealed_ms, _)| sealed_ms)
+    pub fn rolled_ms(&self) -> u64 {
+        self.rolled.map_or(0, |(rolled_ms, _)| rolled_ms)
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -125,7 +125,7 @@ impl Segment {
         scale(self.live_bytes.unwrap_or(0), self.surviving)
     }
 
-    fn note_entries(&mut self, stream: Stream, last: &Summary) {
+    fn record_entries(&mut self, stream: Stream, last: &StreamState) {
         self.newest_entry[stream.origin] = self.newest_entry[stream.origin].max(last.newest_entry);
     }
 }
@@ -154,38 +154,44 @@ impl Catalog {
     /// Indexes a committed record, and hands it back.
     pub fn index(&mut self, placed: Placed) -> Record {
         let Placed { record, segment: number, row, .. } = placed;
-        let (stream, index, summary) = (record.header().stream, record.index(), record.summary());
+        let (stream, index, stream_state) = (record.header().stream, record.index(), record.stream_state());
         let bytes = record.bytes().len() as u64;
         // It may take the place of another copy, such as one that was beyond the tip.
         self.invalidate_live_bytes(stream, record.header().indexes());
-        let StreamLog { history, trim, .. } = self.streams.entry(stream).or_default();
+        let StreamLog { extent_map, trim, .. } = self.streams.entry(stream).or_default();
         let segment = self.segments.get_mut(&number).expect("a segment outlives its tails");
-        segment.note_entries(stream, summary);
+        segment.record_entries(stream, stream_state);
         segment.live_bytes = None;
 
         // It lengthens the extent before it if it can, and otherwise begins one.
-        let before = history.piece_at(index - 1).filter(|piece| piece.extent.segment == number);
+        let before = extent_map.piece_at(index - 1).filter(|piece| piece.extent.segment == number);
         if let Some(extent) = before.map(|piece| &mut segment.extents[piece.extent.number])
             && extent.last == index - 1
             && !(extent.is_bundle || record.is_bundle())
-            && let Table::Draft(draft) = &mut extent.table
+            && let ExtentTable::Draft(draft) = &mut extent.table
             && draft.rows.len() < MAX_EXTENT_ROWS
             && segment.max_extent_bytes.is_none_or(|max| extent.bytes + bytes <= max)
-            && draft.rows.last().is_some_and(|last| last.spot.offset < row.spot.offset)
+            && draft.rows.last().is_some_and(|last| last.location.offset < row.location.offset)
         {
             let draft = Arc::make_mut(draft);
             draft.rows.push(row);
-            (draft.last, extent.last) = (*summary, index);
+            (draft.last, extent.last) = (*stream_state, index);
             extent.bytes += bytes;
-            history.extend(summary, bytes);
+            extent_map.extend(stream_state, bytes);
         } else {
             let extent = ExtentId { segment: number, number: segment.extents.len() };
-            let table = Table::Draft(Arc::new(Draft { rows: vec![row], last: *summary }));
+            let table = ExtentTable::Draft(Arc::new(Draft { rows: vec![row], last: *stream_state }));
             let (first, is_bundle) = (record.first_index(), record.is_bundle());
             segment.extents.push(Extent { stream, first, last: index, is_bundle, bytes, table });
-            let piece =
-                Piece { first, last: index, extent, bound: Bound::new(summary), bytes, is_estimate: false };
-            history.insert(piece.part(first.max(trim.index() + 1).min(index), index));
+            let piece = Piece {
+                first,
+                last: index,
+                extent,
+                bound: Bound::new(stream_state),
+                bytes,
+                is_estimate: false,
+            };
+            extent_map.insert(piece.part(first.max(trim.index() + 1).min(index), index));
             [first - 1, index + 1].into_iter().for_each(|neighbour| self.measure(stream, neighbour));
         }
         record
@@ -194,14 +200,14 @@ impl Catalog {
     /// Replaces the estimated size of the piece that has this record, if its rows are in memory. A split leaves
     /// its large records in such pieces, between the bundles of its small ones.
     fn measure(&mut self, stream: Stream, index: Index) {
-        let history = &mut self.streams.entry(stream).or_default().history;
-        let Some(piece) = history.piece_at(index).filter(|piece| piece.is_estimate) else { return };
+        let extent_map = &mut self.streams.entry(stream).or_default().extent_map;
+        let Some(piece) = extent_map.piece_at(index).filter(|piece| piece.is_estimate) else { return };
         let extent = &self.segments[&piece.extent.segment].extents[piece.extent.number];
-        if let (Table::Draft(draft), false) = (&extent.table, extent.is_bundle) {
+        if let (ExtentTable::Draft(draft), false) = (&extent.table, extent.is_bundle) {
             let rows =
                 &draft.rows[(piece.first - extent.first) as usize..=(piece.last - extent.first) as usize];
-            let bytes = rows.iter().map(|row| u64::from(row.spot.body_bytes)).sum();
-            history.insert(Piece { bytes, is_estimate: false, ..piece.clone() });
+            let bytes = rows.iter().map(|row| u64::from(row.location.body_bytes)).sum();
+            extent_map.insert(Piece { bytes, is_estimate: false, ..piece.clone() });
         }
     }
 
@@ -212,16 +218,16 @@ impl Catalog {
     }
 
     /// Adds a segment that is newer than all so far, from its index.
-    pub fn load(&mut self, id: SegmentId, log_bytes: u64, directory: &Directory, index_bytes: u64) {
-        let mut segment = Segment::sealed(id, log_bytes, directory.sealed_ms);
+    pub fn load(&mut self, id: SegmentId, log_bytes: u64, directory: &IndexDirectory, index_bytes: u64) {
+        let mut segment = Segment::rolled(id, log_bytes, directory.rolled_ms);
         segment.index_bytes = Some(index_bytes);
         segment.extents = directory.extents();
         for (number, listing) in directory.listings.iter().enumerate() {
             let Extent { stream, first, last, bytes, .. } = segment.extents[number];
             let extent = ExtentId { segment: id.number, number };
-            segment.note_entries(stream, &listing.last);
+            segment.record_entries(stream, &listing.last);
             let bound = Bound::new(&listing.last);
-            self.stream(stream).history.insert(Piece {
+            self.stream(stream).extent_map.insert(Piece {
                 first,
                 last,
                 extent,
@@ -236,18 +242,18 @@ impl Catalog {
     /// Adds a pack, whose records take the place of any other copies. They yield to the trims and releases.
     pub fn load_pack(&mut self, id: SegmentId, file_bytes: u64, directory: &PackDirectory) {
         let mut pack =
-            Segment { index_bytes: Some(0), ..Segment::sealed(id, file_bytes, directory.sealed_ms) };
+            Segment { index_bytes: Some(0), ..Segment::rolled(id, file_bytes, directory.rolled_ms) };
         for (number, listing) in directory.listings.iter().enumerate() {
-            let &PackListing { stream, first, last, ref summary, bytes, table } = listing;
-            let (bytes, table) = (u64::from(bytes), Table::Packed(table));
+            let &PackListing { stream, first, last, ref stream_state, bytes, table } = listing;
+            let (bytes, table) = (u64::from(bytes), ExtentTable::Packed(table));
             pack.extents.push(Extent { stream, first, last, is_bundle: false, bytes, table });
-            pack.note_entries(stream, summary);
+            pack.record_entries(stream, stream_state);
             self.invalidate_live_bytes(stream, first..=last);
-            let (extent, bound) = (ExtentId { segment: id.number, number }, Bound::new(summary));
-            let StreamLog { history, trim, released, .. } = self.stream(stream);
+            let (extent, bound) = (ExtentId { segment: id.number, number }, Bound::new(stream_state));
+            let StreamLog { extent_map, trim, released, .. } = self.stream(stream);
             let whole = Piece { first, last, extent, bound, bytes, is_estimate: false };
             for kept in released.gaps(first.max(trim.index() + 1)..=last) {
-                history.insert(whole.part(*kept.start(), *kept.end()));
+                extent_map.insert(whole.part(*kept.start(), *kept.end()));
             }
         }
         pack.compression = Some((file_bytes, pack.extents.iter().map(|extent| extent.bytes).sum()));
@@ -258,14 +264,14 @@ impl Catalog {
     /// to the trims and releases.
     pub fn underlay(&mut self, segment: Segment) {
         for (number, extent) in segment.extents.iter().enumerate().rev() {
-            let Table::Draft(draft) = &extent.table else { unreachable!("a scan makes only drafts") };
+            let ExtentTable::Draft(draft) = &extent.table else { unreachable!("a scan makes only drafts") };
             let log = self.stream(extent.stream);
             let gaps: Vec<_> =
-                log.history.gaps(extent.first.max(log.trim.index() + 1)..=extent.last).collect();
+                log.extent_map.gaps(extent.first.max(log.trim.index() + 1)..=extent.last).collect();
             let (&Extent { first, last, bytes, .. }, bound) = (extent, Bound::new(&draft.last));
             let id = ExtentId { segment: segment.id.number, number };
             let whole = Piece { first, last, extent: id, bound, bytes, is_estimate: false };
-            gaps.into_iter().for_each(|gap| log.history.insert(whole.part(*gap.start(), *gap.end())));
+            gaps.into_iter().for_each(|gap| log.extent_map.insert(whole.part(*gap.start(), *gap.end())));
             log.carve_released(first..=last);
         }
         self.segments.insert(segment.id.number, segment);
@@ -275,7 +281,7 @@ impl Catalog {
     pub fn pieces_in(&self, number: u64) -> impl Iterator<Item = (Stream, &Piece)> {
         self.segments[&number].extents.iter().enumerate().flat_map(move |(slot, extent)| {
             let id = ExtentId { segment: number, number: slot };
-            let pieces = self.streams[&extent.stream].history.overlapping(extent.first..=extent.last);
+            let pieces = self.streams[&extent.stream].extent_map.overlapping(extent.first..=extent.last);
             pieces.filter(move |piece| piece.extent == id).map(|piece| (extent.stream, piece))
         })
     }
@@ -290,13 +296,13 @@ impl Catalog {
 
     /// To be called before these records are trimmed, replaced or lost.
     pub fn invalidate_live_bytes(&mut self, stream: Stream, range: RangeInclusive<Index>) {
-        for piece in self.streams.entry(stream).or_default().history.overlapping(range) {
+        for piece in self.streams.entry(stream).or_default().extent_map.overlapping(range) {
             self.segments.entry(piece.extent.segment).and_modify(|segment| segment.live_bytes = None);
         }
     }
 
     pub fn count_live_bytes(&mut self) {
-        let uncounted = self.segments.values().filter(|it| it.sealed.is_some() && it.live_bytes.is_none());
+        let uncounted = self.segments.values().filter(|it| it.rolled.is_some() && it.live_bytes.is_none());
         let count = |segment: &Segment| {
             // A bundle can be written again only as a whole.
             let bytes = self.pieces_in(segment.id.number).map(|(_, piece)| {
@@ -314,7 +320,7 @@ impl Catalog {
     pub fn remove(&mut self, number: u64) -> Segment {
         let pieces = self.pieces_in(number).map(|(stream, piece)| (stream, piece.first..=piece.last));
         for (stream, range) in pieces.collect::<Vec<_>>() {
-            self.stream(stream).history.carve(range);
+            self.stream(stream).extent_map.carve(range);
         }
         self.segments.remove(&number).expect("the segment is in the catalog")
     }

@@ -7,10 +7,10 @@ use sennit_wire::{Index, Record, Shard};
 
 use crate::disk::{Disk, read_or_zero};
 use crate::format::BLOCK_BYTES;
-use crate::format::index::Table;
+use crate::format::index::ExtentTable;
 use crate::format::names::SegmentId;
-use crate::format::pack::{Block, Chunk, POINTER_BYTES, PackDirectory, PackTable, PackedShard};
-use crate::span::{Fault, Span};
+use crate::format::pack::{Block, POINTER_BYTES, PackDirectory, PackTable, PackedShard, Section};
+use crate::span::{ReadFault, Span};
 
 /// What start-up finds at the two ends of a pack.
 pub struct Opened {
@@ -28,8 +28,8 @@ pub fn open_pack(disk: &dyn Disk, id: SegmentId, file_bytes: u64) -> io::Result<
     let read_errors = disk.read_errors();
     let read = |range| read_range(disk, id, file_bytes, range);
     let follow = |pointer: &[u8]| -> io::Result<_> {
-        let Some(chunk) = PackDirectory::locate(pointer) else { return Ok(None) };
-        Ok(chunk.value(chunk.offset, &read(chunk.range())?).filter(PackDirectory::is_plausible))
+        let Some(fragment) = PackDirectory::locate(pointer) else { return Ok(None) };
+        Ok(fragment.value(fragment.offset, &read(fragment.range())?).filter(PackDirectory::is_plausible))
     };
     let pointer = read(0..POINTER_BYTES as u64)?;
     let mut directory = follow(&pointer)?;
@@ -56,10 +56,10 @@ pub struct PackedSpan<'a> {
 }
 
 impl<'a> PackedSpan<'a> {
-    pub fn open(span: &'a Span, disk: &'a dyn Disk) -> Result<Self, Fault> {
-        let Table::Packed(chunk) = span.extent.table else { unreachable!("the span is of a pack") };
+    pub fn open(span: &'a Span, disk: &'a dyn Disk) -> Result<Self, ReadFault> {
+        let ExtentTable::Packed(fragment) = span.extent.table else { unreachable!("the span is of a pack") };
         let mut packed = Self { span, disk, table: PackTable::default() };
-        let table = chunk.value::<PackTable>(chunk.offset, &packed.read(chunk.range())?);
+        let table = fragment.value::<PackTable>(fragment.offset, &packed.read(fragment.range())?);
         let table = table.filter(|table| table.covers(span.extent.first, span.extent.last));
         packed.table = table.ok_or(packed.all_damaged())?;
         Ok(packed)
@@ -78,7 +78,7 @@ impl<'a> PackedSpan<'a> {
     }
 
     /// What the extent has of these shards, which must ascend, or else of all.
-    pub fn shards(&self, only: Option<&[Shard]>) -> Result<Vec<PackedShard>, Fault> {
+    pub fn shards(&self, only: Option<&[Shard]>) -> Result<Vec<PackedShard>, ReadFault> {
         let (pages, mut shards) = (&self.table.shard_pages, Vec::new());
         for page in only.map_or_else(|| pages.all(), |shards| pages.of(shards.iter().copied())) {
             let found: Option<Vec<PackedShard>> = page.value(page.offset, &self.read(page.range())?);
@@ -89,15 +89,16 @@ impl<'a> PackedSpan<'a> {
     }
 
     /// The block's rows that have any of the span's records, whole.
-    pub fn whole_rows(&self, block: &Block) -> Result<Vec<Record>, Fault> {
+    pub fn whole_rows(&self, block: &Block) -> Result<Vec<Record>, ReadFault> {
         self.rows(block, &block.frames.all())
     }
 
-    /// The same rows, with only the runs in these frames.
-    pub fn rows(&self, block: &Block, frames: &[Chunk]) -> Result<Vec<Record>, Fault> {
+    /// The same rows, with only the chunks in these frames.
+    pub fn rows(&self, block: &Block, frames: &[Section]) -> Result<Vec<Record>, ReadFault> {
         let reads = reads_of(block, frames).into_iter().map(|range| Ok((range.start, self.read(range)?)));
         let reads = reads.collect::<io::Result<Vec<_>>>()?;
-        let open = |chunk: &Chunk| reads.iter().find_map(|(offset, bytes)| chunk.open(*offset, bytes));
+        let open =
+            |fragment: &Section| reads.iter().find_map(|(offset, bytes)| fragment.open(*offset, bytes));
         let decode = || {
             let frames = frames.iter().map(open).collect::<Option<_>>()?;
             block.rows(self.span.extent.stream, &open(&block.headers)?, frames)
@@ -107,7 +108,7 @@ impl<'a> PackedSpan<'a> {
         Ok(rows)
     }
 
-    pub fn prefetch(&self, block: &Block, frames: &[Chunk]) {
+    pub fn prefetch(&self, block: &Block, frames: &[Section]) {
         for range in reads_of(block, frames) {
             self.disk.prefetch(&self.span.segment.file_name(), range.start, range.end - range.start);
         }
@@ -117,19 +118,19 @@ impl<'a> PackedSpan<'a> {
         read_range(self.disk, self.span.segment, self.span.log_bytes, range)
     }
 
-    fn damaged(&self, records: RangeInclusive<Index>) -> Fault {
-        Fault::Records(self.span.extent.stream, records.into_inner(), self.span.id)
+    fn damaged(&self, records: RangeInclusive<Index>) -> ReadFault {
+        ReadFault::Records(self.span.extent.stream, records.into_inner(), self.span.id)
     }
 
-    fn all_damaged(&self) -> Fault {
+    fn all_damaged(&self) -> ReadFault {
         self.damaged(self.span.extent.first..=self.span.extent.last)
     }
 }
 
 /// The ranges that hold a block's headers and these frames, with those that are close together joined.
-fn reads_of(block: &Block, frames: &[Chunk]) -> Vec<Range<u64>> {
+fn reads_of(block: &Block, frames: &[Section]) -> Vec<Range<u64>> {
     let mut reads = vec![block.headers.range()];
-    for range in frames.iter().map(Chunk::range) {
+    for range in frames.iter().map(Section::range) {
         match reads.last_mut() {
             Some(read) if (read.end..=read.end.saturating_add(BLOCK_BYTES)).contains(&range.start) => {
                 read.end = range.end;

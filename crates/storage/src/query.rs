@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
-use sennit_wire::{Epoch, Hold, Index, Page, Record, Seek, Selection, Stream, Summary};
+use sennit_wire::{Epoch, Index, OpenReservation, Page, Record, Seek, Selection, Stream, StreamState};
 
 /// No answer grows past this by more than one record, whatever was asked for.
 const MAX_ANSWER_BYTES: u32 = 16 << 20;
 
-/// Smaller runs are copied into one chunk. Framing would copy them anyway, and each chunk costs both ends.
+/// Smaller chunks are copied into one fragment. Framing would copy them anyway, and each fragment costs both ends.
 const JOIN_BELOW_BYTES: usize = 2048;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,7 +23,7 @@ pub struct Query {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Want {
-    Runs(Selection),
+    Chunks(Selection),
     /// Whole records, up to and including this one.
     Records {
         until: Index,
@@ -38,7 +38,7 @@ pub enum Answer {
     Page(Box<Page>),
     /// Consecutive, from the seek or the bundle that it falls in. Empty if there are none yet.
     Records(Vec<Record>),
-    /// For runs, an entry on a selected real shard above the seek was dropped. For records, the
+    /// For chunks, an entry on a selected real shard above the seek was dropped. For records, the
     /// seek falls among those dropped.
     Trimmed,
     /// The seek may fall in a gap, or the data proved damaged, or too many reads are in flight.
@@ -85,8 +85,8 @@ impl Query {
                 }
                 Answer::Records(taken)
             }
-            Want::Runs(selection) => {
-                let (mut chunks, mut joined, mut last) = (Vec::new(), Vec::new(), None);
+            Want::Chunks(selection) => {
+                let (mut fragments, mut joined, mut last) = (Vec::new(), Vec::new(), None);
                 for record in records {
                     let rest = (record.first_index() < self.seek.from).then(|| {
                         reached!("a page began inside a bundle");
@@ -100,49 +100,57 @@ impl Query {
                                 joined.extend_from_slice(&wanted.bytes()[range]);
                             }
                             _ => {
-                                chunks
+                                fragments
                                     .extend((!joined.is_empty()).then(|| std::mem::take(&mut joined).into()));
-                                chunks.push(wanted.bytes().slice(range));
+                                fragments.push(wanted.bytes().slice(range));
                             }
                         }
                     });
                     last = Some(record.header());
-                    if size >= self.limit_bytes() || self.ends_at(record.summary().closed) {
+                    if size >= self.limit_bytes() || self.ends_at(record.stream_state().closed) {
                         break;
                     }
                 }
                 let Some(last) = last else { return Answer::Missing };
-                let mut page = page_through(&last.summary, &last.holds, selection);
-                chunks.extend((!joined.is_empty()).then(|| joined.into()));
-                page.chunks = chunks;
+                let mut page = page_through(&last.stream_state, &last.open_reservations, selection);
+                fragments.extend((!joined.is_empty()).then(|| joined.into()));
+                page.fragments = fragments;
                 Answer::Page(page)
             }
         }
     }
 }
 
-pub(crate) fn page_through(through: &Summary, holds: &[Hold], selection: &Selection) -> Box<Page> {
-    let holds = holds.iter().copied().filter(|hold| selection.contains(hold.shard)).collect();
-    Box::new(Page { through: *through, holds, ..Page::default() })
+pub(crate) fn page_through(
+    through: &StreamState,
+    open_reservations: &[OpenReservation],
+    selection: &Selection,
+) -> Box<Page> {
+    let open_reservations = open_reservations
+        .iter()
+        .copied()
+        .filter(|reservation| selection.contains(reservation.shard))
+        .collect();
+    Box::new(Page { through: *through, open_reservations, ..Page::default() })
 }
 
-/// Finds the selected runs in a record's bytes, joining neighbours.
+/// Finds the selected chunks in a record's bytes, joining neighbours.
 fn select(record: &Record, selection: &Selection, mut each: impl FnMut(Range<usize>)) {
-    let mut stretch = record.runs_at()..record.runs_at();
+    let mut stretch = record.chunks_at()..record.chunks_at();
     match selection {
-        // Numbered shards sort first, so the first run tells whether there are any.
-        Selection::All if record.runs().next().is_some_and(|run| run.shard.is_numbered()) => {
+        // Numbered shards sort first, so the first chunk tells whether there are any.
+        Selection::All if record.chunks().next().is_some_and(|chunk| chunk.shard.is_numbered()) => {
             stretch.end = record.topics_at();
         }
         Selection::All => {}
         Selection::Only(shards) => {
-            for run in record.find_runs(shards) {
-                if run.start == stretch.end {
-                    stretch.end = run.end;
+            for chunk in record.find_chunks(shards) {
+                if chunk.start == stretch.end {
+                    stretch.end = chunk.end;
                 } else if !stretch.is_empty() {
-                    each(std::mem::replace(&mut stretch, run));
+                    each(std::mem::replace(&mut stretch, chunk));
                 } else {
-                    stretch = run;
+                    stretch = chunk;
                 }
             }
         }

@@ -8,21 +8,21 @@ use bytes::Bytes;
 use sennit_wire::{Index, Lane, MIN_PROTOCOL_VERSION, Origin, Record, Stream, Wire};
 
 use crate::catalog::{Catalog, Segment};
-use crate::format::index::Directory;
-use crate::format::item::{Fact, Item};
+use crate::format::index::IndexDirectory;
+use crate::format::item::{Item, MetaRecord};
 use crate::format::names::{self, AttachmentId, INDEX_SUFFIX, LOG_SUFFIX, PACK_SUFFIX, SegmentId};
 use crate::format::pack::PackDirectory;
 use crate::format::scan::Scanner;
 use crate::format::{MAX_NUMBER, VERSION, blob};
 use crate::packed::{Opened, open_pack};
-use crate::replay::Replay;
-use crate::rescan::{rescan, witnesses_opening};
+use crate::replay::LogReplay;
+use crate::rescan::{proofs_in_opening, rescan};
 use crate::{Disk, Identity, OpenError, Options, Trim};
 
 /// What the protocol needs to take up where it left off.
 #[derive(Clone, Debug, Default)]
 pub struct Recovered {
-    pub note: Option<Bytes>,
+    pub hard_state: Option<Bytes>,
     /// Every lane of the layout.
     pub lanes: BTreeMap<Lane, RecoveredLane>,
 }
@@ -39,8 +39,8 @@ pub struct RecoveredLane {
     pub attachments: BTreeMap<u64, Bytes>,
 }
 
-pub struct Recovery {
-    pub replay: Replay,
+pub struct RecoveryState {
+    pub replay: LogReplay,
     /// The newest segment with a complete checkpoint, or zero.
     pub checkpointed: u64,
     /// The highest number that any segment has had.
@@ -52,7 +52,7 @@ pub struct Recovery {
 
 /// How much of the checkpoint that opens a segment can be read.
 #[derive(PartialEq, Eq)]
-enum Opening {
+enum CheckpointState {
     Complete,
     /// It never ended, and nothing follows: the segment only repeats part of the one before.
     Torn,
@@ -64,7 +64,7 @@ pub fn recover(
     identity: &Identity,
     options: &Options,
     wall_ms: u64,
-) -> Result<Recovery, OpenError> {
+) -> Result<RecoveryState, OpenError> {
     let files: BTreeMap<String, u64> = disk.list()?.into_iter().collect();
     let logs = files.iter().filter_map(|(name, bytes)| Some((SegmentId::parse(name, LOG_SUFFIX)?, *bytes)));
     let mut logs: Vec<_> = logs.collect();
@@ -84,12 +84,12 @@ pub fn recover(
     let (mut base, mut torn) = (None, Vec::new());
     for (slot, &(id, log_bytes)) in logs.iter().enumerate().rev() {
         match read_opening(disk, identity, id, log_bytes)? {
-            Opening::Complete => {
+            CheckpointState::Complete => {
                 base = Some(slot);
                 break;
             }
-            Opening::Torn => torn.push(slot),
-            Opening::Damaged => {}
+            CheckpointState::Torn => torn.push(slot),
+            CheckpointState::Damaged => {}
         }
     }
     // An older program must refuse the folder from before anything is written that it cannot read.
@@ -111,22 +111,22 @@ pub fn recover(
             disk.remove(name)?;
         }
     }
-    let sealed = |id, log_bytes| Segment::sealed(id, log_bytes, wall_ms).with_extents_for(options);
-    let mut replay = Replay::new(identity.origin, Catalog::default());
-    // The last run may have died between a pack's last write and its sync.
+    let rolled = |id, log_bytes| Segment::rolled(id, log_bytes, wall_ms).with_extents_for(options);
+    let mut replay = LogReplay::new(identity.origin, Catalog::default());
+    // The last chunk may have died between a pack's last write and its sync.
     packs.last().map_or(Ok(()), |(id, _)| disk.sync(&id.file_name()))?;
     // Later copies of a record take the place of earlier ones, which may be damaged.
     let mut packs = PackLoader { disk, identity, files: packs.into_iter(), next: None };
     for (&(id, log_bytes), &next) in older.iter().zip(logs.iter().skip(1)) {
         packs.load_before(id.number, &mut replay)?;
         let index_bytes = files.get(&id.index_name()).copied();
-        load(disk, &mut replay, identity.origin, sealed(id, log_bytes), index_bytes, next)?;
+        load(disk, &mut replay, identity.origin, rolled(id, log_bytes), index_bytes, next)?;
     }
     for &(id, log_bytes) in replayed {
-        // The last run may have died between a write and its sync.
+        // The last chunk may have died between a write and its sync.
         disk.sync(&id.file_name())?;
         packs.load_before(id.number, &mut replay)?;
-        replay.scan(disk, sealed(id, log_bytes))?;
+        replay.scan(disk, rolled(id, log_bytes))?;
     }
     packs.load_before(u64::MAX, &mut replay)?;
     replay.version = replay.version.max(labelled);
@@ -145,9 +145,9 @@ pub fn recover(
     let attachment_files = load_attachments(disk, &files, &mut replay.recovered)?;
     disk.sync_folder()?;
 
-    settle(&mut replay, identity);
+    reconcile(&mut replay, identity);
     let checkpointed = base.map_or(0, |slot| logs[slot].0.number);
-    Ok(Recovery { replay, checkpointed, newest, trims_files, attachment_files })
+    Ok(RecoveryState { replay, checkpointed, newest, trims_files, attachment_files })
 }
 
 /// Adds packs to the catalog in their turn among the segments, with one directory in memory at a time.
@@ -160,7 +160,7 @@ struct PackLoader<'a> {
 }
 
 impl PackLoader<'_> {
-    fn load_before(&mut self, segment: u64, replay: &mut Replay) -> Result<(), OpenError> {
+    fn load_before(&mut self, segment: u64, replay: &mut LogReplay) -> Result<(), OpenError> {
         loop {
             if let Some((id, file_bytes, directory, is_sound)) =
                 self.next.take_if(|next| next.2.precedes <= segment)
@@ -194,7 +194,7 @@ fn load_attachments(
     let mut intact = BTreeMap::new();
     for (file_name, &bytes) in files {
         let Some(id) = AttachmentId::parse(file_name) else { continue };
-        // The last run may have died between the write and its sync.
+        // The last chunk may have died between the write and its sync.
         disk.sync(file_name)?;
         match blob::read_first(disk, file_name, bytes)? {
             Some(body) => {
@@ -212,53 +212,53 @@ fn read_opening(
     identity: &Identity,
     id: SegmentId,
     bytes: u64,
-) -> Result<Opening, OpenError> {
+) -> Result<CheckpointState, OpenError> {
     let mut scanner = Scanner::new(disk, id, bytes);
     let (mut end, mut unbroken) = (0, true);
     while let Some(scanned) = scanner.next()? {
-        unbroken &= scanned.spot.offset == end;
-        end = scanned.spot.end();
+        unbroken &= scanned.location.offset == end;
+        end = scanned.location.end();
         if !scanned.in_checkpoint {
-            return Ok(Opening::Damaged);
+            return Ok(CheckpointState::Damaged);
         }
         match scanned.item {
-            Item::Fact(fact) => match *fact {
-                Fact::Opening(label) => unbroken &= identity.check(label)?.is_some(),
-                Fact::Opened if unbroken => return Ok(Opening::Complete),
-                Fact::Opened => return Ok(Opening::Damaged),
+            Item::MetaRecord(meta) => match *meta {
+                MetaRecord::Opening(label) => unbroken &= identity.check(label)?.is_some(),
+                MetaRecord::Opened if unbroken => return Ok(CheckpointState::Complete),
+                MetaRecord::Opened => return Ok(CheckpointState::Damaged),
                 _ => {}
             },
             Item::Staged(_) | Item::History(_) => {}
         }
     }
-    Ok(Opening::Torn)
+    Ok(CheckpointState::Torn)
 }
 
 /// Adds a segment from before the checkpoint, rebuilding its index if need be.
 fn load(
     disk: &dyn Disk,
-    replay: &mut Replay,
+    replay: &mut LogReplay,
     origin: Origin,
     segment: Segment,
     index_bytes: Option<u64>,
     (next, next_bytes): (SegmentId, u64),
 ) -> io::Result<()> {
     let (id, log_bytes) = (segment.id, segment.log_bytes);
-    let mut sealed_ms = segment.sealed_ms();
+    let mut rolled_ms = segment.rolled_ms();
     if let Some(index_bytes) = index_bytes {
-        match Directory::read(disk, id, index_bytes)? {
+        match IndexDirectory::read(disk, id, index_bytes)? {
             Some(directory) if directory.is_current() => {
                 replay.catalog.load(id, log_bytes, &directory, index_bytes);
                 return Ok(());
             }
-            Some(outdated) => sealed_ms = outdated.sealed_ms,
+            Some(outdated) => rolled_ms = outdated.rolled_ms,
             // A crash can come between writing an index's tables and its directory, which is no fault of the disk.
             None => replay.damage += u64::from(!blob::is_unwritten(disk, &id.index_name())),
         }
     }
-    let segment = rescan(disk, origin, segment, &witnesses_opening(disk, next, next_bytes)?)?;
+    let segment = rescan(disk, origin, segment, &proofs_in_opening(disk, next, next_bytes)?)?;
     // Written at once, so that losing every index does not need memory for all of their tables.
-    match Directory::write(disk, id, sealed_ms, &segment.extents)? {
+    match IndexDirectory::write(disk, id, rolled_ms, &segment.extents)? {
         Some((directory, index_bytes)) => replay.catalog.load(id, log_bytes, &directory, index_bytes),
         None => replay.catalog.underlay(segment),
     }
@@ -266,7 +266,7 @@ fn load(
 }
 
 /// Brings the trims, tips and releases into agreement with what was found.
-fn settle(replay: &mut Replay, identity: &Identity) {
+fn reconcile(replay: &mut LogReplay, identity: &Identity) {
     for (stream, mut trim) in std::mem::take(&mut replay.trims) {
         let local = stream.origin == identity.origin;
         if local {
@@ -276,7 +276,8 @@ fn settle(replay: &mut Replay, identity: &Identity) {
         let log = replay.catalog.stream(stream);
         if local && trim.index() > log.tip.index() {
             reached!("a trim went beyond a local tip");
-            (trim.through, trim.holds) = (log.tip.summary, log.tip.holds.clone());
+            (trim.through, trim.open_reservations) =
+                (log.tip.stream_state, log.tip.open_reservations.clone());
         }
         if trim.index() <= MAX_NUMBER {
             log.raise_trim(trim);
@@ -287,16 +288,16 @@ fn settle(replay: &mut Replay, identity: &Identity) {
             // No such lane exists, so nobody could give its state for the next checkpoint.
             (log.tip, log.tail) = Default::default();
         }
-        let last = log.history.last();
-        if let Some(piece) = log.history.piece_at(last).filter(|_| last > log.tip.index())
+        let last = log.extent_map.last();
+        if let Some(piece) = log.extent_map.piece_at(last).filter(|_| last > log.tip.index())
             && stream.origin != identity.origin
         {
-            log.tip.jump_to(piece.bound.summary(), None);
+            log.tip.jump_to(piece.bound.stream_state(), None);
         }
     }
     replay.recovered.lanes.retain(|lane, _| *lane <= identity.layout.epoch_lane());
     for lane in identity.layout.all_lanes() {
-        let last = replay.catalog.stream(Stream { lane, origin: identity.origin }).history.last();
+        let last = replay.catalog.stream(Stream { lane, origin: identity.origin }).extent_map.last();
         replay.see_commit(lane, last);
     }
     for log in replay.catalog.streams.values_mut() {

@@ -12,16 +12,16 @@ use sennit_wire::{Index, Lane, Origin, Position, Record, Stream, take_number};
 
 use crate::catalog::{Catalog, Segment};
 use crate::format::MAX_NUMBER;
-use crate::format::index::{Outline, Row, Spot};
-use crate::format::item::{Fact, Item};
+use crate::format::index::{Location, Outline, Row};
+use crate::format::item::{Item, MetaRecord};
 use crate::format::names::SegmentId;
 use crate::format::scan::{Scanned, Scanner};
 use crate::tail::{Fit, Placed, Tail};
 use crate::tip::Tip;
-use crate::{Disk, Mark, Recovered, Trim};
+use crate::{Disk, Lsn, Recovered, Trim};
 
 #[derive(Default)]
-pub struct Replay {
+pub struct LogReplay {
     origin: Origin,
     /// A scan that only rebuilds an index has no use for the records themselves.
     keeps_records: bool,
@@ -39,7 +39,7 @@ pub struct Replay {
     pub version: u32,
 }
 
-impl Replay {
+impl LogReplay {
     pub fn for_index(origin: Origin) -> Self {
         Self { origin, ..Self::default() }
     }
@@ -62,8 +62,8 @@ impl Replay {
         Ok(())
     }
 
-    pub fn apply(&mut self, id: SegmentId, Scanned { spot, item, .. }: Scanned) {
-        let place = |record| place(id, spot, record);
+    pub fn apply(&mut self, id: SegmentId, Scanned { location, item, .. }: Scanned) {
+        let place = |record| place(id, location, record);
         match item {
             Item::Staged(record) if record.header().stream.origin == self.origin => self.stage(place(record)),
             Item::Staged(_) => {}
@@ -77,30 +77,30 @@ impl Replay {
                     tip.move_to(&record);
                 }
             }
-            Item::Fact(fact) => self.learn(*fact),
+            Item::MetaRecord(meta) => self.learn(*meta),
         }
     }
 
-    fn learn(&mut self, fact: Fact) {
-        match fact {
-            Fact::Opening(label) => {
+    fn learn(&mut self, meta: MetaRecord) {
+        match meta {
+            MetaRecord::Opening(label) => {
                 self.version = self.version.max(take_number(&mut &label[..]).unwrap_or(0))
             }
-            Fact::Version(version) => self.version = self.version.max(version),
-            Fact::Note(note) => self.recovered.note = Some(note),
-            Fact::Commit(lane, position) => self.prove(lane, position),
-            Fact::Snapshot { lane, tip, state } if tip.index() < MAX_NUMBER => {
-                self.prove(lane, tip.summary.position);
+            MetaRecord::Version(version) => self.version = self.version.max(version),
+            MetaRecord::HardState(note) => self.recovered.hard_state = Some(note),
+            MetaRecord::Commit(lane, position) => self.prove(lane, position),
+            MetaRecord::Snapshot { lane, tip, state } if tip.index() < MAX_NUMBER => {
+                self.prove(lane, tip.stream_state.position);
                 // Replay believes every record about commits at once, so it can be ahead of this.
                 let log = self.catalog.stream(self.local(lane));
                 if tip.index() >= log.tip.index() {
-                    if tip.summary.position != log.tip.summary.position {
+                    if tip.stream_state.position != log.tip.stream_state.position {
                         log.tail = Tail::default();
                     }
                     self.restart(lane, tip, state);
                 }
             }
-            Fact::Install { lane, from, tip, state } if tip.position.index < MAX_NUMBER => {
+            MetaRecord::Install { lane, from, tip, state } if tip.position.index < MAX_NUMBER => {
                 self.prove(lane, from);
                 self.see_commit(lane, tip.position.index);
                 // A torn write can keep an install and lose the records before it. The tail may then
@@ -108,21 +108,23 @@ impl Replay {
                 let log = self.catalog.stream(self.local(lane));
                 if log.tip.index() >= from.index || log.tail.0.is_empty() {
                     log.tail = Tail::default();
-                    self.restart(lane, Tip { summary: tip, holds: None }, state);
+                    self.restart(lane, Tip { stream_state: tip, open_reservations: None }, state);
                 }
             }
-            Fact::RemoteTip(stream, tip) if stream.origin != self.origin => {
+            MetaRecord::RemoteTip(stream, tip) if stream.origin != self.origin => {
                 let held = &mut self.catalog.stream(stream).tip;
                 if (held.index()..MAX_NUMBER).contains(&tip.index()) {
-                    held.jump_to(tip.summary, tip.holds);
+                    held.jump_to(tip.stream_state, tip.open_reservations);
                 }
             }
-            Fact::Trim(stream, trim) => self.trims.push((stream, trim)),
-            Fact::Release(stream, first, last) if first <= last => {
+            MetaRecord::Trim(stream, trim) => self.trims.push((stream, trim)),
+            MetaRecord::Release(stream, first, last) if first <= last => {
                 self.catalog.stream(stream).released.insert(first..=last)
             }
-            Fact::Reclaim(stream, first, last) => self.catalog.stream(stream).released.remove(first..=last),
-            Fact::Attachment { lane, name, body } if self.keeps_records => {
+            MetaRecord::Reclaim(stream, first, last) => {
+                self.catalog.stream(stream).released.remove(first..=last)
+            }
+            MetaRecord::Attachment { lane, name, body } if self.keeps_records => {
                 self.recovered.lanes.entry(lane).or_default().attachments.insert(name, body);
             }
             _ => {}
@@ -130,7 +132,7 @@ impl Replay {
     }
 
     fn restart(&mut self, lane: Lane, tip: Tip, state: Bytes) {
-        self.catalog.stream(self.local(lane)).tip.jump_to(tip.summary, tip.holds);
+        self.catalog.stream(self.local(lane)).tip.jump_to(tip.stream_state, tip.open_reservations);
         let recovered = self.recovered.lanes.entry(lane).or_default();
         (recovered.state, recovered.records) = (Some(state), Vec::new());
     }
@@ -140,7 +142,7 @@ impl Replay {
         let (lane, committed) = (header.stream.lane, header.committed.min(placed.record.index()));
         self.see_commit(lane, committed);
         let log = self.catalog.stream(self.local(lane));
-        if let Some(fit) = log.tail.fit(log.tip.summary.position, &placed.record) {
+        if let Some(fit) = log.tail.fit(log.tip.stream_state.position, &placed.record) {
             log.tail.put(fit, placed);
             self.commit(lane, committed);
         } else {
@@ -195,10 +197,10 @@ impl Replay {
     }
 }
 
-pub fn place(id: SegmentId, spot: Spot, record: Record) -> Placed {
+pub fn place(id: SegmentId, location: Location, record: Record) -> Placed {
     let outline = Outline::default();
     outline.fill(&record);
-    Placed { record, segment: id.number, row: Row { spot, outline }, mark: Mark::default() }
+    Placed { record, segment: id.number, row: Row { location, outline }, lsn: Lsn::default() }
 }
 
 fn identify(record: &Record) -> (Lane, Position) {

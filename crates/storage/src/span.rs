@@ -4,15 +4,17 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use sennit_wire::{Header, Index, Record, Run, Shard, Stamp, Stream, Wire, runs, take_u32};
+use sennit_wire::{Header, Index, Record, Shard, ShardChunk, Stamp, Stream, Wire, chunks, take_u32};
 
 use crate::Scratch;
 use crate::disk::{Disk, read_or_zero};
+use crate::extent_map::ExtentId;
 use crate::format::blob;
-use crate::format::index::{Extent, Posting, ShardEntry, Spot, Table, TableAt, decode_postings, decode_rows};
+use crate::format::index::{
+    Extent, ExtentTable, Location, Posting, ShardEntry, TableAt, decode_postings, decode_rows,
+};
 use crate::format::item::{HEADER_BYTES, Item, ItemHeader};
 use crate::format::names::SegmentId;
-use crate::history::ExtentId;
 use crate::packed::PackedSpan;
 
 /// Ranges this close are read as one, since the disk reads whole blocks anyway.
@@ -31,7 +33,7 @@ const USUAL_HEADER_BYTES: usize = 512;
 
 /// Why a read came to nothing.
 #[derive(Clone, Copy, Debug)]
-pub enum Fault {
+pub enum ReadFault {
     Record(Stream, Index, ExtentId),
     /// The first and last records of a block, or of a whole extent, of a pack.
     Records(Stream, (Index, Index), ExtentId),
@@ -42,7 +44,7 @@ pub enum Fault {
     Short(Index),
 }
 
-impl From<io::Error> for Fault {
+impl From<io::Error> for ReadFault {
     fn from(_: io::Error) -> Self {
         Self::Passing
     }
@@ -75,18 +77,20 @@ impl Span {
     /// Whether the span was written before this segment and offset.
     pub fn ends_before(&self, place: (u64, u64)) -> bool {
         match &self.extent.table {
-            Table::Draft(draft) => (self.segment.number, draft.rows[self.row(self.last)].spot.end()) <= place,
-            Table::Filed(_) | Table::Packed(_) => true,
+            ExtentTable::Draft(draft) => {
+                (self.segment.number, draft.rows[self.row(self.last)].location.end()) <= place
+            }
+            ExtentTable::Filed(_) | ExtentTable::Packed(_) => true,
         }
     }
 
     pub fn prefetch_table(&self, disk: &dyn Disk) {
         match self.extent.table {
-            Table::Draft(_) => {}
-            Table::Filed(table) => {
+            ExtentTable::Draft(_) => {}
+            ExtentTable::Filed(table) => {
                 disk.prefetch(&self.segment.index_name(), table.offset, table.shards_bytes.into())
             }
-            Table::Packed(table) => {
+            ExtentTable::Packed(table) => {
                 disk.prefetch(&self.segment.file_name(), table.offset, table.stored_bytes.into())
             }
         }
@@ -100,7 +104,7 @@ impl Span {
         scratch: &mut Scratch,
         max_bytes: u64,
         min_record_bytes: u64,
-    ) -> Result<Vec<Record>, Fault> {
+    ) -> Result<Vec<Record>, ReadFault> {
         let (mut records, mut bytes) = (Vec::new(), 0);
         let mut has_room = |more: u32| {
             bytes += min_record_bytes.max(more.into());
@@ -112,42 +116,48 @@ impl Span {
                 records.extend(packed.whole_rows(block)?);
             }
         } else {
-            let spots = self.spots(disk)?;
-            let spots = &spots[self.row(self.first)..=self.row(self.last)];
-            let count = spots.iter().take_while(|spot| has_room(spot.body_bytes)).count();
-            self.read_records(disk, scratch, self.first, &spots[..count], |record| records.push(record))?;
+            let locations = self.locations(disk)?;
+            let locations = &locations[self.row(self.first)..=self.row(self.last)];
+            let count = locations.iter().take_while(|location| has_room(location.body_bytes)).count();
+            self.read_records(disk, scratch, self.first, &locations[..count], |record| records.push(record))?;
         }
         Ok(records)
     }
 
     /// Where each of the extent's records is.
-    pub fn spots(&self, disk: &dyn Disk) -> Result<Vec<Spot>, Fault> {
+    pub fn locations(&self, disk: &dyn Disk) -> Result<Vec<Location>, ReadFault> {
         match &self.extent.table {
-            Table::Draft(draft) => Ok(draft.rows.iter().map(|row| row.spot).collect()),
-            Table::Filed(table) => {
+            ExtentTable::Draft(draft) => Ok(draft.rows.iter().map(|row| row.location).collect()),
+            ExtentTable::Filed(table) => {
                 let bytes =
                     self.read_table(disk, table, table.shards_bytes.into(), table.rows_bytes.into())?;
-                let spots = blob::body(&bytes).and_then(|body| decode_rows(body, self.log_bytes).ok());
-                spots
-                    .filter(|spots| spots.len() == self.row(self.extent.last) + 1)
-                    .ok_or(Fault::Table(self.id))
+                let locations = blob::body(&bytes).and_then(|body| decode_rows(body, self.log_bytes).ok());
+                locations
+                    .filter(|locations| locations.len() == self.row(self.extent.last) + 1)
+                    .ok_or(ReadFault::Table(self.id))
             }
-            Table::Packed(_) => unreachable!("a pack is read by blocks"),
+            ExtentTable::Packed(_) => unreachable!("a pack is read by blocks"),
         }
     }
 
     /// Stamps that are together at least each shard's newest in the span.
-    pub fn newest_stamps(&self, disk: &dyn Disk, mut each: impl FnMut(Shard, Stamp)) -> Result<(), Fault> {
+    pub fn newest_stamps(
+        &self,
+        disk: &dyn Disk,
+        mut each: impl FnMut(Shard, Stamp),
+    ) -> Result<(), ReadFault> {
         match &self.extent.table {
-            Table::Draft(draft) => {
+            ExtentTable::Draft(draft) => {
                 for row in &draft.rows[self.row(self.first)..=self.row(self.last)] {
-                    row.runs().ok_or(Fault::Passing)?.for_each(|(_, run)| each(run.shard, run.newest));
+                    row.chunks()
+                        .ok_or(ReadFault::Passing)?
+                        .for_each(|(_, chunk)| each(chunk.shard, chunk.newest));
                 }
             }
-            Table::Filed(table) => {
+            ExtentTable::Filed(table) => {
                 self.shards(disk, table)?.into_iter().for_each(|entry| each(entry.shard, entry.newest));
             }
-            Table::Packed(_) => {
+            ExtentTable::Packed(_) => {
                 let shards = PackedSpan::open(self, disk)?.shards(None)?;
                 shards.into_iter().for_each(|entry| each(entry.shard, entry.newest));
             }
@@ -155,29 +165,31 @@ impl Span {
         Ok(())
     }
 
-    /// The runs of the wanted shards among these records, in the order that they lie on disk.
+    /// The chunks of the wanted shards among these records, in the order that they lie on disk.
     pub fn postings(
         &self,
         disk: &dyn Disk,
         records: RangeInclusive<Index>,
         wanted: impl Fn(Shard) -> bool,
-    ) -> Result<Vec<Posting>, Fault> {
+    ) -> Result<Vec<Posting>, ReadFault> {
         let rows = self.row(*records.start())..=self.row(*records.end());
         let mut postings = Vec::new();
         match &self.extent.table {
-            Table::Draft(draft) => {
+            ExtentTable::Draft(draft) => {
                 for row in rows {
-                    let runs =
-                        draft.rows[row].runs().ok_or(Fault::Passing)?.filter(|(_, run)| wanted(run.shard));
-                    postings.extend(runs.map(|(offset, run)| Posting {
+                    let chunks = draft.rows[row]
+                        .chunks()
+                        .ok_or(ReadFault::Passing)?
+                        .filter(|(_, chunk)| wanted(chunk.shard));
+                    postings.extend(chunks.map(|(offset, chunk)| Posting {
                         row: row as u32,
                         offset,
-                        length: run.length,
-                        sum: run.sum,
+                        length: chunk.length,
+                        sum: chunk.sum,
                     }));
                 }
             }
-            Table::Filed(table) => {
+            ExtentTable::Filed(table) => {
                 let (mut blobs, mut end) = (Vec::new(), 0);
                 for entry in self.shards(disk, table)? {
                     let start = end;
@@ -185,7 +197,7 @@ impl Span {
                     blobs.extend(wanted(entry.shard).then_some(start..end));
                 }
                 if end != table.postings_bytes as usize {
-                    return Err(Fault::Table(self.id));
+                    return Err(ReadFault::Table(self.id));
                 }
                 let Some((first, last)) = blobs.first().zip(blobs.last()) else { return Ok(postings) };
                 let offset = u64::from(table.shards_bytes) + u64::from(table.rows_bytes) + first.start as u64;
@@ -196,23 +208,24 @@ impl Span {
                         postings.extend(rows.contains(&(posting.row as usize)).then_some(posting))
                     };
                     body.and_then(|body| decode_postings(body, self.log_bytes, keep).ok())
-                        .ok_or(Fault::Table(self.id))?;
+                        .ok_or(ReadFault::Table(self.id))?;
                 }
                 postings.sort();
-                if !postings.is_sorted_by(|run, next| run.offset + u64::from(run.length) <= next.offset) {
-                    return Err(Fault::Table(self.id));
+                if !postings.is_sorted_by(|chunk, next| chunk.offset + u64::from(chunk.length) <= next.offset)
+                {
+                    return Err(ReadFault::Table(self.id));
                 }
             }
-            Table::Packed(_) => unreachable!("a pack is read by blocks"),
+            ExtentTable::Packed(_) => unreachable!("a pack is read by blocks"),
         }
         Ok(postings)
     }
 
     /// Reads one record's header, and nothing more of it.
-    pub fn header(&self, disk: &dyn Disk, index: Index, spot: Spot) -> Result<Header, Fault> {
+    pub fn header(&self, disk: &dyn Disk, index: Index, location: Location) -> Result<Header, ReadFault> {
         let read = |length: usize| {
-            let mut bytes = vec![0; length.min(spot.body_bytes as usize)];
-            read_or_zero(disk, &self.segment.file_name(), spot.body_at(), &mut bytes).map(|()| bytes)
+            let mut bytes = vec![0; length.min(location.body_bytes as usize)];
+            read_or_zero(disk, &self.segment.file_name(), location.body_at(), &mut bytes).map(|()| bytes)
         };
         let mut bytes = read(USUAL_HEADER_BYTES)?;
         let length = take_u32(&mut bytes.get(4..).unwrap_or_default()).unwrap_or(0) as usize;
@@ -229,13 +242,13 @@ impl Span {
         disk: &dyn Disk,
         scratch: &mut Scratch,
         first: Index,
-        spots: &[Spot],
+        locations: &[Location],
         mut each: impl FnMut(Record),
-    ) -> Result<(), Fault> {
-        let ranges: Vec<_> = spots.iter().map(|spot| spot.offset..spot.end()).collect();
+    ) -> Result<(), ReadFault> {
+        let ranges: Vec<_> = locations.iter().map(|location| location.offset..location.end()).collect();
         self.read_ranges(disk, scratch, &ranges, |slot, bytes| {
             let index = first + slot as u64;
-            let header = ItemHeader::decode(bytes, self.segment.salt, spots[slot].offset);
+            let header = ItemHeader::decode(bytes, self.segment.salt, locations[slot].offset);
             match header.and_then(|header| header.item(&bytes[HEADER_BYTES..])) {
                 Some(Item::Staged(record) | Item::History(record)) if self.is_of(record.header(), index) => {
                     each(record);
@@ -247,34 +260,36 @@ impl Span {
     }
 
     /// Has the disk begin to fetch the first of these records, up to about `max_bytes`.
-    pub fn prefetch_records(&self, disk: &dyn Disk, spots: &[Spot], max_bytes: u64) {
+    pub fn prefetch_records(&self, disk: &dyn Disk, locations: &[Location], max_bytes: u64) {
         let mut bytes = 0;
-        let fits = |spot: &&Spot| {
-            bytes += u64::from(spot.body_bytes);
-            bytes - u64::from(spot.body_bytes) < max_bytes.min(AHEAD_BYTES)
+        let fits = |location: &&Location| {
+            bytes += u64::from(location.body_bytes);
+            bytes - u64::from(location.body_bytes) < max_bytes.min(AHEAD_BYTES)
         };
-        let ranges: Vec<_> = spots.iter().take_while(fits).map(|spot| spot.offset..spot.end()).collect();
+        let ranges: Vec<_> =
+            locations.iter().take_while(fits).map(|location| location.offset..location.end()).collect();
         let name = self.segment.file_name();
         for (read, _) in join_nearby(&ranges).into_iter().take(NEXT_PAGE_READS) {
             disk.prefetch(&name, read.start, read.end - read.start);
         }
     }
 
-    /// Reads and verifies runs, and appends them to `out`.
-    pub fn read_runs(
+    /// Reads and verifies chunks, and appends them to `out`.
+    pub fn read_chunks(
         &self,
         disk: &dyn Disk,
         scratch: &mut Scratch,
         postings: &[Posting],
         out: &mut Vec<u8>,
-    ) -> Result<(), Fault> {
+    ) -> Result<(), ReadFault> {
         let ranges: Vec<_> =
-            postings.iter().map(|run| run.offset..run.offset + u64::from(run.length)).collect();
+            postings.iter().map(|chunk| chunk.offset..chunk.offset + u64::from(chunk.length)).collect();
         self.read_ranges(disk, scratch, &ranges, |slot, bytes| {
-            let run = runs(bytes).next().and_then(Result::ok);
-            let run = run.filter(|run| run.bytes.len() == bytes.len() && run.sum() == postings[slot].sum);
-            let run = run.filter(Run::is_intact);
-            out.extend_from_slice(run.ok_or(self.damaged(self.index(&postings[slot])))?.bytes);
+            let chunk = chunks(bytes).next().and_then(Result::ok);
+            let chunk =
+                chunk.filter(|chunk| chunk.bytes.len() == bytes.len() && chunk.sum() == postings[slot].sum);
+            let chunk = chunk.filter(ShardChunk::is_intact);
+            out.extend_from_slice(chunk.ok_or(self.damaged(self.index(&postings[slot])))?.bytes);
             Ok(())
         })
     }
@@ -286,8 +301,8 @@ impl Span {
         disk: &dyn Disk,
         scratch: &mut Scratch,
         ranges: &[Range<u64>],
-        mut each: impl FnMut(usize, &[u8]) -> Result<(), Fault>,
-    ) -> Result<(), Fault> {
+        mut each: impl FnMut(usize, &[u8]) -> Result<(), ReadFault>,
+    ) -> Result<(), ReadFault> {
         let reads = join_nearby(ranges);
         let name = self.segment.file_name();
         let (mut asked, mut ahead_bytes) = (0, 0);
@@ -311,10 +326,10 @@ impl Span {
         Ok(())
     }
 
-    fn shards(&self, disk: &dyn Disk, table: &TableAt) -> Result<Vec<ShardEntry>, Fault> {
+    fn shards(&self, disk: &dyn Disk, table: &TableAt) -> Result<Vec<ShardEntry>, ReadFault> {
         let bytes = self.read_table(disk, table, 0, table.shards_bytes.into())?;
         let shards = blob::body(&bytes).and_then(|body| Wire::from_bytes(bytes.slice_ref(body)).ok());
-        shards.ok_or(Fault::Table(self.id))
+        shards.ok_or(ReadFault::Table(self.id))
     }
 
     fn read_table(&self, disk: &dyn Disk, table: &TableAt, offset: u64, length: u64) -> io::Result<Bytes> {
@@ -328,8 +343,8 @@ impl Span {
         header.stream == stream && header.indexes() == if is_bundle { first..=last } else { index..=index }
     }
 
-    fn damaged(&self, index: Index) -> Fault {
-        Fault::Record(self.extent.stream, index, self.id)
+    fn damaged(&self, index: Index) -> ReadFault {
+        ReadFault::Record(self.extent.stream, index, self.id)
     }
 }
 

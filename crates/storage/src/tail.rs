@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use sennit_wire::{Index, Position, Record};
 
-use crate::Mark;
+use crate::Lsn;
 use crate::format::index::Row;
 
 /// A record, and where it was written.
@@ -13,7 +13,7 @@ pub struct Placed {
     pub record: Record,
     pub segment: u64,
     pub row: Row,
-    pub mark: Mark,
+    pub lsn: Lsn,
 }
 
 /// How a record relates to a tail.

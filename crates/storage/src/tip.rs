@@ -1,35 +1,35 @@
 //! A stream's newest committed record, as memory and checkpoints both keep it.
 
-use sennit_wire::{Hold, Index, Record, Summary, Wire};
+use sennit_wire::{Index, OpenReservation, Record, StreamState, Wire};
 
 #[derive(Clone, Debug, Wire)]
 pub struct Tip {
-    pub summary: Summary,
+    pub stream_state: StreamState,
     /// Unknown when the tip was reached by a jump.
-    pub holds: Option<Vec<Hold>>,
+    pub open_reservations: Option<Vec<OpenReservation>>,
 }
 
 impl Default for Tip {
     fn default() -> Self {
-        Self { summary: Summary::default(), holds: Some(Vec::new()) }
+        Self { stream_state: StreamState::default(), open_reservations: Some(Vec::new()) }
     }
 }
 
 impl Tip {
     pub fn index(&self) -> Index {
-        self.summary.position.index
+        self.stream_state.position.index
     }
 
     pub fn move_to(&mut self, record: &Record) {
-        self.summary = *record.summary();
-        self.holds.get_or_insert_default().clone_from(&record.header().holds);
+        self.stream_state = *record.stream_state();
+        self.open_reservations.get_or_insert_default().clone_from(&record.header().open_reservations);
     }
 
-    /// Keeps the holds if this is no jump at all.
-    pub fn jump_to(&mut self, summary: Summary, holds: Option<Vec<Hold>>) {
-        if holds.is_some() || summary.position != self.summary.position {
-            self.holds = holds;
+    /// Keeps the open reservations if this is no jump at all.
+    pub fn jump_to(&mut self, stream_state: StreamState, open_reservations: Option<Vec<OpenReservation>>) {
+        if open_reservations.is_some() || stream_state.position != self.stream_state.position {
+            self.open_reservations = open_reservations;
         }
-        self.summary = summary;
+        self.stream_state = stream_state;
     }
 }

@@ -5,19 +5,19 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Hold, Index, Selection, Shard, Stamp, Summary, Wire};
+use sennit_wire::{Index, OpenReservation, Selection, Shard, Stamp, StreamState, Wire};
 
 /// Each trim accounts for the whole stream up to `through`, so of two the further one says it all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Trim {
     /// The last record dropped.
-    pub through: Summary,
+    pub through: StreamState,
     newest: BTreeMap<Shard, Stamp>,
     /// Records went unexamined, so any shard may have lost entries up to here.
     blanket: Stamp,
-    /// The holds of `through`, unless it could not be read. A stream that ends there, here or on a
+    /// The open reservations of `through`, unless it could not be read. A stream that ends there, here or on a
     /// peer that applies the trim, has no other copy of them.
-    pub(crate) holds: Option<Vec<Hold>>,
+    pub(crate) open_reservations: Option<Vec<OpenReservation>>,
 }
 
 impl Trim {
@@ -58,7 +58,7 @@ impl Trim {
         }
     }
 
-    pub(crate) fn assume_the_worst(&mut self) {
+    pub(crate) fn cover_all_shards(&mut self) {
         self.blanket = self.through.clock;
     }
 }

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use sennit_wire::{Encoder, Record, Wire};
 
 use crate::format::BLOCK_BYTES;
-use crate::format::index::{Outline, Row, Spot};
-use crate::format::item::{Fact, Kind};
+use crate::format::index::{Location, Outline, Row};
+use crate::format::item::{ItemKind, MetaRecord};
 use crate::format::names::SegmentId;
 use crate::tail::Placed;
 
@@ -24,24 +24,24 @@ const QUIET_BATCHES: u64 = 16;
 
 /// A place in the order of writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Mark(u64);
+pub struct Lsn(u64);
 
 #[derive(Debug)]
-pub enum Body {
-    Record(Kind, Record, Outline),
-    Fact(Vec<Bytes>),
+pub enum ItemBody {
+    Record(ItemKind, Record, Outline),
+    Meta(Vec<Bytes>),
 }
 
 #[derive(Debug)]
-pub struct Batch {
+pub struct WriteBatch {
     pub segment: SegmentId,
     /// The batch at offset zero creates its segment, and holds all of its checkpoint.
     pub offset: u64,
     pub end: u64,
-    pub bodies: Vec<Body>,
+    pub bodies: Vec<ItemBody>,
     /// How many of the bodies belong to the checkpoint.
     pub checkpoint_items: usize,
-    pub mark: Mark,
+    pub lsn: Lsn,
     /// How many zeros to write after its last block.
     pub clear_bytes: u64,
     /// Whether its segment is likely to fill a recycled file, which never shrinks.
@@ -50,17 +50,17 @@ pub struct Batch {
 
 /// A batch that has been cut, and is not yet durable.
 #[derive(Debug)]
-enum Flight {
+enum WriteState {
     /// It must go alone if it creates its segment, or clears the place of the next.
-    Writing { mark: Mark, is_alone: bool },
+    Writing { lsn: Lsn, is_alone: bool },
     /// It did not fit, and is to be written at the same place later.
-    Refused(Batch),
+    Refused(WriteBatch),
     /// It waits for the one before it.
-    Synced(Batch),
+    Synced(WriteBatch),
 }
 
 #[derive(Debug, Default)]
-pub struct Writer {
+pub struct LogWriter {
     segment: Option<SegmentId>,
     end: u64,
     /// How many items follow the open segment's checkpoint.
@@ -68,7 +68,7 @@ pub struct Writer {
     in_checkpoint: bool,
     may_reuse_a_file: bool,
     /// The caller bounds this, by watching `unsynced_bytes`.
-    waiting: VecDeque<Batch>,
+    waiting: VecDeque<WriteBatch>,
     /// Whether the last waiting batch takes more items.
     gathering: bool,
     /// The segment and offset that writes have reached, zeros included.
@@ -77,16 +77,16 @@ pub struct Writer {
     small_batches: u64,
     /// The size of all the items so far.
     pub item_bytes: u64,
-    pub written: Mark,
-    pub durable: Mark,
+    pub written: Lsn,
+    pub durable: Lsn,
     /// The segment and offset that `durable` has reached.
     pub durable_place: (u64, u64),
     pub unsynced_bytes: u64,
     /// In the order of the log, and two at most.
-    flights: VecDeque<Flight>,
+    writes: VecDeque<WriteState>,
 }
 
-impl Writer {
+impl LogWriter {
     /// A writer for a folder whose segments up to `newest` are durable.
     pub fn after(newest: u64) -> Self {
         Self { durable_place: (newest, u64::MAX), ..Self::default() }
@@ -107,72 +107,73 @@ impl Writer {
     }
 
     pub fn end_checkpoint(&mut self) {
-        self.put_fact(&Fact::Opened);
+        self.put_meta(&MetaRecord::Opened);
         (self.in_checkpoint, self.segment_items) = (false, 0);
     }
 
-    pub fn put_record(&mut self, kind: Kind, record: Record) -> Placed {
+    pub fn put_record(&mut self, kind: ItemKind, record: Record) -> Placed {
         let outline = Outline::default();
-        let (segment, spot) =
-            self.put(record.bytes().len(), Body::Record(kind, record.clone(), outline.clone()));
-        Placed { record, segment, row: Row { spot, outline }, mark: self.written }
+        let (segment, location) =
+            self.put(record.bytes().len(), ItemBody::Record(kind, record.clone(), outline.clone()));
+        Placed { record, segment, row: Row { location, outline }, lsn: self.written }
     }
 
-    pub fn put_fact(&mut self, fact: &Fact) {
+    pub fn put_meta(&mut self, meta: &MetaRecord) {
         let mut encoder = Encoder::default();
-        fact.encode(&mut encoder);
-        let chunks: Vec<_> = encoder.drain().collect();
-        self.put(chunks.iter().map(Bytes::len).sum(), Body::Fact(chunks));
+        meta.encode(&mut encoder);
+        let fragments: Vec<_> = encoder.drain().collect();
+        self.put(fragments.iter().map(Bytes::len).sum(), ItemBody::Meta(fragments));
     }
 
-    fn put(&mut self, length: usize, body: Body) -> (u64, Spot) {
+    fn put(&mut self, length: usize, body: ItemBody) -> (u64, Location) {
         let segment = self.segment.expect("a store is checkpointed before anything else is written");
         if !self.gathering {
             let offset = self.segment_bytes();
-            let (bodies, mark) = (Vec::new(), self.written);
-            self.waiting.push_back(Batch {
+            let (bodies, lsn) = (Vec::new(), self.written);
+            self.waiting.push_back(WriteBatch {
                 segment,
                 offset,
                 end: offset,
                 bodies,
                 checkpoint_items: 0,
-                mark,
+                lsn,
                 clear_bytes: 0,
                 may_reuse_a_file: self.may_reuse_a_file,
             });
         }
         let batch = self.waiting.back_mut().expect("a batch is being gathered");
-        let spot = Spot { offset: batch.end, body_bytes: length.try_into().expect("an item is under 4 GiB") };
+        let location =
+            Location { offset: batch.end, body_bytes: length.try_into().expect("an item is under 4 GiB") };
         self.written.0 += 1;
         self.item_bytes += length as u64;
         self.segment_items += 1;
-        self.end = spot.end();
-        self.unsynced_bytes += spot.end() - spot.offset;
-        (batch.end, batch.mark) = (self.end, self.written);
+        self.end = location.end();
+        self.unsynced_bytes += location.end() - location.offset;
+        (batch.end, batch.lsn) = (self.end, self.written);
         batch.bodies.push(body);
         batch.checkpoint_items += usize::from(self.in_checkpoint);
         self.gathering = self.in_checkpoint || batch.end - batch.offset < FULL_BATCH_BYTES;
-        (segment.number, spot)
+        (segment.number, location)
     }
 
     pub fn is_writing(&self) -> bool {
-        self.flights.iter().any(|flight| matches!(flight, Flight::Writing { .. }))
+        self.writes.iter().any(|flight| matches!(flight, WriteState::Writing { .. }))
     }
 
     /// Whether a batch has found the disk full.
     pub fn is_stuck(&self) -> bool {
-        self.flights.iter().any(|flight| matches!(flight, Flight::Refused(_)))
+        self.writes.iter().any(|flight| matches!(flight, WriteState::Refused(_)))
     }
 
     /// The next batch, unless it must wait for one in flight. It need not if it has `large_bytes`.
     ///
     /// In a quiet log, a batch that would grow the file clears some bytes beyond itself. The next few then
     /// overwrite those, and their syncs take half as long.
-    pub fn cut(&mut self, large_bytes: u64, clear_bytes: u64) -> Option<Batch> {
-        let may_overlap = |next: &Batch| next.offset > 0 && next.end - next.offset >= large_bytes;
-        let mut batch = match self.flights.make_contiguous() {
+    pub fn cut(&mut self, large_bytes: u64, clear_bytes: u64) -> Option<WriteBatch> {
+        let may_overlap = |next: &WriteBatch| next.offset > 0 && next.end - next.offset >= large_bytes;
+        let mut batch = match self.writes.make_contiguous() {
             [] => self.waiting.pop_front()?,
-            [Flight::Writing { is_alone: false, .. }] => {
+            [WriteState::Writing { is_alone: false, .. }] => {
                 self.waiting.pop_front_if(|next| may_overlap(next))?
             }
             _ => return self.retry(),
@@ -187,36 +188,36 @@ impl Writer {
         // If this was the batch being gathered, the next item begins another.
         self.gathering &= !self.waiting.is_empty();
         let is_alone = batch.offset == 0 || batch.clear_bytes > 0;
-        self.flights.push_back(Flight::Writing { mark: batch.mark, is_alone });
+        self.writes.push_back(WriteState::Writing { lsn: batch.lsn, is_alone });
         Some(batch)
     }
 
     /// The oldest batch, if it was refused and the disk is idle.
-    fn retry(&mut self) -> Option<Batch> {
+    fn retry(&mut self) -> Option<WriteBatch> {
         let is_idle = !self.is_writing();
-        let is_due = |oldest: &mut Flight| is_idle && matches!(oldest, Flight::Refused(_));
-        let Flight::Refused(batch) = self.flights.pop_front_if(is_due)? else { return None };
-        self.flights.push_front(Flight::Writing { mark: batch.mark, is_alone: true });
-        Some(Batch { clear_bytes: 0, ..batch })
+        let is_due = |oldest: &mut WriteState| is_idle && matches!(oldest, WriteState::Refused(_));
+        let WriteState::Refused(batch) = self.writes.pop_front_if(is_due)? else { return None };
+        self.writes.push_front(WriteState::Writing { lsn: batch.lsn, is_alone: true });
+        Some(WriteBatch { clear_bytes: 0, ..batch })
     }
 
-    pub fn handle_synced(&mut self, batch: Batch) {
-        self.land(batch, Flight::Synced);
-        while let Some(Flight::Synced(batch)) = self.flights.front() {
-            (self.durable, self.durable_place) = (batch.mark, (batch.segment.number, batch.end));
+    pub fn handle_synced(&mut self, batch: WriteBatch) {
+        self.finish_write(batch, WriteState::Synced);
+        while let Some(WriteState::Synced(batch)) = self.writes.front() {
+            (self.durable, self.durable_place) = (batch.lsn, (batch.segment.number, batch.end));
             self.unsynced_bytes -= batch.end - batch.offset;
-            self.flights.pop_front();
+            self.writes.pop_front();
         }
     }
 
-    pub fn handle_refused(&mut self, batch: Batch) {
-        self.land(batch, Flight::Refused);
+    pub fn handle_refused(&mut self, batch: WriteBatch) {
+        self.finish_write(batch, WriteState::Refused);
     }
 
-    fn land(&mut self, batch: Batch, outcome: fn(Batch) -> Flight) {
+    fn finish_write(&mut self, batch: WriteBatch, outcome: fn(WriteBatch) -> WriteState) {
         let is_it =
-            |flight: &&mut Flight| matches!(flight, Flight::Writing { mark, .. } if *mark == batch.mark);
-        let flight = self.flights.iter_mut().find(is_it).expect("only a batch in flight can land");
+            |flight: &&mut WriteState| matches!(flight, WriteState::Writing { lsn, .. } if *lsn == batch.lsn);
+        let flight = self.writes.iter_mut().find(is_it).expect("only a batch in flight can land");
         *flight = outcome(batch);
     }
 }

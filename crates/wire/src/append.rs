@@ -47,7 +47,7 @@ pub struct Append {
     pub id: AppendId,
     /// The client wants no more answers for serials below this: the lane forgets their receipts,
     /// and bars any that it has not seen.
-    pub settled: u64,
+    pub confirmed: u64,
     /// The newest local stamp that the client had seen when it *first* sent this append. The entries
     /// are stamped above it, which is also how a lane that forgot the writer knows a retry's age.
     pub after: Stamp,
@@ -55,7 +55,7 @@ pub struct Append {
     pub number: u64,
     /// The controller's incarnation under which the client has checked all that it has seen, or zero. A head
     /// of any other says "retry", since its region may have been restored from a backup in between.
-    pub incarnation: u64,
+    pub controller_epoch: u64,
     pub body: Body,
 }
 
@@ -63,7 +63,7 @@ pub struct Append {
 pub enum Body {
     /// Single-shard entries of one lane, written by [`put_batch_entry`].
     Batch(Bytes),
-    /// One entry, on one shard or several, sent to its [decider](crate::Layout::decider).
+    /// One entry, on one shard or several, sent to its [coordinator](crate::Layout::coordinator).
     Atomic {
         /// Ascending.
         shards: Shards,
@@ -163,7 +163,7 @@ impl Refusal {
 
 /// What a lane knows of a named writer once its fence is committed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
-pub struct Standing {
+pub struct WriterState {
     /// The newest incarnation. If it is above the one asked for, the opener has lost a race.
     pub incarnation: u64,
     /// The number of the last batched entry here. All before it on this lane are committed too.

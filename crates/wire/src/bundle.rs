@@ -16,9 +16,10 @@
 
 use bytes::Bytes;
 
-use crate::cutoff::Verdicts;
+use crate::cutoff::EntryFilter;
 use crate::{
-    Generation, Header, Index, Record, Run, RunsBuilder, Shard, Tombstone, Trailing, put_varint, take_varint,
+    ChunksBuilder, Generation, Header, Index, Record, Shard, ShardChunk, Tombstone, Trailing, put_varint,
+    take_varint,
 };
 
 /// No bundle stands for more records than this.
@@ -61,11 +62,11 @@ fn join_stretches(
     bundled
 }
 
-/// A bundle has admissions only if it begins with one. So each entry's links are either those of
+/// A bundle has admissions only if it begins with one. So each entry's dependencies are either those of
 /// an admission beside it, or those of the header. It lies within one incarnation of the controller,
 /// so that a copy can tell which epochs each one closed.
 fn stretch_length(records: &[Record], may_join: impl Fn(&Record) -> bool) -> usize {
-    let admits = |record: &Record| record.runs().any(|run| run.shard == Shard::ADMISSIONS);
+    let admits = |record: &Record| record.chunks().any(|chunk| chunk.shard == Shard::ADMISSIONS);
     let (may_admit, mut bytes, mut count) = (admits(&records[0]), 0, 0);
     let fits = |record: &&Record| {
         bytes += record.bytes().len();
@@ -73,7 +74,8 @@ fn stretch_length(records: &[Record], may_join: impl Fn(&Record) -> bool) -> usi
         bytes <= FULL_BUNDLE_BYTES
             && count <= MAX_BUNDLED_RECORDS as u64
             && may_join(record)
-            && record.position().generation.incarnation() == records[0].position().generation.incarnation()
+            && record.position().generation.controller_epoch()
+                == records[0].position().generation.controller_epoch()
             && (may_admit || !admits(record))
     };
     records.iter().take_while(fits).count().max(1)
@@ -83,7 +85,7 @@ impl Record {
     /// One bundle for consecutive records or bundles. [`bundle`] chooses which may go together.
     pub fn join(records: &[Record]) -> Self {
         let (first, last) = (&records[0], &records[records.len() - 1]);
-        let mut bundler = Bundler::default();
+        let mut bundler = BundleBuilder::default();
         for record in records {
             let (start, mut place_of) = (record.first_index() - first.first_index(), record.places());
             bundler.add(record, |shard| Some(start.saturating_add(place_of(shard))));
@@ -120,7 +122,7 @@ impl Record {
         } else if !self.is_bundle() {
             return Some(vec![(0, generation)]);
         }
-        let (changes, entries) = (self.changes(), self.runs().flat_map(|run| run.entries()).count());
+        let (changes, entries) = (self.changes(), self.chunks().flat_map(|chunk| chunk.entries()).count());
         let mut changes = &changes[..];
         let numbers: Vec<_> = std::iter::from_fn(|| take_varint(&mut changes).ok()).skip(entries).collect();
         let openings = numbers.chunks_exact(2).map(|opening| (opening[0], Generation(opening[1])));
@@ -143,13 +145,13 @@ impl Record {
     }
 
     /// This record without the entries of any before `index`. Admissions all stay, since they give
-    /// the links of what is left, and a reader passes over those that it knows.
+    /// the dependencies of what is left, and a reader passes over those that it knows.
     pub fn entries_from(&self, index: Index) -> Self {
         let skipped = index.min(self.index()).saturating_sub(self.first_index());
         if skipped == 0 {
             return self.clone();
         }
-        let (mut place_of, mut bundler) = (self.places(), Bundler::default());
+        let (mut place_of, mut bundler) = (self.places(), BundleBuilder::default());
         bundler.add(self, |shard| {
             place_of(shard).checked_sub(skipped).or((shard == Shard::ADMISSIONS).then_some(0))
         });
@@ -175,35 +177,36 @@ impl Record {
                     .for_each(|number| put_varint(&mut changes, number));
             }
         }
-        let runs: Vec<_> = rest.runs().map(|run| run.parts()).collect();
-        Some(Self::assemble(Header { previous, ..rest.header().clone() }, &changes, &runs))
+        let chunks: Vec<_> = rest.chunks().map(|chunk| chunk.parts()).collect();
+        Some(Self::assemble(Header { previous, ..rest.header().clone() }, &changes, &chunks))
     }
 
     /// Each tombstone, with the last of the records that it stands for entries of.
     pub fn tombstones(&self) -> impl Iterator<Item = (Index, Tombstone)> {
         let (mut place_of, first) = (self.places(), self.first_index());
-        let entries =
-            self.runs().flat_map(|run| run.entries().map_while(Result::ok).map(move |it| (run.shard, it)));
+        let entries = self
+            .chunks()
+            .flat_map(|chunk| chunk.entries().map_while(Result::ok).map(move |it| (chunk.shard, it)));
         entries.filter_map(move |(shard, entry)| {
             let index = first.saturating_add(place_of(shard));
             Some((index, entry.tombstone(shard)?))
         })
     }
 
-    /// The same record or bundle, with what the verdicts leave of each run.
-    pub(crate) fn rewrite(&self, verdicts_on: impl Fn(&Run) -> Verdicts) -> Self {
-        let (mut place_of, mut bundler) = (self.places(), Bundler::default());
-        for run in self.runs() {
-            let mut verdicts = verdicts_on(&run);
-            for entry in run.entries().map_while(Result::ok) {
-                let place = place_of(run.shard);
-                if verdicts.copy(entry, self.bytes(), &mut bundler.runs) {
-                    bundler.places.push((run.shard, place));
+    /// The same record or bundle, with what the verdicts leave of each chunk.
+    pub(crate) fn rewrite(&self, verdicts_on: impl Fn(&ShardChunk) -> EntryFilter) -> Self {
+        let (mut place_of, mut bundler) = (self.places(), BundleBuilder::default());
+        for chunk in self.chunks() {
+            let mut verdicts = verdicts_on(&chunk);
+            for entry in chunk.entries().map_while(Result::ok) {
+                let place = place_of(chunk.shard);
+                if verdicts.copy(entry, self.bytes(), &mut bundler.chunks) {
+                    bundler.places.push((chunk.shard, place));
                 }
             }
         }
         if !self.is_bundle() {
-            return Self::build(self.header().clone(), &self.changes(), &mut bundler.runs);
+            return Self::build(self.header().clone(), &self.changes(), &mut bundler.chunks);
         }
         let openings = self.openings().unwrap_or_default();
         bundler.openings.extend(openings.iter().flat_map(|(place, generation)| [*place, generation.0]));
@@ -212,22 +215,22 @@ impl Record {
 }
 
 #[derive(Default)]
-struct Bundler {
-    runs: RunsBuilder,
+struct BundleBuilder {
+    chunks: ChunksBuilder,
     /// Each entry's shard, and how many of the bundle's records come before its own.
     places: Vec<(Shard, u64)>,
     /// The place of each record that opens a generation, and that generation.
     openings: Vec<u64>,
 }
 
-impl Bundler {
+impl BundleBuilder {
     /// Adds each entry that is given a place.
     fn add(&mut self, record: &Record, mut place: impl FnMut(Shard) -> Option<u64>) {
-        for run in record.runs() {
-            for entry in run.entries().map_while(Result::ok) {
-                if let Some(place) = place(run.shard) {
-                    self.runs.copy(run.shard, entry, record.bytes());
-                    self.places.push((run.shard, place));
+        for chunk in record.chunks() {
+            for entry in chunk.entries().map_while(Result::ok) {
+                if let Some(place) = place(chunk.shard) {
+                    self.chunks.copy(chunk.shard, entry, record.bytes());
+                    self.places.push((chunk.shard, place));
                 }
             }
         }
@@ -236,38 +239,41 @@ impl Bundler {
     fn finish(mut self, header: Header) -> Record {
         self.places.sort_unstable();
         let mut steps = Vec::with_capacity(self.places.len());
-        for run in self.places.chunk_by(|left, right| left.0 == right.0) {
+        for chunk in self.places.chunk_by(|left, right| left.0 == right.0) {
             let mut before = 0;
-            for &(_, place) in run {
+            for &(_, place) in chunk {
                 put_varint(&mut steps, place - std::mem::replace(&mut before, place));
             }
         }
         self.openings.iter().for_each(|number| put_varint(&mut steps, *number));
-        Record::build(header, &steps, &mut self.runs)
+        Record::build(header, &steps, &mut self.chunks)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Epoch, Lane, Origin, Position, Spread, Stamp, Summary};
+    use crate::{AtomicHeader, Epoch, Lane, Origin, Position, Stamp, StreamState};
 
     fn record(index: Index, shards: &[Shard], length: usize) -> Record {
-        let (clock, mut runs) =
-            (Stamp::new(Epoch(index / 3), index, Lane(0), Origin(0)), RunsBuilder::default());
+        let (clock, mut chunks) =
+            (Stamp::new(Epoch(index / 3), index, Lane(0), Origin(0)), ChunksBuilder::default());
         for &shard in shards {
-            let spread = index.is_multiple_of(7).then(|| Spread { shards: shards.into(), slot: clock });
-            runs.add(shard, clock, spread, vec![index as u8; length].into());
+            let atomic_header =
+                index.is_multiple_of(7).then(|| AtomicHeader { shards: shards.into(), reservation: clock });
+            chunks.add(shard, clock, atomic_header, vec![index as u8; length].into());
         }
         let position = Position { generation: Generation(index / 10), index };
-        let summary = Summary { position, clock, wall_ms: 1000 + index / 2 % 50, ..Summary::default() };
+        let stream_state =
+            StreamState { position, clock, wall_ms: 1000 + index / 2 % 50, ..StreamState::default() };
         let previous = Generation((index - 1) / 10);
-        Record::build(Header { summary, previous, ..Header::default() }, b"changes", &mut runs)
+        Record::build(Header { stream_state, previous, ..Header::default() }, b"changes", &mut chunks)
     }
 
     fn entries(records: &[Record]) -> Vec<String> {
-        let runs = records.iter().flat_map(Record::runs).inspect(|run| assert!(run.is_intact()));
-        let mut entries: Vec<_> = runs.flat_map(|run| run.entries().map(move |it| (run.shard, it))).collect();
+        let chunks = records.iter().flat_map(Record::chunks).inspect(|chunk| assert!(chunk.is_intact()));
+        let mut entries: Vec<_> =
+            chunks.flat_map(|chunk| chunk.entries().map(move |it| (chunk.shard, it))).collect();
         entries.sort_by_key(|(shard, _)| *shard);
         entries.iter().map(|entry| format!("{entry:?}")).collect()
     }
@@ -283,7 +289,10 @@ mod tests {
             (1..=300).map(|index| record(index, &shards[index as usize % 4..], index as usize % 5)).collect();
         let [bundled] = &bundle(&records)[..] else { panic!("they fit in one") };
         let bundled = Record::parse(bundled.bytes().clone()).unwrap();
-        assert_eq!((bundled.summary(), bundled.header().previous), (records[299].summary(), Generation(0)));
+        assert_eq!(
+            (bundled.stream_state(), bundled.header().previous),
+            (records[299].stream_state(), Generation(0))
+        );
         for index in 1..=300 {
             let rest = bundled.entries_from(index);
             assert_eq!(entries(&[rest]), entries(&records[index as usize - 1..]));

@@ -92,9 +92,9 @@ impl Layout {
     /// A key alone chooses its lane, which may hold none of the shards. Otherwise two lanes could each
     /// take the key for another entry.
     ///
-    /// Tags are locked in ascending order of lane, and the decider checks last. So the highest lane with
+    /// Tags are locked in ascending order of lane, and the coordinator checks last. So the highest lane with
     /// tags needs no lock if it decides.
-    pub fn decider(
+    pub fn coordinator(
         &self,
         writer: WriterId,
         key: Option<Key>,

@@ -36,7 +36,7 @@ macro_rules! as_text {
     ($name:ident, $prefix:literal, $complaint:literal) => {
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                write!(f, "{}{}", $prefix, seal(self))
+                write!(f, "{}{}", $prefix, to_checked_text(self))
             }
         }
 
@@ -44,7 +44,7 @@ macro_rules! as_text {
             type Err = Malformed;
 
             fn from_str(text: &str) -> Result<Self, Malformed> {
-                text.trim().strip_prefix($prefix).and_then(unseal).ok_or(Malformed($complaint))
+                text.trim().strip_prefix($prefix).and_then(from_checked_text).ok_or(Malformed($complaint))
             }
         }
     };
@@ -53,12 +53,12 @@ as_text!(Context, "c1.", "this is not a context, or it is damaged");
 as_text!(Bookmark, "b1.", "this is not a bookmark, or it is damaged");
 as_text!(Token, "t1.", "this is not a token, or it is damaged");
 
-fn seal(value: &impl Wire) -> String {
+fn to_checked_text(value: &impl Wire) -> String {
     let bytes = value.to_bytes();
     BASE64_URL_SAFE_NO_PAD.encode([&bytes[..], &checksum(&bytes).to_le_bytes()].concat())
 }
 
-fn unseal<T: Wire>(text: &str) -> Option<T> {
+fn from_checked_text<T: Wire>(text: &str) -> Option<T> {
     let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
     let (body, sum) = bytes.split_last_chunk()?;
     (checksum(body) == u32::from_le_bytes(*sum)).then(|| T::from_bytes(body.to_vec().into()).ok())?

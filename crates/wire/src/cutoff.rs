@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use crate::{PerOrigin, Record, Run, RunEntry, RunsBuilder, Selection, Shard, Stamp, TopicId, Wire, runs};
+use crate::{
+    ChunkEntry, ChunksBuilder, PerOrigin, Record, Selection, Shard, ShardChunk, Stamp, TopicId, Wire, chunks,
+};
 
 /// One stream's cutoffs, or a change to them. None of them ever falls.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -92,7 +94,7 @@ pub struct Tombstone {
     pub regions: u8,
 }
 
-impl RunEntry<'_> {
+impl ChunkEntry<'_> {
     #[inline]
     pub fn tombstone(&self, shard: Shard) -> Option<Tombstone> {
         self.is_tombstone.then(|| {
@@ -106,42 +108,42 @@ impl Record {
     /// The same record or bundle, with one tombstone for each shard that loses entries or had lost some.
     /// None if it is so already. The first so many `regions` must have all that goes.
     pub fn with_tombstones(&self, regions: u8, cutoff: impl Fn(Shard) -> Stamp) -> Option<Self> {
-        let would_change = |run: Run| {
-            let (cutoff, mut tombstones) = (cutoff(run.shard), 0);
+        let would_change = |chunk: ShardChunk| {
+            let (cutoff, mut tombstones) = (cutoff(chunk.shard), 0);
             cutoff > Stamp::ZERO
-                && run.entries().map_while(Result::ok).any(|entry| {
+                && chunk.entries().map_while(Result::ok).any(|entry| {
                     tombstones += usize::from(entry.is_tombstone);
                     if entry.is_tombstone { tombstones > 1 } else { entry.stamp <= cutoff }
                 })
         };
-        self.runs()
+        self.chunks()
             .any(would_change)
-            .then(|| self.rewrite(|run| Verdicts::of(run, cutoff(run.shard), regions)))
+            .then(|| self.rewrite(|chunk| EntryFilter::of(chunk, cutoff(chunk.shard), regions)))
     }
 }
 
-/// The same for a chunk of a page. The runs stay apart, since each is of another record.
-pub fn runs_with_tombstones(chunk: &Bytes, cutoff: impl Fn(Shard) -> Stamp) -> Bytes {
-    let (mut builder, mut out) = (RunsBuilder::default(), Vec::new());
-    for run in runs(chunk).map_while(Result::ok) {
-        let mut verdicts = Verdicts::of(&run, cutoff(run.shard), 0);
+/// The same for a fragment of a page. The chunks stay apart, since each is of another record.
+pub fn chunks_with_tombstones(fragment: &Bytes, cutoff: impl Fn(Shard) -> Stamp) -> Bytes {
+    let (mut builder, mut out) = (ChunksBuilder::default(), Vec::new());
+    for chunk in chunks(fragment).map_while(Result::ok) {
+        let mut verdicts = EntryFilter::of(&chunk, cutoff(chunk.shard), 0);
         if verdicts.gone == 0 {
-            out.extend_from_slice(run.bytes);
+            out.extend_from_slice(chunk.bytes);
             continue;
         }
-        for entry in run.entries().map_while(Result::ok) {
-            verdicts.copy(entry, chunk, &mut builder);
+        for entry in chunk.entries().map_while(Result::ok) {
+            verdicts.copy(entry, fragment, &mut builder);
         }
         builder.finish(0, &mut out);
     }
     out.into()
 }
 
-/// What becomes of each entry of one run.
+/// What becomes of each entry of one chunk.
 ///
 /// The tombstone comes where the last entry that it stands for did, and has the highest of their stamps and times. So
 /// whoever would have been given any of them, by its record, its stamp or its time, is given the tombstone.
-pub(crate) struct Verdicts {
+pub(crate) struct EntryFilter {
     cutoff: Stamp,
     /// How many entries are still to go.
     gone: usize,
@@ -149,21 +151,22 @@ pub(crate) struct Verdicts {
     time_ms: u64,
 }
 
-impl Verdicts {
-    fn of(run: &Run, cutoff: Stamp, regions: u8) -> Self {
+impl EntryFilter {
+    fn of(chunk: &ShardChunk, cutoff: Stamp, regions: u8) -> Self {
         let (mut gone, mut time_ms) = (0, 0);
-        let mut tombstone = Tombstone { shard: run.shard, newest: Stamp::ZERO, cutoff, regions };
-        for entry in run.entries().map_while(Result::ok).filter(|it| it.is_tombstone || it.stamp <= cutoff) {
+        let mut tombstone = Tombstone { shard: chunk.shard, newest: Stamp::ZERO, cutoff, regions };
+        for entry in chunk.entries().map_while(Result::ok).filter(|it| it.is_tombstone || it.stamp <= cutoff)
+        {
             (gone, time_ms) = (gone + 1, time_ms.max(entry.time_ms));
             tombstone.newest = tombstone.newest.max(entry.stamp);
             tombstone.cutoff =
-                entry.tombstone(run.shard).map_or(cutoff, |it| it.cutoff).max(tombstone.cutoff);
+                entry.tombstone(chunk.shard).map_or(cutoff, |it| it.cutoff).max(tombstone.cutoff);
         }
         Self { cutoff, gone, tombstone, time_ms }
     }
 
-    /// To be called with each of the run's entries in turn. Returns whether it added anything.
-    pub(crate) fn copy(&mut self, entry: RunEntry, within: &Bytes, out: &mut RunsBuilder) -> bool {
+    /// To be called with each of the chunk's entries in turn. Returns whether it added anything.
+    pub(crate) fn copy(&mut self, entry: ChunkEntry, within: &Bytes, out: &mut ChunksBuilder) -> bool {
         let Tombstone { shard, newest, cutoff, regions } = self.tombstone;
         if !entry.is_tombstone && entry.stamp > self.cutoff {
             out.copy(shard, entry, within);
@@ -180,7 +183,7 @@ impl Verdicts {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Epoch, Header, Lane, Origin, Position, Summary, rebundle};
+    use crate::{Epoch, Header, Lane, Origin, Position, StreamState, rebundle};
 
     fn stamp(index: u64) -> Stamp {
         Stamp::new(Epoch(index / 4), index, Lane(0), Origin(0))
@@ -188,22 +191,24 @@ mod tests {
 
     /// Record `index` has the entry of that stamp on shards 1 and 2.
     fn record(index: u64) -> Record {
-        let mut runs = RunsBuilder::default();
-        [1, 2].into_iter().for_each(|shard| runs.add(Shard(shard), stamp(index), None, "data".into()));
+        let mut chunks = ChunksBuilder::default();
+        [1, 2].into_iter().for_each(|shard| chunks.add(Shard(shard), stamp(index), None, "data".into()));
         let position = Position { index, ..Position::default() };
-        let summary = Summary { position, clock: stamp(index), wall_ms: index, ..Summary::default() };
-        Record::build(Header { summary, ..Header::default() }, b"changes", &mut runs)
+        let stream_state =
+            StreamState { position, clock: stamp(index), wall_ms: index, ..StreamState::default() };
+        Record::build(Header { stream_state, ..Header::default() }, b"changes", &mut chunks)
     }
 
     /// Each entry's time, negative for a tombstone.
-    fn times(runs_bytes: &[u8], shard: u64) -> Vec<i64> {
-        let runs = runs(runs_bytes).flatten().filter(|run| run.shard == Shard(shard));
-        let entries = runs.inspect(|run| assert!(run.is_intact())).flat_map(|run| run.entries()).flatten();
+    fn times(chunks_bytes: &[u8], shard: u64) -> Vec<i64> {
+        let chunks = chunks(chunks_bytes).flatten().filter(|chunk| chunk.shard == Shard(shard));
+        let entries =
+            chunks.inspect(|chunk| assert!(chunk.is_intact())).flat_map(|chunk| chunk.entries()).flatten();
         entries.map(|it| if it.is_tombstone { -1 } else { 1 } * it.time_ms as i64).collect()
     }
 
-    fn runs_of(record: &Record) -> Bytes {
-        record.bytes().slice(record.runs_at()..)
+    fn chunks_of(record: &Record) -> Bytes {
+        record.bytes().slice(record.chunks_at()..)
     }
 
     fn first_shard_through(index: u64) -> impl Fn(Shard) -> Stamp {
@@ -214,10 +219,10 @@ mod tests {
     fn a_bundle_keeps_one_tombstone_for_whoever_starts_at_or_before_a_dropped_entry() {
         let bundle = Record::join(&(1..=6).map(record).collect::<Vec<_>>());
         let trimmed = bundle.with_tombstones(1, first_shard_through(4)).unwrap();
-        assert_eq!(times(&runs_of(&trimmed), 1), [-4, 5, 6]);
-        assert_eq!(times(&runs_of(&trimmed.entries_from(4)), 1), [-4, 5, 6]);
-        assert_eq!(times(&runs_of(&trimmed.entries_from(5)), 1), [5, 6]);
-        assert_eq!(times(&runs_of(&trimmed.entries_from(3)), 2), [3, 4, 5, 6]);
+        assert_eq!(times(&chunks_of(&trimmed), 1), [-4, 5, 6]);
+        assert_eq!(times(&chunks_of(&trimmed.entries_from(4)), 1), [-4, 5, 6]);
+        assert_eq!(times(&chunks_of(&trimmed.entries_from(5)), 1), [5, 6]);
+        assert_eq!(times(&chunks_of(&trimmed.entries_from(3)), 2), [3, 4, 5, 6]);
         assert_eq!(trimmed.with_tombstones(1, first_shard_through(4)), None);
     }
 
@@ -227,7 +232,7 @@ mod tests {
         let trimmed = Record::join(&records).with_tombstones(1, first_shard_through(4)).unwrap();
         assert_eq!(trimmed.tombstones().map(|(index, it)| (index, it.regions)).collect::<Vec<_>>(), [(4, 1)]);
         assert_eq!(trimmed.tail_from(5), Some(Record::join(&records[4..])));
-        assert_eq!(trimmed.tail_from(6).map(|it| runs_of(&it)), Some(runs_of(&records[5])));
+        assert_eq!(trimmed.tail_from(6).map(|it| chunks_of(&it)), Some(chunks_of(&records[5])));
         assert_eq!(trimmed.tail_from(7), None);
     }
 
@@ -246,10 +251,10 @@ mod tests {
 
     #[test]
     fn a_page_gets_tombstones_that_name_their_cutoff() {
-        let chunk: Bytes = (3..=5).flat_map(|index| runs_of(&record(index))).collect();
-        let trimmed = runs_with_tombstones(&chunk, first_shard_through(4));
+        let fragment: Bytes = (3..=5).flat_map(|index| chunks_of(&record(index))).collect();
+        let trimmed = chunks_with_tombstones(&fragment, first_shard_through(4));
         assert_eq!((times(&trimmed, 1), times(&trimmed, 2)), (vec![-3, -4, 5], vec![3, 4, 5]));
-        let first = runs(&trimmed).flatten().flat_map(|run| run.entries()).flatten().next().unwrap();
+        let first = chunks(&trimmed).flatten().flat_map(|chunk| chunk.entries()).flatten().next().unwrap();
         assert_eq!(first.tombstone(Shard(1)).map(|it| (it.newest, it.cutoff)), Some((stamp(3), stamp(4))));
     }
 

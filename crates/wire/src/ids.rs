@@ -52,9 +52,9 @@ id! {
     NodeId(u16)
 }
 id! {
-    /// One run of a node's process, chosen at random as it starts. It is never written as a fact
+    /// One life of a node's process, chosen at random as it starts. It is never written as a fact
     /// about the disk, so no copy of a disk can pass for a process that never stopped.
-    RunId(u64)
+    BootId(u64)
 }
 id! {
     /// The number of a lane's replica set. It rises at each change, and fences the old set.
@@ -91,7 +91,7 @@ const TOPIC_BIT: u64 = 1 << (TopicId::BITS + SHARD_NUMBER_BITS);
 
 impl Shard {
     /// Not a real shard: in every lane, the list of its region's admissions. Each entry is stamped
-    /// at tick 0 of the admitting epoch, and holds that epoch's encoded [`Links`](crate::Links).
+    /// at tick 0 of the admitting epoch, and holds that epoch's encoded [`EpochVector`](crate::EpochVector).
     pub const ADMISSIONS: Shard = Shard(u32::MAX as u64);
 
     /// Not a real shard: in the epoch lane, each [`TopicDefinition`](crate::TopicDefinition) that its region
@@ -183,7 +183,7 @@ impl Generation {
     pub const COUNT_BITS: u32 = 28;
 
     /// The incarnation of the controller that issued it. No two histories of a region share a new one.
-    pub fn incarnation(self) -> u64 {
+    pub fn controller_epoch(self) -> u64 {
         self.0 >> Self::COUNT_BITS
     }
 }

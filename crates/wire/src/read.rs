@@ -1,8 +1,11 @@
-//! Reading one stream in pages. The client merges streams; a server only finds runs.
+//! Reading one stream in pages. The client merges streams; a server only finds chunks.
 
 use bytes::Bytes;
 
-use crate::{Hold, Index, Layout, Links, NodeId, Position, Shard, Stamp, Stream, Summary, Wire, watermark};
+use crate::{
+    EpochVector, Index, Layout, NodeId, OpenReservation, Position, Shard, Stamp, Stream, StreamState, Wire,
+    watermark,
+};
 
 /// Where in a stream to begin: at the first record that meets all three conditions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
@@ -11,22 +14,22 @@ pub struct Seek {
     pub from: Index,
     /// Its clock is above this. The reader has, or does not want, every entry at or below it.
     pub after: Stamp,
-    /// It links to at least this epoch of *some* origin named here, if any is named. This lets a
+    /// It depends on at least this epoch of *some* origin named here, if any is named. This lets a
     /// reader of [`Shard::ADMISSIONS`] leap over those that admit nothing that it waits for.
-    pub linking: Links,
+    pub depending_on: EpochVector,
 }
 
 impl Seek {
-    /// Whether the record that `summary` describes is at or past the beginning.
-    pub fn is_reached_by(&self, summary: &Summary) -> bool {
-        let mut wanted = self.linking.iter().peekable();
-        summary.position.index >= self.from
-            && summary.clock > self.after
-            && (wanted.peek().is_none() || wanted.any(|(origin, epoch)| summary.links[origin] >= epoch))
+    /// Whether the record that `stream_state` describes is at or past the beginning.
+    pub fn is_reached_by(&self, stream_state: &StreamState) -> bool {
+        let mut wanted = self.depending_on.iter().peekable();
+        stream_state.position.index >= self.from
+            && stream_state.clock > self.after
+            && (wanted.peek().is_none() || wanted.any(|(origin, epoch)| stream_state.deps[origin] >= epoch))
     }
 }
 
-/// Which runs to return.
+/// Which chunks to return.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
 pub enum Selection {
     /// Every numbered shard of the lane. A page may carry admissions as well, to save cutting them out.
@@ -63,7 +66,7 @@ pub struct ReadId {
     pub serial: u64,
 }
 
-/// Asks any replica for committed runs. The replica waits until it has some, or until the
+/// Asks any replica for committed chunks. The replica waits until it has some, or until the
 /// selection's watermark reaches `need`, or for about two seconds, and then answers.
 ///
 /// Of a remote stream it sends only what the region has admitted, or what `need` calls for.
@@ -93,19 +96,19 @@ impl Read {
     pub const WINDOW_PAGES: usize = 32;
 }
 
-/// The selected runs of consecutive records, from the seek up to and including `through`.
+/// The selected chunks of consecutive records, from the seek up to and including `through`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Page {
     /// The seek's index for a read's first page, and after that where the page before left off.
     pub from: Index,
     /// The last record that was covered or sought past. It is behind the seek if the replica is.
-    pub through: Summary,
-    /// The holds on selected shards after that record, oldest first.
-    pub holds: Vec<Hold>,
-    /// Each chunk is some whole runs, end to end, in no promised order.
-    pub chunks: Vec<Bytes>,
-    /// If the seek fell among trimmed records, the links of the last of them.
-    pub trimmed_links: Option<Links>,
+    pub through: StreamState,
+    /// The open reservations on selected shards after that record, oldest first.
+    pub open_reservations: Vec<OpenReservation>,
+    /// Each fragment is some whole chunks, end to end, in no promised order.
+    pub fragments: Vec<Bytes>,
+    /// If the seek fell among trimmed records, the dependencies of the last of them.
+    pub trimmed_deps: Option<EpochVector>,
     /// Whether the replica had nothing further, or nothing that the region has admitted.
     pub at_end: bool,
     /// The replica has several readers of these shards, and asks them to spread over the lane's replicas.
@@ -116,12 +119,12 @@ pub struct Page {
 
 impl Page {
     pub fn bytes(&self) -> usize {
-        self.chunks.iter().map(Bytes::len).sum()
+        self.fragments.iter().map(Bytes::len).sum()
     }
 
     /// The stamp at or below which the selection gains no entries after this page.
     pub fn watermark(&self) -> Stamp {
-        watermark(self.through.clock, self.holds.iter().copied())
+        watermark(self.through.clock, self.open_reservations.iter().copied())
     }
 
     /// Where to go on, for a reader that was at `from`.
@@ -135,7 +138,7 @@ pub enum ReadAnswer {
     Page(Box<Page>),
     /// Retention dropped an entry on a selected real shard, stamped above `seek.after`. This is the
     /// last record dropped, with the stamp of the newest such entry in place of its clock.
-    Trimmed(Box<Summary>),
+    Trimmed(Box<StreamState>),
     /// This node does not have those records, or not yet. Ask another replica.
     Elsewhere,
     /// The token does not grant these shards, or the selection does not [fit](Selection::fits).

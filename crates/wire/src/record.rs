@@ -2,7 +2,7 @@
 //! stored and shipped as the same bytes.
 //!
 //! ```text
-//! checksum:u32  length:u32  header │ length:u32  changes │ run…
+//! checksum:u32  length:u32  header │ length:u32  changes │ chunk…
 //! ```
 //!
 //! The header says all that a reader needs to know about the stream so far, so that any record
@@ -15,20 +15,20 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 
 use crate::{
-    Epoch, Generation, Index, Links, MAX_BUNDLED_RECORDS, Malformed, Position, Run, RunParts, RunsBuilder,
-    Shard, Stamp, Stream, Trailing, Wire, checksum, runs, take_slice, take_u32,
+    ChunkParts, ChunksBuilder, Epoch, EpochVector, Generation, Index, MAX_BUNDLED_RECORDS, Malformed,
+    Position, Shard, ShardChunk, Stamp, Stream, Trailing, Wire, checksum, chunks, take_slice, take_u32,
 };
 
 /// A stream as of one of its records. Every field but the wall clock only ever rises.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
-pub struct Summary {
+pub struct StreamState {
     pub position: Position,
-    /// The highest stamp so far. A later record has a lower one only where it ends a hold.
+    /// The highest stamp so far. A later record has a lower one only where it ends a reservation.
     pub clock: Stamp,
     /// The newest epoch that can gain no more entries in this stream.
     pub closed: Epoch,
-    /// The links of the clock's epoch, and of every entry that this lane stamped in this record.
-    pub links: Links,
+    /// The dependencies of the clock's epoch, and of every entry that this lane stamped in this record.
+    pub deps: EpochVector,
     /// How many entries the stream has had.
     pub entries: u64,
     /// The newest epoch with an entry.
@@ -39,21 +39,21 @@ pub struct Summary {
 
 /// A tentative slot as a reader sees it: `shard` may yet gain entries stamped above `slot`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
-pub struct Hold {
-    pub slot: Stamp,
+pub struct OpenReservation {
+    pub stamp: Stamp,
     pub shard: Shard,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Header {
     pub stream: Stream,
-    pub summary: Summary,
+    pub stream_state: StreamState,
     /// The generation of the record before this one.
     pub previous: Generation,
     /// What the head knew to be committed when it wrote this.
     pub committed: Index,
     /// For each shard with slots open after this record, the oldest. Older come first.
-    pub holds: Vec<Hold>,
+    pub open_reservations: Vec<OpenReservation>,
     /// In a [bundle](crate::bundle()), how many records before this one it also stands for. `previous`
     /// is then the generation before the first of them.
     pub absorbed: Trailing<u64>,
@@ -71,7 +71,7 @@ impl Header {
             return Err(Malformed("a record's header fails its checksum"));
         }
         let header = Self::from_bytes(Bytes::copy_from_slice(encoded))?;
-        if header.absorbed.0 >= header.summary.position.index.clamp(1, MAX_BUNDLED_RECORDS as u64) {
+        if header.absorbed.0 >= header.stream_state.position.index.clamp(1, MAX_BUNDLED_RECORDS as u64) {
             return Err(Malformed("a bundle stands for too many records"));
         }
         Ok(header)
@@ -79,13 +79,13 @@ impl Header {
 
     /// The records that this one stands for.
     pub fn indexes(&self) -> RangeInclusive<Index> {
-        self.summary.position.index - self.absorbed.0..=self.summary.position.index
+        self.stream_state.position.index - self.absorbed.0..=self.stream_state.position.index
     }
 }
 
 /// The stamp at or below which the shards that `holds` were chosen for can gain no more entries.
-pub fn watermark(clock: Stamp, holds: impl IntoIterator<Item = Hold>) -> Stamp {
-    holds.into_iter().map(|hold| hold.slot).fold(clock, Stamp::min)
+pub fn watermark(clock: Stamp, open_reservations: impl IntoIterator<Item = OpenReservation>) -> Stamp {
+    open_reservations.into_iter().map(|reservation| reservation.stamp).fold(clock, Stamp::min)
 }
 
 /// An encoded record with its header parsed. Cloning it is cheap.
@@ -96,9 +96,9 @@ struct Parsed {
     header: Header,
     bytes: Bytes,
     changes_at: usize,
-    runs_at: usize,
+    chunks_at: usize,
     topics_at: usize,
-    /// Each run's shard and offset. It is made for the first reader of only some shards, and serves the rest.
+    /// Each chunk's shard and offset. It is made for the first reader of only some shards, and serves the rest.
     directory: OnceLock<Box<[(Shard, u32)]>>,
 }
 
@@ -111,47 +111,47 @@ impl PartialEq for Parsed {
 impl Eq for Parsed {}
 
 impl Record {
-    /// Encodes a record, and leaves `runs` empty.
-    pub fn build(header: Header, changes: &[u8], runs: &mut RunsBuilder) -> Self {
-        let now_ms = header.summary.wall_ms;
-        Self::encode_with(header, changes, runs.size_hint(), |bytes| runs.finish(now_ms, bytes))
+    /// Encodes a record, and leaves `chunks` empty.
+    pub fn build(header: Header, changes: &[u8], chunks: &mut ChunksBuilder) -> Self {
+        let now_ms = header.stream_state.wall_ms;
+        Self::encode_with(header, changes, chunks.size_hint(), |bytes| chunks.finish(now_ms, bytes))
     }
 
-    /// Puts a record together again from runs that were taken from it, in shard order.
-    pub fn assemble(header: Header, changes: &[u8], runs: &[RunParts]) -> Self {
-        let size_hint = runs.iter().map(|run| RunParts::MAX_HEADER_BYTES + run.entries.len()).sum();
+    /// Puts a record together again from chunks that were taken from it, in shard order.
+    pub fn assemble(header: Header, changes: &[u8], chunks: &[ChunkParts]) -> Self {
+        let size_hint = chunks.iter().map(|chunk| ChunkParts::MAX_HEADER_BYTES + chunk.entries.len()).sum();
         Self::encode_with(header, changes, size_hint, |bytes| {
             let mut topics_at = bytes.len();
-            for run in runs {
-                run.put(bytes, |bytes| bytes.extend_from_slice(run.entries));
-                topics_at = if run.shard <= Shard::ADMISSIONS { bytes.len() } else { topics_at };
+            for chunk in chunks {
+                chunk.put(bytes, |bytes| bytes.extend_from_slice(chunk.entries));
+                topics_at = if chunk.shard <= Shard::ADMISSIONS { bytes.len() } else { topics_at };
             }
             topics_at
         })
     }
 
-    /// `put_runs` returns where the runs of topics begin.
+    /// `put_chunks` returns where the chunks of topics begin.
     fn encode_with(
         header: Header,
         changes: &[u8],
         size_hint: usize,
-        put_runs: impl FnOnce(&mut Vec<u8>) -> usize,
+        put_chunks: impl FnOnce(&mut Vec<u8>) -> usize,
     ) -> Self {
         let encoded = header.to_bytes();
         let changes_at = Header::PREFIX_BYTES + encoded.len() + 4;
-        let runs_at = changes_at + changes.len();
-        let mut bytes = Vec::with_capacity(runs_at + size_hint);
+        let chunks_at = changes_at + changes.len();
+        let mut bytes = Vec::with_capacity(chunks_at + size_hint);
         bytes.extend_from_slice(&checksum(&encoded).to_le_bytes());
         for part in [&encoded[..], changes] {
             bytes.extend_from_slice(&(part.len() as u32).to_le_bytes());
             bytes.extend_from_slice(part);
         }
-        let topics_at = put_runs(&mut bytes);
+        let topics_at = put_chunks(&mut bytes);
         Self(Arc::new(Parsed {
             header,
             bytes: bytes.into(),
             changes_at,
-            runs_at,
+            chunks_at,
             topics_at,
             directory: OnceLock::new(),
         }))
@@ -163,17 +163,17 @@ impl Record {
         let header = Header::take(&mut input)?;
         let length = take_u32(&mut input)? as usize;
         take_slice(&mut input, length)?;
-        let runs_at = bytes.len() - input.len();
-        let mut topics_at = runs_at;
-        for run in runs(input) {
-            let run = run?;
-            topics_at += if run.shard <= Shard::ADMISSIONS { run.bytes.len() } else { 0 };
+        let chunks_at = bytes.len() - input.len();
+        let mut topics_at = chunks_at;
+        for chunk in chunks(input) {
+            let chunk = chunk?;
+            topics_at += if chunk.shard <= Shard::ADMISSIONS { chunk.bytes.len() } else { 0 };
         }
         Ok(Self(Arc::new(Parsed {
             header,
             bytes,
-            changes_at: runs_at - length,
-            runs_at,
+            changes_at: chunks_at - length,
+            chunks_at,
             topics_at,
             directory: OnceLock::new(),
         })))
@@ -183,12 +183,12 @@ impl Record {
         &self.0.header
     }
 
-    pub fn summary(&self) -> &Summary {
-        &self.0.header.summary
+    pub fn stream_state(&self) -> &StreamState {
+        &self.0.header.stream_state
     }
 
     pub fn position(&self) -> Position {
-        self.summary().position
+        self.stream_state().position
     }
 
     pub fn index(&self) -> Index {
@@ -206,44 +206,49 @@ impl Record {
 
     /// What the record does to its lane's state. Only the protocol looks inside.
     pub fn changes(&self) -> Bytes {
-        self.0.bytes.slice(self.0.changes_at..self.0.runs_at)
+        self.0.bytes.slice(self.0.changes_at..self.0.chunks_at)
     }
 
-    /// Where the runs begin in [`Self::bytes`]. They go on to its end.
-    pub fn runs_at(&self) -> usize {
-        self.0.runs_at
+    /// Where the chunks begin in [`Self::bytes`]. They go on to its end.
+    pub fn chunks_at(&self) -> usize {
+        self.0.chunks_at
     }
 
-    /// Where the runs of topics begin, after those of numbered and reserved shards.
+    /// Where the chunks of topics begin, after those of numbered and reserved shards.
     pub fn topics_at(&self) -> usize {
         self.0.topics_at
     }
 
-    /// The runs, in shard order.
-    pub fn runs(&self) -> impl Iterator<Item = Run<'_>> {
-        runs(&self.0.bytes[self.0.runs_at..]).map_while(Result::ok)
+    /// The chunks, in shard order.
+    pub fn chunks(&self) -> impl Iterator<Item = ShardChunk<'_>> {
+        chunks(&self.0.bytes[self.0.chunks_at..]).map_while(Result::ok)
     }
 
-    /// The shards that it has runs of.
+    /// The shards that it has chunks of.
     pub fn shards(&self) -> impl Iterator<Item = Shard> {
         self.directory().iter().map(|(shard, _)| *shard)
     }
 
-    /// Where the runs of these ascending shards are in [`Self::bytes`]. It searches the longer list.
-    pub fn find_runs(&self, shards: &[Shard]) -> impl Iterator<Item = Range<usize>> {
+    /// Where the chunks of these ascending shards are in [`Self::bytes`]. It searches the longer list.
+    pub fn find_chunks(&self, shards: &[Shard]) -> impl Iterator<Item = Range<usize>> {
         let directory = self.directory();
-        let slot = move |step: usize| match shards.len() <= directory.len() {
+        let reservation = move |step: usize| match shards.len() <= directory.len() {
             true => directory.binary_search_by_key(&shards[step], |(shard, _)| *shard).ok(),
             false => shards.binary_search(&directory[step].0).ok().map(|_| step),
         };
-        let start = |slot: usize| directory.get(slot).map_or(self.0.bytes.len(), |(_, at)| *at as usize);
-        (0..shards.len().min(directory.len())).filter_map(slot).map(move |slot| start(slot)..start(slot + 1))
+        let start = |reservation: usize| {
+            directory.get(reservation).map_or(self.0.bytes.len(), |(_, at)| *at as usize)
+        };
+        (0..shards.len().min(directory.len()))
+            .filter_map(reservation)
+            .map(move |reservation| start(reservation)..start(reservation + 1))
     }
 
     fn directory(&self) -> &[(Shard, u32)] {
         self.0.directory.get_or_init(|| {
-            let offset = |run: &Run| (run.bytes.as_ptr().addr() - self.0.bytes.as_ptr().addr()) as u32;
-            self.runs().map(|run| (run.shard, offset(&run))).collect()
+            let offset =
+                |chunk: &ShardChunk| (chunk.bytes.as_ptr().addr() - self.0.bytes.as_ptr().addr()) as u32;
+            self.chunks().map(|chunk| (chunk.shard, offset(&chunk))).collect()
         })
     }
 }
@@ -261,6 +266,6 @@ impl Wire for Record {
 impl fmt::Debug for Record {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Position { generation, index } = self.position();
-        write!(f, "Record({index} of generation {generation}, clock {})", self.summary().clock)
+        write!(f, "Record({index} of generation {generation}, clock {})", self.stream_state().clock)
     }
 }

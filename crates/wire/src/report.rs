@@ -1,6 +1,6 @@
 //! What a node says about itself, for `sennit status` and for metrics.
 
-use crate::{Damage, Epoch, Generation, Lane, NodeId, Origin, Routes, Shard, Summary, Wire};
+use crate::{Damage, Epoch, Generation, Lane, NodeId, Origin, Routes, Shard, StreamState, Wire};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct Report {
@@ -55,7 +55,7 @@ pub struct ControllerReport {
     pub founded: bool,
     /// The regions that hold entries of this one which it has lost. While there are any, it serves
     /// no appends.
-    pub rollback_witnesses: Vec<Origin>,
+    pub regions_ahead: Vec<Origin>,
     /// How many replicas each lane should have.
     pub replicas_wanted: u8,
 }
@@ -108,15 +108,15 @@ pub struct ReplicaReport {
     /// The lane's records that nobody has.
     pub damaged: Vec<Damage>,
     /// The newest committed local record.
-    pub tip: Summary,
-    /// At the head: for each shard with an open slot, the oldest.
-    pub slots: Vec<SlotReport>,
+    pub tip: StreamState,
+    /// At the head: for each shard with an open reservation, the oldest.
+    pub reservations: Vec<ReservationReport>,
     pub copies: Vec<CopyReport>,
     /// How many idempotency keys the lane remembers, and how many it has room for.
     pub keys: u64,
     pub key_capacity: u64,
     /// For each origin that the lane has trimmed, the last record dropped.
-    pub trimmed: Vec<(Origin, Summary)>,
+    pub trimmed: Vec<(Origin, StreamState)>,
     /// The local entries that some other region is not known to have admitted, oldest first.
     pub unshipped: Vec<UnshippedReport>,
 }
@@ -139,9 +139,9 @@ pub struct UnshippedReport {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
-pub struct SlotReport {
+pub struct ReservationReport {
     pub shard: Shard,
-    pub decider: Lane,
+    pub coordinator: Lane,
     pub age_ms: u64,
 }
 
@@ -149,9 +149,9 @@ pub struct SlotReport {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub struct CopyReport {
     pub origin: Origin,
-    pub tip: Summary,
+    pub tip: StreamState,
     /// The newest record that a source has said it has.
-    pub offered: Summary,
+    pub offered: StreamState,
     /// The region that is feeding it, if any is answering.
     pub source: Option<Origin>,
 }
@@ -164,7 +164,7 @@ pub struct RegionReport {
     pub admitted: Epoch,
     pub retired: bool,
     /// It answers, but it or we have been created anew since we first met.
-    pub impostor: bool,
+    pub is_recreated: bool,
     /// This region has met it, and will accept no other under its name.
     pub met: bool,
     /// It has admitted another history of this origin than we have, so its entries are not admitted.

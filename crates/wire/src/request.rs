@@ -2,8 +2,8 @@
 
 use crate::{
     Anchor, Append, AppendId, Generation, Lane, NodeId, NodeInfo, Origin, Position, Read, ReadAnswer, ReadId,
-    Receipt, Refusal, Report, Selection, SharedCutoff, Stamp, Standing, Stream, Summary, TopicDefinition,
-    TopicId, TopicListing, TopicRetention, Wire, WriterId,
+    Receipt, Refusal, Report, Selection, SharedCutoff, Stamp, Stream, StreamState, TopicDefinition, TopicId,
+    TopicListing, TopicRetention, Wire, WriterId, WriterState,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -26,11 +26,11 @@ pub enum Request {
         lane: Lane,
     },
     /// To a lane's head: raises its clock to a local stamp that the client has seen. No answer.
-    Floor {
+    AdvanceClock {
         lane: Lane,
         stamp: Stamp,
     },
-    /// To a lane's head: asks for a summary that covers everything acknowledged or delivered on the
+    /// To a lane's head: asks for a stream state that covers everything acknowledged or delivered on the
     /// selected shards before now.
     End {
         id: u64,
@@ -41,9 +41,9 @@ pub enum Request {
         id: u64,
     },
     /// To every node of a region, until reports show that it has taken effect.
-    Order {
+    Admin {
         id: u64,
-        order: Order,
+        command: AdminCommand,
     },
     /// To any replica of the anchor's lane: asks whether the region has the history that a stamp is from.
     /// A remote stamp must have been admitted. One that cannot tell answers [`ReadAnswer::Elsewhere`].
@@ -94,7 +94,7 @@ pub enum Response {
         clock: Stamp,
         /// The random number that the region drew when it was made, or zero if the node has yet to
         /// hear it. A node says it again as soon as it changes.
-        birth: u64,
+        region_uuid: u64,
     },
     Receipt {
         lane: Lane,
@@ -110,7 +110,7 @@ pub enum Response {
     },
     Fenced {
         id: u64,
-        standing: Box<Standing>,
+        writer_state: Box<WriterState>,
     },
     Read {
         id: ReadId,
@@ -118,14 +118,14 @@ pub enum Response {
     },
     End {
         id: u64,
-        summary: Box<Summary>,
+        stream_state: Box<StreamState>,
     },
     Report {
         id: u64,
         report: Box<Report>,
     },
     /// The order was heard. It may not have taken effect.
-    Heard {
+    AdminAck {
         id: u64,
     },
     /// A fence, end, report or order will not be served.
@@ -182,7 +182,7 @@ pub enum Outage {
 
 /// An operator's instruction to a region's controller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
-pub enum Order {
+pub enum AdminCommand {
     /// Moves every replica off the node, without ever having fewer copies.
     Drain(NodeId),
     /// Undoes a drain or an exclusion.

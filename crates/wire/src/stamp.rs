@@ -1,4 +1,4 @@
-//! Stamps place entries in their origin's order, and links say what an epoch comes after.
+//! Stamps place entries in their origin's order, and dependencies say what an epoch comes after.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -164,8 +164,8 @@ impl FromStr for Stamp {
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct PerOrigin<T>([T; MAX_ORIGINS]);
 
-/// An epoch's cross-links: the newest epoch of each other origin that comes before it.
-pub type Links = PerOrigin<Epoch>;
+/// An epoch's epoch vector: the newest epoch of each other origin that comes before it.
+pub type EpochVector = PerOrigin<Epoch>;
 
 impl<T: Copy + Default + Ord> PerOrigin<T> {
     /// The origins that have a value other than the default.

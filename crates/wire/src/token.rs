@@ -24,7 +24,7 @@ pub struct Grants {
     pub read: ShardRanges,
     /// May trim these shards, and change the retention of these topics.
     pub trim: ShardRanges,
-    /// May give [orders](crate::Order) to the controller, and trim anything.
+    /// May give [orders](crate::AdminCommand) to the controller, and trim anything.
     pub admin: bool,
 }
 

@@ -14,7 +14,7 @@ use fastrand::Rng;
 use futures::StreamExt;
 use futures::channel::mpsc;
 use sennit::{Client, Entry, Origin, Retain, StateError, StateMachine, StateOptions};
-use sennit_sim::{Death, Party, Process, Scope, Shape, Weather, World};
+use sennit_sim::{Death, NetworkFaults, Party, Process, Scope, Shape, World};
 
 const REGIONS: [&str; 3] = ["east", "central", "far"];
 
@@ -158,8 +158,8 @@ fn survive(seed: u64) {
             8 | 9 => world.isolate(region),
             10 | 11 => world.mend_all(),
             12 => {
-                let weather = Weather { lost: 5, repeated: 5, delayed: 5, longest_delay: ms(1000) };
-                world.set_weather(Scope::Inside(region), random.bool().then_some(weather));
+                let weather = NetworkFaults { lost: 5, repeated: 5, delayed: 5, longest_delay: ms(1000) };
+                world.set_faults(Scope::Inside(region), random.bool().then_some(weather));
             }
             _ => match down.take() {
                 Some(node) => world.start(node),
@@ -173,7 +173,7 @@ fn survive(seed: u64) {
     }
     down.into_iter().for_each(|node| bank.world.start(node));
     bank.world.mend_all();
-    bank.world.regions().into_iter().for_each(|region| bank.world.set_weather(Scope::Inside(region), None));
+    bank.world.regions().into_iter().for_each(|region| bank.world.set_faults(Scope::Inside(region), None));
     bank.workers.iter().for_each(|(_, process, _)| bank.world.resume_client(process.id));
     bank.world.run_for(ms(10_000));
     bank.workers.iter().for_each(|(_, process, _)| bank.world.kill_client(process.id));

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use sennit::machine::{
-    Client, FindLinks, Follow, GatherReports, OpenReader, OpenWriter, Pending, Reader, Running, Session,
-    Start, Until,
+    ClientCore, FindDeps, Follow, GatherReports, OpenReader, OpenWriter, Pending, PendingOp, ReaderCore,
+    SessionState, Start, Until,
 };
 use sennit_protocol::{Config, ConnectionId, Input, Now, Output, PeerMessage, Server, Tuning};
 use sennit_storage::{Identity, MemoryDisk, Options, Scratch, Store};
 use sennit_wire::{
-    Cluster, ClusterId, NodeId, NodeInfo, Origin, Principal, Region, Request, Response, RunId, Shard, Time,
+    BootId, Cluster, ClusterId, NodeId, NodeInfo, Origin, Principal, Region, Request, Response, Shard, Time,
 };
 
 const ROUND: Duration = Duration::from_millis(10);
@@ -87,9 +87,9 @@ impl Rig {
                 (MemoryDisk::new(), Tuning { replicas: 2, remembered: 64, ..Tuning::default() });
             let (store, recovered) = open(node, &disk).expect("an empty disk opens");
             let config = Config { cluster: file(), node: NodeId(node), tuning };
-            let server = Server::new(config, RunId(u64::from(node) + 1), store, recovered, now);
+            let server = Server::new(config, BootId(u64::from(node) + 1), store, recovered, now);
             let mut server = server.expect("an empty disk has no state");
-            let request = Request::Order { id: 0, order: sennit_wire::Order::Found };
+            let request = Request::Admin { id: 0, command: sennit_wire::AdminCommand::Found };
             server.handle(now, Input::Request { from: ConnectionId(0), principal: Principal(0), request });
             rig.nodes.push((server, disk));
         }
@@ -167,14 +167,14 @@ impl Rig {
 }
 
 /// A step of some job of a client's. It returns whether the job goes on.
-type Job = Box<dyn FnMut(&mut Client, Time) -> bool>;
+type Job = Box<dyn FnMut(&mut ClientCore, Time) -> bool>;
 
 /// A client that does a little of everything.
 pub struct User {
-    pub client: Client,
-    pub session: Session,
-    pub readers: Vec<Reader>,
-    opening: Vec<Running<OpenReader>>,
+    pub client: ClientCore,
+    pub session: SessionState,
+    pub readers: Vec<ReaderCore>,
+    opening: Vec<PendingOp<OpenReader>>,
     pending: Vec<Pending>,
     jobs: Vec<Job>,
     acknowledged: u32,
@@ -186,7 +186,7 @@ impl User {
         let timeout = Duration::from_secs(2);
         let tuning =
             sennit::machine::Tuning { timeout, reader_bytes: 2000, page_bytes: 300, ..Default::default() };
-        let client = Client::new(Arc::new(file()), origin, tuning, seed);
+        let client = ClientCore::new(Arc::new(file()), origin, tuning, seed);
         let (readers, opening, pending, jobs) = Default::default();
         Self {
             session: client.session(),
@@ -240,13 +240,13 @@ impl User {
             }
             7 => self.jobs.push(job(client.begin(now, Follow::new(session, session.context())))),
             8 => self.jobs.push(job(client.begin(now, OpenWriter::new("billing")))),
-            9 => self.jobs.push(job(client.begin(now, FindLinks::new(client.after())))),
+            9 => self.jobs.push(job(client.begin(now, FindDeps::new(client.after())))),
             10 => self.jobs.push(job(client.begin(now, GatherReports::default()))),
             _ => {}
         }
     }
 }
 
-fn job(mut running: Running<impl sennit::machine::Errand + 'static>) -> Job {
+fn job(mut running: PendingOp<impl sennit::machine::Operation + 'static>) -> Job {
     Box::new(move |client, now| running.poll(client, now).is_none())
 }

@@ -10,12 +10,12 @@ use bytes::{Bytes, BytesMut};
 use fastrand::Rng;
 use sennit::AppendKey;
 use sennit_checker::HistoryReader;
-use sennit_node::{NodeConfig, Opening, Parcel};
+use sennit_node::{LinkHeader, NodeConfig, PeerFrame};
 use sennit_protocol::{PeerMessage, stored};
 use sennit_wire::frame::{self, Front, MAX_FRAME_BYTES};
 use sennit_wire::{
     Bookmark, Cluster, Context, Greeting, Hello, Record, Request, Response, ShardRanges, Stamp, Token, Wire,
-    batch_entries, checksum, runs,
+    batch_entries, checksum, chunks,
 };
 
 use crate::mutate::{raw, sealed, text};
@@ -39,11 +39,11 @@ macro_rules! targets {
 
 pub const TARGETS: &[Target] = targets! {
     "frame", 40, sealed, frames;
-    "greeting", 50, raw, |bytes| value::<Hello>(bytes) | value::<Greeting>(bytes) | value::<Opening>(bytes);
+    "greeting", 50, raw, |bytes| value::<Hello>(bytes) | value::<Greeting>(bytes) | value::<LinkHeader>(bytes);
     "request", 130, raw, value::<Request>;
     "response", 110, sealed, value::<Response>;
     "peer", 130, sealed, value::<PeerMessage>;
-    "parcel", 20, raw, |bytes| Parcel::<Vec<PeerMessage>>::open(bytes.clone()).is_ok();
+    "parcel", 20, raw, |bytes| PeerFrame::<Vec<PeerMessage>>::open(bytes.clone()).is_ok();
     "record", 70, sealed, record;
     "changes", 50, raw, stored::changes;
     "state", 20, raw, stored::state;
@@ -96,11 +96,11 @@ fn frames(bytes: &Bytes) -> bool {
 
 fn record(bytes: &Bytes) -> bool {
     Record::parse(bytes.clone())
-        .is_ok_and(|it| stored::changes(&it.changes()) & entries(&bytes.slice(it.runs_at()..)))
+        .is_ok_and(|it| stored::changes(&it.changes()) & entries(&bytes.slice(it.chunks_at()..)))
 }
 
 fn entries(bytes: &Bytes) -> bool {
-    runs(bytes).all(|run| run.is_ok_and(|run| run.entries().all(|entry| entry.is_ok()) & run.is_intact()))
+    chunks(bytes).all(|run| run.is_ok_and(|run| run.entries().all(|entry| entry.is_ok()) & run.is_intact()))
 }
 
 fn word<T: FromStr + Display>(text: &str) -> bool {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use fastrand::Rng;
 use sennit_storage::{Disk, MemoryDisk, Query, Scratch, TrimLimit, Want};
-use sennit_wire::{Epoch, Lane, Links, Origin, Seek, Selection, Shard, Stream, checksum, take_u32};
+use sennit_wire::{Epoch, EpochVector, Lane, Origin, Seek, Selection, Shard, Stream, checksum, take_u32};
 
 use crate::{Samples, Tally, Target, cluster, mutate};
 
@@ -62,19 +62,19 @@ fn forge_items(bytes: &[u8], salt: u64, random: &mut Rng) -> Vec<u8> {
 fn exercise(disk: &MemoryDisk, random: &mut Rng) -> Option<()> {
     let (mut store, recovered) = cluster::open(0, disk)?;
     store.checkpoint(recovered.lanes.keys().map(|lane| (*lane, Bytes::new())).collect());
-    let (mut shipped, mut scratch) = (Links::default(), Scratch::default());
+    let (mut shipped, mut scratch) = (EpochVector::default(), Scratch::default());
     (shipped[Origin(0)], shipped[Origin(1)]) = (Epoch(u64::MAX), Epoch(u64::MAX));
     for wall_ms in [100, 100_000] {
         for want in [
-            Want::Runs(Selection::All),
-            Want::Runs(Selection::Only(vec![Shard(1)])),
+            Want::Chunks(Selection::All),
+            Want::Chunks(Selection::Only(vec![Shard(1)])),
             Want::Records { until: 500 },
         ] {
             let stream = Stream { lane: Lane(random.u16(..3)), origin: Origin(random.u8(..2)) };
             let seek = Seek { from: random.u64(..=store.tip(stream).position.index), ..Seek::default() };
-            store.take_survey(stream).inspect(|trim| store.apply_trim(stream, trim));
+            store.take_trim_scan(stream).inspect(|trim| store.apply_trim(stream, trim));
             let stamp = sennit_wire::Stamp::end_of(Epoch(random.u64(..100)));
-            store.request_survey(stream, TrimLimit { stamp, links: None, gaps_through: u64::MAX });
+            store.request_trim_scan(stream, TrimLimit { stamp, deps: None, gaps_through: u64::MAX });
             std::hint::black_box((
                 store.gaps(stream).count(),
                 store.find(Query { stream, seek, want, max_bytes: 4000, last_epoch: None }),

@@ -41,7 +41,7 @@ fn attack_servers(samples: &Samples, random: &mut Rng, tally: &mut Tally) {
                 let request = Request::from_bytes(mutate::raw(parent, sample, random).into());
                 tally.count(request.is_ok());
                 if let Some(request) =
-                    request.ok().filter(|it| round >= 150 || !matches!(it, Request::Order { .. }))
+                    request.ok().filter(|it| round >= 150 || !matches!(it, Request::Admin { .. }))
                 {
                     hostile += 1;
                     let (from, principal) = (ConnectionId(1 + hostile % 8), Principal(1 + hostile % 2));

@@ -67,13 +67,13 @@ pub fn text(bytes: &[u8], other: &[u8], random: &mut Rng) -> Vec<u8> {
 
 /// The ways in which eight bytes of checksum and length come before a body.
 #[derive(Clone, Copy)]
-enum Seal {
+enum Framing {
     Frame,
     RecordHeader,
     RunOrBlob,
 }
 
-impl Seal {
+impl Framing {
     fn wrap(self, body: &[u8]) -> Vec<u8> {
         let (length, sum) = ((body.len() as u32).to_le_bytes(), checksum(body).to_le_bytes());
         match self {
@@ -101,7 +101,7 @@ impl Seal {
 pub fn sealed(bytes: &[u8], other: &[u8], random: &mut Rng) -> Vec<u8> {
     let (mut seals, mut start) = (Vec::new(), 0);
     while start < bytes.len() {
-        let found = Seal::find(&bytes[start..]);
+        let found = Framing::find(&bytes[start..]);
         seals.extend(found.map(|(seal, length)| (seal, start..start + length)));
         start += found.map_or(1, |(_, length)| length);
     }

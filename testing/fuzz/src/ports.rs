@@ -29,7 +29,7 @@ pub const TARGETS: &[Target] = &[
 ];
 
 const INPUTS_PER_CASE: usize = 400;
-const PATIENCE: Duration = Duration::from_secs(20);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A mutant may rightly get no answer, as when it promises a longer body than it has.
 const GLANCE: Duration = Duration::from_millis(20);
@@ -223,7 +223,7 @@ fn lease() -> UdpSocket {
 
 fn dial(address: &str) -> TcpStream {
     let tcp = TcpStream::connect(address).expect("the node is listening");
-    tcp.set_nodelay(true).and_then(|()| tcp.set_read_timeout(Some(PATIENCE))).unwrap();
+    tcp.set_nodelay(true).and_then(|()| tcp.set_read_timeout(Some(REPLY_TIMEOUT))).unwrap();
     tcp
 }
 

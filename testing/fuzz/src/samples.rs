@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use sennit_node::{NodeConfig, Packer};
+use sennit_node::{Compressor, NodeConfig};
 use sennit_protocol::PeerMessage;
 use sennit_storage::MemoryDisk;
 use sennit_wire::frame::Framer;
 use sennit_wire::{
-    Append, Body, Caller, Grants, Greeting, Hello, NodeId, Order, Rejection, Request, Response, Token,
+    AdminCommand, Append, Body, Caller, Grants, Greeting, Hello, NodeId, Rejection, Request, Response, Token,
     TopicDefinition, TopicId, VersionRange, Wire,
 };
 
@@ -37,13 +37,13 @@ impl Samples {
         }
         samples.disk = rig.nodes[0].1.clone();
         let (_, recovered) = cluster::open(0, &samples.disk.clone()).expect("the disk is whole");
-        samples.kinds.insert("map", recovered.note.into_iter().collect());
+        samples.kinds.insert("map", recovered.hard_state.into_iter().collect());
         for lane in recovered.lanes.values() {
             lane.state.iter().for_each(|state| samples.add("state", state.clone()));
             for record in &lane.records {
                 samples.add("record", record.bytes().clone());
                 samples.add("changes", record.changes());
-                samples.add("runs", record.bytes().slice(record.runs_at()..));
+                samples.add("runs", record.bytes().slice(record.chunks_at()..));
             }
         }
         samples.add_greetings_and_texts(&mut rig);
@@ -63,7 +63,7 @@ impl Samples {
         self.value("greeting", &Greeting::Rejected(Rejection::Version(2)));
         self.value("greeting", &Hello::discovery(Some(token.to_string())));
         self.add("greeting", vec![1, 9, 9]);
-        self.value("request", &Request::Order { id: 1, order: Order::Drain(NodeId(1)) });
+        self.value("request", &Request::Admin { id: 1, command: AdminCommand::Drain(NodeId(1)) });
         let definition = TopicDefinition::new("orders", 8);
         self.value("request", &Request::CreateTopic { id: 1, definition });
         self.value("request", &Request::Topics { id: 1, from: TopicId(5), limit: 9 });
@@ -96,7 +96,7 @@ impl Samples {
         self.add("history", HISTORY);
         let (mut framer, messages) = (Framer::default(), self.kinds["peer"].clone());
         for message in messages.into_iter().filter_map(|bytes| PeerMessage::from_bytes(bytes).ok()) {
-            self.add("parcel", Packer::default().pack(vec![message.clone(); 20]).to_bytes());
+            self.add("parcel", Compressor::default().compress(vec![message.clone(); 20]).to_bytes());
             (0..2).for_each(|_| _ = framer.push(&message));
             self.add("frame", framer.drain().collect::<Vec<_>>().concat());
         }

@@ -38,15 +38,15 @@
 #[macro_use]
 mod transcript;
 
+mod burst;
 mod campaign;
 mod check;
-mod dice;
 mod faults;
 mod limits;
 mod liveness;
+mod rng;
 mod run;
 mod shape;
-mod surge;
 mod topics;
 mod trims;
 mod workload;
@@ -59,6 +59,6 @@ pub use run::{Outcome, Tally, run_seed};
 pub use shape::Shape;
 pub use transcript::{MARKS, Transcript};
 pub use world::{
-    AppendId, BucketFault, ClientId, Counter, Death, Envelope, Fate, Keepsake, Message, Notice, Output,
-    Party, Process, ReaderId, Reading, Scope, SessionId, Shipment, Weather, World, WriterId,
+    AppendId, BucketFault, ClientId, Counter, Death, Envelope, Fate, Message, NetworkFaults, Notice, Output,
+    Party, Process, ReaderId, Reading, SavedBookmark, Scope, SessionId, Shipment, World, WriterId,
 };

@@ -7,8 +7,8 @@ use sennit::{ReadError, Start, Until};
 use sennit_wire::{Origin, Stream};
 
 use crate::check::{archives, health, holdings, kept};
-use crate::dice::ms;
 use crate::faults::Faults;
+use crate::rng::ms;
 use crate::{AppendId, ReaderId, SessionId, World};
 
 /// A probe may meet the last effects of a fault, or a lane that has forgotten its writer.

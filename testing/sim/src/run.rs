@@ -11,10 +11,10 @@ use fastrand::Rng;
 use sennit_checker::Promise;
 use sennit_wire::Time;
 
+use crate::burst::{self, Burst};
 use crate::check::flow::Flow;
-use crate::dice::{Dice, ms};
 use crate::faults::{BucketFaults, Fault, Faults, Operator, Recipe, Roaming};
-use crate::surge::{self, Surge};
+use crate::rng::{RngExt, ms};
 use crate::topics::TopicWork;
 use crate::trims::TrimWork;
 use crate::workload::Workload;
@@ -75,10 +75,10 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     }
     let mut mix = if is_gentle { Fault::gentle_mix(&mut random) } else { Fault::random_mix(&mut random) };
     let mut length = ms(if is_gentle { 7000 } else { random.pick(&[500, 1500, 1500, 3000, 6000]) });
-    let surge = surge::Kind::of(seed);
-    if let Some(surge) = surge {
-        mix.extend(surge.faults());
-        surge.tune(&mut shape.tuning);
+    let burst = burst::Kind::of(seed);
+    if let Some(burst) = burst {
+        mix.extend(burst.faults());
+        burst.tune(&mut shape.tuning);
         length = length.max(ms(5000));
     }
     let is_roaming = Roaming::is_in(seed) && !is_gentle;
@@ -89,13 +89,13 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     let has_operator = Operator::is_in(seed);
     let mut operator = has_operator.then(|| Operator::new(random.fork(), seed));
     operator.iter_mut().for_each(|operator| operator.prepare(&mut shape, &mut mix));
-    if surge.is_some() || has_operator || is_roaming {
+    if burst.is_some() || has_operator || is_roaming {
         // More clients than a lane remembers would rightly be told "too old" for ever.
         shape.tuning.remembered = shape.tuning.remembered.max(64);
     }
     let mut trims = TrimWork::is_in(seed).then(|| TrimWork::prepare(seed, &mut shape));
     let mut bucket = BucketFaults::of(seed, &mut shape);
-    *choices = format!("{shape}\n{length:?} of {mix:?}, surge: {surge:?}, operator: {has_operator}");
+    *choices = format!("{shape}\n{length:?} of {mix:?}, surge: {burst:?}, operator: {has_operator}");
     choices.push_str(if is_roaming { ", and its lanes roam" } else { "" });
 
     let mut world = World::new(shape, random.u64(..));
@@ -113,12 +113,12 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     if is_roaming {
         faults.begin_roaming(&mut world);
     }
-    let surge = surge.map(|kind| Surge::new(&mut world, random.fork(), kind, length));
+    let burst = burst.map(|kind| Burst::new(&mut world, random.fork(), kind, length));
     let mut flow = Flow::default();
-    torment(
+    run_faults(
         &mut world,
         &mut workload,
-        surge,
+        burst,
         operator.as_mut(),
         (&mut faults, bucket.as_mut()),
         &mut flow,
@@ -154,10 +154,10 @@ fn simulate(seed: u64, choices: &mut String, tally: &mut Tally) {
     tally.evidence.insert((Promise::Splits, "admissions awaited during a cut"), flow.waits_judged);
 }
 
-fn torment(
+fn run_faults(
     world: &mut World,
     workload: &mut Workload,
-    mut surge: Option<Surge>,
+    mut burst: Option<Burst>,
     mut operator: Option<&mut Operator>,
     (faults, mut bucket): (&mut Faults, Option<&mut BucketFaults>),
     flow: &mut Flow,
@@ -165,9 +165,9 @@ fn torment(
 ) {
     let (end, mut look_at) = (world.now() + length, world.now());
     while world.now() < end {
-        let surge_at = surge.as_ref().map_or(Time::NEVER, |surge| surge.next_at);
+        let burst_at = burst.as_ref().map_or(Time::NEVER, |burst| burst.next_at);
         let operator_at = operator.as_ref().map_or(Time::NEVER, |operator| operator.next_at);
-        world.step(end.min(workload.next_at()).min(surge_at).min(operator_at).min(faults.next_at()));
+        world.step(end.min(workload.next_at()).min(burst_at).min(operator_at).min(faults.next_at()));
         while let Some(notice) = world.take_notice() {
             workload.react(world, notice);
             faults.react(world, notice);
@@ -175,8 +175,8 @@ fn torment(
         if world.now() >= workload.next_at() {
             workload.act(world);
         }
-        if let Some(surge) = surge.as_mut().filter(|_| world.now() >= surge_at) {
-            surge.act(world);
+        if let Some(burst) = burst.as_mut().filter(|_| world.now() >= burst_at) {
+            burst.act(world);
         }
         if let Some(operator) = operator.as_mut().filter(|_| world.now() >= operator_at) {
             operator.act(world, faults);
@@ -185,7 +185,7 @@ fn torment(
             bucket.act(world);
         }
         if world.now() >= faults.next_at() {
-            faults.act(world).into_iter().for_each(|region| workload.stir(world, region));
+            faults.act(world).into_iter().for_each(|region| workload.react_to_recovery(world, region));
             look_at = world.now();
         }
         if world.now() >= look_at {

@@ -9,7 +9,7 @@ use sennit_storage::Options;
 use sennit_wire::{Cluster, ClusterId, NodeId, NodeInfo, Region};
 
 use crate::Limits;
-use crate::dice::{Dice, ms};
+use crate::rng::{RngExt, ms};
 
 const REGION_NAMES: [&str; 4] = ["east", "central", "far", "south"];
 

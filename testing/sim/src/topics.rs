@@ -10,7 +10,7 @@ use sennit_wire::{Bookmark, PerOrigin, Shard, ShardSet, Stamp};
 
 use crate::check::kept::Entry;
 use crate::check::starts::Wanted;
-use crate::dice::Dice;
+use crate::rng::RngExt;
 use crate::world::MAX_TOPIC_SHARDS;
 use crate::{ReaderId, SessionId, World};
 
@@ -207,7 +207,7 @@ fn shards_of(sets: &[ShardSet]) -> impl Iterator<Item = Shard> {
 /// All that comes before an entry in its own region's order.
 fn place_before(world: &World, stamp: Stamp) -> PerOrigin<Stamp> {
     let mut place = PerOrigin::default();
-    for (origin, epoch) in world.checks.admissions.links_at(stamp.origin(), stamp.epoch()).iter() {
+    for (origin, epoch) in world.checks.admissions.deps_at(stamp.origin(), stamp.epoch()).iter() {
         place[origin] = Stamp::end_of(epoch);
     }
     place[stamp.origin()] = stamp.just_before();

@@ -8,7 +8,7 @@ use sennit_checker as history;
 use sennit_wire::{Epoch, ShardSet, Stamp};
 
 use crate::check::{cutoffs, kept};
-use crate::dice::{Dice, ms};
+use crate::rng::{RngExt, ms};
 use crate::topics::NAMES;
 use crate::{ReaderId, SessionId, Shape, World};
 

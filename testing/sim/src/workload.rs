@@ -6,10 +6,10 @@ use fastrand::Rng;
 use sennit::{Start, Until};
 use sennit_wire::{Origin, Time};
 
-use crate::dice::{Dice, ms};
+use crate::rng::{RngExt, ms};
 use crate::topics::TopicWork;
 use crate::trims::TrimWork;
-use crate::{AppendId, Keepsake, Notice, SessionId, World, WriterId};
+use crate::{AppendId, Notice, SavedBookmark, SessionId, World, WriterId};
 
 const MAX_READERS: usize = 8;
 const FLOOD_ENTRY_BYTES: usize = 1 << 20;
@@ -28,7 +28,7 @@ enum Work {
     KeepBookmark,
     ResumeBookmark,
     PassContext,
-    FindLinks,
+    FindDeps,
     Abandon,
     /// Enough large entries to fill a head's pipeline.
     Flood,
@@ -45,12 +45,12 @@ pub struct Workload {
     /// How many more appends may be made the moment that a session learns something.
     replies_left: u32,
     /// How many more times work may be aimed at a moment of recovery.
-    stirs_left: u32,
+    reactions_left: u32,
 
     sessions: Vec<SessionId>,
     keyed: Vec<(Origin, AppendId)>,
     writers: Vec<WriterId>,
-    bookmarks: Vec<Keepsake>,
+    bookmarks: Vec<SavedBookmark>,
     pub topics: Option<TopicWork>,
     pub trims: Option<TrimWork>,
 }
@@ -66,7 +66,7 @@ impl Workload {
             KeepBookmark,
             ResumeBookmark,
             PassContext,
-            FindLinks,
+            FindDeps,
             Abandon,
         ]) {
             mix.extend(std::iter::repeat_n(work, random.pick(&[0, 1, 1, 3])));
@@ -81,7 +81,7 @@ impl Workload {
             next_at: world.now(),
 
             replies_left: 0,
-            stirs_left: if world.regions().len() == 1 { 40 } else { 6 },
+            reactions_left: if world.regions().len() == 1 { 40 } else { 6 },
             sessions: Vec::new(),
             keyed: Vec::new(),
             writers: Vec::new(),
@@ -91,7 +91,7 @@ impl Workload {
             random,
         };
         for region in world.regions() {
-            (0..workload.random.pick(&[1, 2, 2, 3])).for_each(|_| workload.hire(world, region));
+            (0..workload.random.pick(&[1, 2, 2, 3])).for_each(|_| workload.add_clients(world, region));
             if !workload.random.one_in(3) {
                 let (session, shards) =
                     (workload.sessions[workload.sessions.len() - 1], workload.some_shards(world));
@@ -101,7 +101,7 @@ impl Workload {
         workload
     }
 
-    fn hire(&mut self, world: &mut World, region: Origin) {
+    fn add_clients(&mut self, world: &mut World, region: Origin) {
         let client = world.new_client(region);
         self.sessions.extend((0..self.random.u8(1..=2)).map(|_| world.new_session_on(client)));
     }
@@ -114,7 +114,7 @@ impl Workload {
         self.sessions.retain(|session| world.is_alive(world.client_of(*session)));
         for region in world.regions() {
             if world.clients_of(region).is_empty() || self.sessions.is_empty() {
-                self.hire(world, region);
+                self.add_clients(world, region);
             }
         }
         let (work, session) = (self.random.pick(&self.mix), self.random.pick(&self.sessions));
@@ -126,7 +126,7 @@ impl Workload {
     }
 
     /// Gives a fault that is about to strike the region some work to interrupt.
-    pub fn stir(&mut self, world: &mut World, region: Origin) {
+    pub fn react_to_recovery(&mut self, world: &mut World, region: Origin) {
         let sessions = self.sessions_in(world, region);
         for _ in 0..self.random.u8(..4).min(4 * sessions.len() as u8) {
             let (work, session) = (self.random.pick(&self.mix), self.random.pick(&sessions));
@@ -155,9 +155,9 @@ impl Workload {
                 ]);
                 self.work(world, work, session);
             }
-            Notice::Recovering { node, .. } if self.stirs_left > 0 && self.random.one_in(8) => {
-                self.stirs_left -= 1;
-                self.stir(world, world.region_of(node));
+            Notice::Recovering { node, .. } if self.reactions_left > 0 && self.random.one_in(8) => {
+                self.reactions_left -= 1;
+                self.react_to_recovery(world, world.region_of(node));
             }
             Notice::WriterOpened(writer) => {
                 self.writers.push(writer);
@@ -217,23 +217,23 @@ impl Workload {
                 world.read(session, &self.some_shards(world), start, Until::End);
             }
             Work::KeepBookmark => {
-                self.bookmarks.extend(readers.iter().filter_map(|reader| world.keepsake(*reader)))
+                self.bookmarks.extend(readers.iter().filter_map(|reader| world.saved_bookmark(*reader)))
             }
             Work::ResumeBookmark => {
                 let until = self.random.pick(&[Until::End, Until::End, Until::Forever]);
-                let fresh = self.random.choice(&readers).and_then(|reader| world.keepsake(*reader));
+                let fresh = self.random.choice(&readers).and_then(|reader| world.saved_bookmark(*reader));
                 let kept = self.random.choice(&self.bookmarks).cloned();
                 if let Some(bookmark) = if self.random.bool() { fresh.or(kept) } else { kept.or(fresh) } {
                     world.resume_reading(session, &bookmark, until);
                 }
             }
             Work::PassContext => world.pass_context(session, self.random.pick(&self.sessions)),
-            Work::FindLinks => {
+            Work::FindDeps => {
                 let delivered = self
                     .random
                     .choice(readers)
                     .and_then(|reader| self.random.choice(&world.reading(reader).delivered).copied());
-                delivered.into_iter().for_each(|append| world.find_links(session, append));
+                delivered.into_iter().for_each(|append| world.find_deps(session, append));
             }
             Work::Flood => {
                 self.mix.retain(|work| *work != Work::Flood);

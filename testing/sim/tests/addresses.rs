@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit_sim::{Death, Party, Shape, World};
-use sennit_wire::{NodeId, Order, Origin};
+use sennit_wire::{AdminCommand, NodeId, Origin};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -24,7 +24,7 @@ fn replace(world: &mut World, region: Origin) -> NodeId {
     world.run_for(Duration::from_secs(1));
     world.destroy(old);
     world.outwait(|world| {
-        world.order(region, Order::Forget(old));
+        world.order(region, AdminCommand::Forget(old));
         let controller = report(world).controller;
         (controller.leader != Some(new) || controller.forgotten != [old]).then(|| "not forgotten".into())
     });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use sennit_sim::{Envelope, Limits, Shape, World};
-use sennit_wire::{Lane, NodeId, Order, Origin, Stream};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Stream};
 
 const EAST: Origin = Origin(0);
 const LANES: u16 = 6;
@@ -107,7 +107,7 @@ fn a_drain_goes_on_after_the_node_that_was_taking_over_has_restarted() {
     }
     let rosters = |world: &World| Vec::from_iter((0..=16).map(|lane| world.replicas(EAST, Lane(lane))));
     world.drop_messages(Envelope::is_backfill);
-    world.order(EAST, Order::Drain(drained));
+    world.order(EAST, AdminCommand::Drain(drained));
     for node in (1..4).map(NodeId) {
         world.run_for(Duration::from_secs(5));
         world.crash(node);
@@ -118,7 +118,7 @@ fn a_drain_goes_on_after_the_node_that_was_taking_over_has_restarted() {
     world.clear_filter();
     world.outwait(|world| (!world.status().is_drained("east-1")).then(|| world.status().to_string()));
     assert!(!rosters(&world).concat().contains(&drained));
-    world.order(EAST, Order::Enlist(drained));
+    world.order(EAST, AdminCommand::Enlist(drained));
     world.finish();
 }
 

@@ -7,7 +7,7 @@ use sennit::{Start, Until};
 use sennit_protocol::messages::{ArchiveMessage, Message};
 use sennit_sim::{AppendId, BucketFault, Shape, World};
 use sennit_storage::Bucket;
-use sennit_wire::{Bookmark, Lane, Order, Origin, Stream};
+use sennit_wire::{AdminCommand, Bookmark, Lane, Origin, Stream};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -109,7 +109,7 @@ fn a_quiet_shards_old_bookmark_needs_no_bucket() {
         assert_eq!(holders(&world, 50), 0);
 
         world.set_bucket_fault(EAST, BucketFault::DOWN);
-        let (appends, bookmark) = (append_quietly(&mut world), world.keepsake(reader).unwrap());
+        let (appends, bookmark) = (append_quietly(&mut world), world.saved_bookmark(reader).unwrap());
         let reader = world.resume_reading(session, &bookmark, Until::End);
         world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
         assert_eq!(world.reading(reader).ending, Some(Ok(())), "with {regions} regions");
@@ -132,7 +132,7 @@ fn what_only_former_members_have_cached_needs_no_bucket() {
     await_uploads(&mut world);
     let former = world.replicas(EAST, Lane(0));
     world.outwait(|world| {
-        former.iter().for_each(|node| world.order(EAST, Order::Drain(*node)));
+        former.iter().for_each(|node| world.order(EAST, AdminCommand::Drain(*node)));
         world
             .replicas(EAST, Lane(0))
             .iter()
@@ -143,7 +143,7 @@ fn what_only_former_members_have_cached_needs_no_bucket() {
     assert_eq!(holders(&world, 1), 0);
 
     world.set_bucket_fault(EAST, BucketFault::DOWN);
-    let reader = world.resume_reading(session, &world.keepsake(reader).unwrap(), Until::End);
+    let reader = world.resume_reading(session, &world.saved_bookmark(reader).unwrap(), Until::End);
     world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
     assert_eq!(world.reading(reader).delivered, appends);
 }

@@ -40,7 +40,7 @@ fn a_backlog_of_small_records_goes_in_bundles_that_keep_every_entry_and_its_link
     assert!(records.get() < 200, "{} of 600 records went by themselves", records.get());
     assert_eq!(world.replay(FAR, &[0, 1, 2]).len(), appends.len());
     for session in [EAST, FAR].map(|region| world.new_session(region)) {
-        appends.iter().step_by(5).for_each(|append| world.find_links(session, *append));
+        appends.iter().step_by(5).for_each(|append| world.find_deps(session, *append));
     }
     world.run_for(Duration::from_secs(1));
     world.finish();
@@ -108,9 +108,8 @@ fn a_thin_link_is_not_filled_with_repeats() {
         world.start(node);
     }
     run_for(&mut world, Duration::from_secs(30));
-    let (took_s, least_s) =
-        ((free_at.get() - healed).as_secs_f64(), (1600 * ENTRY_BYTES) as f64 / BYTES_PER_S);
-    assert!(took_s < 1.5 * least_s, "the link was busy for {took_s} s");
+    let (took_s, min_s) = ((free_at.get() - healed).as_secs_f64(), (1600 * ENTRY_BYTES) as f64 / BYTES_PER_S);
+    assert!(took_s < 1.5 * min_s, "the link was busy for {took_s} s");
     assert_eq!(world.replay(CENTRAL, &Vec::from_iter(0..16)).len(), appends.len());
     world.finish();
 }

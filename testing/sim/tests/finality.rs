@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit::Conditions;
 use sennit_sim::{Fate, Shape, World};
-use sennit_wire::{Lane, Order, Origin};
+use sennit_wire::{AdminCommand, Lane, Origin};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -32,7 +32,7 @@ fn an_entry_has_its_own_links_though_it_is_written_after_the_record_that_stamped
     }
     world.clear_filter();
     world.await_health();
-    appends.into_iter().for_each(|append| world.find_links(local, append));
+    appends.into_iter().for_each(|append| world.find_deps(local, append));
     world.run_for(Duration::from_secs(1));
     world.finish();
 }
@@ -47,7 +47,7 @@ fn a_topic_is_not_settled_while_a_retired_regions_definition_may_be_on_its_way()
     world.create_topic(remote, "orders", 4);
     world.run_for(delay / 10);
     world.destroy_region(CENTRAL);
-    world.order(EAST, Order::Retire(CENTRAL));
+    world.order(EAST, AdminCommand::Retire(CENTRAL));
     world.run_for(delay / 4);
     world.create_topic(local, "orders", 2);
     world.run_for(delay / 4);

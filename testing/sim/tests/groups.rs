@@ -7,7 +7,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use fastrand::Rng;
-use sennit::machine::{self, Member, OpenReader};
+use sennit::machine::{self, MemberCore, OpenReader};
 use sennit::{
     Addressed, AppendError, Client, Entry, GroupError, GroupOptions, Pending, Retain, Start, Topic, Until,
 };
@@ -92,7 +92,7 @@ impl Shop {
             let (session, options) =
                 (client.session(), GroupOptions { start: start.clone(), ..Default::default() });
             let member = member
-                .get_or_insert_with(|| Member::new(client, now, &session, &log, orders.clone(), options));
+                .get_or_insert_with(|| MemberCore::new(client, now, &session, &log, orders.clone(), options));
             shared.borrow_mut().work(member, client, now, waker);
         });
         self.workers.push(Worker { client, waker, state });
@@ -152,7 +152,7 @@ impl Shop {
 }
 
 impl WorkerState {
-    fn work(&mut self, member: &mut Member, client: &mut machine::Client, now: Time, waker: &Waker) {
+    fn work(&mut self, member: &mut MemberCore, client: &mut machine::ClientCore, now: Time, waker: &Waker) {
         if self.is_leaving {
             member.leave();
         }

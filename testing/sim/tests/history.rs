@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use sennit::machine::{Start, Until};
 use sennit_checker as history;
 use sennit_sim::{AppendId, Death, Envelope, Limits, Party, ReaderId, SessionId, Shape, Transcript, World};
-use sennit_wire::{Lane, NodeId, Order, Origin, Stream, Time};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Stream, Time};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -95,9 +95,9 @@ fn holders(world: &World, index: u64) -> Vec<NodeId> {
 /// Moves east's first lane off all its members. They are enlisted again before a drain would copy anything.
 fn replace_all_members(world: &mut World) {
     let members = world.replicas(EAST, LANE);
-    members.iter().for_each(|node| world.order(EAST, Order::Drain(*node)));
+    members.iter().for_each(|node| world.order(EAST, AdminCommand::Drain(*node)));
     world.run_until("new members", |world| !world.replicas(EAST, LANE).iter().any(|it| members.contains(it)));
-    members.iter().for_each(|node| world.order(EAST, Order::Enlist(*node)));
+    members.iter().for_each(|node| world.order(EAST, AdminCommand::Enlist(*node)));
     world.run_for(ms(100));
 }
 
@@ -331,7 +331,7 @@ fn a_wiped_or_drained_node_is_rebuilt_from_many_nodes_to_many() {
             }
         });
         if is_drained {
-            world.order(EAST, Order::Drain(lost));
+            world.order(EAST, AdminCommand::Drain(lost));
             let name = name(&world, lost);
             load.run_until(&mut world, "the drain", 5 * SECOND, |world| world.status().is_drained(&name));
         } else {
@@ -346,7 +346,7 @@ fn a_wiped_or_drained_node_is_rebuilt_from_many_nodes_to_many() {
         if is_drained {
             world.destroy(lost);
             world.run_for(SECOND);
-            world.order(EAST, Order::Forget(lost));
+            world.order(EAST, AdminCommand::Forget(lost));
         }
         world.await_health();
         assert_eq!(world.replay(EAST, &Vec::from_iter(0..24)).len(), load.sent.len());
@@ -387,7 +387,7 @@ fn every_kind_of_reader_follows_history_across_many_moves() {
         world.run_for(ms(200));
         written.extend(append(&mut world, session, 10, 64));
         world.run_until("the follower", |world| world.reading(follower).delivered.len() == written.len());
-        bookmarks.push(world.keepsake(follower).unwrap());
+        bookmarks.push(world.saved_bookmark(follower).unwrap());
         replace_all_members(&mut world);
     }
     let tip = world.server(world.replicas(EAST, LANE)[0]).unwrap().store().tip(STREAM).position.index;
@@ -450,7 +450,7 @@ fn retention_trims_a_lane_whose_history_is_all_on_former_members() {
 #[ignore = "takes minutes; .ci/nightly runs it"]
 fn ten_thousand_failovers_leave_the_range_map_and_start_up_bounded() {
     const SEGMENT_BYTES: u64 = 256 << 10;
-    let (mut shape, mut most_ranges) = (Shape::of(&[5], 1, 1), 0);
+    let (mut shape, mut max_ranges) = (Shape::of(&[5], 1, 1), 0);
     shape.storage.segment_bytes = SEGMENT_BYTES;
     let mut world = World::healthy(shape);
     let (session, mut written, mut samples) = (world.new_session(EAST), Vec::new(), Vec::new());
@@ -466,7 +466,7 @@ fn ten_thousand_failovers_leave_the_range_map_and_start_up_bounded() {
         world.run_for(ms(30));
         // Ranges are merged only while a lane is whole, and this one would never be.
         if failover % 100 == 0 {
-            most_ranges = most_ranges.max(world.status().regions[0].ranges);
+            max_ranges = max_ranges.max(world.status().regions[0].ranges);
             world.outwait(|world| {
                 let (status, limit) = (world.status(), 2 * u64::from(world.shape().tuning.max_ranges));
                 (!status.healthy || status.regions[0].ranges > limit).then(|| status.to_string())
@@ -474,8 +474,8 @@ fn ten_thousand_failovers_leave_the_range_map_and_start_up_bounded() {
         }
         if failover % 1000 == 0 {
             let (state_bytes, start_up_bytes) = world.start_up_cost(world.replicas(EAST, LANE)[0], LANE);
-            println!("{failover}: {most_ranges} ranges, state {state_bytes} B, start-up {start_up_bytes} B");
-            samples.push([std::mem::take(&mut most_ranges), state_bytes, start_up_bytes]);
+            println!("{failover}: {max_ranges} ranges, state {state_bytes} B, start-up {start_up_bytes} B");
+            samples.push([std::mem::take(&mut max_ranges), state_bytes, start_up_bytes]);
         }
     }
     let (first, last) = (samples[0], samples[samples.len() - 1]);
@@ -514,7 +514,7 @@ fn a_drain_does_not_count_a_dead_node_for_what_was_written_after_it_left() {
         world.watch_status();
         world.kill(members[0], Death::PowerLoss);
         append(&mut world, session, 5, 64);
-        world.order(EAST, Order::Drain(members[1]));
+        world.order(EAST, AdminCommand::Drain(members[1]));
         // The check of `status` judges the drain meanwhile. It cannot end while the dead node's ranges await repair.
         world.run_for(3 * SECOND);
         world.start(members[0]);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use sennit::machine::{Start, Until};
 use sennit_protocol::messages::{HeadMessage, ShippingMessage};
 use sennit_sim::{AppendId, Death, Envelope, Party, SessionId, Shape, World};
-use sennit_wire::{Generation, Lane, NodeId, Order, Origin, Stream};
+use sennit_wire::{AdminCommand, Generation, Lane, NodeId, Origin, Stream};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -23,7 +23,7 @@ fn append(world: &mut World, session: SessionId, count: usize) -> Vec<AppendId> 
     (0..count).map(one).collect()
 }
 
-fn give(world: &mut World, region: Origin, order: Order) {
+fn give(world: &mut World, region: Origin, order: AdminCommand) {
     for _ in 0..10 {
         world.order(region, order);
         world.run_for(SECOND / 5);
@@ -68,7 +68,7 @@ fn a_draining_node_that_misses_one_report_is_not_called_drained() {
     let holders = world.replicas(EAST, LANE);
     // The copy is slow.
     world.drop_messages(|it| it.is_backfill());
-    holders.iter().for_each(|node| give(&mut world, EAST, Order::Drain(*node)));
+    holders.iter().for_each(|node| give(&mut world, EAST, AdminCommand::Drain(*node)));
     world.run_for(5 * SECOND);
     for node in holders.iter().copied() {
         assert!(!world.status().is_drained(&name(&world, node)));
@@ -91,7 +91,7 @@ fn return_with_a_tail_after(generations: usize) -> (World, NodeId) {
     world.await_append(last).unwrap();
     world.kill(away, Death::PowerLoss);
     world.run_for(3 * SECOND);
-    give(&mut world, EAST, Order::Drain(away));
+    give(&mut world, EAST, AdminCommand::Drain(away));
     churn(&mut world, generations);
     world.start(away);
     world.run_for(60 * SECOND);
@@ -142,7 +142,7 @@ fn return_with_lost_records_after(generations: usize) {
     world.run_for(5 * SECOND);
     let diverged = world.server(stray).unwrap().report().history.diverged_lanes;
     for node in [members[0], members[2]] {
-        give(&mut world, EAST, Order::Drain(node));
+        give(&mut world, EAST, AdminCommand::Drain(node));
     }
     world.run_for(10 * SECOND);
     for _ in 0..10 {
@@ -189,7 +189,7 @@ fn a_state_that_was_taken_for_repair_does_not_pass_for_the_whole_log() {
         world.roll_back(&members.iter().map(|node| (*node, blank.clone())).collect::<Vec<_>>());
         world.run_for(10 * SECOND);
         // Any later change of members may bring the repairer in.
-        give(&mut world, EAST, Order::Drain(members[0]));
+        give(&mut world, EAST, AdminCommand::Drain(members[0]));
         world.crash(members[0]);
         world.start(members[0]);
         world.run_for(20 * SECOND);
@@ -255,10 +255,10 @@ fn a_node_with_a_copy_of_a_lost_history_does_not_serve_it_by_joining_the_lane_ag
 #[test]
 fn a_former_members_unadmitted_copy_is_not_served_once_its_origin_has_written_another() {
     let (mut world, history, gateway, members) = strand_a_lost_copy(6);
-    give(&mut world, CENTRAL, Order::Drain(gateway));
+    give(&mut world, CENTRAL, AdminCommand::Drain(gateway));
     world.start(gateway);
     for node in world.replicas(CENTRAL, LANE).into_iter().filter(|it| members.contains(it)) {
-        give(&mut world, CENTRAL, Order::Drain(node));
+        give(&mut world, CENTRAL, AdminCommand::Drain(node));
     }
     world.run_for(10 * SECOND);
     for _ in 0..10 {
@@ -286,7 +286,7 @@ fn another_region_does_not_repair_from_a_disk_that_is_known_to_have_diverged() {
     world.run_for(5 * SECOND);
     let session = world.new_session(EAST);
     history.extend(append(&mut world, session, 20));
-    give(&mut world, EAST, Order::Drain(stray));
+    give(&mut world, EAST, AdminCommand::Drain(stray));
     world.restore(stray, &disk);
     world.start(stray);
     world.run_for(5 * SECOND);
@@ -387,14 +387,14 @@ fn a_copy_with_a_hole_from_a_torn_write_is_not_admitted_until_that_is_filled() {
         // They arrive together, and the power goes while they are being written.
         world.clear_filter();
         world.run_until("the copy", |world| world.server(node).unwrap().store().tip(STREAM).entries == 6);
-        world.light_fuse(node, 1, Death::PowerLoss);
+        world.arm_crash(node, 1, Death::PowerLoss);
         world.run_until("the power cut", |world| world.server(node).is_none());
         world.start(node);
         world.run_until("the start", |world| world.server(node).is_some());
         holes += world.server(node).unwrap().store().gaps(STREAM).count();
         let has_admitted = |world: &World| {
             let store = world.server(node).unwrap().store();
-            let admitted = store.tip(Stream { lane: LANE, origin: CENTRAL }).links[EAST];
+            let admitted = store.tip(Stream { lane: LANE, origin: CENTRAL }).deps[EAST];
             store.tip(STREAM).entries == 6 && admitted >= store.tip(STREAM).newest_entry
         };
         world.run_until("the admission", has_admitted);
@@ -411,14 +411,14 @@ fn a_new_disk_is_not_whole_without_an_epoch_that_its_lane_has_yet_to_adopt() {
     let victim = *world.replicas(CENTRAL, LANE).last().unwrap();
     let is_news = move |it: &Envelope| {
         central.iter().any(|node| it.to == Party::Node(*node))
-            && matches!(it.to_head(), Some((LANE, HeadMessage::News { .. })))
+            && matches!(it.to_head(), Some((LANE, HeadMessage::ClockUpdate { .. })))
     };
     world.drop_messages(is_news.clone());
     let history = append(&mut world, session, 3);
     world.run_for(SECOND / 2);
     let admitted = |world: &World, lane| {
         let head = world.server(world.replicas(CENTRAL, lane)[0]).unwrap();
-        head.store().tip(Stream { lane, origin: CENTRAL }).links[EAST]
+        head.store().tip(Stream { lane, origin: CENTRAL }).deps[EAST]
     };
 
     world.drop_messages(move |it| is_news(it) || it.shipment().is_some_and(|it| it.stream == STREAM));

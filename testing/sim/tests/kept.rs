@@ -86,8 +86,7 @@ fn an_epoch_is_not_admitted_on_the_word_of_a_disk_that_has_been_replaced() {
     });
     world.run_for(Duration::from_millis(400));
     let admitted = |world: &World| {
-        world.server(openers[0]).unwrap().store().tip(Stream { lane: epoch_lane, origin: EAST }).links
-            [CENTRAL]
+        world.server(openers[0]).unwrap().store().tip(Stream { lane: epoch_lane, origin: EAST }).deps[CENTRAL]
     };
     assert_eq!(world.replicas(EAST, Lane(1)).len(), 3);
     assert_eq!(admitted(&world), Epoch(0));

@@ -6,9 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use sennit_protocol::MAX_ATOMICS_UNDER_WAY;
-use sennit_protocol::messages::{HeadMessage, Kind, Step, ToParticipant};
+use sennit_protocol::messages::{AtomicMessage, HeadMessage, ReplicationMessage, ToParticipant};
 use sennit_sim::{Envelope, Party, Shape, World};
-use sennit_wire::{Lane, Order, Origin, Response};
+use sennit_wire::{AdminCommand, Lane, Origin, Response};
 
 const EAST: Origin = Origin(0);
 
@@ -45,8 +45,9 @@ fn a_follower_that_is_only_slow_is_sent_nothing_twice() {
     for gap_ms in [20, 150, 600] {
         let mut world = World::healthy(Shape::of(&[3], 1, 1));
         let (session, follower) = (world.new_session(EAST), world.replicas(EAST, Lane(0))[1]);
-        let nudges = world.count_messages(|it| matches!(it.replication(), Some((_, Kind::Nudge(..)))));
-        world.watch(|it| assert!(!matches!(it.replication(), Some((_, Kind::Transfer(..))))));
+        let nudges = world
+            .count_messages(|it| matches!(it.replication(), Some((_, ReplicationMessage::AckProbe(..)))));
+        world.watch(|it| assert!(!matches!(it.replication(), Some((_, ReplicationMessage::CatchUp(..))))));
         world.delay_messages(Duration::from_millis(250), move |it| {
             it.to == Party::Node(follower) && it.replication().is_some()
         });
@@ -73,7 +74,7 @@ fn a_client_that_hears_of_a_move_before_the_head_does_waits_for_no_timeout() {
     });
     let began = world.now();
     while world.replicas(EAST, Lane(lane)).contains(&replicas[1]) {
-        world.order(EAST, Order::Drain(replicas[1]));
+        world.order(EAST, AdminCommand::Drain(replicas[1]));
         let (append, sent) = (world.append(session, &[lane.into()]), world.now());
         world.await_append(append).unwrap();
         assert!(world.now() - sent < Duration::from_millis(100), "it waited {:?}", world.now() - sent);
@@ -106,7 +107,7 @@ fn many_clients_share_a_record_in_each_beat() {
     let sessions = [(); 40].map(|()| world.new_session(EAST));
     world.run_for(Duration::from_millis(100));
     let records = world.count_messages(move |it| {
-        it.to == follower && matches!(it.replication(), Some((_, Kind::Replicate(..))))
+        it.to == follower && matches!(it.replication(), Some((_, ReplicationMessage::Replicate(..))))
     });
     let beats = 100;
     for turn in 0..80 * beats {
@@ -163,9 +164,9 @@ fn a_short_absence_copies_no_history() {
 }
 
 /// The steps of atomic agreement that a message carries.
-fn steps(envelope: &Envelope) -> Vec<Step> {
+fn steps(envelope: &Envelope) -> Vec<AtomicMessage> {
     match envelope.to_head() {
-        Some((_, HeadMessage::News { steps, .. })) => steps.iter().collect(),
+        Some((_, HeadMessage::ClockUpdate { steps, .. })) => steps.iter().collect(),
         _ => Vec::new(),
     }
 }
@@ -175,7 +176,7 @@ fn an_attempt_is_not_given_up_for_a_lane_that_is_only_slow() {
     let mut world = World::healthy(Shape::of(&[3], 3, 3));
     let session = world.new_session(EAST);
     let probes = world.count_messages(|it| {
-        steps(it).iter().any(|step| matches!(step, Step::ToParticipant(ToParticipant::Probe)))
+        steps(it).iter().any(|step| matches!(step, AtomicMessage::ToParticipant(ToParticipant::Probe)))
     });
     for delay in (0..300).step_by(2).map(Duration::from_millis) {
         world.delay_messages(delay, |it| !steps(it).is_empty());

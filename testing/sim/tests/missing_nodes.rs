@@ -5,7 +5,7 @@ use std::time::Duration;
 use sennit::ReadError;
 use sennit::machine::{Start, Until};
 use sennit_sim::{AppendId, Death, Party, SessionId, Shape, World};
-use sennit_wire::{Lane, NodeId, Order, Origin, Request};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Request};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -34,7 +34,7 @@ fn is_serving(world: &World, lane: Lane) -> bool {
     reports.flat_map(|it| it.replicas).any(|it| it.lane == lane && it.head && it.waiting.is_none())
 }
 
-fn give(world: &mut World, order: Order) {
+fn give(world: &mut World, order: AdminCommand) {
     for _ in 0..25 {
         world.order(EAST, order);
         world.run_for(AMPLE / 25);
@@ -121,7 +121,7 @@ fn a_region_goes_on_without_an_excluded_node_until_it_returns() {
         let session = world.new_session(EAST);
         let mut history = append_everywhere(&mut world, session);
         cut_power(&mut world, &[missing]);
-        give(&mut world, Order::Exclude(missing));
+        give(&mut world, AdminCommand::Exclude(missing));
         history.extend(append_everywhere(&mut world, session));
 
         // The exclusion outlasts another power cut.
@@ -142,15 +142,15 @@ fn a_region_goes_on_without_an_excluded_node_until_it_returns() {
 #[test]
 fn enlisting_undoes_an_exclusion_and_a_running_node_is_never_struck_out() {
     let (mut world, node) = (World::healthy(Shape::of(&[4], 4, 4)), NodeId(2));
-    give(&mut world, Order::Forget(node));
-    give(&mut world, Order::Exclude(node));
+    give(&mut world, AdminCommand::Forget(node));
+    give(&mut world, AdminCommand::Exclude(node));
     cut_power(&mut world, &[node]);
     world.run_for(AMPLE);
     assert_eq!(world.leader(EAST), None);
 
-    give(&mut world, Order::Exclude(node));
+    give(&mut world, AdminCommand::Exclude(node));
     assert!(world.leader(EAST).is_some());
-    give(&mut world, Order::Enlist(node));
+    give(&mut world, AdminCommand::Enlist(node));
     cut_power(&mut world, &[node]);
     world.run_for(AMPLE);
     assert_eq!(world.leader(EAST), None);
@@ -165,7 +165,7 @@ fn a_lane_waits_for_an_excluded_node_if_its_other_disks_are_empty() {
     let members = world.replicas(EAST, Lane(0));
     members[1..].iter().for_each(|node| world.wipe(*node));
     cut_power(&mut world, &members[..1]);
-    give(&mut world, Order::Exclude(members[0]));
+    give(&mut world, AdminCommand::Exclude(members[0]));
     assert!(world.leader(EAST).is_some() && !is_serving(&world, Lane(0)));
 
     world.start(members[0]);
@@ -203,7 +203,7 @@ fn a_lane_goes_on_without_an_excluded_node_whose_only_partner_had_yet_to_get_a_r
         cut_power(&mut world, &[survivor]);
         world.run_for(AMPLE);
     }
-    give(&mut world, Order::Exclude(survivor));
+    give(&mut world, AdminCommand::Exclude(survivor));
     assert!(is_serving(&world, Lane(0)));
     history.extend(append_everywhere(&mut world, session));
     assert_eq!(world.replay(EAST, &SHARDS), history);
@@ -224,7 +224,7 @@ fn it_waits_if_that_partner_has_lost_its_disk() {
     // The second time, its disk has a map and some repaired history.
     for _ in 0..2 {
         cut_power(&mut world, &[survivor]);
-        give(&mut world, Order::Exclude(survivor));
+        give(&mut world, AdminCommand::Exclude(survivor));
         assert!(world.leader(EAST).is_some() && !is_serving(&world, Lane(0)));
     }
     world.start(survivor);
@@ -293,7 +293,7 @@ fn forgetting_all_nodes_but_one_does_not_lower_the_replicas_that_an_append_needs
     let mut world = World::healthy(Shape::of(&[2], 4, 4));
     let nodes = world.nodes_of(EAST);
     world.wipe(nodes[1]);
-    give(&mut world, Order::Forget(nodes[1]));
+    give(&mut world, AdminCommand::Forget(nodes[1]));
     let controller = world.server(nodes[0]).unwrap().report().controller;
     assert_eq!((controller.forgotten, controller.replicas_wanted), (vec![nodes[1]], 2));
     let session = world.new_session(EAST);
@@ -311,7 +311,7 @@ fn no_new_generation_names_an_excluded_node() {
     let [partner, missing] = world.replicas(EAST, Lane(0))[..] else { panic!("a lane has two replicas") };
     cut_power(&mut world, &[missing]);
     world.outwait(|world| {
-        world.order(EAST, Order::Exclude(missing));
+        world.order(EAST, AdminCommand::Exclude(missing));
         world.leader(EAST).is_none().then(|| "there is no controller".into())
     });
     // The new leader has yet to give up on the missing node, which must not be left as the only member.
@@ -319,7 +319,7 @@ fn no_new_generation_names_an_excluded_node() {
     world.run_for(Duration::from_millis(200));
     world.crash(partner);
     world.start(partner);
-    give(&mut world, Order::Exclude(missing));
+    give(&mut world, AdminCommand::Exclude(missing));
     assert!(is_serving(&world, Lane(0)));
     assert_eq!(world.replay(EAST, &SHARDS), history);
     world.finish();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit::AppendError;
 use sennit_sim::{Party, Shape, World};
-use sennit_wire::{Lane, NodeId, Order, Origin, Refusal, Report};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Refusal, Report};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -122,7 +122,7 @@ fn has_retired(world: &World, region: Origin, other: Origin) -> bool {
 fn a_region_that_was_not_told_of_a_retirement_learns_of_it() {
     let mut world = World::healthy(Shape::plain(3));
     world.destroy_region(FAR);
-    world.order(EAST, Order::Retire(FAR));
+    world.order(EAST, AdminCommand::Retire(FAR));
     world.run_until("central to learn of it", |world| has_retired(world, CENTRAL, FAR));
     world.finish();
 }
@@ -130,11 +130,11 @@ fn a_region_that_was_not_told_of_a_retirement_learns_of_it() {
 #[test]
 fn no_one_is_retired_by_hearsay_while_it_answers_nor_on_the_word_of_the_retired() {
     let mut world = World::healthy(Shape::plain(3));
-    world.order(FAR, Order::Retire(EAST));
+    world.order(FAR, AdminCommand::Retire(EAST));
     world.run_for(Duration::from_secs(20));
     assert!(!has_retired(&world, CENTRAL, EAST));
 
-    world.order(CENTRAL, Order::Retire(FAR));
+    world.order(CENTRAL, AdminCommand::Retire(FAR));
     for east in world.nodes_of(EAST) {
         for central in world.nodes_of(CENTRAL) {
             world.cut(Party::Node(east), Party::Node(central));
@@ -156,7 +156,7 @@ fn a_former_member_gives_up_a_tail_that_was_never_committed() {
     world.append(session, &[0]);
     world.run_for(Duration::from_secs(5));
     assert!(tail(&world) > 0);
-    world.order(EAST, Order::Drain(head));
+    world.order(EAST, AdminCommand::Drain(head));
     world.run_for(Duration::from_secs(1));
     world.clear_filter();
     world.run_until("the tail to go", |world| tail(world) == 0);
@@ -262,20 +262,20 @@ fn a_drain_does_not_end_while_the_node_has_the_only_copy() {
     // The lane's new members are named at once, and are slow to fetch its log.
     world.delay_messages(Duration::from_millis(200), |it| it.replication().is_some());
     let others: Vec<_> = world.replicas(EAST, Lane(0))[1..].to_vec();
-    world.order(EAST, Order::Drain(drained));
+    world.order(EAST, AdminCommand::Drain(drained));
     world.run_until("the order", |world| !report(world, drained).controller.draining.is_empty());
     others.iter().for_each(|node| world.wipe(*node));
     world.nodes_of(EAST).into_iter().for_each(|node| world.crash(node));
     world.nodes_of(EAST).into_iter().for_each(|node| world.start(node));
     world.outwait(|world| {
-        world.order(EAST, Order::Drain(drained));
+        world.order(EAST, AdminCommand::Drain(drained));
         (!world.status().is_drained(&name)).then(|| "the drain goes on".into())
     });
 
     world.destroy(drained);
     world.clear_filter();
     world.outwait(|world| {
-        world.order(EAST, Order::Forget(drained));
+        world.order(EAST, AdminCommand::Forget(drained));
         world.status().problems.pop()
     });
     assert_eq!(world.replay(EAST, &[0]), [append]);

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use sennit::machine::{Start, Until};
-use sennit_protocol::messages::Kind;
+use sennit_protocol::messages::ReplicationMessage;
 use sennit_sim::{AppendId, Death, Party, SessionId, Shape, World};
 use sennit_storage::MemoryDisk;
-use sennit_wire::{Lane, NodeId, Order, Origin};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin};
 
 const EAST: Origin = Origin(0);
 const LANE: Lane = Lane(0);
@@ -29,7 +29,7 @@ fn is_serving(world: &World, lane: Lane) -> bool {
 /// Repeats the order until it shows, as `sennit admin overrule` does.
 fn overrule(world: &mut World, lane: Lane) {
     world.outwait(|world| {
-        world.order(EAST, Order::Overrule(lane));
+        world.order(EAST, AdminCommand::Overrule(lane));
         (!is_serving(world, lane)).then(|| world.status().to_string())
     });
 }
@@ -43,9 +43,9 @@ fn wait_and_overrule(world: &mut World) {
 
 fn replace_all_members(world: &mut World) -> Vec<NodeId> {
     let members = world.replicas(EAST, LANE);
-    members.iter().for_each(|node| world.order(EAST, Order::Drain(*node)));
+    members.iter().for_each(|node| world.order(EAST, AdminCommand::Drain(*node)));
     world.run_until("new members", |world| !world.replicas(EAST, LANE).iter().any(|it| members.contains(it)));
-    members.iter().for_each(|node| world.order(EAST, Order::Enlist(*node)));
+    members.iter().for_each(|node| world.order(EAST, AdminCommand::Enlist(*node)));
     world.run_for(SECOND);
     members
 }
@@ -60,7 +60,7 @@ fn overruling_a_lane_that_is_serving_changes_nothing() {
     let session = world.new_session(EAST);
     let mut history = append(&mut world, session, 5);
     let before = world.status().lanes[0].generation;
-    world.order(EAST, Order::Overrule(LANE));
+    world.order(EAST, AdminCommand::Overrule(LANE));
     world.run_for(3 * SECOND);
     history.extend(append(&mut world, session, 5));
     assert_eq!(world.status().lanes[0].generation, before);
@@ -162,12 +162,13 @@ fn a_member_that_returns_after_an_overrule_serves_nothing_that_the_lane_has_lost
 
     // Readers must be sent to other nodes for the indexes that it has.
     replace_all_members(&mut world);
-    world.order(EAST, Order::Drain(stray));
+    world.order(EAST, AdminCommand::Drain(stray));
     world.run_for(5 * SECOND);
 
     // H1: it must serve nothing while it has yet to hear what was committed.
     world.drop_messages(move |it| {
-        it.from == Party::Node(stray) && matches!(it.replication(), Some((_, Kind::CommitQuery)))
+        it.from == Party::Node(stray)
+            && matches!(it.replication(), Some((_, ReplicationMessage::CommitQuery)))
     });
     world.restore(stray, &disk);
     world.start(stray);
@@ -185,7 +186,7 @@ fn a_member_that_returns_after_an_overrule_serves_nothing_that_the_lane_has_lost
     assert_eq!(world.server(stray).unwrap().report().history.diverged_lanes, [LANE]);
     world.wipe(stray);
     world.start(stray);
-    world.order(EAST, Order::Enlist(stray));
+    world.order(EAST, AdminCommand::Enlist(stray));
     world.outwait(|world| world.status().problems.pop());
     assert_eq!(world.replay(EAST, &[0]), history);
 }

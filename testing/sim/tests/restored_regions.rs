@@ -7,8 +7,8 @@ use std::time::Duration;
 use sennit::machine::{Start, Until};
 use sennit::{AppendError, BadConditions, Conditions, ContextError, Outage, ReadError, Refused, Unknown};
 use sennit_protocol::messages::ShippingMessage;
-use sennit_sim::{AppendId, Keepsake, Party, SessionId, Shape, World};
-use sennit_wire::{Lane, NodeId, Order, Origin, Report};
+use sennit_sim::{AppendId, Party, SavedBookmark, SessionId, Shape, World};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Report};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -21,7 +21,7 @@ fn reports(world: &World, region: Origin) -> Vec<Report> {
 }
 
 fn has_stopped(world: &World, region: Origin) -> bool {
-    reports(world, region).iter().all(|report| !report.controller.rollback_witnesses.is_empty())
+    reports(world, region).iter().all(|report| !report.controller.regions_ahead.is_empty())
 }
 
 fn append(world: &mut World, session: SessionId, shard: u32) -> AppendId {
@@ -201,7 +201,7 @@ fn a_third_region_that_took_the_new_history_admits_no_effect_of_the_old() {
 
     // The operator may keep the new history instead, by retiring the region that has the old.
     world.destroy_region(FAR);
-    [EAST, CENTRAL].into_iter().for_each(|region| world.order(region, Order::Retire(FAR)));
+    [EAST, CENTRAL].into_iter().for_each(|region| world.order(region, AdminCommand::Retire(FAR)));
     world.run_for(AMPLE);
     let session = world.new_session(EAST);
     let last = append(&mut world, session, 0);
@@ -247,8 +247,8 @@ fn a_region_that_cannot_compare_all_of_its_lanes_with_another_goes_through_a_thi
     let [east, far] = [EAST, FAR].map(|it| Vec::from_iter(world.nodes_of(it).into_iter().map(Party::Node)));
     world.drop_messages(move |it| {
         let subject = match it.shipping() {
-            Some(ShippingMessage::Pull(pull)) => Some(pull.subject),
-            Some(ShippingMessage::Status { subject, .. }) => Some(*subject),
+            Some(ShippingMessage::Pull(pull)) => Some(pull.feed),
+            Some(ShippingMessage::FeedStatus { feed: subject, .. }) => Some(*subject),
             _ => None,
         };
         east.contains(&it.from) && far.contains(&it.to) && subject.is_some_and(|it| it.stream.lane == Lane(1))
@@ -281,14 +281,14 @@ fn a_reader_that_outlives_a_restore_is_told_and_gets_nothing_of_the_new_history(
 }
 
 /// Reads all of both shards in a region, and returns the reader's bookmark.
-fn bookmark_at_end(world: &mut World, region: Origin) -> Keepsake {
+fn bookmark_at_end(world: &mut World, region: Origin) -> SavedBookmark {
     let session = world.new_session(region);
     let reader = world.read(session, &SHARDS, Start::Beginning, Until::End);
     world.run_until("the read to end", |world| world.reading(reader).ending.is_some());
-    world.keepsake(reader).unwrap()
+    world.saved_bookmark(reader).unwrap()
 }
 
-fn resume(world: &mut World, region: Origin, bookmark: &Keepsake) -> Result<(), ReadError> {
+fn resume(world: &mut World, region: Origin, bookmark: &SavedBookmark) -> Result<(), ReadError> {
     let session = world.new_session(region);
     let reader = world.resume_reading(session, bookmark, Until::End);
     world.run_until("the read to end", |world| world.reading(reader).ending.is_some());

@@ -6,7 +6,7 @@ use sennit::{Start, Until};
 use sennit_protocol::Channel;
 use sennit_protocol::messages::{ControlMessage, HeadMessage};
 use sennit_sim::{Death, Message, Party, Shape, World};
-use sennit_wire::{Lane, NodeId, Order, Origin, Request};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Request};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -23,7 +23,7 @@ fn a_read_to_the_end_has_a_remote_atomic_entry_that_was_delivered_on_its_other_s
     assert_ne!(opener, head);
     world.delay_messages(Duration::from_millis(200), move |it| {
         east.iter().any(|node| it.to == Party::Node(*node))
-            && matches!(it.to_head(), Some((Lane(1), HeadMessage::News { .. })))
+            && matches!(it.to_head(), Some((Lane(1), HeadMessage::ClockUpdate { .. })))
     });
     let append = world.append(writer, &[0, 1]);
     world.run_until("the delivery", |world| world.reading(tail).delivered == [append]);
@@ -178,7 +178,7 @@ fn retention_goes_on_past_what_a_retired_region_shipped_only_in_part() {
     world.run_for(Duration::from_millis(300));
     world.destroy_region(CENTRAL);
     world.clear_filter();
-    world.order(EAST, Order::Retire(CENTRAL));
+    world.order(EAST, AdminCommand::Retire(CENTRAL));
 
     for _ in 0..20 {
         let append = world.append_sized(local, &[0], 50_000);

@@ -198,7 +198,7 @@ fn stall_a_restore(world: &mut World, pages: usize) -> Output<Result<u64, StateE
     let (session, client) = (process.client().session(), Party::Client(process.id));
     world.filter(move |it| match it.response() {
         Some(Response::Read { answer: ReadAnswer::Page(page), .. }) if it.to == client => {
-            seen += usize::from(!page.chunks.is_empty());
+            seen += usize::from(!page.fragments.is_empty());
             if seen > pages { Fate::Lose } else { Fate::Deliver }
         }
         _ => Fate::Deliver,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit::status::Lag;
 use sennit_sim::{Death, Party, Shape, World};
-use sennit_wire::{Lane, Order, Origin};
+use sennit_wire::{AdminCommand, Lane, Origin};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -146,7 +146,7 @@ fn a_node_that_died_before_it_joined_can_be_forgotten() {
     world.destroy(node);
     world.run_for(Duration::from_secs(1));
     assert_eq!(world.status().problems, ["east-spare is down"]);
-    world.order(EAST, Order::Forget(node));
+    world.order(EAST, AdminCommand::Forget(node));
     world.run_for(Duration::from_secs(1));
     assert!(world.status().healthy, "{}", world.status());
     world.finish();
@@ -175,12 +175,12 @@ fn a_lane_that_cannot_commit_and_cannot_fail_over_is_not_healthy() {
 fn a_move_for_balance_leaves_no_range_looking_short() {
     let mut world = watched(Shape::of(&[4], 8, 8));
     let node = world.nodes_of(EAST)[0];
-    world.order(EAST, Order::Drain(node));
+    world.order(EAST, AdminCommand::Drain(node));
     let name = world.status().nodes.remove(0).name;
     world.run_until("the drain", |world| world.status().is_drained(&name));
     world.run_for(Duration::from_secs(2));
 
-    world.order(EAST, Order::Enlist(node));
+    world.order(EAST, AdminCommand::Enlist(node));
     let mut looks_during_moves = 0;
     for _ in 0..5000 {
         world.run_for(Duration::from_millis(2));

@@ -20,7 +20,7 @@ fn a_read_from_a_time_has_an_atomic_entry_that_was_logged_pages_after_later_ones
     // Lane 0 makes room for an entry that lane 2 decides, and does not hear the outcome.
     let mut proposals = 0;
     world.filter(move |it| match it.to_head() {
-        Some((Lane(0), HeadMessage::News { from: Lane(2), steps, .. })) if !steps.is_empty() => {
+        Some((Lane(0), HeadMessage::ClockUpdate { from: Lane(2), steps, .. })) if !steps.is_empty() => {
             proposals += 1;
             if proposals == 1 { Fate::Deliver } else { Fate::Lose }
         }

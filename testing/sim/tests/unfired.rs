@@ -33,7 +33,7 @@ fn a_cut_that_loses_nothing_fails_even_without_finish() {
 #[should_panic(expected = "never fired: Fuse")]
 fn a_fuse_that_never_runs_out_fails() {
     let mut world = idle_world();
-    world.light_fuse(NodeId(0), 1_000_000, Death::Crash);
+    world.arm_crash(NodeId(0), 1_000_000, Death::Crash);
     world.run_for(Duration::from_secs(1));
 }
 

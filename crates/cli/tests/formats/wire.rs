@@ -98,15 +98,15 @@ fn requests(samples: &mut Samples) {
     let append = |body| Append {
         lane: LANE,
         id: APPEND,
-        settled: 2,
+        confirmed: 2,
         after: stamp(12),
         number: 13,
-        incarnation: 14,
+        controller_epoch: 14,
         body,
     };
     samples.frames("append", [Body::Batch(batch()), atomic].map(append).map(Request::Append));
 
-    let seek = Seek { from: 14, after: stamp(15), linking: links(16) };
+    let seek = Seek { from: 14, after: stamp(15), depending_on: links(16) };
     let selection = Selection::Only(vec![Shard(3), Shard::ADMISSIONS]);
     let read = Read {
         id: READ,
@@ -124,16 +124,16 @@ fn requests(samples: &mut Samples) {
         Request::Fence { id: 1, lane: LANE, writer: WRITER },
         Request::Read(read.into()),
         Request::Cancel { cursor: 1, lane: LANE },
-        Request::Floor { lane: LANE, stamp: stamp(1) },
+        Request::AdvanceClock { lane: LANE, stamp: stamp(1) },
         Request::End { id: 1, lane: LANE, selection: Selection::All },
         Request::Report { id: 1 },
     ];
     samples.frames("request", others);
 
-    use Order::*;
+    use AdminCommand::*;
     let orders = [Drain(NodeId(9)), Enlist(NodeId(9)), Forget(NodeId(9)), Overrule(LANE), Retire(Origin(2))];
     let orders = orders.into_iter().chain([Found, Exclude(NodeId(9))]);
-    samples.frames("order", orders.map(|order| Request::Order { id: 1, order }));
+    samples.frames("order", orders.map(|order| Request::Admin { id: 1, command: order }));
 }
 
 fn responses(samples: &mut Samples) {
@@ -152,13 +152,13 @@ fn responses(samples: &mut Samples) {
         for_the_entry.into_iter().chain(for_the_sender).map(Receipt::Refused).map(receipt),
     );
 
-    let chunks = vec![record().bytes().slice(record().runs_at()..)];
+    let chunks = vec![record().bytes().slice(record().chunks_at()..)];
     let page = Page {
         from: 9,
         through: summary(),
-        holds: holds(),
-        chunks,
-        trimmed_links: Some(links(1)),
+        open_reservations: holds(),
+        fragments: chunks,
+        trimmed_deps: Some(links(1)),
         at_end: true,
         is_crowded: false,
         lingered_us: 4000,
@@ -186,7 +186,7 @@ fn responses(samples: &mut Samples) {
         origins: 3,
         outage: Some(sennit_wire::Outage::Stopped),
     };
-    let standing = Standing {
+    let standing = WriterState {
         incarnation: 2,
         batched_through: 3,
         atomics: vec![5, 6],
@@ -195,7 +195,7 @@ fn responses(samples: &mut Samples) {
     };
     // A report has too many fields to number, so only its shape is held.
     let replica = ReplicaReport {
-        slots: vec![SlotReport::default()],
+        reservations: vec![ReservationReport::default()],
         copies: vec![CopyReport::default()],
         unshipped: vec![sennit_wire::UnshippedReport::default()],
         ..ReplicaReport::default()
@@ -204,12 +204,12 @@ fn responses(samples: &mut Samples) {
         Report { replicas: vec![replica], regions: vec![RegionReport::default()], ..Report::default() };
     let others = [
         Response::Routes(routes.into()),
-        Response::Pong { clock: stamp(1), birth: 2 },
+        Response::Pong { clock: stamp(1), region_uuid: 2 },
         Response::Retry { lane: LANE },
-        Response::Fenced { id: 1, standing: standing.into() },
-        Response::End { id: 1, summary: summary().into() },
+        Response::Fenced { id: 1, writer_state: standing.into() },
+        Response::End { id: 1, stream_state: summary().into() },
         Response::Report { id: 1, report: report.into() },
-        Response::Heard { id: 1 },
+        Response::AdminAck { id: 1 },
         Response::Refused { id: 1, refusal: Forbidden },
         Response::Crowded { lane: LANE, id: APPEND },
     ];
@@ -270,16 +270,16 @@ fn keepsakes(samples: &mut Samples) {
 }
 
 pub fn record() -> Record {
-    let mut runs = RunsBuilder::default();
+    let mut runs = ChunksBuilder::default();
     runs.add_batch(stamp(30), &batch());
-    let spread = Spread { shards: [Shard(3), Shard(300)][..].into(), slot: stamp(28) };
+    let spread = AtomicHeader { shards: [Shard(3), Shard(300)][..].into(), reservation: stamp(28) };
     runs.add(Shard(3), stamp(29), Some(spread), "atomic".into());
     let header = Header {
         stream: STREAM,
-        summary: summary(),
+        stream_state: summary(),
         previous: Generation(19),
         committed: 18,
-        holds: holds(),
+        open_reservations: holds(),
         ..Header::default()
     };
     Record::build(header, b"changes", &mut runs)
@@ -293,24 +293,24 @@ fn batch() -> Bytes {
     batch.into()
 }
 
-fn summary() -> Summary {
-    Summary {
+fn summary() -> StreamState {
+    StreamState {
         position: Position { generation: Generation(20), index: 21 },
         clock: stamp(32),
         closed: Epoch(22),
-        links: links(23),
+        deps: links(23),
         entries: 24,
         newest_entry: Epoch(25),
         wall_ms: 1_800_000_000_000,
     }
 }
 
-fn holds() -> Vec<Hold> {
-    vec![Hold { slot: stamp(26), shard: Shard(19) }]
+fn holds() -> Vec<OpenReservation> {
+    vec![OpenReservation { stamp: stamp(26), shard: Shard(19) }]
 }
 
-fn links(epoch: u64) -> Links {
-    let mut links = Links::default();
+fn links(epoch: u64) -> EpochVector {
+    let mut links = EpochVector::default();
     links[Origin(2)] = Epoch(epoch);
     links
 }

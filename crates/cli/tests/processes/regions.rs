@@ -194,11 +194,11 @@ async fn a_region_made_anew_under_its_old_name_is_refused_as_an_impostor() {
     rig.destroy(FAR);
     rig.nodes(FAR).iter().for_each(|node| rig.restart(node));
     // The command line would refuse this, unless it could not reach the others either.
-    sennit::Client::start(rig.options(FAR)).unwrap().order(sennit::Order::Found).await.unwrap();
+    sennit::Client::start(rig.options(FAR)).unwrap().order(sennit::AdminCommand::Found).await.unwrap();
     // Nobody recorded these, so the checker will object if either survivor is ever given one.
     rig.shell.feed("append --region far --shard 0,1", &b"forged\n".repeat(2000)).await;
     let unmasked =
-        |view: &View| view.reports().flat_map(|report| &report.regions).any(|region| region.impostor);
+        |view: &View| view.reports().flat_map(|report| &report.regions).any(|region| region.is_recreated);
     rig.until(EAST, "the impostor to be noticed", unmasked).await;
     everything_flows(&rig, &[EAST, CENTRAL]).await;
     rig.shell.run("status").await.fails(1, "");

@@ -1,18 +1,18 @@
-//! An operator's errands: asking every node for its report, and giving the controller an order.
+//! An operator's operations: asking every node for its report, and giving the controller an order.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use sennit_wire::{NodeId, NodeInfo, Order, Refusal, Report, Request, Response, Time};
+use sennit_wire::{AdminCommand, NodeId, NodeInfo, Refusal, Report, Request, Response, Time};
 
 use super::calls::{CallId, Target};
-use super::{Desk, Errand};
+use super::{OpContext, Operation};
 use crate::OrderError;
 
 /// A node that takes longer than this to report is as good as down.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
 
-const REPEAT_ORDER_EVERY: Duration = Duration::from_millis(200);
+const REPEAT_COMMAND_EVERY: Duration = Duration::from_millis(200);
 
 /// Gives each node of the region with its report, or with none if it did not answer.
 #[derive(Default)]
@@ -21,26 +21,26 @@ pub struct GatherReports {
     answers: BTreeMap<NodeId, Option<Report>>,
 }
 
-impl Errand for GatherReports {
+impl Operation for GatherReports {
     type Output = Vec<(NodeInfo, Option<Report>)>;
 
-    fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
-        let nodes: Vec<NodeId> = desk.view.nodes.keys().copied().collect();
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        let nodes: Vec<NodeId> = ctx.view.nodes.keys().copied().collect();
         for &node in &nodes {
-            let ask = || desk.ask(Target::Node(node), |id| Request::Report { id });
+            let ask = || ctx.ask(Target::Node(node), |id| Request::Report { id });
             let call = *self.asked.entry(node).or_insert_with(ask);
-            match desk.calls.take(call) {
+            match ctx.calls.take(call) {
                 Some(Response::Report { report, .. }) => self.answers.insert(node, Some(*report)),
                 Some(_) => self.answers.insert(node, None),
                 None => None,
             };
         }
-        let done = |node: &NodeId| self.answers.contains_key(node) || desk.view.reach(*node).is_lost();
-        nodes.iter().all(done).then(|| self.give_up(desk))
+        let done = |node: &NodeId| self.answers.contains_key(node) || ctx.view.reach(*node).is_lost();
+        nodes.iter().all(done).then(|| self.timeout_error(ctx))
     }
 
-    fn give_up(&mut self, desk: &mut Desk) -> Self::Output {
-        let nodes = desk.view.nodes.values();
+    fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
+        let nodes = ctx.view.nodes.values();
         nodes.map(|(node, _)| (node.clone(), self.answers.remove(&node.id).flatten())).collect()
     }
 
@@ -50,27 +50,29 @@ impl Errand for GatherReports {
 }
 
 /// Repeats an order to every node until a report shows that it has taken effect.
-pub struct GiveOrder {
-    order: Order,
+pub struct RunAdminCommand {
+    command: AdminCommand,
     /// Each node is given the order, and once it has heard is asked for its report.
     asked: BTreeMap<NodeId, CallId>,
     repeat_at: Time,
 }
 
-impl GiveOrder {
-    pub fn new(order: Order) -> Self {
-        Self { order, asked: BTreeMap::new(), repeat_at: Time::default() }
+impl RunAdminCommand {
+    pub fn new(command: AdminCommand) -> Self {
+        Self { command, asked: BTreeMap::new(), repeat_at: Time::default() }
     }
 
     /// Refuses an order that the nodes would ignore, going by their reports.
-    pub fn check(order: Order, reports: &[(NodeInfo, Option<Report>)]) -> Result<(), OrderError> {
+    pub fn check(command: AdminCommand, reports: &[(NodeInfo, Option<Report>)]) -> Result<(), OrderError> {
         let reports = || reports.iter().filter_map(|(_, report)| report.as_ref());
         let is_forgotten = |node| reports().any(|report| report.controller.forgotten.contains(&node));
-        match order {
-            Order::Drain(node) | Order::Enlist(node) | Order::Exclude(node) if is_forgotten(node) => {
+        match command {
+            AdminCommand::Drain(node) | AdminCommand::Enlist(node) | AdminCommand::Exclude(node)
+                if is_forgotten(node) =>
+            {
                 Err(OrderError::NodeIsForgotten)
             }
-            Order::Forget(node) | Order::Exclude(node)
+            AdminCommand::Forget(node) | AdminCommand::Exclude(node)
                 if !is_forgotten(node) && reports().any(|report| report.node == node) =>
             {
                 Err(OrderError::NodeIsRunning)
@@ -81,35 +83,35 @@ impl GiveOrder {
 
     fn is_shown_by(&self, report: &Report) -> bool {
         let controller = &report.controller;
-        match self.order {
-            Order::Drain(node) => controller.draining.contains(&node),
-            Order::Enlist(node) => {
+        match self.command {
+            AdminCommand::Drain(node) => controller.draining.contains(&node),
+            AdminCommand::Enlist(node) => {
                 controller.leader.is_some()
                     && !controller.draining.contains(&node)
                     && !controller.excluded.contains(&node)
             }
-            Order::Exclude(node) => controller.excluded.contains(&node),
+            AdminCommand::Exclude(node) => controller.excluded.contains(&node),
             // Until a lane has committed a record, a power cut could undo the founding.
-            Order::Found => report.replicas.iter().any(|replica| replica.tip.position.index > 0),
-            Order::Finalize(version) => report.version >= version,
-            Order::Forget(node) => controller.forgotten.contains(&node),
-            Order::Retire(origin) => {
+            AdminCommand::Found => report.replicas.iter().any(|replica| replica.tip.position.index > 0),
+            AdminCommand::Finalize(version) => report.version >= version,
+            AdminCommand::Forget(node) => controller.forgotten.contains(&node),
+            AdminCommand::Retire(origin) => {
                 report.regions.iter().any(|region| region.origin == origin && region.retired)
             }
-            Order::Overrule(lane) => report
+            AdminCommand::Overrule(lane) => report
                 .replicas
                 .iter()
                 .any(|replica| replica.lane == lane && replica.head && replica.waiting.is_none()),
         }
     }
 
-    fn take_answers(&mut self, desk: &mut Desk) -> Result<bool, Refusal> {
+    fn take_answers(&mut self, ctx: &mut OpContext) -> Result<bool, Refusal> {
         for (node, call) in self.asked.clone() {
-            match desk.calls.take(call) {
+            match ctx.calls.take(call) {
                 Some(Response::Refused { refusal, .. }) => return Err(refusal),
                 Some(Response::Report { report, .. }) if self.is_shown_by(&report) => return Ok(true),
                 Some(Response::Report { .. }) => self.asked.remove(&node),
-                Some(_) => self.asked.insert(node, desk.ask(Target::Node(node), |id| Request::Report { id })),
+                Some(_) => self.asked.insert(node, ctx.ask(Target::Node(node), |id| Request::Report { id })),
                 None => None,
             };
         }
@@ -117,27 +119,27 @@ impl GiveOrder {
     }
 }
 
-impl Errand for GiveOrder {
+impl Operation for RunAdminCommand {
     type Output = Result<(), OrderError>;
 
-    fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
-        match self.take_answers(desk) {
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        match self.take_answers(ctx) {
             Ok(true) => return Some(Ok(())),
             Ok(false) => {}
             Err(refusal) => return Some(Err(OrderError::Refused(refusal))),
         }
-        if desk.now >= self.repeat_at {
-            self.repeat_at = desk.now + REPEAT_ORDER_EVERY;
-            for node in desk.view.nodes.keys().copied().collect::<Vec<_>>() {
-                let give = || desk.ask(Target::Node(node), |id| Request::Order { id, order: self.order });
+        if ctx.now >= self.repeat_at {
+            self.repeat_at = ctx.now + REPEAT_COMMAND_EVERY;
+            for node in ctx.view.nodes.keys().copied().collect::<Vec<_>>() {
+                let give = || ctx.ask(Target::Node(node), |id| Request::Admin { id, command: self.command });
                 self.asked.entry(node).or_insert_with(give);
             }
         }
-        desk.wake_at(self.repeat_at);
+        ctx.wake_at(self.repeat_at);
         None
     }
 
-    fn give_up(&mut self, _: &mut Desk) -> Self::Output {
+    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
         Err(OrderError::Unconfirmed)
     }
 }

@@ -1,6 +1,6 @@
 //! Calls: requests other than appends, routed and repeated until they are answered.
 //!
-//! Each call belongs to a mailbox, which stands for one errand or reader. An answer stays with its
+//! Each call belongs to a mailbox, which stands for one operation or reader. An answer stays with its
 //! call until the owner comes for it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use sennit_wire::{Lane, Layout, NodeId, ReadAnswer, ReadId, Refusal, Request, Response, Stamp, Time};
 
-use super::flow::{Answered, Flow, Heard};
+use super::read_stream::{AnswerFate, Answered, ReadStream};
 use super::view::{Reach, SHORT_WAIT, View};
 
 /// A replica answers a waiting read within about two seconds, with nothing if need be.
 const WAITING_READ_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Names the calls and the alarm of one errand or reader.
+/// Names the calls and the alarm of one operation or reader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mailbox(u64);
 
@@ -62,7 +62,7 @@ struct Call {
     is_spread: bool,
     /// For a read of history: the nodes that were named as holding it, and have yet to fail. They come first.
     holders: Vec<NodeId>,
-    flow: Flow,
+    read_stream: ReadStream,
 }
 
 pub struct Calls {
@@ -81,7 +81,7 @@ impl Call {
 
     /// A read that goes to `holder` renews the one that is there. Otherwise it is a new one.
     fn send_renewing(&mut self, now: Time, view: &mut View, holder: Option<NodeId>) {
-        let Some(request) = &mut self.request else { return self.flow.is_open = false };
+        let Some(request) = &mut self.request else { return self.read_stream.is_open = false };
         let connected = |node: &NodeId| view.reach(*node) == Reach::Connected;
         self.sent_to = match self.target {
             Target::Head(lane) => view.head(lane),
@@ -106,8 +106,8 @@ impl Call {
         self.due = now + view.backoff(view.tuning.resend_after, self.sends.min(3));
         self.sends += 1;
         if let Request::Read(read) = request {
-            self.flow.serial += u64::from(holder != Some(node));
-            read.id.serial = self.flow.serial;
+            self.read_stream.serial += u64::from(holder != Some(node));
+            read.id.serial = self.read_stream.serial;
             if read.need == Stamp::MAX {
                 self.due = now + WAITING_READ_TIMEOUT;
             } else if holder == Some(node) {
@@ -152,7 +152,7 @@ impl Calls {
         for id in std::mem::take(&mut owner.calls) {
             if let Some(call) = self.calls.remove(&id)
                 && let (Target::Replica(lane), Some(node)) = (call.target, call.sent_to)
-                && (call.request.is_some() || call.flow.is_open)
+                && (call.request.is_some() || call.read_stream.is_open)
             {
                 view.outbox.push_back((node, Request::Cancel { cursor: id.0, lane }));
             }
@@ -176,7 +176,7 @@ impl Calls {
             turn: 0,
             is_spread: false,
             holders: Vec::new(),
-            flow: Flow::default(),
+            read_stream: ReadStream::default(),
         };
         self.calls.insert(id, call);
         id
@@ -186,7 +186,8 @@ impl Calls {
     pub fn ask(&mut self, now: Time, id: CallId, view: &mut View, build: impl FnOnce(ReadId) -> Request) {
         let call = self.calls.get_mut(&id).expect("the call has not been cancelled");
         let request = build(ReadId { cursor: id.0, serial: 0 });
-        let renews = matches!(&request, Request::Read(read) if call.flow.ask(read, call.request.is_some()));
+        let renews =
+            matches!(&request, Request::Read(read) if call.read_stream.ask(read, call.request.is_some()));
         (call.request, call.sends) = (Some(request), 0);
         call.send_renewing(now, view, call.sent_to.filter(|_| renews));
         self.next_due = self.next_due.min(call.due);
@@ -203,12 +204,12 @@ impl Calls {
 
     /// A read's next answer, and who gave it.
     pub fn take_read(&mut self, id: CallId) -> Option<Answered> {
-        self.calls.get_mut(&id)?.flow.answers.pop_front()
+        self.calls.get_mut(&id)?.read_stream.answers.pop_front()
     }
 
     /// Whether more pages may come without being asked for.
     pub fn is_flowing(&self, id: CallId) -> bool {
-        self.calls.get(&id).is_some_and(|call| call.flow.is_open)
+        self.calls.get(&id).is_some_and(|call| call.read_stream.is_open)
     }
 
     pub fn was_repeated(&self, id: CallId) -> bool {
@@ -218,10 +219,12 @@ impl Calls {
     pub fn answer(&mut self, id: u64, response: Response, view: &mut View) {
         let Some(call) = self.calls.get_mut(&CallId(id)) else { return };
         match (&call.request, &response) {
-            (Some(Request::End { lane, .. }), Response::End { summary, .. }) => {
-                view.see_summary(*lane, summary)
+            (Some(Request::End { lane, .. }), Response::End { stream_state, .. }) => {
+                view.see_stream_state(*lane, stream_state)
             }
-            (Some(Request::Fence { .. }), Response::Fenced { standing, .. }) => view.see(standing.fence),
+            (Some(Request::Fence { .. }), Response::Fenced { writer_state, .. }) => {
+                view.see(writer_state.fence)
+            }
             // So an entry comes after its topic's definition, in every region.
             (
                 Some(Request::Topics { .. } | Request::CreateTopic { .. } | Request::SetRetention { .. }),
@@ -231,7 +234,7 @@ impl Calls {
             | (Some(Request::Verify { .. }), Response::Verified { .. })
             | (Some(Request::Trim { .. }), Response::Trimmed { .. })
             | (Some(Request::Cutoffs { .. }), Response::Cutoffs { .. })
-            | (Some(Request::Order { .. }), Response::Heard { .. }) => {}
+            | (Some(Request::Admin { .. }), Response::AdminAck { .. }) => {}
             (Some(request), Response::Refused { .. }) if !matches!(request, Request::Read(_)) => {}
             _ => return,
         }
@@ -243,23 +246,23 @@ impl Calls {
     pub fn answer_read(&mut self, now: Time, id: ReadId, answered: Answered, view: &mut View) {
         let from = answered.node;
         let Some(call) = self.calls.get_mut(&CallId(id.cursor)) else { return };
-        match call.flow.hear(id.serial, answered, call.request.is_some()) {
-            Heard::Stale => return,
-            Heard::Broken => {
+        match call.read_stream.handle_answer(id.serial, answered, call.request.is_some()) {
+            AnswerFate::Stale => return,
+            AnswerFate::Broken => {
                 call.send(now, view);
                 self.next_due = self.next_due.min(call.due);
             }
-            Heard::Taken => (call.request, call.due, call.patient_until) = (None, Time::NEVER, now),
+            AnswerFate::Taken => (call.request, call.due, call.patient_until) = (None, Time::NEVER, now),
         }
-        if let Some(Answered { answer: ReadAnswer::Page(page), .. }) = call.flow.answers.back() {
+        if let Some(Answered { answer: ReadAnswer::Page(page), .. }) = call.read_stream.answers.back() {
             if let Target::Replica(lane) = call.target
-                && call.flow.origin == view.origin
+                && call.read_stream.origin == view.origin
             {
-                view.see_summary(lane, &page.through);
+                view.see_stream_state(lane, &page.through);
             }
             // Any replica is good for history, but at the end it goes back to the one that it prefers.
             if page.at_end && (call.turn > 0 || !call.holders.is_empty()) {
-                (call.turn, call.holders, call.flow.is_open) = (0, Vec::new(), false);
+                (call.turn, call.holders, call.read_stream.is_open) = (0, Vec::new(), false);
             }
             if page.is_crowded
                 && !std::mem::replace(&mut call.is_spread, true)
@@ -267,7 +270,7 @@ impl Calls {
             {
                 call.turn = 0;
                 if view.replicas(lane).get(call.mailbox.choose(view.replicas(lane))) != Some(&from) {
-                    call.flow.is_open = false;
+                    call.read_stream.is_open = false;
                     view.outbox.push_back((from, Request::Cancel { cursor: id.cursor, lane }));
                 }
             }
@@ -279,7 +282,7 @@ impl Calls {
     /// A node has taken a read on, and says that its next page will be late.
     pub fn wait_longer(&mut self, now: Time, id: ReadId) {
         let call = self.calls.get_mut(&CallId(id.cursor));
-        if let Some(call) = call.filter(|call| call.flow.is_wanted(id.serial)) {
+        if let Some(call) = call.filter(|call| call.read_stream.is_wanted(id.serial)) {
             call.patient_until = now + WAITING_READ_TIMEOUT;
             call.due = call.due.max(call.patient_until);
         }
@@ -287,7 +290,7 @@ impl Calls {
 
     /// A replica's disk has a queue. A reader's cursors then share out the replicas among them, and each waits at its own.
     pub fn spread_or_wait(&mut self, now: Time, id: ReadId, view: &mut View) {
-        let call = self.calls.get_mut(&CallId(id.cursor)).filter(|call| call.flow.serial == id.serial);
+        let call = self.calls.get_mut(&CallId(id.cursor)).filter(|call| call.read_stream.serial == id.serial);
         if let Some(call) = call.filter(|call| {
             call.request.is_some() && call.turn == 0 && !call.is_spread && call.holders.is_empty()
         }) && let (Target::Replica(lane), Some(node)) = (call.target, call.sent_to)
@@ -304,13 +307,13 @@ impl Calls {
 
     /// The node has turned a read away, and may have named the nodes that hold its records.
     pub fn look_elsewhere(&mut self, now: Time, id: ReadId, holders: Option<Vec<NodeId>>, view: &mut View) {
-        let call = self.calls.get_mut(&CallId(id.cursor)).filter(|call| call.flow.serial == id.serial);
+        let call = self.calls.get_mut(&CallId(id.cursor)).filter(|call| call.read_stream.serial == id.serial);
         let Some(call) = call else { return };
         let Target::Replica(lane) = call.target else { return };
         call.holders = holders.unwrap_or(std::mem::take(&mut call.holders));
         call.holders.retain(|node| Some(*node) != call.sent_to);
         if call.request.is_none() {
-            call.turn += usize::from(std::mem::take(&mut call.flow.is_open));
+            call.turn += usize::from(std::mem::take(&mut call.read_stream.is_open));
             let mailbox = call.mailbox;
             return self.wake(mailbox, view);
         }
@@ -372,7 +375,7 @@ impl Calls {
             match call.request.take() {
                 Some(Request::Read(_)) => {
                     let answer = ReadAnswer::Forbidden;
-                    call.flow.answers.push_back(Answered { node: NodeId(0), answer, decoded: None });
+                    call.read_stream.answers.push_back(Answered { node: NodeId(0), answer, decoded: None });
                 }
                 Some(_) => call.answer = Some(Response::Refused { id: *id, refusal: Refusal::Forbidden }),
                 None => {}

@@ -13,7 +13,7 @@ use sennit_wire::{Anchor, Outage, Refusal, Selection, Stamp, Time};
 
 use super::calls::{CallId, Mailbox};
 use super::view::View;
-use super::{Client, Desk};
+use super::{ClientCore, OpContext};
 
 /// How many answers about guards' anchors are kept.
 const MAX_GUARD_ANCHORS: usize = 1024;
@@ -23,50 +23,50 @@ const MAX_GUARD_ANCHORS: usize = 1024;
 /// A replica cannot judge an anchor that is newer than all it has, since it may itself be out of date.
 /// So for a local anchor the lane's head is asked for its end too, which is never out of date.
 #[derive(Clone, Copy)]
-pub(super) struct Verification {
+pub(super) struct VerifyCall {
     anchor: Anchor,
     replica: CallId,
     head: Option<CallId>,
 }
 
-impl Verification {
-    pub fn begin(desk: &mut Desk, stamp: Stamp, anchor: Anchor) -> Self {
-        let is_local = stamp.origin() == desk.view.origin;
-        let head = is_local.then(|| desk.ask_end(anchor.lane, Selection::Only(Vec::new())));
-        Self { anchor, replica: desk.ask_to_verify(stamp, anchor), head }
+impl VerifyCall {
+    pub fn begin(ctx: &mut OpContext, stamp: Stamp, anchor: Anchor) -> Self {
+        let is_local = stamp.origin() == ctx.view.origin;
+        let head = is_local.then(|| ctx.ask_end(anchor.lane, Selection::Only(Vec::new())));
+        Self { anchor, replica: ctx.ask_to_verify(stamp, anchor), head }
     }
 
-    pub fn poll(&mut self, desk: &mut Desk) -> Option<Result<bool, Refusal>> {
-        if let Some(end) = self.head.and_then(|call| desk.take_end(call)) {
+    pub fn poll(&mut self, ctx: &mut OpContext) -> Option<Result<bool, Refusal>> {
+        if let Some(end) = self.head.and_then(|call| ctx.take_end(call)) {
             self.head = None;
             if end.is_ok_and(|end| end.position.index < self.anchor.position.index) {
                 return Some(Ok(true));
             }
         }
-        desk.take_verified(self.replica)
+        ctx.take_verified(self.replica)
     }
 }
 
 #[derive(Default)]
-pub struct History {
+pub struct HistoryCheck {
     /// The newest local stamp that has an anchor, and that anchor.
     newest: (Stamp, Anchor),
-    state: State,
+    state: CheckState,
     /// The anchors of guards' bookmarks that have been asked about under this incarnation.
-    guards: BTreeMap<Anchor, State>,
+    guards: BTreeMap<Anchor, CheckState>,
     /// Those that have yet to be.
     unasked: Vec<(Stamp, Anchor)>,
 }
 
 #[derive(Clone, Copy, Default)]
-enum State {
+enum CheckState {
     #[default]
     Verified,
-    Verifying(Mailbox, Verification),
+    Verifying(Mailbox, VerifyCall),
     RolledBack,
 }
 
-impl History {
+impl HistoryCheck {
     #[inline]
     pub fn see(&mut self, stamp: Stamp, anchor: Anchor) {
         if stamp > self.newest.0 && anchor.position.index > 0 && self.is_verified() {
@@ -75,11 +75,11 @@ impl History {
     }
 
     pub fn is_verified(&self) -> bool {
-        matches!(self.state, State::Verified)
+        matches!(self.state, CheckState::Verified)
     }
 
     pub fn outage(&self) -> Option<Outage> {
-        matches!(self.state, State::RolledBack).then_some(Outage::RolledBack)
+        matches!(self.state, CheckState::RolledBack).then_some(Outage::RolledBack)
     }
 }
 
@@ -87,11 +87,11 @@ impl View {
     /// Whether the region has the history that a local stamp is from. None has that asked, unless it has been.
     pub(super) fn has_history_of(&mut self, stamp: Stamp, anchor: Anchor) -> Option<bool> {
         match self.history.guards.get(&anchor) {
-            _ if anchor.position.generation.incarnation() == self.routes.version.0 => Some(true),
+            _ if anchor.position.generation.controller_epoch() == self.routes.version.0 => Some(true),
             _ if anchor.lane > self.layout.epoch_lane() || stamp.origin() != self.origin => Some(false),
-            Some(State::Verified) => Some(true),
-            Some(State::RolledBack) => Some(false),
-            Some(State::Verifying(..)) => None,
+            Some(CheckState::Verified) => Some(true),
+            Some(CheckState::RolledBack) => Some(false),
+            Some(CheckState::Verifying(..)) => None,
             None => {
                 self.history.unasked.push((stamp, anchor));
                 None
@@ -100,13 +100,13 @@ impl View {
     }
 }
 
-impl Client {
+impl ClientCore {
     /// Asks about the anchors that conditional appends are waiting for.
     pub(super) fn verify_guards(&mut self, now: Time) {
         while let Some((stamp, anchor)) = self.view.history.unasked.pop() {
             let guards = &mut self.view.history.guards;
             if guards.len() >= MAX_GUARD_ANCHORS {
-                guards.retain(|_, state| matches!(state, State::Verifying(..)));
+                guards.retain(|_, state| matches!(state, CheckState::Verifying(..)));
             }
             if !guards.contains_key(&anchor) {
                 let state = self.begin_verification(now, stamp, anchor);
@@ -115,33 +115,33 @@ impl Client {
         }
     }
 
-    fn begin_verification(&mut self, now: Time, stamp: Stamp, anchor: Anchor) -> State {
+    fn begin_verification(&mut self, now: Time, stamp: Stamp, anchor: Anchor) -> CheckState {
         let mailbox = self.calls.open();
-        State::Verifying(mailbox, Verification::begin(&mut self.desk(mailbox, now), stamp, anchor))
+        CheckState::Verifying(mailbox, VerifyCall::begin(&mut self.ctx(mailbox, now), stamp, anchor))
     }
 
-    fn poll_verification(&mut self, now: Time, state: State) -> State {
-        let State::Verifying(mailbox, mut verification) = state else { return state };
-        let Some(answer) = verification.poll(&mut self.desk(mailbox, now)) else {
-            return State::Verifying(mailbox, verification);
+    fn poll_verification(&mut self, now: Time, state: CheckState) -> CheckState {
+        let CheckState::Verifying(mailbox, mut verification) = state else { return state };
+        let Some(answer) = verification.poll(&mut self.ctx(mailbox, now)) else {
+            return CheckState::Verifying(mailbox, verification);
         };
         self.close(mailbox);
-        if answer == Ok(true) { State::RolledBack } else { State::Verified }
+        if answer == Ok(true) { CheckState::RolledBack } else { CheckState::Verified }
     }
 
     /// The routes have come from another incarnation of the controller.
     pub(super) fn verify_history(&mut self, now: Time) {
         for state in std::mem::take(&mut self.view.history.guards).into_values() {
-            if let State::Verifying(mailbox, _) = state {
+            if let CheckState::Verifying(mailbox, _) = state {
                 self.close(mailbox);
             }
         }
-        let History { newest: (stamp, anchor), state, .. } = self.view.history;
+        let HistoryCheck { newest: (stamp, anchor), state, .. } = self.view.history;
         match state {
             _ if stamp == Stamp::ZERO || !self.view.tuning.stops_on_rollback => return,
-            State::RolledBack => return,
-            State::Verifying(mailbox, _) => self.close(mailbox),
-            State::Verified => {}
+            CheckState::RolledBack => return,
+            CheckState::Verifying(mailbox, _) => self.close(mailbox),
+            CheckState::Verified => {}
         }
         self.view.history.state = self.begin_verification(now, stamp, anchor);
     }
@@ -150,9 +150,11 @@ impl Client {
     pub(super) fn handle_verified(&mut self, now: Time) {
         let (mut own, mut guards) = (self.view.history.state, std::mem::take(&mut self.view.history.guards));
         let mut has_ended = false;
-        for state in guards.values_mut().chain([&mut own]).filter(|it| matches!(it, State::Verifying(..))) {
+        for state in
+            guards.values_mut().chain([&mut own]).filter(|it| matches!(it, CheckState::Verifying(..)))
+        {
             *state = self.poll_verification(now, *state);
-            has_ended |= !matches!(state, State::Verifying(..));
+            has_ended |= !matches!(state, CheckState::Verifying(..));
         }
         (self.view.history.state, self.view.history.guards) = (own, guards);
         if has_ended {

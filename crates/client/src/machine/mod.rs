@@ -2,10 +2,10 @@
 //!
 //! A driver repeats three steps:
 //!
-//! 1. Give it news: [`Client::handle_connected`], [`Client::handle_response`], [`Client::submit`]…
-//! 2. Call [`Client::advance`], and poll whatever is waiting: each [`Pending`] append, [`Running`]
-//!    errand and [`Reader`].
-//! 3. Send all that [`Client::poll_request`] gives, and sleep until news or [`Client::wake_at`].
+//! 1. Give it inputs: [`ClientCore::handle_connected`], [`ClientCore::handle_response`], [`ClientCore::submit`]…
+//! 2. Call [`ClientCore::advance`], and poll whatever is waiting: each [`Pending`] append, [`PendingOp`]
+//!    operation and [`ReaderCore`].
+//! 3. Send all that [`ClientCore::poll_request`] gives, and sleep until the next input or [`ClientCore::wake_at`].
 //!
 //! Requests and responses may be lost, repeated, delayed and reordered. Only routes are never asked
 //! for: a node sends them to each new connection, and whenever they change.
@@ -13,12 +13,12 @@
 mod admin;
 mod append;
 mod calls;
-mod errand;
-mod flow;
 mod follow;
 mod group;
 mod history;
+mod operation;
 mod read;
+mod read_stream;
 mod session;
 mod topics;
 mod trim;
@@ -33,32 +33,32 @@ use sennit_wire::{
     Time,
 };
 
-pub use self::admin::{GatherReports, GiveOrder};
+pub use self::admin::{GatherReports, RunAdminCommand};
 use self::append::Appends;
 pub use self::append::{AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom, OpenWriter, Pending};
 use self::calls::Calls;
 pub use self::calls::Mailbox;
-pub use self::errand::{Desk, Errand, Running};
-use self::flow::Answered;
 pub use self::follow::Follow;
-pub use self::group::{COMMIT_HEADER, GroupOptions, Member, MemberId};
+pub use self::group::{COMMIT_HEADER, GroupOptions, MemberCore, MemberId};
 pub(crate) use self::group::{Framed, GroupLog, GroupState, SESSION_TIMEOUT};
-pub use self::read::{Entry, FindLinks, OpenReader, Reader, Received, Start, Until};
-pub use self::session::Session;
+pub use self::operation::{OpContext, Operation, PendingOp};
+pub use self::read::{Entry, FindDeps, OpenReader, ReaderCore, Received, Start, Until};
+use self::read_stream::Answered;
+pub use self::session::SessionState;
 pub use self::topics::{CreateTopic, FindTopics, SetRetention, Topic};
-pub use self::trim::Trim;
+pub use self::trim::TrimShards;
 pub use self::tuning::Tuning;
 pub(crate) use self::view::region_name;
 use self::view::{Reach, View};
 
 /// One client of one region.
-pub struct Client {
+pub struct ClientCore {
     view: View,
     appends: Appends,
     calls: Calls,
 }
 
-impl Client {
+impl ClientCore {
     /// The seed chooses the client's writer, so no two clients may have the same one.
     pub fn new(cluster: Arc<Cluster>, origin: Origin, tuning: Tuning, seed: u64) -> Self {
         let mut view = View::new(cluster, origin, tuning, seed);
@@ -102,11 +102,11 @@ impl Client {
         let Received { response, decoded } = response.into();
         let view = &mut self.view;
         match response {
-            Response::Pong { clock, birth } => self.handle_pong(now, from, clock, birth),
-            _ if view.reach(from) == Reach::Stranger => {}
+            Response::Pong { clock, region_uuid } => self.handle_pong(now, from, clock, region_uuid),
+            _ if view.reach(from) == Reach::Recreated => {}
             Response::Routes(routes) => self.handle_routes(now, from, *routes),
             Response::Receipt { lane, id, receipt, position } => {
-                self.appends.settle(now, Anchor { lane, position }, id, receipt, view)
+                self.appends.complete(now, Anchor { lane, position }, id, receipt, view)
             }
             Response::Verified { id, .. } | Response::End { id, .. } => {
                 self.calls.answer(id, response, view);
@@ -117,7 +117,7 @@ impl Client {
                 self.calls.back_off(now, lane, view);
             }
             Response::Retry { .. } => {}
-            Response::Crowded { lane, id } => self.appends.hear_crowded(lane, id),
+            Response::Crowded { lane, id } => self.appends.handle_crowded(lane, id),
             Response::Read { id, answer: ReadAnswer::Elsewhere } => {
                 self.calls.look_elsewhere(now, id, None, view)
             }
@@ -131,7 +131,7 @@ impl Client {
             }
             Response::Fenced { id, .. }
             | Response::Report { id, .. }
-            | Response::Heard { id }
+            | Response::AdminAck { id }
             | Response::Topics { id, .. }
             | Response::Trimmed { id }
             | Response::Cutoffs { id, .. }
@@ -139,12 +139,12 @@ impl Client {
         }
     }
 
-    fn handle_pong(&mut self, now: Time, from: NodeId, clock: Stamp, birth: u64) {
-        let was_stranger = self.view.reach(from) == Reach::Stranger;
-        let is_stranger = self.view.hear_birth(birth, clock);
+    fn handle_pong(&mut self, now: Time, from: NodeId, clock: Stamp, region_uuid: u64) {
+        let was_stranger = self.view.reach(from) == Reach::Recreated;
+        let is_stranger = self.view.handle_region_uuid(region_uuid, clock);
         match (was_stranger, is_stranger) {
             (true, true) => return,
-            (false, true) => return self.lose(now, from, Reach::Stranger),
+            (false, true) => return self.lose(now, from, Reach::Recreated),
             (true, false) => self.handle_connected(now, from),
             (false, false) => {}
         }
@@ -156,7 +156,7 @@ impl Client {
         }
     }
 
-    /// Sends again all appends that are under way, and has every errand and reader polled.
+    /// Sends again all appends that are under way, and has every operation and reader polled.
     fn wake_everything(&mut self, now: Time) {
         self.view.layout.all_lanes().for_each(|lane| self.appends.resend(now, lane));
         self.calls.wake_all(&mut self.view);
@@ -241,7 +241,7 @@ impl Client {
     }
 
     /// A session that has seen nothing.
-    pub fn session(&self) -> Session {
-        Session::new(self.view.cluster.id)
+    pub fn session(&self) -> SessionState {
+        SessionState::new(self.view.cluster.id)
     }
 }

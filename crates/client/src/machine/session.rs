@@ -7,9 +7,9 @@ use sennit_wire::{Anchor, ClusterId, Context, PerOrigin, Stamp, Trailing};
 
 /// A growing [`Context`]. Clones share it.
 #[derive(Clone, Debug)]
-pub struct Session(Arc<Mutex<Context>>);
+pub struct SessionState(Arc<Mutex<Context>>);
 
-impl Session {
+impl SessionState {
     pub fn new(cluster: ClusterId) -> Self {
         Self(Arc::new(Mutex::new(Context {
             cluster,

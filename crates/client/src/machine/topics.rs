@@ -6,7 +6,7 @@ use sennit_wire::{
 };
 
 use super::calls::{CallId, Target};
-use super::{Client, Desk, Errand};
+use super::{ClientCore, OpContext, Operation};
 use crate::TopicError;
 
 /// A named set of shards. Give it to an append, whose key picks one of them, or to a read, which takes them all.
@@ -66,7 +66,7 @@ impl From<&Topic> for ShardSet {
     }
 }
 
-impl Client {
+impl ClientCore {
     /// The topic as this client last heard of it.
     pub fn known_topic(&self, id: TopicId) -> Option<&Topic> {
         self.view.topics.get(&id)
@@ -74,12 +74,12 @@ impl Client {
 }
 
 /// Takes a call's topics and the clock that they are as of, and remembers them.
-fn take_topics(desk: &mut Desk, call: CallId) -> Result<Option<(Stamp, Vec<Topic>)>, TopicError> {
-    match desk.calls.take(call) {
+fn take_topics(ctx: &mut OpContext, call: CallId) -> Result<Option<(Stamp, Vec<Topic>)>, TopicError> {
+    match ctx.calls.take(call) {
         None => Ok(None),
         Some(Response::Topics { clock, topics, .. }) => {
             let topics = topics.into_iter().map(Topic::new).collect::<Result<Vec<_>, _>>()?;
-            desk.view.topics.extend(topics.iter().map(|topic| (topic.id, topic.clone())));
+            ctx.view.topics.extend(topics.iter().map(|topic| (topic.id, topic.clone())));
             Ok(Some((clock, topics)))
         }
         Some(Response::Refused { refusal, .. }) => Err(TopicError::Refused(refusal)),
@@ -93,11 +93,11 @@ pub struct FindTopics {
     only: Option<TopicId>,
     /// Whether a settled topic that the client remembers will do. Its retention may have changed since.
     may_be_remembered: bool,
-    stage: Stage,
+    stage: LookupStage,
     found: Vec<Topic>,
 }
 
-enum Stage {
+enum LookupStage {
     New,
     /// The head proves that it still leads, and gives its clock.
     AskingEnd(CallId),
@@ -107,7 +107,7 @@ enum Stage {
 
 impl FindTopics {
     pub fn all() -> Self {
-        Self { only: None, may_be_remembered: false, stage: Stage::New, found: Vec::new() }
+        Self { only: None, may_be_remembered: false, stage: LookupStage::New, found: Vec::new() }
     }
 
     pub fn one(id: TopicId) -> Self {
@@ -119,45 +119,45 @@ impl FindTopics {
         Self { only: Some(id), ..Self::all() }
     }
 
-    fn ask(&mut self, desk: &mut Desk, end: Stamp) {
+    fn ask(&mut self, ctx: &mut OpContext, end: Stamp) {
         let next = self.found.last().map_or(TopicId(0), |last| TopicId(last.id.0 + 1));
         let (from, limit) = self.only.map_or((next, TOPICS_PER_PAGE), |id| (id, 1));
         let call =
-            desk.ask(Target::Head(desk.view.layout.epoch_lane()), |id| Request::Topics { id, from, limit });
-        self.stage = Stage::Listing(call, end);
+            ctx.ask(Target::Head(ctx.view.layout.epoch_lane()), |id| Request::Topics { id, from, limit });
+        self.stage = LookupStage::Listing(call, end);
     }
 
-    fn ask_end(&mut self, desk: &mut Desk) {
+    fn ask_end(&mut self, ctx: &mut OpContext) {
         self.stage =
-            Stage::AskingEnd(desk.ask_end(desk.view.layout.epoch_lane(), Selection::Only(Vec::new())));
+            LookupStage::AskingEnd(ctx.ask_end(ctx.view.layout.epoch_lane(), Selection::Only(Vec::new())));
     }
 
     /// Returns whether all are found.
-    fn step(&mut self, desk: &mut Desk) -> Result<bool, TopicError> {
-        let known = self.only.filter(|_| self.may_be_remembered).and_then(|id| desk.view.topics.get(&id));
-        if let Some(topic) = known.filter(|topic| topic.listing.settled_among >= desk.view.origins) {
+    fn step(&mut self, ctx: &mut OpContext) -> Result<bool, TopicError> {
+        let known = self.only.filter(|_| self.may_be_remembered).and_then(|id| ctx.view.topics.get(&id));
+        if let Some(topic) = known.filter(|topic| topic.listing.settled_among >= ctx.view.origins) {
             self.found = vec![topic.clone()];
             return Ok(true);
-        } else if let Some(outage) = desk.view.outage {
+        } else if let Some(outage) = ctx.view.outage {
             return Err(TopicError::Outage(outage));
         }
         match self.stage {
-            Stage::New => self.ask_end(desk),
-            Stage::AskingEnd(call) => {
-                if let Some(end) = desk.take_end(call).transpose().map_err(TopicError::Refused)? {
-                    self.ask(desk, end.clock);
+            LookupStage::New => self.ask_end(ctx),
+            LookupStage::AskingEnd(call) => {
+                if let Some(end) = ctx.take_end(call).transpose().map_err(TopicError::Refused)? {
+                    self.ask(ctx, end.clock);
                 }
             }
-            Stage::Listing(call, end) => match take_topics(desk, call)? {
+            LookupStage::Listing(call, end) => match take_topics(ctx, call)? {
                 None => {}
-                Some((clock, _)) if clock < end => self.ask_end(desk),
+                Some((clock, _)) if clock < end => self.ask_end(ctx),
                 Some((_, topics)) => {
                     let is_last = topics.len() < TOPICS_PER_PAGE as usize;
                     self.found.extend(topics.into_iter().filter(|it| self.only.is_none_or(|id| id == it.id)));
                     if is_last {
                         return Ok(true);
                     }
-                    self.ask(desk, end);
+                    self.ask(ctx, end);
                 }
             },
         }
@@ -165,14 +165,14 @@ impl FindTopics {
     }
 }
 
-impl Errand for FindTopics {
+impl Operation for FindTopics {
     type Output = Result<Vec<Topic>, TopicError>;
 
-    fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
-        self.step(desk).map(|is_done| is_done.then(|| std::mem::take(&mut self.found))).transpose()
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        self.step(ctx).map(|is_done| is_done.then(|| std::mem::take(&mut self.found))).transpose()
     }
 
-    fn give_up(&mut self, _: &mut Desk) -> Self::Output {
+    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
         Err(TopicError::Unavailable)
     }
 }
@@ -194,15 +194,15 @@ impl CreateTopic {
         self
     }
 
-    fn step(&mut self, desk: &mut Desk) -> Result<Option<Topic>, TopicError> {
-        let (definition, lane) = (&self.definition, desk.view.layout.epoch_lane());
+    fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Topic>, TopicError> {
+        let (definition, lane) = (&self.definition, ctx.view.layout.epoch_lane());
         definition.validate()?;
-        if let Some(outage) = desk.view.outage {
+        if let Some(outage) = ctx.view.outage {
             return Err(TopicError::Outage(outage));
         }
         let request = |id| Request::CreateTopic { id, definition: definition.clone() };
-        let call = *self.call.get_or_insert_with(|| desk.ask(Target::Head(lane), request));
-        let Some((_, mut topics)) = take_topics(desk, call)? else { return Ok(None) };
+        let call = *self.call.get_or_insert_with(|| ctx.ask(Target::Head(lane), request));
+        let Some((_, mut topics)) = take_topics(ctx, call)? else { return Ok(None) };
         let topic = topics.pop().ok_or(TopicError::Unavailable)?;
         let (name, shards, retain) = (topic.name().to_owned(), topic.shard_count(), topic.retain());
         if name != definition.name {
@@ -217,14 +217,14 @@ impl CreateTopic {
     }
 }
 
-impl Errand for CreateTopic {
+impl Operation for CreateTopic {
     type Output = Result<Topic, TopicError>;
 
-    fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
-        self.step(desk).transpose()
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        self.step(ctx).transpose()
     }
 
-    fn give_up(&mut self, _: &mut Desk) -> Self::Output {
+    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
         Err(TopicError::Unavailable)
     }
 }
@@ -242,16 +242,16 @@ impl SetRetention {
         Self { name: name.into(), retention: TopicRetention { revision: 0, retain }, call: None }
     }
 
-    fn step(&mut self, desk: &mut Desk) -> Result<Option<Topic>, TopicError> {
-        let (topic, lane) = (TopicId::of(&self.name)?, desk.view.layout.epoch_lane());
+    fn step(&mut self, ctx: &mut OpContext) -> Result<Option<Topic>, TopicError> {
+        let (topic, lane) = (TopicId::of(&self.name)?, ctx.view.layout.epoch_lane());
         self.retention.retain = self.retention.retain.validate()?;
-        if let Some(outage) = desk.view.outage {
+        if let Some(outage) = ctx.view.outage {
             return Err(TopicError::Outage(outage));
         }
         loop {
             let request = |id| Request::SetRetention { id, topic, retention: self.retention };
-            let call = *self.call.get_or_insert_with(|| desk.ask(Target::Head(lane), request));
-            let Some((_, mut topics)) = take_topics(desk, call)? else { return Ok(None) };
+            let call = *self.call.get_or_insert_with(|| ctx.ask(Target::Head(lane), request));
+            let Some((_, mut topics)) = take_topics(ctx, call)? else { return Ok(None) };
             let found = topics.pop().filter(|found| found.name() == self.name);
             let found = found.ok_or_else(|| TopicError::Unknown(self.name.clone()))?;
             if found.retain() == self.retention.retain {
@@ -262,14 +262,14 @@ impl SetRetention {
     }
 }
 
-impl Errand for SetRetention {
+impl Operation for SetRetention {
     type Output = Result<Topic, TopicError>;
 
-    fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
-        self.step(desk).transpose()
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        self.step(ctx).transpose()
     }
 
-    fn give_up(&mut self, _: &mut Desk) -> Self::Output {
+    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
         Err(TopicError::Unavailable)
     }
 }

@@ -10,21 +10,21 @@ use sennit_wire::{
 use super::calls::{CallId, Target};
 use super::read::{EndSearch, place_of};
 use super::view::View;
-use super::{Desk, Errand, Follow, Session};
+use super::{Follow, OpContext, Operation, SessionState};
 use crate::TrimError;
 
 /// Lets go of all that the bookmark's reader had of some shards, in this region. Repeating it is safe.
 ///
 /// Everything is checked before any lane is told, so a mistake changes nothing.
-pub struct Trim {
+pub struct TrimShards {
     shards: Vec<Shard>,
     before: Bookmark,
     /// The shards of each of this region's lanes, with their places. Empty until the first poll.
     lanes: BTreeMap<Lane, Vec<(Shard, PerOrigin<Stamp>)>>,
-    stage: Stage,
+    stage: TrimStage,
 }
 
-enum Stage {
+enum TrimStage {
     /// Waiting until the region has what the bookmark's reader had, and it is known to be of this history.
     Following(Box<Follow>),
     /// Bringing every lane up to the region's end.
@@ -32,12 +32,12 @@ enum Stage {
     Trimming(Vec<(Lane, CallId)>),
 }
 
-impl Trim {
-    pub fn new(session: &Session, shards: Vec<impl Into<ShardSet>>, before: Bookmark) -> Self {
+impl TrimShards {
+    pub fn new(session: &SessionState, shards: Vec<impl Into<ShardSet>>, before: Bookmark) -> Self {
         let mut shards: Vec<_> = shards.into_iter().flat_map(|set| set.into().known_shards()).collect();
         shards.sort_unstable();
         shards.dedup();
-        let stage = Stage::Following(Box::new(Follow::new(session, before.context())));
+        let stage = TrimStage::Following(Box::new(Follow::new(session, before.context())));
         Self { shards, before, lanes: BTreeMap::new(), stage }
     }
 
@@ -62,34 +62,34 @@ impl Trim {
     }
 
     /// Returns whether every lane has committed it.
-    fn step(&mut self, desk: &mut Desk) -> Result<bool, TrimError> {
+    fn step(&mut self, ctx: &mut OpContext) -> Result<bool, TrimError> {
         if self.lanes.is_empty() {
-            self.prepare(desk.view)?;
+            self.prepare(ctx.view)?;
         }
-        if let Some(outage) = desk.view.outage {
+        if let Some(outage) = ctx.view.outage {
             return Err(TrimError::Outage(outage));
         }
         // Asking for no shard's end needs no grant to read.
         let lanes: BTreeSet<_> =
-            self.lanes.keys().flat_map(|lane| self.lanes_like(desk.view, *lane)).collect();
+            self.lanes.keys().flat_map(|lane| self.lanes_like(ctx.view, *lane)).collect();
         let lanes: Vec<_> = lanes.into_iter().map(|lane| (lane, Selection::Only(Vec::new()))).collect();
-        if let Stage::Following(follow) = &mut self.stage
-            && follow.poll(desk).transpose().map_err(TrimError::Bookmark)?.is_some()
+        if let TrimStage::Following(follow) = &mut self.stage
+            && follow.poll(ctx).transpose().map_err(TrimError::Bookmark)?.is_some()
         {
-            desk.cancel_all();
+            ctx.cancel_all();
             self.stage =
-                Stage::FindingEnd(Box::new(EndSearch::new(&lanes, self.before.context().seen, true)));
+                TrimStage::FindingEnd(Box::new(EndSearch::new(&lanes, self.before.context().seen, true)));
         }
-        if let Stage::FindingEnd(search) = &mut self.stage
-            && search.poll(desk, &lanes)?
+        if let TrimStage::FindingEnd(search) = &mut self.stage
+            && search.poll(ctx, &lanes)?
         {
-            let end = place_of(&search.end, desk.view.origin);
-            desk.cancel_all();
-            self.stage = Stage::Trimming(self.ask_lanes(desk, &end)?);
+            let end = place_of(&search.end, ctx.view.origin);
+            ctx.cancel_all();
+            self.stage = TrimStage::Trimming(self.ask_lanes(ctx, &end)?);
         }
-        let Stage::Trimming(calls) = &mut self.stage else { return Ok(false) };
+        let TrimStage::Trimming(calls) = &mut self.stage else { return Ok(false) };
         for (_, call) in calls.clone() {
-            match desk.calls.take(call) {
+            match ctx.calls.take(call) {
                 None => {}
                 Some(Response::Refused { refusal, .. }) => return Err(refusal.into()),
                 Some(_) => calls.retain(|(_, other)| *other != call),
@@ -100,8 +100,12 @@ impl Trim {
 
     /// Where a reader began is a bound and no entry, so it may lie in a remote epoch that is empty and is never
     /// admitted. The trim stops at the end there.
-    fn ask_lanes(&self, desk: &mut Desk, end: &PerOrigin<Stamp>) -> Result<Vec<(Lane, CallId)>, TrimError> {
-        let (here, newest) = (desk.view.origin, desk.view.after);
+    fn ask_lanes(
+        &self,
+        ctx: &mut OpContext,
+        end: &PerOrigin<Stamp>,
+    ) -> Result<Vec<(Lane, CallId)>, TrimError> {
+        let (here, newest) = (ctx.view.origin, ctx.view.after);
         if self.lanes.values().flatten().any(|(_, place)| place[here] > newest.max(end[here])) {
             return Err(TrimError::BeyondEnd);
         }
@@ -109,27 +113,27 @@ impl Trim {
         for (local_lane, shards) in &self.lanes {
             let cutoffs =
                 SharedCutoff::group(shards.iter().map(|(shard, place)| (*shard, place.lowest(end))));
-            for lane in self.lanes_like(desk.view, *local_lane) {
+            for lane in self.lanes_like(ctx.view, *local_lane) {
                 let request = |id| Request::Trim { id, lane, cutoffs: cutoffs.clone() };
-                calls.push((lane, desk.ask(Target::Head(lane), request)));
+                calls.push((lane, ctx.ask(Target::Head(lane), request)));
             }
         }
         Ok(calls)
     }
 }
 
-impl Errand for Trim {
+impl Operation for TrimShards {
     type Output = Result<(), TrimError>;
 
-    fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
-        self.step(desk).map(|is_done| is_done.then_some(())).transpose()
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        self.step(ctx).map(|is_done| is_done.then_some(())).transpose()
     }
 
-    fn give_up(&mut self, desk: &mut Desk) -> Self::Output {
+    fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
         Err(TrimError::Unavailable(match &mut self.stage {
-            Stage::Following(follow) => return follow.give_up(desk).map_err(TrimError::Bookmark),
-            Stage::FindingEnd(search) => search.awaited(desk),
-            Stage::Trimming(calls) => calls.first().expect("some lane has yet to answer").0,
+            TrimStage::Following(follow) => return follow.timeout_error(ctx).map_err(TrimError::Bookmark),
+            TrimStage::FindingEnd(search) => search.awaited(ctx),
+            TrimStage::Trimming(calls) => calls.first().expect("some lane has yet to answer").0,
         }))
     }
 }
@@ -146,23 +150,28 @@ impl FindCutoffs {
     /// Gives the cutoffs once every stream has answered.
     pub fn poll(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut OpContext,
         lanes: &[(Lane, Selection)],
     ) -> Result<Option<Vec<SharedCutoff>>, Refusal> {
         for (lane, selection) in lanes {
-            for origin in (0..desk.view.origins).map(Origin) {
-                self.poll_stream(desk, desk.view.layout.stream_of(*lane, origin), selection)?;
+            for origin in (0..ctx.view.origins).map(Origin) {
+                self.poll_stream(ctx, ctx.view.layout.stream_of(*lane, origin), selection)?;
             }
         }
         let is_done = self.calls.values().all(Option::is_none);
         Ok(is_done.then(|| SharedCutoff::group(self.found.clone().into_iter())))
     }
 
-    fn poll_stream(&mut self, desk: &mut Desk, stream: Stream, selection: &Selection) -> Result<(), Refusal> {
+    fn poll_stream(
+        &mut self,
+        ctx: &mut OpContext,
+        stream: Stream,
+        selection: &Selection,
+    ) -> Result<(), Refusal> {
         let request = |id| Request::Cutoffs { id, stream, selection: selection.clone() };
         let call =
-            self.calls.entry(stream).or_insert_with(|| Some(desk.ask(Target::Replica(stream.lane), request)));
-        match call.and_then(|call| desk.calls.take(call)) {
+            self.calls.entry(stream).or_insert_with(|| Some(ctx.ask(Target::Replica(stream.lane), request)));
+        match call.and_then(|call| ctx.calls.take(call)) {
             None => {}
             Some(Response::Cutoffs { cutoffs, .. }) => {
                 *call = None;

@@ -6,11 +6,11 @@ use std::task::Waker;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Cluster, Lane, Layout, Links, MAX_ORIGINS, NodeId, NodeInfo, Origin, Outage, Request, Routes,
-    ShardRanges, Stamp, Summary, Time, TopicId,
+    Anchor, Cluster, EpochVector, Lane, Layout, MAX_ORIGINS, NodeId, NodeInfo, Origin, Outage, Request,
+    Routes, ShardRanges, Stamp, StreamState, Time, TopicId,
 };
 
-use super::history::History;
+use super::history::HistoryCheck;
 use super::{Topic, Tuning};
 
 const PING_EVERY: Duration = Duration::from_secs(1);
@@ -20,7 +20,7 @@ const PING_EVERY: Duration = Duration::from_secs(1);
 const FOUNDING_PINGS: u32 = 3;
 
 /// A floor has no answer, so one that is still needed is repeated this often.
-pub const FLOOR_EVERY: Duration = Duration::from_millis(50);
+pub const ADVANCE_CLOCK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The first wait after a node says "not now".
 pub const SHORT_WAIT: Duration = Duration::from_millis(4);
@@ -33,12 +33,12 @@ pub enum Reach {
     /// It does not accept the client's token.
     Barred,
     /// It belongs to another life of the region, whose indexes and stamps mean other entries.
-    Stranger,
+    Recreated,
 }
 
 impl Reach {
     pub fn is_lost(self) -> bool {
-        matches!(self, Self::Down | Self::Barred | Self::Stranger)
+        matches!(self, Self::Down | Self::Barred | Self::Recreated)
     }
 }
 
@@ -58,10 +58,10 @@ pub struct View {
     /// The highest committed local stamp that a node has shown us. Nothing else ever raises it.
     pub after: Stamp,
     /// Remote epochs that were admitted at or before `after`.
-    pub links: Links,
-    /// The birth of the region whose history the client has seen, or zero until it has seen some.
-    birth: u64,
-    pub history: History,
+    pub deps: EpochVector,
+    /// The region UUID of the region whose history the client has seen, or zero until it has seen some.
+    region_uuid: u64,
+    pub history: HistoryCheck,
     /// Why nothing can be appended, if waiting will not help.
     pub outage: Option<Outage>,
     /// Every topic that a node has shown us.
@@ -77,7 +77,7 @@ pub struct View {
     pub outbox: VecDeque<(NodeId, Request)>,
     pub wakers: Vec<Waker>,
     /// The last floor asked of each lane, and when.
-    floors: BTreeMap<Lane, (Stamp, Time)>,
+    advanced_clocks: BTreeMap<Lane, (Stamp, Time)>,
 }
 
 impl View {
@@ -95,9 +95,9 @@ impl View {
             nodes: BTreeMap::new(),
             new_nodes: VecDeque::new(),
             after: Stamp::ZERO,
-            links: Links::default(),
-            birth: 0,
-            history: History::default(),
+            deps: EpochVector::default(),
+            region_uuid: 0,
+            history: HistoryCheck::default(),
             outage: None,
             topics: BTreeMap::new(),
             trimmable: ShardRanges::all(),
@@ -107,7 +107,7 @@ impl View {
             ping_at: Time::NEVER,
             outbox: VecDeque::new(),
             wakers: Vec::new(),
-            floors: BTreeMap::new(),
+            advanced_clocks: BTreeMap::new(),
         };
         listed.iter().for_each(|node| view.meet(node));
         view
@@ -142,7 +142,7 @@ impl View {
 
     /// Whether every node that answers has begun another history under the same cluster file.
     pub fn is_made_anew(&self) -> bool {
-        self.has_lost_all(Reach::Stranger)
+        self.has_lost_all(Reach::Recreated)
     }
 
     /// Whether every node is lost, and at least one of them in this way.
@@ -151,13 +151,13 @@ impl View {
         reaches().all(Reach::is_lost) && reaches().any(|reach| reach == how)
     }
 
-    /// Takes in a pong's birth, and returns whether it is not the region's. A birth with no history
+    /// Takes in a pong's region UUID, and returns whether it is not the region's. A region UUID with no history
     /// may yet be forgotten, so the one that counts is the first to come with a clock.
-    pub fn hear_birth(&mut self, birth: u64, clock: Stamp) -> bool {
-        if self.birth == 0 && clock > Stamp::ZERO {
-            self.birth = birth;
+    pub fn handle_region_uuid(&mut self, region_uuid: u64, clock: Stamp) -> bool {
+        if self.region_uuid == 0 && clock > Stamp::ZERO {
+            self.region_uuid = region_uuid;
         }
-        birth != 0 && self.birth != 0 && birth != self.birth
+        region_uuid != 0 && self.region_uuid != 0 && region_uuid != self.region_uuid
     }
 
     pub fn count_pong(&mut self, from: NodeId, clock: Stamp) {
@@ -188,8 +188,8 @@ impl View {
     pub fn ping(&mut self, now: Time) {
         if now >= self.ping_at {
             self.ping_at = now + PING_EVERY;
-            // A stranger is pinged too, in case its node comes back with the region's own birth.
-            let is_open = |reach: Reach| matches!(reach, Reach::Connected | Reach::Stranger);
+            // A node of a recreated region is pinged too, in case its node comes back with the region's own UUID.
+            let is_open = |reach: Reach| matches!(reach, Reach::Connected | Reach::Recreated);
             let connected = self.nodes.iter().filter(|(_, (_, reach))| is_open(*reach));
             self.pinged = connected.map(|(node, _)| *node).collect();
             self.outbox.extend(self.pinged.iter().map(|node| (*node, Request::Ping)));
@@ -228,19 +228,22 @@ impl View {
         self.after = self.after.max(local);
     }
 
-    pub fn see_summary(&mut self, lane: Lane, local: &Summary) {
+    pub fn see_stream_state(&mut self, lane: Lane, local: &StreamState) {
         self.see(local.clock);
         self.history.see(local.clock, Anchor { lane, position: local.position });
-        self.links.merge(&local.links);
-        self.origins = local.links.iter().map(|(origin, _)| origin.0 + 1).fold(self.origins, u8::max);
+        self.deps.merge(&local.deps);
+        self.origins = local.deps.iter().map(|(origin, _)| origin.0 + 1).fold(self.origins, u8::max);
     }
 
     /// Asks the lane to raise its clock to `stamp`, unless a recent floor already meets `need`.
-    pub fn floor(&mut self, now: Time, lane: Lane, need: Stamp, stamp: Stamp) {
-        let asked = self.floors.get(&lane).is_some_and(|(last, at)| need <= *last && now < *at + FLOOR_EVERY);
+    pub fn advance_clock(&mut self, now: Time, lane: Lane, need: Stamp, stamp: Stamp) {
+        let asked = self
+            .advanced_clocks
+            .get(&lane)
+            .is_some_and(|(last, at)| need <= *last && now < *at + ADVANCE_CLOCK_INTERVAL);
         if !asked && let Some(head) = self.head(lane) {
-            self.floors.insert(lane, (stamp, now));
-            self.outbox.push_back((head, Request::Floor { lane, stamp }));
+            self.advanced_clocks.insert(lane, (stamp, now));
+            self.outbox.push_back((head, Request::AdvanceClock { lane, stamp }));
         }
     }
 

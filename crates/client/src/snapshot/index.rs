@@ -25,13 +25,13 @@ pub struct Manifest {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
-struct Record {
+struct IndexRecord {
     as_of: Framed,
     manifests: Vec<Manifest>,
     floors: Vec<(Origin, Framed)>,
 }
 
-pub struct Index {
+pub struct SnapshotIndex {
     shard: Shard,
     as_of: Bookmark,
     /// The last snapshot that each region saved.
@@ -40,17 +40,17 @@ pub struct Index {
     pub floors: BTreeMap<Origin, Bookmark>,
 }
 
-impl Index {
+impl SnapshotIndex {
     /// Has all that was acknowledged in the region before this began.
     pub async fn load(session: &Session, shard: Shard) -> Result<Self, ReadError> {
         let mut reader = session.read([shard], Start::Last(1), Until::End).await?;
-        let last = reader.next().await.transpose()?.map(|entry| Record::from_bytes(entry.data));
+        let last = reader.next().await.transpose()?.map(|entry| IndexRecord::from_bytes(entry.data));
         let start =
             last.and_then(Result::ok).map_or(Start::Beginning, |record| Start::Bookmark(record.as_of.0));
         reader = session.read([shard], start, Until::End).await?;
         let mut index = Self::new(shard, reader.bookmark());
         while let Some(entry) = reader.next().await.transpose()? {
-            Record::from_bytes(entry.data).into_iter().for_each(|record| index.merge(record));
+            IndexRecord::from_bytes(entry.data).into_iter().for_each(|record| index.merge(record));
         }
         Ok(Self { as_of: reader.bookmark(), ..index })
     }
@@ -60,7 +60,7 @@ impl Index {
     }
 
     /// By S1 and S2, each region's manifests and floors only rise, so the order of records does not matter.
-    fn merge(&mut self, record: Record) {
+    fn merge(&mut self, record: IndexRecord) {
         for manifest in record.manifests {
             if self.manifests.get(&manifest.stamp.origin()).is_none_or(|known| known.stamp < manifest.stamp) {
                 self.manifests.insert(manifest.stamp.origin(), manifest);
@@ -90,8 +90,8 @@ impl Index {
         session.append_if([self.shard], self.record().to_bytes(), &conditions).await
     }
 
-    fn record(&self) -> Record {
-        Record {
+    fn record(&self) -> IndexRecord {
+        IndexRecord {
             as_of: Framed(self.as_of.clone()),
             manifests: self.manifests.values().cloned().collect(),
             floors: self.floors.iter().map(|(origin, floor)| (*origin, Framed(floor.clone()))).collect(),
@@ -119,8 +119,8 @@ mod tests {
         Bookmark::new(ClusterId(1), part)
     }
 
-    fn index(east: Bookmark, west: Bookmark) -> Index {
-        let mut index = Index::new(Shard(0), place(1, 1));
+    fn index(east: Bookmark, west: Bookmark) -> SnapshotIndex {
+        let mut index = SnapshotIndex::new(Shard(0), place(1, 1));
         for (origin, bookmark) in [(EAST, Framed(east)), (WEST, Framed(west))] {
             let (stamp, sha256) = (stamp(origin, 20), Bytes::from_static(b"sum"));
             index
@@ -132,7 +132,8 @@ mod tests {
 
     #[test]
     fn the_newest_covers_the_floor_and_is_surpassed_by_no_other() {
-        let chosen = |index: &Index| [EAST, WEST, FAR].map(|here| index.newest(here).unwrap().stamp.origin());
+        let chosen =
+            |index: &SnapshotIndex| [EAST, WEST, FAR].map(|here| index.newest(here).unwrap().stamp.origin());
         assert_eq!(chosen(&index(place(9, 5), place(5, 5))), [EAST; 3]);
         let mut concurrent = index(place(9, 5), place(5, 9));
         assert_eq!(chosen(&concurrent), [EAST, WEST, WEST]);
@@ -146,7 +147,7 @@ mod tests {
         index.manifests.remove(&WEST);
         index.floors.insert(FAR, place(1, 1));
         let bytes = index.record().to_bytes();
-        assert_eq!(Record::from_bytes(bytes.clone()), Ok(index.record()));
+        assert_eq!(IndexRecord::from_bytes(bytes.clone()), Ok(index.record()));
         assert_eq!(
             format!("{bytes:x}"),
             "0e0101030302018080040181800400011480800407050373756d090e010103030202808004018180040001020e0101030302018080040181800400"

@@ -24,7 +24,7 @@ use sennit_wire::{
     Bookmark, BookmarkPart, Origin, SNAPSHOT_PREFIX, SNAPSHOT_SHARDS, Shard, ShardSet, Stamp, TopicId,
 };
 
-use self::index::{Index, Manifest};
+use self::index::{Manifest, SnapshotIndex};
 use crate::machine::{FindTopics, Framed};
 use crate::{
     Client, Entry, Pending, ReadError, Reader, Retain, Session, SnapshotError, Start, Topic, TopicError,
@@ -182,7 +182,7 @@ pub(crate) struct Series {
     session: Session,
     name: String,
     topic: TopicId,
-    index: Index,
+    index: SnapshotIndex,
 }
 
 impl Series {
@@ -194,7 +194,7 @@ impl Series {
     }
 
     async fn load(session: &Session, name: &str, topic: TopicId) -> Result<Self, SnapshotError> {
-        let index = Index::load(session, topic.shard(0)).await?;
+        let index = SnapshotIndex::load(session, topic.shard(0)).await?;
         Ok(Self { session: session.clone(), name: name.into(), topic, index })
     }
 

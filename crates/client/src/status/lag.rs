@@ -1,9 +1,9 @@
 //! How far one region is behind another, and what is holding it back.
 
-use sennit_wire::{Epoch, Lane, Origin, Summary};
+use sennit_wire::{Epoch, Lane, Origin, StreamState};
 use serde::Serialize;
 
-use super::region::Region;
+use super::region::RegionReports;
 use crate::machine::region_name;
 
 /// Lag below this is the link's own, and needs no explaining.
@@ -39,11 +39,17 @@ struct LaneLag {
 
 impl LaneLag {
     /// `admitted` is the newest epoch of `origin` that `to` has admitted.
-    fn new(lane: Lane, origin: Origin, from: Option<&Region>, to: &Region, admitted: Epoch) -> Self {
+    fn new(
+        lane: Lane,
+        origin: Origin,
+        from: Option<&RegionReports>,
+        to: &RegionReports,
+        admitted: Epoch,
+    ) -> Self {
         let copies =
             || to.replicas(lane).flat_map(|replica| &replica.copies).filter(|copy| copy.origin == origin);
         let originals = || from.into_iter().flat_map(|from| from.replicas(lane));
-        let by_index = |summary: &Summary| summary.position.index;
+        let by_index = |summary: &StreamState| summary.position.index;
         let known_to = || copies().flat_map(|copy| [copy.offered, copy.tip]);
         let written =
             originals().map(|replica| replica.tip).chain(known_to()).max_by_key(by_index).unwrap_or_default();
@@ -54,7 +60,7 @@ impl LaneLag {
         let oldest =
             originals().filter_map(|replica| replica.oldest_after(admitted)).max_by_key(|it| it.age_ms);
         // Without the origin's word, all that is known is that the entry is no newer than these records.
-        let least_ms = || {
+        let min_ms = || {
             let now_ms = to.reports().map(|report| report.wall_ms).max().unwrap_or_default();
             let missing = known_to().filter(|summary| summary.newest_entry > admitted);
             missing.map(|summary| now_ms.saturating_sub(summary.wall_ms)).max().unwrap_or_default()
@@ -62,24 +68,24 @@ impl LaneLag {
         // An epoch is admitted only once every replica has it, so the slowest is the one that counts.
         let copied = copies().map(|copy| copy.tip.entries).min().unwrap_or_default();
         let entries = written.entries.saturating_sub(copied.max(oldest.map_or(0, |it| it.entries_before)));
-        Self { lane, lag_ms: oldest.map_or_else(least_ms, |it| it.age_ms), entries, caught_up: false, source }
+        Self { lane, lag_ms: oldest.map_or_else(min_ms, |it| it.age_ms), entries, caught_up: false, source }
     }
 }
 
 impl Lag {
     /// `asked` need not have every region, nor even `origin`.
-    pub(super) fn between(origin: Origin, to: &Region, asked: &[Region]) -> Self {
+    pub(super) fn between(origin: Origin, to: &RegionReports, asked: &[RegionReports]) -> Self {
         let region = |origin| asked.iter().find(|region| region.origin == origin);
         let from = region(origin);
         let layout = to.cluster.layout();
         let tips = layout.all_lanes().flat_map(|lane| to.replicas(lane));
         let heard = from.into_iter().flat_map(|from| from.views_of(to.origin)).map(|view| view.admitted);
-        let admitted = tips.map(|replica| replica.tip.links[origin]).chain(heard).max().unwrap_or_default();
+        let admitted = tips.map(|replica| replica.tip.deps[origin]).chain(heard).max().unwrap_or_default();
         // The epoch lane lags when a topic has yet to arrive.
         let lanes: Vec<_> =
             layout.all_lanes().map(|lane| LaneLag::new(lane, origin, from, to, admitted)).collect();
-        let is_serving = |from: &Region| layout.all_lanes().all(|lane| from.waiting(lane).is_none());
-        let is_impostor = to.views_of(origin).any(|view| view.impostor);
+        let is_serving = |from: &RegionReports| layout.all_lanes().all(|lane| from.waiting(lane).is_none());
+        let is_impostor = to.views_of(origin).any(|view| view.is_recreated);
         let mut lag = Self {
             from: region_name(to.cluster, origin),
             to: to.name.clone(),
@@ -91,7 +97,7 @@ impl Lag {
             cause: None,
         };
         // Regions that have all lost the origin still pull from each other, but nothing new comes of it.
-        let reaches = |relay: &Region| relay.views_of(origin).any(|view| view.reachable);
+        let reaches = |relay: &RegionReports| relay.views_of(origin).any(|view| view.reachable);
         let is_relay = |source: &Origin| *source != origin && region(*source).is_none_or(reaches);
         let relay = lanes.iter().filter_map(|lane| lane.source).find(is_relay);
         let relay = relay.map(|relay| region_name(to.cluster, relay));
@@ -117,7 +123,7 @@ impl Lag {
 }
 
 /// One lane that is not serving holds back all of its region's traffic, in both directions.
-fn waiting_lane(region: &Region) -> Option<String> {
+fn waiting_lane(region: &RegionReports) -> Option<String> {
     let mut lanes = region.cluster.layout().all_lanes();
     lanes.find_map(|lane| Some(format!("{} is waiting: {}", region.lane_name(lane), region.waiting(lane)?)))
 }

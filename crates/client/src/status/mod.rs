@@ -12,7 +12,7 @@ use sennit_wire::{Cluster, NodeInfo, Origin, Report};
 use serde::Serialize;
 
 pub use self::lag::Lag;
-use self::region::Region;
+use self::region::RegionReports;
 use crate::json::TopicJson;
 use crate::{Client, GroupStatus};
 
@@ -209,7 +209,7 @@ impl Status {
 
     pub fn from_reports(cluster: &Cluster, reports: &[(Origin, Reports)]) -> Self {
         let regions: Vec<_> =
-            reports.iter().map(|(origin, nodes)| Region::new(cluster, *origin, nodes)).collect();
+            reports.iter().map(|(origin, nodes)| RegionReports::new(cluster, *origin, nodes)).collect();
         let is_retired = |origin| regions.iter().any(|region| region.has_retired(origin));
         let mut status = Self::default();
         for region in &regions {

@@ -16,9 +16,9 @@ use super::{
 use crate::machine::region_name;
 
 /// A slot younger than this is just an atomic append under way.
-const OLD_SLOT_MS: u64 = 1000;
+const OLD_RESERVATION_MS: u64 = 1000;
 
-pub struct Region<'a> {
+pub struct RegionReports<'a> {
     pub cluster: &'a Cluster,
     pub origin: Origin,
     pub name: String,
@@ -27,7 +27,7 @@ pub struct Region<'a> {
     newest: Option<&'a Report>,
 }
 
-impl<'a> Region<'a> {
+impl<'a> RegionReports<'a> {
     pub fn new(cluster: &'a Cluster, origin: Origin, nodes: &'a Reports) -> Self {
         let newest = nodes.iter().filter_map(|(_, report)| report.as_ref()).max_by_key(|report| {
             (
@@ -301,8 +301,7 @@ impl<'a> Region<'a> {
     /// Says where this region's history conflicts with another's. Returns whether it has lost its own.
     fn describe_histories(&self, problems: &mut Vec<String>) -> bool {
         let name = |origin| region_name(self.cluster, origin);
-        let witnesses: BTreeSet<_> =
-            self.reports().flat_map(|it| &it.controller.rollback_witnesses).collect();
+        let witnesses: BTreeSet<_> = self.reports().flat_map(|it| &it.controller.regions_ahead).collect();
         for witness in &witnesses {
             problems.push(format!(
                 "{} has stopped, because it has lost entries that {} holds, as after a restore \
@@ -393,14 +392,15 @@ impl<'a> Region<'a> {
             }
             let list = if lane == layout.epoch_lane() { &mut status.epoch_lanes } else { &mut status.lanes };
             list.push(described);
-            let slots = self.replicas(lane).filter(|replica| replica.head).flat_map(|head| &head.slots);
-            for slot in slots.filter(|slot| slot.age_ms >= OLD_SLOT_MS) {
-                let (region, shard, decider, age_ms) =
-                    (self.name.clone(), slot.shard.0, slot.decider.0, slot.age_ms);
+            let slots =
+                self.replicas(lane).filter(|replica| replica.head).flat_map(|head| &head.reservations);
+            for slot in slots.filter(|slot| slot.age_ms >= OLD_RESERVATION_MS) {
+                let (region, shard, coordinator, age_ms) =
+                    (self.name.clone(), slot.shard.0, slot.coordinator.0, slot.age_ms);
                 status.warnings.push(format!(
-                    "readers of shard {shard} in {region} have waited {age_ms} ms for lane {decider} to decide an append"
+                    "readers of shard {shard} in {region} have waited {age_ms} ms for lane {coordinator} to decide an append"
                 ));
-                status.held_shards.push(HeldShard { region, shard, decider, age_ms });
+                status.held_shards.push(HeldShard { region, shard, decider: coordinator, age_ms });
             }
         }
     }

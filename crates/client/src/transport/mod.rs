@@ -5,4 +5,4 @@ mod socket;
 mod stream;
 
 pub use self::socket::Socket;
-pub use self::stream::Stream;
+pub use self::stream::StripedStream;

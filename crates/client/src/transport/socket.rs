@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use rustls::pki_types::{CertificateDer, ServerName};
 use sennit_wire::frame::{Framer, PREFIX_BYTES, Prefix};
-use sennit_wire::stripe::Boundaries;
+use sennit_wire::stripe::FrameBoundaries;
 use sennit_wire::{Greeting, Hello, MAX_HELLO_BYTES, Wire};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
@@ -55,7 +55,7 @@ enum Transport {
 struct ReadAhead {
     tcp: TcpStream,
     ahead: BytesMut,
-    records: Boundaries<TLS_HEADER_BYTES>,
+    records: FrameBoundaries<TLS_HEADER_BYTES>,
 }
 
 impl Socket {
@@ -174,7 +174,7 @@ fn configure(tcp: &TcpStream) -> io::Result<()> {
 
 impl ReadAhead {
     fn new(tcp: TcpStream) -> Self {
-        Self { tcp, ahead: BytesMut::new(), records: Boundaries::default() }
+        Self { tcp, ahead: BytesMut::new(), records: FrameBoundaries::default() }
     }
 }
 

@@ -4,7 +4,7 @@
 //! invitation with a secret ticket, and the caller opens more and presents the ticket on each. Either
 //! end closes an added connection that has fallen idle. [`sennit_wire::stripe`] has the format.
 //!
-//! One task must read the stream and poll [`Stream::poll_as_caller`] or [`Stream::poll_as_callee`].
+//! One task must read the stream and poll [`StripedStream::poll_as_caller`] or [`StripedStream::poll_as_callee`].
 //! Those finish the writes that a socket did not take at once.
 
 use std::cell::RefCell;
@@ -16,7 +16,9 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sennit_wire::stripe::{Detector, MAX_BUFFERED_BYTES, MAX_CONNECTIONS, Reassembler, Signal, Striper};
+use sennit_wire::stripe::{
+    CongestionDetector, MAX_BUFFERED_BYTES, MAX_CONNECTIONS, Reassembler, Signal, Striper,
+};
 use sennit_wire::{JoinTicket, Malformed, Time};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep};
@@ -37,9 +39,9 @@ thread_local! {
 /// An attempt to add a connection.
 type Dial = Pin<Box<dyn Future<Output = Option<Socket>> + Send>>;
 
-pub struct Stream {
+pub struct StripedStream {
     /// The striper and the reassembler list the same connections, in the same order.
-    connections: Vec<Connection>,
+    connections: Vec<Stripe>,
     striper: Striper,
     reassembler: Reassembler,
     /// The rate of the last connection that the other end found congested.
@@ -55,10 +57,10 @@ pub struct Stream {
     has_large_windows: bool,
 }
 
-struct Connection {
+struct Stripe {
     socket: Socket,
-    detector: Detector,
-    state: State,
+    detector: CongestionDetector,
+    state: StripeState,
     /// Whether TLS may still hold bytes that it has taken.
     needs_flush: bool,
     was_used: bool,
@@ -67,7 +69,7 @@ struct Connection {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum State {
+enum StripeState {
     /// The other end has yet to send [`Signal::Open`], so nothing is lost if the connection is.
     Opening,
     Open,
@@ -75,19 +77,26 @@ enum State {
     Closing,
 }
 
-impl Connection {
-    fn new(socket: Socket, state: State, _permit: Option<Box<dyn Send>>) -> Self {
-        Self { socket, detector: Detector::default(), state, needs_flush: false, was_used: true, _permit }
+impl Stripe {
+    fn new(socket: Socket, state: StripeState, _permit: Option<Box<dyn Send>>) -> Self {
+        Self {
+            socket,
+            detector: CongestionDetector::default(),
+            state,
+            needs_flush: false,
+            was_used: true,
+            _permit,
+        }
     }
 }
 
-impl Stream {
+impl StripedStream {
     /// The socket must be between frames, both ways.
     pub fn new(socket: Socket) -> Self {
         Self {
             striper: Striper::starting_at(socket.written_bytes),
             reassembler: Reassembler::starting_at(socket.read_bytes),
-            connections: vec![Connection::new(socket, State::Open, None)],
+            connections: vec![Stripe::new(socket, StripeState::Open, None)],
             congested_bytes_per_s: None,
             is_congested: false,
             invitation: None,
@@ -122,7 +131,7 @@ impl Stream {
             if self.has_large_windows {
                 socket.enlarge_window();
             }
-            self.connections.push(Connection::new(socket, State::Opening, permit));
+            self.connections.push(Stripe::new(socket, StripeState::Opening, permit));
             self.striper.add();
             self.reassembler.add();
             debug!(connections = self.connections.len(), "a stream has widened");
@@ -210,7 +219,8 @@ impl Stream {
     }
 
     fn close(&mut self, index: usize) {
-        if std::mem::replace(&mut self.connections[index].state, State::Closing) != State::Closing {
+        if std::mem::replace(&mut self.connections[index].state, StripeState::Closing) != StripeState::Closing
+        {
             self.striper.close(index);
         }
     }
@@ -240,7 +250,7 @@ impl Stream {
             match self.poll_write_unsent(cx, index) {
                 Poll::Pending if !self.is_own_task(cx) => self.wake_task(),
                 // Reading it will fail too, and remove it.
-                Poll::Ready(Err(_)) if self.connections[index].state == State::Opening => {}
+                Poll::Ready(Err(_)) if self.connections[index].state == StripeState::Opening => {}
                 Poll::Ready(written) => written?,
                 Poll::Pending => {}
             }
@@ -306,7 +316,9 @@ impl Stream {
             });
             match read {
                 Poll::Pending => continue,
-                Poll::Ready(Err(_)) if self.connections[index].state == State::Opening => self.remove(index),
+                Poll::Ready(Err(_)) if self.connections[index].state == StripeState::Opening => {
+                    self.remove(index)
+                }
                 Poll::Ready(read) => read?,
             }
             polled = Poll::Ready(Ok(()));
@@ -324,8 +336,8 @@ impl Stream {
                     (self.congested_bytes_per_s, self.is_congested) = (Some(bytes_per_s), true);
                 }
                 Signal::Invitation(ticket) => self.invitation = Some(ticket),
-                Signal::Open if self.connections[index].state == State::Opening => {
-                    self.connections[index].state = State::Open;
+                Signal::Open if self.connections[index].state == StripeState::Opening => {
+                    self.connections[index].state = StripeState::Open;
                     self.striper.open(index);
                 }
                 Signal::Open => {}
@@ -354,7 +366,7 @@ fn invalid(malformed: Malformed) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, malformed)
 }
 
-impl AsyncRead for Stream {
+impl AsyncRead for StripedStream {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         let (stream, before) = (self.get_mut(), into.filled().len());
         while into.filled().len() == before && into.remaining() > 0 {
@@ -382,7 +394,7 @@ impl AsyncRead for Stream {
     }
 }
 
-impl AsyncWrite for Stream {
+impl AsyncWrite for StripedStream {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }

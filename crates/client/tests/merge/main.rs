@@ -8,7 +8,7 @@ mod world;
 use std::collections::BTreeSet;
 use std::task::Poll;
 
-use sennit::machine::{Errand, FindLinks, Follow, OpenReader, Reader, Session};
+use sennit::machine::{FindDeps, Follow, OpenReader, Operation, ReaderCore, SessionState};
 use sennit::{ContextError, ReadError, Start, Until};
 use sennit_wire::{Context, Epoch, Lane, Origin, Record, Shard, Stamp, Time};
 
@@ -21,7 +21,7 @@ const PATIENCE: usize = 200_000;
 struct Trial {
     world: World,
     region: Region,
-    session: Session,
+    session: SessionState,
     shards: Vec<Shard>,
     /// How many more of the world's steps may append.
     busy_steps: usize,
@@ -62,8 +62,8 @@ impl Trial {
         self.session = self.region.client.session();
     }
 
-    fn run<E: Errand>(&mut self, errand: E) -> E::Output {
-        let mut running = self.region.client.begin(self.region.now, errand);
+    fn run<E: Operation>(&mut self, operation: E) -> E::Output {
+        let mut running = self.region.client.begin(self.region.now, operation);
         loop {
             match running.poll(&mut self.region.client, self.region.now) {
                 Some(output) => return output,
@@ -72,14 +72,14 @@ impl Trial {
         }
     }
 
-    fn open(&mut self, start: Start, until: Until) -> Reader {
+    fn open(&mut self, start: Start, until: Until) -> ReaderCore {
         self.run(OpenReader::new(&self.session, self.shards.clone(), start, until)).unwrap()
     }
 
     /// Reads until `is_done`, or until the reader ends.
     fn read(
         &mut self,
-        reader: &mut Reader,
+        reader: &mut ReaderCore,
         mut is_done: impl FnMut(&mut Self) -> bool,
     ) -> Result<(), ReadError> {
         for _ in 0..PATIENCE {
@@ -108,7 +108,7 @@ impl Trial {
     /// Reads while the world is busy, lets it settle, and reads on until the region's last entry.
     fn read_everything(
         &mut self,
-        reader: &mut Reader,
+        reader: &mut ReaderCore,
         skipped: &BTreeSet<Stamp>,
     ) -> Result<Vec<Stamp>, ReadError> {
         self.read(reader, |trial| trial.busy_steps == 0)?;
@@ -149,7 +149,7 @@ fn holds_that_are_all_slow_do_not_make_a_reader_fetch_its_stream_over_and_over()
     trial.read(&mut reader, |_| false).unwrap();
     assert_eq!(trial.delivered, trial.order());
     let records = trial.world.sites[0].lanes[1].records.iter();
-    let stream_bytes: usize = records.flat_map(Record::runs).map(|run| run.bytes.len()).sum();
+    let stream_bytes: usize = records.flat_map(Record::chunks).map(|run| run.bytes.len()).sum();
     assert!(trial.region.served_bytes < 3 * stream_bytes, "{} of {stream_bytes}", trial.region.served_bytes);
 }
 
@@ -342,7 +342,7 @@ fn links_are_those_of_the_entrys_epoch() {
         trial.world.settle();
         let Some(stamp) = trial.world.random.clone().choice(trial.order()) else { return };
         assert_eq!(
-            trial.run(FindLinks::new(stamp)),
+            trial.run(FindDeps::new(stamp)),
             Ok(trial.world.site(stamp.origin()).epochs[&stamp.epoch()])
         );
     });

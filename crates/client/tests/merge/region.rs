@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sennit::machine::{Client, Tuning};
+use sennit::machine::{ClientCore, Tuning};
 use sennit_wire::*;
 
 use crate::world::World;
@@ -28,7 +28,7 @@ struct Held {
 }
 
 pub struct Region {
-    pub client: Client,
+    pub client: ClientCore,
     pub origin: Origin,
     pub now: Time,
     /// In percent.
@@ -67,12 +67,12 @@ impl Region {
         };
         let tuning = Tuning { page_bytes, resend_after: Duration::from_millis(20), ..Tuning::default() };
         let (mut client, now) =
-            (Client::new(Arc::new(cluster), origin, tuning, world.random.u64(..)), Time(0));
+            (ClientCore::new(Arc::new(cluster), origin, tuning, world.random.u64(..)), Time(0));
         let lanes = vec![Route { generation: Generation(1), replicas: NODES.into() }; usize::from(lanes) + 1];
         NODES.iter().for_each(|node| client.handle_connected(now, *node));
         let routes = Routes { version: (1, 1), nodes, lanes, origins: world.sites.len() as u8, outage: None };
         client.handle_response(now, NODES[0], Response::Routes(Box::new(routes)));
-        client.handle_response(now, NODES[0], Response::Pong { clock: Stamp::ZERO, birth: 1 });
+        client.handle_response(now, NODES[0], Response::Pong { clock: Stamp::ZERO, region_uuid: 1 });
         let (loss, furthest, reads) = ([0, 0, 3][world.random.usize(..3)], BTreeMap::new(), BTreeMap::new());
         Self {
             client,
@@ -149,17 +149,17 @@ impl Region {
             }
             Request::Cancel { cursor, .. } => drop(self.reads.remove(&(node, cursor))),
             Request::End { id, lane, .. } if lane == world.layout.epoch_lane() => {
-                let response = Response::End { id, summary: Box::new(world.summary(local(lane))) };
+                let response = Response::End { id, stream_state: Box::new(world.summary(local(lane))) };
                 self.post(world, || Message::Response(node, response.clone()));
             }
             Request::End { id, lane, selection } => {
                 self.ends.push((id, local(lane), selection, world.log(local(lane)).summary.clock));
             }
-            Request::Floor { lane, stamp } => {
+            Request::AdvanceClock { lane, stamp } => {
                 assert_eq!(stamp.origin(), self.origin);
                 assert!(world.summary(local(stamp.lane())).clock >= stamp, "no lane vouches for {stamp}");
                 if stamp > world.log(local(lane)).summary.clock {
-                    world.commit(local(lane), stamp, RunsBuilder::default());
+                    world.commit(local(lane), stamp, ChunksBuilder::default());
                 }
             }
             _ => {}
@@ -169,10 +169,10 @@ impl Region {
     fn serve(&mut self, world: &mut World) {
         for (id, stream, selection, clock) in std::mem::take(&mut self.ends) {
             let log = world.log(stream);
-            if log.holds.iter().any(|hold| hold.slot <= clock && selection.contains(hold.shard)) {
+            if log.holds.iter().any(|hold| hold.stamp <= clock && selection.contains(hold.shard)) {
                 self.ends.push((id, stream, selection, clock));
             } else {
-                let response = Response::End { id, summary: Box::new(log.summary) };
+                let response = Response::End { id, stream_state: Box::new(log.summary) };
                 self.post(world, || Message::Response(NODES[0], response.clone()));
             }
         }
@@ -210,35 +210,39 @@ impl Region {
         let records = world.records(self.origin, read.stream);
         let trimmed = world.site(self.origin).trimmed.get(&read.stream).copied().unwrap_or_default();
         let records = &records[..records.len().saturating_sub(behind).max(trimmed)];
-        let first = records.partition_point(|record| !read.seek.is_reached_by(record.summary()));
+        let first = records.partition_point(|record| !read.seek.is_reached_by(record.stream_state()));
         let (mut page, mut next) = (Page { from: read.seek.from, ..Page::default() }, first.max(trimmed));
         if first < trimmed {
-            let is_lost = |run: Run| {
+            let is_lost = |run: ShardChunk| {
                 run.shard != Shard::ADMISSIONS
                     && read.selection.contains(run.shard)
                     && run.newest > read.seek.after
             };
-            let last = *records[trimmed - 1].summary();
-            if records[first..trimmed].iter().flat_map(Record::runs).any(is_lost) {
+            let last = *records[trimmed - 1].stream_state();
+            if records[first..trimmed].iter().flat_map(Record::chunks).any(is_lost) {
                 return Some(ReadAnswer::Trimmed(Box::new(last)));
             }
-            page.trimmed_links = Some(last.links);
+            page.trimmed_deps = Some(last.deps);
         }
         let mut bytes = 0;
         while next < records.len() && (next == first.max(trimmed) || bytes < read.max_bytes as usize) {
             for run in records[next]
-                .runs()
+                .chunks()
                 .filter(|run| read.selection == Selection::All || read.selection.contains(run.shard))
             {
                 bytes += run.bytes.len();
-                page.chunks.insert(page.chunks.len() / 2, Bytes::copy_from_slice(run.bytes));
+                page.fragments.insert(page.fragments.len() / 2, Bytes::copy_from_slice(run.bytes));
             }
             next += 1;
         }
         if let Some(through) = records[..next].last().map(Record::header) {
-            page.through = through.summary;
-            page.holds =
-                through.holds.iter().copied().filter(|hold| read.selection.contains(hold.shard)).collect();
+            page.through = through.stream_state;
+            page.open_reservations = through
+                .open_reservations
+                .iter()
+                .copied()
+                .filter(|hold| read.selection.contains(hold.shard))
+                .collect();
         }
         page.at_end = next == records.len();
         let is_enough = page.watermark() >= read.need;

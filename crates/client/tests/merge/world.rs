@@ -9,13 +9,13 @@ use sennit_wire::*;
 #[derive(Clone, Default)]
 pub struct Log {
     pub records: Vec<Record>,
-    pub summary: Summary,
-    pub holds: Vec<Hold>,
+    pub summary: StreamState,
+    pub holds: Vec<OpenReservation>,
 }
 
 pub struct Site {
     /// Each epoch's links.
-    pub epochs: BTreeMap<Epoch, Links>,
+    pub epochs: BTreeMap<Epoch, EpochVector>,
     pub lanes: Vec<Log>,
     /// How many records of each remote stream are here.
     pub copied: BTreeMap<Stream, usize>,
@@ -79,7 +79,7 @@ impl World {
     pub fn add_region(&mut self) {
         let origin = Origin(self.sites.len() as u8);
         let (epochs, lanes) =
-            ([(Epoch(1), Links::default())].into(), vec![Log::default(); self.layout.lanes.into()]);
+            ([(Epoch(1), EpochVector::default())].into(), vec![Log::default(); self.layout.lanes.into()]);
         self.sites.push(Site { epochs, lanes, copied: BTreeMap::new(), trimmed: BTreeMap::new() });
         self.streams(origin).for_each(|stream| self.adopt(stream));
     }
@@ -101,15 +101,15 @@ impl World {
     }
 
     /// The epoch lane has no log here, only its newest epoch.
-    pub fn summary(&self, stream: Stream) -> Summary {
+    pub fn summary(&self, stream: Stream) -> StreamState {
         if stream.lane != self.layout.epoch_lane() {
             return self.log(stream).summary;
         }
         let (epoch, links) = self.site(stream.origin).epochs.last_key_value().unwrap();
-        Summary {
+        StreamState {
             clock: Stamp::new(*epoch, 0, stream.lane, stream.origin),
-            links: *links,
-            ..Summary::default()
+            deps: *links,
+            ..StreamState::default()
         }
     }
 
@@ -125,17 +125,17 @@ impl World {
     }
 
     /// Commits a record that lifts the clock to `clock`, and logs the admissions that it passes.
-    pub fn commit(&mut self, stream: Stream, clock: Stamp, mut runs: RunsBuilder) {
+    pub fn commit(&mut self, stream: Stream, clock: Stamp, mut runs: ChunksBuilder) {
         let mut summary = self.log(stream).summary;
         for (epoch, links) in self.site(stream.origin).epochs.range(..=clock.epoch()) {
-            if *epoch > summary.clock.epoch() && *links != summary.links {
+            if *epoch > summary.clock.epoch() && *links != summary.deps {
                 runs.add(
                     Shard::ADMISSIONS,
                     Stamp::new(*epoch, 0, stream.lane, stream.origin),
                     None,
                     links.to_bytes(),
                 );
-                summary.links = *links;
+                summary.deps = *links;
             }
         }
         summary.clock = summary.clock.max(clock);
@@ -144,14 +144,14 @@ impl World {
         log.summary = summary;
         let mut listed = std::collections::BTreeSet::new();
         let holds = log.holds.iter().copied().filter(|hold| listed.insert(hold.shard)).collect();
-        let header = Header { stream, summary, holds, ..Header::default() };
+        let header = Header { stream, stream_state: summary, open_reservations: holds, ..Header::default() };
         log.records.push(Record::build(header, &[], &mut runs));
     }
 
     fn adopt(&mut self, stream: Stream) {
         let epoch = *self.site(stream.origin).epochs.keys().last().unwrap();
         if epoch > self.log(stream).summary.clock.epoch() {
-            self.commit(stream, Stamp::new(epoch, 0, stream.lane, stream.origin), RunsBuilder::default());
+            self.commit(stream, Stamp::new(epoch, 0, stream.lane, stream.origin), ChunksBuilder::default());
         }
     }
 
@@ -162,7 +162,7 @@ impl World {
 
     fn append(&mut self, stream: Stream) {
         let shards: Vec<Shard> = self.layout.shards_of(stream.lane).collect();
-        let (mut runs, mut stamp) = (RunsBuilder::default(), Stamp::ZERO);
+        let (mut runs, mut stamp) = (ChunksBuilder::default(), Stamp::ZERO);
         for _ in 0..self.random.usize(1..5) {
             let shard = shards[self.random.usize(..shards.len())];
             stamp = self.next_stamp(stream, stamp);
@@ -184,10 +184,11 @@ impl World {
         for stream in self.streams(origin).filter(|stream| stream.lane != layout.lane_of(shards[0])) {
             let slot = self.next_stamp(stream, Stamp::ZERO);
             let here = shards.iter().filter(|shard| layout.lane_of(**shard) == stream.lane);
-            let holds: Vec<Hold> = here.map(|shard| Hold { slot, shard: *shard }).collect();
+            let holds: Vec<OpenReservation> =
+                here.map(|shard| OpenReservation { stamp: slot, shard: *shard }).collect();
             if !holds.is_empty() {
                 self.log_mut(stream).holds.extend(holds);
-                self.commit(stream, slot, RunsBuilder::default());
+                self.commit(stream, slot, ChunksBuilder::default());
                 slots.push((stream.lane, slot));
             }
         }
@@ -195,12 +196,13 @@ impl World {
     }
 
     fn commit_atomic(&mut self, stream: Stream, shards: &Shards, stamp: Option<Stamp>, slot: Stamp) {
-        let mut runs = RunsBuilder::default();
+        let mut runs = ChunksBuilder::default();
         for shard in shards.iter().filter(|shard| self.layout.lane_of(**shard) == stream.lane) {
-            let spread = (shards.len() > 1).then(|| Spread { shards: shards.clone(), slot });
+            let spread =
+                (shards.len() > 1).then(|| AtomicHeader { shards: shards.clone(), reservation: slot });
             stamp.inspect(|stamp| runs.add(*shard, *stamp, spread, data_of(*stamp)));
         }
-        self.log_mut(stream).holds.retain(|hold| hold.slot != slot);
+        self.log_mut(stream).holds.retain(|hold| hold.stamp != slot);
         self.commit(stream, stamp.unwrap_or_default(), runs);
     }
 
@@ -212,10 +214,10 @@ impl World {
             let (lane, slot) = slots.pop().unwrap();
             self.commit_atomic(Stream { lane, origin: *origin }, shards, stamp, slot);
         } else {
-            let decider = Stream { lane: self.layout.lane_of(shards[0]), origin: *origin };
+            let coordinator = Stream { lane: self.layout.lane_of(shards[0]), origin: *origin };
             let highest = slots.iter().map(|(_, slot)| *slot).max().unwrap_or_default();
-            let stamp = (self.random.u8(..4) > 0).then(|| self.next_stamp(decider, highest));
-            self.commit_atomic(decider, shards, stamp, Stamp::ZERO);
+            let stamp = (self.random.u8(..4) > 0).then(|| self.next_stamp(coordinator, highest));
+            self.commit_atomic(coordinator, shards, stamp, Stamp::ZERO);
             *outcome = Some(stamp);
         }
         if let Some(Some(stamp)) = outcome {
@@ -240,7 +242,9 @@ impl World {
         let mut links = old;
         for origin in self.origins().filter(|origin| *origin != region) {
             let closed = |stream| match self.records(region, stream).last().map(Record::header) {
-                Some(tip) => watermark(tip.summary.clock, tip.holds.iter().copied()).epoch().0 - 1,
+                Some(tip) => {
+                    watermark(tip.stream_state.clock, tip.open_reservations.iter().copied()).epoch().0 - 1
+                }
                 None => 0,
             };
             let closed = Epoch(self.streams(origin).map(closed).min().unwrap());
@@ -305,7 +309,7 @@ impl World {
         let stream = self.any_stream();
         let links = *self.site(region).epochs.values().last().unwrap();
         let may_go = |record: &&Record| {
-            stream.origin == region || record.summary().clock.epoch() <= links[stream.origin]
+            stream.origin == region || record.stream_state().clock.epoch() <= links[stream.origin]
         };
         let most = self.records(region, stream).iter().take_while(may_go).count() / 2;
         let trimmed = self.sites[usize::from(region.0)].trimmed.entry(stream).or_default();

@@ -13,7 +13,7 @@ use sennit_storage::{Bucket, BucketJob};
 
 use self::folder::FolderBucket;
 use self::s3::S3Bucket;
-use crate::host::Host;
+use crate::shared::Shared;
 
 /// For readers, and as many again for everything else.
 const THREADS: usize = 8;
@@ -36,7 +36,7 @@ pub(crate) struct BucketThreads {
 
 impl BucketThreads {
     /// Nobody joins them, since a node must be able to stop while its bucket hangs.
-    pub fn spawn(host: &Arc<Host>, bucket: &Arc<dyn Bucket>) -> io::Result<Self> {
+    pub fn spawn(host: &Arc<Shared>, bucket: &Arc<dyn Bucket>) -> io::Result<Self> {
         let pool = |name: &str| {
             let (sender, jobs) = mpsc::channel::<BucketJob>();
             let jobs = Arc::new(Mutex::new(jobs));
@@ -44,7 +44,7 @@ impl BucketThreads {
                 let (host, bucket, jobs) = (host.clone(), bucket.clone(), jobs.clone());
                 let next = move || jobs.lock().recv().ok();
                 let work = move || {
-                    std::iter::from_fn(next).for_each(|job| host.inbox.tell(Input::Bucket(job.run(&*bucket))))
+                    std::iter::from_fn(next).for_each(|job| host.inbox.send(Input::Bucket(job.run(&*bucket))))
                 };
                 thread::Builder::new().name(format!("{name}-{number}")).spawn(work)?;
             }

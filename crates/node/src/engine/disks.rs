@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 use sennit_protocol::Input;
-use sennit_storage::{Disk, Job, Queue, Scratch};
+use sennit_storage::{Disk, Job, JobQueue, Scratch};
 
 use super::inbox::Inbox;
 
@@ -24,19 +24,19 @@ pub struct Disks {
 
 #[derive(Default)]
 pub struct Jobs {
-    waiting: Mutex<Waiting>,
+    waiting: Mutex<JobList>,
     arrived: Condvar,
 }
 
 #[derive(Default)]
-struct Waiting {
+struct JobList {
     jobs: VecDeque<Job>,
     closed: bool,
 }
 
 impl Disks {
     /// The threads to start: each one's name, and the jobs that it should run.
-    pub fn crew(&self) -> Vec<(String, Arc<Jobs>)> {
+    pub fn threads(&self) -> Vec<(String, Arc<Jobs>)> {
         let writers =
             [("disk-log-0", &self.log), ("disk-log-1", &self.log), ("disk-background", &self.background)];
         let writers = writers.map(|(name, jobs)| (name.into(), jobs.clone()));
@@ -46,9 +46,9 @@ impl Disks {
 
     pub fn submit(&self, job: Job) {
         let jobs = match job.queue() {
-            Queue::Log => &self.log,
-            Queue::Background => &self.background,
-            Queue::Read => &self.reads,
+            JobQueue::Log => &self.log,
+            JobQueue::Background => &self.background,
+            JobQueue::Read => &self.reads,
         };
         jobs.waiting.lock().jobs.push_back(job);
         jobs.arrived.notify_one();
@@ -68,7 +68,7 @@ impl Jobs {
     pub fn run(&self, disk: &dyn Disk, inbox: &Inbox) {
         let mut scratch = Scratch::default();
         while let Some(job) = self.next() {
-            inbox.tell(Input::Disk(job.run(disk, &mut scratch)));
+            inbox.send(Input::Disk(job.run(disk, &mut scratch)));
         }
     }
 

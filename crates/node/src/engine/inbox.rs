@@ -18,51 +18,51 @@ const CLIENT_BYTES: u32 = 16 << 20;
 /// The most of that which one round takes, so that peers and the disk are heard between rounds.
 const ROUND_BYTES: usize = 2 << 20;
 
-/// A tray is small enough for a round to stop near its limit.
-const TRAY_BYTES: usize = ROUND_BYTES / 8;
+/// An input batch is small enough for a round to stop near its limit.
+const BATCH_BYTES: usize = ROUND_BYTES / 8;
 
 /// Some work for the engine. Dropping it gives its room back.
 pub enum Delivery {
-    Clients(Tray),
+    Clients(InputBatch),
     Inputs { inputs: Vec<Input>, _permit: Option<OwnedSemaphorePermit> },
-    Question(oneshot::Sender<Report>),
+    ReportRequest(oneshot::Sender<Report>),
 }
 
 /// What one thread has heard from its clients in a turn.
 #[derive(Default)]
-pub struct Tray {
+pub struct InputBatch {
     pub inputs: Vec<Input>,
     permits: Vec<OwnedSemaphorePermit>,
-    paid_bytes: usize,
+    permitted_bytes: usize,
 }
 
-/// Room in the inbox, from the allowances of a connection, of its principal, and of all clients.
-pub struct Payment([OwnedSemaphorePermit; 3]);
+/// Room in the inbox, from the byte limits of a connection, of its principal, and of all clients.
+pub struct Permits([OwnedSemaphorePermit; 3]);
 
-impl Tray {
-    pub fn pay(&mut self, Payment(permits): Payment) {
-        self.paid_bytes += permits[0].num_permits();
+impl InputBatch {
+    pub fn add_permits(&mut self, Permits(permits): Permits) {
+        self.permitted_bytes += permits[0].num_permits();
         self.permits.extend(permits);
     }
 
     pub fn is_full(&self) -> bool {
-        self.paid_bytes >= TRAY_BYTES
+        self.permitted_bytes >= BATCH_BYTES
     }
 }
 
 /// A limit on bytes waiting. Those who wait for room are served in turn.
 #[derive(Clone)]
-pub struct Allowance {
+pub struct ByteLimit {
     bytes: u32,
     free: Arc<Semaphore>,
 }
 
-impl Allowance {
+impl ByteLimit {
     pub fn new(bytes: u32) -> Self {
         Self { bytes, free: Arc::new(Semaphore::new(bytes as usize)) }
     }
 
-    /// Anything larger than the whole allowance takes all of it.
+    /// Anything larger than the whole byte limit takes all of it.
     pub async fn take(&self, bytes: usize) -> OwnedSemaphorePermit {
         let bytes = bytes.min(self.bytes as usize) as u32;
         self.free.clone().acquire_many_owned(bytes).await.expect("an allowance is never closed")
@@ -71,22 +71,22 @@ impl Allowance {
 
 pub struct Inbox {
     queues: Mutex<Queues>,
-    clients: Allowance,
-    principals: Mutex<BTreeMap<Principal, Allowance>>,
+    clients: ByteLimit,
+    principals: Mutex<BTreeMap<Principal, ByteLimit>>,
     engine: Notify,
 }
 
 #[derive(Default)]
 struct Queues {
     urgent: Vec<Delivery>,
-    clients: VecDeque<Tray>,
+    clients: VecDeque<InputBatch>,
 }
 
 impl Default for Inbox {
     fn default() -> Self {
         Self {
             queues: Mutex::default(),
-            clients: Allowance::new(CLIENT_BYTES),
+            clients: ByteLimit::new(CLIENT_BYTES),
             principals: Mutex::default(),
             engine: Notify::new(),
         }
@@ -95,15 +95,15 @@ impl Default for Inbox {
 
 impl Inbox {
     /// Delivers one urgent input at once.
-    pub fn tell(&self, input: Input) {
+    pub fn send(&self, input: Input) {
         self.push(Delivery::Inputs { inputs: vec![input], _permit: None });
         self.wake_engine();
     }
 
     /// Returns nothing if the engine has ended.
     pub async fn ask_for_report(&self) -> Option<Report> {
-        let (question, answer) = oneshot::channel();
-        self.push(Delivery::Question(question));
+        let (request, answer) = oneshot::channel();
+        self.push(Delivery::ReportRequest(request));
         self.wake_engine();
         answer.await.ok()
     }
@@ -115,23 +115,23 @@ impl Inbox {
 
     /// It is as large as the inbox, so a principal that is alone loses nothing. But the rest of its
     /// connections wait here, and not in front of other principals' in the queue that all share.
-    pub fn allowance_of(&self, principal: Principal) -> Allowance {
-        self.principals.lock().entry(principal).or_insert_with(|| Allowance::new(CLIENT_BYTES)).clone()
+    pub fn limit_of(&self, principal: Principal) -> ByteLimit {
+        self.principals.lock().entry(principal).or_insert_with(|| ByteLimit::new(CLIENT_BYTES)).clone()
     }
 
-    /// Waits until there is room for so many bytes of the client whose allowance is `own`.
-    pub async fn charge(&self, own: &Allowance, principal: &Allowance, bytes: usize) -> Payment {
+    /// Waits until there is room for so many bytes of the client whose byte limit is `own`.
+    pub async fn acquire(&self, own: &ByteLimit, principal: &ByteLimit, bytes: usize) -> Permits {
         let own = own.take(bytes).await;
         let principal = principal.take(own.num_permits()).await;
         let shared = self.clients.take(own.num_permits()).await;
-        Payment([own, principal, shared])
+        Permits([own, principal, shared])
     }
 
-    /// Empties the tray. The caller must see to it that the engine is woken.
-    pub fn push_from_clients(&self, tray: &mut Tray) {
-        if !tray.inputs.is_empty() || tray.paid_bytes > 0 {
-            let next = Tray { inputs: Vec::with_capacity(tray.inputs.len()), ..Tray::default() };
-            self.queues.lock().clients.push_back(std::mem::replace(tray, next));
+    /// Empties the input batch. The caller must see to it that the engine is woken.
+    pub fn push_from_clients(&self, batch: &mut InputBatch) {
+        if !batch.inputs.is_empty() || batch.permitted_bytes > 0 {
+            let next = InputBatch { inputs: Vec::with_capacity(batch.inputs.len()), ..InputBatch::default() };
+            self.queues.lock().clients.push_back(std::mem::replace(batch, next));
         }
     }
 
@@ -160,10 +160,10 @@ impl Inbox {
         std::mem::swap(burst, &mut queues.urgent);
         let mut taken_bytes = 0;
         while taken_bytes < ROUND_BYTES
-            && let Some(tray) = queues.clients.pop_front()
+            && let Some(batch) = queues.clients.pop_front()
         {
-            taken_bytes += tray.paid_bytes;
-            burst.push(Delivery::Clients(tray));
+            taken_bytes += batch.permitted_bytes;
+            burst.push(Delivery::Clients(batch));
         }
     }
 
@@ -183,18 +183,19 @@ mod tests {
     fn clients_wait_for_room_and_urgent_inputs_pass_them() {
         let inbox = Inbox::default();
         let push = || {
-            let mut tray = Tray { inputs: vec![Input::Connected(ConnectionId(1))], ..Tray::default() };
-            tray.pay(
+            let mut batch =
+                InputBatch { inputs: vec![Input::Connected(ConnectionId(1))], ..InputBatch::default() };
+            batch.add_permits(
                 inbox
-                    .charge(&Allowance::new(1 << 20), &inbox.allowance_of(Principal(0)), 1 << 20)
+                    .acquire(&ByteLimit::new(1 << 20), &inbox.limit_of(Principal(0)), 1 << 20)
                     .now_or_never()?,
             );
-            inbox.push_from_clients(&mut tray);
+            inbox.push_from_clients(&mut batch);
             Some(())
         };
         assert_eq!(std::iter::from_fn(push).count(), 16);
         assert!(inbox.is_crowded());
-        inbox.tell(Input::Leave);
+        inbox.send(Input::Leave);
 
         let mut burst = Vec::new();
         inbox.take(&mut burst);

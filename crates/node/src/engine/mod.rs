@@ -21,11 +21,11 @@ use self::inbox::Delivery;
 use self::offload::Offload;
 use crate::bucket::BucketThreads;
 use crate::clock::now;
-use crate::host::Host;
-use crate::net::switchboard::Round;
+use crate::net::io_threads::Round;
+use crate::shared::Shared;
 
 pub struct Engine {
-    host: Arc<Host>,
+    shared: Arc<Shared>,
     server: Server,
     disks: Disks,
     bucket: Option<BucketThreads>,
@@ -36,16 +36,16 @@ pub struct Engine {
 
 impl Engine {
     pub fn new(
-        host: Arc<Host>,
+        shared: Arc<Shared>,
         server: Server,
         started: Instant,
         disks: Disks,
         bucket: Option<BucketThreads>,
     ) -> Self {
         Self {
-            round: Round::new(&host.switchboard),
+            round: Round::new(&shared.io_threads),
             offload: Offload::new(),
-            host,
+            shared,
             server,
             disks,
             bucket,
@@ -59,21 +59,21 @@ impl Engine {
         let mut alarm = pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             self.server.advance(now(self.started));
-            self.host.version.store(self.server.version(), Ordering::Relaxed);
+            self.shared.version.store(self.server.version(), Ordering::Relaxed);
             if let Some(ending) = self.send_outputs().await {
                 return ending;
             }
-            self.host.rounds.set_batching(self.server.is_batching());
+            self.shared.rounds.set_batching(self.server.is_batching());
             let wake_at = (self.started + (self.server.wake_at() - Time::default())).into();
             if alarm.deadline() != wake_at || alarm.is_elapsed() {
                 alarm.as_mut().reset(wake_at);
             }
             tokio::select! {
                 biased;
-                () = self.host.inbox.ready() => {}
+                () = self.shared.inbox.ready() => {}
                 () = &mut alarm => {}
             }
-            self.host.inbox.take(&mut burst);
+            self.shared.inbox.take(&mut burst);
             self.handle(&mut burst);
         }
     }
@@ -85,32 +85,34 @@ impl Engine {
                 Delivery::Inputs { inputs, .. } => {
                     inputs.into_iter().for_each(|input| self.server.handle(now, input));
                 }
-                Delivery::Clients(mut tray) => {
-                    tray.inputs.drain(..).for_each(|input| self.server.handle(now, input));
+                Delivery::Clients(mut batch) => {
+                    batch.inputs.drain(..).for_each(|input| self.server.handle(now, input));
                 }
-                Delivery::Question(answer) => drop(answer.send(self.server.report())),
+                Delivery::ReportRequest(answer) => drop(answer.send(self.server.report())),
             }
         }
     }
 
     async fn send_outputs(&mut self) -> Option<Result<(), Failure>> {
         self.round.is_offloading = self.offload.is_on();
-        self.host.metrics.sender_in_use.set(self.round.is_offloading.into());
+        self.shared.metrics.sender_in_use.set(self.round.is_offloading.into());
         let mut ending = None;
         while let Some(output) = self.server.poll_output() {
             match output {
-                Output::Peer { to, message } => self.round.send(&self.host.switchboard, to, message),
-                Output::Response { to, response } => self.round.respond(&self.host.switchboard, to, response),
+                Output::Peer { to, message } => self.round.send(&self.shared.io_threads, to, message),
+                Output::Response { to, response } => {
+                    self.round.respond(&self.shared.io_threads, to, response)
+                }
                 Output::Disk(job) => self.disks.submit(job),
                 Output::Bucket(job) => {
                     self.bucket.as_ref().expect("only a store with a bucket uses one").submit(job)
                 }
-                Output::Meet(origin, node) => self.host.directory.meet(origin, node),
+                Output::Meet(origin, node) => self.shared.directory.insert(origin, node),
                 Output::Left => ending = Some(Ok(())),
                 Output::Halt(failure) => return Some(Err(failure)),
             }
         }
-        self.round.finish(&self.host.switchboard).await;
+        self.round.finish(&self.shared.io_threads).await;
         ending
     }
 }

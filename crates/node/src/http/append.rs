@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::CALLER_TIMEOUT;
-use super::caller::Caller;
+use super::caller::HttpCaller;
 use super::problem::Problem;
 use crate::net::pool::Permit;
 
@@ -25,7 +25,7 @@ const MAX_KEY_BYTES: usize = 1024;
 const SMALL_BODY_BYTES: u64 = 32 << 10;
 
 #[derive(Deserialize)]
-pub struct Parameters {
+pub struct AppendQuery {
     shards: Option<String>,
     topic: Option<String>,
     key: Option<String>,
@@ -65,17 +65,17 @@ fn parse_conditions<'de, D: Deserializer<'de>>(parameters: D) -> Result<Conditio
 }
 
 pub async fn append(
-    caller: Result<Caller, Problem>,
-    parameters: Result<Query<Parameters>, QueryRejection>,
+    caller: Result<HttpCaller, Problem>,
+    parameters: Result<Query<AppendQuery>, QueryRejection>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>, Problem> {
     let key = headers.get("idempotency-key");
     let attempt = async {
         let caller = caller?;
-        let Query(Parameters { shards, topic, key: entry_key, context, conditions }) = parameters?;
+        let Query(AppendQuery { shards, topic, key: entry_key, context, conditions }) = parameters?;
         let (key, metadata) = (key.map(parse_key).transpose()?, parse_metadata(entry_key, &headers)?);
-        let shards = caller.shards(shards, topic, &caller.pass.grants.append).await?;
+        let shards = caller.shards(shards, topic, &caller.authorization.grants.append).await?;
         let (data, _permit) = read_body(&caller, body).await?;
         let data = WithMetadata(&data, &metadata);
         let session = caller.session(context.as_deref()).await?;
@@ -89,23 +89,23 @@ pub async fn append(
     attempt.await.map_err(|problem: Problem| problem.of_append(key.is_some()))
 }
 
-pub async fn new_key(caller: Caller) -> Result<Json<Value>, Problem> {
+pub async fn new_key(caller: HttpCaller) -> Result<Json<Value>, Problem> {
     Ok(Json(json!({ "key": caller.client().await?.new_key().to_string() })))
 }
 
-pub async fn read_body(caller: &Caller, body: Body) -> Result<(Bytes, Option<Permit>), Problem> {
+pub async fn read_body(caller: &HttpCaller, body: Body) -> Result<(Bytes, Option<Permit>), Problem> {
     let permit = reserve(caller, body.size_hint().upper()).await?;
-    Ok((read_entry(body, caller.gateway.host.cluster.max_entry_bytes).await?, permit))
+    Ok((read_entry(body, caller.state.shared.cluster.max_entry_bytes).await?, permit))
 }
 
 /// Waits for room for the whole body, since bodies that each held a part could wait for one another.
-async fn reserve(caller: &Caller, declared_bytes: Option<u64>) -> Result<Option<Permit>, Problem> {
-    let limit_bytes = u64::from(caller.gateway.host.cluster.max_entry_bytes);
+async fn reserve(caller: &HttpCaller, declared_bytes: Option<u64>) -> Result<Option<Permit>, Problem> {
+    let limit_bytes = u64::from(caller.state.shared.cluster.max_entry_bytes);
     let bytes = declared_bytes.map_or(limit_bytes, |declared| declared.min(limit_bytes));
     if bytes <= SMALL_BODY_BYTES {
         return Ok(None);
     }
-    let permit = caller.gateway.bodies.acquire(&caller.holder, bytes as usize);
+    let permit = caller.state.bodies.acquire(&caller.holder, bytes as usize);
     timeout(CALLER_TIMEOUT, permit).await.map(Some).map_err(|_| Problem::crowded())
 }
 

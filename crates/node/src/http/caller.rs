@@ -14,11 +14,11 @@ use sennit::{Client, ClientOptions, Refusal, Session, ShardSet, TopicError, Topi
 use sennit_wire::{Origin, ShardRanges};
 use tokio::sync::OnceCell;
 
-use super::Gateway;
+use super::HttpState;
 use super::problem::Problem;
-use crate::host::Host;
 use crate::net::pool::Holder;
-use crate::security::pass::{Fingerprint, Pass};
+use crate::security::authorization::{Authorization, Fingerprint};
+use crate::shared::Shared;
 
 /// Shorter than the patience of most proxies, so that the caller hears our answer and not theirs.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,38 +33,38 @@ pub struct Sdk {
 }
 
 impl Sdk {
-    pub fn forget_revoked(&self, host: &Host) {
-        self.clients.lock().retain(|fingerprint, _| host.tokens.honours(fingerprint));
+    pub fn forget_revoked(&self, shared: &Shared) {
+        self.clients.lock().retain(|fingerprint, _| shared.tokens.is_valid(fingerprint));
     }
 }
 
 /// A request with a token that is in force, or any request to a node that asks for none.
 #[derive(Clone)]
-pub struct Caller {
-    pub gateway: Arc<Gateway>,
-    pub pass: Pass,
+pub struct HttpCaller {
+    pub state: Arc<HttpState>,
+    pub authorization: Authorization,
     pub holder: Holder,
     token: Option<String>,
 }
 
-impl Caller {
+impl HttpCaller {
     /// `abort` closes the request's connection.
     pub fn identify(
-        gateway: &Arc<Gateway>,
+        state: &Arc<HttpState>,
         headers: &HeaderMap,
         abort: &AbortHandle,
     ) -> Result<Self, Problem> {
         let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let bearer = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-        let token = bearer.map(|(_, token)| token.trim()).filter(|_| gateway.host.tokens.are_required());
-        let pass = gateway.host.tokens.admit(token).ok_or_else(Problem::unauthenticated)?;
-        let holder = Holder { principal: pass.principal(), abort: abort.clone() };
-        Ok(Self { gateway: gateway.clone(), pass, holder, token: token.map(Into::into) })
+        let token = bearer.map(|(_, token)| token.trim()).filter(|_| state.shared.tokens.are_required());
+        let authorization = state.shared.tokens.authenticate(token).ok_or_else(Problem::unauthenticated)?;
+        let holder = Holder { principal: authorization.principal(), abort: abort.clone() };
+        Ok(Self { state: state.clone(), authorization, holder, token: token.map(Into::into) })
     }
 
     pub async fn client(&self) -> Result<Client, Problem> {
-        let cell = self.gateway.sdk.clients.lock().entry(self.pass.fingerprint).or_default().clone();
-        let connect = || Client::connect(self.with_detours(self.options(self.gateway.host.origin)));
+        let cell = self.state.sdk.clients.lock().entry(self.authorization.fingerprint).or_default().clone();
+        let connect = || Client::connect(self.with_dial_overrides(self.options(self.state.shared.origin)));
         cell.get_or_try_init(connect).await.cloned().map_err(Problem::unavailable)
     }
 
@@ -99,15 +99,15 @@ impl Caller {
     }
 
     /// Has a client reach other nodes as this node does, by its `[dial]` table.
-    pub fn with_detours(&self, options: ClientOptions) -> ClientOptions {
-        let detours = self.gateway.host.directory.detours().iter();
-        detours.fold(options, |options, (node, address)| options.dial(node, address))
+    pub fn with_dial_overrides(&self, options: ClientOptions) -> ClientOptions {
+        let dial_overrides = self.state.shared.directory.dial_overrides().iter();
+        dial_overrides.fold(options, |options, (node, address)| options.dial(node, address))
     }
 
     pub fn options(&self, origin: Origin) -> ClientOptions {
-        let host = &self.gateway.host;
-        let region = &host.cluster.region(origin).expect("the region is in the cluster file").name;
-        let mut options = ClientOptions::new(host.cluster.clone()).region(region).timeout(REQUEST_TIMEOUT);
+        let shared = &self.state.shared;
+        let region = &shared.cluster.region(origin).expect("the region is in the cluster file").name;
+        let mut options = ClientOptions::new(shared.cluster.clone()).region(region).timeout(REQUEST_TIMEOUT);
         if let Some(token) = &self.token {
             options = options.token(token);
         }
@@ -119,7 +119,7 @@ impl Caller {
     }
 }
 
-impl<State: Sync> FromRequestParts<State> for Caller {
+impl<State: Sync> FromRequestParts<State> for HttpCaller {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &State) -> Result<Self, Problem> {

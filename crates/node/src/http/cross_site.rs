@@ -3,7 +3,7 @@
 //! Any site can make its visitor's browser send a request to 127.0.0.1, or into the visitor's network.
 //!
 //! - The browser names that site in `Origin`, which must therefore be this node. Other programs send none.
-//! - A site that points its own name at the node (DNS rebinding) passes that test, and can read the answers. So `Host`
+//! - A site that points its own name at the node (DNS rebinding) passes that test, and can read the answers. So `Shared`
 //!   must be a name that no site can own, or one that the operator has given.
 //!
 //! A node with tokens needs neither check, since a browser never adds a bearer token by itself.

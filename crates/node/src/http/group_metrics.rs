@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 use sennit::{GroupError, GroupStatus};
 use tokio::time::timeout;
 
-use super::caller::Caller;
-use crate::host::Host;
-use crate::security::pass::Fingerprint;
+use super::caller::HttpCaller;
+use crate::security::authorization::Fingerprint;
+use crate::shared::Shared;
 
 /// How long a scrape waits for a count that it began.
 const SCRAPE_WAIT: Duration = Duration::from_millis(500);
@@ -37,16 +37,16 @@ struct Count {
 }
 
 impl GroupMetrics {
-    pub async fn get(&self, caller: &Caller) -> Groups {
-        let token = caller.pass.fingerprint;
-        if !caller.pass.grants.read.is_empty() && self.begin(token) {
+    pub async fn get(&self, caller: &HttpCaller) -> Groups {
+        let token = caller.authorization.fingerprint;
+        if !caller.authorization.grants.read.is_empty() && self.begin(token) {
             timeout(SCRAPE_WAIT, tokio::spawn(count(caller.clone()))).await.ok();
         }
         self.0.lock().get(&token).map(|count| count.groups.clone()).unwrap_or_default()
     }
 
-    pub fn forget_revoked(&self, host: &Host) {
-        self.0.lock().retain(|token, _| host.tokens.honours(token));
+    pub fn forget_revoked(&self, shared: &Shared) {
+        self.0.lock().retain(|token, _| shared.tokens.is_valid(token));
     }
 
     fn begin(&self, token: Fingerprint) -> bool {
@@ -56,7 +56,7 @@ impl GroupMetrics {
     }
 }
 
-async fn count(caller: Caller) {
+async fn count(caller: HttpCaller) {
     let list = async {
         let client = caller.client().await.ok()?;
         Some((client.group_names().await.ok()?, client))
@@ -69,5 +69,5 @@ async fn count(caller: Caller) {
     };
     let pause = if began.elapsed() > SCRAPE_WAIT { began.elapsed() * PAUSE_FACTOR } else { Duration::ZERO };
     let count = Count { groups: groups.into(), next_at: Some(Instant::now() + pause) };
-    caller.gateway.group_metrics.0.lock().insert(caller.pass.fingerprint, count);
+    caller.state.group_metrics.0.lock().insert(caller.authorization.fingerprint, count);
 }

@@ -18,11 +18,11 @@ use serde_json::{Value, json};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{sleep, timeout};
 
-use super::caller::Caller;
+use super::caller::HttpCaller;
 use super::problem::Problem;
 use super::{append, read};
 use crate::net::pool::Permit;
-use crate::security::pass::Fingerprint;
+use crate::security::authorization::Fingerprint;
 
 /// A member that has had no request for this long leaves, so a dead caller is replaced within 5 s.
 const DEFAULT_MAX_IDLE_MS: u64 = 4000;
@@ -37,15 +37,15 @@ const MAX_BATCH_ENTRIES: usize = 10_000;
 /// Once expanded as JSON is, this covers an entry's stamp, shards and time.
 const ENTRY_OVERHEAD_BYTES: usize = 32;
 
-type Name<T> = Result<Path<T>, PathRejection>;
-type Parameters<T> = Result<Query<T>, QueryRejection>;
+type GroupPath<T> = Result<Path<T>, PathRejection>;
+type GroupQuery<T> = Result<Query<T>, QueryRejection>;
 
 /// A token, a group's name, and the member's first id.
-type Key = (Fingerprint, String, String);
+type MemberKey = (Fingerprint, String, String);
 
 /// The pool of readers bounds how many there are.
 #[derive(Default)]
-pub struct Members(parking_lot::Mutex<BTreeMap<Key, Arc<Mutex<Hosted>>>>);
+pub struct Members(parking_lot::Mutex<BTreeMap<MemberKey, Arc<Mutex<Hosted>>>>);
 
 struct Hosted {
     member: Member,
@@ -61,7 +61,7 @@ struct Hosted {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Join {
+pub struct JoinGroupRequest {
     topic: String,
     start: Option<String>,
     max_idle_ms: Option<u64>,
@@ -70,13 +70,13 @@ pub struct Join {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Read {
+pub struct GroupReadRequest {
     limit: Option<usize>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Commit {
+pub struct CommitRequest {
     batch: u64,
     shards: Option<String>,
     topic: Option<String>,
@@ -84,29 +84,29 @@ pub struct Commit {
     context: Option<String>,
 }
 
-pub async fn list(caller: Caller) -> Result<Json<Value>, Problem> {
-    let _permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+pub async fn list(caller: HttpCaller) -> Result<Json<Value>, Problem> {
+    let _permit = caller.state.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
     let names = caller.client().await?.groups().await?;
     Ok(Json(json!({ "groups": names.iter().map(|name| json!({ "name": name })).collect::<Vec<_>>() })))
 }
 
-pub async fn describe(caller: Caller, name: Name<String>) -> Result<Json<GroupStatus>, Problem> {
+pub async fn describe(caller: HttpCaller, name: GroupPath<String>) -> Result<Json<GroupStatus>, Problem> {
     let Path(name) = name.map_err(Problem::bad_request)?;
-    let _permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+    let _permit = caller.state.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
     Ok(Json(caller.client().await?.describe_group(&name).await?))
 }
 
-pub async fn delete(caller: Caller, name: Name<String>) -> Result<Json<Value>, Problem> {
+pub async fn delete(caller: HttpCaller, name: GroupPath<String>) -> Result<Json<Value>, Problem> {
     let Path(name) = name.map_err(Problem::bad_request)?;
-    let _permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+    let _permit = caller.state.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
     caller.client().await?.delete_group(&name).await?;
     Ok(Json(json!({})))
 }
 
 pub async fn join(
-    caller: Caller,
-    name: Name<String>,
-    parameters: Parameters<Join>,
+    caller: HttpCaller,
+    name: GroupPath<String>,
+    parameters: GroupQuery<JoinGroupRequest>,
 ) -> Result<Json<Value>, Problem> {
     let (Path(name), Query(parameters)) = (name.map_err(Problem::bad_request)?, parameters?);
     let max_idle = match parameters.max_idle_ms.unwrap_or(DEFAULT_MAX_IDLE_MS) {
@@ -114,7 +114,7 @@ pub async fn join(
         _ => return Err(Problem::bad_request(format!("max_idle_ms must be from 1 to {MAX_MAX_IDLE_MS}"))),
     };
     let start = parameters.start.map_or(Ok(Start::Beginning), |start| start.parse())?;
-    let _permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+    let _permit = caller.state.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
     let session = caller.session(parameters.context.as_deref()).await?;
     let topic = session.client().topic(&parameters.topic).await?;
     let member = session.join_group(&name, &topic, GroupOptions { start, ..GroupOptions::default() }).await?;
@@ -127,8 +127,8 @@ pub async fn join(
         committed: None,
         _permit,
     }));
-    let (key, gateway) = ((caller.pass.fingerprint, name, id.clone()), caller.gateway);
-    gateway.members.0.lock().insert(key.clone(), hosted.clone());
+    let (key, state) = ((caller.authorization.fingerprint, name, id.clone()), caller.state);
+    state.members.0.lock().insert(key.clone(), hosted.clone());
     let hosted = Arc::downgrade(&hosted);
     tokio::spawn(async move {
         let is_in_use =
@@ -136,16 +136,16 @@ pub async fn join(
         while hosted.upgrade().is_some_and(is_in_use) {
             sleep(IDLE_CHECK_INTERVAL).await;
         }
-        gateway.members.0.lock().remove(&key);
+        state.members.0.lock().remove(&key);
     });
     Ok(Json(json!({ "member": id })))
 }
 
 /// Every read starts from the stored place, so an answer that is lost skips nothing.
 pub async fn read(
-    caller: Caller,
-    name: Name<(String, String)>,
-    parameters: Parameters<Read>,
+    caller: HttpCaller,
+    name: GroupPath<(String, String)>,
+    parameters: GroupQuery<GroupReadRequest>,
 ) -> Result<impl IntoResponse, Problem> {
     let limit = parameters?.limit.unwrap_or(DEFAULT_BATCH_ENTRIES);
     if !(1..=MAX_BATCH_ENTRIES).contains(&limit) {
@@ -175,17 +175,17 @@ pub async fn read(
 
 /// With `shards` or `topic`, the body is a result that goes in the same atomic append.
 pub async fn commit(
-    caller: Caller,
-    name: Name<(String, String)>,
-    parameters: Parameters<Commit>,
+    caller: HttpCaller,
+    name: GroupPath<(String, String)>,
+    parameters: GroupQuery<CommitRequest>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>, Problem> {
-    let Query(Commit { batch, shards, topic, key, context }) = parameters?;
+    let Query(CommitRequest { batch, shards, topic, key, context }) = parameters?;
     let metadata = append::parse_metadata(key, &headers)?;
     let shards = match (shards, topic) {
         (None, None) => None,
-        (shards, topic) => Some(caller.shards(shards, topic, &caller.pass.grants.append).await?),
+        (shards, topic) => Some(caller.shards(shards, topic, &caller.authorization.grants.append).await?),
     };
     let (data, _permit) = append::read_body(&caller, body).await?;
     // Any wait for the context is over before the member is locked.
@@ -216,18 +216,21 @@ pub async fn commit(
     Ok(Json(hosted.committed.insert(answer).clone()))
 }
 
-pub async fn leave(caller: Caller, name: Name<(String, String)>) -> Result<Json<Value>, Problem> {
+pub async fn leave(caller: HttpCaller, name: GroupPath<(String, String)>) -> Result<Json<Value>, Problem> {
     let Path((group, id)) = name.map_err(Problem::bad_request)?;
-    let hosted = caller.gateway.members.0.lock().remove(&(caller.pass.fingerprint, group, id));
+    let hosted = caller.state.members.0.lock().remove(&(caller.authorization.fingerprint, group, id));
     if let Some(hosted) = hosted {
         hosted.lock().await.member.leave().await;
     }
     Ok(Json(json!({})))
 }
 
-async fn find(caller: &Caller, name: Name<(String, String)>) -> Result<OwnedMutexGuard<Hosted>, Problem> {
+async fn find(
+    caller: &HttpCaller,
+    name: GroupPath<(String, String)>,
+) -> Result<OwnedMutexGuard<Hosted>, Problem> {
     let Path((group, id)) = name.map_err(Problem::bad_request)?;
-    let hosted = caller.gateway.members.0.lock().get(&(caller.pass.fingerprint, group, id)).cloned();
+    let hosted = caller.state.members.0.lock().get(&(caller.authorization.fingerprint, group, id)).cloned();
     let message = "this node has no such member; it left, was idle for too long, or joined at another node, so join again";
     let mut hosted = hosted
         .ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "unknown_member", message))?

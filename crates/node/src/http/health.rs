@@ -11,8 +11,8 @@ use sennit_wire::Report;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use super::Gateway;
-use super::caller::Caller;
+use super::HttpState;
+use super::caller::HttpCaller;
 use super::problem::Problem;
 use crate::process;
 
@@ -27,15 +27,15 @@ const HUNG_MS: u64 = 30_000;
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(Default)]
-pub struct Health {
+pub struct HealthCache {
     newest: Mutex<Option<(Instant, Arc<Report>)>>,
 }
 
-async fn report(gateway: &Gateway) -> Result<Arc<Report>, Problem> {
+async fn report(state: &HttpState) -> Result<Arc<Report>, Problem> {
     let ask = async {
-        let mut newest = gateway.health.newest.lock().await;
+        let mut newest = state.health.newest.lock().await;
         if newest.as_ref().is_none_or(|(at, _)| at.elapsed() > FRESH_FOR) {
-            let mut report = gateway.host.inbox.ask_for_report().await?;
+            let mut report = state.shared.inbox.ask_for_report().await?;
             process::describe(&mut report);
             *newest = Some((Instant::now(), Arc::new(report)));
         }
@@ -49,8 +49,8 @@ async fn report(gateway: &Gateway) -> Result<Arc<Report>, Problem> {
 }
 
 /// Fails only if restarting the process might help.
-pub async fn alive(State(gateway): State<Arc<Gateway>>) -> Result<&'static str, Problem> {
-    if report(&gateway).await?.disk.busy_ms < HUNG_MS {
+pub async fn alive(State(state): State<Arc<HttpState>>) -> Result<&'static str, Problem> {
+    if report(&state).await?.disk.busy_ms < HUNG_MS {
         Ok("ok\n")
     } else {
         Err(Problem::unavailable("the disk has hung"))
@@ -58,16 +58,16 @@ pub async fn alive(State(gateway): State<Arc<Gateway>>) -> Result<&'static str, 
 }
 
 /// It does not wait for history to be filled in, nor for other regions.
-pub async fn ready(State(gateway): State<Arc<Gateway>>) -> Result<&'static str, Problem> {
-    let report = report(&gateway).await?;
-    if gateway.host.leaving.load(Ordering::Relaxed) {
+pub async fn ready(State(state): State<Arc<HttpState>>) -> Result<&'static str, Problem> {
+    let report = report(&state).await?;
+    if state.shared.leaving.load(Ordering::Relaxed) {
         Err(Problem::unavailable("the node is shutting down"))
     } else if !report.controller.founded {
         Err(Problem::unavailable(
             "the data folder is empty, and no other node has answered with the region's data; \
              mount the disks, or if the region is new, run `sennit admin found`",
         ))
-    } else if !report.controller.rollback_witnesses.is_empty() {
+    } else if !report.controller.regions_ahead.is_empty() {
         Err(Problem::unavailable("the region has stopped, because it has lost entries that another holds"))
     } else if report.routes.lanes.is_empty()
         || report.controller.leader.is_none() && report.replicas.is_empty()
@@ -80,8 +80,11 @@ pub async fn ready(State(gateway): State<Arc<Gateway>>) -> Result<&'static str, 
     }
 }
 
-pub async fn metrics(caller: Caller) -> Result<impl IntoResponse, Problem> {
-    let groups = caller.gateway.group_metrics.get(&caller).await;
-    let (host, report) = (&caller.gateway.host, Arc::unwrap_or_clone(report(&caller.gateway).await?));
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], host.metrics.render(&host.cluster, host.origin, report, &groups)))
+pub async fn metrics(caller: HttpCaller) -> Result<impl IntoResponse, Problem> {
+    let groups = caller.state.group_metrics.get(&caller).await;
+    let (shared, report) = (&caller.state.shared, Arc::unwrap_or_clone(report(&caller.state).await?));
+    Ok((
+        [(CONTENT_TYPE, OPEN_METRICS)],
+        shared.metrics.render(&shared.cluster, shared.origin, report, &groups),
+    ))
 }

@@ -33,17 +33,17 @@ use sennit::transport::Socket;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use self::caller::{Caller, Sdk};
+use self::caller::{HttpCaller, Sdk};
 use self::console::RegionClients;
 use self::cross_site::CrossSiteFilter;
 use self::group_metrics::GroupMetrics;
-use self::health::Health;
+use self::health::HealthCache;
 use self::problem::Problem;
-use crate::host::Host;
-use crate::net::lobby::{self, Place};
+use crate::net::handshakes::{self, HandshakeSlot};
 use crate::net::pool::{Permit, Pool};
 use crate::process;
 use crate::security::tokens::RELOAD_INTERVAL;
+use crate::shared::Shared;
 
 /// For the TLS handshake, for a request's headers and for its body. Also how long a connection may idle.
 const CALLER_TIMEOUT: Duration = Duration::from_secs(15);
@@ -57,49 +57,51 @@ const MAX_READERS: usize = 256;
 /// For the bodies of large appends, and for pages that have yet to be sent.
 const MAX_BODY_BYTES: usize = 256 << 20;
 
-struct Gateway {
-    host: Arc<Host>,
+struct HttpState {
+    shared: Arc<Shared>,
     /// None if the node asks for tokens.
     cross_site: Option<CrossSiteFilter>,
     sdk: Sdk,
     console: RegionClients,
     members: groups::Members,
     group_metrics: GroupMetrics,
-    health: Health,
+    health: HealthCache,
     connections: Arc<Pool>,
     readers: Arc<Pool>,
     bodies: Arc<Pool>,
 }
 
 /// `aliases` are the names that the node is reached by, besides those in the cluster file.
-pub async fn serve(host: Arc<Host>, listener: TcpListener, aliases: Vec<String>) {
-    let names = aliases.iter().chain(&host.me.http).chain([&host.me.address]);
+pub async fn serve(shared: Arc<Shared>, listener: TcpListener, aliases: Vec<String>) {
+    let names = aliases.iter().chain(&shared.me.http).chain([&shared.me.address]);
     let max_connections = MAX_CONNECTIONS.min(process::file_limit() / 16) as usize;
-    let gateway = Arc::new(Gateway {
-        cross_site: (!host.tokens.are_required()).then(|| CrossSiteFilter::new(names)),
+    let state = Arc::new(HttpState {
+        cross_site: (!shared.tokens.are_required()).then(|| CrossSiteFilter::new(names)),
         sdk: Sdk::default(),
         console: RegionClients::default(),
         members: groups::Members::default(),
         group_metrics: GroupMetrics::default(),
-        health: Health::default(),
-        connections: Pool::new(max_connections, host.metrics.pool("http_connections")),
-        readers: Pool::new(MAX_READERS, host.metrics.pool("http_readers")),
-        bodies: Pool::new(MAX_BODY_BYTES, host.metrics.pool("http_body_bytes")),
-        host,
+        health: HealthCache::default(),
+        connections: Pool::new(max_connections, shared.metrics.pool("http_connections")),
+        readers: Pool::new(MAX_READERS, shared.metrics.pool("http_readers")),
+        bodies: Pool::new(MAX_BODY_BYTES, shared.metrics.pool("http_body_bytes")),
+        shared,
     });
-    let router = routes().with_state(gateway.clone());
-    let callers = lobby::run(listener, |tcp, _, place| converse(gateway.clone(), router.clone(), tcp, place));
+    let router = routes().with_state(state.clone());
+    let callers = handshakes::run(listener, |tcp, _, place| {
+        serve_connection(state.clone(), router.clone(), tcp, place)
+    });
     let upkeep = async {
-        while gateway.host.tokens.are_required() {
+        while state.shared.tokens.are_required() {
             sleep(RELOAD_INTERVAL).await;
-            gateway.sdk.forget_revoked(&gateway.host);
-            gateway.group_metrics.forget_revoked(&gateway.host);
+            state.sdk.forget_revoked(&state.shared);
+            state.group_metrics.forget_revoked(&state.shared);
         }
     };
-    tokio::join!(callers, upkeep, gateway.console.close_idle());
+    tokio::join!(callers, upkeep, state.console.close_idle());
 }
 
-fn routes() -> Router<Arc<Gateway>> {
+fn routes() -> Router<Arc<HttpState>> {
     let description = ([(CONTENT_TYPE, "application/json")], include_str!("openapi.json"));
     let astray = |status, code| Problem::new(status, code, "/openapi.json lists the paths and their methods");
     Router::new()
@@ -132,32 +134,32 @@ fn routes() -> Router<Arc<Gateway>> {
         .fallback(astray(StatusCode::NOT_FOUND, "no_such_path"))
 }
 
-/// A connection stays in the lobby until its request has shown a good token. Without one it gets a
+/// A connection counts as a pending handshake until its request has shown a good token. Without one it gets a
 /// single answer, or it could have megabytes of them pile up in the kernel by asking and never reading.
-async fn converse(gateway: Arc<Gateway>, router: Router, tcp: TcpStream, place: Place) {
-    let acceptor = gateway.host.tls.as_ref().map(|tls| &tls.http_acceptor);
+async fn serve_connection(state: Arc<HttpState>, router: Router, tcp: TcpStream, place: HandshakeSlot) {
+    let acceptor = state.shared.tls.as_ref().map(|tls| &tls.http_acceptor);
     let Ok(Ok(socket)) = timeout(CALLER_TIMEOUT, Socket::accept(tcp, acceptor)).await else { return };
     let (router, place) = (TowerToHyperService::new(router), RefCell::new(Some(place)));
     let (abort, eviction) = AbortHandle::new_pair();
     // A proxy may send several tokens' requests on one connection. It counts against the first.
-    let seat = RefCell::new(None::<Permit>);
+    let permit = RefCell::new(None::<Permit>);
     let service = service_fn(|mut request: Request<_>| {
-        let caller = Caller::identify(&gateway, request.headers(), &abort).and_then(|caller| {
-            if let Some(filter) = &gateway.cross_site {
+        let caller = HttpCaller::identify(&state, request.headers(), &abort).and_then(|caller| {
+            if let Some(filter) = &state.cross_site {
                 filter.check(request.uri().path(), request.headers())?;
             }
-            if seat.borrow().is_none() {
-                seat.replace(gateway.connections.try_acquire(&caller.holder, 1));
+            if permit.borrow().is_none() {
+                permit.replace(state.connections.try_acquire(&caller.holder, 1));
             }
-            if seat.borrow().is_some() {
+            if permit.borrow().is_some() {
                 place.take();
             } else if request.uri().path() != "/metrics" {
-                // A scrape is answered from the lobby, even for the token that has filled the node.
+                // A scrape is answered without a permit, even for the token that has filled the node.
                 return Err(Problem::crowded());
             }
             Ok(caller)
         });
-        let is_stranger = caller.is_err() || seat.borrow().is_none();
+        let is_stranger = caller.is_err() || permit.borrow().is_none();
         request.extensions_mut().insert(caller);
         router.call(request).map_ok(move |mut response| {
             if is_stranger {

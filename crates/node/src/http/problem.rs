@@ -21,7 +21,7 @@ pub struct Problem {
     error: &'static str,
     message: String,
     #[serde(skip_serializing_if = "Option::is_none")]
-    outcome: Option<Outcome>,
+    outcome: Option<ProblemOutcome>,
     /// The stamp of the entry that a guard failed on.
     #[serde(skip_serializing_if = "Option::is_none")]
     conflict: Option<String>,
@@ -31,7 +31,7 @@ pub struct Problem {
 
 #[derive(Clone, Copy, Debug, Serialize)]
 #[serde(rename_all = "lowercase")]
-enum Outcome {
+enum ProblemOutcome {
     Refused,
     Unknown,
     /// Another entry was appended under the key.
@@ -78,12 +78,14 @@ impl Problem {
     pub fn of_append(self, is_keyed: bool) -> Self {
         let (status, outcome) = match self.status {
             _ if self.outcome.is_some() => return self,
-            StatusCode::SERVICE_UNAVAILABLE if is_keyed => (StatusCode::GATEWAY_TIMEOUT, Outcome::Unknown),
-            status @ (StatusCode::GATEWAY_TIMEOUT | StatusCode::GONE) => (status, Outcome::Unknown),
-            status if is_keyed => (status, Outcome::Unknown),
-            status => (status, Outcome::Refused),
+            StatusCode::SERVICE_UNAVAILABLE if is_keyed => {
+                (StatusCode::GATEWAY_TIMEOUT, ProblemOutcome::Unknown)
+            }
+            status @ (StatusCode::GATEWAY_TIMEOUT | StatusCode::GONE) => (status, ProblemOutcome::Unknown),
+            status if is_keyed => (status, ProblemOutcome::Unknown),
+            status => (status, ProblemOutcome::Refused),
         };
-        let retryable = self.retryable && (is_keyed || matches!(outcome, Outcome::Refused));
+        let retryable = self.retryable && (is_keyed || matches!(outcome, ProblemOutcome::Refused));
         Self { status, outcome: Some(outcome), retryable, ..self }
     }
 }
@@ -139,9 +141,10 @@ impl From<AppendError> for Problem {
 impl From<KeyedError> for Problem {
     fn from(error: KeyedError) -> Self {
         let (cause, outcome) = match error {
-            KeyedError::Reused(_) => {
-                (Self::new(StatusCode::UNPROCESSABLE_ENTITY, "key_reused", error), Some(Outcome::Conflict))
-            }
+            KeyedError::Reused(_) => (
+                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "key_reused", error),
+                Some(ProblemOutcome::Conflict),
+            ),
             KeyedError::Unknown(KeyedUnknown::AttemptRefused(why)) => {
                 (AppendError::Refused(why).into(), None)
             }

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::CALLER_TIMEOUT;
-use super::caller::Caller;
+use super::caller::HttpCaller;
 use super::problem::Problem;
 use crate::net::pool::Permit;
 use crate::security::tokens::RELOAD_INTERVAL;
@@ -34,7 +34,7 @@ const SMALL_ENTRY_BYTES: usize = 32 << 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Parameters {
+pub struct ReadQuery {
     shards: Option<String>,
     topic: Option<String>,
     start: Option<String>,
@@ -48,7 +48,7 @@ pub struct Parameters {
 }
 
 struct Reading {
-    caller: Caller,
+    caller: HttpCaller,
     session: Session,
     reader: Reader,
     permit: Permit,
@@ -70,8 +70,8 @@ impl AsRef<[u8]> for PageBody {
 }
 
 pub async fn read(
-    caller: Caller,
-    parameters: Result<Query<Parameters>, QueryRejection>,
+    caller: HttpCaller,
+    parameters: Result<Query<ReadQuery>, QueryRejection>,
 ) -> Result<impl IntoResponse, Problem> {
     let Query(parameters) = parameters?;
     let limit = parameters.limit.unwrap_or(USUAL_PAGE_ENTRIES);
@@ -79,7 +79,7 @@ pub async fn read(
         return Err(Problem::bad_request(format!("limit must be from 1 to {MAX_PAGE_ENTRIES}")));
     }
     let mut reading = Reading::open(caller, parameters, Until::End).await?;
-    let mut memory = reading.caller.gateway.bodies.acquire_nothing(&reading.caller.holder);
+    let mut memory = reading.caller.state.bodies.acquire_nothing(&reading.caller.holder);
     let mut json = br#"{"entries":["#.to_vec();
     let (mut entries, mut bytes, mut at_end, mut has_room) = (0, 0, false, true);
     // When memory is short a page ends early, and the caller goes on from its bookmark.
@@ -112,8 +112,8 @@ pub fn page_body(json: Vec<u8>, permits: impl IntoIterator<Item = Permit>) -> By
 }
 
 pub async fn follow(
-    caller: Caller,
-    parameters: Result<Query<Parameters>, QueryRejection>,
+    caller: HttpCaller,
+    parameters: Result<Query<ReadQuery>, QueryRejection>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
     let Query(mut parameters) = parameters?;
@@ -139,24 +139,25 @@ pub async fn follow(
 }
 
 /// Waits for room for the JSON of entries of this size, if it is large.
-pub async fn reserve_json(caller: &Caller, bytes: usize) -> Result<Option<Permit>, Problem> {
+pub async fn reserve_json(caller: &HttpCaller, bytes: usize) -> Result<Option<Permit>, Problem> {
     if bytes <= SMALL_ENTRY_BYTES {
         return Ok(None);
     }
-    let permit = caller.gateway.bodies.acquire(&caller.holder, bytes * MAX_JSON_EXPANSION);
+    let permit = caller.state.bodies.acquire(&caller.holder, bytes * MAX_JSON_EXPANSION);
     timeout(CALLER_TIMEOUT, permit).await.map(Some).map_err(|_| Problem::crowded())
 }
 
 impl Reading {
-    async fn open(caller: Caller, parameters: Parameters, until: Until) -> Result<Self, Problem> {
+    async fn open(caller: HttpCaller, parameters: ReadQuery, until: Until) -> Result<Self, Problem> {
         let start = match (parameters.bookmark, parameters.start, parameters.last) {
             (_, Some(_), Some(_)) => return Err(Problem::bad_request("give start or last, and not both")),
             (Some(bookmark), ..) => Start::Bookmark(bookmark.parse()?),
             (None, Some(start), None) => start.parse()?,
             (None, None, last) => last.map_or(Start::Beginning, Start::Last),
         };
-        let shards = caller.shards(parameters.shards, parameters.topic, &caller.pass.grants.read).await?;
-        let permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+        let shards =
+            caller.shards(parameters.shards, parameters.topic, &caller.authorization.grants.read).await?;
+        let permit = caller.state.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
         let session = caller.session(parameters.context.as_deref()).await?;
         let reader = session.read(shards, start, until).await?;
         Ok(Self { caller, session, reader, permit, until, event_memory: None })
@@ -166,7 +167,7 @@ impl Reading {
         self.event_memory = None;
         let next = loop {
             let next = timeout(RELOAD_INTERVAL, self.reader.next()).await;
-            if !self.caller.gateway.host.tokens.honours(&self.caller.pass.fingerprint) {
+            if !self.caller.state.shared.tokens.is_valid(&self.caller.authorization.fingerprint) {
                 return Err(Problem::unauthenticated());
             }
             match next {

@@ -14,12 +14,12 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::CALLER_TIMEOUT;
-use super::caller::Caller;
+use super::caller::HttpCaller;
 use super::problem::Problem;
 use crate::net::pool::Permit;
 
-type Name = Result<Path<String>, PathRejection>;
-type Parameters<T> = Result<Query<T>, QueryRejection>;
+type SnapshotPath = Result<Path<String>, PathRejection>;
+type SnapshotQuery<T> = Result<Query<T>, QueryRejection>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,16 +33,16 @@ pub struct Find {
     context: Option<String>,
 }
 
-pub async fn list(caller: Caller) -> Result<Json<Value>, Problem> {
+pub async fn list(caller: HttpCaller) -> Result<Json<Value>, Problem> {
     let names = caller.client().await?.snapshots().await?;
     Ok(Json(json!({ "snapshots": names.iter().map(|name| json!({ "name": name })).collect::<Vec<_>>() })))
 }
 
 /// A body that is cut short is an error to the HTTP server, so half of a snapshot is never saved.
 pub async fn save(
-    caller: Caller,
-    name: Name,
-    parameters: Parameters<Save>,
+    caller: HttpCaller,
+    name: SnapshotPath,
+    parameters: SnapshotQuery<Save>,
     body: Body,
 ) -> Result<Json<Value>, Problem> {
     let bookmark = parameters?.bookmark.parse()?;
@@ -55,24 +55,28 @@ pub async fn save(
 }
 
 pub async fn describe(
-    caller: Caller,
-    name: Name,
-    parameters: Parameters<Find>,
+    caller: HttpCaller,
+    name: SnapshotPath,
+    parameters: SnapshotQuery<Find>,
 ) -> Result<Json<Value>, Problem> {
     let (name, session, _permit) = open(&caller, name, parameters?.0.context).await?;
     Ok(answer(&session, &found(&name, session.describe_snapshot(&name).await?)?))
 }
 
-pub async fn trim(caller: Caller, name: Name, parameters: Parameters<Find>) -> Result<Json<Value>, Problem> {
+pub async fn trim(
+    caller: HttpCaller,
+    name: SnapshotPath,
+    parameters: SnapshotQuery<Find>,
+) -> Result<Json<Value>, Problem> {
     let (name, session, _permit) = open(&caller, name, parameters?.0.context).await?;
     Ok(answer(&session, &found(&name, session.trim_behind_snapshot(&name).await?)?))
 }
 
 /// After a failure the body is shorter than its `Content-Length`, which every client reports.
 pub async fn load(
-    caller: Caller,
-    name: Name,
-    parameters: Parameters<Find>,
+    caller: HttpCaller,
+    name: SnapshotPath,
+    parameters: SnapshotQuery<Find>,
 ) -> Result<impl IntoResponse, Problem> {
     let (name, session, permit) = open(&caller, name, parameters?.0.context).await?;
     let loading = found(&name, session.load_snapshot(&name).await?)?;
@@ -90,12 +94,12 @@ pub async fn load(
 }
 
 async fn open(
-    caller: &Caller,
-    name: Name,
+    caller: &HttpCaller,
+    name: SnapshotPath,
     context: Option<String>,
 ) -> Result<(String, Session, Permit), Problem> {
     let Path(name) = name.map_err(Problem::bad_request)?;
-    let permit = caller.gateway.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
+    let permit = caller.state.readers.try_acquire(&caller.holder, 1).ok_or_else(Problem::crowded)?;
     Ok((name, caller.session(context.as_deref()).await?, permit))
 }
 

@@ -9,28 +9,28 @@ use sennit_wire::ShardRanges;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::caller::Caller;
+use super::caller::HttpCaller;
 use super::problem::Problem;
 
-type Name = Result<Path<String>, PathRejection>;
-type Parameters<T> = Result<Query<T>, QueryRejection>;
+type TopicPath = Result<Path<String>, PathRejection>;
+type TopicQuery<T> = Result<Query<T>, QueryRejection>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Create {
+pub struct CreateTopicRequest {
     shards: u32,
     retain: Option<String>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct SetRetention {
+pub struct SetRetentionRequest {
     retain: String,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Trim {
+pub struct TrimRequest {
     shards: Option<String>,
     topic: Option<String>,
     before: String,
@@ -38,61 +38,68 @@ pub struct Trim {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Split {
+pub struct SplitRequest {
     bookmark: String,
     shards: String,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Join {
+pub struct JoinRequest {
     bookmarks: String,
 }
 
-pub async fn list(caller: Caller) -> Result<Json<Value>, Problem> {
+pub async fn list(caller: HttpCaller) -> Result<Json<Value>, Problem> {
     let topics = caller.client().await?.topics().await?;
     Ok(Json(json!({ "topics": topics.iter().map(TopicJson::from).collect::<Vec<_>>() })))
 }
 
-pub async fn describe(caller: Caller, name: Name) -> Result<Json<TopicJson>, Problem> {
+pub async fn describe(caller: HttpCaller, name: TopicPath) -> Result<Json<TopicJson>, Problem> {
     let Path(name) = name.map_err(Problem::bad_request)?;
     Ok(Json((&caller.client().await?.describe_topic(&name).await?).into()))
 }
 
 pub async fn create(
-    caller: Caller,
-    name: Name,
-    parameters: Parameters<Create>,
+    caller: HttpCaller,
+    name: TopicPath,
+    parameters: TopicQuery<CreateTopicRequest>,
 ) -> Result<Json<TopicJson>, Problem> {
-    let (Path(name), Query(Create { shards, retain })) = (name.map_err(Problem::bad_request)?, parameters?);
+    let (Path(name), Query(CreateTopicRequest { shards, retain })) =
+        (name.map_err(Problem::bad_request)?, parameters?);
     let retain = retain.map_or(Ok(Retain::Default), |text| text.parse()).map_err(TopicError::Bad)?;
     Ok(Json((&caller.client().await?.create_topic_with(&name, shards, retain).await?).into()))
 }
 
 pub async fn set_retention(
-    caller: Caller,
-    name: Name,
-    parameters: Parameters<SetRetention>,
+    caller: HttpCaller,
+    name: TopicPath,
+    parameters: TopicQuery<SetRetentionRequest>,
 ) -> Result<Json<TopicJson>, Problem> {
     let Path(name) = name.map_err(Problem::bad_request)?;
     let retain = parameters?.retain.parse().map_err(TopicError::Bad)?;
     Ok(Json((&caller.client().await?.set_retention(&name, retain).await?).into()))
 }
 
-pub async fn trim(caller: Caller, parameters: Parameters<Trim>) -> Result<Json<Value>, Problem> {
-    let Query(Trim { shards, topic, before }) = parameters?;
-    let shards = caller.shards(shards, topic, &caller.pass.grants.trimmable()).await?;
+pub async fn trim(caller: HttpCaller, parameters: TopicQuery<TrimRequest>) -> Result<Json<Value>, Problem> {
+    let Query(TrimRequest { shards, topic, before }) = parameters?;
+    let shards = caller.shards(shards, topic, &caller.authorization.grants.trimmable()).await?;
     let client = caller.client().await?;
     client.session().trim(shards, &before.parse()?).await?;
     Ok(Json(json!({ "region": client.region_name(client.origin()) })))
 }
 
-pub async fn split_bookmark(_: Caller, parameters: Parameters<Split>) -> Result<Json<Value>, Problem> {
-    let Query(Split { bookmark, shards }) = parameters?;
+pub async fn split_bookmark(
+    _: HttpCaller,
+    parameters: TopicQuery<SplitRequest>,
+) -> Result<Json<Value>, Problem> {
+    let Query(SplitRequest { bookmark, shards }) = parameters?;
     answer(bookmark.parse::<Bookmark>()?.split_ranges(&shards.parse::<ShardRanges>()?.0))
 }
 
-pub async fn join_bookmarks(_: Caller, parameters: Parameters<Join>) -> Result<Json<Value>, Problem> {
+pub async fn join_bookmarks(
+    _: HttpCaller,
+    parameters: TopicQuery<JoinRequest>,
+) -> Result<Json<Value>, Problem> {
     let bookmarks = parameters?.bookmarks.split(',').map(str::parse).collect::<Result<Vec<_>, _>>()?;
     answer(Bookmark::join(&bookmarks))
 }

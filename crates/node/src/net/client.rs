@@ -1,7 +1,7 @@
 //! Clients' connections: requests in, responses out, and a bound on each.
 //!
 //! With thousands of them, each brings one small request at a time. So a thread hands the engine all
-//! that it has heard in one tray, and writes a round's responses without waking their tasks.
+//! that it has heard in one input batch, and writes a round's responses without waking their tasks.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{AbortRegistration, Abortable};
 use rustc_hash::FxHashMap;
-use sennit::transport::Stream;
+use sennit::transport::StripedStream;
 use sennit_protocol::{ConnectionId, Input, Shares};
 use sennit_wire::{MAX_BATCH_BYTES, Malformed, Principal, Request, Response, Wire};
 use smallvec::SmallVec;
@@ -22,17 +22,17 @@ use tokio::task::{spawn_local, yield_now};
 use tokio::time::timeout;
 use tracing::{debug, warn};
 
-use super::connection::{Broken, Connection};
+use super::connection::{Connection, ConnectionError};
 use super::invitations::Invitee;
+use super::io_threads::AcceptedClient;
 use super::outbox::Outbox;
 use super::pool::{Holder, Permit};
-use super::receiver::Receiver;
-use super::switchboard::ClientArrival;
+use super::receiver::FrameReceiver;
 use super::worker::{Frame, Worker};
-use crate::engine::inbox::Allowance;
-use crate::metrics::Stopwatches;
+use crate::engine::inbox::ByteLimit;
+use crate::metrics::LatencySamples;
 use crate::process;
-use crate::security::pass::Pass;
+use crate::security::authorization::Authorization;
 
 /// Room in a frame for all that surrounds the entries.
 const FRAME_SLACK_BYTES: usize = 64 << 10;
@@ -74,24 +74,24 @@ const STUCK_TIMEOUT: Duration = Duration::from_secs(30);
 /// The clients of one network thread.
 pub struct Clients {
     worker: Rc<Worker>,
-    open: RefCell<FxHashMap<ConnectionId, Rc<Client>>>,
+    open: RefCell<FxHashMap<ConnectionId, Rc<ClientConnection>>>,
     /// Those whose outboxes were empty until this round.
-    answered: RefCell<Vec<Rc<Client>>>,
+    answered: RefCell<Vec<Rc<ClientConnection>>>,
     /// What may yet be queued before the unsent bytes must be added up again.
     headroom_bytes: Cell<usize>,
 }
 
-struct Client {
+struct ClientConnection {
     id: ConnectionId,
     version: u32,
-    pass: Pass,
+    authorization: Authorization,
     holder: Holder,
     connection: Connection,
     outbox: Outbox,
-    allowance: Allowance,
-    principal_allowance: Allowance,
+    byte_limit: ByteLimit,
+    principal_byte_limit: ByteLimit,
     owed_bytes: Cell<usize>,
-    stopwatches: RefCell<Stopwatches>,
+    latency_samples: RefCell<LatencySamples>,
 }
 
 impl Clients {
@@ -104,28 +104,28 @@ impl Clients {
         })
     }
 
-    pub fn serve(self: &Rc<Self>, id: ConnectionId, arrival: ClientArrival) {
-        let ClientArrival { mut socket, version, pass, holder, eviction, permit } = arrival;
-        // The token may have been revoked since the door saw it.
-        if !self.worker.host.tokens.honours(&pass.fingerprint) || socket.move_here().is_err() {
+    pub fn serve(self: &Rc<Self>, id: ConnectionId, accepted: AcceptedClient) {
+        let AcceptedClient { mut socket, version, authorization, holder, eviction, permit } = accepted;
+        // The token may have been revoked since the acceptor saw it.
+        if !self.worker.shared.tokens.is_valid(&authorization.fingerprint) || socket.move_here().is_err() {
             return;
         }
-        let client = Rc::new(Client {
+        let client = Rc::new(ClientConnection {
             id,
             version,
-            pass,
-            connection: Connection::new(Stream::new(socket)),
+            authorization,
+            connection: Connection::new(StripedStream::new(socket)),
             outbox: Outbox::default(),
-            allowance: Allowance::new(WAITING_BYTES),
-            principal_allowance: self.worker.host.inbox.allowance_of(holder.principal),
+            byte_limit: ByteLimit::new(WAITING_BYTES),
+            principal_byte_limit: self.worker.shared.inbox.limit_of(holder.principal),
             holder,
             owed_bytes: Cell::new(0),
-            stopwatches: RefCell::default(),
+            latency_samples: RefCell::default(),
         });
         self.open.borrow_mut().insert(id, client.clone());
         let clients = self.clone();
         spawn_local(async move {
-            clients.converse(client, eviction).await;
+            clients.run(client, eviction).await;
             drop(permit);
         });
     }
@@ -136,7 +136,7 @@ impl Clients {
         if let Response::Report { report, .. } = &mut response {
             process::describe(report);
         }
-        client.stopwatches.borrow_mut().stop(&response, &self.worker.host.metrics);
+        client.latency_samples.borrow_mut().stop(&response, &self.worker.shared.metrics);
         if client.outbox.bytes() == 0 {
             self.answered.borrow_mut().push(client.clone());
         }
@@ -150,15 +150,15 @@ impl Clients {
         self.answered.borrow_mut().drain(..).for_each(|client| client.outbox.flush(&client.connection));
     }
 
-    pub fn check_passes(&self) {
+    pub fn check_authorizations(&self) {
         for client in self.open.borrow().values() {
-            if !self.worker.host.tokens.honours(&client.pass.fingerprint) {
+            if !self.worker.shared.tokens.is_valid(&client.authorization.fingerprint) {
                 client.outbox.close("its token was revoked");
             }
         }
     }
 
-    fn queue(&self, client: &Client, response: &Response, push: fn(&Outbox, Frame)) {
+    fn queue(&self, client: &ClientConnection, response: &Response, push: fn(&Outbox, Frame)) {
         let before = client.outbox.bytes();
         match self.worker.frame_at(client.version, response) {
             Ok(frame) => push(&client.outbox, frame),
@@ -189,42 +189,45 @@ impl Clients {
         THREAD_UNSENT_BYTES - unsent.total()
     }
 
-    async fn converse(&self, client: Rc<Client>, eviction: AbortRegistration) {
-        let metrics = &self.worker.host.metrics;
+    async fn run(&self, client: Rc<ClientConnection>, eviction: AbortRegistration) {
+        let metrics = &self.worker.shared.metrics;
         metrics.clients.inc();
         self.announce(Input::Connected(client.id));
-        let invitee = Invitee::Client { fingerprint: client.pass.fingerprint, holder: client.holder.clone() };
+        let invitee =
+            Invitee::Client { fingerprint: client.authorization.fingerprint, holder: client.holder.clone() };
         // Sending comes first, since listening may be waiting for it to make room.
         let conversation = async {
             tokio::select! {
                 biased;
                 ended = client.send() => ended,
-                ended = self.listen(&client) => ended,
-                ended = self.worker.host.invitations.maintain(&client.connection, invitee) => ended,
+                ended = self.receive(&client) => ended,
+                ended = self.worker.shared.invitations.maintain(&client.connection, invitee) => ended,
             }
         };
-        let evicted = Err(Broken::Dropped("the node is full, and its token holds the most"));
-        let Err(broken) = Abortable::new(conversation, eviction).await.unwrap_or(evicted);
-        match broken {
-            Broken::Closed | Broken::Io(_) => debug!(client = client.id.0, %broken, "a client left"),
-            _ => warn!(client = client.id.0, reason = %broken, "closed a client's connection"),
+        let evicted = Err(ConnectionError::Dropped("the node is full, and its token holds the most"));
+        let Err(failure) = Abortable::new(conversation, eviction).await.unwrap_or(evicted);
+        match failure {
+            ConnectionError::Closed | ConnectionError::Io(_) => {
+                debug!(client = client.id.0, %failure, "a client left")
+            }
+            _ => warn!(client = client.id.0, reason = %failure, "closed a client's connection"),
         }
         metrics.clients.dec();
         self.open.borrow_mut().remove(&client.id);
         self.announce(Input::Disconnected(client.id));
-        // It keeps its seat until it has paid, so connecting afresh is no way round the bound.
-        self.collect(&client, 0).await;
+        // It keeps its permit until it has paid, so connecting afresh is no way round the bound.
+        self.acquire_owed(&client, 0).await;
     }
 
     fn announce(&self, input: Input) {
-        self.worker.tray.borrow_mut().inputs.push(input);
-        self.worker.ring();
+        self.worker.batch.borrow_mut().inputs.push(input);
+        self.worker.notify_engine();
     }
 
-    async fn listen(&self, client: &Client) -> Result<Infallible, Broken> {
-        let host = &self.worker.host;
-        let largest = MAX_BATCH_BYTES.max(host.cluster.max_entry_bytes as usize);
-        let mut receiver = Receiver::new(largest + FRAME_SLACK_BYTES);
+    async fn receive(&self, client: &ClientConnection) -> Result<Infallible, ConnectionError> {
+        let shared = &self.worker.shared;
+        let largest = MAX_BATCH_BYTES.max(shared.cluster.max_entry_bytes as usize);
+        let mut receiver = FrameReceiver::new(largest + FRAME_SLACK_BYTES);
         let mut partial: Option<Permit> = None;
         loop {
             let (mut turn_bytes, mut messages) = (0, SmallVec::<[Bytes; 4]>::new());
@@ -233,7 +236,7 @@ impl Clients {
                     return Poll::Pending;
                 }
                 // What is read in a turn is held until it has been paid for, so then turns are short.
-                let is_crowded = host.inbox.is_crowded() || host.partial_requests.is_exhausted();
+                let is_crowded = shared.inbox.is_crowded() || shared.partial_requests.is_exhausted();
                 turn_bytes = if is_crowded { CROWDED_TURN_BYTES } else { TURN_BYTES };
                 receiver.poll_receive(cx, &mut *client.connection.socket(), turn_bytes, |message| {
                     messages.push(message);
@@ -243,13 +246,13 @@ impl Clients {
             .await?;
             let has_finished_one = !messages.is_empty();
             for message in messages {
-                self.screen(client, message).await?;
+                self.handle_request(client, message).await?;
             }
-            self.worker.ring();
+            self.worker.notify_engine();
             partial.take_if(|_| has_finished_one);
             if partial.is_none() && receiver.unfinished_bytes() > SMALL_REQUEST_BYTES {
                 partial =
-                    Some(host.partial_requests.acquire(&client.holder, receiver.unfinished_bytes()).await);
+                    Some(shared.partial_requests.acquire(&client.holder, receiver.unfinished_bytes()).await);
             }
             if read_bytes >= turn_bytes {
                 yield_now().await;
@@ -257,47 +260,50 @@ impl Clients {
         }
     }
 
-    /// Charges for a request, and then puts it on the tray, or answers it here if the client's token
+    /// Charges for a request, and then puts it on the input batch, or answers it here if the client's token
     /// does not grant it. The charge comes first, or many connections could each send a turn for free.
-    async fn screen(&self, client: &Client, message: Bytes) -> Result<(), Malformed> {
-        let (host, message_bytes) = (&self.worker.host, message.len());
+    async fn handle_request(&self, client: &ClientConnection, message: Bytes) -> Result<(), Malformed> {
+        let (shared, message_bytes) = (&self.worker.shared, message.len());
         let request = Request::from_bytes_at(message, client.version)?;
         let charge = match request {
             Request::Report { .. } => REPORT_BYTES,
             _ => message_bytes + REQUEST_BYTES,
         };
         client.owed_bytes.set(client.owed_bytes.get() + charge);
-        self.collect(client, CREDIT_BYTES).await;
-        if let Some(refusal) = client.pass.refusal(&request, host.cluster.layout().of(host.origin)) {
-            host.metrics.forbidden.inc();
+        self.acquire_owed(client, CREDIT_BYTES).await;
+        if let Some(refusal) =
+            client.authorization.refusal(&request, shared.cluster.layout().of(shared.origin))
+        {
+            shared.metrics.forbidden.inc();
             self.queue(client, &refusal, Outbox::push);
             return Ok(());
         }
-        client.stopwatches.borrow_mut().start(&request);
+        client.latency_samples.borrow_mut().start(&request);
         let input = Input::Request { from: client.id, principal: client.holder.principal, request };
-        self.worker.tray.borrow_mut().inputs.push(input);
+        self.worker.batch.borrow_mut().inputs.push(input);
         Ok(())
     }
 
     /// If the client owes more than `credit_bytes`, waits until the inbox has room for it all.
-    async fn collect(&self, client: &Client, credit_bytes: usize) {
+    async fn acquire_owed(&self, client: &ClientConnection, credit_bytes: usize) {
         if client.owed_bytes.get() > credit_bytes {
-            let inbox = &self.worker.host.inbox;
-            let payment =
-                inbox.charge(&client.allowance, &client.principal_allowance, client.owed_bytes.get()).await;
+            let inbox = &self.worker.shared.inbox;
+            let permits = inbox
+                .acquire(&client.byte_limit, &client.principal_byte_limit, client.owed_bytes.get())
+                .await;
             client.owed_bytes.set(0);
-            let mut tray = self.worker.tray.borrow_mut();
-            if tray.is_full() {
-                inbox.push_from_clients(&mut tray);
+            let mut batch = self.worker.batch.borrow_mut();
+            if batch.is_full() {
+                inbox.push_from_clients(&mut batch);
             }
-            tray.pay(payment);
-            self.worker.ring();
+            batch.add_permits(permits);
+            self.worker.notify_engine();
         }
     }
 }
 
-impl Client {
-    async fn send(&self) -> Result<Infallible, Broken> {
+impl ClientConnection {
+    async fn send(&self) -> Result<Infallible, ConnectionError> {
         loop {
             self.outbox.filled().await;
             timeout(STUCK_TIMEOUT, self.outbox.write_to(&self.connection)).await??;

@@ -7,7 +7,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use sennit::transport::{Socket, Stream};
+use sennit::transport::{Socket, StripedStream};
 use sennit_wire::frame::{PREFIX_BYTES, Prefix};
 use sennit_wire::{MAX_HELLO_BYTES, Malformed, Rejection, VersionRange};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
@@ -15,7 +15,7 @@ use tokio::time::error::Elapsed;
 
 /// Why a connection is of no more use.
 #[derive(Debug, thiserror::Error)]
-pub enum Broken {
+pub enum ConnectionError {
     #[error("the other side closed the connection")]
     Closed,
     #[error("the other side fell silent")]
@@ -32,7 +32,7 @@ pub enum Broken {
     Io(io::Error),
 }
 
-impl From<io::Error> for Broken {
+impl From<io::Error> for ConnectionError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe => Self::Closed,
@@ -41,14 +41,14 @@ impl From<io::Error> for Broken {
     }
 }
 
-impl From<Elapsed> for Broken {
+impl From<Elapsed> for ConnectionError {
     fn from(_: Elapsed) -> Self {
         Self::Silent
     }
 }
 
-/// It is a bare [`Socket`] at the door, and a [`Stream`] that can widen once it is inside.
-pub struct Connection<S = Stream>(RefCell<S>);
+/// It is a bare [`Socket`] at the acceptor, and a [`StripedStream`] that can widen once it is inside.
+pub struct Connection<S = StripedStream>(RefCell<S>);
 
 impl<S: AsyncRead + Unpin> Connection<S> {
     pub fn new(socket: S) -> Self {
@@ -64,7 +64,7 @@ impl<S: AsyncRead + Unpin> Connection<S> {
     }
 
     /// Reads one small frame, and not a byte beyond it.
-    pub async fn receive_one(mut self: &Self) -> Result<Bytes, Broken> {
+    pub async fn receive_one(mut self: &Self) -> Result<Bytes, ConnectionError> {
         let mut prefix = [0; PREFIX_BYTES];
         self.read_exact(&mut prefix).await?;
         let prefix = Prefix::parse(&prefix, MAX_HELLO_BYTES)?;
@@ -78,7 +78,7 @@ impl<S: AsyncRead + Unpin> Connection<S> {
 impl Connection<Socket> {
     /// Waits for the other side to close. Closing first, with its bytes unread, would reset the
     /// connection, and it might never see what it was last told.
-    pub async fn see_off(mut self: &Self) -> io::Result<()> {
+    pub async fn await_close(mut self: &Self) -> io::Result<()> {
         poll_fn(|cx| Pin::new(&mut *self.socket()).poll_shutdown(cx)).await?;
         tokio::io::copy(&mut self, &mut tokio::io::sink()).await.map(drop)
     }

@@ -1,4 +1,4 @@
-//! A network thread's loop. It takes errands from the engine and the door, and hands each to the
+//! A network thread's loop. It takes commands from the engine and the acceptor, and hands each to the
 //! clients or the links that live on the thread.
 
 use std::sync::Arc;
@@ -6,26 +6,26 @@ use std::sync::Arc;
 use tokio::task::coop::unconstrained;
 
 use super::client::Clients;
-use super::switchboard::{Errand, Errands};
+use super::io_threads::{IoCommand, IoCommands};
 use super::worker::Worker;
-use crate::host::Host;
 use crate::peer::inbound::Inbound;
 use crate::peer::outbound::Outbound;
+use crate::shared::Shared;
 
-pub async fn serve(host: Arc<Host>, thread: u8, mut errands: Errands) {
-    let worker = Worker::start(host, thread);
+pub async fn serve(shared: Arc<Shared>, thread: u8, mut commands: IoCommands) {
+    let worker = Worker::start(shared, thread);
     let clients = Clients::new(worker.clone());
     let mut outbound = Outbound::new(worker.clone());
     let mut inbound = Inbound::new(worker);
-    while let Some(round) = errands.recv().await {
-        for errand in round {
-            match errand {
-                Errand::Respond(to, response) => clients.respond(to, response),
-                Errand::Send(to, message) => outbound.send(to, message),
-                Errand::ServeClient(id, arrival) => clients.serve(id, *arrival),
-                Errand::ServePeer(node, arrival) => inbound.serve(node, *arrival),
-                Errand::Redial(node, channel) => outbound.redial(node, channel),
-                Errand::CheckPasses => clients.check_passes(),
+    while let Some(round) = commands.recv().await {
+        for command in round {
+            match command {
+                IoCommand::Respond(to, response) => clients.respond(to, response),
+                IoCommand::Send(to, message) => outbound.send(to, message),
+                IoCommand::ServeClient(id, accepted) => clients.serve(id, *accepted),
+                IoCommand::ServePeer(node, accepted) => inbound.serve(node, *accepted),
+                IoCommand::Redial(node, channel) => outbound.redial(node, channel),
+                IoCommand::CheckAuthorizations => clients.check_authorizations(),
             }
         }
         // The runtime would otherwise refuse all but the first hundred or so writes.

@@ -1,5 +1,5 @@
-//! The callee's side of widening a [`Stream`](sennit::transport::Stream): the tickets that it has
-//! given out, and the way from the door to the stream that each belongs to.
+//! The callee's side of widening a [`StripedStream`](sennit::transport::StripedStream): the tickets that it has
+//! given out, and the way from the acceptor to the stream that each belongs to.
 //!
 //! A ticket is a secret that only the stream's caller was sent. A connection that presents one must
 //! also authenticate as that caller, and a client's takes a permit from the idle half of the pool.
@@ -15,9 +15,9 @@ use sennit_wire::stripe::MAX_CONNECTIONS;
 use sennit_wire::{JoinTicket, NodeId};
 use tokio::sync::mpsc;
 
-use super::connection::{Broken, Connection};
+use super::connection::{Connection, ConnectionError};
 use super::pool::Holder;
-use crate::security::pass::Fingerprint;
+use crate::security::authorization::Fingerprint;
 use crate::security::random;
 
 #[derive(Default)]
@@ -58,7 +58,11 @@ impl Invitations {
     }
 
     /// Keeps a callee's stream going until it fails. One that is never congested is given no ticket.
-    pub async fn maintain(&self, connection: &Connection, invitee: Invitee) -> Result<Infallible, Broken> {
+    pub async fn maintain(
+        &self,
+        connection: &Connection,
+        invitee: Invitee,
+    ) -> Result<Infallible, ConnectionError> {
         let mut issued: Option<Issued> = None;
         let failure = poll_fn(|cx| {
             let mut stream = connection.socket();

@@ -15,7 +15,7 @@ use sennit_wire::frame::Framer;
 use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use super::connection::{Broken, Connection};
+use super::connection::{Connection, ConnectionError};
 use super::worker::Frame;
 
 /// The most slices that a system call takes.
@@ -109,7 +109,7 @@ impl Outbox {
     pub async fn write_to(
         &self,
         connection: &Connection<impl AsyncRead + AsyncWrite + Unpin>,
-    ) -> Result<(), Broken> {
+    ) -> Result<(), ConnectionError> {
         poll_fn(|cx| {
             let polled = self.poll_write(cx, &mut *connection.socket());
             if polled.is_pending() {
@@ -124,9 +124,9 @@ impl Outbox {
         &self,
         cx: &mut Context,
         socket: &mut (impl AsyncWrite + Unpin),
-    ) -> Poll<Result<(), Broken>> {
+    ) -> Poll<Result<(), ConnectionError>> {
         if let Some(reason) = self.closed.get() {
-            return Poll::Ready(Err(Broken::Dropped(reason)));
+            return Poll::Ready(Err(ConnectionError::Dropped(reason)));
         }
         if self.unflushed_bytes.get() == 0 {
             self.admit_bulk();
@@ -185,7 +185,7 @@ pub fn size(frame: &Frame) -> usize {
 pub async fn send_one(
     connection: &Connection<impl AsyncRead + AsyncWrite + Unpin>,
     message: &impl Wire,
-) -> Result<(), Broken> {
+) -> Result<(), ConnectionError> {
     let (outbox, mut framer) = (Outbox::default(), Framer::default());
     framer.push(message);
     outbox.push(framer.drain());

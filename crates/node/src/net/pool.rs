@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 
 pub struct Pool {
     capacity: usize,
-    state: Mutex<State>,
+    state: Mutex<PoolState>,
     /// Whether the last request found too little idle. It can be read without the lock.
     is_exhausted: AtomicBool,
     released: Notify,
@@ -48,7 +48,7 @@ pub struct Permit {
 type GrantKey = (Principal, u64);
 
 #[derive(Default)]
-struct State {
+struct PoolState {
     shares: Shares,
     grants: BTreeMap<GrantKey, Grant>,
     last_number: u64,
@@ -92,7 +92,7 @@ impl Pool {
         self.grant(&mut self.state.lock(), holder, 0)
     }
 
-    fn grant(self: &Arc<Self>, state: &mut State, holder: &Holder, amount: usize) -> Permit {
+    fn grant(self: &Arc<Self>, state: &mut PoolState, holder: &Holder, amount: usize) -> Permit {
         state.last_number += 1;
         let key = (holder.principal, state.last_number);
         state.grants.insert(key, Grant { amount, abort: holder.abort.clone() });
@@ -120,8 +120,8 @@ impl Pool {
         }
     }
 
-    fn make_room(&self, state: &mut State, principal: Principal, amount: usize) -> bool {
-        let fits = |state: &State| state.shares.total() + amount <= self.capacity;
+    fn make_room(&self, state: &mut PoolState, principal: Principal, amount: usize) -> bool {
+        let fits = |state: &PoolState| state.shares.total() + amount <= self.capacity;
         self.is_exhausted.store(!fits(state), Ordering::Relaxed);
         while !fits(state) {
             let Some(victim) = state.shares.victim(principal, amount) else { return false };
@@ -134,7 +134,7 @@ impl Pool {
     }
 }
 
-impl State {
+impl PoolState {
     fn remove(&mut self, key: GrantKey) -> Option<Grant> {
         self.grants.remove(&key).inspect(|grant| self.shares.remove(key.0, grant.amount))
     }

@@ -14,7 +14,7 @@ use sennit_wire::frame::{PREFIX_BYTES, Prefix};
 use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 
-use super::connection::Broken;
+use super::connection::ConnectionError;
 
 const SHARED_BUFFER_BYTES: usize = 128 << 10;
 
@@ -25,17 +25,17 @@ thread_local! {
     static SHARED_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; SHARED_BUFFER_BYTES]);
 }
 
-pub struct Receiver {
+pub struct FrameReceiver {
     max_frame_bytes: usize,
     prefix: SmallVec<[u8; PREFIX_BYTES]>,
     unfinished: Option<(Prefix, Vec<u8>)>,
     /// The end of the connection, held back until what came before it has been reported.
-    broken: Option<Broken>,
+    failure: Option<ConnectionError>,
 }
 
-impl Receiver {
+impl FrameReceiver {
     pub fn new(max_frame_bytes: usize) -> Self {
-        Self { max_frame_bytes, prefix: SmallVec::new(), unfinished: None, broken: None }
+        Self { max_frame_bytes, prefix: SmallVec::new(), unfinished: None, failure: None }
     }
 
     /// The whole length of the message that has partly arrived, if one has.
@@ -50,20 +50,20 @@ impl Receiver {
         source: &mut (impl AsyncRead + Unpin),
         limit_bytes: usize,
         mut deliver: impl FnMut(Bytes) -> Result<(), Malformed>,
-    ) -> Poll<Result<usize, Broken>> {
+    ) -> Poll<Result<usize, ConnectionError>> {
         let mut total = 0;
-        while total < limit_bytes && self.broken.is_none() {
+        while total < limit_bytes && self.failure.is_none() {
             match self.poll_read(cx, source, limit_bytes - total, &mut deliver) {
-                Poll::Ready(Ok(0)) => self.broken = Some(Broken::Closed),
+                Poll::Ready(Ok(0)) => self.failure = Some(ConnectionError::Closed),
                 Poll::Ready(Ok(bytes)) => total += bytes,
-                Poll::Ready(Err(broken)) => self.broken = Some(broken),
+                Poll::Ready(Err(failure)) => self.failure = Some(failure),
                 Poll::Pending => break,
             }
         }
         if total > 0 {
             return Poll::Ready(Ok(total));
         }
-        self.broken.take().map_or(Poll::Pending, |broken| Poll::Ready(Err(broken)))
+        self.failure.take().map_or(Poll::Pending, |failure| Poll::Ready(Err(failure)))
     }
 
     fn poll_read(
@@ -72,7 +72,7 @@ impl Receiver {
         source: &mut (impl AsyncRead + Unpin),
         limit_bytes: usize,
         deliver: &mut impl FnMut(Bytes) -> Result<(), Malformed>,
-    ) -> Poll<Result<usize, Broken>> {
+    ) -> Poll<Result<usize, ConnectionError>> {
         if let Some((prefix, message)) = &mut self.unfinished
             && let missing @ IN_PLACE_BYTES.. = prefix.length - message.len()
         {
@@ -141,14 +141,14 @@ mod tests {
         framer.drain().flatten().collect()
     }
 
-    fn receive(mut bytes: &[u8], step_bytes: usize, max_frame_bytes: usize) -> (Vec<Bytes>, Broken) {
-        let (mut receiver, mut messages) = (Receiver::new(max_frame_bytes), Vec::new());
+    fn receive(mut bytes: &[u8], step_bytes: usize, max_frame_bytes: usize) -> (Vec<Bytes>, ConnectionError) {
+        let (mut receiver, mut messages) = (FrameReceiver::new(max_frame_bytes), Vec::new());
         let mut deliver = |message| Bytes::from_bytes(message).map(|message| messages.push(message));
         let cx = &mut Context::from_waker(Waker::noop());
         loop {
-            if let Poll::Ready(Err(broken)) = receiver.poll_receive(cx, &mut bytes, step_bytes, &mut deliver)
+            if let Poll::Ready(Err(failure)) = receiver.poll_receive(cx, &mut bytes, step_bytes, &mut deliver)
             {
-                return (messages, broken);
+                return (messages, failure);
             }
         }
     }
@@ -159,15 +159,17 @@ mod tests {
         let messages = sizes.map(|size| (0..size).map(|at| (at % 251) as u8).collect::<Bytes>());
         for step_bytes in [1, 3, 8, 9, 4096, 1 << 20] {
             let (received, ending) = receive(&framed(&messages), step_bytes, 2 << 20);
-            assert!(received == messages && matches!(ending, Broken::Closed));
+            assert!(received == messages && matches!(ending, ConnectionError::Closed));
         }
     }
 
     #[test]
     fn a_damaged_or_oversized_frame_is_never_delivered() {
         let mut bytes = framed(&[Bytes::from_static(b"ledger")]);
-        assert!(matches!(receive(&bytes, 100, 4), (none, Broken::Malformed(_)) if none.is_empty()));
+        assert!(matches!(receive(&bytes, 100, 4), (none, ConnectionError::Malformed(_)) if none.is_empty()));
         bytes[10] ^= 1;
-        assert!(matches!(receive(&bytes, 100, 100), (none, Broken::Malformed(_)) if none.is_empty()));
+        assert!(
+            matches!(receive(&bytes, 100, 100), (none, ConnectionError::Malformed(_)) if none.is_empty())
+        );
     }
 }

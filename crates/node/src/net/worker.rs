@@ -12,26 +12,26 @@ use smallvec::SmallVec;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 
-use crate::engine::inbox::Tray;
-use crate::host::Host;
+use crate::engine::inbox::InputBatch;
+use crate::shared::Shared;
 
 /// One encoded message, whose larger payloads are still shared with their owners.
 pub type Frame = SmallVec<[Bytes; 3]>;
 
 pub struct Worker {
-    pub host: Arc<Host>,
+    pub shared: Arc<Shared>,
     pub thread: u8,
     /// It goes to the engine when the bell is answered.
-    pub tray: RefCell<Tray>,
+    pub batch: RefCell<InputBatch>,
     framer: RefCell<Framer>,
-    bell: Notify,
+    notify: Notify,
 }
 
 impl Worker {
-    pub fn start(host: Arc<Host>, thread: u8) -> Rc<Self> {
-        let (tray, framer) = Default::default();
-        let worker = Rc::new(Self { host, thread, tray, framer, bell: Notify::new() });
-        spawn_local(worker.clone().answer_bell());
+    pub fn start(shared: Arc<Shared>, thread: u8) -> Rc<Self> {
+        let (batch, framer) = Default::default();
+        let worker = Rc::new(Self { shared, thread, batch, framer, notify: Notify::new() });
+        spawn_local(worker.clone().forward_batches());
         worker
     }
 
@@ -49,15 +49,15 @@ impl Worker {
     }
 
     /// Wakes the engine once the other connections that are ready have had their turn.
-    pub fn ring(&self) {
-        self.bell.notify_one();
+    pub fn notify_engine(&self) {
+        self.notify.notify_one();
     }
 
-    async fn answer_bell(self: Rc<Self>) {
+    async fn forward_batches(self: Rc<Self>) {
         loop {
-            self.bell.notified().await;
-            self.host.inbox.push_from_clients(&mut self.tray.borrow_mut());
-            self.host.inbox.wake_engine();
+            self.notify.notified().await;
+            self.shared.inbox.push_from_clients(&mut self.batch.borrow_mut());
+            self.shared.inbox.wake_engine();
         }
     }
 }

@@ -12,7 +12,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sennit::transport::{Socket, Stream};
+use sennit::transport::{Socket, StripedStream};
 use sennit_protocol::{Channel, Input};
 use sennit_wire::{Caller, Greeting, Hello, JoinTicket, MAX_HELLO_BYTES, NodeId, Wire};
 use tokio::net::TcpStream;
@@ -21,13 +21,13 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
 
-use super::link::{Carrier, Link};
-use super::{PULSE_INTERVAL, Pulse};
-use crate::host::Host;
-use crate::net::connection::{Broken, Connection};
+use super::link::{Link, LinkConnection};
+use super::{ACK_INTERVAL, LinkAck};
+use crate::net::connection::{Connection, ConnectionError};
 use crate::net::outbox::send_one;
-use crate::net::receiver::Receiver;
+use crate::net::receiver::FrameReceiver;
 use crate::security::tls;
+use crate::shared::Shared;
 
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(125);
 
@@ -43,11 +43,11 @@ const MAX_ATTEMPTS: usize = 48;
 /// A node that answers and says no is asked again only this often.
 const REJECTED_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A connection that brings no pulse, or delivers nothing, for this long is dropped. A cut that
+/// A connection that brings no ack, or delivers nothing, for this long is dropped. A cut that
 /// is any shorter leaves TCP's backoff under a second.
 const SILENCE: Duration = Duration::from_secs(1);
 
-/// A connection to another region is doubted once the pulse that should show progress is this late.
+/// A connection to another region is marked as stalled once the ack that should show progress is this late.
 const DOUBT_AFTER: Duration = Duration::from_millis(100);
 
 struct Dialler {
@@ -56,7 +56,7 @@ struct Dialler {
     attempts: Cell<usize>,
     /// Whether to send without waiting for the greeting. Not after a connection was accepted and
     /// then ignored, by a proxy or a paused process: messages are safer in the queue.
-    hopeful: Cell<bool>,
+    may_send_early: Cell<bool>,
     rejected: Cell<bool>,
     /// Ends the attempts that are under way, because one has won.
     won: Notify,
@@ -65,7 +65,7 @@ struct Dialler {
     /// How long the last connection took to be greeted.
     setup: Cell<Duration>,
     /// What was last logged, so that it is not logged at every attempt.
-    complaint: RefCell<String>,
+    last_logged: RefCell<String>,
 }
 
 pub async fn keep_up(link: Rc<Link>) {
@@ -73,53 +73,53 @@ pub async fn keep_up(link: Rc<Link>) {
         link: link.clone(),
         is_remote: Cell::new(false),
         attempts: Cell::new(0),
-        hopeful: Cell::new(true),
+        may_send_early: Cell::new(true),
         rejected: Cell::new(false),
         won: Notify::new(),
         resumes: Cell::new(Instant::now()),
         setup: Cell::default(),
-        complaint: RefCell::default(),
+        last_logged: RefCell::default(),
     });
-    let mut roused = Instant::now();
+    let mut dialled = Instant::now();
     loop {
         link.drop_stale_messages();
         if !link.needs_connection() {
-            link.stir.notified().await;
+            link.dial_wanted.notified().await;
             continue;
         }
-        if roused.elapsed() > SILENCE {
-            roused = Instant::now();
-            dialler.rouse_other_channels();
+        if dialled.elapsed() > SILENCE {
+            dialled = Instant::now();
+            dialler.dial_other_channels();
         }
         if dialler.rejected.get() || dialler.resumes.get() <= Instant::now() {
             dialler.spawn_attempt();
         }
         let pause = if dialler.rejected.get() { REJECTED_INTERVAL } else { ATTEMPT_INTERVAL };
         sleep(REST).await;
-        timeout(pause - REST, link.stir.notified()).await.ok();
+        timeout(pause - REST, link.dial_wanted.notified()).await.ok();
     }
 }
 
-async fn open_socket(host: &Host, to: NodeId, address: &str) -> Result<Socket, Broken> {
-    let tls = host.tls.as_ref().map(|tls| (&tls.connector, tls::name_of_node(to)));
+async fn open_socket(shared: &Shared, to: NodeId, address: &str) -> Result<Socket, ConnectionError> {
+    let tls = shared.tls.as_ref().map(|tls| (&tls.connector, tls::name_of_node(to)));
     Ok(Socket::call(TcpStream::connect(address).await?, tls).await?)
 }
 
-fn hello(host: &Host, callee: NodeId, caller: Caller) -> Hello {
+fn hello(shared: &Shared, callee: NodeId, caller: Caller) -> Hello {
     Hello {
-        versions: host.peer_versions(),
-        cluster: host.cluster.id,
-        layout: host.cluster.layout(),
+        versions: shared.peer_versions(),
+        cluster: shared.cluster.id,
+        layout: shared.cluster.layout(),
         callee,
         caller,
     }
 }
 
 /// Opens one more connection for the stream that was given `ticket`.
-async fn join(host: Arc<Host>, to: NodeId, ticket: JoinTicket) -> Option<Socket> {
-    let (_, node) = host.directory.find(to)?;
-    let socket = timeout(STEP_TIMEOUT, open_socket(&host, to, &node.address)).await.ok()?.ok()?;
-    let hello = hello(&host, to, Caller::JoiningNode { node: host.me.id, ticket });
+async fn join(shared: Arc<Shared>, to: NodeId, ticket: JoinTicket) -> Option<Socket> {
+    let (_, node) = shared.directory.find(to)?;
+    let socket = timeout(STEP_TIMEOUT, open_socket(&shared, to, &node.address)).await.ok()?.ok()?;
+    let hello = hello(&shared, to, Caller::JoiningNode { node: shared.me.id, ticket });
     timeout(STEP_TIMEOUT, socket.join(hello)).await.ok()?
 }
 
@@ -138,134 +138,148 @@ impl Dialler {
         let (connection, early) = match attempt {
             Ok(Some(greeted)) => greeted,
             Ok(None) => return,
-            Err(broken) => return self.handle_failure(&broken),
+            Err(failure) => return self.handle_failure(&failure),
         };
-        if let Some(carrier) = self.link.carry(early) {
+        if let Some(active) = self.link.adopt(early) {
             self.setup.set(began.elapsed());
             self.handle_up();
-            let Err(broken) = tokio::select! {
+            let Err(failure) = tokio::select! {
                 biased;
-                ended = self.send(&carrier, &connection) => ended,
-                ended = self.heed_pulses(&carrier, &connection) => ended,
+                ended = self.send(&active, &connection) => ended,
+                ended = self.receive_acks(&active, &connection) => ended,
                 ended = self.maintain(&connection) => ended,
             };
-            self.link.lose(&carrier);
-            self.handle_loss(&broken);
+            self.link.remove(&active);
+            self.handle_loss(&failure);
         }
         connection.into_socket().reset();
     }
 
-    /// Returns a greeted connection, and its carrier if it is already carrying messages. Returns nothing
+    /// Returns a greeted connection, and its connection if it is already carrying messages. Returns nothing
     /// if another attempt has won.
-    async fn attempt(&self, began: Instant) -> Result<Option<(Connection, Option<Rc<Carrier>>)>, Broken> {
+    async fn attempt(
+        &self,
+        began: Instant,
+    ) -> Result<Option<(Connection, Option<Rc<LinkConnection>>)>, ConnectionError> {
         let connection = tokio::select! {
             biased;
             () = self.won.notified() => return Ok(None),
             connection = self.call() => connection?,
         };
         // A TLS handshake has shown that the callee is there, and a heal cannot spare a third round trip.
-        let is_there = self.link.worker.host.tls.is_some();
+        let is_there = self.link.worker.shared.tls.is_some();
         if is_there {
-            self.link.close_doubted();
+            self.link.close_stalled();
         }
-        let early = (self.hopeful.replace(false) || is_there).then(|| self.link.carry_early()).flatten();
+        let early =
+            (self.may_send_early.replace(false) || is_there).then(|| self.link.adopt_early()).flatten();
         if is_there && early.is_some() && !self.rejected.get() {
             self.handle_win(began.elapsed());
         }
         let send_early = async {
             match &early {
-                Some(carrier) => self.send(carrier, &connection).await,
+                Some(active) => self.send(active, &connection).await,
                 None => pending().await,
             }
         };
         let greeting = async {
             match Greeting::from_bytes(timeout(STEP_TIMEOUT, connection.receive_one()).await??)? {
                 Greeting::Welcome(_) => Ok(()),
-                Greeting::Rejected(rejection) => Err(Broken::Rejected(rejection)),
-                Greeting::Described(_) => Err(Broken::Dropped("it described its cluster unasked")),
+                Greeting::Rejected(rejection) => Err(ConnectionError::Rejected(rejection)),
+                Greeting::Described(_) => Err(ConnectionError::Dropped("it described its cluster unasked")),
             }
         };
         let greeted = tokio::select! {
             biased;
             greeted = greeting => greeted,
-            Err(broken) = send_early => Err(broken),
+            Err(failure) = send_early => Err(failure),
         };
         match greeted {
             Ok(()) => Ok(Some((connection, early))),
-            Err(broken) => {
-                early.inspect(|carrier| self.link.lose(carrier));
+            Err(failure) => {
+                early.inspect(|active| self.link.remove(active));
                 connection.into_socket().reset();
-                Err(broken)
+                Err(failure)
             }
         }
     }
 
-    async fn call(&self) -> Result<Connection, Broken> {
-        let (host, to) = (&self.link.worker.host, self.link.to);
+    async fn call(&self) -> Result<Connection, ConnectionError> {
+        let (shared, to) = (&self.link.worker.shared, self.link.to);
         let (origin, node) =
-            host.directory.find(to).ok_or(Broken::Dropped("its address is not known yet"))?;
-        if origin != host.origin {
+            shared.directory.find(to).ok_or(ConnectionError::Dropped("its address is not known yet"))?;
+        if origin != shared.origin {
             self.is_remote.set(true);
-            self.link.note_other_region();
+            self.link.record_other_region();
         }
         let call = async {
-            let connection = Connection::new(Stream::new(open_socket(host, to, &node.address).await?));
-            send_one(&connection, &hello(host, to, Caller::Node(host.me.id))).await.map(|()| connection)
+            let connection =
+                Connection::new(StripedStream::new(open_socket(shared, to, &node.address).await?));
+            send_one(&connection, &hello(shared, to, Caller::Node(shared.me.id))).await.map(|()| connection)
         };
         timeout(STEP_TIMEOUT, call).await?
     }
 
-    async fn send(&self, carrier: &Carrier, connection: &Connection) -> Result<Infallible, Broken> {
+    async fn send(
+        &self,
+        active: &LinkConnection,
+        connection: &Connection,
+    ) -> Result<Infallible, ConnectionError> {
         loop {
-            carrier.outbox.filled().await;
-            carrier.outbox.write_to(connection).await?;
-            self.link.deal();
+            active.outbox.filled().await;
+            active.outbox.write_to(connection).await?;
+            self.link.dispatch();
         }
     }
 
-    async fn maintain(&self, connection: &Connection) -> Result<Infallible, Broken> {
-        let join = |ticket| join(self.link.worker.host.clone(), self.link.to, ticket);
+    async fn maintain(&self, connection: &Connection) -> Result<Infallible, ConnectionError> {
+        let join = |ticket| join(self.link.worker.shared.clone(), self.link.to, ticket);
         Err(poll_fn(|cx| connection.socket().poll_as_caller(cx, join)).await.into())
     }
 
-    async fn heed_pulses(&self, carrier: &Carrier, connection: &Connection) -> Result<Infallible, Broken> {
-        let patience = SILENCE.max(2 * self.setup.get());
-        let mut receiver = Receiver::new(MAX_HELLO_BYTES);
+    async fn receive_acks(
+        &self,
+        active: &LinkConnection,
+        connection: &Connection,
+    ) -> Result<Infallible, ConnectionError> {
+        let silence_timeout = SILENCE.max(2 * self.setup.get());
+        let mut receiver = FrameReceiver::new(MAX_HELLO_BYTES);
         let mut stalled_since = None;
-        let mut metrics = self.link.worker.host.metrics.link(self.peer_name(), self.link.channel);
-        // The first pulse is still a round trip away.
+        let mut metrics = self.link.worker.shared.metrics.link(self.peer_name(), self.link.channel);
+        // The first ack is still a round trip away.
         let mut moved = Instant::now() + self.setup.get() / 2;
         loop {
-            let before = carrier.received_bytes.get();
-            let heed = |pulse| {
-                Pulse::from_bytes(pulse).map(|pulse| carrier.received_bytes.set(pulse.received_bytes))
-            };
-            let pulse =
-                poll_fn(|cx| receiver.poll_receive(cx, &mut *connection.socket(), MAX_HELLO_BYTES, heed));
+            let before = active.received_bytes.get();
+            let record =
+                |ack| LinkAck::from_bytes(ack).map(|ack| active.received_bytes.set(ack.received_bytes));
+            let ack =
+                poll_fn(|cx| receiver.poll_receive(cx, &mut *connection.socket(), MAX_HELLO_BYTES, record));
             tokio::select! {
                 biased;
-                heard = timeout(patience, pulse) => heard??,
-                never = self.doubt_if_still(carrier, moved) => match never {},
+                heard = timeout(silence_timeout, ack) => heard??,
+                never = self.detect_stall(active, moved) => match never {},
             };
-            metrics.record(&connection.socket(), carrier.received_bytes.get().saturating_sub(before));
-            // Pulses can still come through a link that is cut only in the other direction.
-            if carrier.received_bytes.get() > before || carrier.backlog_bytes() == 0 {
+            metrics.record(&connection.socket(), active.received_bytes.get().saturating_sub(before));
+            // Acks can still come through a link that is cut only in the other direction.
+            if active.received_bytes.get() > before || active.backlog_bytes() == 0 {
                 (stalled_since, moved) = (None, Instant::now());
-                self.link.trust(carrier);
-            } else if stalled_since.get_or_insert_with(Instant::now).elapsed() > patience - PULSE_INTERVAL {
-                return Err(Broken::Silent);
+                self.link.mark_moving(active);
+            } else if stalled_since.get_or_insert_with(Instant::now).elapsed()
+                > silence_timeout - ACK_INTERVAL
+            {
+                return Err(ConnectionError::Silent);
             }
-            if carrier.backlog_bytes() == 0 {
-                self.link.probe(carrier);
+            if active.backlog_bytes() == 0 {
+                self.link.probe(active);
             }
         }
     }
 
-    async fn doubt_if_still(&self, carrier: &Carrier, moved: Instant) -> Infallible {
+    async fn detect_stall(&self, active: &LinkConnection, moved: Instant) -> Infallible {
         if self.is_remote.get() {
-            // Setting up takes at least two round trips, and progress shows within one and a pulse.
-            sleep_until(moved + self.setup.get() / 2 + PULSE_INTERVAL + DOUBT_AFTER).await;
-            self.link.doubt(carrier);
+            // Setting up takes at least two round trips, and progress shows within one and an ack.
+            sleep_until(moved + self.setup.get() / 2 + ACK_INTERVAL + DOUBT_AFTER).await;
+            self.link.mark_stalled(active);
         }
         pending().await
     }
@@ -278,65 +292,65 @@ impl Dialler {
     }
 
     fn handle_up(&self) {
-        let Link { channel, stir, .. } = &*self.link;
-        self.hopeful.set(true);
+        let Link { channel, dial_wanted: stir, .. } = &*self.link;
+        self.may_send_early.set(true);
         self.rejected.set(false);
         stir.notify_one();
-        if !self.complaint.take().is_empty() {
+        if !self.last_logged.take().is_empty() {
             info!(peer = self.peer_name(), ?channel, "a link is up");
         }
         self.report_up();
-        self.rouse_other_channels();
+        self.dial_other_channels();
     }
 
     /// They have nothing to send during a cut, and would otherwise start dialling only after the heal.
-    fn rouse_other_channels(&self) {
+    fn dial_other_channels(&self) {
         if self.link.channel == Channel::Control {
-            self.link.worker.host.switchboard.redial(self.link.to, &[Channel::Data, Channel::Bulk]);
+            self.link.worker.shared.io_threads.redial(self.link.to, &[Channel::Data, Channel::Bulk]);
         }
     }
 
-    fn handle_loss(&self, broken: &Broken) {
-        self.link.stir.notify_one();
-        if matches!(broken, Broken::Closed) {
+    fn handle_loss(&self, failure: &ConnectionError) {
+        self.link.dial_wanted.notify_one();
+        if matches!(failure, ConnectionError::Closed) {
             self.report_down();
         }
-        self.complain(broken);
+        self.log_failure(failure);
     }
 
-    fn handle_failure(&self, broken: &Broken) {
-        match broken {
-            Broken::Io(error) if error.kind() == ErrorKind::ConnectionRefused => self.report_down(),
+    fn handle_failure(&self, failure: &ConnectionError) {
+        match failure {
+            ConnectionError::Io(error) if error.kind() == ErrorKind::ConnectionRefused => self.report_down(),
             // TLS reports a certificate that either side will not accept as invalid data.
-            Broken::Io(error) if error.kind() == ErrorKind::InvalidData => self.rejected.set(true),
-            Broken::Rejected(_) | Broken::Malformed(_) => self.rejected.set(true),
+            ConnectionError::Io(error) if error.kind() == ErrorKind::InvalidData => self.rejected.set(true),
+            ConnectionError::Rejected(_) | ConnectionError::Malformed(_) => self.rejected.set(true),
             _ => {}
         }
-        self.complain(broken);
+        self.log_failure(failure);
     }
 
     fn report_up(&self) {
         if self.link.channel == Channel::Control {
-            self.link.worker.host.inbox.tell(Input::PeerUp(self.link.to));
+            self.link.worker.shared.inbox.send(Input::PeerUp(self.link.to));
         }
     }
 
     fn report_down(&self) {
         if self.link.channel == Channel::Control && !self.link.is_up() {
-            self.hopeful.set(true);
-            self.link.worker.host.inbox.tell(Input::PeerDown(self.link.to));
+            self.may_send_early.set(true);
+            self.link.worker.shared.inbox.send(Input::PeerDown(self.link.to));
         }
     }
 
-    fn complain(&self, broken: &Broken) {
-        let reason = broken.to_string();
-        if !self.link.is_up() && self.complaint.replace(reason.clone()) != reason {
+    fn log_failure(&self, failure: &ConnectionError) {
+        let reason = failure.to_string();
+        if !self.link.is_up() && self.last_logged.replace(reason.clone()) != reason {
             warn!(peer = self.peer_name(), channel = ?self.link.channel, reason, "a link is down");
         }
     }
 
     fn peer_name(&self) -> String {
-        let found = self.link.worker.host.directory.find(self.link.to);
+        let found = self.link.worker.shared.directory.find(self.link.to);
         found.map_or_else(|| self.link.to.to_string(), |(_, node)| node.name)
     }
 }

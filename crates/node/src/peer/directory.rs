@@ -5,27 +5,27 @@ use std::collections::BTreeMap;
 use parking_lot::RwLock;
 use sennit_wire::{Cluster, NodeId, NodeInfo, Origin};
 
-pub struct Directory {
+pub struct NodeDirectory {
     nodes: RwLock<BTreeMap<NodeId, (Origin, NodeInfo)>>,
     /// The config's `[dial]` table, which outranks both.
-    detours: BTreeMap<String, String>,
+    dial_overrides: BTreeMap<String, String>,
 }
 
-impl Directory {
-    pub fn new(cluster: &Cluster, detours: BTreeMap<String, String>) -> Self {
+impl NodeDirectory {
+    pub fn new(cluster: &Cluster, dial_overrides: BTreeMap<String, String>) -> Self {
         let nodes = cluster.nodes().map(|(origin, node)| (node.id, (origin, node.clone()))).collect();
-        Self { nodes: RwLock::new(nodes), detours }
+        Self { nodes: RwLock::new(nodes), dial_overrides }
     }
 
-    pub fn meet(&self, origin: Origin, node: NodeInfo) {
+    pub fn insert(&self, origin: Origin, node: NodeInfo) {
         self.nodes.write().insert(node.id, (origin, node));
     }
 
     /// A node's region, and the node with the address at which to reach it from here.
     pub fn find(&self, node: NodeId) -> Option<(Origin, NodeInfo)> {
         let (origin, mut node) = self.nodes.read().get(&node)?.clone();
-        if let Some(detour) = self.detours.get(&node.name) {
-            node.address.clone_from(detour);
+        if let Some(dial_override) = self.dial_overrides.get(&node.name) {
+            node.address.clone_from(dial_override);
         }
         Some((origin, node))
     }
@@ -50,7 +50,7 @@ impl Directory {
         cluster
     }
 
-    pub fn detours(&self) -> &BTreeMap<String, String> {
-        &self.detours
+    pub fn dial_overrides(&self) -> &BTreeMap<String, String> {
+        &self.dial_overrides
     }
 }

@@ -13,8 +13,8 @@ use sennit_wire::NodeId;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::parcel::{Packer, Parcel};
-use super::{Opening, Probe};
+use super::frame::{Compressor, PeerFrame};
+use super::{LinkHeader, LinkProbe};
 use crate::net::outbox::{Outbox, size};
 use crate::net::worker::{Frame, Worker};
 
@@ -28,55 +28,55 @@ const KEEP_FOR: Duration = Duration::from_secs(1);
 const WANTED_FOR: Duration = Duration::from_secs(30);
 
 /// A connection is given no more while it has this much still to write.
-const HANDFUL_BYTES: usize = 256 << 10;
+const MAX_UNWRITTEN_BYTES: usize = 256 << 10;
 
 pub struct Link {
     pub worker: Rc<Worker>,
     pub to: NodeId,
     pub channel: Channel,
     /// Tells the dialler to look again.
-    pub stir: Notify,
-    state: RefCell<State>,
+    pub dial_wanted: Notify,
+    state: RefCell<LinkState>,
 }
 
-struct State {
+struct LinkState {
     queue: VecDeque<(Instant, Frame)>,
     queued_bytes: usize,
-    carrier: Option<Rc<Carrier>>,
+    active: Option<Rc<LinkConnection>>,
     openings: u64,
     wanted_until: Instant,
     /// Only bulk to another region has one.
-    packer: Option<Packer>,
+    compressor: Option<Compressor>,
 }
 
 /// A connection that has been chosen to carry messages.
 #[derive(Default)]
-pub struct Carrier {
+pub struct LinkConnection {
     pub outbox: Outbox,
-    /// What the callee's last pulse said.
+    /// What the callee's last ack said.
     pub received_bytes: Cell<u64>,
     given_bytes: Cell<u64>,
-    standing: Cell<Standing>,
+    connection_state: Cell<ConnectionState>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
-enum Standing {
+enum ConnectionState {
     /// Its greeting has yet to come.
     #[default]
     Early,
     Greeted,
     /// It has stalled, so it is given nothing until it moves again or another takes its place.
-    Doubted,
+    Stalled,
 }
 
-impl Carrier {
-    fn give(&self, frame: Frame) {
+impl LinkConnection {
+    fn push(&self, frame: Frame) {
         self.given_bytes.set(self.given_bytes.get() + size(&frame) as u64);
         self.outbox.push(frame);
     }
 
     fn is_ready(&self) -> bool {
-        self.standing.get() != Standing::Doubted && self.outbox.bytes() < HANDFUL_BYTES
+        self.connection_state.get() != ConnectionState::Stalled && self.outbox.bytes() < MAX_UNWRITTEN_BYTES
     }
 
     pub fn backlog_bytes(&self) -> u64 {
@@ -87,59 +87,59 @@ impl Carrier {
 impl Link {
     pub fn new(worker: Rc<Worker>, to: NodeId, channel: Channel) -> Self {
         let now = Instant::now();
-        let state = RefCell::new(State {
+        let state = RefCell::new(LinkState {
             queue: VecDeque::new(),
             queued_bytes: 0,
-            carrier: None,
+            active: None,
             openings: 0,
             wanted_until: now,
-            packer: None,
+            compressor: None,
         });
-        Self { worker, to, channel, stir: Notify::new(), state }
+        Self { worker, to, channel, dial_wanted: Notify::new(), state }
     }
 
     /// Has it dialled now, even if it has had nothing to send.
-    pub fn rouse(&self) {
+    pub fn dial_now(&self) {
         self.state.borrow_mut().wanted_until = Instant::now() + WANTED_FOR;
-        self.stir.notify_one();
+        self.dial_wanted.notify_one();
     }
 
     pub fn send(&self, message: PeerMessage) {
         let (mut state, now) = (self.state.borrow_mut(), Instant::now());
         if std::mem::replace(&mut state.wanted_until, now + WANTED_FOR) <= now {
-            self.stir.notify_one();
+            self.dial_wanted.notify_one();
         }
         if state.queued_bytes >= QUEUE_BYTES {
-            self.worker.host.metrics.dropped.inc();
+            self.worker.shared.metrics.dropped.inc();
             return;
         }
-        let frame = self.worker.frame(&match &mut state.packer {
-            Some(packer) => packer.pack(message),
-            None => Parcel::Plain(message),
+        let frame = self.worker.frame(&match &mut state.compressor {
+            Some(compressor) => compressor.compress(message),
+            None => PeerFrame::Plain(message),
         });
         state.queued_bytes += size(&frame);
         state.queue.push_back((now, frame));
         drop(state);
-        self.deal();
+        self.dispatch();
     }
 
     /// Gives the connection as many queued messages as it is ready for.
-    pub fn deal(&self) {
+    pub fn dispatch(&self) {
         let mut state = self.state.borrow_mut();
-        let Some(carrier) = state.carrier.clone() else { return };
-        while !state.queue.is_empty() && carrier.is_ready() {
-            carrier.give(state.pop());
+        let Some(active) = state.active.clone() else { return };
+        while !state.queue.is_empty() && active.is_ready() {
+            active.push(state.pop());
         }
     }
 
-    pub fn note_other_region(&self) {
+    pub fn record_other_region(&self) {
         if self.channel == Channel::Bulk {
-            self.state.borrow_mut().packer.get_or_insert_default();
+            self.state.borrow_mut().compressor.get_or_insert_default();
         }
     }
 
     pub fn is_up(&self) -> bool {
-        self.state.borrow().standing() == Some(Standing::Greeted)
+        self.state.borrow().connection_state() == Some(ConnectionState::Greeted)
     }
 
     pub fn needs_connection(&self) -> bool {
@@ -148,87 +148,87 @@ impl Link {
 
     pub fn drop_stale_messages(&self) {
         let mut state = self.state.borrow_mut();
-        while state.carrier.is_none() && state.queue.front().is_some_and(|(at, _)| at.elapsed() > KEEP_FOR) {
+        while state.active.is_none() && state.queue.front().is_some_and(|(at, _)| at.elapsed() > KEEP_FOR) {
             state.pop();
-            self.worker.host.metrics.dropped.inc();
+            self.worker.shared.metrics.dropped.inc();
         }
     }
 
     /// Chooses a connection before its greeting has come, if the link has no other.
-    pub fn carry_early(&self) -> Option<Rc<Carrier>> {
-        let has_none = self.state.borrow().carrier.is_none();
-        has_none.then(|| self.add_carrier())
+    pub fn adopt_early(&self) -> Option<Rc<LinkConnection>> {
+        let has_none = self.state.borrow().active.is_none();
+        has_none.then(|| self.add_active())
     }
 
     /// Chooses a connection whose greeting has come, unless the link has one.
-    pub fn carry(&self, early: Option<Rc<Carrier>>) -> Option<Rc<Carrier>> {
-        let carrier = match early {
-            Some(carrier) => carrier.outbox.is_open().then_some(carrier)?,
+    pub fn adopt(&self, early: Option<Rc<LinkConnection>>) -> Option<Rc<LinkConnection>> {
+        let active = match early {
+            Some(active) => active.outbox.is_open().then_some(active)?,
             None if self.is_up() => return None,
             None => {
                 self.state.borrow_mut().close_overtaken();
-                self.add_carrier()
+                self.add_active()
             }
         };
-        carrier.standing.set(Standing::Greeted);
-        Some(carrier)
+        active.connection_state.set(ConnectionState::Greeted);
+        Some(active)
     }
 
     /// Has the link dialled as if this connection were lost, but keeps it in case it is only slow.
-    pub fn doubt(&self, carrier: &Carrier) {
-        if carrier.standing.replace(Standing::Doubted) == Standing::Greeted {
-            self.stir.notify_one();
+    pub fn mark_stalled(&self, active: &LinkConnection) {
+        if active.connection_state.replace(ConnectionState::Stalled) == ConnectionState::Greeted {
+            self.dial_wanted.notify_one();
         }
     }
 
-    pub fn trust(&self, carrier: &Carrier) {
-        if carrier.standing.replace(Standing::Greeted) == Standing::Doubted {
-            self.deal();
+    pub fn mark_moving(&self, active: &LinkConnection) {
+        if active.connection_state.replace(ConnectionState::Greeted) == ConnectionState::Stalled {
+            self.dispatch();
         }
     }
 
-    pub fn close_doubted(&self) {
+    pub fn close_stalled(&self) {
         let mut state = self.state.borrow_mut();
-        if state.standing() == Some(Standing::Doubted) {
+        if state.connection_state() == Some(ConnectionState::Stalled) {
             state.close_overtaken();
         }
     }
 
     /// Gives an idle connection something to deliver. Otherwise a cut in only this direction
     /// would go unnoticed until the connection was next needed.
-    pub fn probe(&self, carrier: &Carrier) {
-        carrier.give(self.worker.frame(&Probe));
+    pub fn probe(&self, active: &LinkConnection) {
+        active.push(self.worker.frame(&LinkProbe));
     }
 
-    pub fn lose(&self, lost: &Rc<Carrier>) {
-        self.state.borrow_mut().carrier.take_if(|carrier| Rc::ptr_eq(carrier, lost));
+    pub fn remove(&self, lost: &Rc<LinkConnection>) {
+        self.state.borrow_mut().active.take_if(|active| Rc::ptr_eq(active, lost));
     }
 
-    fn add_carrier(&self) -> Rc<Carrier> {
+    fn add_active(&self) -> Rc<LinkConnection> {
         self.drop_stale_messages();
-        let (carrier, mut state) = (Rc::new(Carrier::default()), self.state.borrow_mut());
+        let (active, mut state) = (Rc::new(LinkConnection::default()), self.state.borrow_mut());
         state.openings += 1;
-        let opening = Opening {
+        let opening = LinkHeader {
             channel: self.channel,
             thread: self.worker.thread,
-            run: self.worker.host.run,
+            boot_id: self.worker.shared.boot_id,
             serial: state.openings,
         };
-        carrier.outbox.push(self.worker.frame(&opening));
-        state.carrier = Some(carrier.clone());
+        active.outbox.push(self.worker.frame(&opening));
+        state.active = Some(active.clone());
         drop(state);
-        self.deal();
-        carrier
+        self.dispatch();
+        active
     }
 }
 
-impl State {
-    fn standing(&self) -> Option<Standing> {
-        self.carrier.as_ref().map(|carrier| carrier.standing.get())
+impl LinkState {
+    fn connection_state(&self) -> Option<ConnectionState> {
+        self.active.as_ref().map(|active| active.connection_state.get())
     }
 
     fn close_overtaken(&mut self) {
-        if let Some(overtaken) = self.carrier.take() {
+        if let Some(overtaken) = self.active.take() {
             overtaken.outbox.close("a later connection was quicker");
         }
     }

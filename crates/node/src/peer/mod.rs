@@ -1,53 +1,53 @@
 //! Links between nodes. A link carries one channel's messages one way, and is dialled by the sender.
 //!
 //! ```text
-//! caller ──▶  Hello     Opening  Parcel  Parcel  Parcel …
-//! caller ◀──     Greeting            Pulse            Pulse …
+//! caller ──▶  Hello     Opening  Frame  Frame  Frame …
+//! caller ◀──     Greeting            Ack            Ack …
 //! ```
 //!
-//! A link is one [`Stream`](sennit::transport::Stream), which adds connections while one is too slow.
-//! The caller trusts the pulses and not TCP, which can take minutes to notice either a cut or a heal.
+//! A link is one [`StripedStream`](sennit::transport::StripedStream), which adds connections while one is too slow.
+//! The caller trusts the acks and not TCP, which can take minutes to notice either a cut or a heal.
 
 mod dial;
 pub mod directory;
+pub mod frame;
 pub mod inbound;
 mod link;
 pub mod outbound;
-pub mod parcel;
 
 use std::time::Duration;
 
 use sennit_protocol::Channel;
-use sennit_wire::{Decoder, Encoder, Malformed, RunId, Wire};
+use sennit_wire::{BootId, Decoder, Encoder, Malformed, Wire};
 
-/// The callee sends a pulse at least this often.
-const PULSE_INTERVAL: Duration = Duration::from_millis(300);
+/// The callee sends an ack at least this often.
+const ACK_INTERVAL: Duration = Duration::from_millis(300);
 
 /// Sent when the caller has chosen a connection to carry messages.
-pub struct Opening {
+pub struct LinkHeader {
     pub channel: Channel,
     /// Which of the caller's threads the link is from. Two may each have one for the same channel.
     thread: u8,
-    run: RunId,
+    boot_id: BootId,
     /// Counts the link's connections, so that a straggler cannot put old messages after new ones.
     serial: u64,
 }
 
 #[derive(Wire)]
-struct Pulse {
+struct LinkAck {
     /// All that has been read since the opening.
     received_bytes: u64,
 }
 
-/// Sent in place of a parcel on an idle connection, for the next pulse to count.
-struct Probe;
+/// Sent in place of a frame on an idle connection, for the next ack to count.
+struct LinkProbe;
 
-impl Probe {
-    /// No parcel begins with this byte.
+impl LinkProbe {
+    /// No frame begins with this byte.
     const BYTES: &[u8] = &[2];
 }
 
-impl Wire for Probe {
+impl Wire for LinkProbe {
     fn encode(&self, out: &mut Encoder) {
         out.byte(Self::BYTES[0]);
     }
@@ -57,7 +57,7 @@ impl Wire for Probe {
     }
 }
 
-impl Wire for Opening {
+impl Wire for LinkHeader {
     fn encode(&self, out: &mut Encoder) {
         out.byte(match self.channel {
             Channel::Control => 0,
@@ -65,7 +65,7 @@ impl Wire for Opening {
             Channel::Bulk => 2,
         });
         out.byte(self.thread);
-        (self.run, self.serial).encode(out);
+        (self.boot_id, self.serial).encode(out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
@@ -76,7 +76,7 @@ impl Wire for Opening {
             _ => return Err(Malformed("an unknown channel")),
         };
         let thread = input.byte()?;
-        let (run, serial) = Wire::decode(input)?;
-        Ok(Self { channel, thread, run, serial })
+        let (boot_id, serial) = Wire::decode(input)?;
+        Ok(Self { channel, thread, boot_id, serial })
     }
 }

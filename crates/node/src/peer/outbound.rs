@@ -27,14 +27,14 @@ impl Outbound {
     }
 
     pub fn redial(&mut self, node: NodeId, channel: Channel) {
-        let host = &self.worker.host;
-        let is_remote = || host.directory.find(node).is_some_and(|(origin, _)| origin != host.origin);
+        let shared = &self.worker.shared;
+        let is_remote = || shared.directory.find(node).is_some_and(|(origin, _)| origin != shared.origin);
         // Heads may move during a cut, so any node of another region may want records at the heal.
         if channel == Channel::Bulk && is_remote() {
             self.open(node, channel);
         }
         if let Some(link) = self.links.get(&(node, channel)).filter(|link| !link.is_up()) {
-            link.rouse();
+            link.dial_now();
         }
     }
 

@@ -1,6 +1,6 @@
 //! Who a caller is, and what it may do. `docs/SECURITY.md` has the whole picture.
 
-pub mod pass;
+pub mod authorization;
 pub mod tls;
 pub mod tokens;
 

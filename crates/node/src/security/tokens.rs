@@ -12,7 +12,7 @@ use sennit_wire::{Grants, Token};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
-use super::pass::{Fingerprint, Pass};
+use super::authorization::{Authorization, Fingerprint};
 use super::random;
 use crate::error::{NodeError, read_text};
 use crate::provision::{Secrecy, write_file};
@@ -81,28 +81,29 @@ pub struct Tokens {
     path: Option<PathBuf>,
     in_force: RwLock<BTreeSet<Fingerprint>>,
     /// What was last logged, so that a mistake is not logged at every look.
-    complaint: Mutex<String>,
+    last_logged: Mutex<String>,
 }
 
 impl Tokens {
     pub fn load(path: Option<PathBuf>) -> Result<Self, NodeError> {
         let in_force = path.as_deref().map(read_fingerprints).transpose()?.unwrap_or_default();
-        Ok(Self { path, in_force: RwLock::new(in_force), complaint: Mutex::default() })
+        Ok(Self { path, in_force: RwLock::new(in_force), last_logged: Mutex::default() })
     }
 
     pub fn are_required(&self) -> bool {
         self.path.is_some()
     }
 
-    pub fn admit(&self, token: Option<&str>) -> Option<Pass> {
+    pub fn authenticate(&self, token: Option<&str>) -> Option<Authorization> {
         if !self.are_required() {
-            return Some(Pass { fingerprint: Fingerprint::default(), grants: Grants::everything() });
+            return Some(Authorization { fingerprint: Fingerprint::default(), grants: Grants::everything() });
         }
-        let pass = Pass { fingerprint: fingerprint(token?), grants: token?.parse::<Token>().ok()?.grants };
-        self.honours(&pass.fingerprint).then_some(pass)
+        let authorization =
+            Authorization { fingerprint: fingerprint(token?), grants: token?.parse::<Token>().ok()?.grants };
+        self.is_valid(&authorization.fingerprint).then_some(authorization)
     }
 
-    pub fn honours(&self, fingerprint: &Fingerprint) -> bool {
+    pub fn is_valid(&self, fingerprint: &Fingerprint) -> bool {
         !self.are_required() || self.in_force.read().contains(fingerprint)
     }
 
@@ -110,7 +111,7 @@ impl Tokens {
     pub fn reload(&self) -> bool {
         match self.path.as_deref().map(read_fingerprints) {
             Some(Ok(in_force)) => {
-                self.complaint.lock().clear();
+                self.last_logged.lock().clear();
                 let changed = in_force != *self.in_force.read();
                 if changed {
                     info!(tokens = in_force.len(), "the tokens have changed");
@@ -120,7 +121,7 @@ impl Tokens {
             }
             Some(Err(mistake)) => {
                 let mistake = mistake.to_string();
-                if std::mem::replace(&mut *self.complaint.lock(), mistake.clone()) != mistake {
+                if std::mem::replace(&mut *self.last_logged.lock(), mistake.clone()) != mistake {
                     error!(mistake, "keeping the tokens as they were");
                 }
             }

@@ -5,9 +5,9 @@ use std::fs;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use sennit_wire::{
-    Append, AppendId, Body, Caller, Grants, Greeting, Lane, NodeId, Order, Origin, PROTOCOL_VERSION, Read,
-    ReadAnswer, ReadId, Receipt, Refusal, Rejection, Request, Response, Seek, Selection, Sequence, Shard,
-    Stamp, Stream, Token, Wire, WriterId, put_batch_entry,
+    AdminCommand, Append, AppendId, Body, Caller, Grants, Greeting, Lane, NodeId, Origin, PROTOCOL_VERSION,
+    Read, ReadAnswer, ReadId, Receipt, Refusal, Rejection, Request, Response, Seek, Selection, Sequence,
+    Shard, Stamp, Stream, Token, Wire, WriterId, put_batch_entry,
 };
 
 use crate::fixture::{Fixture, eventually};
@@ -21,10 +21,10 @@ fn append(sequence: Sequence, body: Body) -> Request {
     Request::Append(Append {
         lane: Lane(0),
         id,
-        settled: 0,
+        confirmed: 0,
         after: Stamp::ZERO,
         number: 0,
-        incarnation: 0,
+        controller_epoch: 0,
         body,
     })
 }
@@ -104,7 +104,7 @@ async fn the_node_refuses_what_a_token_does_not_grant() {
     fixture.client("east", &fixture.admin).await.session().append(0, b"the lanes are up").await.unwrap();
     let only = |shard| Selection::Only(vec![Shard(0), Shard(shard)]);
     let end = |selection| Request::End { id: 1, lane: Lane(0), selection };
-    let order = Request::Order { id: 1, order: Order::Enlist(NodeId(1)) };
+    let order = Request::Admin { id: 1, command: AdminCommand::Enlist(NodeId(1)) };
     let fence = Request::Fence { id: 1, lane: Lane(0), writer: WriterId { key: 2, incarnation: 0 } };
 
     let mut client = Raw::client(&fixture, Some(&clerk)).await.unwrap();
@@ -198,7 +198,7 @@ async fn a_page_of_all_numbered_shards_holds_nothing_of_a_topic() {
     let Some(Response::Read { answer: ReadAnswer::Page(page), .. }) = raw.answer().await else {
         panic!("no page")
     };
-    let text = String::from_utf8_lossy(&page.chunks.concat()).into_owned();
+    let text = String::from_utf8_lossy(&page.fragments.concat()).into_owned();
     assert!(text.contains("open") && !text.contains("secret"), "{text:?}");
     assert!(is_forbidden(&mut raw, &read(Selection::Only(vec![neighbour]))).await);
 }

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sennit_storage::{Archive, BucketOutcome, MAX_OBJECT_BYTES, Publication, Ticket, Upload};
-use sennit_wire::{Epoch, Generation, Index, Lane, NodeId, Origin, Stream, Summary, Time, Wire};
+use sennit_wire::{Epoch, Generation, Index, Lane, NodeId, Origin, Stream, StreamState, Time, Wire};
 
 use super::{
-    ArchiveMessage, ExplicitCutoffs, Manifest, RETRY_INTERVAL, SILENCE_TIMEOUT, UploadProgress,
+    ArchiveMessage, ExplicitCutoffs, LaneManifest, RETRY_INTERVAL, SILENCE_TIMEOUT, UploadProgress,
     UploadRequest, send,
 };
-use crate::head::Pen;
+use crate::context::NodeContext;
+use crate::head::RecordBuilder;
 use crate::history::RangeMap;
-use crate::host::Host;
 use crate::lane::{Change, Log};
 use crate::rollback::Comparison;
 
@@ -43,14 +43,14 @@ struct StreamUploads {
     due_through: Epoch,
     /// Since when it has had something that a backup needs, and that is not in the bucket.
     waiting_since: Option<Time>,
-    stage: Stage,
+    stage: ArchiveStage,
     /// When the stage is next begun or repeated.
     retry_at: Time,
     /// Whether the last node that was asked failed to upload.
     has_failed: bool,
 }
 
-enum Stage {
+enum ArchiveStage {
     Idle,
     Uploading {
         request: Box<UploadRequest>,
@@ -84,97 +84,97 @@ struct Published {
 }
 
 impl Archivist {
-    pub fn new(host: &Host, lane: Lane) -> Self {
+    pub fn new(ctx: &NodeContext, lane: Lane) -> Self {
         let uploads = |origin| {
             let stream = Stream { lane, origin };
-            let due_through = uploadable_epoch(host, stream);
+            let due_through = uploadable_epoch(ctx, stream);
             (
                 origin,
                 StreamUploads {
                     stream,
                     due_through,
                     waiting_since: None,
-                    stage: Stage::Idle,
-                    retry_at: host.now,
+                    stage: ArchiveStage::Idle,
+                    retry_at: ctx.now,
                     has_failed: false,
                 },
             )
         };
         Self {
             lane,
-            generation: host.tip(lane).position.generation,
-            streams: host.cluster.origins().map(uploads).collect(),
-            publisher: Publisher { waiting_since: [Some(host.now), None], ..Publisher::default() },
+            generation: ctx.tip(lane).position.generation,
+            streams: ctx.cluster.origins().map(uploads).collect(),
+            publisher: Publisher { waiting_since: [Some(ctx.now), None], ..Publisher::default() },
             probed_at: None,
         }
     }
 
     /// A report must not wait for the next tick to show an entry that has been acknowledged.
-    pub fn waiting_since(&self, host: &Host) -> Option<Time> {
+    pub fn waiting_since(&self, ctx: &NodeContext) -> Option<Time> {
         let since = |&StreamUploads { stream, waiting_since, .. }: &StreamUploads| {
-            let covered = covered(host, stream, host.store.archive(stream));
-            waiting_since.or(is_waiting(host, stream, &covered).then_some(host.now))
+            let covered = covered(ctx, stream, ctx.store.archive(stream));
+            waiting_since.or(is_waiting(ctx, stream, &covered).then_some(ctx.now))
         };
         self.streams.values().map(since).chain(self.publisher.waiting_since).flatten().min()
     }
 
-    pub fn tick(&mut self, host: &mut Host, log: &Log, pen: &mut Pen) {
+    pub fn tick(&mut self, ctx: &mut NodeContext, log: &Log, builder: &mut RecordBuilder) {
         for uploads in self.streams.values_mut() {
             // Records that retention takes first are never uploaded, but a restore stops at them until a manifest says so.
             let trimmed = log.state.retention.trimmed_through(uploads.stream.origin);
             let is_overtaken = trimmed
-                > host.store.archived(uploads.stream).max(self.publisher.trimmed(uploads.stream.origin));
+                > ctx.store.archived(uploads.stream).max(self.publisher.trimmed(uploads.stream.origin));
             let overtaken = uploads.waiting_since.filter(|_| is_overtaken);
             let unpublished = &mut self.publisher.waiting_since[0];
             *unpublished =
-                [uploads.commit(host, log, pen), overtaken, *unpublished].into_iter().flatten().min();
-            uploads.tick(host, pen);
-            if host.store.options().retain_bytes.is_some() {
-                host.store.measure_archive(uploads.stream);
+                [uploads.commit(ctx, log, builder), overtaken, *unpublished].into_iter().flatten().min();
+            uploads.tick(ctx, builder);
+            if ctx.store.options().retain_bytes.is_some() {
+                ctx.store.measure_archive(uploads.stream);
             }
         }
-        let interval = PROBE_INTERVALS[usize::from(host.store.has_recent_bucket_error())];
-        if self.probed_at.is_none_or(|last| host.now - last >= interval) {
-            self.probed_at = Some(host.now);
-            self.streams.values().for_each(|uploads| host.store.probe_archive(uploads.stream));
+        let interval = PROBE_INTERVALS[usize::from(ctx.store.has_recent_bucket_error())];
+        if self.probed_at.is_none_or(|last| ctx.now - last >= interval) {
+            self.probed_at = Some(ctx.now);
+            self.streams.values().for_each(|uploads| ctx.store.probe_archive(uploads.stream));
         }
-        if pen.state.archives.values().map(Archive::newest).eq(log
+        if builder.state.archives.values().map(Archive::newest).eq(log
             .state
             .archives
             .values()
             .map(Archive::newest))
         {
-            self.publisher.tick(host, self.lane, log);
+            self.publisher.tick(ctx, self.lane, log);
         }
     }
 
-    pub fn handle_progress(&mut self, host: &Host, stream: Stream, id: u64, progress: UploadProgress) {
+    pub fn handle_progress(&mut self, ctx: &NodeContext, stream: Stream, id: u64, progress: UploadProgress) {
         let Some(uploads) = self.streams.get_mut(&stream.origin) else { return };
-        let Stage::Uploading { request, heard, .. } = &mut uploads.stage else { return };
+        let ArchiveStage::Uploading { request, heard, .. } = &mut uploads.stage else { return };
         match progress {
             _ if request.id != id => {}
-            UploadProgress::Working => *heard = host.now,
+            UploadProgress::Working => *heard = ctx.now,
             UploadProgress::Uploaded(upload) => {
-                uploads.stage = Stage::Checking { upload, ticket: None, since: host.now };
-                uploads.retry_at = host.now;
+                uploads.stage = ArchiveStage::Checking { upload, ticket: None, since: ctx.now };
+                uploads.retry_at = ctx.now;
             }
             UploadProgress::Failed => {
-                (uploads.stage, uploads.retry_at) = (Stage::Idle, host.now + RETRY_INTERVAL);
+                (uploads.stage, uploads.retry_at) = (ArchiveStage::Idle, ctx.now + RETRY_INTERVAL);
                 uploads.has_failed = true;
             }
         }
     }
 
-    pub fn handle_outcome(&mut self, host: &Host, ticket: Ticket, outcome: &BucketOutcome) {
+    pub fn handle_outcome(&mut self, ctx: &NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
         let has_succeeded = matches!(outcome, BucketOutcome::Succeeded);
         self.publisher.handle_outcome(ticket, has_succeeded);
         for uploads in self.streams.values_mut() {
-            if let Stage::Checking { upload, ticket: awaited, .. } = &mut uploads.stage
+            if let ArchiveStage::Checking { upload, ticket: awaited, .. } = &mut uploads.stage
                 && awaited.take_if(|awaited| *awaited == ticket).is_some()
             {
                 match has_succeeded {
-                    true => uploads.stage = Stage::Checked(upload.clone()),
-                    false => uploads.retry_at = host.now + RETRY_INTERVAL,
+                    true => uploads.stage = ArchiveStage::Checked(upload.clone()),
+                    false => uploads.retry_at = ctx.now + RETRY_INTERVAL,
                 }
             }
         }
@@ -183,115 +183,116 @@ impl Archivist {
 
 impl StreamUploads {
     /// Commits an object that has been checked. Returns since when its records have waited.
-    fn commit(&mut self, host: &Host, log: &Log, pen: &mut Pen) -> Option<Time> {
-        let Stage::Checked(upload) = &self.stage else { return None };
+    fn commit(&mut self, ctx: &NodeContext, log: &Log, builder: &mut RecordBuilder) -> Option<Time> {
+        let ArchiveStage::Checked(upload) = &self.stage else { return None };
         let (Stream { lane, origin }, object, upload) = (self.stream, upload.object, upload.clone());
-        (self.stage, self.retry_at) = (Stage::Idle, host.now);
+        (self.stage, self.retry_at) = (ArchiveStage::Idle, ctx.now);
         // O1: a former member may have records that the lane was overruled to go on without.
-        let tip = host.tip(lane).position;
-        if origin == host.origin
-            && Comparison::of(object.end.position, &log.state.lineage, tip) != Comparison::Prefix
+        let tip = ctx.tip(lane).position;
+        if origin == ctx.origin
+            && Comparison::of(object.end.position, &log.state.generation_history, tip) != Comparison::Prefix
         {
             return None;
         }
-        let follows = pen.state.archives.get(&origin).is_none_or(|archive| archive.is_followed_by(&object));
+        let follows =
+            builder.state.archives.get(&origin).is_none_or(|archive| archive.is_followed_by(&object));
         assert!(follows, "O1: lane {lane} uploads one object of a stream at a time");
         reached!("an object was committed");
         tracing::debug!(%lane, %origin, first = object.first, last = object.last(), "archived");
-        let age = Duration::from_millis(host.wall_ms.saturating_sub(object.end.wall_ms));
-        pen.change(host, Change::Archive(origin, upload));
+        let age = Duration::from_millis(ctx.wall_ms.saturating_sub(object.end.wall_ms));
+        builder.change(ctx, Change::Archive(origin, upload));
 
-        let since = self.waiting_since.unwrap_or(host.now);
-        self.waiting_since = Some(since + (host.now - since).saturating_sub(age));
+        let since = self.waiting_since.unwrap_or(ctx.now);
+        self.waiting_since = Some(since + (ctx.now - since).saturating_sub(age));
         Some(since)
     }
 
-    fn tick(&mut self, host: &mut Host, pen: &Pen) {
-        let (stream, trimmed) = (self.stream, host.store.trim(self.stream).index());
-        let covered = covered(host, stream, pen.state.archives.get(&stream.origin));
-        let is_waiting = is_waiting(host, stream, &covered);
-        self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(host.now));
-        if host.is_beat(host.tuning.upload_after) {
-            self.due_through = uploadable_epoch(host, stream);
+    fn tick(&mut self, ctx: &mut NodeContext, builder: &RecordBuilder) {
+        let (stream, trimmed) = (self.stream, ctx.store.trim(self.stream).index());
+        let covered = covered(ctx, stream, builder.state.archives.get(&stream.origin));
+        let is_waiting = is_waiting(ctx, stream, &covered);
+        self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(ctx.now));
+        if ctx.is_period_start(ctx.tuning.upload_after) {
+            self.due_through = uploadable_epoch(ctx, stream);
         }
-        if host.now < self.retry_at {
+        if ctx.now < self.retry_at {
             return;
         }
         match &mut self.stage {
-            Stage::Idle
+            ArchiveStage::Idle
                 if is_waiting
-                    && (self.due_through > covered.closed || fills_an_object(host, stream, &covered)) =>
+                    && (self.due_through > covered.closed || fills_an_object(ctx, stream, &covered)) =>
             {
-                self.begin(host, pen, &covered);
+                self.begin(ctx, builder, &covered);
             }
-            Stage::Uploading { heard, .. } if host.now - *heard >= SILENCE_TIMEOUT => {
-                self.stage = Stage::Idle
+            ArchiveStage::Uploading { heard, .. } if ctx.now - *heard >= SILENCE_TIMEOUT => {
+                self.stage = ArchiveStage::Idle
             }
-            Stage::Uploading { request, node, .. } => {
-                send(host, *node, ArchiveMessage::Upload(request.clone()));
-                self.retry_at = host.now + RETRY_INTERVAL;
+            ArchiveStage::Uploading { request, node, .. } => {
+                send(ctx, *node, ArchiveMessage::Upload(request.clone()));
+                self.retry_at = ctx.now + RETRY_INTERVAL;
             }
-            Stage::Checking { upload, ticket: None, since }
-                if host.now - *since >= CHECK_TIMEOUT || upload.object.last() <= trimmed =>
+            ArchiveStage::Checking { upload, ticket: None, since }
+                if ctx.now - *since >= CHECK_TIMEOUT || upload.object.last() <= trimmed =>
             {
-                self.stage = Stage::Idle;
+                self.stage = ArchiveStage::Idle;
             }
-            Stage::Checking { upload, ticket: ticket @ None, .. } => {
-                *ticket = Some(host.store.check_upload(host.birth(), stream, upload.object));
+            ArchiveStage::Checking { upload, ticket: ticket @ None, .. } => {
+                *ticket = Some(ctx.store.check_upload(ctx.region_uuid(), stream, upload.object));
             }
-            Stage::Idle | Stage::Checking { .. } | Stage::Checked(_) => {}
+            ArchiveStage::Idle | ArchiveStage::Checking { .. } | ArchiveStage::Checked(_) => {}
         }
     }
 
     /// The head's own link is kept for appends, so it uploads only if no other node has the records, or one has failed.
-    fn begin(&mut self, host: &mut Host, pen: &Pen, covered: &Summary) {
+    fn begin(&mut self, ctx: &mut NodeContext, builder: &RecordBuilder, covered: &StreamState) {
         let (stream, first) = (self.stream, covered.position.index + 1);
-        let mut nodes = RangeMap::holders(host, stream, first);
+        let mut nodes = RangeMap::holders(ctx, stream, first);
         // O1: two nodes must see a lane's first object, or a folder that only the head has would pass for a bucket.
-        let is_alone = host.map.placement(stream.lane).is_some_and(|it| it.nodes().count() == 1);
-        let may_upload_here = is_alone || !pen.state.archives.is_empty();
+        let is_alone = ctx.map.placement(stream.lane).is_some_and(|it| it.nodes().count() == 1);
+        let may_upload_here = is_alone || !builder.state.archives.is_empty();
         if (std::mem::take(&mut self.has_failed) || nodes.is_empty()) && may_upload_here {
-            nodes.push(host.me.node);
+            nodes.push(ctx.me.node);
         }
-        let Some(node) = host.random.choice(nodes) else {
-            self.retry_at = host.now + RETRY_INTERVAL;
+        let Some(node) = ctx.random.choice(nodes) else {
+            self.retry_at = ctx.now + RETRY_INTERVAL;
             return;
         };
         // A trim can go as far as the record that closes an epoch, so an object that ends there can be deleted.
         let through =
-            Some(uploadable_epoch(host, stream)).filter(|it| *it > covered.closed).unwrap_or(Epoch(u64::MAX));
-        let archive = pen.state.archives.get(&stream.origin).cloned().unwrap_or_default();
-        let request = Box::new(UploadRequest { id: host.random.u64(..), stream, archive, first, through });
-        send(host, node, ArchiveMessage::Upload(request.clone()));
+            Some(uploadable_epoch(ctx, stream)).filter(|it| *it > covered.closed).unwrap_or(Epoch(u64::MAX));
+        let archive = builder.state.archives.get(&stream.origin).cloned().unwrap_or_default();
+        let request = Box::new(UploadRequest { id: ctx.random.u64(..), stream, archive, first, through });
+        send(ctx, node, ArchiveMessage::Upload(request.clone()));
         (self.stage, self.retry_at) =
-            (Stage::Uploading { request, node, heard: host.now }, host.now + RETRY_INTERVAL);
+            (ArchiveStage::Uploading { request, node, heard: ctx.now }, ctx.now + RETRY_INTERVAL);
     }
 }
 
 /// The last record that is in the bucket or trimmed.
-fn covered(host: &Host, stream: Stream, archive: Option<&Archive>) -> Summary {
+fn covered(ctx: &NodeContext, stream: Stream, archive: Option<&Archive>) -> StreamState {
     let archived = archive.map(Archive::end).unwrap_or_default();
-    std::cmp::max_by_key(host.store.trim(stream).through, archived, |end| end.position.index)
+    std::cmp::max_by_key(ctx.store.trim(stream).through, archived, |end| end.position.index)
 }
 
 /// Whether a backup needs any later record. One that commits an object closes no epoch, so an idle region comes to rest.
-fn is_waiting(host: &Host, stream: Stream, covered: &Summary) -> bool {
-    uploadable_epoch(host, stream) > covered.closed
-        || (stream.origin == host.origin && host.tip(stream.lane).newest_entry > covered.closed)
+fn is_waiting(ctx: &NodeContext, stream: Stream, covered: &StreamState) -> bool {
+    uploadable_epoch(ctx, stream) > covered.closed
+        || (stream.origin == ctx.origin && ctx.tip(stream.lane).newest_entry > covered.closed)
 }
 
 /// The newest epoch that is whole here. O1: one that is not admitted may yet prove to be of a lost history.
-fn uploadable_epoch(host: &Host, stream: Stream) -> Epoch {
-    let closed = host.store.tip(stream).closed;
-    if stream.origin == host.origin { closed } else { closed.min(host.tip(stream.lane).links[stream.origin]) }
+fn uploadable_epoch(ctx: &NodeContext, stream: Stream) -> Epoch {
+    let closed = ctx.store.tip(stream).closed;
+    if stream.origin == ctx.origin { closed } else { closed.min(ctx.tip(stream.lane).deps[stream.origin]) }
 }
 
 /// Whether enough follows this record for an object, so that it need not wait for `upload_after`.
-fn fills_an_object(host: &Host, stream: Stream, covered: &Summary) -> bool {
-    let streams = u64::from(host.layout.lanes + 1) * host.cluster.regions.len() as u64;
-    let enough = MAX_OBJECT_BYTES.min(host.store.room_bytes() / (WAITING_FRACTION * streams));
+fn fills_an_object(ctx: &NodeContext, stream: Stream, covered: &StreamState) -> bool {
+    let streams = u64::from(ctx.layout.lanes + 1) * ctx.cluster.regions.len() as u64;
+    let enough = MAX_OBJECT_BYTES.min(ctx.store.room_bytes() / (WAITING_FRACTION * streams));
     let (waiting, mut bytes) = (covered.position.index + 1..=Index::MAX, 0);
-    host.store.pieces(stream, waiting.clone()).any(|piece| {
+    ctx.store.pieces(stream, waiting.clone()).any(|piece| {
         bytes += piece.bytes_within(*waiting.start()..=piece.last);
         bytes >= enough
     })
@@ -304,35 +305,35 @@ impl Publisher {
         newest.trimmed.get(&origin).map_or(0, |(trim, _)| *trim)
     }
 
-    fn tick(&mut self, host: &mut Host, lane: Lane, log: &Log) {
-        if self.running.is_some() || host.now < self.next_at {
+    fn tick(&mut self, ctx: &mut NodeContext, lane: Lane, log: &Log) {
+        if self.running.is_some() || ctx.now < self.next_at {
             return;
         }
-        self.next_at = host.now + host.tuning.upload_after / MANIFESTS_PER_INTERVAL;
-        let manifest = Manifest::new(host, &log.state).to_versioned_bytes(host.version());
+        self.next_at = ctx.now + ctx.tuning.upload_after / MANIFESTS_PER_INTERVAL;
+        let manifest = LaneManifest::new(ctx, &log.state).to_versioned_bytes(ctx.version());
         if manifest == self.published.manifest {
             return;
         }
         let trim = |origin| {
             let index = log.state.retention.trimmed_through(origin);
-            (origin, (index, index.min(host.store.archived(Stream { lane, origin }))))
+            (origin, (index, index.min(ctx.store.archived(Stream { lane, origin }))))
         };
-        let trimmed: BTreeMap<_, _> = host.cluster.origins().map(trim).filter(|(_, it)| it.0 > 0).collect();
+        let trimmed: BTreeMap<_, _> = ctx.cluster.origins().map(trim).filter(|(_, it)| it.0 > 0).collect();
         let news = trimmed.iter().filter(|(origin, it)| self.published.trimmed.get(origin) != Some(it));
         let news = news.map(|(&origin, (index, _))| (Stream { lane, origin }, *index)).collect();
-        let (tip, cutoffs) = (*host.tip(lane), log.state.retention.explicit_cutoffs());
+        let (tip, cutoffs) = (*ctx.tip(lane), log.state.retention.explicit_cutoffs());
         let publication = Publication {
             lane,
             as_of: tip.position,
-            id: host.random.u64(..),
+            id: ctx.random.u64(..),
             manifest: manifest.clone(),
             // O5: a trim raises `newest_entry` as an append would.
             cutoffs: (cutoffs != self.published.cutoffs)
-                .then(|| (tip.newest_entry, cutoffs.to_versioned_bytes(host.version()))),
-            expired: host.store.trim(host.local(lane)).through.closed,
+                .then(|| (tip.newest_entry, cutoffs.to_versioned_bytes(ctx.version()))),
+            expired: ctx.store.trim(ctx.local(lane)).through.closed,
             trimmed: news,
         };
-        let ticket = host.store.publish(host.birth(), publication);
+        let ticket = ctx.store.publish(ctx.region_uuid(), publication);
         self.running = Some((ticket, Published { manifest, cutoffs, trimmed }));
         self.waiting_since = [None, self.waiting_since[0]];
     }

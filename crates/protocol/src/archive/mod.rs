@@ -22,14 +22,14 @@ use sennit_wire::{BucketReport, ClusterId, Epoch, Index, Lane, Layout, NodeId, O
 
 use self::archivist::Archivist;
 use self::uploader::Uploader;
-use crate::control::Births;
+use crate::context::NodeContext;
+use crate::controller::RegionUuids;
 use crate::epoch::Catalogue;
 use crate::history::admitted_clock;
-use crate::host::Host;
-use crate::lane::{Replica, State};
+use crate::lane::{LaneState, Replica};
 use crate::message::Message;
 use crate::retention::{ExplicitCutoffs, RetentionState};
-use crate::shipping::Neighbours;
+use crate::shipping::RemoteRegions;
 
 /// A head repeats its request this often while an upload is under way, and waits this long after a failure.
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
@@ -72,25 +72,25 @@ pub(crate) enum UploadProgress {
 
 /// All that a restore needs to know of one lane, besides its objects.
 #[derive(Clone, Debug, Wire)]
-pub(crate) struct Manifest {
+pub(crate) struct LaneManifest {
     cluster: ClusterId,
     layout: Layout,
     regions: Vec<String>,
-    births: Births,
+    region_uuids: RegionUuids,
     retired: BTreeSet<Origin>,
     archives: Archives,
     retention: RetentionState,
     catalogue: Catalogue,
 }
 
-impl Manifest {
-    fn new(host: &Host, state: &State) -> Self {
+impl LaneManifest {
+    fn new(ctx: &NodeContext, state: &LaneState) -> Self {
         Self {
-            cluster: host.cluster.id,
-            layout: host.layout,
-            regions: host.cluster.regions.iter().map(|region| region.name.clone()).collect(),
-            births: host.map.births,
-            retired: host.map.retired.clone(),
+            cluster: ctx.cluster.id,
+            layout: ctx.layout,
+            regions: ctx.cluster.regions.iter().map(|region| region.name.clone()).collect(),
+            region_uuids: ctx.map.region_uuids,
+            retired: ctx.map.retired.clone(),
             archives: state.archives.0.clone(),
             retention: state.retention.for_manifest(),
             catalogue: state.catalogue.0.clone(),
@@ -107,93 +107,99 @@ pub(crate) struct Archiver {
 }
 
 impl Archiver {
-    pub fn handle(&mut self, host: &mut Host, replicas: &[Replica], from: NodeId, message: ArchiveMessage) {
+    pub fn handle(
+        &mut self,
+        ctx: &mut NodeContext,
+        replicas: &[Replica],
+        from: NodeId,
+        message: ArchiveMessage,
+    ) {
         match message {
-            ArchiveMessage::Upload(request) => self.uploader.handle_request(host, replicas, from, *request),
+            ArchiveMessage::Upload(request) => self.uploader.handle_request(ctx, replicas, from, *request),
             ArchiveMessage::Progress { stream, id, progress } => {
                 if let Some(archivist) = self.archivists.get_mut(&stream.lane) {
-                    archivist.handle_progress(host, stream, id, progress);
+                    archivist.handle_progress(ctx, stream, id, progress);
                 }
             }
         }
     }
 
-    pub fn handle_records(&mut self, host: &mut Host, stream: Stream, ticket: Ticket, answer: Answer) {
-        self.uploader.handle_records(host, stream, ticket, answer);
+    pub fn handle_records(&mut self, ctx: &mut NodeContext, stream: Stream, ticket: Ticket, answer: Answer) {
+        self.uploader.handle_records(ctx, stream, ticket, answer);
     }
 
-    pub fn handle_outcome(&mut self, host: &mut Host, ticket: Ticket, outcome: &BucketOutcome) {
-        self.uploader.handle_outcome(host, ticket, outcome);
-        self.archivists.values_mut().for_each(|archivist| archivist.handle_outcome(host, ticket, outcome));
+    pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
+        self.uploader.handle_outcome(ctx, ticket, outcome);
+        self.archivists.values_mut().for_each(|archivist| archivist.handle_outcome(ctx, ticket, outcome));
     }
 
-    pub fn advance(&mut self, host: &mut Host, replicas: &[Replica]) {
-        self.uploader.advance(host, replicas);
+    pub fn advance(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {
+        self.uploader.advance(ctx, replicas);
     }
 
-    pub fn tick(&mut self, host: &mut Host, replicas: &mut [Replica]) {
-        if !host.store.options().has_bucket {
+    pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &mut [Replica]) {
+        if !ctx.store.options().has_bucket {
             return;
         }
-        self.uploader.tick(host);
+        self.uploader.tick(ctx);
         for (lane, replica) in (0..).map(Lane).zip(replicas.iter_mut()) {
-            let is_active = replica.is_active(host);
-            let Some((head, log)) = replica.head().filter(|_| is_active && !host.is_rolled_back()) else {
+            let is_active = replica.is_active(ctx);
+            let Some((head, log)) = replica.head().filter(|_| is_active && !ctx.is_rolled_back()) else {
                 self.archivists.remove(&lane);
                 continue;
             };
-            let generation = host.tip(lane).position.generation;
+            let generation = ctx.tip(lane).position.generation;
             let known = self.archivists.remove(&lane).filter(|it| it.generation == generation);
             let archivist =
-                self.archivists.entry(lane).or_insert(known.unwrap_or_else(|| Archivist::new(host, lane)));
-            if let Some(pen) = head.pen_for_upkeep(host) {
-                archivist.tick(host, log, pen);
+                self.archivists.entry(lane).or_insert(known.unwrap_or_else(|| Archivist::new(ctx, lane)));
+            if let Some(builder) = head.builder_if_active(ctx) {
+                archivist.tick(ctx, log, builder);
             }
         }
-        if host.is_beat(EVICT_INTERVAL) {
-            evict(host, replicas);
+        if ctx.is_period_start(EVICT_INTERVAL) {
+            evict(ctx, replicas);
         }
     }
 
-    pub fn report(&self, host: &Host) -> BucketReport {
-        let oldest = self.archivists.values().filter_map(|it| it.waiting_since(host)).min();
-        let lag = oldest.map(|since| host.now - since);
+    pub fn report(&self, ctx: &NodeContext) -> BucketReport {
+        let oldest = self.archivists.values().filter_map(|it| it.waiting_since(ctx)).min();
+        let lag = oldest.map(|since| ctx.now - since);
         BucketReport {
             lag_ms: lag.map_or(0, |lag| lag.as_millis().max(1) as u64),
-            is_behind: lag.is_some_and(|lag| lag > 2 * host.tuning.upload_after + TOLERATED_LAG),
-            ..host.store.bucket_report()
+            is_behind: lag.is_some_and(|lag| lag > 2 * ctx.tuning.upload_after + TOLERATED_LAG),
+            ..ctx.store.bucket_report()
         }
     }
 }
 
 /// Tells the store what a lane has committed to having in the bucket.
-pub(crate) fn apply_archives(host: &mut Host, lane: Lane, archives: &Archives) {
-    for origin in host.cluster.origins() {
+pub(crate) fn apply_archives(ctx: &mut NodeContext, lane: Lane, archives: &Archives) {
+    for origin in ctx.cluster.origins() {
         let (stream, none) = (Stream { lane, origin }, Archive::default());
         let archive = archives.get(&origin).unwrap_or(&none);
-        if host.store.archive(stream).and_then(Archive::newest) != archive.newest() {
-            host.store.set_archive(host.birth(), stream, archive);
+        if ctx.store.archive(stream).and_then(Archive::newest) != archive.newest() {
+            ctx.store.set_archive(ctx.region_uuid(), stream, archive);
         }
     }
 }
 
 /// H3 holds as it does for any release: what this region has yet to admit stays. What another has yet to admit goes
 /// only once the disk is half full without it, so that a heal seldom needs the bucket.
-fn evict(host: &mut Host, replicas: &[Replica]) {
-    let (cache_bytes, half_bytes) = (host.store.cache_limit_bytes(), host.store.room_bytes() / 2);
-    if host.store.used_bytes() <= cache_bytes {
+fn evict(ctx: &mut NodeContext, replicas: &[Replica]) {
+    let (cache_bytes, half_bytes) = (ctx.store.cache_limit_bytes(), ctx.store.room_bytes() / 2);
+    if ctx.store.used_bytes() <= cache_bytes {
         return;
     }
-    let verified = replicas.iter().filter(|replica| replica.is_verified(host)).map(|it| it.log().lane);
-    let streams = verified.flat_map(|lane| host.cluster.origins().map(move |origin| Stream { lane, origin }));
-    let unneeded = streams.filter(|stream| !host.ranges.is_needed(*stream));
-    let admitted: BTreeMap<_, _> = unneeded.map(|stream| (stream, admitted_clock(host, stream))).collect();
-    let everywhere = Neighbours::shipped(host);
+    let verified = replicas.iter().filter(|replica| replica.is_verified(ctx)).map(|it| it.log().lane);
+    let streams = verified.flat_map(|lane| ctx.cluster.origins().map(move |origin| Stream { lane, origin }));
+    let unneeded = streams.filter(|stream| !ctx.ranges.is_needed(*stream));
+    let admitted: BTreeMap<_, _> = unneeded.map(|stream| (stream, admitted_clock(ctx, stream))).collect();
+    let everywhere = RemoteRegions::shipped(ctx);
     let shipped = admitted.iter().map(|(it, clock)| (*it, Stamp::end_of(everywhere[it.origin]).min(*clock)));
-    host.ranges.is_stale |= host.store.evict_archived(cache_bytes, &shipped.collect())
-        || host.store.evict_archived(half_bytes, &admitted);
+    ctx.ranges.is_stale |= ctx.store.evict_archived(cache_bytes, &shipped.collect())
+        || ctx.store.evict_archived(half_bytes, &admitted);
 }
 
-fn send(host: &mut Host, to: NodeId, message: ArchiveMessage) {
-    host.send(to, Message::Archive(message));
+fn send(ctx: &mut NodeContext, to: NodeId, message: ArchiveMessage) {
+    ctx.send(to, Message::Archive(message));
 }

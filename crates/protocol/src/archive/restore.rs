@@ -22,28 +22,28 @@ use sennit_storage::{
     read_cutoffs, read_manifest, upload,
 };
 use sennit_wire::{
-    Added, ClusterId, Epoch, Generation, Header, Lane, Layout, Links, Origin, Position, Record, RunEntry,
-    RunsBuilder, Shard, Stamp, Stream, Summary, Tombstone, Trailing, Wire,
+    Added, ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout,
+    Origin, Position, Record, Shard, Stamp, Stream, StreamState, Tombstone, Trailing, Wire,
 };
 
-use super::{ExplicitCutoffs, Manifest};
-use crate::control::{Births, HardState, Incarnation};
+use super::{ExplicitCutoffs, LaneManifest};
+use crate::controller::{ControllerEpoch, HardState, RegionUuids};
 use crate::epoch::{Admission, Sources};
-use crate::lane::{KeyTable, Lineage, State, TagLog};
+use crate::lane::{GenerationHistory, KeyTable, LaneState, TagLog};
 
 /// What one region has uploaded.
 pub struct Backup {
     folder: RegionFolder,
     /// One for each lane.
-    manifests: Vec<Manifest>,
+    manifests: Vec<LaneManifest>,
 }
 
 /// A backup, and the point that it is to be restored to.
 pub struct Restore {
     backup: Backup,
     /// The newest epoch of each origin that is restored.
-    cut: Links,
-    births: Births,
+    cut: EpochVector,
+    region_uuids: RegionUuids,
     /// Both are above any in the backup. They are those of each stream's last record.
     generation: Generation,
     epoch: Epoch,
@@ -55,7 +55,7 @@ pub struct Restore {
 pub struct RestoredStream {
     last: Record,
     archive: Archive,
-    lineage: Lineage,
+    generation_history: GenerationHistory,
     newest: BTreeMap<Shard, Stamp>,
     /// The time of its newest entry that is not trimmed, or zero.
     pub newest_entry_ms: u64,
@@ -72,12 +72,12 @@ impl Backup {
     }
 
     fn read(bucket: &dyn Bucket, folder: RegionFolder) -> io::Result<Option<Self>> {
-        let mut manifests = Vec::<Manifest>::new();
+        let mut manifests = Vec::<LaneManifest>::new();
         while manifests.first().is_none_or(|first| manifests.len() <= first.layout.lanes.into()) {
             let Some(bytes) = read_manifest(bucket, folder, Lane(manifests.len() as u16))? else {
                 return Ok(None);
             };
-            manifests.push(Manifest::from_versioned_bytes(bytes).map_err(io::Error::other)?);
+            manifests.push(LaneManifest::from_versioned_bytes(bytes).map_err(io::Error::other)?);
         }
         Ok(Some(Self { folder, manifests }))
     }
@@ -116,7 +116,7 @@ impl Backup {
         self.layout().all_lanes().flat_map(|lane| self.origins().map(move |origin| Stream { lane, origin }))
     }
 
-    fn manifest(&self, lane: Lane) -> &Manifest {
+    fn manifest(&self, lane: Lane) -> &LaneManifest {
         &self.manifests[usize::from(lane.0)]
     }
 
@@ -125,13 +125,13 @@ impl Backup {
     }
 
     /// The last record that retention dropped.
-    fn trimmed(&self, stream: Stream) -> Summary {
+    fn trimmed(&self, stream: Stream) -> StreamState {
         let trims = &self.manifest(stream.lane).retention.trims;
         trims.get(&stream.origin).map(|point| point.trim.through).unwrap_or_default()
     }
 
     /// The last record that is in the bucket or trimmed.
-    fn end(&self, stream: Stream) -> Summary {
+    fn end(&self, stream: Stream) -> StreamState {
         std::cmp::max_by_key(self.trimmed(stream), self.archive(stream).end(), |end| end.position.index)
     }
 
@@ -158,29 +158,29 @@ impl Backup {
     }
 
     /// Follows the region's admissions for as long as it has all that they admit. Each is closed under links.
-    fn cut(&self, bucket: &dyn Bucket) -> io::Result<Links> {
-        let (region, mut closed) = (self.folder.region, Links::default());
+    fn cut(&self, bucket: &dyn Bucket) -> io::Result<EpochVector> {
+        let (region, mut closed) = (self.folder.region, EpochVector::default());
         for origin in self.origins() {
             let lanes = self.layout().all_lanes().map(|lane| self.end(Stream { lane, origin }).closed);
             closed[origin] = lanes.min().unwrap_or_default();
         }
         // An admission links only to what came before its epoch, so that epoch need not be closed.
-        let is_whole = |it: &Admission| it.epoch.0 <= closed[region].0 + 1 && closed.covers(&it.links);
+        let is_whole = |it: &Admission| it.epoch.0 <= closed[region].0 + 1 && closed.covers(&it.deps);
         let stream = Stream { lane: self.layout().epoch_lane(), origin: region };
-        let Summary { clock, links, .. } = self.trimmed(stream);
-        if links != Links::default() && !is_whole(&Admission { epoch: clock.epoch(), links }) {
+        let StreamState { clock, deps, .. } = self.trimmed(stream);
+        if deps != EpochVector::default() && !is_whole(&Admission { epoch: clock.epoch(), deps }) {
             return Err(io::Error::other(
                 "retention has overtaken the uploads, so the backup has no consistent point",
             ));
         }
-        let (mut cut, mut local) = (links, closed[region]);
+        let (mut cut, mut local) = (deps, closed[region]);
         self.scan(bucket, stream, |record| {
             for admission in admissions_in(&record) {
                 if !is_whole(&admission) {
                     local = local.min(Epoch(admission.epoch.0 - 1));
                     return Ok(false);
                 }
-                cut.merge(&admission.links);
+                cut.merge(&admission.deps);
             }
             Ok(true)
         })?;
@@ -199,21 +199,21 @@ impl Backup {
                 manifest.retention.raise_explicit_cutoffs(cutoffs);
             }
         }
-        let (mut random, mut births) = (fastrand::Rng::with_seed(seed), Births::default());
-        self.manifests.iter().for_each(|manifest| births.fill_from(&manifest.births));
-        for origin in self.origins().filter(|origin| !births.is_known(*origin)).collect::<Vec<_>>() {
-            births.0[origin] = random.u64(1..);
+        let (mut random, mut region_uuids) = (fastrand::Rng::with_seed(seed), RegionUuids::default());
+        self.manifests.iter().for_each(|manifest| region_uuids.fill_from(&manifest.region_uuids));
+        for origin in self.origins().filter(|origin| !region_uuids.is_known(*origin)).collect::<Vec<_>>() {
+            region_uuids.0[origin] = random.u64(1..);
         }
         let ends = || self.streams().map(|stream| self.end(stream));
         let newest = ends().map(|end| end.position.generation).max().unwrap_or_default();
-        let generation = Incarnation::of(newest).next(random.u16(..)).generation_after(newest);
+        let generation = ControllerEpoch::of(newest).next(random.u16(..)).generation_after(newest);
         // A cutoff can be newer than all that was uploaded, and must not take new entries.
         let cutoffs = self.manifests.iter().flat_map(|manifest| manifest.retention.cutoffs.values());
         let cutoffs =
             cutoffs.flat_map(|it| it.topics.values().chain(it.shards.values()).chain([&it.default]));
         let highest = ends().map(|end| end.clock).chain(cutoffs.copied()).max().unwrap_or_default();
         let epoch = Epoch(highest.epoch().0 + 2);
-        Ok(Restore { cut, backup: self, births, generation, epoch, seed: random.u64(..), wall_ms })
+        Ok(Restore { cut, backup: self, region_uuids, generation, epoch, seed: random.u64(..), wall_ms })
     }
 }
 
@@ -223,13 +223,13 @@ impl Restore {
     }
 
     /// The newest epoch of each origin that is restored.
-    pub fn cut(&self) -> Links {
+    pub fn cut(&self) -> EpochVector {
         self.cut
     }
 
     /// Where a region of the new cluster keeps its objects.
     pub fn folder_of(&self, region: Origin) -> RegionFolder {
-        RegionFolder { region, birth: self.births.0[region] }
+        RegionFolder { region, region_uuid: self.region_uuids.0[region] }
     }
 
     /// Copies a stream to each region's new bucket. `progress` is told of each record that is copied.
@@ -242,7 +242,7 @@ impl Restore {
     ) -> io::Result<RestoredStream> {
         let salt = u64::from(stream.lane.0) << 8 | u64::from(stream.origin.0);
         let (random, last) = (fastrand::Rng::with_seed(self.seed ^ salt), self.backup.trimmed(stream));
-        let (archive, lineage, newest, waiting) = Default::default();
+        let (archive, generation_history, newest, waiting) = Default::default();
         let first = last.position.index + 1;
         let mut copier = Copier {
             restore: self,
@@ -250,7 +250,7 @@ impl Restore {
             random,
             last,
             archive,
-            lineage,
+            generation_history,
             newest,
             newest_entry_ms: 0,
             first,
@@ -266,7 +266,7 @@ impl Restore {
                     overtaken.entry(shard).and_modify(|it| *it = newest.max(*it)).or_insert(newest);
                 }
             }
-            is_cut |= record.summary().newest_entry > cut
+            is_cut |= record.stream_state().newest_entry > cut
                 || admissions_in(&record).any(|it| it.epoch.0 > cut.0 + 1);
             if is_cut && copier.last.closed >= cut {
                 return Ok(false);
@@ -292,63 +292,69 @@ impl Restore {
     }
 
     /// A record to follow `before`, with what this one has inside the cut.
-    fn cut_down(&self, record: &Record, before: &Summary) -> Record {
+    fn cut_down(&self, record: &Record, before: &StreamState) -> Record {
         reached!("a restore wrote a record again without what lay beyond the cut");
         let (stream, layout) =
             (record.header().stream, self.backup.layout().of(record.header().stream.origin));
-        let (cut, mut runs) = (self.cut[stream.origin], RunsBuilder::default());
-        let Summary { clock, closed, wall_ms, .. } = *record.summary();
-        let mut summary = Summary { clock, closed, wall_ms, ..*before };
-        for run in record.runs() {
-            for entry in run.entries().map_while(Result::ok) {
+        let (cut, mut chunks) = (self.cut[stream.origin], ChunksBuilder::default());
+        let StreamState { clock, closed, wall_ms, .. } = *record.stream_state();
+        let mut stream_state = StreamState { clock, closed, wall_ms, ..*before };
+        for chunk in record.chunks() {
+            for entry in chunk.entries().map_while(Result::ok) {
                 let epoch = entry.stamp.epoch();
-                if run.shard == Shard::ADMISSIONS && epoch.0 <= cut.0 + 1 {
-                    summary.links.merge(&admission_of(&entry).links);
-                } else if run.shard != Shard::ADMISSIONS && epoch <= cut {
-                    summary.entries += u64::from(is_counted(layout, run.shard, &entry));
-                    summary.newest_entry = summary.newest_entry.max(epoch);
+                if chunk.shard == Shard::ADMISSIONS && epoch.0 <= cut.0 + 1 {
+                    stream_state.deps.merge(&admission_of(&entry).deps);
+                } else if chunk.shard != Shard::ADMISSIONS && epoch <= cut {
+                    stream_state.entries += u64::from(is_counted(layout, chunk.shard, &entry));
+                    stream_state.newest_entry = stream_state.newest_entry.max(epoch);
                 } else {
                     continue;
                 }
-                runs.copy(run.shard, entry, record.bytes());
+                chunks.copy(chunk.shard, entry, record.bytes());
             }
         }
-        let holds = record.header().holds.clone();
-        Record::build(Header { holds, ..self.header_after(stream, before, summary) }, &[], &mut runs)
+        let holds = record.header().open_reservations.clone();
+        Record::build(
+            Header { open_reservations: holds, ..self.header_after(stream, before, stream_state) },
+            &[],
+            &mut chunks,
+        )
     }
 
-    fn header_after(&self, stream: Stream, before: &Summary, summary: Summary) -> Header {
+    fn header_after(&self, stream: Stream, before: &StreamState, stream_state: StreamState) -> Header {
         let Position { generation: previous, index } = before.position;
-        let summary =
-            Summary { position: Position { generation: self.generation, index: index + 1 }, ..summary };
-        Header { stream, summary, previous, committed: index, ..Header::default() }
+        let stream_state = StreamState {
+            position: Position { generation: self.generation, index: index + 1 },
+            ..stream_state
+        };
+        Header { stream, stream_state, previous, committed: index, ..Header::default() }
     }
 
     /// What a region's last record admits: everything. So no region reads an earlier admission of another's, whose
     /// sources may lie beyond the cut.
     fn last_admission(&self, region: Origin) -> Option<Admission> {
-        let mut links = Links::default();
+        let mut deps = EpochVector::default();
         self.backup
             .origins()
             .filter(|it| *it != region)
-            .for_each(|origin| links[origin] = Epoch(self.epoch.0 - 1));
-        (links != Links::default()).then_some(Admission { epoch: self.epoch, links })
+            .for_each(|origin| deps[origin] = Epoch(self.epoch.0 - 1));
+        (deps != EpochVector::default()).then_some(Admission { epoch: self.epoch, deps })
     }
 
-    fn last_record(&self, stream: Stream, before: &Summary) -> Record {
-        let (clock, mut runs) =
-            (Stamp::new(self.epoch, 0, stream.lane, stream.origin), RunsBuilder::default());
-        let links = self.last_admission(stream.origin).map(|admission| admission.links);
-        if let Some(links) = links {
-            runs.add(Shard::ADMISSIONS, clock, None, (links, Trailing(Sources::default())).to_bytes());
+    fn last_record(&self, stream: Stream, before: &StreamState) -> Record {
+        let (clock, mut chunks) =
+            (Stamp::new(self.epoch, 0, stream.lane, stream.origin), ChunksBuilder::default());
+        let deps = self.last_admission(stream.origin).map(|admission| admission.deps);
+        if let Some(deps) = deps {
+            chunks.add(Shard::ADMISSIONS, clock, None, (deps, Trailing(Sources::default())).to_bytes());
         }
-        let (closed, links) = (Epoch(self.epoch.0 - 1), links.unwrap_or_default());
-        let summary = Summary { clock, closed, links, wall_ms: self.wall_ms, ..*before };
-        Record::build(self.header_after(stream, before, summary), &[], &mut runs)
+        let (closed, deps) = (Epoch(self.epoch.0 - 1), deps.unwrap_or_default());
+        let stream_state = StreamState { clock, closed, deps, wall_ms: self.wall_ms, ..*before };
+        Record::build(self.header_after(stream, before, stream_state), &[], &mut chunks)
     }
 
     /// Nothing is known of writers, keys or tags, so a key or a guard from before the restore is refused as too old.
-    fn state(&self, local: Stream, streams: &BTreeMap<Stream, RestoredStream>) -> State {
+    fn state(&self, local: Stream, streams: &BTreeMap<Stream, RestoredStream>) -> LaneState {
         let (manifest, restored) = (self.backup.manifest(local.lane), &streams[&local]);
         let in_lane =
             streams.iter().filter(|(stream, it)| stream.lane == local.lane && it.archive.index() > 0);
@@ -364,15 +370,15 @@ impl Restore {
         retention.raise_explicit_cutoffs(
             overtaken.map(|(stream, it)| (stream.origin, it.overtaken.clone())).collect(),
         );
-        let mut state = State {
-            lineage: restored.lineage.clone(),
-            birth: Added(self.births.0[local.origin]),
+        let mut state = LaneState {
+            generation_history: restored.generation_history.clone(),
+            region_uuid: Added(self.region_uuids.0[local.origin]),
             keys: Added(KeyTable::having_forgotten(Stamp::end_of(self.cut[local.origin]))),
             retention: Added(retention),
             tags: Added(TagLog::having_forgotten(newest)),
             catalogue: Added(manifest.catalogue.as_logged_by_all(self.backup.regions().len() as u8)),
             archives: Added(in_lane.map(|(stream, it)| (stream.origin, it.archive.clone())).collect()),
-            ..State::default()
+            ..LaneState::default()
         };
         self.last_admission(local.origin).into_iter().for_each(|admission| state.admissions.push(admission));
         state
@@ -389,14 +395,22 @@ impl Restore {
         let (region, layout) = (identity.origin, self.backup.layout());
         let (mut store, recovered) = Store::open(disk, identity, Options::default(), self.seed, self.wall_ms)
             .map_err(io::Error::other)?;
-        if recovered.note.is_some() || layout.all_lanes().any(|lane| store.last(lane).index > 0) {
+        if recovered.hard_state.is_some() || layout.all_lanes().any(|lane| store.last(lane).index > 0) {
             return Err(io::Error::other("the data folder is not empty"));
         }
         store.checkpoint(Vec::new());
         let retired = self.backup.origins().filter(|origin| self.backup.is_retired(*origin)).collect();
-        store.set_note(HardState::of_restored_region(Incarnation::of(self.generation), self.births, retired));
+        store.set_hard_state(HardState::of_restored_region(
+            ControllerEpoch::of(self.generation),
+            self.region_uuids,
+            retired,
+        ));
         for local in layout.all_lanes().map(|lane| Stream { lane, origin: region }) {
-            store.install(local.lane, *streams[&local].last.summary(), self.state(local, streams).to_bytes());
+            store.install(
+                local.lane,
+                *streams[&local].last.stream_state(),
+                self.state(local, streams).to_bytes(),
+            );
         }
         streams.values().for_each(|restored| store.add(restored.last.clone()));
         while store.durable() < store.written() {
@@ -410,7 +424,7 @@ impl Restore {
 impl RestoredStream {
     /// How many entries it has had, with any that were trimmed.
     pub fn entries(&self) -> u64 {
-        self.last.summary().entries
+        self.last.stream_state().entries
     }
 }
 
@@ -419,9 +433,9 @@ struct Copier<'a> {
     restore: &'a Restore,
     targets: &'a [(Origin, &'a dyn Bucket)],
     random: fastrand::Rng,
-    last: Summary,
+    last: StreamState,
     archive: Archive,
-    lineage: Lineage,
+    generation_history: GenerationHistory,
     newest: BTreeMap<Shard, Stamp>,
     newest_entry_ms: u64,
     /// The next object's first record, and all that it has so far.
@@ -444,18 +458,21 @@ impl Copier<'_> {
             let index = before.index + 1;
             let next =
                 Position { generation: record.generation_at(index).unwrap_or(before.generation), index };
-            if next.generation.incarnation() != before.generation.incarnation() {
-                self.lineage.add_fork(next);
+            if next.generation.controller_epoch() != before.generation.controller_epoch() {
+                self.generation_history.add_fork(next);
             }
-            self.lineage.extend(next);
+            self.generation_history.extend(next);
             before = next;
         }
-        for run in record.runs().filter(|run| !run.shard.is_reserved()) {
-            self.newest.entry(run.shard).and_modify(|it| *it = run.newest.max(*it)).or_insert(run.newest);
-            let times = run.entries().flatten().map(|entry| entry.time_ms);
+        for chunk in record.chunks().filter(|chunk| !chunk.shard.is_reserved()) {
+            self.newest
+                .entry(chunk.shard)
+                .and_modify(|it| *it = chunk.newest.max(*it))
+                .or_insert(chunk.newest);
+            let times = chunk.entries().flatten().map(|entry| entry.time_ms);
             self.newest_entry_ms = times.fold(self.newest_entry_ms, u64::max);
         }
-        self.last = *record.summary();
+        self.last = *record.stream_state();
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -477,28 +494,28 @@ impl Copier<'_> {
         self.flush()?;
         let last = self.restore.last_record(stream, &self.last);
         self.follow(&last);
-        let Self { archive, lineage, newest, newest_entry_ms, .. } = self;
-        Ok(RestoredStream { last, archive, lineage, newest, newest_entry_ms, overtaken })
+        let Self { archive, generation_history, newest, newest_entry_ms, .. } = self;
+        Ok(RestoredStream { last, archive, generation_history, newest, newest_entry_ms, overtaken })
     }
 }
 
 /// Oldest first.
 fn admissions_in(record: &Record) -> impl Iterator<Item = Admission> {
-    let runs = record.runs().filter(|run| run.shard == Shard::ADMISSIONS);
-    runs.flat_map(|run| run.entries()).flatten().map(|entry| admission_of(&entry))
+    let chunks = record.chunks().filter(|chunk| chunk.shard == Shard::ADMISSIONS);
+    chunks.flat_map(|chunk| chunk.entries()).flatten().map(|entry| admission_of(&entry))
 }
 
-fn admission_of(entry: &RunEntry) -> Admission {
-    let (links, _): (Links, Trailing<Sources>) =
+fn admission_of(entry: &ChunkEntry) -> Admission {
+    let (deps, _): (EpochVector, Trailing<Sources>) =
         Wire::from_bytes(Bytes::copy_from_slice(entry.data)).expect("an admission holds links");
-    Admission { epoch: entry.stamp.epoch(), links }
+    Admission { epoch: entry.stamp.epoch(), deps }
 }
 
-/// An atomic entry is counted once: under its first shard in its decider's lane, or else under its first shard.
-fn is_counted(layout: Layout, shard: Shard, entry: &RunEntry) -> bool {
+/// An atomic entry is counted once: under its first shard in its coordinator's lane, or else under its first shard.
+fn is_counted(layout: Layout, shard: Shard, entry: &ChunkEntry) -> bool {
     let Some(shards) = entry.atomic.as_ref().map(|spread| &spread.shards) else {
         return !shard.is_reserved();
     };
-    let in_decider = shards.iter().find(|it| layout.lane_of(**it) == entry.stamp.lane());
-    in_decider.or(shards.first()) == Some(&shard)
+    let in_coordinator = shards.iter().find(|it| layout.lane_of(**it) == entry.stamp.lane());
+    in_coordinator.or(shards.first()) == Some(&shard)
 }

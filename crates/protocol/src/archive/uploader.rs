@@ -6,8 +6,8 @@ use sennit_storage::{Answer, BucketOutcome, MAX_OBJECT_BYTES, Query, Ticket, Wan
 use sennit_wire::{Index, NodeId, Record, Seek, Stream, Time};
 
 use super::{ArchiveMessage, SILENCE_TIMEOUT, UploadProgress, UploadRequest, send};
+use crate::context::{NodeContext, ReadWaiter};
 use crate::history::doubtful_end;
-use crate::host::{Asker, Host};
 use crate::lane::Replica;
 use crate::scheduler::Background;
 
@@ -36,18 +36,18 @@ struct PendingUpload {
     head: NodeId,
     began: Time,
     heard: Time,
-    stage: Stage,
+    stage: UploadStage,
 }
 
-enum Stage {
+enum UploadStage {
     Queued,
-    Gathering(Gathered),
+    Gathering(UploadBuffer),
     Sending(Ticket),
     /// It is kept in case the head asks again.
     Ended(UploadProgress),
 }
 
-struct Gathered {
+struct UploadBuffer {
     records: Vec<Record>,
     bytes: u64,
     until: Index,
@@ -58,34 +58,36 @@ struct Gathered {
 impl Uploader {
     pub fn handle_request(
         &mut self,
-        host: &mut Host,
+        ctx: &mut NodeContext,
         replicas: &[Replica],
         head: NodeId,
         request: UploadRequest,
     ) {
         let (stream, id) = (request.stream, request.id);
         if self.uploads.get(&stream).is_none_or(|upload| upload.request.id != id) {
-            let is_able = host.store.options().has_bucket && is_trusted(host, replicas, stream);
-            let stage = if is_able { Stage::Queued } else { Stage::Ended(UploadProgress::Failed) };
+            let is_able = ctx.store.options().has_bucket && is_trusted(ctx, replicas, stream);
+            let stage =
+                if is_able { UploadStage::Queued } else { UploadStage::Ended(UploadProgress::Failed) };
             self.uploads
-                .insert(stream, PendingUpload { request, head, began: host.now, heard: host.now, stage });
+                .insert(stream, PendingUpload { request, head, began: ctx.now, heard: ctx.now, stage });
         }
         let upload = self.uploads.get_mut(&stream).expect("it was there, or has just been added");
-        upload.heard = host.now;
-        upload.send_progress(host);
+        upload.heard = ctx.now;
+        upload.send_progress(ctx);
     }
 
-    pub fn tick(&mut self, host: &Host) {
-        self.uploads.retain(|_, upload| host.now - upload.heard < SILENCE_TIMEOUT);
+    pub fn tick(&mut self, ctx: &NodeContext) {
+        self.uploads.retain(|_, upload| ctx.now - upload.heard < SILENCE_TIMEOUT);
     }
 
-    pub fn advance(&mut self, host: &mut Host, replicas: &[Replica]) {
-        let gathering = self.uploads.values().filter(|it| matches!(it.stage, Stage::Gathering(_))).count();
+    pub fn advance(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {
+        let gathering =
+            self.uploads.values().filter(|it| matches!(it.stage, UploadStage::Gathering(_))).count();
         for _ in gathering + self.sending.len()..MAX_OBJECTS {
-            let queued = self.uploads.values_mut().filter(|it| matches!(it.stage, Stage::Queued));
+            let queued = self.uploads.values_mut().filter(|it| matches!(it.stage, UploadStage::Queued));
             let Some(upload) = queued.min_by_key(|it| it.began) else { break };
-            let until = host.store.tip(upload.request.stream).position.index;
-            upload.stage = Stage::Gathering(Gathered {
+            let until = ctx.store.tip(upload.request.stream).position.index;
+            upload.stage = UploadStage::Gathering(UploadBuffer {
                 records: Vec::new(),
                 bytes: 0,
                 until,
@@ -94,114 +96,115 @@ impl Uploader {
             });
         }
         for upload in self.uploads.values_mut() {
-            upload.read(host);
-            self.sending.extend(upload.send_if_complete(host, replicas));
+            upload.read(ctx);
+            self.sending.extend(upload.send_if_complete(ctx, replicas));
         }
     }
 
-    pub fn handle_records(&mut self, host: &mut Host, stream: Stream, ticket: Ticket, answer: Answer) {
-        if let Some(PendingUpload { request, stage: Stage::Gathering(gathered), .. }) =
+    pub fn handle_records(&mut self, ctx: &mut NodeContext, stream: Stream, ticket: Ticket, answer: Answer) {
+        if let Some(PendingUpload { request, stage: UploadStage::Gathering(gathered), .. }) =
             self.uploads.get_mut(&stream)
             && gathered.reading.take_if(|reading| *reading == ticket).is_some()
         {
-            gathered.take(host, request, answer);
+            gathered.take(ctx, request, answer);
         }
     }
 
-    pub fn handle_outcome(&mut self, host: &mut Host, ticket: Ticket, outcome: &BucketOutcome) {
+    pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
         self.sending.remove(&ticket);
         let is_awaiting =
-            |upload: &&mut PendingUpload| matches!(upload.stage, Stage::Sending(it) if it == ticket);
+            |upload: &&mut PendingUpload| matches!(upload.stage, UploadStage::Sending(it) if it == ticket);
         match (self.uploads.values_mut().find(is_awaiting), outcome) {
             (Some(upload), BucketOutcome::Uploaded(uploaded)) => {
-                upload.end(host, UploadProgress::Uploaded(uploaded.clone()))
+                upload.end(ctx, UploadProgress::Uploaded(uploaded.clone()))
             }
-            (Some(upload), _) => upload.end(host, UploadProgress::Failed),
+            (Some(upload), _) => upload.end(ctx, UploadProgress::Failed),
             (None, _) => {}
         }
     }
 }
 
 /// O1: a node uploads only what it would give to a reader.
-fn is_trusted(host: &Host, replicas: &[Replica], stream: Stream) -> bool {
-    replicas.get(usize::from(stream.lane.0)).is_some_and(|replica| replica.is_verified(host))
-        && doubtful_end(host, stream).is_none()
+fn is_trusted(ctx: &NodeContext, replicas: &[Replica], stream: Stream) -> bool {
+    replicas.get(usize::from(stream.lane.0)).is_some_and(|replica| replica.is_verified(ctx))
+        && doubtful_end(ctx, stream).is_none()
 }
 
 impl PendingUpload {
     /// A page from memory takes this thread's time, so a round has one at most.
-    fn read(&mut self, host: &mut Host) {
-        let Stage::Gathering(gathered @ Gathered { reading: None, is_complete: false, .. }) = &mut self.stage
+    fn read(&mut self, ctx: &mut NodeContext) {
+        let UploadStage::Gathering(gathered @ UploadBuffer { reading: None, is_complete: false, .. }) =
+            &mut self.stage
         else {
             return;
         };
-        if !host.scheduler.may_send(host.now, Background::Upload) {
+        if !ctx.scheduler.may_send(ctx.now, Background::Upload) {
             return;
         }
         let (stream, from) = (self.request.stream, gathered.next(&self.request));
         let (seek, want) = (Seek { from, ..Seek::default() }, Want::Records { until: gathered.until });
         let max_bytes =
-            (READ_QUANTA * host.scheduler.quantum_bytes()).clamp(MIN_READ_BYTES, MAX_OBJECT_BYTES) as u32;
-        let found = host.store.find(Query { stream, seek, want, max_bytes, last_epoch: None });
-        match host.await_found(found, Asker::Uploader(stream)) {
+            (READ_QUANTA * ctx.scheduler.quantum_bytes()).clamp(MIN_READ_BYTES, MAX_OBJECT_BYTES) as u32;
+        let found = ctx.store.find(Query { stream, seek, want, max_bytes, last_epoch: None });
+        match ctx.await_found(found, ReadWaiter::Uploader(stream)) {
             Ok(answer) => {
-                gathered.take(host, &self.request, answer);
-                host.scheduler.wake_by(host.now);
+                gathered.take(ctx, &self.request, answer);
+                ctx.scheduler.wake_by(ctx.now);
             }
             Err(ticket) => gathered.reading = Some(ticket),
         }
     }
 
-    fn send_if_complete(&mut self, host: &mut Host, replicas: &[Replica]) -> Option<Ticket> {
-        let Stage::Gathering(Gathered { records, is_complete: true, .. }) = &mut self.stage else {
+    fn send_if_complete(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) -> Option<Ticket> {
+        let UploadStage::Gathering(UploadBuffer { records, is_complete: true, .. }) = &mut self.stage else {
             return None;
         };
         let UploadRequest { stream, ref archive, first, .. } = self.request;
-        if records.is_empty() || !is_trusted(host, replicas, stream) {
-            self.end(host, UploadProgress::Failed);
+        if records.is_empty() || !is_trusted(ctx, replicas, stream) {
+            self.end(ctx, UploadProgress::Failed);
             return None;
         }
         // O1: a request may be carried out twice, and the second upload must not touch the first's object.
-        let id = host.random.u64(..);
-        let ticket = host.store.upload(host.birth(), archive.clone(), id, first, std::mem::take(records));
-        self.stage = Stage::Sending(ticket);
+        let id = ctx.random.u64(..);
+        let ticket = ctx.store.upload(ctx.region_uuid(), archive.clone(), id, first, std::mem::take(records));
+        self.stage = UploadStage::Sending(ticket);
         Some(ticket)
     }
 
-    fn end(&mut self, host: &mut Host, progress: UploadProgress) {
-        self.stage = Stage::Ended(progress);
-        self.send_progress(host);
+    fn end(&mut self, ctx: &mut NodeContext, progress: UploadProgress) {
+        self.stage = UploadStage::Ended(progress);
+        self.send_progress(ctx);
     }
 
-    fn send_progress(&self, host: &mut Host) {
+    fn send_progress(&self, ctx: &mut NodeContext) {
         let progress =
-            if let Stage::Ended(end) = &self.stage { end.clone() } else { UploadProgress::Working };
+            if let UploadStage::Ended(end) = &self.stage { end.clone() } else { UploadProgress::Working };
         send(
-            host,
+            ctx,
             self.head,
             ArchiveMessage::Progress { stream: self.request.stream, id: self.request.id, progress },
         );
     }
 }
 
-impl Gathered {
+impl UploadBuffer {
     fn next(&self, request: &UploadRequest) -> Index {
         self.records.last().map_or(request.first, |last| last.index() + 1)
     }
 
     /// The object ends early at whatever is not here. The next may come from another node.
-    fn take(&mut self, host: &mut Host, request: &UploadRequest, answer: Answer) {
+    fn take(&mut self, ctx: &mut NodeContext, request: &UploadRequest, answer: Answer) {
         let records = if let Answer::Records(records) = answer { records } else { Vec::new() };
-        let max_bytes = (OBJECT_QUANTA * host.scheduler.quantum_bytes()).min(MAX_OBJECT_BYTES);
+        let max_bytes = (OBJECT_QUANTA * ctx.scheduler.quantum_bytes()).min(MAX_OBJECT_BYTES);
         self.is_complete =
             records.first().is_none_or(|it| !it.header().indexes().contains(&self.next(request)));
         for record in records {
             if self.is_complete {
                 break;
             }
-            host.scheduler.record_sent(Background::Upload, record.bytes().len() as u64);
+            ctx.scheduler.record_sent(Background::Upload, record.bytes().len() as u64);
             self.bytes += record.bytes().len() as u64;
-            self.is_complete = record.summary().closed >= request.through
+            self.is_complete = record.stream_state().closed >= request.through
                 || record.index() >= self.until
                 || self.bytes >= max_bytes
                 || self.records.len() >= MAX_RECORDS;

@@ -1,4 +1,4 @@
-//! Checking a conditional append: by a participant as it reserves, and by the decider as it decides.
+//! Checking a conditional append: by a participant as it reserves, and by the coordinator as it decides.
 //!
 //! 1. An open reservation writes a tag that the append guards: it waits.
 //! 2. An open reservation guards a tag that the append writes: it waits, even if it has no guard.
@@ -15,10 +15,10 @@ use std::time::Duration;
 use sennit_wire::{Lane, Refusal, Shards, Tagging, Time};
 
 use super::Attempt;
-use crate::head::Pen;
+use crate::head::RecordBuilder;
 use crate::lane::TagLocks;
 
-/// By then a waiter's decider has given up on it, or has died.
+/// By then a waiter's coordinator has given up on it, or has died.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) enum Verdict {
@@ -30,7 +30,7 @@ pub(crate) enum Verdict {
 /// An attempt that rule 1 or rule 2 holds up in this lane.
 #[derive(Debug)]
 pub(crate) struct Waiter {
-    pub decider: Lane,
+    pub coordinator: Lane,
     pub attempt: Attempt,
     pub tagging: Box<Tagging>,
     /// The shards that it is to reserve. None if this lane is to decide it.
@@ -38,7 +38,7 @@ pub(crate) struct Waiter {
     pub since: Time,
 }
 
-/// It is not replicated: deciders propose again to a new head.
+/// It is not replicated: coordinators propose again to a new head.
 #[derive(Default)]
 pub(crate) struct TagQueue {
     waiters: Vec<Waiter>,
@@ -49,21 +49,21 @@ pub(crate) struct TagQueue {
 }
 
 impl TagQueue {
-    pub fn judge(&self, pen: &Pen, tagging: &Tagging) -> Verdict {
-        match pen.check_guards(tagging) {
+    pub fn judge(&self, builder: &RecordBuilder, tagging: &Tagging) -> Verdict {
+        match builder.check_guards(tagging) {
             Err(refusal) => Verdict::Refused(refusal),
-            Ok(()) if pen.tag_locks().blocks(tagging) || self.wanted.blocks(tagging) => Verdict::Blocked,
+            Ok(()) if builder.tag_locks().blocks(tagging) || self.wanted.blocks(tagging) => Verdict::Blocked,
             Ok(()) => Verdict::Clear,
         }
     }
 
-    pub fn contains(&self, decider: Lane, attempt: Attempt) -> bool {
-        self.attempts.contains(&(decider, attempt))
+    pub fn contains(&self, coordinator: Lane, attempt: Attempt) -> bool {
+        self.attempts.contains(&(coordinator, attempt))
     }
 
     pub fn push(&mut self, waiter: Waiter) {
         reached!("an append waited for a tag");
-        assert!(self.attempts.insert((waiter.decider, waiter.attempt)), "an attempt waits only once");
+        assert!(self.attempts.insert((waiter.coordinator, waiter.attempt)), "an attempt waits only once");
         self.wanted.add(&waiter.tagging);
         self.waiters.push(waiter);
     }

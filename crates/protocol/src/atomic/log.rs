@@ -1,4 +1,4 @@
-//! How a lane logs its slots and decisions: one batch in each record, which replicas do not decode.
+//! How a lane logs its reservations and decisions: one batch in each record, which replicas do not decode.
 //!
 //! Only a head uses them, and nearly all are over within a few records. So each batch also names the
 //! oldest record that began something still open, and a replica just keeps the records from there on.
@@ -15,10 +15,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use sennit_wire::{Decoder, Encoder, Hold, Index, Lane, Malformed, Record, Schema, Shard, Stamp, Wire};
+use sennit_wire::{
+    Decoder, Encoder, Index, Lane, Malformed, OpenReservation, Record, Schema, Shard, Stamp, Wire,
+};
 use smallvec::SmallVec;
 
-use super::{Attempt, Decision, Entry, Slot};
+use super::{AtomicEntry, Attempt, Decision, Reservation};
 
 /// While something stays open, a replica decodes the oldest records beyond these bounds.
 const MAX_UNREAD_RECORDS: usize = 64;
@@ -31,20 +33,20 @@ const CHANGE_BYTES: usize = 64;
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct OpenAgreements {
     /// Room left for atomic appends that other lanes are deciding.
-    pub slots: FxHashMap<(Lane, Attempt), Slot>,
-    /// This lane's decisions that some slot has yet to hear, kept whatever the retention.
+    pub reservations: FxHashMap<(Lane, Attempt), Reservation>,
+    /// This lane's decisions that some reservation has yet to hear, kept whatever the retention.
     pub decisions: FxHashMap<Attempt, Decision>,
 }
 
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum AgreementChange {
-    OpenSlot {
-        decider: Lane,
+    OpenReservation {
+        coordinator: Lane,
         attempt: Attempt,
-        slot: Slot,
+        reservation: Reservation,
     },
-    CloseSlot {
-        decider: Lane,
+    CloseReservation {
+        coordinator: Lane,
         attempt: Attempt,
     },
     Decide(Attempt, Decision),
@@ -53,7 +55,7 @@ pub(crate) enum AgreementChange {
     DecideInPlace {
         attempt: Attempt,
         stamp: Stamp,
-        slots: SmallVec<[(Lane, Stamp); 2]>,
+        reservations: SmallVec<[(Lane, Stamp); 2]>,
     },
 }
 
@@ -73,9 +75,11 @@ impl AgreementBatch {
 }
 
 impl OpenAgreements {
-    /// The open slots as readers see them, in no order.
-    pub fn holds(&self) -> impl Iterator<Item = Hold> {
-        self.slots.values().flat_map(|slot| slot.shards.iter().map(|&shard| Hold { slot: slot.stamp, shard }))
+    /// The open reservations as readers see them, in no order.
+    pub fn open_reservations(&self) -> impl Iterator<Item = OpenReservation> {
+        self.reservations.values().flat_map(|reservation| {
+            reservation.shards.iter().map(|&shard| OpenReservation { stamp: reservation.stamp, shard })
+        })
     }
 
     /// Applies the batch that is in `record`.
@@ -83,10 +87,10 @@ impl OpenAgreements {
         let mut entries = None;
         for change in batch.changes() {
             match change? {
-                AgreementChange::DecideInPlace { attempt, stamp, slots } => {
+                AgreementChange::DecideInPlace { attempt, stamp, reservations } => {
                     let entry = entries.get_or_insert_with(|| atomic_entries(record)).remove(&stamp);
                     let entry = entry.ok_or(Malformed("a decision's entry is not in its record"))?;
-                    self.decisions.insert(attempt, Decision { entry, slots });
+                    self.decisions.insert(attempt, Decision { entry, reservations });
                 }
                 change => self.apply(change),
             }
@@ -96,10 +100,12 @@ impl OpenAgreements {
 
     fn apply(&mut self, change: AgreementChange) {
         match change {
-            AgreementChange::OpenSlot { decider, attempt, slot } => {
-                drop(self.slots.insert((decider, attempt), slot))
+            AgreementChange::OpenReservation { coordinator, attempt, reservation } => {
+                drop(self.reservations.insert((coordinator, attempt), reservation))
             }
-            AgreementChange::CloseSlot { decider, attempt } => drop(self.slots.remove(&(decider, attempt))),
+            AgreementChange::CloseReservation { coordinator, attempt } => {
+                drop(self.reservations.remove(&(coordinator, attempt)))
+            }
             AgreementChange::Decide(attempt, decision) => drop(self.decisions.insert(attempt, decision)),
             AgreementChange::Finish(attempt) => drop(self.decisions.remove(&attempt)),
             AgreementChange::DecideInPlace { .. } => unreachable!("it is only ever in a batch"),
@@ -107,11 +113,11 @@ impl OpenAgreements {
     }
 }
 
-fn atomic_entries(record: &Record) -> FxHashMap<Stamp, Entry> {
-    let entries = record.runs().flat_map(|run| run.entries().map_while(Result::ok));
+fn atomic_entries(record: &Record) -> FxHashMap<Stamp, AtomicEntry> {
+    let entries = record.chunks().flat_map(|chunk| chunk.entries().map_while(Result::ok));
     let atomic = entries.filter_map(|it| {
         let (stamp, shards) = (it.stamp, it.atomic?.shards);
-        Some((stamp, Entry { stamp, shards, data: record.bytes().slice_ref(it.data) }))
+        Some((stamp, AtomicEntry { stamp, shards, data: record.bytes().slice_ref(it.data) }))
     });
     atomic.collect()
 }
@@ -180,7 +186,7 @@ impl Wire for AgreementLog {
     }
 }
 
-/// The index of the record in which a slot was opened or a decision made. Zero if it was inherited.
+/// The index of the record in which a reservation was opened or a decision made. Zero if it was inherited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct LoggedAt(pub Index);
 
@@ -195,21 +201,23 @@ pub(crate) struct AgreementWriter {
     next: LoggedAt,
     changes: Encoder,
     bytes: usize,
-    /// How many open slots and unfinished decisions each record has.
+    /// How many open reservations and unfinished decisions each record has.
     open: BTreeMap<LoggedAt, usize>,
-    /// Each shard's open slots, oldest first.
-    holds: BTreeMap<Shard, VecDeque<Stamp>>,
+    /// Each shard's open reservations, oldest first.
+    open_reservations: BTreeMap<Shard, VecDeque<Stamp>>,
 }
 
 impl AgreementWriter {
     pub fn new(inherited: &OpenAgreements, next_index: Index) -> Self {
-        let count = inherited.slots.len() + inherited.decisions.len();
+        let count = inherited.reservations.len() + inherited.decisions.len();
         let open = (count > 0).then_some((LoggedAt::INHERITED, count)).into_iter().collect();
-        let (next, changes, holds) = (LoggedAt(next_index), Encoder::default(), BTreeMap::new());
-        let mut writer = Self { next, changes, bytes: 0, open, holds };
-        let mut holds: Vec<_> = inherited.holds().collect();
-        holds.sort_unstable();
-        holds.into_iter().for_each(|hold| writer.hold(hold.shard, hold.slot));
+        let (next, changes, open_reservations) = (LoggedAt(next_index), Encoder::default(), BTreeMap::new());
+        let mut writer = Self { next, changes, bytes: 0, open, open_reservations };
+        let mut open_reservations: Vec<_> = inherited.open_reservations().collect();
+        open_reservations.sort_unstable();
+        open_reservations
+            .into_iter()
+            .for_each(|reservation| writer.add_open(reservation.shard, reservation.stamp));
         writer
     }
 
@@ -218,24 +226,42 @@ impl AgreementWriter {
         self.bytes
     }
 
-    pub fn open_slot(&mut self, decider: Lane, attempt: Attempt, slot: &Slot) -> LoggedAt {
-        slot.shards.iter().for_each(|shard| self.hold(*shard, slot.stamp));
-        self.begin(AgreementChange::OpenSlot { decider, attempt, slot: slot.clone() })
+    pub fn open_reservation(
+        &mut self,
+        coordinator: Lane,
+        attempt: Attempt,
+        reservation: &Reservation,
+    ) -> LoggedAt {
+        reservation.shards.iter().for_each(|shard| self.add_open(*shard, reservation.stamp));
+        self.begin(AgreementChange::OpenReservation {
+            coordinator,
+            attempt,
+            reservation: reservation.clone(),
+        })
     }
 
-    pub fn close_slot(&mut self, decider: Lane, attempt: Attempt, slot: &Slot, opened: LoggedAt) {
-        for shard in &slot.shards {
-            let holds = self.holds.get_mut(shard).expect("an open slot holds its shards");
-            holds.remove(holds.binary_search(&slot.stamp).expect("an open slot holds its shards"));
+    pub fn close_reservation(
+        &mut self,
+        coordinator: Lane,
+        attempt: Attempt,
+        reservation: &Reservation,
+        opened: LoggedAt,
+    ) {
+        for shard in &reservation.shards {
+            let open_reservations =
+                self.open_reservations.get_mut(shard).expect("an open slot holds its shards");
+            open_reservations.remove(
+                open_reservations.binary_search(&reservation.stamp).expect("an open slot holds its shards"),
+            );
         }
-        self.end(AgreementChange::CloseSlot { decider, attempt }, opened);
+        self.end(AgreementChange::CloseReservation { coordinator, attempt }, opened);
     }
 
     /// `is_in_place` says that the entry has been written to the same record.
     pub fn decide(&mut self, attempt: Attempt, decision: &Decision, is_in_place: bool) -> LoggedAt {
         if is_in_place {
-            let (stamp, slots) = (decision.entry.stamp, decision.slots.clone());
-            return self.begin(AgreementChange::DecideInPlace { attempt, stamp, slots });
+            let (stamp, reservations) = (decision.entry.stamp, decision.reservations.clone());
+            return self.begin(AgreementChange::DecideInPlace { attempt, stamp, reservations });
         }
         self.bytes += decision.entry.data.len();
         self.begin(AgreementChange::Decide(attempt, decision.clone()))
@@ -245,10 +271,10 @@ impl AgreementWriter {
         self.end(AgreementChange::Finish(attempt), decided);
     }
 
-    fn hold(&mut self, shard: Shard, slot: Stamp) {
-        let holds = self.holds.entry(shard).or_default();
-        assert!(holds.back().is_none_or(|last| *last <= slot), "a lane's slots rise");
-        holds.push_back(slot);
+    fn add_open(&mut self, shard: Shard, reservation: Stamp) {
+        let open_reservations = self.open_reservations.entry(shard).or_default();
+        assert!(open_reservations.back().is_none_or(|last| *last <= reservation), "a lane's slots rise");
+        open_reservations.push_back(reservation);
     }
 
     fn begin(&mut self, change: AgreementChange) -> LoggedAt {
@@ -271,14 +297,17 @@ impl AgreementWriter {
         self.bytes += CHANGE_BYTES;
     }
 
-    /// Each shard's oldest hold, oldest first. Listing every slot would make records larger the further
+    /// Each shard's oldest reservation, oldest first. Listing every reservation would make records larger the further
     /// behind the lane was.
-    pub fn oldest_holds(&mut self) -> Vec<Hold> {
-        self.holds.retain(|_, holds| !holds.is_empty());
-        let mut holds: Vec<_> =
-            self.holds.iter().map(|(&shard, holds)| Hold { slot: holds[0], shard }).collect();
-        holds.sort_unstable();
-        holds
+    pub fn oldest_reservations(&mut self) -> Vec<OpenReservation> {
+        self.open_reservations.retain(|_, open_reservations| !open_reservations.is_empty());
+        let mut open_reservations: Vec<_> = self
+            .open_reservations
+            .iter()
+            .map(|(&shard, open_reservations)| OpenReservation { stamp: open_reservations[0], shard })
+            .collect();
+        open_reservations.sort_unstable();
+        open_reservations
     }
 
     /// To be called once for each record. None if nothing has changed.

@@ -1,26 +1,26 @@
 //! Atomic appends: Skeen's agreement on a stamp, driven by servers.
 //!
 //! ```text
-//! decider                                    participant
-//!    ├───────────── Propose ────────────────────▶ commits a slot
-//!    ◀───────────── Proposed(slot) ───────────────┤
-//!  commits the entry, above every slot
-//!    ├───────────── Commit(slot, entry) ────────▶ commits the entry, closes the slot
+//! coordinator                                    participant
+//!    ├───────────── Propose ────────────────────▶ commits a reservation
+//!    ◀───────────── Proposed(reservation) ───────────────┤
+//!  commits the entry, above every reservation
+//!    ├───────────── Commit(reservation, entry) ────────▶ commits the entry, closes the reservation
 //!    ◀───────────── Finished ─────────────────────┤
 //!  answers the client
 //! ```
 //!
-//! The decider of a keyed append is its key's lane, which may hold none of the shards. It then commits
+//! The coordinator of a keyed append is its key's lane, which may hold none of the shards. It then commits
 //! the decision and the key, and only the participants commit the entry.
 //!
 //! A conditional append is an atomic one whose tags and guards are [checked](guards) on the way.
 //!
-//! A record has [one batch](log) of slots and decisions, and makes one message of [`Steps`] for each other lane.
+//! A record has [one batch](log) of reservations and decisions, and makes one message of [`AtomicMessages`] for each other lane.
 //!
-//! The decider's log alone says what happened. Any step may be lost or repeated, and one that names
-//! another attempt or another slot changes nothing.
+//! The coordinator's log alone says what happened. Any step may be lost or repeated, and one that names
+//! another attempt or another reservation changes nothing.
 
-mod decider;
+mod coordinator;
 mod guards;
 mod log;
 mod participant;
@@ -35,16 +35,16 @@ use sennit_wire::{
 };
 use smallvec::SmallVec;
 
-pub(crate) use self::decider::Decider;
-pub use self::decider::MAX_UNDER_WAY;
+pub(crate) use self::coordinator::Coordinator;
+pub use self::coordinator::MAX_UNDER_WAY;
 pub(crate) use self::guards::TagQueue;
 pub(crate) use self::log::{
     AgreementBatch, AgreementChange, AgreementLog, AgreementWriter, LoggedAt, OpenAgreements,
 };
 pub(crate) use self::participant::Participant;
-use crate::epoch::News;
+use crate::context::NodeContext;
+use crate::epoch::ClockUpdate;
 use crate::head::HeadMessage;
-use crate::host::Host;
 use crate::lane::Log;
 
 /// One try at one append. Only the head of that generation can decide it.
@@ -56,38 +56,38 @@ pub(crate) struct Attempt {
 
 /// A participant's promise that readers of these shards will wait at this stamp.
 #[derive(Clone, Debug, Wire)]
-pub(crate) struct Slot {
+pub(crate) struct Reservation {
     pub stamp: Stamp,
     pub shards: Shards,
 }
 
 #[derive(Clone, Debug, Wire)]
 pub(crate) struct Decision {
-    entry: Entry,
-    /// The slots that the entry fills. Any other slot of the same attempt is aborted.
-    slots: SmallVec<[(Lane, Stamp); 2]>,
+    entry: AtomicEntry,
+    /// The reservations that the entry fills. Any other reservation of the same attempt is aborted.
+    reservations: SmallVec<[(Lane, Stamp); 2]>,
 }
 
 #[derive(Clone, Debug, Wire)]
-pub(crate) struct Entry {
+pub(crate) struct AtomicEntry {
     stamp: Stamp,
     shards: Shards,
     data: Bytes,
 }
 
-impl Entry {
+impl AtomicEntry {
     pub fn bytes(&self) -> usize {
         self.data.len()
     }
 }
 
 #[derive(Clone, Debug, Wire)]
-pub enum Step {
+pub enum AtomicMessage {
     ToParticipant(ToParticipant),
-    ToDecider(ToDecider),
+    ToCoordinator(ToCoordinator),
 }
 
-impl Step {
+impl AtomicMessage {
     pub fn aborted_generation(&self) -> Option<Generation> {
         match self {
             Self::ToParticipant(ToParticipant::Abort { attempt, .. }) => Some(attempt.generation),
@@ -96,7 +96,7 @@ impl Step {
     }
 }
 
-/// Asks a lane for a slot on some of its shards.
+/// Asks a lane for a reservation on some of its shards.
 #[derive(Clone, Debug, Wire)]
 pub struct Proposal {
     pub attempt: Attempt,
@@ -112,38 +112,38 @@ pub enum ToParticipant {
     Propose(Proposal),
     Commit {
         attempt: Attempt,
-        slot: Stamp,
-        entry: Entry,
+        reservation: Stamp,
+        entry: AtomicEntry,
     },
     Abort {
         attempt: Attempt,
-        slot: Stamp,
+        reservation: Stamp,
     },
     /// Asks a lane that seemed to be down whether it can commit again.
     Probe,
 }
 
 #[derive(Clone, Debug, Wire)]
-pub enum ToDecider {
-    /// Sent when the slot is committed, and again for as long as it stays open.
+pub enum ToCoordinator {
+    /// Sent when the reservation is committed, and again for as long as it stays open.
     Proposed {
         attempt: Attempt,
-        slot: Stamp,
+        reservation: Stamp,
     },
     Finished {
         attempt: Attempt,
     },
     /// Answers a probe, or a repeated proposal that is still waiting for a tag.
     Alive,
-    /// In place of a slot, from a lane that has no room for the entry.
+    /// In place of a reservation, from a lane that has no room for the entry.
     DiskFull {
         attempt: Attempt,
     },
-    /// In place of a slot, from a lane in which version 0.2 may have used the key.
+    /// In place of a reservation, from a lane in which version 0.2 may have used the key.
     LegacyKey {
         attempt: Attempt,
     },
-    /// In place of a slot, from a lane in which a guard has failed.
+    /// In place of a reservation, from a lane in which a guard has failed.
     GuardFailed {
         attempt: Attempt,
         refusal: Refusal,
@@ -153,28 +153,28 @@ pub enum ToDecider {
 /// Steps for one lane, encoded as they were made. A step is ten times as large in memory, and thousands
 /// may be waiting for a commit.
 #[derive(Clone, Default)]
-pub struct Steps(SmallVec<[Bytes; 2]>);
+pub struct AtomicMessages(SmallVec<[Bytes; 2]>);
 
-impl Steps {
+impl AtomicMessages {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     /// A malformed step is lost with those that were made with it, as any step may be.
-    pub fn iter(&self) -> impl Iterator<Item = Step> {
+    pub fn iter(&self) -> impl Iterator<Item = AtomicMessage> {
         self.0.iter().flat_map(|piece| Decoder::new(piece.clone()).into_items().map_while(Result::ok))
     }
 }
 
-impl std::fmt::Debug for Steps {
+impl std::fmt::Debug for AtomicMessages {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_list().entries(self.iter()).finish()
     }
 }
 
-impl Wire for Steps {
+impl Wire for AtomicMessages {
     fn describe(schema: &mut Schema) {
-        Vec::<Step>::describe(schema);
+        Vec::<AtomicMessage>::describe(schema);
     }
 
     fn encode(&self, out: &mut Encoder) {
@@ -188,16 +188,16 @@ impl Wire for Steps {
 
 /// Encodes steps into a buffer for each lane. Most messages have only a step or two, so a buffer serves many.
 #[derive(Debug, Default)]
-pub(crate) struct StepEncoder {
+pub(crate) struct AtomicEncoder {
     buffers: BTreeMap<Lane, Encoder>,
     /// The lanes whose buffers have steps.
     used: Vec<Lane>,
 }
 
-impl StepEncoder {
+impl AtomicEncoder {
     const BUFFER_BYTES: usize = 8 << 10;
 
-    pub fn add(&mut self, to: Lane, step: &Step) {
+    pub fn add(&mut self, to: Lane, step: &AtomicMessage) {
         let buffer = self.buffers.entry(to).or_default();
         if buffer.is_empty() {
             buffer.make_room(Self::BUFFER_BYTES);
@@ -214,33 +214,36 @@ impl StepEncoder {
 
 /// Gathers a round's steps into one message for each lane.
 #[derive(Debug, Default)]
-pub(crate) struct Post {
-    encoder: StepEncoder,
+pub(crate) struct Outbox {
+    encoder: AtomicEncoder,
     /// The steps that waited for a commit, in the order that they were made.
     encoded: Vec<(Lane, Bytes)>,
 }
 
-impl Post {
-    pub fn add(&mut self, to: Lane, step: &Step) {
+impl Outbox {
+    pub fn add(&mut self, to: Lane, step: &AtomicMessage) {
         self.encoder.add(to, step);
     }
 
-    fn tell_participant(&mut self, to: Lane, step: ToParticipant) {
-        self.add(to, &Step::ToParticipant(step));
+    fn send_to_participant(&mut self, to: Lane, step: ToParticipant) {
+        self.add(to, &AtomicMessage::ToParticipant(step));
     }
 
     pub fn add_encoded(&mut self, to: Lane, steps: Bytes) {
         self.encoded.push((to, steps));
     }
 
-    /// The news that goes along lets the receiver adopt the epoch of any stamp in the steps.
-    pub fn send(&mut self, host: &mut Host, log: &Log) {
+    /// The clock update that goes along lets the receiver adopt the epoch of any stamp in the steps.
+    pub fn send(&mut self, ctx: &mut NodeContext, log: &Log) {
         self.encoded.extend(self.encoder.drain());
         self.encoded.sort_by_key(|(to, _)| *to);
         for pieces in self.encoded.chunk_by_mut(|left, right| left.0 == right.0) {
-            let steps = Steps(pieces.iter_mut().map(|(_, piece)| std::mem::take(piece)).collect());
-            let news = News::since(host, log, log.state.admissions.count().saturating_sub(1));
-            host.tell_head(pieces[0].0, HeadMessage::News { from: log.lane, news, steps });
+            let steps = AtomicMessages(pieces.iter_mut().map(|(_, piece)| std::mem::take(piece)).collect());
+            let update = ClockUpdate::since(ctx, log, log.state.admissions.count().saturating_sub(1));
+            ctx.send_to_head(
+                pieces[0].0,
+                HeadMessage::ClockUpdate { from: log.lane, clock_update: update, steps },
+            );
         }
         self.encoded.clear();
     }
@@ -251,13 +254,13 @@ impl Post {
 /// Steps are seldom lost but in a failover, which is announced and has them repeated at once. Any
 /// other repeat is late, or a lane that was behind would be sent everything several times.
 #[derive(Clone, Copy, Debug)]
-struct Repeat {
+struct Backoff {
     since: Time,
     due: Time,
     wait: Duration,
 }
 
-impl Repeat {
+impl Backoff {
     const USUAL: Duration = Duration::from_millis(200);
     const LONGEST: Duration = Duration::from_secs(1);
 
@@ -265,12 +268,12 @@ impl Repeat {
         Self { since: now, due: now + Self::USUAL, wait: Self::USUAL }
     }
 
-    fn hurried(now: Time) -> Self {
+    fn due_now(now: Time) -> Self {
         Self { due: now, ..Self::new(now) }
     }
 
-    fn hurry(&mut self, now: Time) {
-        *self = Self { since: self.since, ..Self::hurried(now) };
+    fn reset(&mut self, now: Time) {
+        *self = Self { since: self.since, ..Self::due_now(now) };
     }
 
     fn is_due(&mut self, now: Time) -> bool {

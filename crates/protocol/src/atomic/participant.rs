@@ -3,161 +3,198 @@
 use std::collections::hash_map;
 
 use rustc_hash::FxHashMap;
-use sennit_wire::{Lane, Shards, SlotReport, Stamp, Tag};
+use sennit_wire::{Lane, ReservationReport, Shards, Stamp, Tag};
 
 use super::guards::{Verdict, Waiter};
-use super::{Attempt, LoggedAt, Post, Proposal, Repeat, Slot, Step, TagQueue, ToDecider, ToParticipant};
-use crate::head::Pen;
-use crate::host::Host;
+use super::{
+    AtomicMessage, Attempt, Backoff, LoggedAt, Outbox, Proposal, Reservation, TagQueue, ToCoordinator,
+    ToParticipant,
+};
+use crate::context::NodeContext;
+use crate::head::RecordBuilder;
 use crate::lane::{Change, TagChange};
 
 #[derive(Debug)]
 pub(crate) struct Participant {
-    /// The lane's open slots, as of the pen's draft.
-    open: FxHashMap<(Lane, Attempt), Reservation>,
+    /// The lane's open reservations, as of the builder's draft.
+    open: FxHashMap<(Lane, Attempt), PendingReservation>,
 }
 
 #[derive(Debug)]
-struct Reservation {
-    slot: Slot,
+struct PendingReservation {
+    reservation: Reservation,
     logged: LoggedAt,
-    repeat: Repeat,
+    backoff: Backoff,
 }
 
 impl Participant {
-    pub fn inherit(host: &Host, slots: FxHashMap<(Lane, Attempt), Slot>) -> Self {
-        if !slots.is_empty() {
-            reached!("a new head inherited slots");
+    pub fn inherit(ctx: &NodeContext, reservations: FxHashMap<(Lane, Attempt), Reservation>) -> Self {
+        if !reservations.is_empty() {
+            reached!("a new head took over the open reservations");
         }
-        let (logged, repeat) = (LoggedAt::INHERITED, Repeat::hurried(host.now));
-        let open = slots.into_iter().map(|(key, slot)| (key, Reservation { slot, logged, repeat }));
+        let (logged, backoff) = (LoggedAt::INHERITED, Backoff::due_now(ctx.now));
+        let open = reservations
+            .into_iter()
+            .map(|(key, reservation)| (key, PendingReservation { reservation, logged, backoff }));
         Self { open: open.collect() }
     }
 
     pub fn handle(
         &mut self,
-        host: &Host,
-        pen: &mut Pen,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
         queue: &mut TagQueue,
-        decider: Lane,
+        coordinator: Lane,
         step: ToParticipant,
     ) {
         let answer = match step {
             ToParticipant::Propose(Proposal { attempt, key: Some(key), .. })
-                if pen.state.writers.may_be_legacy_key(key.0, key.1) =>
+                if builder.state.dedup.may_be_legacy_key(key.0, key.1) =>
             {
-                ToDecider::LegacyKey { attempt }
+                ToCoordinator::LegacyKey { attempt }
             }
             ToParticipant::Propose(Proposal { attempt, shards, tagging, .. }) => {
-                match (self.open.get(&(decider, attempt)), tagging) {
-                    (Some(open), _) => ToDecider::Proposed { attempt, slot: open.slot.stamp },
-                    (None, None) => self.reserve(host, pen, decider, attempt, shards),
-                    (None, Some(_)) if queue.contains(decider, attempt) => ToDecider::Alive,
+                match (self.open.get(&(coordinator, attempt)), tagging) {
+                    (Some(open), _) => {
+                        ToCoordinator::Proposed { attempt, reservation: open.reservation.stamp }
+                    }
+                    (None, None) => self.reserve(ctx, builder, coordinator, attempt, shards),
+                    (None, Some(_)) if queue.contains(coordinator, attempt) => ToCoordinator::Alive,
                     (None, Some(tagging)) => {
                         let waiter =
-                            Waiter { decider, attempt, tagging, shards: Some(shards), since: host.now };
-                        return self.reserve_tagged(host, pen, queue, waiter);
+                            Waiter { coordinator, attempt, tagging, shards: Some(shards), since: ctx.now };
+                        return self.reserve_tagged(ctx, builder, queue, waiter);
                     }
                 }
             }
-            // The decider will repeat it, and by then this lane will have asked for the epoch.
-            ToParticipant::Commit { entry, .. } if entry.stamp.epoch() > pen.clock.epoch() => return,
-            ToParticipant::Commit { attempt, slot, entry } => {
-                if self.close(pen, decider, attempt, slot) {
-                    pen.write_atomic(host, entry.stamp, &entry.shards, slot, &entry.data);
-                    let tags = Self::unlock(host, pen, queue, decider, attempt);
-                    pen.write_tags(host, entry.stamp, tags);
+            // The coordinator will repeat it, and by then this lane will have asked for the epoch.
+            ToParticipant::Commit { entry, .. } if entry.stamp.epoch() > builder.clock.epoch() => return,
+            ToParticipant::Commit { attempt, reservation, entry } => {
+                if self.close(builder, coordinator, attempt, reservation) {
+                    builder.write_atomic(ctx, entry.stamp, &entry.shards, reservation, &entry.data);
+                    let tags = Self::unlock(ctx, builder, queue, coordinator, attempt);
+                    builder.write_tags(ctx, entry.stamp, tags);
                 }
-                ToDecider::Finished { attempt }
+                ToCoordinator::Finished { attempt }
             }
-            ToParticipant::Abort { attempt, slot } => {
-                if self.close(pen, decider, attempt, slot) {
-                    reached!("a slot was aborted");
-                    Self::unlock(host, pen, queue, decider, attempt);
+            ToParticipant::Abort { attempt, reservation } => {
+                if self.close(builder, coordinator, attempt, reservation) {
+                    reached!("a head closed an aborted reservation");
+                    Self::unlock(ctx, builder, queue, coordinator, attempt);
                 }
                 return;
             }
-            ToParticipant::Probe => ToDecider::Alive,
+            ToParticipant::Probe => ToCoordinator::Alive,
         };
-        pen.send_on_commit(decider, &Step::ToDecider(answer));
+        builder.send_on_commit(coordinator, &AtomicMessage::ToCoordinator(answer));
     }
 
     fn reserve(
         &mut self,
-        host: &Host,
-        pen: &mut Pen,
-        decider: Lane,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        coordinator: Lane,
         attempt: Attempt,
         shards: Shards,
-    ) -> ToDecider {
-        let stamp = pen.stamp(host, Stamp::ZERO, 1);
-        let slot = Slot { stamp, shards };
-        let logged = pen.agreements.open_slot(decider, attempt, &slot);
-        let reservation = Reservation { slot, logged, repeat: Repeat::new(host.now) };
+    ) -> ToCoordinator {
+        let stamp = builder.stamp(ctx, Stamp::ZERO, 1);
+        let reservation = Reservation { stamp, shards };
+        let logged = builder.agreements.open_reservation(coordinator, attempt, &reservation);
+        let pending = PendingReservation { reservation, logged, backoff: Backoff::new(ctx.now) };
         assert!(
-            self.open.insert((decider, attempt), reservation).is_none(),
+            self.open.insert((coordinator, attempt), pending).is_none(),
             "an attempt has one open slot in a lane"
         );
-        ToDecider::Proposed { attempt, slot: stamp }
+        ToCoordinator::Proposed { attempt, reservation: stamp }
     }
 
-    /// Reserves a slot and locks its tags, unless it must wait or a guard has failed.
-    pub fn reserve_tagged(&mut self, host: &Host, pen: &mut Pen, queue: &mut TagQueue, waiter: Waiter) {
-        let Waiter { decider, attempt, .. } = waiter;
-        let answer = match queue.judge(pen, &waiter.tagging) {
+    /// Reserves a reservation and locks its tags, unless it must wait or a guard has failed.
+    pub fn reserve_tagged(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        queue: &mut TagQueue,
+        waiter: Waiter,
+    ) {
+        let Waiter { coordinator, attempt, .. } = waiter;
+        let answer = match queue.judge(builder, &waiter.tagging) {
             Verdict::Blocked => return queue.push(waiter),
             // This too waits for a commit, since the entry in the way may not be committed yet.
-            Verdict::Refused(refusal) => ToDecider::GuardFailed { attempt, refusal },
+            Verdict::Refused(refusal) => ToCoordinator::GuardFailed { attempt, refusal },
             Verdict::Clear => {
-                pen.change(host, Change::Tags(TagChange::Reserve(decider, attempt, *waiter.tagging)));
-                self.reserve(host, pen, decider, attempt, waiter.shards.expect("a proposal names its shards"))
+                builder.change(ctx, Change::Tags(TagChange::Reserve(coordinator, attempt, *waiter.tagging)));
+                self.reserve(
+                    ctx,
+                    builder,
+                    coordinator,
+                    attempt,
+                    waiter.shards.expect("a proposal names its shards"),
+                )
             }
         };
-        pen.send_on_commit(decider, &Step::ToDecider(answer));
+        builder.send_on_commit(coordinator, &AtomicMessage::ToCoordinator(answer));
     }
 
-    /// Releases the locks of a slot that has closed, and returns the tags that its entry has here.
-    fn unlock(host: &Host, pen: &mut Pen, queue: &mut TagQueue, decider: Lane, attempt: Attempt) -> Vec<Tag> {
-        let Some(tagging) = pen.state.tags.reserved(decider, attempt) else { return Vec::new() };
+    /// Releases the locks of a reservation that has closed, and returns the tags that its entry has here.
+    fn unlock(
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        queue: &mut TagQueue,
+        coordinator: Lane,
+        attempt: Attempt,
+    ) -> Vec<Tag> {
+        let Some(tagging) = builder.state.tags.reserved(coordinator, attempt) else { return Vec::new() };
         let tags = tagging.tags.clone();
-        pen.change(host, Change::Tags(TagChange::Release(decider, attempt)));
+        builder.change(ctx, Change::Tags(TagChange::Release(coordinator, attempt)));
         queue.wake();
         tags
     }
 
-    /// Returns whether that very slot was open.
-    fn close(&mut self, pen: &mut Pen, decider: Lane, attempt: Attempt, slot: Stamp) -> bool {
-        match self.open.entry((decider, attempt)) {
-            hash_map::Entry::Occupied(open) if open.get().slot.stamp == slot => {
+    /// Returns whether that very reservation was open.
+    fn close(
+        &mut self,
+        builder: &mut RecordBuilder,
+        coordinator: Lane,
+        attempt: Attempt,
+        reservation: Stamp,
+    ) -> bool {
+        match self.open.entry((coordinator, attempt)) {
+            hash_map::Entry::Occupied(open) if open.get().reservation.stamp == reservation => {
                 let open = open.remove();
-                pen.agreements.close_slot(decider, attempt, &open.slot, open.logged);
+                builder.agreements.close_reservation(coordinator, attempt, &open.reservation, open.logged);
                 true
             }
             _ => false,
         }
     }
 
-    pub fn hear_of_new_head(&mut self, host: &Host, lane: Lane) {
-        let theirs = self.open.iter_mut().filter(|((decider, _), _)| *decider == lane);
-        theirs.for_each(|(_, open)| open.repeat.hurry(host.now));
+    pub fn handle_new_head(&mut self, ctx: &NodeContext, lane: Lane) {
+        let theirs = self.open.iter_mut().filter(|((coordinator, _), _)| *coordinator == lane);
+        theirs.for_each(|(_, open)| open.backoff.reset(ctx.now));
     }
 
-    /// Reminds deciders of the committed slots that have waited too long.
-    pub fn tick(&mut self, host: &Host, pen: &Pen, post: &mut Post) {
-        for (&(decider, attempt), open) in &mut self.open {
-            if open.repeat.is_due(host.now) && pen.has_committed(host, open.logged) {
-                post.add(decider, &Step::ToDecider(ToDecider::Proposed { attempt, slot: open.slot.stamp }));
+    /// Reminds coordinators of the committed reservations that have waited too long.
+    pub fn tick(&mut self, ctx: &NodeContext, builder: &RecordBuilder, outbox: &mut Outbox) {
+        for (&(coordinator, attempt), open) in &mut self.open {
+            if open.backoff.is_due(ctx.now) && builder.has_committed(ctx, open.logged) {
+                outbox.add(
+                    coordinator,
+                    &AtomicMessage::ToCoordinator(ToCoordinator::Proposed {
+                        attempt,
+                        reservation: open.reservation.stamp,
+                    }),
+                );
             }
         }
     }
 
-    pub fn reports(&self, host: &Host) -> Vec<SlotReport> {
+    pub fn reports(&self, ctx: &NodeContext) -> Vec<ReservationReport> {
         let mut reports = Vec::new();
-        for ((decider, _), open) in &self.open {
-            let age_ms = (host.now - open.repeat.since).as_millis() as u64;
-            reports.extend(open.slot.shards.iter().map(|&shard| SlotReport {
+        for ((coordinator, _), open) in &self.open {
+            let age_ms = (ctx.now - open.backoff.since).as_millis() as u64;
+            reports.extend(open.reservation.shards.iter().map(|&shard| ReservationReport {
                 shard,
-                decider: *decider,
+                coordinator: *coordinator,
                 age_ms,
             }));
         }

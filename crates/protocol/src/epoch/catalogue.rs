@@ -17,20 +17,20 @@ use sennit_wire::{
     TopicListing, TopicRetention, Wire,
 };
 
-use crate::head::Pen;
-use crate::host::Host;
+use crate::context::NodeContext;
+use crate::head::RecordBuilder;
 use crate::lane::Change;
-use crate::shipping::Neighbours;
+use crate::shipping::RemoteRegions;
 
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct Catalogue {
-    topics: BTreeMap<TopicId, Topic>,
+    topics: BTreeMap<TopicId, CatalogueEntry>,
     /// How many regions the cluster had when this one last logged all of its topics.
     logged_for: u8,
 }
 
 #[derive(Clone, Debug, Wire)]
-struct Topic {
+struct CatalogueEntry {
     definition: TopicDefinition,
     /// One bit for each origin that has logged it.
     logged_by: u16,
@@ -47,8 +47,10 @@ impl Catalogue {
         match change {
             CatalogueChange::Logged(origin, definition) => {
                 let id = definition.validate().expect("only valid definitions are committed");
-                let topic =
-                    self.topics.entry(id).or_insert(Topic { definition: definition.clone(), logged_by: 0 });
+                let topic = self
+                    .topics
+                    .entry(id)
+                    .or_insert(CatalogueEntry { definition: definition.clone(), logged_by: 0 });
                 topic.definition = topic.definition.merged(&definition);
                 topic.logged_by |= bit(origin);
             }
@@ -66,18 +68,19 @@ impl Catalogue {
     /// For a restored cluster, whose regions all begin with the same topics.
     pub fn as_logged_by_all(&self, regions: u8) -> Self {
         let logged_by = (0..regions).map(Origin).fold(0, |bits, origin| bits | bit(origin));
-        let topics = self.topics.iter().map(|(id, topic)| (*id, Topic { logged_by, ..topic.clone() }));
+        let topics =
+            self.topics.iter().map(|(id, topic)| (*id, CatalogueEntry { logged_by, ..topic.clone() }));
         Self { topics: topics.collect(), logged_for: regions }
     }
 
     /// `clock` is the lane's as of this state.
-    pub fn answer(&self, host: &Host, id: u64, clock: Stamp, from: TopicId, limit: u32) -> Response {
+    pub fn answer(&self, ctx: &NodeContext, id: u64, clock: Stamp, from: TopicId, limit: u32) -> Response {
         // A region that has only just been retired may have a definition on its way, or in a survivor's copy.
-        let awaited = host.cluster.origins().filter(|origin| !Neighbours::is_written_off(host, *origin));
+        let awaited = ctx.cluster.origins().filter(|origin| !RemoteRegions::is_written_off(ctx, *origin));
         let everyone = awaited.fold(0, |bits, origin| bits | bit(origin));
-        let listing = |(_, topic): (_, &Topic)| TopicListing {
+        let listing = |(_, topic): (_, &CatalogueEntry)| TopicListing {
             definition: topic.definition.clone(),
-            settled_among: if topic.logged_by & everyone == everyone { regions(host) } else { 0 },
+            settled_among: if topic.logged_by & everyone == everyone { regions(ctx) } else { 0 },
         };
         let topics =
             self.topics.range(from..).take(limit.min(TOPICS_PER_PAGE) as usize).map(listing).collect();
@@ -87,14 +90,14 @@ impl Catalogue {
 
 /// Creates the topic unless its id is taken. The answer must wait for the draft's commit.
 pub(crate) fn create_topic(
-    host: &Host,
-    pen: &mut Pen,
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
     id: u64,
     definition: TopicDefinition,
     is_disk_full: bool,
 ) -> Result<Response, Refusal> {
     let (topic, known) =
-        (definition.validate().map_err(|_| Refusal::Malformed)?, &pen.state.catalogue.topics);
+        (definition.validate().map_err(|_| Refusal::Malformed)?, &builder.state.catalogue.topics);
     if !known.contains_key(&topic) {
         if definition.retention.revision > 0 {
             return Err(Refusal::Malformed);
@@ -104,76 +107,82 @@ pub(crate) fn create_topic(
             return Err(Refusal::DiskFull);
         }
         tracing::info!(name = definition.name, shards = definition.shards, retain = %definition.retention.retain, "creating a topic");
-        log(host, pen, definition);
+        log(ctx, builder, definition);
     }
-    Ok(pen.state.catalogue.answer(host, id, pen.clock.newest(), topic, 1))
+    Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
 }
 
 /// Changes a topic's retention, if this is its next revision. A full disk does not stop it, since it may be the cure.
 /// The answer must wait for the draft's commit.
 pub(crate) fn set_retention(
-    host: &Host,
-    pen: &mut Pen,
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
     id: u64,
     topic: TopicId,
     retention: TopicRetention,
 ) -> Result<Response, Refusal> {
     retention.retain.validate().map_err(|_| Refusal::Malformed)?;
-    let known = pen.state.catalogue.topics.get(&topic).map(|it| &it.definition);
+    let known = builder.state.catalogue.topics.get(&topic).map(|it| &it.definition);
     if let Some(known) = known.filter(|it| it.retention.revision + 1 == retention.revision) {
         tracing::info!(name = known.name, retain = %retention.retain, "changing a topic's retention");
-        log(host, pen, TopicDefinition { retention, ..known.clone() });
+        log(ctx, builder, TopicDefinition { retention, ..known.clone() });
     }
-    Ok(pen.state.catalogue.answer(host, id, pen.clock.newest(), topic, 1))
+    Ok(builder.state.catalogue.answer(ctx, id, builder.clock.newest(), topic, 1))
 }
 
 /// Folds in what another region has logged. If that is news, this region logs it too.
-pub(super) fn merge(host: &Host, pen: &mut Pen, origin: Origin, definition: TopicDefinition) {
+pub(super) fn merge(
+    ctx: &NodeContext,
+    builder: &mut RecordBuilder,
+    origin: Origin,
+    definition: TopicDefinition,
+) {
     let id = definition.validate().expect("only valid definitions are logged");
-    let known = pen.state.catalogue.topics.get(&id);
+    let known = builder.state.catalogue.topics.get(&id);
     let is_confirmed = known.is_some_and(|topic| topic.logged_by & bit(origin) != 0);
     let merged = known.map_or(definition.clone(), |topic| topic.definition.merged(&definition));
     if known.is_none_or(|topic| topic.definition != merged) {
-        if let Some(Topic { definition: ours, .. }) = known.filter(|it| it.definition.shards != merged.shards)
+        if let Some(CatalogueEntry { definition: ours, .. }) =
+            known.filter(|it| it.definition.shards != merged.shards)
         {
             reached!("two regions created one topic with different counts");
             tracing::warn!(?ours, theirs = ?definition, %origin, "another region's definition of a topic wins");
         }
-        log(host, pen, merged);
+        log(ctx, builder, merged);
     }
     if !is_confirmed {
-        change(host, pen, CatalogueChange::Logged(origin, definition));
+        change(ctx, builder, CatalogueChange::Logged(origin, definition));
     }
 }
 
 /// A new region never gets what was trimmed before it joined, so every topic is logged again for it.
-pub(super) fn log_for_new_regions(host: &Host, pen: &mut Pen) {
-    let Catalogue { topics, logged_for } = &*pen.state.catalogue;
-    if !topics.is_empty() && *logged_for < regions(host) {
+pub(super) fn log_for_new_regions(ctx: &NodeContext, builder: &mut RecordBuilder) {
+    let Catalogue { topics, logged_for } = &*builder.state.catalogue;
+    if !topics.is_empty() && *logged_for < regions(ctx) {
         let definitions: Vec<_> = topics.values().map(|topic| topic.definition.clone()).collect();
         for definition in definitions {
-            pen.write_definition(host, &definition);
+            builder.write_definition(ctx, &definition);
         }
-        change(host, pen, CatalogueChange::LoggedFor(regions(host)));
+        change(ctx, builder, CatalogueChange::LoggedFor(regions(ctx)));
     }
 }
 
-fn log(host: &Host, pen: &mut Pen, definition: TopicDefinition) {
-    if pen.state.catalogue.topics.is_empty() {
-        change(host, pen, CatalogueChange::LoggedFor(regions(host)));
+fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefinition) {
+    if builder.state.catalogue.topics.is_empty() {
+        change(ctx, builder, CatalogueChange::LoggedFor(regions(ctx)));
     }
-    pen.write_definition(host, &definition);
-    change(host, pen, CatalogueChange::Logged(host.origin, definition));
+    builder.write_definition(ctx, &definition);
+    change(ctx, builder, CatalogueChange::Logged(ctx.origin, definition));
 }
 
-fn change(host: &Host, pen: &mut Pen, change: CatalogueChange) {
-    pen.change(host, Change::Catalogue(Box::new(change)));
+fn change(ctx: &NodeContext, builder: &mut RecordBuilder, change: CatalogueChange) {
+    builder.change(ctx, Change::Catalogue(Box::new(change)));
 }
 
 fn bit(origin: Origin) -> u16 {
     1 << origin.0
 }
 
-fn regions(host: &Host) -> u8 {
-    host.cluster.regions.len() as u8
+fn regions(ctx: &NodeContext) -> u8 {
+    ctx.cluster.regions.len() as u8
 }

@@ -1,17 +1,17 @@
-//! Choosing how much of each remote region to admit, so that no admitted epoch links to one that
+//! Choosing how much of each remote region to admit, so that no admitted epoch depends on one that
 //! is not.
 
 use std::collections::VecDeque;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{
-    Epoch, Index, Links, Origin, Page, RunEntry, Seek, Selection, Shard, Stamp, Stream, TopicDefinition,
-    Trailing, Wire, runs,
+    ChunkEntry, Epoch, EpochVector, Index, Origin, Page, Seek, Selection, Shard, Stamp, Stream,
+    TopicDefinition, Trailing, Wire, chunks,
 };
 
 use super::{Admission, Sources};
+use crate::context::{NodeContext, ReadWaiter};
 use crate::history::RangeMap;
-use crate::host::{Asker, Host};
 
 /// How far ahead to read a remote region's admissions. It also bounds one step of a catch-up.
 const WINDOW: usize = 4096;
@@ -20,7 +20,7 @@ const PAGE_BYTES: u32 = 32 << 10;
 /// The admissions of one remote region that lie in epochs not yet admitted here. They are read from
 /// the copy of its epoch lane. Retention reads the region's own in the same way, from its horizon on.
 #[derive(Debug)]
-pub(crate) struct Remote {
+pub(crate) struct RemoteAdmissions {
     origin: Origin,
     admissions: VecDeque<Admission>,
     /// The sources of those admissions, by epoch.
@@ -35,50 +35,50 @@ pub(crate) struct Remote {
     reading: Option<Ticket>,
 }
 
-impl Remote {
+impl RemoteAdmissions {
     pub fn new(origin: Origin) -> Self {
         let (admissions, sources, definitions, known_through, passed) = Default::default();
         Self { origin, admissions, sources, definitions, known_through, passed, next: 1, reading: None }
     }
 
-    pub fn read_on(&mut self, host: &mut Host, admitted: &Links) {
+    pub fn read_on(&mut self, ctx: &mut NodeContext, admitted: &EpochVector) {
         let (origin, admitted) = (self.origin, admitted[self.origin]);
         self.passed = admitted;
         self.admissions.retain(|admission| admission.epoch > admitted);
         self.sources.retain(|(epoch, _)| *epoch > admitted);
-        let stream = Stream { lane: host.layout.epoch_lane(), origin };
+        let stream = Stream { lane: ctx.layout.epoch_lane(), origin };
         if self.reading.is_none()
             && self.admissions.len() < WINDOW
-            && host.store.tip(stream).position.index >= self.next
+            && ctx.store.tip(stream).position.index >= self.next
         {
             let seek = self.seek();
-            let want = Want::Runs(Selection::Only(vec![Shard::CATALOGUE, Shard::ADMISSIONS]));
-            match host.find(
+            let want = Want::Chunks(Selection::Only(vec![Shard::CATALOGUE, Shard::ADMISSIONS]));
+            match ctx.find(
                 Query { stream, seek, want, max_bytes: PAGE_BYTES, last_epoch: None },
-                Asker::Opener(origin),
+                ReadWaiter::EpochAdvancer(origin),
             ) {
-                Ok(answer) => self.take_or_request(host, answer),
+                Ok(answer) => self.take_or_request(ctx, answer),
                 Err(ticket) => self.reading = Some(ticket),
             }
         }
     }
 
-    pub fn hear_answer(&mut self, host: &mut Host, ticket: Ticket, answer: Answer) {
+    pub fn handle_answer(&mut self, ctx: &mut NodeContext, ticket: Ticket, answer: Answer) {
         if self.reading.take_if(|reading| *reading == ticket).is_some() {
-            self.take_or_request(host, answer);
+            self.take_or_request(ctx, answer);
         }
     }
 
     /// Has what is missing copied to this node. The region's own admissions are read from far back. Another's
     /// are all here, but only the record before them can show that.
-    fn take_or_request(&mut self, host: &mut Host, answer: Answer) {
-        let stream = Stream { lane: host.layout.epoch_lane(), origin: self.origin };
-        if let Some(gap) = host.store.gaps(stream).last().filter(|_| answer == Answer::Missing) {
-            let first = match self.origin == host.origin {
-                true => RangeMap::first_lacking(host, stream, self.seek()),
+    fn take_or_request(&mut self, ctx: &mut NodeContext, answer: Answer) {
+        let stream = Stream { lane: ctx.layout.epoch_lane(), origin: self.origin };
+        if let Some(gap) = ctx.store.gaps(stream).last().filter(|_| answer == Answer::Missing) {
+            let first = match self.origin == ctx.origin {
+                true => RangeMap::first_lacking(ctx, stream, self.seek()),
                 false => *gap.end(),
             };
-            host.ranges.request(host.now, stream, first..=(first + WINDOW as Index).min(*gap.end()));
+            ctx.ranges.request(ctx.now, stream, first..=(first + WINDOW as Index).min(*gap.end()));
         }
         self.take(answer);
     }
@@ -93,8 +93,8 @@ impl Remote {
         logged.sort_by_key(|(admission, _)| admission.epoch);
         self.sources.extend(logged.iter().map(|(admission, sources)| (admission.epoch, *sources)));
         let mut found: Vec<_> = logged.into_iter().map(|(admission, _)| admission).collect();
-        // What retention took is stood in for by the last of it, which links to no less.
-        found.extend(page.trimmed_links.map(|links| Admission { epoch: Epoch(0), links }));
+        // What retention took is stood in for by the last of it, which depends on no less.
+        found.extend(page.trimmed_deps.map(|deps| Admission { epoch: Epoch(0), deps }));
         found.sort_by_key(|admission| admission.epoch);
         let first_unknown = Epoch(self.known_through.0 + 1);
         self.admissions
@@ -107,7 +107,7 @@ impl Remote {
         self.next = self.next.max(page.through.position.index + 1);
     }
 
-    pub fn note_admitted(&mut self, admitted: &Links) {
+    pub fn record_admitted(&mut self, admitted: &EpochVector) {
         self.known_through = self.known_through.max(admitted[self.origin]);
     }
 
@@ -120,8 +120,8 @@ impl Remote {
     }
 
     /// What the region had admitted by one of its epochs, unless that is admitted here already.
-    pub fn links_through(&self, epoch: Epoch) -> Links {
-        self.admissions.iter().rfind(|it| it.epoch <= epoch).map(|it| it.links).unwrap_or_default()
+    pub fn deps_through(&self, epoch: Epoch) -> EpochVector {
+        self.admissions.iter().rfind(|it| it.epoch <= epoch).map(|it| it.deps).unwrap_or_default()
     }
 
     pub fn origin(&self) -> Origin {
@@ -129,31 +129,36 @@ impl Remote {
     }
 }
 
-fn entries_in(page: &Page, shard: Shard) -> impl Iterator<Item = RunEntry<'_>> {
-    let runs = page.chunks.iter().flat_map(|chunk| runs(chunk)).flatten();
-    runs.filter(move |run| run.shard == shard).flat_map(|run| run.entries()).flatten()
+fn entries_in(page: &Page, shard: Shard) -> impl Iterator<Item = ChunkEntry<'_>> {
+    let chunks = page.fragments.iter().flat_map(|fragment| chunks(fragment)).flatten();
+    chunks.filter(move |chunk| chunk.shard == shard).flat_map(|chunk| chunk.entries()).flatten()
 }
 
 fn admissions_in(page: &Page) -> impl Iterator<Item = (Admission, Sources)> {
     entries_in(page, Shard::ADMISSIONS).map(|entry| {
-        let (links, Trailing(sources)) =
+        let (deps, Trailing(sources)) =
             Wire::from_bytes(entry.data.to_vec().into()).expect("an admission holds links");
-        (Admission { epoch: entry.stamp.epoch(), links }, sources)
+        (Admission { epoch: entry.stamp.epoch(), deps }, sources)
     })
 }
 
 /// The most that can be admitted, given what every lane has `copied`.
-pub(super) fn widest(remotes: &[Remote], local: Origin, admitted: &Links, copied: &Links) -> Links {
+pub(super) fn max_consistent_cut(
+    remotes: &[RemoteAdmissions],
+    local: Origin,
+    admitted: &EpochVector,
+    copied: &EpochVector,
+) -> EpochVector {
     let mut cut = *admitted;
-    for Remote { origin, known_through, .. } in remotes {
+    for RemoteAdmissions { origin, known_through, .. } in remotes {
         cut[*origin] = copied[*origin].min(*known_through).max(admitted[*origin]);
     }
-    // Cutting one region back may strand another's links, so go round until nothing changes.
+    // Cutting one region back may strand another's dependencies, so go round until nothing changes.
     loop {
         let before = cut;
-        for Remote { origin, admissions, .. } in remotes {
+        for RemoteAdmissions { origin, admissions, .. } in remotes {
             let is_stranded =
-                |it: &&Admission| it.links.iter().any(|(other, epoch)| other != local && epoch > cut[other]);
+                |it: &&Admission| it.deps.iter().any(|(other, epoch)| other != local && epoch > cut[other]);
             let mut inside =
                 admissions.iter().filter(|it| admitted[*origin] < it.epoch && it.epoch <= cut[*origin]);
             if let Some(stranded) = inside.find(is_stranded) {
@@ -173,30 +178,38 @@ mod tests {
 
     const HERE: Origin = Origin(0);
 
-    fn links(epochs: [u64; 4]) -> Links {
-        let mut links = Links::default();
-        (0..).zip(epochs).for_each(|(origin, epoch)| links[Origin(origin)] = Epoch(epoch));
-        links
+    fn deps(epochs: [u64; 4]) -> EpochVector {
+        let mut deps = EpochVector::default();
+        (0..).zip(epochs).for_each(|(origin, epoch)| deps[Origin(origin)] = Epoch(epoch));
+        deps
     }
 
-    fn remote(origin: u8, known_through: u64, admissions: &[(u64, [u64; 4])]) -> Remote {
-        let admission = |&(epoch, linked): &(u64, _)| Admission { epoch: Epoch(epoch), links: links(linked) };
+    fn remote(origin: u8, known_through: u64, admissions: &[(u64, [u64; 4])]) -> RemoteAdmissions {
+        let admission = |&(epoch, linked): &(u64, _)| Admission { epoch: Epoch(epoch), deps: deps(linked) };
         let admissions = admissions.iter().map(admission).collect();
-        Remote { admissions, known_through: Epoch(known_through), ..Remote::new(Origin(origin)) }
+        RemoteAdmissions {
+            admissions,
+            known_through: Epoch(known_through),
+            ..RemoteAdmissions::new(Origin(origin))
+        }
     }
 
     #[test]
     fn an_epoch_is_admitted_only_if_copied_and_its_links_are_known_and_never_taken_back() {
         let remotes = [remote(1, 5, &[]), remote(2, 9, &[(3, [99, 0, 0, 0])]), remote(3, 9, &[])];
-        assert_eq!(widest(&remotes, HERE, &links([0, 0, 0, 4]), &links([0, 8, 7, 2])), links([0, 5, 7, 4]));
+        assert_eq!(
+            max_consistent_cut(&remotes, HERE, &deps([0, 0, 0, 4]), &deps([0, 8, 7, 2])),
+            deps([0, 5, 7, 4])
+        );
     }
 
     #[test]
     fn cutting_one_region_back_cuts_back_those_that_link_to_it() {
         let remotes =
             [remote(1, 20, &[(12, [0, 0, 10, 0])]), remote(2, 20, &[(9, [0, 0, 0, 8])]), remote(3, 20, &[])];
-        let cut = |copied| widest(&remotes, HERE, &Links::default(), &links([0, 20, 20, copied]));
-        assert_eq!([cut(7), cut(8)], [links([0, 11, 8, 7]), links([0, 20, 20, 8])]);
+        let cut =
+            |copied| max_consistent_cut(&remotes, HERE, &EpochVector::default(), &deps([0, 20, 20, copied]));
+        assert_eq!([cut(7), cut(8)], [deps([0, 11, 8, 7]), deps([0, 20, 20, 8])]);
     }
 
     #[test]
@@ -205,22 +218,22 @@ mod tests {
             let mut random = fastrand::Rng::with_seed(seed);
             let mut remotes = [1, 2, 3].map(|origin| remote(origin, 5, &[]));
             for (remote, epoch) in (0..3).flat_map(|remote| (1..=5).map(move |epoch| (remote, epoch))) {
-                let mut linked = links([0; 4].map(|_| random.u64(..epoch) * random.u64(..2)));
+                let mut linked = deps([0; 4].map(|_| random.u64(..epoch) * random.u64(..2)));
                 linked[remotes[remote].origin] = Epoch(0);
-                remotes[remote].admissions.push_back(Admission { epoch: Epoch(epoch), links: linked });
+                remotes[remote].admissions.push_back(Admission { epoch: Epoch(epoch), deps: linked });
             }
-            let is_closed = |cut: &Links| {
+            let is_closed = |cut: &EpochVector| {
                 remotes.iter().all(|remote| {
                     let mut inside = remote.admissions.iter().filter(|it| it.epoch <= cut[remote.origin]);
                     inside.all(|it| {
-                        it.links.iter().all(|(origin, epoch)| origin == HERE || epoch <= cut[origin])
+                        it.deps.iter().all(|(origin, epoch)| origin == HERE || epoch <= cut[origin])
                     })
                 })
             };
-            let copied = links([0, random.u64(..6), random.u64(..6), random.u64(..6)]);
-            let cut = widest(&remotes, HERE, &Links::default(), &copied);
+            let copied = deps([0, random.u64(..6), random.u64(..6), random.u64(..6)]);
+            let cut = max_consistent_cut(&remotes, HERE, &EpochVector::default(), &copied);
             assert!(is_closed(&cut) && copied.covers(&cut));
-            let others = (0..216).map(|number| links([0, number / 36, number / 6 % 6, number % 6]));
+            let others = (0..216).map(|number| deps([0, number / 36, number / 6 % 6, number % 6]));
             assert!(
                 others
                     .filter(|other| is_closed(other) && copied.covers(other))
@@ -232,11 +245,11 @@ mod tests {
     #[test]
     fn admissions_that_were_trimmed_away_still_hold_an_epoch_back() {
         let (mut first, mut page) =
-            (remote(1, 3, &[]), Page { trimmed_links: Some(links([0, 0, 6, 0])), ..Page::default() });
+            (remote(1, 3, &[]), Page { trimmed_deps: Some(deps([0, 0, 6, 0])), ..Page::default() });
         page.through.clock = Stamp::start_of(Epoch(10));
         first.take(Answer::Page(Box::new(page)));
         let remotes = [first, remote(2, 10, &[])];
-        let cut = |copied| widest(&remotes, HERE, &links([0, 3, 0, 0]), &links([0, 9, copied, 0]));
-        assert_eq!([cut(5), cut(6)], [links([0, 3, 5, 0]), links([0, 9, 6, 0])]);
+        let cut = |copied| max_consistent_cut(&remotes, HERE, &deps([0, 3, 0, 0]), &deps([0, 9, copied, 0]));
+        assert_eq!([cut(5), cut(6)], [deps([0, 3, 5, 0]), deps([0, 9, 6, 0])]);
     }
 }

@@ -50,7 +50,7 @@ impl Clock {
     }
 
     /// Notes another lane's committed clock, so that stamps up to it can be followed.
-    pub fn hear(&mut self, now: Time, clock: Stamp) {
+    pub fn observe(&mut self, now: Time, clock: Stamp) {
         if clock.epoch() != self.epoch() {
             return;
         }
@@ -69,14 +69,14 @@ impl Clock {
         Stamp::new(epoch, 0, self.stream.lane, self.stream.origin)
     }
 
-    pub fn lift(&mut self, stamp: Stamp) {
+    pub fn raise_to(&mut self, stamp: Stamp) {
         assert!(stamp.epoch() <= self.epoch(), "a lane adopts an epoch before it uses its stamps");
         self.newest = self.newest.max(stamp);
     }
 
     /// Issues `count` consecutive stamps above `after` and all before, and returns the first.
     pub fn issue(&mut self, now: Time, after: Stamp, count: u64) -> Stamp {
-        self.lift(after);
+        self.raise_to(after);
         let first = self.start_of(self.epoch()).plus(self.timed_tick(now).max(self.newest.tick() + 1));
         self.newest = first.plus(count - 1);
         first

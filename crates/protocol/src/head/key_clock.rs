@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use sennit_wire::Time;
 
-use super::Pen;
+use super::RecordBuilder;
 use crate::config::TICK;
-use crate::host::Host;
+use crate::context::NodeContext;
 use crate::lane::{Aging, Change};
 
 /// The most that one tick counts for, so that a leap of the monotonic clock expires nothing.
@@ -41,43 +41,43 @@ impl KeyClock {
     }
 
     /// Freezes and expires runs when that is due, which is all that an idle lane writes for its keys.
-    /// `has_room` says whether the pen may be given a change.
-    pub fn tick(&mut self, host: &Host, pen: &mut Pen, has_room: bool) {
-        let step = (host.now - std::mem::replace(&mut self.ticked, host.now)).min(MAX_STEP);
-        let (keys, has_legacy_keys) = (&pen.state.keys, pen.state.writers.has_legacy_keys());
+    /// `has_room` says whether the record builder may be given a change.
+    pub fn tick(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder, has_room: bool) {
+        let step = (ctx.now - std::mem::replace(&mut self.ticked, ctx.now)).min(MAX_STEP);
+        let (keys, has_legacy_keys) = (&builder.state.keys, builder.state.dedup.has_legacy_keys());
         if keys.len() == 0 && !has_legacy_keys {
             return;
         }
         self.unlogged += step;
-        let aging = self.aging(host, pen);
-        let is_old = aging.clock_ms - keys.newest_run_ms().unwrap_or(0) >= window_ms(host) / RUN_FRACTION;
+        let aging = self.aging(ctx, builder);
+        let is_old = aging.clock_ms - keys.newest_run_ms().unwrap_or(0) >= window_ms(ctx) / RUN_FRACTION;
         let freeze = keys.recent_len() >= MAX_RUN_KEYS || (keys.recent_len() > 0 && is_old);
         let oldest_ms = if has_legacy_keys { Some(0) } else { keys.oldest_run_ms() };
         let expires = oldest_ms.is_some_and(|oldest_ms| oldest_ms < aging.expire_before_ms);
         if (freeze || expires) && has_room && aging.clock_ms > keys.clock_ms() {
-            self.log(host, pen, Aging { freeze, ..aging });
+            self.log(ctx, builder, Aging { freeze, ..aging });
         }
     }
 
     /// To be called before a draft becomes a record.
-    pub fn log_if_due(&mut self, host: &Host, pen: &mut Pen) {
+    pub fn log_if_due(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder) {
         if self.unlogged >= LOG_INTERVAL {
-            self.log(host, pen, self.aging(host, pen));
+            self.log(ctx, builder, self.aging(ctx, builder));
         }
     }
 
-    fn aging(&self, host: &Host, pen: &Pen) -> Aging {
-        let clock_ms = pen.state.keys.clock_ms() + self.unlogged.as_millis() as u64;
-        let kept_ms = window_ms(host) + window_ms(host) / GRACE_FRACTION;
+    fn aging(&self, ctx: &NodeContext, builder: &RecordBuilder) -> Aging {
+        let clock_ms = builder.state.keys.clock_ms() + self.unlogged.as_millis() as u64;
+        let kept_ms = window_ms(ctx) + window_ms(ctx) / GRACE_FRACTION;
         Aging { clock_ms, freeze: false, expire_before_ms: clock_ms.saturating_sub(kept_ms) }
     }
 
-    fn log(&mut self, host: &Host, pen: &mut Pen, aging: Aging) {
-        pen.change(host, Change::AgeKeys(aging));
+    fn log(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder, aging: Aging) {
+        builder.change(ctx, Change::AgeKeys(aging));
         self.unlogged = Duration::ZERO;
     }
 }
 
-fn window_ms(host: &Host) -> u64 {
-    host.tuning.key_window.as_millis() as u64
+fn window_ms(ctx: &NodeContext) -> u64 {
+    ctx.tuning.key_window.as_millis() as u64
 }

@@ -1,41 +1,44 @@
 //! A lane's head: it turns requests into records, and answers when those are committed.
 //!
 //! ```text
-//! request ─▶ Pen: stamps it into the draft ─▶ Pipeline: replicates the record ─▶ Reply
+//! request ─▶ Record builder: stamps it into the draft ─▶ Pipeline: replicates the record ─▶ Reply
 //! ```
 //!
 //! Every answer waits for a committed record. A deposed head can commit nothing, so it says nothing.
 
+mod append;
 mod clock;
-mod ends;
-mod intake;
+mod fence_requests;
 mod key_clock;
-mod lobby;
-mod openings;
-mod pen;
 mod pipeline;
+mod read_index;
+mod record_builder;
+mod wait_queue;
 
 use std::time::Duration;
 
 use sennit_storage::{Answer, Ticket};
 use sennit_wire::{
-    Epoch, Generation, Lane, Links, NodeId, Origin, Position, Principal, Refusal, Request, Response,
-    SlotReport, Stamp, Time, Wire, WriterId,
+    Epoch, EpochVector, Generation, Lane, NodeId, Origin, Position, Principal, Refusal, Request,
+    ReservationReport, Response, Stamp, Time, Wire, WriterId,
 };
 
-use self::ends::Ends;
-pub(crate) use self::intake::{Caller, Submission};
+pub(crate) use self::append::{PendingAppend, ReplyTo};
+use self::fence_requests::FenceRequestCache;
 use self::key_clock::KeyClock;
-use self::lobby::{Lobby, Need};
-use self::openings::Openings;
-pub(crate) use self::pen::{Pen, Reply};
 use self::pipeline::Pipeline;
+use self::read_index::ReadIndex;
+pub(crate) use self::record_builder::{OnCommit, RecordBuilder};
+use self::wait_queue::{BlockedOn, WaitQueue};
 use crate::ConnectionId;
-use crate::atomic::{Decider, Participant, Post, Proposal, Step, Steps, TagQueue, ToDecider, ToParticipant};
-use crate::control::Placement;
-use crate::epoch::{News, Opener, Progress, create_topic, set_retention};
-use crate::host::Host;
-use crate::lane::{Change, KeyClaim, Log, Sealed, Synced};
+use crate::atomic::{
+    AtomicMessage, AtomicMessages, Coordinator, Outbox, Participant, Proposal, TagQueue, ToCoordinator,
+    ToParticipant,
+};
+use crate::context::NodeContext;
+use crate::controller::Placement;
+use crate::epoch::{ClockUpdate, EpochAdvancer, LaneProgress, create_topic, set_retention};
+use crate::lane::{Ack, Change, KeyClaim, Log, LogStatus};
 use crate::retention::{Horizons, RetentionMessage, Trimmer, Usage, trim_shards};
 
 /// How often a head repeats its progress to the epoch lane when nothing has changed.
@@ -54,18 +57,18 @@ const MAX_PROPOSALS: usize = 4096;
 /// From one head to another.
 #[derive(Clone, Debug, Wire)]
 pub enum HeadMessage {
-    /// Asks for news from a lane that has `admissions` so far.
-    Inquiry { from: Lane, admissions: u64, doubted: Stamp },
+    /// Asks for a clock update from a lane that has `admissions` so far.
+    ClockQuery { from: Lane, admissions: u64, unknown: Stamp },
     /// The lane that the stamp names never issued it.
-    Denial(Stamp),
+    StampUnknown(Stamp),
     /// The sender's clock, and any steps of atomic agreement.
-    News { from: Lane, news: News, steps: Steps },
+    ClockUpdate { from: Lane, clock_update: ClockUpdate, steps: AtomicMessages },
     /// The lane has a new head, which has missed whatever was sent before it opened.
     Opened(Lane),
     /// To the epoch lane.
-    Progress(Lane, Box<Progress>),
+    Progress(Lane, Box<LaneProgress>),
     /// To the epoch lane, from another region's: what that region has copied.
-    Copied(Origin, Box<Links>),
+    Copied(Origin, Box<EpochVector>),
     /// To the epoch lane, if there is retention.
     Usage(Lane, Box<Usage>),
     /// From the epoch lane: what retention lets go of.
@@ -75,384 +78,429 @@ pub enum HeadMessage {
 #[derive(Debug)]
 pub(crate) struct Head {
     lane: Lane,
-    pen: Pen,
+    builder: RecordBuilder,
     pipeline: Pipeline,
-    lobby: Lobby,
-    ends: Ends,
-    openings: Openings,
+    wait_queue: WaitQueue,
+    read_index: ReadIndex,
+    fence_requests: FenceRequestCache,
     key_clock: KeyClock,
-    decider: Decider,
+    coordinator: Coordinator,
     participant: Participant,
-    /// Those that the draft will take as it becomes a record. See [`Self::reserve_slots`].
+    /// Those that the draft will take as it becomes a record. See [`Self::take_proposals`].
     proposals: Vec<(Lane, Proposal)>,
     tag_queue: TagQueue,
-    post: Post,
+    outbox: Outbox,
     trimmer: Trimmer,
     /// Only the epoch lane has one.
-    opener: Option<Opener>,
+    epoch_advancer: Option<EpochAdvancer>,
     /// A stamp that a reader needs the clock to pass, but that the head cannot yet place.
-    floor: Option<(Stamp, Time)>,
-    inquire_again: Time,
+    wanted_clock: Option<(Stamp, Time)>,
+    clock_query_at: Time,
     /// What the epoch lane was last told. It is forgotten now and then, in case that was lost.
-    reported: Option<Progress>,
+    reported: Option<LaneProgress>,
     /// Every lane's generation, to notice when one has a new head.
     generations: Vec<Generation>,
 }
 
 impl Head {
     /// Opens a generation on top of a log that has every committed record.
-    pub fn open(host: &mut Host, log: &Log, placement: &Placement, is_fork: bool) -> Self {
+    pub fn open(ctx: &mut NodeContext, log: &Log, placement: &Placement, is_fork: bool) -> Self {
         tracing::info!(lane = %log.lane, generation = %placement.generation(), is_fork, "leading");
-        host.totals.generations += 1;
-        let (mut pen, inherited) = Pen::new(host, log, placement.generation());
-        let mut pipeline = Pipeline::new(host, log.lane, placement);
-        if pen.state.birth.0 == 0 {
-            pen.change(host, Change::Born(host.birth()));
+        ctx.totals.generations += 1;
+        let (mut builder, inherited) = RecordBuilder::new(ctx, log, placement.generation());
+        let mut pipeline = Pipeline::new(ctx, log.lane, placement);
+        if builder.state.region_uuid.0 == 0 {
+            builder.change(ctx, Change::SetRegionUuid(ctx.region_uuid()));
         }
         if is_fork {
-            let index = host.store.last(log.lane).index + 1;
-            pen.change(host, Change::Fork(Position { generation: placement.generation(), index }));
+            let index = ctx.store.last(log.lane).index + 1;
+            builder.change(ctx, Change::Fork(Position { generation: placement.generation(), index }));
         }
-        pen.seal(host);
-        pipeline.send(host, &mut pen);
-        for lane in host.layout.all_lanes().filter(|lane| *lane != log.lane) {
-            host.tell_head(lane, HeadMessage::Opened(log.lane));
+        builder.finish(ctx);
+        pipeline.send(ctx, &mut builder);
+        for lane in ctx.layout.all_lanes().filter(|lane| *lane != log.lane) {
+            ctx.send_to_head(lane, HeadMessage::Opened(log.lane));
         }
         Self {
             lane: log.lane,
-            decider: Decider::inherit(host, &mut pen, inherited.decisions),
-            participant: Participant::inherit(host, inherited.slots),
+            coordinator: Coordinator::inherit(ctx, &mut builder, inherited.decisions),
+            participant: Participant::inherit(ctx, inherited.reservations),
             proposals: Vec::new(),
-            pen,
+            builder,
             pipeline,
-            lobby: Lobby::default(),
-            ends: Ends::default(),
-            openings: Openings::default(),
-            key_clock: KeyClock::new(host.now),
+            wait_queue: WaitQueue::default(),
+            read_index: ReadIndex::default(),
+            fence_requests: FenceRequestCache::default(),
+            key_clock: KeyClock::new(ctx.now),
             tag_queue: TagQueue::default(),
-            post: Post::default(),
-            trimmer: Trimmer::new(host, log.lane),
-            opener: (log.lane == host.layout.epoch_lane()).then(|| Opener::new(host)),
-            floor: None,
-            inquire_again: host.now,
+            outbox: Outbox::default(),
+            trimmer: Trimmer::new(ctx, log.lane),
+            epoch_advancer: (log.lane == ctx.layout.epoch_lane()).then(|| EpochAdvancer::new(ctx)),
+            wanted_clock: None,
+            clock_query_at: ctx.now,
             reported: None,
-            generations: host.map.lanes.iter().map(Placement::generation).collect(),
+            generations: ctx.map.lanes.iter().map(Placement::generation).collect(),
         }
     }
 
-    pub fn request(&mut self, host: &mut Host, from: ConnectionId, principal: Principal, request: Request) {
-        match request {
+    pub fn handle_request(
+        &mut self,
+        ctx: &mut NodeContext,
+        from: ConnectionId,
+        principal: Principal,
+        handle_request: Request,
+    ) {
+        match handle_request {
             Request::Append(append) => {
                 let claim = KeyClaim::of(principal, &append).map(Box::new);
-                self.submit(host, Submission { from, principal, append, claim, arrived: host.now })
+                self.submit(ctx, PendingAppend { from, principal, append, claim, arrived: ctx.now })
             }
-            Request::Fence { id, writer, .. } => self.fence(host, from, principal, id, writer),
+            Request::Fence { id, writer, .. } => self.fence(ctx, from, principal, id, writer),
             Request::CreateTopic { .. } | Request::SetRetention { .. } | Request::Trim { .. }
-                if !self.has_room(host) =>
+                if !self.has_room(ctx) =>
             {
-                host.respond(from, Response::Retry { lane: self.lane })
+                ctx.respond(from, Response::Retry { lane: self.lane })
             }
             Request::CreateTopic { id, definition } => {
                 let answer =
-                    create_topic(host, &mut self.pen, id, definition, self.pipeline.is_disk_full(host));
+                    create_topic(ctx, &mut self.builder, id, definition, self.pipeline.is_disk_full(ctx));
                 self.answer_on_commit(from, id, answer)
             }
             Request::SetRetention { id, topic, retention } => {
-                let answer = set_retention(host, &mut self.pen, id, topic, retention);
+                let answer = set_retention(ctx, &mut self.builder, id, topic, retention);
                 self.answer_on_commit(from, id, answer)
             }
             Request::Trim { id, cutoffs, .. } => {
-                let answer = trim_shards(host, &mut self.pen, &cutoffs).map(|()| Response::Trimmed { id });
+                let answer = trim_shards(ctx, &mut self.builder, &cutoffs).map(|()| Response::Trimmed { id });
                 self.answer_on_commit(from, id, answer)
             }
-            Request::Floor { stamp, .. } => self.raise_floor(host, stamp),
-            Request::End { id, selection, .. } if !selection.fits(host.layout) => {
-                host.respond(from, Response::Refused { id, refusal: Refusal::Malformed })
+            Request::AdvanceClock { stamp, .. } => self.advance_clock(ctx, stamp),
+            Request::End { id, selection, .. } if !selection.fits(ctx.layout) => {
+                ctx.respond(from, Response::Refused { id, refusal: Refusal::Malformed })
             }
             Request::End { id, selection, .. } => {
-                self.ends.add(host, from, principal, id, selection, self.pipeline.next_barrier())
+                self.read_index.add(ctx, from, principal, id, selection, self.pipeline.next_barrier())
             }
             _ => {}
         }
     }
 
     fn answer_on_commit(&mut self, to: ConnectionId, id: u64, answer: Result<Response, Refusal>) {
-        self.pen.reply(Reply::Client(to, answer.unwrap_or_else(|refusal| Response::Refused { id, refusal })));
+        self.builder.on_commit(OnCommit::Respond(
+            to,
+            answer.unwrap_or_else(|refusal| Response::Refused { id, refusal }),
+        ));
     }
 
-    fn fence(&mut self, host: &mut Host, to: ConnectionId, principal: Principal, id: u64, writer: WriterId) {
+    fn fence(
+        &mut self,
+        ctx: &mut NodeContext,
+        to: ConnectionId,
+        principal: Principal,
+        id: u64,
+        writer: WriterId,
+    ) {
         let name = (principal, writer.key);
-        if !self.pen.state.writers.has_room_for(name) {
-            return host.respond(to, Response::Refused { id, refusal: Refusal::TooManyWriters });
+        if !self.builder.state.dedup.has_room_for(name) {
+            return ctx.respond(to, Response::Refused { id, refusal: Refusal::TooManyWriters });
         }
-        if !self.has_room(host) {
-            return host.respond(to, Response::Retry { lane: self.lane });
+        if !self.has_room(ctx) {
+            return ctx.respond(to, Response::Retry { lane: self.lane });
         }
-        let newest = self.pen.state.writers.standing(name, Stamp::ZERO).incarnation;
+        let newest = self.builder.state.dedup.writer_state(name, Stamp::ZERO).incarnation;
         let incarnation = match writer.incarnation {
-            0 => self.openings.incarnation((to, id, name), newest),
+            0 => self.fence_requests.incarnation((to, id, name), newest),
             given => given,
         };
-        self.pen.change(host, Change::Fence { name, incarnation });
-        let fence = self.pen.stamp(host, Stamp::ZERO, 1);
-        let standing = Box::new(self.pen.state.writers.standing(name, fence));
-        self.pen.reply(Reply::Client(to, Response::Fenced { id, standing }));
+        self.builder.change(ctx, Change::Fence { name, incarnation });
+        let fence = self.builder.stamp(ctx, Stamp::ZERO, 1);
+        let writer_state = Box::new(self.builder.state.dedup.writer_state(name, fence));
+        self.builder.on_commit(OnCommit::Respond(to, Response::Fenced { id, writer_state }));
     }
 
-    fn raise_floor(&mut self, host: &mut Host, stamp: Stamp) {
-        if stamp <= self.pen.clock.newest() {
+    fn advance_clock(&mut self, ctx: &mut NodeContext, stamp: Stamp) {
+        if stamp <= self.builder.clock.newest() {
             return;
         }
-        if self.pen.clock.can_follow(host.now, stamp) {
-            self.pen.stamp(host, stamp, 1);
+        if self.builder.clock.can_follow(ctx.now, stamp) {
+            self.builder.stamp(ctx, stamp, 1);
         } else {
-            self.floor = Some((stamp, host.now));
-            self.inquire(host, stamp);
+            self.wanted_clock = Some((stamp, ctx.now));
+            self.query_clock(ctx, stamp);
         }
     }
 
     /// Asks for the clock of the lane that a stamp names, and for the epoch lane's in case that one is down.
-    fn inquire(&mut self, host: &mut Host, doubted: Stamp) {
-        if host.now >= self.inquire_again {
-            self.inquire_again = host.now + INQUIRE_EVERY;
-            let inquiry = HeadMessage::Inquiry {
+    fn query_clock(&mut self, ctx: &mut NodeContext, unknown: Stamp) {
+        if ctx.now >= self.clock_query_at {
+            self.clock_query_at = ctx.now + INQUIRE_EVERY;
+            let query = HeadMessage::ClockQuery {
                 from: self.lane,
-                admissions: self.pen.state.admissions.count(),
-                doubted,
+                admissions: self.builder.state.admissions.count(),
+                unknown,
             };
-            host.tell_head(doubted.lane(), inquiry.clone());
-            host.tell_head(host.layout.epoch_lane(), inquiry);
+            ctx.send_to_head(unknown.lane(), query.clone());
+            ctx.send_to_head(ctx.layout.epoch_lane(), query);
         }
     }
 
-    pub fn handle(&mut self, host: &mut Host, log: &Log, message: HeadMessage) {
+    pub fn handle(&mut self, ctx: &mut NodeContext, log: &Log, message: HeadMessage) {
         match message {
-            HeadMessage::Inquiry { from, admissions, doubted } => {
-                self.tell_news(host, log, from, admissions);
+            HeadMessage::ClockQuery { from, admissions, unknown } => {
+                self.send_clock_update(ctx, log, from, admissions);
                 // A deposed head would deny its successor's stamps, so a denial waits for a commit.
-                if doubted.lane() == self.lane && doubted > self.pen.clock.newest() && self.has_room(host) {
-                    self.pen.reply(Reply::Deny(from, doubted));
+                if unknown.lane() == self.lane && unknown > self.builder.clock.newest() && self.has_room(ctx)
+                {
+                    self.builder.on_commit(OnCommit::SendStampUnknown(from, unknown));
                 }
             }
-            HeadMessage::Denial(stamp) => self.lobby.hear_denial(stamp),
-            HeadMessage::News { from, news, steps } => self.hear_news(host, from, &news, &steps),
-            HeadMessage::Opened(lane) => self.hear_of_new_head(host, lane),
+            HeadMessage::StampUnknown(stamp) => self.wait_queue.handle_stamp_unknown(stamp),
+            HeadMessage::ClockUpdate { from, clock_update, steps } => {
+                self.handle_clock_update(ctx, from, &clock_update, &steps)
+            }
+            HeadMessage::Opened(lane) => self.handle_new_head(ctx, lane),
             HeadMessage::Progress(lane, progress) => {
-                if self.opener.as_mut().is_some_and(|opener| opener.hear(host, lane, &progress)) {
-                    self.tell_news(host, log, lane, progress.admissions);
+                if self
+                    .epoch_advancer
+                    .as_mut()
+                    .is_some_and(|epoch_advancer| epoch_advancer.handle_progress(ctx, lane, &progress))
+                {
+                    self.send_clock_update(ctx, log, lane, progress.admissions);
                 }
             }
-            HeadMessage::Usage(lane, usage) => self.trimmer.handle_usage(host, lane, *usage),
-            HeadMessage::Horizons(horizons) => self.trimmer.handle_horizons(host, *horizons),
+            HeadMessage::Usage(lane, usage) => self.trimmer.handle_usage(ctx, lane, *usage),
+            HeadMessage::Horizons(horizons) => self.trimmer.handle_horizons(ctx, *horizons),
             HeadMessage::Copied(region, copied) => {
-                self.opener.iter_mut().for_each(|opener| opener.hear_neighbour(host, region, &copied));
+                self.epoch_advancer
+                    .iter_mut()
+                    .for_each(|epoch_advancer| epoch_advancer.handle_copied(ctx, region, &copied));
             }
         }
     }
 
-    fn tell_news(&self, host: &mut Host, log: &Log, to: Lane, their_admissions: u64) {
-        if self.pipeline.is_active(host) {
-            let news = News::since(host, log, their_admissions);
-            host.tell_head(to, HeadMessage::News { from: self.lane, news, steps: Steps::default() });
+    fn send_clock_update(&self, ctx: &mut NodeContext, log: &Log, to: Lane, their_admissions: u64) {
+        if self.pipeline.is_active(ctx) {
+            let clock_update = ClockUpdate::since(ctx, log, their_admissions);
+            ctx.send_to_head(
+                to,
+                HeadMessage::ClockUpdate { from: self.lane, clock_update, steps: AtomicMessages::default() },
+            );
         }
     }
 
-    fn hear_news(&mut self, host: &mut Host, from: Lane, news: &News, steps: &Steps) {
+    fn handle_clock_update(
+        &mut self,
+        ctx: &mut NodeContext,
+        from: Lane,
+        clock_update: &ClockUpdate,
+        steps: &AtomicMessages,
+    ) {
         // A head that cannot commit must not pile up records.
-        if self.pipeline.is_choked() {
+        if self.pipeline.is_at_hard_limit() {
             return;
         }
-        if !self.pen.adopt(host, news) {
-            reached!("news of an epoch skipped some admissions");
-            self.inquire(host, Stamp::new(Epoch(0), 0, from, host.origin));
+        if !self.builder.adopt(ctx, clock_update) {
+            reached!("a clock update skipped some admissions");
+            self.query_clock(ctx, Stamp::new(Epoch(0), 0, from, ctx.origin));
         }
-        self.lobby.stir(Need::News);
+        self.wait_queue.wake(BlockedOn::Clock);
         for step in steps.iter() {
             match step {
                 // A full disk answers at once, since it makes few records.
-                Step::ToParticipant(ToParticipant::Propose(proposal))
-                    if !self.pipeline.is_disk_full(host) =>
+                AtomicMessage::ToParticipant(ToParticipant::Propose(proposal))
+                    if !self.pipeline.is_disk_full(ctx) =>
                 {
                     self.proposals.push((from, proposal))
                 }
-                step => self.take_step(host, from, step),
+                step => self.handle_step(ctx, from, step),
             }
         }
         if self.proposals.len() >= MAX_PROPOSALS {
-            self.reserve_slots(host);
+            self.take_proposals(ctx);
         }
     }
 
-    /// A slot holds back readers until the record after the next, so slots are stamped last in their
+    /// A reservation holds back readers until the record after the next, so reservations are stamped last in their
     /// record. Then they hold back none of its entries, nor the decisions that were stamped meanwhile.
-    fn reserve_slots(&mut self, host: &mut Host) {
+    fn take_proposals(&mut self, ctx: &mut NodeContext) {
         for (from, proposal) in std::mem::take(&mut self.proposals) {
-            self.take_step(host, from, Step::ToParticipant(ToParticipant::Propose(proposal)));
+            self.handle_step(ctx, from, AtomicMessage::ToParticipant(ToParticipant::Propose(proposal)));
         }
     }
 
     /// A full disk stops an atomic append for as long as it can be stopped: until it is decided.
-    fn take_step(&mut self, host: &mut Host, from: Lane, step: Step) {
-        let Self { pen, post, decider, participant, tag_queue, pipeline, lobby, .. } = self;
+    fn handle_step(&mut self, ctx: &mut NodeContext, from: Lane, step: AtomicMessage) {
+        let Self { builder, outbox, coordinator, participant, tag_queue, pipeline, wait_queue, .. } = self;
         match step {
-            Step::ToParticipant(ToParticipant::Propose(Proposal { attempt, .. }))
-                if pipeline.is_disk_full(host) =>
+            AtomicMessage::ToParticipant(ToParticipant::Propose(Proposal { attempt, .. }))
+                if pipeline.is_disk_full(ctx) =>
             {
-                post.add(from, &Step::ToDecider(ToDecider::DiskFull { attempt }))
+                outbox.add(from, &AtomicMessage::ToCoordinator(ToCoordinator::DiskFull { attempt }))
             }
-            Step::ToParticipant(step) => participant.handle(host, pen, tag_queue, from, step),
-            Step::ToDecider(step) => {
-                if let ToDecider::Proposed { attempt, .. } = step
-                    && pipeline.is_disk_full(host)
+            AtomicMessage::ToParticipant(step) => participant.handle(ctx, builder, tag_queue, from, step),
+            AtomicMessage::ToCoordinator(step) => {
+                if let ToCoordinator::Proposed { attempt, .. } = step
+                    && pipeline.is_disk_full(ctx)
                 {
-                    decider.refuse(host, pen, post, attempt, Refusal::DiskFull);
+                    coordinator.refuse(ctx, builder, outbox, attempt, Refusal::DiskFull);
                 }
-                if decider.hear_from(host.now, from) {
-                    lobby.stir(Need::Lane);
+                if coordinator.record_answer(ctx.now, from) {
+                    wait_queue.wake(BlockedOn::Lane);
                 }
-                decider.handle(host, pen, post, tag_queue, from, step)
+                coordinator.handle(ctx, builder, outbox, tag_queue, from, step)
             }
         }
-        pen.seal_if_full(host);
+        builder.finish_if_full(ctx);
         // The store counts only the records that it has been given.
-        pipeline.send(host, pen);
+        pipeline.send(ctx, builder);
     }
 
     /// Judges again, in order, the attempts that wait for tags, if a lock may have been released.
-    fn retry_tag_waiters(&mut self, host: &mut Host) {
-        let Self { pen, post, decider, participant, tag_queue, pipeline, .. } = self;
-        for waiter in tag_queue.take_woken(host.now) {
+    fn retry_tag_waiters(&mut self, ctx: &mut NodeContext) {
+        let Self { builder, outbox, coordinator, participant, tag_queue, pipeline, .. } = self;
+        for waiter in tag_queue.take_woken(ctx.now) {
             let attempt = waiter.attempt;
-            match (&waiter.shards, pipeline.is_disk_full(host)) {
-                (Some(_), true) => {
-                    post.add(waiter.decider, &Step::ToDecider(ToDecider::DiskFull { attempt }))
-                }
-                (Some(_), false) => participant.reserve_tagged(host, pen, tag_queue, waiter),
-                (None, true) => decider.refuse(host, pen, post, attempt, Refusal::DiskFull),
-                (None, false) => decider.resume(host, pen, post, tag_queue, attempt),
+            match (&waiter.shards, pipeline.is_disk_full(ctx)) {
+                (Some(_), true) => outbox.add(
+                    waiter.coordinator,
+                    &AtomicMessage::ToCoordinator(ToCoordinator::DiskFull { attempt }),
+                ),
+                (Some(_), false) => participant.reserve_tagged(ctx, builder, tag_queue, waiter),
+                (None, true) => coordinator.refuse(ctx, builder, outbox, attempt, Refusal::DiskFull),
+                (None, false) => coordinator.resume(ctx, builder, outbox, tag_queue, attempt),
             }
-            pen.seal_if_full(host);
-            pipeline.send(host, pen);
+            builder.finish_if_full(ctx);
+            pipeline.send(ctx, builder);
         }
     }
 
-    pub fn catch_up(&mut self, host: &mut Host, log: &Log, node: NodeId, theirs: &Sealed, transfers: u32) {
-        self.pipeline.catch_up(host, log, node, theirs, transfers);
+    pub fn catch_up(
+        &mut self,
+        ctx: &mut NodeContext,
+        log: &Log,
+        node: NodeId,
+        theirs: &LogStatus,
+        catch_ups: u32,
+    ) {
+        self.pipeline.catch_up(ctx, log, node, theirs, catch_ups);
     }
 
-    pub fn hear_synced(&mut self, host: &mut Host, from: NodeId, synced: Synced) {
-        self.pipeline.hear_synced(host, from, synced);
+    pub fn handle_ack(&mut self, ctx: &mut NodeContext, from: NodeId, ack: Ack) {
+        self.pipeline.handle_ack(ctx, from, ack);
     }
 
-    pub fn hear_copied(&mut self, host: &Host, from: NodeId, closed: &Links) {
-        self.pipeline.hear_copied(host, from, closed);
+    pub fn handle_copied(&mut self, ctx: &NodeContext, from: NodeId, closed: &EpochVector) {
+        self.pipeline.handle_copied(ctx, from, closed);
     }
 
-    pub fn hear_answer(&mut self, host: &mut Host, origin: Origin, ticket: Ticket, answer: Answer) {
-        if origin == host.origin {
-            self.trimmer.handle_answer(host, ticket, answer.clone());
+    pub fn handle_answer(&mut self, ctx: &mut NodeContext, origin: Origin, ticket: Ticket, answer: Answer) {
+        if origin == ctx.origin {
+            self.trimmer.handle_answer(ctx, ticket, answer.clone());
         }
-        if let Some(opener) = &mut self.opener {
-            opener.hear_answer(host, origin, ticket, answer);
+        if let Some(epoch_advancer) = &mut self.epoch_advancer {
+            epoch_advancer.handle_answer(ctx, origin, ticket, answer);
         }
     }
 
     /// Stops waiting for answers from heads that have been replaced.
-    pub fn follow_map(&mut self, host: &Host) {
-        let generations = host.map.lanes.iter().map(Placement::generation).collect();
+    pub fn follow_map(&mut self, ctx: &NodeContext) {
+        let generations = ctx.map.lanes.iter().map(Placement::generation).collect();
         let before = std::mem::replace(&mut self.generations, generations);
-        for ((lane, placement), known) in host.map.placements().zip(before) {
+        for ((lane, placement), known) in ctx.map.placements().zip(before) {
             if known != placement.generation() {
-                self.hear_of_new_head(host, lane);
+                self.handle_new_head(ctx, lane);
             }
         }
     }
 
     /// The map and the head's own word can come in either order, so both have steps sent again.
-    fn hear_of_new_head(&mut self, host: &Host, lane: Lane) {
-        self.decider.hear_of_new_head(host, lane);
-        self.participant.hear_of_new_head(host, lane);
-        self.lobby.stir(Need::News);
-        self.lobby.stir(Need::Lane);
+    fn handle_new_head(&mut self, ctx: &NodeContext, lane: Lane) {
+        self.coordinator.handle_new_head(ctx, lane);
+        self.participant.handle_new_head(ctx, lane);
+        self.wait_queue.wake(BlockedOn::Clock);
+        self.wait_queue.wake(BlockedOn::Lane);
         self.reported = None;
     }
 
-    pub fn advance(&mut self, host: &mut Host, log: &mut Log, copied: &Links) {
-        let epoch = host.tip(self.lane).clock.epoch();
-        while let Some(replies) = self.pipeline.commit_next(host, log) {
-            replies.into_iter().for_each(|reply| self.reply(host, reply));
-            self.lobby.stir(Need::News);
+    pub fn advance(&mut self, ctx: &mut NodeContext, log: &mut Log, copied: &EpochVector) {
+        let epoch = ctx.tip(self.lane).clock.epoch();
+        while let Some(actions) = self.pipeline.commit_next(ctx, log) {
+            actions.into_iter().for_each(|action| self.run_on_commit(ctx, action));
+            self.wait_queue.wake(BlockedOn::Clock);
         }
-        if !self.pipeline.is_choked() {
-            self.retry_tag_waiters(host);
+        if !self.pipeline.is_at_hard_limit() {
+            self.retry_tag_waiters(ctx);
         }
-        self.retry_waiting(host);
-        if let Some((stamp, _)) = self.floor.take_if(|(stamp, _)| self.pen.clock.can_follow(host.now, *stamp))
+        self.retry_waiting(ctx);
+        if let Some((stamp, _)) =
+            self.wanted_clock.take_if(|(stamp, _)| self.builder.clock.can_follow(ctx.now, *stamp))
         {
-            self.raise_floor(host, stamp);
+            self.advance_clock(ctx, stamp);
         }
-        if self.pipeline.is_active(host) {
-            self.ends.advance(host, log, self.pipeline.passed_barrier());
-            self.report_progress(host, log, copied);
-            self.advance_epochs(host, log, host.tip(self.lane).clock.epoch() > epoch);
+        if self.pipeline.is_active(ctx) {
+            self.read_index.advance(ctx, log, self.pipeline.passed_barrier());
+            self.report_progress(ctx, log, copied);
+            self.advance_epochs(ctx, log, ctx.tip(self.lane).clock.epoch() > epoch);
         }
-        self.pipeline.send(host, &mut self.pen);
-        self.post.send(host, log);
+        self.pipeline.send(ctx, &mut self.builder);
+        self.outbox.send(ctx, log);
     }
 
-    fn reply(&mut self, host: &mut Host, reply: Reply) {
-        match reply {
-            Reply::Client(to, mut response) => {
+    fn run_on_commit(&mut self, ctx: &mut NodeContext, action: OnCommit) {
+        match action {
+            OnCommit::Respond(to, mut response) => {
                 if let Response::Receipt { position, .. } = &mut response {
-                    *position = host.tip(self.lane).position;
+                    *position = ctx.tip(self.lane).position;
                 }
-                host.respond(to, response)
+                ctx.respond(to, response)
             }
-            Reply::Steps(to, steps) => self.post.add_encoded(to, steps),
-            Reply::Deny(lane, stamp) => host.tell_head(lane, HeadMessage::Denial(stamp)),
+            OnCommit::SendSteps(to, steps) => self.outbox.add_encoded(to, steps),
+            OnCommit::SendStampUnknown(lane, stamp) => {
+                ctx.send_to_head(lane, HeadMessage::StampUnknown(stamp))
+            }
         }
     }
 
-    fn report_progress(&mut self, host: &mut Host, log: &Log, copied: &Links) {
-        let progress = Progress::of(host, log, self.pipeline.copied_by_all(copied));
+    fn report_progress(&mut self, ctx: &mut NodeContext, log: &Log, copied: &EpochVector) {
+        let progress = LaneProgress::of(ctx, log, self.pipeline.copied_by_all(copied));
         if self.reported.as_ref() != Some(&progress) {
             self.reported = Some(progress.clone());
-            host.tell_head(host.layout.epoch_lane(), HeadMessage::Progress(self.lane, Box::new(progress)));
+            ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::Progress(self.lane, Box::new(progress)));
         }
     }
 
-    fn advance_epochs(&mut self, host: &mut Host, log: &Log, has_new_epoch: bool) {
-        let Some(opener) = &mut self.opener else { return };
-        if self.pipeline.is_empty() && opener.advance(host, &mut self.pen) {
-            self.pen.seal(host);
+    fn advance_epochs(&mut self, ctx: &mut NodeContext, log: &Log, has_new_epoch: bool) {
+        let Some(epoch_advancer) = &mut self.epoch_advancer else { return };
+        if self.pipeline.is_empty() && epoch_advancer.advance(ctx, &mut self.builder) {
+            self.builder.finish(ctx);
         }
         if has_new_epoch {
-            for lane in (0..host.layout.lanes).map(Lane) {
-                self.tell_news(host, log, lane, log.state.admissions.count().saturating_sub(2));
+            for lane in (0..ctx.layout.lanes).map(Lane) {
+                self.send_clock_update(ctx, log, lane, log.state.admissions.count().saturating_sub(2));
             }
         }
     }
 
     /// Makes a record of the draft unless it is to go on growing, and starts all records on their way.
-    pub fn end_round(&mut self, host: &mut Host, is_draft_due: bool) {
-        if is_draft_due && self.pipeline.is_ready(host) {
-            self.reserve_slots(host);
+    pub fn end_round(&mut self, ctx: &mut NodeContext, is_draft_due: bool) {
+        if is_draft_due && self.pipeline.is_ready(ctx) {
+            self.take_proposals(ctx);
         }
-        if !is_draft_due && !self.pen.is_blank() {
-            reached!("a draft waited for its beat");
-        } else if !self.pen.is_blank() && self.pipeline.is_ready(host) {
-            self.key_clock.log_if_due(host, &mut self.pen);
-            self.pen.seal(host);
+        if !is_draft_due && !self.builder.is_blank() {
+            reached!("a draft waited until the next batch interval");
+        } else if !self.builder.is_blank() && self.pipeline.is_ready(ctx) {
+            self.key_clock.log_if_due(ctx, &mut self.builder);
+            self.builder.finish(ctx);
         }
-        self.pipeline.send(host, &mut self.pen);
-        self.pipeline.send_barrier(host);
-        self.pipeline.send_commit(host);
+        self.pipeline.send(ctx, &mut self.builder);
+        self.pipeline.send_barrier(ctx);
+        self.pipeline.send_commit(ctx);
     }
 
-    fn has_room(&self, host: &Host) -> bool {
-        host.store.unsynced_bytes() < MAX_UNSYNCED_BYTES
-            && self.pipeline.has_room(host, self.pen.unsent_bytes())
-            && !self.pipeline.awaits_disk(host)
+    fn has_room(&self, ctx: &NodeContext) -> bool {
+        ctx.store.unsynced_bytes() < MAX_UNSYNCED_BYTES
+            && self.pipeline.has_room(ctx, self.builder.unsent_bytes())
+            && !self.pipeline.awaits_disk(ctx)
     }
 
     pub fn uncommitted_bytes(&self) -> usize {
@@ -460,68 +508,71 @@ impl Head {
     }
 
     pub fn wake_at(&self) -> Time {
-        self.opener.as_ref().filter(|_| self.pipeline.is_empty()).map_or(Time::NEVER, Opener::wake_at)
+        self.epoch_advancer
+            .as_ref()
+            .filter(|_| self.pipeline.is_empty())
+            .map_or(Time::NEVER, EpochAdvancer::wake_at)
     }
 
-    pub fn tick(&mut self, host: &mut Host, log: &Log) {
-        self.pipeline.tick(host);
-        self.ends.tick(host);
-        self.reported.take_if(|_| host.is_beat(REPORT_EVERY));
-        self.lobby.stir(Need::News);
-        self.floor.take_if(|(_, asked)| host.now - *asked >= lobby::PATIENCE);
+    pub fn tick(&mut self, ctx: &mut NodeContext, log: &Log) {
+        self.pipeline.tick(ctx);
+        self.read_index.tick(ctx);
+        self.reported.take_if(|_| ctx.is_period_start(REPORT_EVERY));
+        self.wait_queue.wake(BlockedOn::Clock);
+        self.wanted_clock.take_if(|(_, asked)| ctx.now - *asked >= wait_queue::PATIENCE);
         self.tag_queue.wake();
-        self.tick_keys(host, log);
-        if self.pipeline.is_active(host) {
-            self.participant.tick(host, &self.pen, &mut self.post);
-            for submission in self.decider.tick(host, &self.pen, &mut self.post) {
-                self.submit(host, submission);
+        self.tick_keys(ctx, log);
+        if self.pipeline.is_active(ctx) {
+            self.participant.tick(ctx, &self.builder, &mut self.outbox);
+            for pending in self.coordinator.tick(ctx, &self.builder, &mut self.outbox) {
+                self.submit(ctx, pending);
             }
         }
     }
 
-    fn tick_keys(&mut self, host: &Host, log: &Log) {
-        // The log may have fetched runs, or have frozen the same ones as the pen.
-        let was_lacking = self.pen.state.keys.missing_runs().next().is_some();
-        self.pen.state.keys.share_bodies(&log.state.keys);
-        let has_room = self.pipeline.is_active(host) && !self.pipeline.is_choked();
-        self.key_clock.tick(host, &mut self.pen, has_room);
-        if was_lacking && self.pen.state.keys.missing_runs().next().is_none() {
-            self.lobby.stir(Need::Lane);
+    fn tick_keys(&mut self, ctx: &NodeContext, log: &Log) {
+        // The log may have fetched runs, or have frozen the same ones as the record builder.
+        let was_lacking = self.builder.state.keys.missing_runs().next().is_some();
+        self.builder.state.keys.share_bodies(&log.state.keys);
+        let has_room = self.pipeline.is_active(ctx) && !self.pipeline.is_at_hard_limit();
+        self.key_clock.tick(ctx, &mut self.builder, has_room);
+        if was_lacking && self.builder.state.keys.missing_runs().next().is_none() {
+            self.wait_queue.wake(BlockedOn::Lane);
         }
     }
 
-    pub fn tick_retention(&mut self, host: &mut Host, log: &Log) {
+    pub fn tick_retention(&mut self, ctx: &mut NodeContext, log: &Log) {
         // A head that cannot commit must not pile up records.
-        if self.pipeline.is_active(host) && !self.pipeline.is_choked() {
-            self.trimmer.tick(host, log, &mut self.pen);
+        if self.pipeline.is_active(ctx) && !self.pipeline.is_at_hard_limit() {
+            self.trimmer.tick(ctx, log, &mut self.builder);
         }
     }
 
     /// None if the head cannot commit, and so must not pile up records.
-    pub fn pen_for_upkeep(&mut self, host: &Host) -> Option<&mut Pen> {
-        (self.pipeline.is_active(host) && !self.pipeline.is_choked()).then_some(&mut self.pen)
+    pub fn builder_if_active(&mut self, ctx: &NodeContext) -> Option<&mut RecordBuilder> {
+        (self.pipeline.is_active(ctx) && !self.pipeline.is_at_hard_limit()).then_some(&mut self.builder)
     }
 
-    pub fn handle_retention(&mut self, host: &Host, from: NodeId, message: RetentionMessage) {
-        if !self.pipeline.is_choked() {
-            self.trimmer.handle(host, &mut self.pen, from, message);
+    pub fn handle_retention(&mut self, ctx: &NodeContext, from: NodeId, message: RetentionMessage) {
+        if !self.pipeline.is_at_hard_limit() {
+            self.trimmer.handle(ctx, &mut self.builder, from, message);
         }
     }
 
-    pub fn is_crowded(&self, host: &Host) -> bool {
-        self.lobby.is_crowded(host.now)
+    pub fn is_crowded(&self, ctx: &NodeContext) -> bool {
+        self.wait_queue.is_crowded(ctx.now)
     }
 
     /// The members, perhaps the head itself, that have kept the lane waiting for too long.
-    pub fn laggards(&self, host: &Host) -> Vec<NodeId> {
-        self.pipeline.laggards(host)
+    pub fn laggards(&self, ctx: &NodeContext) -> Vec<NodeId> {
+        self.pipeline.laggards(ctx)
     }
 
-    pub fn stall(&self, host: &Host) -> Option<String> {
-        self.pipeline.stall(host)
+    pub fn stall(&self, ctx: &NodeContext) -> Option<String> {
+        self.pipeline.stall(ctx)
     }
 
-    pub fn slot_reports(&self, host: &Host) -> Vec<SlotReport> {
-        self.participant.reports(host)
+    pub fn reservation_reports(&self, ctx: &NodeContext) -> Vec<ReservationReport> {
+        self.participant.reports(ctx)
     }
 }

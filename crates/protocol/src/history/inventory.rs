@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_storage::HeldRange;
-use sennit_wire::{Generation, Index, Stamp, Stream, Summary, Wire};
+use sennit_wire::{Generation, Index, Stamp, Stream, StreamState, Wire};
 
 use super::RangeMap;
-use crate::host::Host;
+use crate::context::NodeContext;
 use crate::lane::Replica;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -31,14 +31,14 @@ pub(crate) struct Holding {
     pub archived: Index,
     /// With a bucket: how each range's first extent ends. No range tells where the evicted records before it do, so a
     /// seek by clock needs these to see that it is not among those.
-    pub landmarks: Vec<Summary>,
+    pub landmarks: Vec<StreamState>,
     /// Ascending.
     pub ranges: Vec<(HeldRange, RangeState)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub(crate) enum RangeState {
-    Sealed,
+    Complete,
     /// A member's newest range, which will get all later records too. It may be empty so far.
     Growing,
     /// The node has yet to learn whether the lane committed and kept these records.
@@ -65,12 +65,12 @@ impl Holding {
 
 impl Inventory {
     /// `leaving` has a record of each range that this node is giving up in a merge.
-    pub fn take(host: &Host, replicas: &[Replica], leaving: &BTreeSet<(Stream, Index)>) -> Self {
+    pub fn take(ctx: &NodeContext, replicas: &[Replica], leaving: &BTreeSet<(Stream, Index)>) -> Self {
         let mut streams = BTreeMap::new();
         for replica in replicas {
-            for origin in host.cluster.origins() {
+            for origin in ctx.cluster.origins() {
                 let stream = Stream { lane: replica.log().lane, origin };
-                let holding = holding(host, replica, stream, leaving);
+                let holding = holding(ctx, replica, stream, leaving);
                 if !holding.ranges.is_empty() || holding.has_diverged {
                     streams.insert(stream, holding);
                 }
@@ -80,43 +80,48 @@ impl Inventory {
     }
 }
 
-fn holding(host: &Host, replica: &Replica, stream: Stream, leaving: &BTreeSet<(Stream, Index)>) -> Holding {
+fn holding(
+    ctx: &NodeContext,
+    replica: &Replica,
+    stream: Stream,
+    leaving: &BTreeSet<(Stream, Index)>,
+) -> Holding {
     let log = replica.log();
     if log.has_diverged() {
         return Holding { has_diverged: true, ..Holding::default() };
     }
-    let is_verified = replica.is_verified(host);
+    let is_verified = replica.is_verified(ctx);
     let state = |range: &HeldRange| match leaving.range((stream, range.first)..=(stream, range.last)).next() {
         _ if !is_verified => RangeState::Unverified,
         Some(_) => RangeState::Leaving,
-        None => RangeState::Sealed,
+        None => RangeState::Complete,
     };
-    let mut ranges: Vec<_> = host.store.held_ranges(stream).map(|range| (range, state(&range))).collect();
+    let mut ranges: Vec<_> = ctx.store.held_ranges(stream).map(|range| (range, state(&range))).collect();
 
-    let tip = *host.store.tip(stream);
+    let tip = *ctx.store.tip(stream);
     let beyond_tip = |last| HeldRange { first: tip.position.index + 1, last, bytes: 0, end: tip };
     if replica.serves_reads() {
         match ranges.last_mut().filter(|(range, _)| range.last == tip.position.index) {
             Some((_, state)) => *state = RangeState::Growing,
             None => ranges.push((beyond_tip(tip.position.index), RangeState::Growing)),
         }
-    } else if stream.origin == host.origin && host.store.tail(stream.lane).len() > 0 {
-        let state = if log.has_forgotten_tail(host) { RangeState::Suspect } else { RangeState::Unverified };
-        ranges.push((beyond_tip(host.store.last(stream.lane).index), state));
-    } else if let Some((first, state)) = doubtful_end(host, stream).filter(|_| is_verified) {
-        split_off(host, stream, &mut ranges, first, state);
+    } else if stream.origin == ctx.origin && ctx.store.tail(stream.lane).len() > 0 {
+        let state = if log.has_forgotten_tail(ctx) { RangeState::Suspect } else { RangeState::Unverified };
+        ranges.push((beyond_tip(ctx.store.last(stream.lane).index), state));
+    } else if let Some((first, state)) = doubtful_end(ctx, stream).filter(|_| is_verified) {
+        split_off(ctx, stream, &mut ranges, first, state);
     }
-    let archived = host.store.archived(stream);
+    let archived = ctx.store.archived(stream);
     let cached = ranges.iter().filter(|(range, state)| range.first <= archived && state.is_verified());
-    let first_extents = cached.filter_map(|(range, _)| host.store.pieces(stream, range.indexes()).next());
+    let first_extents = cached.filter_map(|(range, _)| ctx.store.pieces(stream, range.indexes()).next());
     let landmarks = first_extents.map(|extent| extent.end).collect();
-    let (verified, trimmed) = (log.verified_generation(host), log.trimmed_through(stream.origin));
-    let may_leap = replica.serves_reads() && tip.closed < RangeMap::admitted(host, stream);
+    let (verified, trimmed) = (log.verified_generation(ctx), log.trimmed_through(stream.origin));
+    let may_leap = replica.serves_reads() && tip.closed < RangeMap::admitted(ctx, stream);
     Holding {
         verified,
         has_diverged: false,
         trimmed,
-        cutoffs: host.store.cutoffs(stream).version,
+        cutoffs: ctx.store.cutoffs(stream).version,
         may_leap,
         archived,
         landmarks,
@@ -128,15 +133,15 @@ fn holding(host: &Host, replica: &Replica, stream: Stream, leaving: &BTreeSet<(S
 ///
 /// What was not admitted when the node left may since have been lost by its origin, and written again. An origin's
 /// history forks only with a new incarnation of its controller, so there is no doubt while the members have the same.
-pub(crate) fn doubtful_end(host: &Host, stream: Stream) -> Option<(Index, RangeState)> {
-    let admitted = Stamp::end_of(host.tip(stream.lane).links[stream.origin]);
-    if stream.origin == host.origin || !host.is_outside(stream.lane) {
+pub(crate) fn doubtful_end(ctx: &NodeContext, stream: Stream) -> Option<(Index, RangeState)> {
+    let admitted = Stamp::end_of(ctx.tip(stream.lane).deps[stream.origin]);
+    if stream.origin == ctx.origin || !ctx.is_outside(stream.lane) {
         return None;
     }
-    let end = *host.store.held(stream).last()?.end();
-    let last = host.store.pieces(stream, end..=end).next().filter(|piece| piece.end.clock > admitted)?;
-    let others = RangeMap::holdings(host, stream)
-        .filter(|(node, _)| *node != host.me.node)
+    let end = *ctx.store.held(stream).last()?.end();
+    let last = ctx.store.pieces(stream, end..=end).next().filter(|piece| piece.end.clock > admitted)?;
+    let others = RangeMap::holdings(ctx, stream)
+        .filter(|(node, _)| *node != ctx.me.node)
         .flat_map(|(_, it)| &it.ranges);
     let members: Vec<_> =
         others.filter(|(_, state)| *state == RangeState::Growing).map(|(it, _)| it.end).collect();
@@ -144,19 +149,19 @@ pub(crate) fn doubtful_end(host: &Host, stream: Stream) -> Option<(Index, RangeS
     // A member that lacks what was admitted even then shows nothing, and may have nobody else to get it from.
     let mut whole =
         members.iter().filter(|end| end.position.index > 0 && end.closed >= admitted.epoch()).peekable();
-    let incarnation = |end: &Summary| end.position.generation.incarnation();
+    let incarnation = |end: &StreamState| end.position.generation.controller_epoch();
     if !members.is_empty()
         && (whole.peek().is_none() || whole.any(|end| incarnation(end) == incarnation(&last.end)))
     {
         return None;
     }
-    let first = host.store.pieces(stream, 0..=end).find(|piece| piece.end.clock > admitted)?.first;
+    let first = ctx.store.pieces(stream, 0..=end).find(|piece| piece.end.clock > admitted)?.first;
     Some((first, state))
 }
 
 /// Gives this state to all that is held from `first` on, which is where an extent begins.
 fn split_off(
-    host: &Host,
+    ctx: &NodeContext,
     stream: Stream,
     ranges: &mut Vec<(HeldRange, RangeState)>,
     first: Index,
@@ -165,7 +170,7 @@ fn split_off(
     if let Some(place) = ranges.iter().position(|(range, _)| range.first < first && first <= range.last) {
         let (whole, earlier_state) = ranges[place];
         let end =
-            host.store.pieces(stream, first - 1..=first - 1).next().expect("the range has this record").end;
+            ctx.store.pieces(stream, first - 1..=first - 1).next().expect("the range has this record").end;
         let before = HeldRange { last: first - 1, bytes: whole.bytes_within(0..=first - 1), end, ..whole };
         ranges[place].0 = HeldRange { first, bytes: whole.bytes - before.bytes, ..whole };
         ranges.insert(place, (before, earlier_state));

@@ -8,10 +8,12 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sennit_storage::{Archive, HeldRange};
-use sennit_wire::{Epoch, Index, Lane, Links, NodeId, ReadAnswer, RunId, Seek, Stream, Summary, Time};
+use sennit_wire::{
+    BootId, Epoch, EpochVector, Index, Lane, NodeId, ReadAnswer, Seek, Stream, StreamState, Time,
+};
 
 use super::inventory::{Holding, Inventory, RangeState};
-use crate::host::Host;
+use crate::context::NodeContext;
 use crate::shipping::damage_at;
 
 /// A node whose inventory has not been renewed for this long is taken to be down.
@@ -20,16 +22,16 @@ pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(1600);
 #[derive(Default)]
 pub(crate) struct RangeMap {
     /// This node is among them.
-    pub(super) nodes: BTreeMap<NodeId, Holder>,
+    pub(super) nodes: BTreeMap<NodeId, NodeInventory>,
     /// What the inventories show the epoch lane to have admitted.
-    admitted: Links,
+    admitted: EpochVector,
     /// What this node holds has changed in a way that should not wait for the next inventory.
     pub is_stale: bool,
     /// Records that this node needs for its own work, and when it last did.
     pub(super) needed: BTreeMap<Stream, (RangeInclusive<Index>, Time)>,
 }
 
-pub(super) struct Holder {
+pub(super) struct NodeInventory {
     pub version: InventoryVersion,
     pub inventory: Inventory,
     /// How much more its disk has room for.
@@ -39,99 +41,101 @@ pub(super) struct Holder {
 }
 
 /// The life of a process, and how many times its inventory has changed.
-pub(super) type InventoryVersion = (RunId, u64);
+pub(super) type InventoryVersion = (BootId, u64);
 
 impl RangeMap {
     /// The nodes that are up, and not forgotten.
-    pub(super) fn live(host: &Host) -> impl Iterator<Item = (NodeId, &Holder)> {
-        let nodes = host.ranges.nodes.iter().map(|(node, holder)| (*node, holder));
-        nodes.filter(|(node, holder)| host.now < holder.down_at && !host.map.is_forgotten(*node))
+    pub(super) fn live(ctx: &NodeContext) -> impl Iterator<Item = (NodeId, &NodeInventory)> {
+        let nodes = ctx.ranges.nodes.iter().map(|(node, holder)| (*node, holder));
+        nodes.filter(|(node, holder)| ctx.now < holder.down_at && !ctx.map.is_forgotten(*node))
     }
 
-    pub(super) fn holdings(host: &Host, stream: Stream) -> impl Iterator<Item = (NodeId, &Holding)> {
-        Self::live(host)
-            .filter_map(move |(node, holder)| Some((node, holder.inventory.streams.get(&stream)?)))
+    pub(super) fn holdings(ctx: &NodeContext, stream: Stream) -> impl Iterator<Item = (NodeId, &Holding)> {
+        Self::live(ctx).filter_map(move |(node, holder)| Some((node, holder.inventory.streams.get(&stream)?)))
     }
 
     /// The other nodes that can serve this record. Their order is random, to spread the work.
-    pub fn holders(host: &mut Host, stream: Stream, index: Index) -> Vec<NodeId> {
+    pub fn holders(ctx: &mut NodeContext, stream: Stream, index: Index) -> Vec<NodeId> {
         let has_it = |holding: &Holding| holding.range_at(index).is_some_and(|it| it.1.is_verified());
-        let others = Self::holdings(host, stream).filter(|(node, it)| *node != host.me.node && has_it(it));
+        let others = Self::holdings(ctx, stream).filter(|(node, it)| *node != ctx.me.node && has_it(it));
         let mut nodes: Vec<_> = others.map(|(node, _)| node).collect();
-        host.random.shuffle(&mut nodes);
+        ctx.random.shuffle(&mut nodes);
         nodes
     }
 
     /// The nodes that can serve any of the stream.
-    pub fn holders_of_any(host: &Host, stream: Stream) -> impl Iterator<Item = NodeId> {
+    pub fn holders_of_any(ctx: &NodeContext, stream: Stream) -> impl Iterator<Item = NodeId> {
         let has_some = |holding: &Holding| holding.ranges.iter().any(|(_, state)| state.is_verified());
-        Self::holdings(host, stream).filter(move |(_, holding)| has_some(holding)).map(|(node, _)| node)
+        Self::holdings(ctx, stream).filter(move |(_, holding)| has_some(holding)).map(|(node, _)| node)
     }
 
     /// The other nodes that can serve some of these records.
-    pub(super) fn holders_within(host: &Host, stream: Stream, indexes: RangeInclusive<Index>) -> Vec<NodeId> {
+    pub(super) fn holders_within(
+        ctx: &NodeContext,
+        stream: Stream,
+        indexes: RangeInclusive<Index>,
+    ) -> Vec<NodeId> {
         let overlaps = |(it, state): &(HeldRange, RangeState)| {
             let reaches = *indexes.start() <= it.last || *state == RangeState::Growing;
             state.is_verified() && it.first <= *indexes.end() && reaches
         };
-        let holders = Self::holdings(host, stream).filter(|(_, it)| it.ranges.iter().any(overlaps));
-        holders.map(|(node, _)| node).filter(|node| *node != host.me.node).collect()
+        let holders = Self::holdings(ctx, stream).filter(|(_, it)| it.ranges.iter().any(overlaps));
+        holders.map(|(node, _)| node).filter(|node| *node != ctx.me.node).collect()
     }
 
     /// How far any node knows the stream to be trimmed.
-    pub fn trimmed(host: &Host, stream: Stream) -> Index {
-        Self::current_holdings(host, stream).map(|holding| holding.trimmed).max().unwrap_or(0)
+    pub fn trimmed(ctx: &NodeContext, stream: Stream) -> Index {
+        Self::current_holdings(ctx, stream).map(|holding| holding.trimmed).max().unwrap_or(0)
     }
 
     /// Whether some node has newer cutoffs of the stream than this one.
-    pub fn has_newer_cutoffs(host: &Host, stream: Stream) -> bool {
-        Self::current_holdings(host, stream)
-            .any(|holding| holding.cutoffs > host.store.cutoffs(stream).version)
+    pub fn has_newer_cutoffs(ctx: &NodeContext, stream: Stream) -> bool {
+        Self::current_holdings(ctx, stream).any(|holding| holding.cutoffs > ctx.store.cutoffs(stream).version)
     }
 
     /// How far any node knows the stream to be in the bucket.
-    pub fn archived(host: &Host, stream: Stream) -> Index {
-        Self::current_holdings(host, stream).map(|holding| holding.archived).max().unwrap_or(0)
+    pub fn archived(ctx: &NodeContext, stream: Stream) -> Index {
+        Self::current_holdings(ctx, stream).map(|holding| holding.archived).max().unwrap_or(0)
     }
 
-    fn current_holdings(host: &Host, stream: Stream) -> impl Iterator<Item = &Holding> {
-        let active = host.map.placement(stream.lane).map(|placement| placement.active).unwrap_or_default();
-        Self::holdings(host, stream)
+    fn current_holdings(ctx: &NodeContext, stream: Stream) -> impl Iterator<Item = &Holding> {
+        let active = ctx.map.placement(stream.lane).map(|placement| placement.active).unwrap_or_default();
+        Self::holdings(ctx, stream)
             .map(|(_, holding)| holding)
             .filter(move |holding| holding.verified >= active)
     }
 
     /// The newest epoch of a remote stream that the region is known to have admitted, though the stream's lane may
     /// have yet to adopt it. The members that were counted for it may have been replaced since.
-    pub fn admitted(host: &Host, Stream { lane, origin }: Stream) -> Epoch {
-        host.tip(lane).links[origin].max(host.ranges.admitted[origin])
+    pub fn admitted(ctx: &NodeContext, Stream { lane, origin }: Stream) -> Epoch {
+        ctx.tip(lane).deps[origin].max(ctx.ranges.admitted[origin])
     }
 
-    pub(super) fn update_admitted(host: &mut Host) {
-        let (stream, mut admitted) = (host.local(host.layout.epoch_lane()), Links::default());
-        let ranges = Self::holdings(host, stream).flat_map(|(_, holding)| &holding.ranges);
+    pub(super) fn update_admitted(ctx: &mut NodeContext) {
+        let (stream, mut admitted) = (ctx.local(ctx.layout.epoch_lane()), EpochVector::default());
+        let ranges = Self::holdings(ctx, stream).flat_map(|(_, holding)| &holding.ranges);
         ranges
             .filter(|(_, state)| *state == RangeState::Growing)
-            .for_each(|(it, _)| admitted.merge(&it.end.links));
-        host.ranges.admitted = admitted;
+            .for_each(|(it, _)| admitted.merge(&it.end.deps));
+        ctx.ranges.admitted = admitted;
     }
 
     /// Whether a seek that has been [narrowed](Self::narrow) begins in the bucket, and on no node that is up.
     /// A disk is the better source: it is faster, and works when the bucket does not. Only members read the
     /// bucket, since a node that holds nothing of a lane does not hear of its trims.
-    pub fn is_only_archived(host: &Host, stream: Stream, seek: &Seek) -> bool {
-        host.store.is_archived(stream, seek) && !host.is_outside(stream.lane) && {
-            let from = seek.from.max(host.store.trim(stream).index() + 1);
+    pub fn is_only_archived(ctx: &NodeContext, stream: Stream, seek: &Seek) -> bool {
+        ctx.store.is_archived(stream, seek) && !ctx.is_outside(stream.lane) && {
+            let from = seek.from.max(ctx.store.trim(stream).index() + 1);
             // A growing range counts only as far as it has got, since its node may be about to leap.
             let has_it = |(it, state): &(HeldRange, RangeState)| state.is_verified() && from <= it.last;
-            let mut others = Self::holdings(host, stream).filter(|(node, _)| *node != host.me.node);
-            !host.store.holds(stream, from..=from)
+            let mut others = Self::holdings(ctx, stream).filter(|(node, _)| *node != ctx.me.node);
+            !ctx.store.holds(stream, from..=from)
                 && !others.any(|(_, it)| it.range_at(from).is_some_and(has_it))
         }
     }
 
     /// Whether the node holds something of the lane that makes it unfit to be given more.
-    pub(super) fn is_tainted(holder: &Holder, lane: Lane) -> bool {
+    pub(super) fn is_tainted(holder: &NodeInventory, lane: Lane) -> bool {
         let mut holdings = holder.inventory.streams.iter().filter(|(stream, _)| stream.lane == lane);
         holdings.any(|(_, it)| {
             it.has_diverged || it.ranges.iter().any(|(_, state)| *state == RangeState::Suspect)
@@ -139,28 +143,28 @@ impl RangeMap {
     }
 
     /// Whether some node outside the lane has room to take a seat in it.
-    pub fn has_spare_node(host: &Host, lane: Lane) -> bool {
-        let is_outside = |node| host.map.placement(lane).is_some_and(|placement| !placement.has_node(node));
-        Self::live(host)
-            .any(|(node, holder)| holder.room_bytes > 0 && host.map.is_serving(node) && is_outside(node))
+    pub fn has_spare_node(ctx: &NodeContext, lane: Lane) -> bool {
+        let is_outside = |node| ctx.map.placement(lane).is_some_and(|placement| !placement.has_node(node));
+        Self::live(ctx)
+            .any(|(node, holder)| holder.room_bytes > 0 && ctx.map.is_serving(node) && is_outside(node))
     }
 
     /// Moves a seek past every range that is known to fall short of it. Without this, a node could not
     /// tell a seek that begins at its first record from one that begins in the gap before.
-    pub fn narrow(host: &Host, stream: Stream, seek: Seek) -> Seek {
+    pub fn narrow(ctx: &NodeContext, stream: Stream, seek: Seek) -> Seek {
         let has_gap_ahead =
-            host.is_outside(stream.lane) || host.store.gaps(stream).any(|gap| *gap.end() >= seek.from);
-        let Some(placement) = host.map.placement(stream.lane).filter(|_| has_gap_ahead) else { return seek };
+            ctx.is_outside(stream.lane) || ctx.store.gaps(stream).any(|gap| *gap.end() >= seek.from);
+        let Some(placement) = ctx.map.placement(stream.lane).filter(|_| has_gap_ahead) else { return seek };
         // A range that the lane has since lost would say nothing of the records that took its place.
-        let holdings = host.ranges.nodes.values().filter_map(|holder| holder.inventory.streams.get(&stream));
+        let holdings = ctx.ranges.nodes.values().filter_map(|holder| holder.inventory.streams.get(&stream));
         let holdings = holdings.filter(|it| it.verified >= placement.active);
-        let falls_short = |end: &Summary| !Seek { from: 0, ..seek }.is_reached_by(end);
+        let falls_short = |end: &StreamState| !Seek { from: 0, ..seek }.is_reached_by(end);
         let is_passed = |(range, state): &&(HeldRange, RangeState)| {
             state.is_verified() && range.first <= range.last && falls_short(&range.end)
         };
         let ranges =
             holdings.clone().flat_map(|it| &it.ranges).filter(is_passed).map(|(range, _)| range.last);
-        let archived = host.store.archive(stream).map(Archive::end).filter(|end| end.position.index > 0);
+        let archived = ctx.store.archive(stream).map(Archive::end).filter(|end| end.position.index > 0);
         let landmarks =
             holdings.flat_map(|it| it.landmarks.iter().copied()).chain(archived).filter(falls_short);
         let passed = ranges.chain(landmarks.map(|end| end.position.index));
@@ -168,15 +172,15 @@ impl RangeMap {
     }
 
     /// For a seek that this node could not answer: the first record that it would have needed, and lacks.
-    pub fn first_lacking(host: &Host, stream: Stream, seek: Seek) -> Index {
-        let from = Self::narrow(host, stream, seek).from.max(host.store.trim(stream).index() + 1);
-        host.store.held(stream).find(|range| range.contains(&from)).map_or(from, |range| range.end() + 1)
+    pub fn first_lacking(ctx: &NodeContext, stream: Stream, seek: Seek) -> Index {
+        let from = Self::narrow(ctx, stream, seek).from.max(ctx.store.trim(stream).index() + 1);
+        ctx.store.held(stream).find(|range| range.contains(&from)).map_or(from, |range| range.end() + 1)
     }
 
     /// What to tell a reader whose seek this node cannot answer.
-    pub fn redirect(host: &mut Host, stream: Stream, seek: Seek) -> ReadAnswer {
-        let index = Self::first_lacking(host, stream, seek);
-        match (damage_at(host, stream, index), Self::holders(host, stream, index)) {
+    pub fn redirect(ctx: &mut NodeContext, stream: Stream, seek: Seek) -> ReadAnswer {
+        let index = Self::first_lacking(ctx, stream, seek);
+        match (damage_at(ctx, stream, index), Self::holders(ctx, stream, index)) {
             (Some(damage), _) => ReadAnswer::Damaged(damage),
             (None, holders) if holders.is_empty() => ReadAnswer::Elsewhere,
             (None, holders) => ReadAnswer::HeldBy(holders),

@@ -10,13 +10,13 @@ use sennit_storage::HeldRange;
 use sennit_wire::{HistoryReport, Index, NodeId, Stamp, Stream, Time, Wire, checksum};
 
 use super::inventory::{Holding, RangeState};
-use super::map::{Holder, RangeMap};
-use crate::host::Host;
-use crate::shipping::Neighbours;
+use super::map::{NodeInventory, RangeMap};
+use crate::context::NodeContext;
+use crate::shipping::RemoteRegions;
 
 /// This node's part of the work, and the state of the region's history.
 #[derive(Default)]
-pub(super) struct Plan {
+pub(super) struct RepairPlan {
     /// The most urgent first.
     pub repairs: Vec<Repair>,
     /// Ranges of this node's that enough better nodes hold too.
@@ -58,7 +58,7 @@ struct Range {
 }
 
 struct StreamPlanner<'a> {
-    host: &'a Host,
+    ctx: &'a NodeContext,
     stream: Stream,
     holdings: Vec<(NodeId, &'a Holding)>,
     /// The nodes that are down and are still waited for, with what they held if that is known.
@@ -69,34 +69,34 @@ struct StreamPlanner<'a> {
     archived: Index,
 }
 
-impl Plan {
+impl RepairPlan {
     /// `began` is when this node started, and so began to listen for the others.
-    pub fn make(host: &Host, began: Time) -> Self {
+    pub fn make(ctx: &NodeContext, began: Time) -> Self {
         let mut plan = Self::default();
-        plan.report.is_complete = !host.map.lanes.is_empty();
-        let is_live = |node: &NodeId| RangeMap::live(host).any(|(live, _)| live == *node);
-        plan.report.unheard = host.map.present_nodes().filter(|node| !is_live(node)).collect();
-        let down_at = |node: NodeId| host.ranges.nodes.get(&node).map_or(began, |holder| holder.down_at);
+        plan.report.is_complete = !ctx.map.lanes.is_empty();
+        let is_live = |node: &NodeId| RangeMap::live(ctx).any(|(live, _)| live == *node);
+        plan.report.unheard = ctx.map.present_nodes().filter(|node| !is_live(node)).collect();
+        let down_at = |node: NodeId| ctx.ranges.nodes.get(&node).map_or(began, |holder| holder.down_at);
         let is_awaited = |node: &&NodeId| {
-            host.map.is_serving(**node) && host.now - down_at(**node) < host.tuning.repair_after
+            ctx.map.is_serving(**node) && ctx.now - down_at(**node) < ctx.tuning.repair_after
         };
         let awaited: Vec<_> = plan.report.unheard.iter().filter(is_awaited).copied().collect();
-        let wanted = usize::from(host.tuning.replicas).min(host.map.present_nodes().count());
+        let wanted = usize::from(ctx.tuning.replicas).min(ctx.map.present_nodes().count());
 
-        for (lane, _) in host.map.placements() {
-            for stream in host.cluster.origins().map(|origin| Stream { lane, origin }) {
-                let held = |node: &NodeId| match host.ranges.nodes.get(node) {
+        for (lane, _) in ctx.map.placements() {
+            for stream in ctx.cluster.origins().map(|origin| Stream { lane, origin }) {
+                let held = |node: &NodeId| match ctx.ranges.nodes.get(node) {
                     Some(holder) => holder.inventory.streams.get(&stream).map(Some),
                     None => Some(None),
                 };
                 let (holdings, absent) =
-                    (RangeMap::holdings(host, stream).collect(), awaited.iter().filter_map(held).collect());
-                let archived = RangeMap::archived(host, stream);
-                StreamPlanner { host, stream, holdings, absent, wanted, archived }.add_to(&mut plan);
+                    (RangeMap::holdings(ctx, stream).collect(), awaited.iter().filter_map(held).collect());
+                let archived = RangeMap::archived(ctx, stream);
+                StreamPlanner { ctx, stream, holdings, absent, wanted, archived }.add_to(&mut plan);
             }
         }
         // The newest local records come first among equals, because no other region may have them yet.
-        plan.repairs.sort_by_key(|it| (it.copies, it.stream.origin != host.origin, Reverse(it.last)));
+        plan.repairs.sort_by_key(|it| (it.copies, it.stream.origin != ctx.origin, Reverse(it.last)));
         plan
     }
 }
@@ -112,8 +112,8 @@ impl Repair {
 }
 
 impl StreamPlanner<'_> {
-    fn add_to(&self, plan: &mut Plan) {
-        let (me, stream) = (self.host.me.node, self.stream);
+    fn add_to(&self, plan: &mut RepairPlan) {
+        let (me, stream) = (self.ctx.me.node, self.stream);
         let growing = self.all_ranges().filter(|(.., state)| *state == RangeState::Growing);
         // With no member serving, nothing says how far the history should reach.
         let frontier = growing.map(|(_, range, _)| range.first).max().unwrap_or(0);
@@ -123,10 +123,9 @@ impl StreamPlanner<'_> {
         };
         plan.report.needed_ranges += self.all_ranges().filter(is_open).count() as u64;
         let is_growing = |node| self.all_ranges().any(|it| it.0 == node && it.2 == RangeState::Growing);
-        let mut is_settled =
-            self.host.map.placement(stream.lane).is_some_and(|it| it.nodes().all(is_growing));
+        let mut is_settled = self.ctx.map.placement(stream.lane).is_some_and(|it| it.nodes().all(is_growing));
         // A member that has yet to be given a new region's name reports nothing of its streams.
-        plan.report.is_complete &= is_settled || stream.origin != self.host.origin;
+        plan.report.is_complete &= is_settled || stream.origin != self.ctx.origin;
         plan.surpluses.extend(self.unwanted_cache().map(|indexes| (stream, indexes)));
         let ranges = self.ranges();
         for range in &ranges {
@@ -167,14 +166,14 @@ impl StreamPlanner<'_> {
 
     /// What a retired region had sent in part is never admitted, so it is no loss if nobody has some of that.
     fn first_unneeded(&self) -> Index {
-        let Self { host, stream, .. } = *self;
-        if !host.map.retired.contains(&stream.origin) {
+        let Self { ctx, stream, .. } = *self;
+        if !ctx.map.retired.contains(&stream.origin) {
             return Index::MAX;
         }
-        let admitted = RangeMap::admitted(host, stream).max(Neighbours::admitted_here(host)[stream.origin]);
+        let admitted = RangeMap::admitted(ctx, stream).max(RemoteRegions::admitted_here(ctx)[stream.origin]);
         let ends =
             self.all_ranges().filter(|(.., state)| state.is_verified()).map(|(_, range, _)| &range.end);
-        let whole = ends.chain([&host.store.trim(stream).through]).filter(|end| end.closed >= admitted);
+        let whole = ends.chain([&ctx.store.trim(stream).through]).filter(|end| end.closed >= admitted);
         whole.map(|end| end.position.index + 1).min().unwrap_or(Index::MAX)
     }
 
@@ -186,22 +185,22 @@ impl StreamPlanner<'_> {
 
     /// This node's copies of what is in the bucket stay until space is short, unless they are in the way.
     fn unwanted_cache(&self) -> impl Iterator<Item = RangeInclusive<Index>> {
-        let is_crowded = self.all_ranges().count() > self.host.tuning.max_ranges as usize;
+        let is_crowded = self.all_ranges().count() > self.ctx.tuning.max_ranges as usize;
         let is_unwanted = move |held: &HeldRange, state| match state {
             RangeState::Suspect | RangeState::Leaving => true,
-            RangeState::Sealed => is_crowded && held.last <= self.archived,
+            RangeState::Complete => is_crowded && held.last <= self.archived,
             RangeState::Growing | RangeState::Unverified => false,
         };
         let own = self
             .all_ranges()
-            .filter(|(node, held, _)| *node == self.host.me.node && held.first <= self.archived);
+            .filter(|(node, held, _)| *node == self.ctx.me.node && held.first <= self.archived);
         own.filter(move |(_, held, state)| is_unwanted(held, *state))
             .map(|(_, it, _)| it.first..=it.last.min(self.archived))
     }
 
     /// Cuts the stream wherever some node's range begins or ends, from the trim or the bucket's end to the last such place.
     fn ranges(&self) -> Vec<Range> {
-        let start = RangeMap::trimmed(self.host, self.stream).max(self.archived) + 1;
+        let start = RangeMap::trimmed(self.ctx, self.stream).max(self.archived) + 1;
         let mut cuts = vec![start];
         for (_, range, state) in self.all_ranges() {
             cuts.push(range.first);
@@ -229,8 +228,8 @@ impl StreamPlanner<'_> {
             range.holders.push(*node);
             range
                 .keepers
-                .extend((*state != RangeState::Leaving && self.host.map.is_serving(*node)).then_some(*node));
-            let is_member = self.host.map.placement(self.stream.lane).is_some_and(|it| it.has_node(*node));
+                .extend((*state != RangeState::Leaving && self.ctx.map.is_serving(*node)).then_some(*node));
+            let is_member = self.ctx.map.placement(self.stream.lane).is_some_and(|it| it.has_node(*node));
             range
                 .sure_holders
                 .extend((last <= held.last || (is_member && !holding.may_leap)).then_some(*node));
@@ -241,11 +240,11 @@ impl StreamPlanner<'_> {
     /// The holders that are not draining. One that is merging the range away keeps it until enough others have
     /// it, so a drain need not wait for that.
     fn staying(&self, range: &Range) -> impl Iterator<Item = NodeId> {
-        range.sure_holders.iter().copied().filter(|node| self.host.map.is_serving(*node))
+        range.sure_holders.iter().copied().filter(|node| self.ctx.map.is_serving(*node))
     }
 
     fn count_short(&self, range: &Range, report: &mut HistoryReport) {
-        report.unkept_ranges += u64::from(self.staying(range).count() < self.host.tuning.replicas.into());
+        report.unkept_ranges += u64::from(self.staying(range).count() < self.ctx.tuning.replicas.into());
         let copies = range.sure_holders.len();
         // A member that has just left still has its copy, and needs a round trip to learn that the lane kept it.
         report.is_complete &= copies >= self.wanted || range.unverified == 0;
@@ -257,8 +256,8 @@ impl StreamPlanner<'_> {
     }
 
     fn count_needed(&self, range: &Range, report: &mut HistoryReport) {
-        let others = self.staying(range).filter(|node| *node != self.host.me.node).count();
-        if range.holders.contains(&self.host.me.node) && others < usize::from(self.host.tuning.replicas) {
+        let others = self.staying(range).filter(|node| *node != self.ctx.me.node).count();
+        if range.holders.contains(&self.ctx.me.node) && others < usize::from(self.ctx.tuning.replicas) {
             report.needed_ranges += 1;
             report.needed_bytes += range.bytes;
         }
@@ -266,19 +265,19 @@ impl StreamPlanner<'_> {
 
     /// The nodes that should copy the range now.
     fn repairers(&self, range: &Range, ranges: &[Range], down: usize) -> Vec<NodeId> {
-        let Self { host, wanted, .. } = *self;
+        let Self { ctx, wanted, .. } = *self;
         if range.holders.is_empty() {
             // A node that is cut off sees no holder of anything, and must not ask other regions for it all.
-            let is_due = 2 * down < host.map.present_nodes().count() && range.unverified == 0;
+            let is_due = 2 * down < ctx.map.present_nodes().count() && range.unverified == 0;
             let members = self.all_ranges().filter(|(.., state)| is_due && *state == RangeState::Growing);
             return members.map(|(node, ..)| node).collect();
         }
         let awaited = range.unverified + if range.holders.len() > 1 { range.absent } else { 0 };
         let missing = wanted.saturating_sub(range.keepers.len() + awaited);
-        let is_merge = range.holders.iter().filter(|node| host.map.is_serving(**node)).count() >= wanted;
+        let is_merge = range.holders.iter().filter(|node| ctx.map.is_serving(**node)).count() >= wanted;
 
         let mut candidates = Vec::new();
-        for (node, holder) in RangeMap::live(host).filter(|_| missing > 0) {
+        for (node, holder) in RangeMap::live(ctx).filter(|_| missing > 0) {
             let holding = holder.inventory.streams.get(&self.stream);
             let holds = |index| holding.is_some_and(|it| it.range_at(index).is_some());
             let (before, after) = (holds(range.first - 1), holds(range.last + 1));
@@ -314,18 +313,18 @@ impl StreamPlanner<'_> {
         before.iter().rev().take_while(can_take).count() + after.iter().take_while(can_take).count()
     }
 
-    fn has_room(&self, node: NodeId, holder: &Holder, range: &Range) -> bool {
-        holder.room_bytes > range.bytes && !self.host.map.set_aside.contains(&node)
+    fn has_room(&self, node: NodeId, holder: &NodeInventory, range: &Range) -> bool {
+        holder.room_bytes > range.bytes && !self.ctx.map.set_aside.contains(&node)
     }
 
-    fn may_copy(&self, node: NodeId, holder: &Holder) -> bool {
+    fn may_copy(&self, node: NodeId, holder: &NodeInventory) -> bool {
         let mut ranges = holder.inventory.streams.get(&self.stream).into_iter().flat_map(|it| &it.ranges);
         let is_member = ranges.any(|(_, state)| *state == RangeState::Growing);
-        self.host.map.is_serving(node) && (is_member || !RangeMap::is_tainted(holder, self.stream.lane))
+        self.ctx.map.is_serving(node) && (is_member || !RangeMap::is_tainted(holder, self.stream.lane))
     }
 
     fn is_surplus_here(&self, range: &Range) -> bool {
-        let (me, replicas) = (self.host.me.node, usize::from(self.host.tuning.replicas));
+        let (me, replicas) = (self.ctx.me.node, usize::from(self.ctx.tuning.replicas));
         let state = |node| {
             let (_, holding) = self.holdings.iter().find(|(holder, _)| *holder == node)?;
             holding.range_at(range.first)
@@ -334,8 +333,8 @@ impl StreamPlanner<'_> {
         match state(me) {
             Some((_, RangeState::Suspect)) => return range.keepers.len() >= replicas,
             // It may be a [bridge](Self::bridge).
-            Some((_, RangeState::Sealed)) if range.holders.iter().any(is_leaving) => return false,
-            Some((_, RangeState::Sealed | RangeState::Leaving)) if self.host.map.is_serving(me) => {}
+            Some((_, RangeState::Complete)) if range.holders.iter().any(is_leaving) => return false,
+            Some((_, RangeState::Complete | RangeState::Leaving)) if self.ctx.map.is_serving(me) => {}
             _ => return false,
         }
         // A member cannot release its newest range. Long ranges are kept before short ones, so that the map gets smaller.
@@ -354,14 +353,14 @@ impl StreamPlanner<'_> {
     /// If the stream has too many ranges and none is being merged, the smallest must go. One node gives up its share
     /// of them at a time, so that each has a full set of neighbours. This is that share, if the node is this one.
     fn ranges_to_merge(&self, ranges: &[Range]) -> Vec<&HeldRange> {
-        let excess = self.all_ranges().count().saturating_sub(self.host.tuning.max_ranges as usize);
+        let excess = self.all_ranges().count().saturating_sub(self.ctx.tuning.max_ranges as usize);
         if excess == 0 || self.all_ranges().any(|(.., state)| state == RangeState::Leaving) {
             return Vec::new();
         }
-        let admitted = admitted_clock(self.host, self.stream);
+        let admitted = admitted_clock(self.ctx, self.stream);
         let is_movable = |(node, range, state): &(NodeId, &HeldRange, RangeState)| {
-            *state == RangeState::Sealed
-                && self.host.map.is_serving(*node)
+            *state == RangeState::Complete
+                && self.ctx.map.is_serving(*node)
                 && range.end.clock <= admitted
                 && range.last > self.archived
         };
@@ -373,7 +372,7 @@ impl StreamPlanner<'_> {
             .filter(|(node, held)| self.can_merge(*node, held, ranges))
             .take(excess)
             .peekable();
-        let me = self.host.me.node;
+        let me = self.ctx.me.node;
         if smallest.peek().is_none_or(|(node, _)| *node != me) {
             return Vec::new();
         }
@@ -415,7 +414,7 @@ impl StreamPlanner<'_> {
     /// It is None if the part needs a copy that no node can take.
     fn heirs(&self, leaver: NodeId, part: &Range, earlier: &[NodeId]) -> Option<Vec<NodeId>> {
         let keepers: Vec<_> = part.keepers.iter().copied().filter(|node| *node != leaver).collect();
-        let is_heir = |&(node, holder): &(NodeId, &Holder)| {
+        let is_heir = |&(node, holder): &(NodeId, &NodeInventory)| {
             let holding = holder.inventory.streams.get(&self.stream);
             let holds = |index| holding.is_some_and(|it| it.range_at(index).is_some());
             (earlier.contains(&node) || holds(part.first - 1) || holds(part.last + 1))
@@ -424,7 +423,7 @@ impl StreamPlanner<'_> {
                 && self.has_room(node, holder, part)
                 && self.may_copy(node, holder)
         };
-        let heirs: Vec<_> = RangeMap::live(self.host).filter(is_heir).map(|(node, _)| node).collect();
+        let heirs: Vec<_> = RangeMap::live(self.ctx).filter(is_heir).map(|(node, _)| node).collect();
         (keepers.len() + heirs.len() >= self.wanted).then_some(heirs)
     }
 
@@ -449,7 +448,7 @@ impl StreamPlanner<'_> {
     }
 
     fn clashes(&self, node: NodeId, others: &[NodeId]) -> usize {
-        others.iter().filter(|other| self.host.map.share_a_zone(node, **other)).count()
+        others.iter().filter(|other| self.ctx.map.share_a_zone(node, **other)).count()
     }
 
     fn leaver_clashes(&self, range: &Range) -> usize {
@@ -467,9 +466,9 @@ impl StreamPlanner<'_> {
 ///
 /// H3: a node that joins a lane reports its copy's tip as whole. A gap behind that tip must therefore hold
 /// only what the region has admitted.
-pub(crate) fn admitted_clock(host: &Host, stream: Stream) -> Stamp {
-    match stream.origin == host.origin {
+pub(crate) fn admitted_clock(ctx: &NodeContext, stream: Stream) -> Stamp {
+    match stream.origin == ctx.origin {
         true => Stamp::MAX,
-        false => Stamp::end_of(Neighbours::admitted_here(host)[stream.origin]),
+        false => Stamp::end_of(RemoteRegions::admitted_here(ctx)[stream.origin]),
     }
 }

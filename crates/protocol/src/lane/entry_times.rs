@@ -5,7 +5,7 @@
 //! it gives is never too small, and too large by at most a twentieth. It is part of the lane's state,
 //! because after a restart or a move the records may be elsewhere, or in bundles that keep only one time.
 
-use sennit_wire::{Epoch, Summary, UnshippedReport, Wire};
+use sennit_wire::{Epoch, StreamState, UnshippedReport, Wire};
 
 /// A span may last this many times less than its age.
 const PRECISION: u64 = 20;
@@ -15,7 +15,7 @@ const MERGE_EVERY: u8 = 32;
 #[derive(Clone, Debug, Default, Wire)]
 pub(crate) struct EntryTimes {
     /// Oldest first.
-    spans: Vec<Span>,
+    spans: Vec<TimeBucket>,
     unmerged: u8,
     /// How many entries the stream has had.
     entries: u64,
@@ -23,7 +23,7 @@ pub(crate) struct EntryTimes {
 
 /// The entries of the epochs after the last span's, up to and including `through`.
 #[derive(Clone, Copy, Debug, Wire)]
-struct Span {
+struct TimeBucket {
     through: Epoch,
     /// The head's wall clock as it wrote the first of them.
     first_ms: u64,
@@ -32,15 +32,19 @@ struct Span {
 
 impl EntryTimes {
     /// To be called with each committed record, in order.
-    pub fn record(&mut self, summary: &Summary) {
-        let entries_before = std::mem::replace(&mut self.entries, summary.entries);
-        if summary.newest_entry <= self.spans.last().map_or(Epoch(0), |span| span.through) {
+    pub fn record(&mut self, stream_state: &StreamState) {
+        let entries_before = std::mem::replace(&mut self.entries, stream_state.entries);
+        if stream_state.newest_entry <= self.spans.last().map_or(Epoch(0), |span| span.through) {
             return;
         }
-        self.spans.push(Span { through: summary.newest_entry, first_ms: summary.wall_ms, entries_before });
+        self.spans.push(TimeBucket {
+            through: stream_state.newest_entry,
+            first_ms: stream_state.wall_ms,
+            entries_before,
+        });
         self.unmerged = self.unmerged.saturating_add(1);
         if self.unmerged >= MERGE_EVERY {
-            self.merge(summary.wall_ms);
+            self.merge(stream_state.wall_ms);
         }
     }
 
@@ -49,7 +53,7 @@ impl EntryTimes {
         let mut spans = std::mem::take(&mut self.spans).into_iter().peekable();
         while let Some(span) = spans.next() {
             // All of a span's epochs began before the next span did.
-            let is_close = |last: &Span, next: &Span| {
+            let is_close = |last: &TimeBucket, next: &TimeBucket| {
                 next.first_ms.saturating_sub(last.first_ms)
                     <= now_ms.saturating_sub(next.first_ms) / PRECISION
             };
@@ -62,7 +66,7 @@ impl EntryTimes {
 
     /// The spans with entries in epochs after `admitted`, oldest first.
     pub fn report(&self, admitted: Epoch, now_ms: u64) -> Vec<UnshippedReport> {
-        let describe = |span: &Span| UnshippedReport {
+        let describe = |span: &TimeBucket| UnshippedReport {
             through: span.through,
             age_ms: now_ms.saturating_sub(span.first_ms),
             entries_before: span.entries_before,
@@ -87,7 +91,7 @@ mod tests {
             now_ms += if random.u32(..1000) == 0 { random.u64(..600_000) } else { 10 };
             written_ms.push(now_ms);
             let newest_entry = Epoch(written_ms.len() as u64);
-            times.record(&Summary { newest_entry, wall_ms: now_ms, ..Summary::default() });
+            times.record(&StreamState { newest_entry, wall_ms: now_ms, ..StreamState::default() });
             assert!(times.spans.len() < 700);
         }
         for (admitted, written_ms) in (0..).zip(&written_ms).step_by(97) {

@@ -2,7 +2,7 @@
 //!
 //! A key lives in the lane that its hash chooses, whatever its entry's shards. A lane may hold
 //! millions, so the table is log-structured: new keys gather in a small ordered map, which is then
-//! frozen into an immutable [`Run`]. Runs expire whole, oldest first.
+//! frozen into an immutable [`KeyRun`]. Runs expire whole, oldest first.
 //!
 //! The lane's state only *describes* its runs. Their bodies are shared in memory, kept in the store's
 //! attachments, and fetched in the background by a replica that lacks them. So the cost of a clone, a
@@ -23,7 +23,7 @@ use sennit_wire::{Append, Body, Decoder, Encoder, Malformed, Principal, Stamp, W
 
 pub(crate) use self::fetch::RunFetcher;
 pub(crate) use self::run::RunName;
-use self::run::{Rows, Run};
+use self::run::{KeyRows, KeyRun};
 
 /// A principal may hold this many times the capacity that is still free (the dynamic thresholds of
 /// Choudhury and Hahne, 1998). Alone it can take four fifths, and whoever comes next finds room.
@@ -129,10 +129,10 @@ impl Counts {
 pub(crate) struct KeyTable {
     clock_ms: u64,
     /// The keys since the newest run.
-    recent: Rows,
+    recent: KeyRows,
     recent_counts: Counts,
     /// The oldest first.
-    runs: VecDeque<Run>,
+    runs: VecDeque<KeyRun>,
     /// Of the recent keys and the runs together.
     counts: Counts,
     /// The newest stamp of any key that has expired.
@@ -193,7 +193,7 @@ impl KeyTable {
         self.clock_ms = aging.clock_ms;
         if aging.freeze {
             let (rows, counts) = (std::mem::take(&mut self.recent), std::mem::take(&mut self.recent_counts));
-            self.runs.push_back(Run::freeze(&rows, counts, aging.clock_ms));
+            self.runs.push_back(KeyRun::freeze(&rows, counts, aging.clock_ms));
         }
         while let Some(run) = self.runs.pop_front_if(|run| run.frozen_ms < aging.expire_before_ms) {
             reached!("a run of keys expired");
@@ -218,7 +218,7 @@ impl KeyTable {
     }
 
     pub fn drop_bodies(&mut self) {
-        self.runs.iter_mut().for_each(Run::drop_body);
+        self.runs.iter_mut().for_each(KeyRun::drop_body);
     }
 
     /// Uses the bodies of another table of the same lane, in place of missing ones or of equal copies.

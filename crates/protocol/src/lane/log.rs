@@ -5,16 +5,16 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use sennit_storage::RecoveredLane;
 use sennit_wire::{
-    Cutoffs, Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, RunId, Stream,
-    Summary, Wire,
+    BootId, Cutoffs, Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, Stream,
+    StreamState, Wire,
 };
 
 use super::keys::{RunFetcher, RunName};
-use super::{Change, Kind, Lineage, ReplicaMessage, State};
+use super::{Change, GenerationHistory, LaneState, ReplicaMessage, ReplicationMessage};
 use crate::archive::{Archives, apply_archives};
-use crate::control::Placement;
-use crate::control::RecentBoots;
-use crate::host::Host;
+use crate::context::NodeContext;
+use crate::controller::Placement;
+use crate::controller::RecentBoots;
 use crate::retention::{TrimPoint, apply_cutoffs, apply_trims, has_uncommitted_trim, replace_cutoffs};
 use crate::rollback::Comparison;
 
@@ -22,12 +22,12 @@ use crate::rollback::Comparison;
 pub(crate) struct Log {
     pub lane: Lane,
     /// As of the committed tip.
-    pub state: State,
+    pub state: LaneState,
     /// The highest commit mark that start-up saw, even if damage cut the log short of it.
     commit_seen: Index,
     diverged: bool,
     /// For a node outside the lane: what a member last said of it, if this log was a prefix of that.
-    verified: Option<(Lineage, Position)>,
+    verified: Option<(GenerationHistory, Position)>,
     /// The trims that a member has told of, which may be newer than the state's.
     heard_trims: PerOrigin<Index>,
     fetcher: RunFetcher,
@@ -35,8 +35,8 @@ pub(crate) struct Log {
 
 /// A replica's account of its log, given once it has left all older generations.
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
-pub(crate) struct Sealed {
-    pub run: RunId,
+pub(crate) struct LogStatus {
+    pub boot_id: BootId,
     pub boots: RecentBoots,
     pub last: Position,
     pub committed: Index,
@@ -45,9 +45,9 @@ pub(crate) struct Sealed {
 
 /// What one replica needs to make its log another's.
 #[derive(Clone, Debug, Wire)]
-pub(crate) struct Transfer {
-    lineage: Lineage,
-    tip: Summary,
+pub(crate) struct CatchUp {
+    generation_history: GenerationHistory,
+    tip: StreamState,
     /// The state at `tip`, unless the receiver can work it out from its own records.
     state: Option<Bytes>,
     tail: Vec<Record>,
@@ -56,7 +56,7 @@ pub(crate) struct Transfer {
 /// A member's account of the committed log, for a node outside the lane.
 #[derive(Clone, Debug, Wire)]
 pub(crate) struct CommitInfo {
-    lineage: Lineage,
+    generation_history: GenerationHistory,
     tip: Position,
     trims: BTreeMap<Origin, TrimPoint>,
     cutoffs: BTreeMap<Origin, Cutoffs>,
@@ -64,18 +64,22 @@ pub(crate) struct CommitInfo {
 }
 
 impl Log {
-    pub fn recover(lane: Lane, recovered: Option<RecoveredLane>, host: &Host) -> Result<Self, Malformed> {
+    pub fn recover(
+        lane: Lane,
+        recovered: Option<RecoveredLane>,
+        ctx: &NodeContext,
+    ) -> Result<Self, Malformed> {
         let (state, heard_trims, fetcher) = Default::default();
         let mut log =
             Self { lane, state, commit_seen: 0, diverged: false, verified: None, heard_trims, fetcher };
         if let Some(RecoveredLane { state, records, commit_seen, attachments }) = recovered {
             log.commit_seen = commit_seen;
             if let Some(state) = state {
-                log.state = State::from_versioned_bytes(state)?;
+                log.state = LaneState::from_versioned_bytes(state)?;
             }
-            records.iter().try_for_each(|record| log.state.apply_record(record, &host.tuning))?;
+            records.iter().try_for_each(|record| log.state.apply_record(record, &ctx.tuning))?;
             log.state.agreements.read_all()?;
-            log.diverged = log.has_lost_copy(host, &log.state);
+            log.diverged = log.has_lost_copy(ctx, &log.state);
             for (name, body) in attachments {
                 log.state.keys.supply(RunName(name), body);
             }
@@ -84,51 +88,54 @@ impl Log {
     }
 
     /// The state as it will be if the whole tail is committed.
-    pub fn state_after_tail(&self, host: &Host) -> State {
+    pub fn state_after_tail(&self, ctx: &NodeContext) -> LaneState {
         let mut state = self.state.clone();
-        for record in host.store.tail(self.lane) {
-            state.apply_record(record, &host.tuning).expect("a head writes only valid changes");
+        for record in ctx.store.tail(self.lane) {
+            state.apply_record(record, &ctx.tuning).expect("a head writes only valid changes");
         }
         state
     }
 
-    /// The region's birth, if the state or the tail has it.
-    pub fn birth(&self, host: &Host) -> Option<u64> {
-        let changes = host.store.tail(self.lane).flat_map(Change::all_in);
-        let born = changes
-            .filter_map(|change| if let Ok(Change::Born(birth)) = change { Some(birth) } else { None });
-        std::iter::once(self.state.birth.0).chain(born).find(|birth| *birth != 0)
+    /// The region's region UUID, if the state or the tail has it.
+    pub fn region_uuid(&self, ctx: &NodeContext) -> Option<u64> {
+        let changes = ctx.store.tail(self.lane).flat_map(Change::all_in);
+        let born = changes.filter_map(|change| {
+            if let Ok(Change::SetRegionUuid(region_uuid)) = change { Some(region_uuid) } else { None }
+        });
+        std::iter::once(self.state.region_uuid.0).chain(born).find(|region_uuid| *region_uuid != 0)
     }
 
     pub fn has_diverged(&self) -> bool {
         self.diverged
     }
 
-    fn diverge(&mut self, host: &mut Host) {
+    fn diverge(&mut self, ctx: &mut NodeContext) {
         if !std::mem::replace(&mut self.diverged, true) {
             tracing::error!(lane = %self.lane, "this disk has committed records that the lane has lost");
-            host.ranges.is_stale = true;
+            ctx.ranges.is_stale = true;
         }
     }
 
     /// Whether this node's copy of some remote stream is of another history than `state` has admitted.
-    fn has_lost_copy(&self, host: &Host, state: &State) -> bool {
-        host.remote_origins().any(|origin| {
-            let end = host.copy_end(self.lane, origin);
+    fn has_lost_copy(&self, ctx: &NodeContext, state: &LaneState) -> bool {
+        ctx.remote_origins().any(|origin| {
+            let end = ctx.copy_end(self.lane, origin);
             end.index > state.retention.0.trimmed_through(origin)
                 && state.successions.0.contradict(origin, end)
         })
     }
 
     /// The newest committed log that this one is known to be a prefix of. It may be this one.
-    pub fn verified_log(&self, host: &Host) -> (&Lineage, Position) {
-        let own = host.tip(self.lane).position;
+    pub fn verified_log(&self, ctx: &NodeContext) -> (&GenerationHistory, Position) {
+        let own = ctx.tip(self.lane).position;
         let heard = self.verified.as_ref().filter(|(_, tip)| *tip > own);
-        heard.map_or((&self.state.lineage, own), |(lineage, tip)| (lineage, *tip))
+        heard.map_or((&self.state.generation_history, own), |(generation_history, tip)| {
+            (generation_history, *tip)
+        })
     }
 
-    pub fn verified_generation(&self, host: &Host) -> Generation {
-        self.verified_log(host).1.generation
+    pub fn verified_generation(&self, ctx: &NodeContext) -> Generation {
+        self.verified_log(ctx).1.generation
     }
 
     /// How far the lane is known to have committed a trim of the origin's stream.
@@ -136,68 +143,71 @@ impl Log {
         self.state.retention.0.trimmed_through(origin).max(self.heard_trims[origin])
     }
 
-    pub fn commit_info(&self, host: &Host) -> CommitInfo {
-        let (lineage, trims) = (self.state.lineage.clone(), self.state.retention.0.trims.clone());
+    pub fn commit_info(&self, ctx: &NodeContext) -> CommitInfo {
+        let (generation_history, trims) =
+            (self.state.generation_history.clone(), self.state.retention.0.trims.clone());
         let (cutoffs, archives) = (self.state.retention.cutoffs.clone(), self.state.archives.0.clone());
-        CommitInfo { lineage, tip: host.tip(self.lane).position, trims, cutoffs, archives }
+        CommitInfo { generation_history, tip: ctx.tip(self.lane).position, trims, cutoffs, archives }
     }
 
-    /// Settles the tail, verifies the rest of the log, and drops what the lane has trimmed.
-    pub fn handle_commit_info(&mut self, host: &mut Host, info: CommitInfo) {
-        let CommitInfo { lineage, tip, trims, cutoffs, archives } = info;
+    /// Commits or drops the tail, verifies the rest of the log, and drops what the lane has trimmed.
+    pub fn handle_commit_info(&mut self, ctx: &mut NodeContext, info: CommitInfo) {
+        let CommitInfo { generation_history, tip, trims, cutoffs, archives } = info;
         // An older account could be from a log that the lane has since gone on without.
-        if host.map.placement(self.lane).is_none_or(|placement| tip.generation < placement.active) {
+        if ctx.map.placement(self.lane).is_none_or(|placement| tip.generation < placement.active) {
             return;
         }
-        let before = (self.verified_generation(host), host.store.tail(self.lane).len());
-        self.end_tail(host, &lineage, tip);
-        match Comparison::of(host.tip(self.lane).position, &lineage, tip) {
-            Comparison::Diverged => return self.diverge(host),
+        let before = (self.verified_generation(ctx), ctx.store.tail(self.lane).len());
+        self.end_tail(ctx, &generation_history, tip);
+        match Comparison::of(ctx.tip(self.lane).position, &generation_history, tip) {
+            Comparison::Diverged => return self.diverge(ctx),
             Comparison::Newer(_) => return,
-            Comparison::Prefix if tip > self.verified_log(host).1 => self.verified = Some((lineage, tip)),
+            Comparison::Prefix if tip > self.verified_log(ctx).1 => {
+                self.verified = Some((generation_history, tip))
+            }
             Comparison::Prefix => {}
         }
-        if tip >= self.verified_log(host).1 {
-            replace_cutoffs(host, self.lane, &cutoffs);
-            apply_archives(host, self.lane, &archives);
+        if tip >= self.verified_log(ctx).1 {
+            replace_cutoffs(ctx, self.lane, &cutoffs);
+            apply_archives(ctx, self.lane, &archives);
             self.heard_trims = PerOrigin::default();
             trims.iter().for_each(|(origin, point)| self.heard_trims[*origin] = point.trim.index());
             // Version 0.2 let each disk trim for itself.
             for (&origin, point) in trims
                 .iter()
-                .filter(|(origin, _)| has_uncommitted_trim(host, self, **origin))
+                .filter(|(origin, _)| has_uncommitted_trim(ctx, self, **origin))
                 .collect::<Vec<_>>()
             {
-                host.store.lower_trim(Stream { lane: self.lane, origin }, &point.trim);
+                ctx.store.lower_trim(Stream { lane: self.lane, origin }, &point.trim);
             }
         }
-        apply_trims(host, self.lane, &trims);
-        host.ranges.is_stale |= before != (self.verified_generation(host), host.store.tail(self.lane).len());
+        apply_trims(ctx, self.lane, &trims);
+        ctx.ranges.is_stale |= before != (self.verified_generation(ctx), ctx.store.tail(self.lane).len());
     }
 
-    pub fn tell(&self, host: &mut Host, to: NodeId, generation: Generation, kind: Kind) {
-        host.tell_replica(to, self.lane, ReplicaMessage { generation, kind });
+    pub fn send(&self, ctx: &mut NodeContext, to: NodeId, generation: Generation, body: ReplicationMessage) {
+        ctx.send_to_replica(to, self.lane, ReplicaMessage { generation, body });
     }
 
-    pub fn commit(&mut self, host: &mut Host, through: Index) {
+    pub fn commit(&mut self, ctx: &mut NodeContext, through: Index) {
         let (key_clock_ms, succession) = (self.state.keys.clock_ms(), self.state.successions.0.newest());
-        while let Some(record) = host.store.commit_next(self.lane, through) {
-            self.state.apply_record(&record, &host.tuning).expect("a head writes only valid changes");
-            self.apply_trims(host);
+        while let Some(record) = ctx.store.commit_next(self.lane, through) {
+            self.state.apply_record(&record, &ctx.tuning).expect("a head writes only valid changes");
+            self.apply_trims(ctx);
         }
-        if self.state.successions.0.newest() != succession && self.has_lost_copy(host, &self.state) {
-            self.diverge(host);
+        if self.state.successions.0.newest() != succession && self.has_lost_copy(ctx, &self.state) {
+            self.diverge(ctx);
         }
         // Runs come and go only as the key clock advances.
         if self.state.keys.clock_ms() != key_clock_ms {
-            self.store_key_runs(host);
+            self.store_key_runs(ctx);
         }
     }
 
     /// Gives the store the runs of keys that the state now names. A checkpoint relies on that.
-    pub fn store_key_runs(&self, host: &mut Host) {
+    pub fn store_key_runs(&self, ctx: &mut NodeContext) {
         let bodies = self.state.keys.bodies().map(|(name, body)| (name.0, body.clone()));
-        host.store.set_attachments(self.lane, bodies);
+        ctx.store.set_attachments(self.lane, bodies);
     }
 
     /// Whether this replica has every key that the lane remembers.
@@ -206,29 +216,29 @@ impl Log {
     }
 
     /// Fetches the runs of keys that a member lacks, and frees those that a former member has outlived.
-    pub fn tick_keys(&mut self, host: &mut Host, generation: Generation) {
-        if self.fetcher.is_obsolete(host, self.lane) && self.state.keys.bodies().next().is_some() {
+    pub fn tick_keys(&mut self, ctx: &mut NodeContext, generation: Generation) {
+        if self.fetcher.is_obsolete(ctx, self.lane) && self.state.keys.bodies().next().is_some() {
             reached!("a former member let go of its keys");
             tracing::info!(lane = %self.lane, "dropped the idempotency keys of a lane that has moved");
             self.state.keys.drop_bodies();
-            self.store_key_runs(host);
+            self.store_key_runs(ctx);
         }
-        if let Some((node, name)) = self.fetcher.tick(host, self.lane, &self.state.keys) {
-            self.tell(host, node, generation, Kind::KeyRunRequest(name));
+        if let Some((node, name)) = self.fetcher.tick(ctx, self.lane, &self.state.keys) {
+            self.send(ctx, node, generation, ReplicationMessage::KeyRunRequest(name));
         }
     }
 
-    pub fn send_key_run(&self, host: &mut Host, to: NodeId, generation: Generation, name: RunName) {
+    pub fn send_key_run(&self, ctx: &mut NodeContext, to: NodeId, generation: Generation, name: RunName) {
         let body = self.state.keys.bodies().find(|(held, _)| *held == name).map(|(_, body)| body.clone());
-        self.tell(host, to, generation, Kind::KeyRun { name, body });
+        self.send(ctx, to, generation, ReplicationMessage::KeyRun { name, body });
     }
 
-    pub fn handle_key_run(&mut self, host: &mut Host, name: RunName, body: Option<Bytes>) {
+    pub fn handle_key_run(&mut self, ctx: &mut NodeContext, name: RunName, body: Option<Bytes>) {
         let was_useful = body.is_some_and(|body| self.state.keys.supply(name, body));
         self.fetcher.handle_answer(was_useful);
         if was_useful {
             reached!("a replica fetched a run of keys");
-            self.store_key_runs(host);
+            self.store_key_runs(ctx);
             if self.state.keys.missing_runs().next().is_none() {
                 tracing::info!(lane = %self.lane, keys = self.state.keys.len(), "fetched all idempotency keys");
             }
@@ -236,111 +246,125 @@ impl Log {
     }
 
     /// Tells the store what is trimmed, and what is in the bucket unless a member has said more of that.
-    pub fn apply_trims(&self, host: &mut Host) {
-        apply_trims(host, self.lane, &self.state.retention.0.trims);
-        apply_cutoffs(host, self.lane, &self.state.retention.cutoffs);
-        if !self.state.archives.is_empty() && self.verified_log(host).1 == host.tip(self.lane).position {
-            apply_archives(host, self.lane, &self.state.archives);
+    pub fn apply_trims(&self, ctx: &mut NodeContext) {
+        apply_trims(ctx, self.lane, &self.state.retention.0.trims);
+        apply_cutoffs(ctx, self.lane, &self.state.retention.cutoffs);
+        if !self.state.archives.is_empty() && self.verified_log(ctx).1 == ctx.tip(self.lane).position {
+            apply_archives(ctx, self.lane, &self.state.archives);
         }
     }
 
-    /// Commits as much of the tail as another replica's committed lineage confirms.
-    pub fn settle(&mut self, host: &mut Host, lineage: &Lineage, committed: Index) {
-        let confirmed = host.store.tail(self.lane).map(Record::position).take_while(|position| {
-            position.index <= committed && lineage.generation_at(position.index) == Some(position.generation)
+    /// Commits as much of the tail as another replica's committed generation history confirms.
+    pub fn commit_confirmed(
+        &mut self,
+        ctx: &mut NodeContext,
+        generation_history: &GenerationHistory,
+        committed: Index,
+    ) {
+        let confirmed = ctx.store.tail(self.lane).map(Record::position).take_while(|position| {
+            position.index <= committed
+                && generation_history.generation_at(position.index) == Some(position.generation)
         });
         if let Some(last) = confirmed.last() {
-            self.commit(host, last.index);
+            self.commit(ctx, last.index);
         }
     }
 
     /// Whether the tail is from a generation that the lane no longer remembers, so that its fate cannot be learned.
-    pub fn has_forgotten_tail(&self, host: &Host) -> bool {
-        let first = host.store.tail(self.lane).next();
-        first
-            .zip(self.verified.as_ref())
-            .is_some_and(|(it, (lineage, _))| lineage.generation_at(it.index()).is_none())
+    pub fn has_forgotten_tail(&self, ctx: &NodeContext) -> bool {
+        let first = ctx.store.tail(self.lane).next();
+        first.zip(self.verified.as_ref()).is_some_and(|(it, (generation_history, _))| {
+            generation_history.generation_at(it.index()).is_none()
+        })
     }
 
     /// Commits what it can of the tail, and drops the rest if a later generation has passed it over.
-    fn end_tail(&mut self, host: &mut Host, lineage: &Lineage, tip: Position) {
-        self.settle(host, lineage, tip.index);
-        let is_replaced = |first: &Record| lineage.contradicts(first.position());
-        if host.store.last(self.lane).generation < tip.generation
-            && host.store.tail(self.lane).next().is_some_and(is_replaced)
+    fn end_tail(&mut self, ctx: &mut NodeContext, generation_history: &GenerationHistory, tip: Position) {
+        self.commit_confirmed(ctx, generation_history, tip.index);
+        let is_replaced = |first: &Record| generation_history.contradicts(first.position());
+        if ctx.store.last(self.lane).generation < tip.generation
+            && ctx.store.tail(self.lane).next().is_some_and(is_replaced)
         {
             reached!("a former member dropped a tail that was never committed");
-            host.store.drop_tail(self.lane);
+            ctx.store.drop_tail(self.lane);
         }
     }
 
-    pub fn sealed(&self, host: &Host) -> Sealed {
-        let committed = host.tip(self.lane).position.index;
+    pub fn status(&self, ctx: &NodeContext) -> LogStatus {
+        let committed = ctx.tip(self.lane).position.index;
         let commit_seen = self.commit_seen.max(committed);
-        Sealed {
-            run: host.me.run,
-            boots: host.boots.clone(),
-            last: host.store.last(self.lane),
+        LogStatus {
+            boot_id: ctx.me.boot_id,
+            boots: ctx.boots.clone(),
+            last: ctx.store.last(self.lane),
             committed,
             commit_seen,
         }
     }
 
-    pub fn send_transfer(&self, host: &mut Host, to: NodeId, generation: Generation, theirs: &Sealed) {
-        let tip = *host.tip(self.lane);
-        let tail = || host.store.tail(self.lane);
+    pub fn send_catch_up(
+        &self,
+        ctx: &mut NodeContext,
+        to: NodeId,
+        generation: Generation,
+        theirs: &LogStatus,
+    ) {
+        let tip = *ctx.tip(self.lane);
+        let tail = || ctx.store.tail(self.lane);
         // Logs that share a record share all before it.
         let shared = tail().position(|record| record.position() == theirs.last).map(|place| place + 1);
         let has_tip = shared.is_some()
             || theirs.committed >= tip.position.index
             || (theirs.last.generation == tip.position.generation && theirs.last >= tip.position);
-        let transfer = Transfer {
-            lineage: self.state.lineage.clone(),
+        let catch_up = CatchUp {
+            generation_history: self.state.generation_history.clone(),
             tip,
-            state: (!has_tip).then(|| self.state.to_versioned_bytes(host.version())),
+            state: (!has_tip).then(|| self.state.to_versioned_bytes(ctx.version())),
             tail: tail().skip(shared.unwrap_or(0)).cloned().collect(),
         };
-        self.tell(host, to, generation, Kind::Transfer(Box::new(transfer)));
+        self.send(ctx, to, generation, ReplicationMessage::CatchUp(Box::new(catch_up)));
     }
 
     /// Takes the state and nothing uncommitted, so that this node can hold and verify the lane's old records.
-    pub fn accept_for_repair(&mut self, host: &mut Host, transfer: Transfer) {
+    pub fn accept_for_repair(&mut self, ctx: &mut NodeContext, catch_up: CatchUp) {
         // H4: a wiped member that took a state of its own generation would pass for one of the lane's own disks.
         let is_outside = |it: &Placement| {
-            it.is_active() && it.active == transfer.tip.position.generation && !it.has_node(host.me.node)
+            it.is_active() && it.active == catch_up.tip.position.generation && !it.has_node(ctx.me.node)
         };
-        if host.map.placement(self.lane).is_some_and(is_outside) {
+        if ctx.map.placement(self.lane).is_some_and(is_outside) {
             reached!("a node took a lane's state in order to repair its history");
-            self.accept(host, Transfer { tail: Vec::new(), ..transfer });
+            self.accept(ctx, CatchUp { tail: Vec::new(), ..catch_up });
         }
     }
 
     /// Only records that the sender's log replaces are dropped, and those were never committed.
-    pub fn accept(&mut self, host: &mut Host, transfer: Transfer) {
-        let Transfer { lineage, tip, state, tail } = transfer;
-        let mine = host.tip(self.lane).position;
+    pub fn accept(&mut self, ctx: &mut NodeContext, catch_up: CatchUp) {
+        let CatchUp { generation_history, tip, state, tail } = catch_up;
+        let mine = ctx.tip(self.lane).position;
         let replaced = |record: &Record| record.index() == mine.index && record.position() != mine;
-        if (mine.index <= tip.position.index && lineage.contradicts(mine)) || tail.iter().any(replaced) {
-            return self.diverge(host);
+        if (mine.index <= tip.position.index && generation_history.contradicts(mine))
+            || tail.iter().any(replaced)
+        {
+            return self.diverge(ctx);
         }
-        self.settle(host, &lineage, tip.position.index);
-        if host.tip(self.lane).position.index < tip.position.index {
+        self.commit_confirmed(ctx, &generation_history, tip.position.index);
+        if ctx.tip(self.lane).position.index < tip.position.index {
             let Some(state) = state else { return };
-            let Ok(mut decoded) = State::from_versioned_bytes(state.clone()) else { return };
-            if self.has_lost_copy(host, &decoded) {
-                return self.diverge(host);
+            let Ok(mut decoded) = LaneState::from_versioned_bytes(state.clone()) else { return };
+            if self.has_lost_copy(ctx, &decoded) {
+                return self.diverge(ctx);
             }
             reached!("a replica leapt to another's state");
             decoded.keys.share_bodies(&self.state.keys);
             self.state = decoded;
-            self.store_key_runs(host);
-            host.store.install(self.lane, tip, state);
-            host.ranges.is_stale = true;
-            replace_cutoffs(host, self.lane, &self.state.retention.cutoffs);
-            self.apply_trims(host);
+            self.store_key_runs(ctx);
+            ctx.store.install(self.lane, tip, state);
+            ctx.ranges.is_stale = true;
+            replace_cutoffs(ctx, self.lane, &self.state.retention.cutoffs);
+            self.apply_trims(ctx);
         }
         for record in tail {
-            host.store.stage(record);
+            ctx.store.stage(record);
         }
     }
 }

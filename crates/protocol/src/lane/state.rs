@@ -7,27 +7,27 @@ use sennit_wire::{
 
 use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
 
+use super::dedup::{DedupTable, WriterName};
 use super::entry_times::EntryTimes;
 use super::tags::{TagChange, TagLog};
-use super::writers::{Name, Writers};
-use super::{Known, Lineage, Settlement};
+use super::{AppendOutcome, DedupStatus, GenerationHistory};
 use crate::Tuning;
 use crate::archive::Archives;
-use crate::atomic::{AgreementBatch, AgreementChange, AgreementLog, Attempt, Decision, Slot};
+use crate::atomic::{AgreementBatch, AgreementChange, AgreementLog, Attempt, Decision, Reservation};
 use crate::epoch::{Admission, Admissions, Catalogue, CatalogueChange, Succession, Successions};
 use crate::retention::{RetentionChange, RetentionState};
 
-/// The same on every replica at the same record. Checkpoints and transfers carry all of it but the
+/// The same on every replica at the same record. Checkpoints and catch-ups carry all of it but the
 /// bodies of the key table's runs.
 #[derive(Clone, Debug, Default, Wire)]
-pub(crate) struct State {
-    pub lineage: Lineage,
-    pub writers: Writers,
-    /// The pen's is empty, since a head keeps these in its decider and its participant.
+pub(crate) struct LaneState {
+    pub generation_history: GenerationHistory,
+    pub dedup: DedupTable,
+    /// The record builder's is empty, since a head keeps these in its coordinator and its participant.
     pub agreements: AgreementLog,
     pub admissions: Admissions,
     /// The region's. It is in the map too, but the last disk left may have lost that.
-    pub birth: Added<u64>,
+    pub region_uuid: Added<u64>,
     pub keys: Added<KeyTable>,
     pub entry_times: Added<EntryTimes>,
     pub retention: Added<RetentionState>,
@@ -40,25 +40,25 @@ pub(crate) struct State {
 
 #[derive(Clone, Debug, Wire)]
 pub(crate) enum Change {
-    Settle(Settlement),
+    RecordOutcome(AppendOutcome),
     Fence {
-        name: Name,
+        name: WriterName,
         incarnation: u64,
     },
     /// Only version 0.2 and earlier wrote this and the next three, outside any batch.
-    OpenSlot {
-        decider: Lane,
+    OpenReservation {
+        coordinator: Lane,
         attempt: Attempt,
-        slot: Slot,
+        reservation: Reservation,
     },
-    CloseSlot {
-        decider: Lane,
+    CloseReservation {
+        coordinator: Lane,
         attempt: Attempt,
     },
     Decide(Attempt, Decision),
     Finish(Attempt),
     Admit(Box<Admission>),
-    Born(u64),
+    SetRegionUuid(u64),
     RememberKey(KeyClaim, Stamp),
     AgeKeys(Aging),
     Retention(Box<RetentionChange>),
@@ -79,10 +79,10 @@ impl Change {
     }
 }
 
-impl State {
+impl LaneState {
     pub fn apply_record(&mut self, record: &Record, tuning: &Tuning) -> Result<(), Malformed> {
-        self.lineage.extend(record.position());
-        self.entry_times.0.record(record.summary());
+        self.generation_history.extend(record.position());
+        self.entry_times.0.record(record.stream_state());
         for change in Change::all_in(record) {
             match change? {
                 Change::Agreements(batch) => self.agreements.push(record, batch)?,
@@ -94,13 +94,13 @@ impl State {
 
     pub fn apply(&mut self, change: Change, tuning: &Tuning) {
         match change {
-            Change::Settle(settlement) => self.writers.settle(&settlement, tuning.remembered as usize),
-            Change::Fence { name, incarnation } => self.writers.fence(name, incarnation),
-            Change::OpenSlot { decider, attempt, slot } => {
-                self.agreements.push_legacy(AgreementChange::OpenSlot { decider, attempt, slot })
-            }
-            Change::CloseSlot { decider, attempt } => {
-                self.agreements.push_legacy(AgreementChange::CloseSlot { decider, attempt })
+            Change::RecordOutcome(outcome) => self.dedup.record(&outcome, tuning.remembered as usize),
+            Change::Fence { name, incarnation } => self.dedup.fence(name, incarnation),
+            Change::OpenReservation { coordinator, attempt, reservation } => self
+                .agreements
+                .push_legacy(AgreementChange::OpenReservation { coordinator, attempt, reservation }),
+            Change::CloseReservation { coordinator, attempt } => {
+                self.agreements.push_legacy(AgreementChange::CloseReservation { coordinator, attempt })
             }
             Change::Decide(attempt, decision) => {
                 self.agreements.push_legacy(AgreementChange::Decide(attempt, decision))
@@ -108,10 +108,10 @@ impl State {
             Change::Finish(attempt) => self.agreements.push_legacy(AgreementChange::Finish(attempt)),
             Change::Agreements(_) => unreachable!("a batch is applied with its record"),
             Change::Admit(admission) => self.admissions.push(*admission),
-            Change::Fork(first) => self.lineage.add_fork(first),
+            Change::Fork(first) => self.generation_history.add_fork(first),
             Change::Succession(succession) => self.successions.0.push(succession),
             Change::Archive(origin, upload) => self.archives.entry(origin).or_default().push(*upload),
-            Change::Born(birth) => self.birth = Added(birth),
+            Change::SetRegionUuid(region_uuid) => self.region_uuid = Added(region_uuid),
             Change::Retention(change) => self.retention.0.apply(*change),
             Change::Tags(change) => self.tags.apply(change),
             Change::Catalogue(change) => self.catalogue.apply(*change),
@@ -120,29 +120,29 @@ impl State {
                 self.keys.age(aging);
                 // Version 0.2's keys are older than the key clock's zero.
                 if aging.expire_before_ms > 0 {
-                    self.writers.expire_legacy_keys();
+                    self.dedup.expire_legacy_keys();
                 }
             }
         }
     }
 
     /// What the lane knows of an append, by its writer and by its key. `claim` is that key's.
-    pub fn recall(&self, principal: Principal, append: &Append, claim: Option<&KeyClaim>) -> Known {
-        let by_writer = self.writers.recall(principal, append);
+    pub fn lookup(&self, principal: Principal, append: &Append, claim: Option<&KeyClaim>) -> DedupStatus {
+        let by_writer = self.dedup.lookup(principal, append);
         let (Some(claim), Some(key)) = (claim, append.body.key()) else { return by_writer };
-        let too_old = Known::Settled(Receipt::TooOld);
-        if by_writer != Known::New && by_writer != too_old {
+        let too_old = DedupStatus::Duplicate(Receipt::TooOld);
+        if by_writer != DedupStatus::New && by_writer != too_old {
             return by_writer;
         }
         match self.keys.lookup(claim, key.since) {
             // The key answers for as long as it is remembered, even if the writer has been forgotten.
-            KeyStatus::Appended(stamp) => Known::Settled(Receipt::Stamped(stamp)),
-            KeyStatus::Unavailable => Known::KeysUnavailable,
+            KeyStatus::Appended(stamp) => DedupStatus::Duplicate(Receipt::Stamped(stamp)),
+            KeyStatus::Unavailable => DedupStatus::KeysUnavailable,
             _ if by_writer == too_old => too_old,
-            KeyStatus::Reused(stamp) => Known::KeyReused(stamp),
+            KeyStatus::Reused(stamp) => DedupStatus::KeyReused(stamp),
             KeyStatus::Expired => too_old,
-            KeyStatus::Unused if self.writers.may_be_legacy_key(principal, key) => too_old,
-            KeyStatus::Unused => Known::New,
+            KeyStatus::Unused if self.dedup.may_be_legacy_key(principal, key) => too_old,
+            KeyStatus::Unused => DedupStatus::New,
         }
     }
 }

@@ -9,7 +9,7 @@ use std::fmt;
 use rustc_hash::FxHashMap;
 use sennit_wire::{Guard, Lane, Refusal, Shard, Stamp, Tag, Tagging, Wire};
 
-use super::writers::Table;
+use super::dedup::SeededMap;
 use crate::atomic::Attempt;
 
 #[derive(Clone, Debug, Default, Wire)]
@@ -52,16 +52,16 @@ impl TagLog {
         Self { evicted, ..Self::default() }
     }
 
-    pub fn reserved(&self, decider: Lane, attempt: Attempt) -> Option<&Tagging> {
-        self.reserved.get(&(decider, attempt))
+    pub fn reserved(&self, coordinator: Lane, attempt: Attempt) -> Option<&Tagging> {
+        self.reserved.get(&(coordinator, attempt))
     }
 
     pub fn apply(&mut self, change: TagChange) {
         match change {
-            TagChange::Reserve(decider, attempt, tagging) => {
-                self.reserved.insert((decider, attempt), tagging);
+            TagChange::Reserve(coordinator, attempt, tagging) => {
+                self.reserved.insert((coordinator, attempt), tagging);
             }
-            TagChange::Release(decider, attempt) => drop(self.reserved.remove(&(decider, attempt))),
+            TagChange::Release(coordinator, attempt) => drop(self.reserved.remove(&(coordinator, attempt))),
             TagChange::Write { tags, stamp, capacity } => {
                 let excess = self.excess(&tags, capacity);
                 self.recent.extend(tags.into_iter().map(|tag| (tag, stamp)));
@@ -83,7 +83,7 @@ impl TagLog {
 #[derive(Default)]
 pub(crate) struct TagIndex {
     /// Each recent tag's highest stamp.
-    newest: Table<Tag, Stamp>,
+    newest: SeededMap<Tag, Stamp>,
     /// Those of the open reservations.
     pub locks: TagLocks,
 }
@@ -100,7 +100,9 @@ impl TagIndex {
     pub fn follow(&mut self, log: &TagLog, change: &TagChange) {
         match change {
             TagChange::Reserve(.., tagging) => self.locks.add(tagging),
-            TagChange::Release(decider, attempt) => self.locks.remove(&log.reserved[&(*decider, *attempt)]),
+            TagChange::Release(coordinator, attempt) => {
+                self.locks.remove(&log.reserved[&(*coordinator, *attempt)])
+            }
             TagChange::Write { tags, stamp, capacity } => {
                 for (tag, evicted) in log.recent.range(..log.excess(tags, *capacity)) {
                     if self.newest.get(tag) == Some(evicted) {
@@ -146,8 +148,8 @@ impl fmt::Debug for TagIndex {
 /// the two exclude each other, since nobody can say which will get the lower stamp.
 #[derive(Default)]
 pub(crate) struct TagLocks {
-    writers: Table<Tag, u32>,
-    guards: Table<Tag, u32>,
+    writers: SeededMap<Tag, u32>,
+    guards: SeededMap<Tag, u32>,
 }
 
 impl TagLocks {
@@ -163,7 +165,7 @@ impl TagLocks {
     }
 
     fn remove(&mut self, tagging: &Tagging) {
-        let unlock = |holders: &mut Table<Tag, u32>, tag: Tag| {
+        let unlock = |holders: &mut SeededMap<Tag, u32>, tag: Tag| {
             let count = holders.remove(&tag).expect("a lock is released only by its holder");
             holders.extend((count > 1).then_some((tag, count - 1)));
         };

@@ -8,28 +8,28 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use sennit_storage::{Answer, HeldRange, SizeSample, Ticket};
-use sennit_wire::{Epoch, Generation, Index, Lane, Links, Origin, PerOrigin, Stamp, Stream, Wire};
+use sennit_wire::{Epoch, EpochVector, Generation, Index, Lane, Origin, PerOrigin, Stamp, Stream, Wire};
 
 use super::RetentionMessage;
-use crate::epoch::{Admission, Remote};
+use crate::context::NodeContext;
+use crate::epoch::{Admission, RemoteAdmissions};
 use crate::history::RangeMap;
-use crate::host::Host;
-use crate::lane::{Kind, Log};
+use crate::lane::{Log, ReplicationMessage};
 
 const SIZE_PARTS_PER_DOUBLING: u64 = 8;
 /// Each stream reports this many of its oldest samples, where the horizon usually is, and as many of the rest.
 const SAMPLES: usize = 32;
 
 /// A place in the region's order: the last stamp of each origin that comes before it.
-pub(super) type Place = PerOrigin<Stamp>;
+pub(super) type OrderPlace = PerOrigin<Stamp>;
 
 /// How large one lane's streams are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
 pub(super) struct Sizes {
     /// Oldest first.
     streams: BTreeMap<Origin, Vec<SizeAfter>>,
-    /// The clock and links of each local record that was sampled.
-    records: Vec<(Stamp, Links)>,
+    /// The clock and dependencies of each local record that was sampled.
+    records: Vec<(Stamp, EpochVector)>,
 }
 
 /// A stream has at least `bytes` in records whose clocks are at or above `stamp`.
@@ -40,27 +40,27 @@ struct SizeAfter {
 }
 
 impl Sizes {
-    pub fn measure(host: &Host, lane: Lane, elsewhere: &SizesElsewhere) -> Self {
+    pub fn measure(ctx: &NodeContext, lane: Lane, elsewhere: &SizesElsewhere) -> Self {
         let mut sizes = Self::default();
-        for origin in host.cluster.origins() {
+        for origin in ctx.cluster.origins() {
             // What a destroyed region sent in part is never admitted, and must not push out the rest.
-            let is_retired = host.map.retired.contains(&origin);
-            let through = if is_retired { Stamp::end_of(host.tip(lane).links[origin]) } else { Stamp::MAX };
+            let is_retired = ctx.map.retired.contains(&origin);
+            let through = if is_retired { Stamp::end_of(ctx.tip(lane).deps[origin]) } else { Stamp::MAX };
             let stream = Stream { lane, origin };
-            let samples = host.store.sample_sizes(stream, through, &elsewhere.parts(host, stream));
+            let samples = ctx.store.sample_sizes(stream, through, &elsewhere.parts(ctx, stream));
             let (oldest, rest) = samples.split_at(SAMPLES.min(samples.len()));
             let spacing = rest.len().div_ceil(SAMPLES).max(1);
             let spaced = || oldest.iter().chain(rest.chunks(spacing).flat_map(<[_]>::last));
             let size_after = |it: &SizeSample| SizeAfter { stamp: it.clock, bytes: it.bytes };
             sizes.streams.insert(origin, spaced().map(size_after).collect());
-            if origin == host.origin {
-                sizes.records = spaced().map(|it| (it.clock, it.links)).collect();
+            if origin == ctx.origin {
+                sizes.records = spaced().map(|it| (it.clock, it.deps)).collect();
             }
         }
         sizes
     }
 
-    fn bytes_from(&self, place: &Place) -> u64 {
+    fn bytes_from(&self, place: &OrderPlace) -> u64 {
         let next = self
             .streams
             .iter()
@@ -74,8 +74,8 @@ impl Sizes {
 pub(super) struct SizesElsewhere(BTreeMap<(Origin, Index), Vec<HeldRange>>);
 
 impl SizesElsewhere {
-    fn parts(&self, host: &Host, stream: Stream) -> Vec<HeldRange> {
-        let gaps: Vec<_> = host.store.gaps(stream).collect();
+    fn parts(&self, ctx: &NodeContext, stream: Stream) -> Vec<HeldRange> {
+        let gaps: Vec<_> = ctx.store.gaps(stream).collect();
         let parts =
             self.0.range((stream.origin, 0)..=(stream.origin, Index::MAX)).flat_map(|(_, parts)| parts);
         parts
@@ -85,15 +85,15 @@ impl SizesElsewhere {
     }
 
     /// Asks about the first unknown part of each gap. After a trim or a new cutoff that is the front again, in new detail.
-    pub fn query(&mut self, host: &mut Host, log: &Log, generation: Generation) {
+    pub fn query(&mut self, ctx: &mut NodeContext, log: &Log, generation: Generation) {
         let stream = |origin| Stream { lane: log.lane, origin };
         self.0.retain(|(origin, _), parts| {
-            parts.iter().any(|it| it.last > host.store.trim(stream(*origin)).index())
+            parts.iter().any(|it| it.last > ctx.store.trim(stream(*origin)).index())
         });
-        for origin in host.cluster.origins() {
-            for gap in host.store.gaps(stream(origin)).collect::<Vec<_>>() {
+        for origin in ctx.cluster.origins() {
+            for gap in ctx.store.gaps(stream(origin)).collect::<Vec<_>>() {
                 let (mut first, last) = gap.into_inner();
-                let expired = host.store.cutoffs(stream(origin)).default;
+                let expired = ctx.store.cutoffs(stream(origin)).default;
                 let is_current =
                     |parts: &&Vec<HeldRange>| parts.iter().all(|it| it.bytes == 0 || it.end.clock >= expired);
                 while let Some(known) =
@@ -102,10 +102,10 @@ impl SizesElsewhere {
                     first = known.last + 1;
                 }
                 if first <= last
-                    && let Some(&node) = RangeMap::holders(host, stream(origin), first).first()
+                    && let Some(&node) = RangeMap::holders(ctx, stream(origin), first).first()
                 {
                     let query = RetentionMessage::QuerySizes { origin, first, last };
-                    log.tell(host, node, generation, Kind::Retention(query));
+                    log.send(ctx, node, generation, ReplicationMessage::Retention(query));
                 }
             }
         }
@@ -126,18 +126,17 @@ impl SizesElsewhere {
 
 /// The sizes of the records that this node holds from the start of `range` on. The parts grow with their
 /// distance from it, because a trim needs detail only at the front.
-pub(crate) fn measure(host: &Host, stream: Stream, range: RangeInclusive<Index>) -> Vec<HeldRange> {
+pub(crate) fn measure(ctx: &NodeContext, stream: Stream, range: RangeInclusive<Index>) -> Vec<HeldRange> {
     let (mut parts, mut earlier_bytes) = (Vec::<HeldRange>::new(), 0);
-    let last =
-        host.store.held(stream).find(|held| held.contains(range.start())).map_or(0, |held| *held.end());
+    let last = ctx.store.held(stream).find(|held| held.contains(range.start())).map_or(0, |held| *held.end());
     let range = *range.start()..=last.min(*range.end());
-    for piece in host.store.pieces(stream, range.clone()) {
+    for piece in ctx.store.pieces(stream, range.clone()) {
         let (first, last) = (piece.first.max(*range.start()), piece.last.min(*range.end()));
         // Records differ in size, so a part of an extent counts as nothing. That can only make the lane keep more.
         let is_whole = (first, last) == (piece.first, piece.last);
         // Nor does what retention has passed, which some topic may keep here. The detail is wanted after it.
         let bytes =
-            if is_whole && piece.end.clock >= host.store.cutoffs(stream).default { piece.bytes } else { 0 };
+            if is_whole && piece.end.clock >= ctx.store.cutoffs(stream).default { piece.bytes } else { 0 };
         match parts.last_mut().filter(|part| (part.bytes + bytes) * SIZE_PARTS_PER_DOUBLING <= earlier_bytes)
         {
             Some(part) => (part.last, part.bytes, part.end) = (last, part.bytes + bytes, piece.end),
@@ -153,31 +152,31 @@ pub(crate) fn measure(host: &Host, stream: Stream, range: RangeInclusive<Index>)
 pub(super) struct SizeHorizon {
     lanes: BTreeMap<Lane, Sizes>,
     /// The region's own admissions from `boundary` on.
-    admissions: Remote,
-    /// The newest local stamp that the horizon has passed, and the region's links there.
-    boundary: (Stamp, Links),
-    pub place: Place,
+    admissions: RemoteAdmissions,
+    /// The newest local stamp that the horizon has passed, and the region's dependencies there.
+    boundary: (Stamp, EpochVector),
+    pub place: OrderPlace,
 }
 
 impl SizeHorizon {
-    pub fn new(host: &Host) -> Self {
+    pub fn new(ctx: &NodeContext) -> Self {
         let (lanes, boundary, place) = Default::default();
-        Self { lanes, admissions: Remote::new(host.origin), boundary, place }
+        Self { lanes, admissions: RemoteAdmissions::new(ctx.origin), boundary, place }
     }
 
     pub fn handle_sizes(&mut self, lane: Lane, sizes: Sizes) {
         self.lanes.insert(lane, sizes);
     }
 
-    pub fn handle_answer(&mut self, host: &mut Host, ticket: Ticket, answer: Answer) {
-        self.admissions.hear_answer(host, ticket, answer);
+    pub fn handle_answer(&mut self, ctx: &mut NodeContext, ticket: Ticket, answer: Answer) {
+        self.admissions.handle_answer(ctx, ticket, answer);
     }
 
     /// A lane that has not reported counts as empty, so a failure can only make the region keep more.
-    pub fn advance(&mut self, host: &mut Host, retain_bytes: u64) {
-        let (here, epoch_lane) = (host.origin, host.layout.epoch_lane());
+    pub fn advance(&mut self, ctx: &mut NodeContext, retain_bytes: u64) {
+        let (here, epoch_lane) = (ctx.origin, ctx.layout.epoch_lane());
         let lanes = &self.lanes;
-        let is_droppable = |place: &Place| {
+        let is_droppable = |place: &OrderPlace| {
             lanes.values().fold(0u64, |sum, sizes| sum.saturating_add(sizes.bytes_from(place)))
                 >= retain_bytes
         };
@@ -186,32 +185,32 @@ impl SizeHorizon {
         }
 
         // The sampled records take the horizon most of the way, without a read.
-        let closed = host.tip(epoch_lane).closed;
+        let closed = ctx.tip(epoch_lane).closed;
         let records = lanes.values().flat_map(|sizes| &sizes.records);
         let mut records: Vec<_> =
             records.filter(|(stamp, _)| *stamp > self.boundary.0 && stamp.epoch() <= closed).collect();
         records.sort_unstable_by_key(|(stamp, _)| *stamp);
-        let count = records.partition_point(|(stamp, links)| is_droppable(&place_at(here, *stamp, links)));
+        let count = records.partition_point(|(stamp, deps)| is_droppable(&place_at(here, *stamp, deps)));
         self.boundary = records[..count].last().map_or(self.boundary, |record| **record);
-        self.boundary.1.merge(&host.store.trim(host.local(epoch_lane)).through.links);
+        self.boundary.1.merge(&ctx.store.trim(ctx.local(epoch_lane)).through.deps);
         self.place.merge(&place_at(here, self.boundary.0, &self.boundary.1));
 
-        if host.remote_origins().next().is_none() {
+        if ctx.remote_origins().next().is_none() {
             return;
         }
-        let mut passed = Links::default();
+        let mut passed = EpochVector::default();
         passed[here] = self.boundary.0.epoch();
-        self.admissions.note_admitted(&passed);
-        self.admissions.read_on(host, &passed);
-        for &Admission { epoch, links } in self.admissions.admissions() {
+        self.admissions.record_admitted(&passed);
+        self.admissions.read_on(ctx, &passed);
+        for &Admission { epoch, deps } in self.admissions.admissions() {
             // It stands in for admissions that are trimmed or passed, and its epoch is not theirs.
-            if self.boundary.1.covers(&links) {
+            if self.boundary.1.covers(&deps) {
                 continue;
             }
-            let whole = place_at(here, Stamp::start_of(epoch), &links);
+            let whole = place_at(here, Stamp::start_of(epoch), &deps);
             if epoch <= closed && is_droppable(&whole) {
                 self.boundary.0 = Stamp::start_of(epoch);
-                self.boundary.1.merge(&links);
+                self.boundary.1.merge(&deps);
                 self.place.merge(&whole);
                 continue;
             }
@@ -219,7 +218,7 @@ impl SizeHorizon {
             let before = place_at(here, Stamp::start_of(epoch).just_before(), &self.boundary.1);
             let inside = |stamp: Stamp| {
                 let mut place = before;
-                host.remote_origins().for_each(|it| place[it] = stamp.min(whole[it]).max(before[it]));
+                ctx.remote_origins().for_each(|it| place[it] = stamp.min(whole[it]).max(before[it]));
                 place
             };
             let remotes = lanes.values().flat_map(|it| &it.streams).filter(|(origin, _)| **origin != here);
@@ -232,20 +231,20 @@ impl SizeHorizon {
     }
 }
 
-/// The place of a local stamp, at which the region had admitted `links`.
-pub(super) fn place_at(here: Origin, stamp: Stamp, links: &Links) -> Place {
-    let mut place = Place::default();
-    links.iter().for_each(|(origin, epoch)| place[origin] = Stamp::end_of(epoch));
+/// The place of a local stamp, at which the region had admitted `deps`.
+pub(super) fn place_at(here: Origin, stamp: Stamp, deps: &EpochVector) -> OrderPlace {
+    let mut place = OrderPlace::default();
+    deps.iter().for_each(|(origin, epoch)| place[origin] = Stamp::end_of(epoch));
     place[here] = stamp;
     place
 }
 
 /// The remote epochs that are wholly before the place.
-pub(super) fn links_before(here: Origin, place: &Place) -> Links {
-    let mut links = Links::default();
+pub(super) fn deps_before(here: Origin, place: &OrderPlace) -> EpochVector {
+    let mut deps = EpochVector::default();
     for (origin, stamp) in place.iter().filter(|(origin, _)| *origin != here) {
         let is_whole = stamp == Stamp::end_of(stamp.epoch());
-        links[origin] = Epoch(stamp.epoch().0.saturating_sub((!is_whole).into()));
+        deps[origin] = Epoch(stamp.epoch().0.saturating_sub((!is_whole).into()));
     }
-    links
+    deps
 }

@@ -1,8 +1,8 @@
-//! Group commit: a busy node's heads make one record each in a *beat*.
+//! Group commit: a busy node's heads make one record each in a *batch interval*.
 //!
-//! Rule:   the first [`PROMPT_REQUESTS`] appends of a beat become records at once, and the rest wait for the
+//! Rule:   the first [`PROMPT_REQUESTS`] appends of a batch interval become records at once, and the rest wait for the
 //!         next. Those that waited count towards that one, so under load all of them wait, and when idle none.
-//! Length: `tuning.round`, or the time in which the log grows by [`BEAT_BYTES`] if that is shorter.
+//! Length: `tuning.round`, or the time in which the log grows by [`INTERVAL_BYTES`] if that is shorter.
 //! Why:    a record's messages, fsyncs and wake-ups cost more than a hundred entries do. An append waits here
 //!         once, where a long sleep in the threads would delay it at every hop.
 //! See:    journal/91 for the measurements, and the gauge `sennit_batch_delay_seconds`.
@@ -11,19 +11,19 @@ use std::time::Duration;
 
 use sennit_wire::Time;
 
-/// More than a client that waits for each answer can send in a beat, so that it is never held up.
+/// More than a client that waits for each answer can send in a batch interval, so that it is never held up.
 const PROMPT_REQUESTS: u32 = 16;
 
-/// This much takes about a millisecond to handle, which is already several times a beat's overhead.
-const BEAT_BYTES: u64 = 384 << 10;
+/// This much takes about a millisecond to handle, which is already several times a batch interval's overhead.
+const INTERVAL_BYTES: u64 = 384 << 10;
 
 #[derive(Default)]
 pub(crate) struct Batching {
     began: Time,
     length: Duration,
-    /// What the log had been given when the beat began.
+    /// What the log had been given when the batch interval began.
     log_bytes: u64,
-    /// The append requests that are in this beat's records.
+    /// The append requests that are in this batch interval's records.
     taken: u32,
     /// Those that have come since records were last made.
     waiting: u32,
@@ -43,7 +43,7 @@ impl Batching {
     pub fn record_turn(&mut self, now: Time, log_bytes: u64, longest: Duration) {
         if now >= self.began + self.length {
             let (elapsed, grown) = (now - self.began, log_bytes - self.log_bytes);
-            let to_fill_ns = (elapsed.as_nanos() * u128::from(BEAT_BYTES)).checked_div(grown.into());
+            let to_fill_ns = (elapsed.as_nanos() * u128::from(INTERVAL_BYTES)).checked_div(grown.into());
             let length_ns = to_fill_ns.unwrap_or(u128::MAX).min(longest.as_nanos());
             (self.began, self.length) = (now, Duration::from_nanos(length_ns as u64));
             (self.log_bytes, self.taken) = (log_bytes, 0);
@@ -51,7 +51,7 @@ impl Batching {
         self.taken = self.taken.saturating_add(std::mem::take(&mut self.waiting));
     }
 
-    /// The length of the latest beat, or zero if nothing had to wait for it.
+    /// The length of the latest batch interval, or zero if nothing had to wait for it.
     pub fn delay(&self) -> Duration {
         if self.taken >= PROMPT_REQUESTS { self.length } else { Duration::ZERO }
     }
@@ -92,7 +92,7 @@ mod tests {
 
     #[test]
     fn beats_shorten_once_they_are_full() {
-        let (turns, _) = offer(100_000, BEAT_BYTES / 100);
+        let (turns, _) = offer(100_000, INTERVAL_BYTES / 100);
         assert!((990..1020).contains(&turns), "{turns} turns");
     }
 }

@@ -159,10 +159,10 @@ mod tests {
 
     #[test]
     fn the_pacer_fills_most_of_a_link_and_keeps_its_queue_short() {
-        for (bytes_per_s, lag_ticks, most_ms) in [(30e6, 0, 5), (1e9, 0, 5), (30e6, 8, 30), (200e6, 8, 30)] {
+        for (bytes_per_s, lag_ticks, max_ms) in [(30e6, 0, 5), (1e9, 0, 5), (30e6, 8, 30), (200e6, 8, 30)] {
             let (share, longest) = fill_link(bytes_per_s, lag_ticks);
             assert!(
-                share > 0.8 && longest.as_millis() <= most_ms,
+                share > 0.8 && longest.as_millis() <= max_ms,
                 "{bytes_per_s}, {lag_ticks}: {share}, {longest:?}"
             );
         }

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 
 use sennit_wire::{Damage, Index, Lane, Stream};
 
-use super::puller::{Puller, Source};
-use crate::host::Host;
+use super::receiver::{MirrorReceiver, Source};
+use crate::context::NodeContext;
 
 /// A stream, and the first and last of some records.
 pub(super) type Gap = (Stream, (Index, Index));
@@ -23,18 +23,18 @@ pub(super) struct DamageDetector {
 
 impl DamageDetector {
     /// Takes in the end of a pull that failed.
-    pub fn handle_failure(&mut self, puller: &Puller) {
-        let lacking = self.lacking.entry((puller.subject.stream, puller.next)).or_default();
-        match puller.lacks.as_ref().filter(|lacks| lacks.contains(&puller.next)) {
-            Some(lacks) => lacking.insert(puller.source, *lacks.end()),
-            None => lacking.remove(&puller.source),
+    pub fn handle_failure(&mut self, receiver: &MirrorReceiver) {
+        let lacking = self.lacking.entry((receiver.feed.stream, receiver.next)).or_default();
+        match receiver.lacks.as_ref().filter(|lacks| lacks.contains(&receiver.next)) {
+            Some(lacks) => lacking.insert(receiver.source, *lacks.end()),
+            None => lacking.remove(&receiver.source),
         };
     }
 
     /// Publishes the lane's verdicts. What follows lost records is added to `gaps` as a gap of its
     /// own, since a pull stops at the first record that its source lacks.
-    pub fn judge(&mut self, host: &mut Host, lane: Lane, sources: &[Source], gaps: &mut Vec<Gap>) {
-        let mut living = host.remote_origins().filter(|origin| !host.map.retired.contains(origin));
+    pub fn judge(&mut self, ctx: &mut NodeContext, lane: Lane, sources: &[Source], gaps: &mut Vec<Gap>) {
+        let mut living = ctx.remote_origins().filter(|origin| !ctx.map.retired.contains(origin));
         let has_all_sources = living.all(|origin| sources.iter().any(|source| source.0 == origin));
         let (mut damaged, mut earlier) = (Vec::new(), std::mem::take(&mut self.lacking));
         let mut place = 0;
@@ -49,18 +49,18 @@ impl DamageDetector {
                 gaps.extend((last < gap_last).then_some((stream, (last + 1, gap_last))));
             }
         }
-        let before = host.damaged.remove(&lane).unwrap_or_default();
+        let before = ctx.damaged.remove(&lane).unwrap_or_default();
         for Damage { stream, first, last } in damaged.iter().filter(|damage| !before.contains(damage)) {
             tracing::error!(%lane, origin = %stream.origin, first, last, "no region has an intact copy of these records");
         }
         if !damaged.is_empty() {
-            host.damaged.insert(lane, damaged);
+            ctx.damaged.insert(lane, damaged);
         }
     }
 }
 
 /// The lost records that this one is among, if it is.
-pub(crate) fn damage_at(host: &Host, stream: Stream, index: Index) -> Option<Damage> {
-    let mut damaged = host.damaged.get(&stream.lane)?.iter();
+pub(crate) fn damage_at(ctx: &NodeContext, stream: Stream, index: Index) -> Option<Damage> {
+    let mut damaged = ctx.damaged.get(&stream.lane)?.iter();
     damaged.find(|it| it.stream == stream && (it.first..=it.last).contains(&index)).copied()
 }

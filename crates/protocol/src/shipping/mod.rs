@@ -5,81 +5,81 @@
 //! and replacing what a disk damaged.
 //!
 //! ```text
-//! puller ── Pull(from here, up to this many bytes) ──▶ feed       repeated, as credit and keep-alive
+//! receiver ── Pull(from here, up to this many bytes) ──▶ feed       repeated, as credit and keep-alive
 //!        ◀─ Records, over any number of connections ──
 //!        ◀─ Status ───────────────────────────────────            one for each Pull
 //!        ◀─ Sent, behind the Records ─────────────────            one too, if any have yet to arrive
 //! ```
 
 mod backfill;
-mod backlog;
-mod copies;
-mod copy;
+mod bundler;
+mod credit_window;
 mod damage;
-mod feeds;
+mod disk_quota;
 mod loss;
-mod neighbours;
-mod packer;
-mod puller;
-mod scout;
+mod mirror;
+mod mirrors;
+mod receiver;
+mod regions;
+mod sender;
+mod source_probe;
 mod tombstones;
-mod window;
 
 use std::collections::BTreeSet;
 
 use sennit_wire::{
-    Index, Links, NodeId, NodeInfo, Origin, Position, Record, Routes, Stamp, Stream, Summary, Wire,
+    EpochVector, Index, NodeId, NodeInfo, Origin, Position, Record, Routes, Stamp, Stream, StreamState, Wire,
 };
 
-pub(crate) use self::backlog::{Backlog, Baseline};
-pub(crate) use self::copies::Copies;
 pub(crate) use self::damage::damage_at;
-pub(crate) use self::feeds::{FeedKey, Feeds};
-pub(crate) use self::neighbours::Neighbours;
-use crate::control::Births;
-use crate::lane::Lineage;
+pub(crate) use self::disk_quota::{Baseline, DiskQuota};
+pub(crate) use self::mirrors::Mirrors;
+pub(crate) use self::regions::RemoteRegions;
+pub(crate) use self::sender::{MirrorSenders, SenderKey};
+use crate::controller::RegionUuids;
+use crate::lane::GenerationHistory;
 use crate::retention::TrimPoint;
 
 #[derive(Clone, Debug, Wire)]
 pub enum ShippingMessage {
     /// To another region: are you there, and where are your lanes?
-    Hail(Box<Hail>),
-    Answer(Box<HailAnswer>),
+    Ping(Box<RegionPing>),
+    Pong(Box<RegionPong>),
     Pull(Box<Pull>),
     /// Consecutive records. They answer a seek that began at `from`, and may begin later.
     Records {
-        subject: Subject,
-        token: u64,
+        feed: FeedKey,
+        feed_id: u64,
         from: Index,
         /// How much the sender had shipped to anyone before this, which orders its messages.
         serial: u64,
-        births: Box<Births>,
+        region_uuids: Box<RegionUuids>,
         records: Vec<Record>,
         pacing: Pacing,
     },
     /// Everything before `next` has been sent, and it came to so many bytes.
     Sent {
-        subject: Subject,
-        token: u64,
+        feed: FeedKey,
+        feed_id: u64,
         next: Index,
         bytes: u64,
         serial: u64,
     },
-    Status {
-        subject: Subject,
-        token: u64,
-        status: Box<Status>,
+    FeedStatus {
+        feed: FeedKey,
+        feed_id: u64,
+        status: Box<FeedStatus>,
         /// Where the sender's copy of the receiver's own stream ends, in this lane.
-        holds: Position,
+        copy_end: Position,
     },
 }
 
 #[derive(Clone, Debug, Wire)]
-pub(crate) struct HailAnswer {
+pub(crate) struct RegionPong {
     origin: Origin,
-    births: Births,
+    region_uuids: RegionUuids,
     /// What that region has admitted.
-    links: Links,
+    deps: EpochVector,
     routes: Option<Routes>,
     retired: BTreeSet<Origin>,
     /// One for each region that the caller cannot reach.
@@ -87,7 +87,7 @@ pub(crate) struct HailAnswer {
 }
 
 #[derive(Clone, Debug, Wire)]
-pub struct Hail {
+pub struct RegionPing {
     /// The caller's region and address, since the callee may never have heard of it.
     origin: Origin,
     caller: NodeInfo,
@@ -104,22 +104,22 @@ struct Referral {
     /// The region answers the sender at these addresses, so they replace any others.
     is_current: bool,
     /// What that region is known to have admitted.
-    links: Links,
+    deps: EpochVector,
 }
 
-/// What a puller is after. A replica has at most one puller for each.
+/// What a receiver is after. A replica has at most one receiver for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
-pub struct Subject {
+pub struct FeedKey {
     pub stream: Stream,
     /// Whether it wants a gap filled, and not the growing end.
-    pub history: bool,
+    pub is_backfill: bool,
 }
 
 #[derive(Clone, Debug, Wire)]
 pub struct Pull {
-    pub subject: Subject,
+    pub feed: FeedKey,
     /// A new token starts the feed afresh from `from`.
-    token: u64,
+    feed_id: u64,
     from: Index,
     /// Records may be leapt over as long as their clocks are at or below this.
     after: Stamp,
@@ -129,19 +129,19 @@ pub struct Pull {
     allowed: u64,
     /// How fast a source in another region may send what is not live.
     backlog_bytes_per_s: u64,
-    /// The puller's region, and the regions that it takes the origins to be.
+    /// The receiver's region, and the regions that it takes the origins to be.
     pub region: Origin,
-    pub births: Births,
-    /// Where the puller's copy of the source's own stream ends, in this lane.
-    pub holds: Position,
+    pub region_uuids: RegionUuids,
+    /// Where the receiver's copy of the source's own stream ends, in this lane.
+    pub copy_end: Position,
     /// With a pull of local history: what is committed, in case the source does not know.
-    pub committed: Option<(Lineage, Index)>,
+    pub committed: Option<(GenerationHistory, Index)>,
 }
 
 #[derive(Clone, Debug, Wire)]
-pub(crate) enum Status {
+pub(crate) enum FeedStatus {
     Feeding {
-        tip: Summary,
+        tip: StreamState,
     },
     Missing,
     /// The next records are on these nodes of the source's region.
@@ -151,7 +151,7 @@ pub(crate) enum Status {
         first: Index,
         last: Index,
     },
-    /// The source's lane trimmed the records before the puller's region joined the cluster.
+    /// The source's lane trimmed the records before the receiver's region joined the cluster.
     Trimmed(TrimPoint),
 }
 

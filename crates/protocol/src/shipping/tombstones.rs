@@ -6,14 +6,17 @@
 
 use sennit_wire::{Cutoffs, Index, Record, Stream, Tombstone};
 
-use super::Neighbours;
-use crate::host::Host;
-use crate::lane::{Kind, ReplicaMessage};
+use super::RemoteRegions;
+use crate::context::NodeContext;
+use crate::lane::{ReplicaMessage, ReplicationMessage};
 use crate::retention::RetentionMessage;
 
 /// The record's tombstones that stand for entries which this region has not trimmed.
-pub(super) fn foreign_tombstones(host: &Host, record: &Record) -> impl Iterator<Item = (Index, Tombstone)> {
-    let cutoffs = host.store.cutoffs(record.header().stream);
+pub(super) fn foreign_tombstones(
+    ctx: &NodeContext,
+    record: &Record,
+) -> impl Iterator<Item = (Index, Tombstone)> {
+    let cutoffs = ctx.store.cutoffs(record.header().stream);
     record.tombstones().filter(|(_, tombstone)| tombstone.newest > cutoffs.of(tombstone.shard))
 }
 
@@ -25,11 +28,11 @@ pub(super) struct MissedCutoffs(Cutoffs);
 impl MissedCutoffs {
     /// The part of another region's record that a copy may store. What it leaves out has been admitted here, so
     /// other nodes have it, and it may lie in a gap.
-    pub fn screen(&mut self, host: &Host, record: Record) -> Option<Record> {
-        let foreign: Vec<_> = foreign_tombstones(host, &record).collect();
+    pub fn screen(&mut self, ctx: &NodeContext, record: Record) -> Option<Record> {
+        let foreign: Vec<_> = foreign_tombstones(ctx, &record).collect();
         let was_here = |it: &Tombstone| {
-            host.origin.0 < it.regions
-                || it.newest.epoch() <= Neighbours::admitted_here(host)[it.newest.origin()]
+            ctx.origin.0 < it.regions
+                || it.newest.epoch() <= RemoteRegions::admitted_here(ctx)[it.newest.origin()]
         };
         let left_out = foreign.iter().filter(|(_, it)| was_here(it)).map(|(index, _)| *index).max();
         for (_, tombstone) in foreign.iter().filter(|(index, _)| Some(*index) > left_out) {
@@ -42,13 +45,15 @@ impl MissedCutoffs {
     }
 
     /// Forgets those that the lane has committed, and tells its head of the rest.
-    pub fn tick(&mut self, host: &mut Host, stream: Stream) {
-        self.0.shards.retain(|shard, cutoff| *cutoff > host.store.cutoffs(stream).of(*shard));
-        if let Some(placement) = host.map.placement(stream.lane).filter(|_| !self.0.shards.is_empty()) {
-            let kind =
-                Kind::Retention(RetentionMessage::MissedCutoffs(stream.origin, Box::new(self.0.clone())));
+    pub fn tick(&mut self, ctx: &mut NodeContext, stream: Stream) {
+        self.0.shards.retain(|shard, cutoff| *cutoff > ctx.store.cutoffs(stream).of(*shard));
+        if let Some(placement) = ctx.map.placement(stream.lane).filter(|_| !self.0.shards.is_empty()) {
+            let kind = ReplicationMessage::Retention(RetentionMessage::MissedCutoffs(
+                stream.origin,
+                Box::new(self.0.clone()),
+            ));
             let (head, generation) = (placement.head().node, placement.generation());
-            host.tell_replica(head, stream.lane, ReplicaMessage { generation, kind });
+            ctx.send_to_replica(head, stream.lane, ReplicaMessage { generation, body: kind });
         }
     }
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use sennit_wire::{Append, Lane, ReadAnswer, Receipt, Refusal, Request, Response, Selection, WriterId, runs};
+use sennit_wire::{
+    Append, Lane, ReadAnswer, Receipt, Refusal, Request, Response, Selection, WriterId, chunks,
+};
 
 use super::process::Event;
 use super::region::Region;
@@ -39,11 +41,11 @@ fn the_client_hears_only_once_the_entry_is_in_every_shard() {
     expect(
         &mut region,
         "lane 0 tells lane 1 Propose
-         lane 1 commits OpenSlot
+         lane 1 commits OpenReservation
          lane 1 tells lane 0 Proposed
-         lane 0 commits Settle, Decide, an entry on shard 0
+         lane 0 commits RecordOutcome, Decide, an entry on shard 0
          lane 0 tells lane 1 Commit
-         lane 1 commits CloseSlot, an entry on shard 1
+         lane 1 commits CloseReservation, an entry on shard 1
          lane 1 tells lane 0 Finished
          the client hears Stamped
          lane 0 commits Finish",
@@ -58,22 +60,25 @@ fn a_key_s_lane_decides_an_entry_that_only_another_lane_holds_and_counts() {
     expect(
         &mut region,
         "lane 0 tells lane 1 Propose
-         lane 1 commits OpenSlot
+         lane 1 commits OpenReservation
          lane 1 tells lane 0 Proposed
-         lane 0 commits Settle, RememberKey, Decide
+         lane 0 commits RecordOutcome, RememberKey, Decide
          lane 0 tells lane 1 Commit
-         lane 1 commits CloseSlot, an entry on shard 1
+         lane 1 commits CloseReservation, an entry on shard 1
          lane 1 tells lane 0 Finished
          the client hears Stamped
          lane 0 commits Finish",
     );
-    assert_eq!([0, 1].map(|lane| region.truth.log(Lane(lane)).last().unwrap().summary().entries), [0, 1]);
+    assert_eq!(
+        [0, 1].map(|lane| region.truth.log(Lane(lane)).last().unwrap().stream_state().entries),
+        [0, 1]
+    );
     assert_eq!(region.stamp(&keyed(2, &[1], "pay")), stamp);
     assert_eq!(region.append(&keyed(3, &[3], "pay")), Receipt::Refused(Refusal::KeyReused(stamp)));
 }
 
 #[test]
-fn a_slot_whose_decider_died_undecided_is_aborted_by_the_next() {
+fn a_reservation_whose_coordinator_died_undecided_is_aborted_by_the_next() {
     let (mut region, _) = begin();
     region.steps(2);
     region.transcript();
@@ -85,7 +90,7 @@ fn a_slot_whose_decider_died_undecided_is_aborted_by_the_next() {
          lane 0 commits a new generation
          lane 0 commits nothing
          lane 0 tells lane 1 Abort
-         lane 1 commits CloseSlot",
+         lane 1 commits CloseReservation",
     );
 }
 
@@ -104,7 +109,7 @@ fn a_decision_outlives_both_of_the_heads_that_knew_of_it() {
          lane 0 commits nothing
          lane 0 tells lane 1 Commit
          lane 1 commits a new generation
-         lane 1 commits CloseSlot, an entry on shard 1
+         lane 1 commits CloseReservation, an entry on shard 1
          lane 1 tells lane 0 Finished
          lane 0 commits Finish
          lane 0 commits nothing
@@ -158,7 +163,7 @@ fn an_end_waits_for_an_entry_that_another_shard_already_has() {
     region.run();
     expect(
         &mut region,
-        "lane 1 commits CloseSlot, an entry on shard 1
+        "lane 1 commits CloseReservation, an entry on shard 1
          lane 1 tells lane 0 Finished
          the client hears the end
          the client hears Stamped
@@ -167,7 +172,7 @@ fn an_end_waits_for_an_entry_that_another_shard_already_has() {
 }
 
 #[test]
-fn an_end_waits_for_a_slot_even_once_its_barrier_has_passed() {
+fn an_end_waits_for_a_reservation_even_once_its_barrier_has_passed() {
     let (mut region, _) = begin();
     region.steps(2);
     region.paused.insert(0);
@@ -274,12 +279,12 @@ fn survives_a_second_stop_after(first: Stop) {
 }
 
 #[test]
-fn recovery_from_a_dead_decider_survives_any_head_stopping_at_any_step() {
+fn recovery_from_a_dead_coordinator_survives_any_head_stopping_at_any_step() {
     survives_a_second_stop_after(Stop::Kill(0));
 }
 
 #[test]
-fn recovery_from_a_frozen_decider_survives_any_head_stopping_at_any_step() {
+fn recovery_from_a_frozen_coordinator_survives_any_head_stopping_at_any_step() {
     survives_a_second_stop_after(Stop::Freeze(0));
 }
 
@@ -298,7 +303,7 @@ fn a_client_that_reads_one_shard_writes_another_and_writes_the_first_is_replayed
     else {
         panic!("there is an entry to read")
     };
-    let seen = runs(&page.chunks[0]).next().unwrap().unwrap().newest;
+    let seen = chunks(&page.fragments[0]).next().unwrap().unwrap().newest;
     let first = region.stamp(&Append { after: seen, ..batch(1, 0) });
     region.happen(2, Event::Wait(Duration::from_secs(60)));
     let second = region.stamp(&Append { after: first, ..batch(1, 1) });

@@ -48,7 +48,7 @@ fn a_bad_append_is_refused_whole_on_every_retry_and_the_lane_goes_on() {
         (batch_of(&[]), Refusal::Malformed),
         (batch_of(&vec![(0, &[][..]); 65_537]), Refusal::Malformed),
         (Append { body: Body::Batch(vec![0, 9, 1].into()), ..batch(0, 0) }, Refusal::Malformed),
-        (Append { settled: 1, ..batch(0, 0) }, Refusal::Malformed),
+        (Append { confirmed: 1, ..batch(0, 0) }, Refusal::Malformed),
         (Append { id: named, ..batch(0, 0) }, Refusal::Malformed),
         (batch(0, WRITER_WINDOW + 1), Refusal::Malformed),
         (Append { id: AppendId { sequence: Sequence::Atomics, ..named }, ..batch(0, 0) }, Refusal::Malformed),
@@ -64,7 +64,7 @@ fn a_bad_append_is_refused_whole_on_every_retry_and_the_lane_goes_on() {
     for (append, refusal) in cases {
         let mut region = region();
         assert_eq!([region.append(&append), region.append(&append)], [Receipt::Refused(refusal); 2]);
-        assert_eq!(region.truth.log(Lane(0)).last().unwrap().summary().entries, 0);
+        assert_eq!(region.truth.log(Lane(0)).last().unwrap().stream_state().entries, 0);
         region.stamp(&atomic(WRITER, 9, &[0, 1]));
     }
 }
@@ -99,7 +99,7 @@ fn a_forged_stamp_is_refused_and_moves_no_clock() {
         [Stamp::MAX, stamp(2, 1, 0), stamp(1 << 40, 1, 1), stamp(1, 1 << 40, 1), stamp(1, 1 << 40, 900)]
     {
         let mut region = region();
-        region.send(0, Request::Floor { lane: Lane(0), stamp: forged });
+        region.send(0, Request::AdvanceClock { lane: Lane(0), stamp: forged });
         assert_eq!(
             region.append(&Append { after: forged, ..batch(0, 0) }),
             Receipt::Refused(Refusal::UnknownContext)
@@ -113,24 +113,26 @@ fn a_forged_stamp_is_refused_and_moves_no_clock() {
 fn a_retry_below_what_its_client_has_settled_is_too_old() {
     let mut region = region();
     region.stamp(&batch(0, 0));
-    region.stamp(&Append { settled: 1, ..batch(0, 1) });
+    region.stamp(&Append { confirmed: 1, ..batch(0, 1) });
     assert_eq!(region.append(&batch(0, 0)), Receipt::TooOld);
-    region.stamp(&Append { settled: 5, ..atomic(WRITER, 5, &[0, 1]) });
+    region.stamp(&Append { confirmed: 5, ..atomic(WRITER, 5, &[0, 1]) });
     assert_eq!(region.append(&atomic(WRITER, 4, &[0, 1])), Receipt::TooOld);
-    assert_eq!(region.truth.log(Lane(0)).last().unwrap().summary().entries, 3);
+    assert_eq!(region.truth.log(Lane(0)).last().unwrap().stream_state().entries, 3);
 }
 
 /// A client can push one lane a second ahead, have the other hear of it, and push that one further.
 #[test]
 fn a_clock_that_hears_of_a_very_late_tick_lends_no_further_lead() {
     let (mut region, late) = (region(), stamp(1, Stamp::MAX_TICK / 4 * 3, 1));
-    let (host, replicas) = region.nodes[2].server.parts();
-    let mut news = crate::epoch::News::since(host, replicas[1].log(), 0);
+    let (ctx, replicas) = region.nodes[2].server.parts();
+    let mut news = crate::epoch::ClockUpdate::since(ctx, replicas[1].log(), 0);
     news.clock = late;
-    let message =
-        Message::Head(Lane(0), HeadMessage::News { from: Lane(1), news, steps: Default::default() });
+    let message = Message::Head(
+        Lane(0),
+        HeadMessage::ClockUpdate { from: Lane(1), clock_update: news, steps: Default::default() },
+    );
     region.happen(0, Event::Peer(sennit_wire::NodeId(2), message));
-    region.ask(0, Request::Floor { lane: Lane(0), stamp: late.plus(1 << 20) });
+    region.ask(0, Request::AdvanceClock { lane: Lane(0), stamp: late.plus(1 << 20) });
     assert!(region.clock(0) < late);
     assert!(region.stamp(&Append { after: late, ..batch(0, 0) }) > late);
 }

@@ -47,7 +47,7 @@ fn one_of_a_hundred_rivals_wins_and_no_time_passes() {
 
 /// Each is decided by the lane that the other reserves in. A deadlock would last until they timed out.
 #[test]
-fn rivals_with_different_deciders_do_not_wait_for_each_other() {
+fn rivals_with_different_coordinators_do_not_wait_for_each_other() {
     let mut region = two_lanes();
     let rivals = [under_key(transfer(1)), transfer(2)];
     rivals.iter().for_each(|rival| region.submit(rival));
@@ -63,7 +63,7 @@ fn tags_and_their_locks_outlive_the_head() {
     region.submit(&since(first, transfer(2)));
     region.transcript();
     region.steps(2);
-    assert!(region.transcript().contains("lane 0 commits Tags, OpenSlot"));
+    assert!(region.transcript().contains("lane 0 commits Tags, OpenReservation"));
     region.paused.insert(2);
     region.restart(0);
     region.place(0, &[1, 0]);
@@ -80,7 +80,7 @@ fn tags_and_their_locks_outlive_the_head() {
 }
 
 #[test]
-fn a_lock_whose_decider_died_is_released() {
+fn a_lock_whose_coordinator_died_is_released() {
     let mut region = two_lanes();
     region.submit(&transfer(1));
     region.transcript();

@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 
-use sennit_wire::{Lane, NodeId, Order, Request};
+use sennit_wire::{AdminCommand, Lane, NodeId, Request};
 
 use super::process::{Effect, Event, Process, announcement, cluster, member, place};
 use super::region::Region;
 use crate::config::TICK;
-use crate::control::{ControlMessage, Map};
-use crate::lane::{Kind, ReplicaMessage};
+use crate::controller::{ClusterMap, ControlMessage};
+use crate::lane::{ReplicaMessage, ReplicationMessage};
 use crate::message::Message;
 
 /// A map that no disk had yet can be lost with the controller, after its head has sealed the old one.
@@ -18,10 +18,13 @@ fn a_head_that_was_sealed_by_a_generation_which_no_map_names_asks_to_be_replaced
     let generation = sennit_wire::Generation(region.map.lanes[0].generation().0 + 1);
     region.happen(
         0,
-        Event::Peer(NodeId(2), Message::Replica(Lane(0), ReplicaMessage { generation, kind: Kind::Seal })),
+        Event::Peer(
+            NodeId(2),
+            Message::Replica(Lane(0), ReplicaMessage { generation, body: ReplicationMessage::Seal }),
+        ),
     );
-    let (host, replicas) = region.nodes[0].server.parts();
-    assert_eq!(replicas[0].news(host, true).laggards, [NodeId(0)]);
+    let (ctx, replicas) = region.nodes[0].server.parts();
+    assert_eq!(replicas[0].status(ctx, true).laggards, [NodeId(0)]);
 }
 
 /// A node that restarts without its disk has lost its promise. So it may act on the old controller's word again,
@@ -31,9 +34,9 @@ fn a_new_controller_hears_again_from_a_node_that_restarted_after_its_promise() {
     let cluster = cluster(3, 1);
     let start = |node, restarts| Process::start(&cluster, member(node, restarts), Default::default()).0;
     let mut nodes: Vec<_> = (0..3).map(|node| start(node, 0)).collect();
-    let (mut queue, mut promises, mut late) = (VecDeque::new(), 0, Map::default());
+    let (mut queue, mut promises, mut late) = (VecDeque::new(), 0, ClusterMap::default());
     place(&mut late, Lane(0), vec![member(1, 1)]);
-    nodes[0].step(Event::Request(Request::Order { id: 0, order: Order::Found }));
+    nodes[0].step(Event::Request(Request::Admin { id: 0, command: AdminCommand::Found }));
     for _ in 0..50 {
         queue.extend((0..3).flat_map(|node| [(node, Event::Sync), (node, Event::Wait(TICK))]));
         while let Some((node, event)) = queue.pop_front() {
@@ -50,8 +53,9 @@ fn a_new_controller_hears_again_from_a_node_that_restarted_after_its_promise() {
             }
             let map = &nodes[0].server.parts().0.map;
             if !map.controllers.is_empty() {
-                let mut rosters = map.lanes.iter().flat_map(|lane| lane.earlier.iter().chain([&lane.roster]));
-                return assert!(rosters.any(|roster| *roster == late.lanes[0].roster));
+                let mut replica_sets =
+                    map.lanes.iter().flat_map(|lane| lane.earlier.iter().chain([&lane.replica_set]));
+                return assert!(replica_sets.any(|replica_set| *replica_set == late.lanes[0].replica_set));
             }
         }
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Epoch, Generation, Header, Lane, Origin, Position, Read, ReadAnswer, ReadId, Record, Request,
-    Response, RunsBuilder, Selection, Stamp, Stream, Summary,
+    Anchor, ChunksBuilder, Epoch, Generation, Header, Lane, Origin, Position, Read, ReadAnswer, ReadId,
+    Record, Request, Response, Selection, Stamp, Stream, StreamState,
 };
 
 use super::process::Event;
@@ -106,14 +106,14 @@ fn disk_reads_to_verify_a_context() {
     // A copy with one record from each of two incarnations. Only the disk knows the first one's generation.
     let at = |index| Position { generation: Generation(index << Generation::COUNT_BITS), index };
     for index in [1, 2] {
-        let summary = Summary {
+        let stream_state = StreamState {
             position: at(index),
             clock: Stamp::end_of(Epoch(index)),
             closed: Epoch(index),
-            ..Summary::default()
+            ..StreamState::default()
         };
-        let header = Header { stream, summary, previous: at(index - 1).generation, ..Header::default() };
-        region.nodes[0].server.parts().0.store.add(Record::build(header, &[], &mut RunsBuilder::default()));
+        let header = Header { stream, stream_state, previous: at(index - 1).generation, ..Header::default() };
+        region.nodes[0].server.parts().0.store.add(Record::build(header, &[], &mut ChunksBuilder::default()));
     }
     for _ in 0..2 {
         region.wait(Duration::from_secs(1));

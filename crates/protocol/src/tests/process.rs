@@ -7,11 +7,11 @@ use sennit_storage::{
     Answer, Found, Identity, Job, MemoryDisk, Options, Query, Recovered, Scratch, Store, Want,
 };
 use sennit_wire::{
-    Cluster, ClusterId, Index, Lane, NodeId, NodeInfo, Origin, Position, Principal, Record, Region, Request,
-    Response, RunId, Seek, Time, Wire,
+    BootId, Cluster, ClusterId, Index, Lane, NodeId, NodeInfo, Origin, Position, Principal, Record, Region,
+    Request, Response, Seek, Time, Wire,
 };
 
-use crate::control::{ControlMessage, Map, Member, Placement};
+use crate::controller::{ClusterMap, ControlMessage, Member, Placement};
 use crate::message::Message;
 use crate::{Config, ConnectionId, Input, Now, Output, PeerMessage, Server, Tuning};
 
@@ -60,16 +60,16 @@ pub fn cluster(nodes: u16, lanes: u16) -> Cluster {
 
 /// The node as it is after so many restarts.
 pub fn member(node: u16, restarts: u8) -> Member {
-    Member { node: NodeId(node), run: RunId(100 * u64::from(node) + u64::from(restarts) + 1) }
+    Member { node: NodeId(node), boot_id: BootId(100 * u64::from(node) + u64::from(restarts) + 1) }
 }
 
 /// Gives the lane its next generation, or its first, as a controller would.
-pub fn place(map: &mut Map, lane: Lane, members: Vec<Member>) {
-    let incarnation = map.version.incarnation;
+pub fn place(map: &mut ClusterMap, lane: Lane, members: Vec<Member>) {
+    let incarnation = map.version.controller_epoch;
     map.version.number += 1;
-    map.births.0[Origin(0)] = 1;
+    map.region_uuids.0[Origin(0)] = 1;
     match map.lanes.get_mut(usize::from(lane.0)) {
-        Some(placement) => placement.reform(incarnation, members),
+        Some(placement) => placement.reconfigure(incarnation, members),
         None => {
             let nodes: Vec<_> = members.iter().map(|member| member.node).collect();
             map.lanes.push(Placement::first(incarnation, members, nodes.into_iter()));
@@ -77,7 +77,7 @@ pub fn place(map: &mut Map, lane: Lane, members: Vec<Member>) {
     }
 }
 
-pub fn announcement(map: &Map) -> Event {
+pub fn announcement(map: &ClusterMap) -> Event {
     Event::Peer(NodeId(0), Message::Control(ControlMessage::Map(Box::new(map.clone()))))
 }
 
@@ -111,7 +111,7 @@ impl Process {
         let tuning = Tuning { round: Duration::ZERO, remembered_tags: 2, ..tuning };
         let (config, now) =
             (Config { cluster: cluster.clone(), node: me.node, tuning }, Now { time: Time(0), wall_ms: 0 });
-        let server = Server::new(config, me.run, store, recovered, now).expect("the state decodes");
+        let server = Server::new(config, me.boot_id, store, recovered, now).expect("the state decodes");
         let mut process = Self { server, disk, now, jobs: Vec::new(), tips: vec![0; cluster.lanes.into()] };
         let effects = process.step(Event::Sync);
         (process, effects)
@@ -125,7 +125,7 @@ impl Process {
                     from,
                     message: PeerMessage {
                         version: sennit_wire::MIN_PROTOCOL_VERSION,
-                        birth: 1,
+                        region_uuid: 1,
                         timing: Default::default(),
                         message,
                     },
@@ -141,8 +141,8 @@ impl Process {
             }
             Event::Wait(duration) => self.now.time = self.now.time + duration,
             Event::Repair(lane) => {
-                let (host, replicas) = self.server.parts();
-                replicas[usize::from(lane.0)].request_state(host);
+                let (ctx, replicas) = self.server.parts();
+                replicas[usize::from(lane.0)].request_state(ctx);
             }
         }
         self.server.advance(self.now);
@@ -172,15 +172,15 @@ impl Process {
     }
 
     fn new_commit(&mut self, lane: Lane) -> Option<Effect> {
-        let (host, replicas) = self.server.parts();
-        let tip = host.tip(lane).position;
+        let (ctx, replicas) = self.server.parts();
+        let tip = ctx.tip(lane).position;
         let before = std::mem::replace(&mut self.tips[usize::from(lane.0)], tip.index);
         if before == tip.index {
             return None;
         }
         let (seek, want) = (Seek { from: before + 1, ..Seek::default() }, Want::Records { until: tip.index });
-        let records = match host.store.find(Query {
-            stream: host.local(lane),
+        let records = match ctx.store.find(Query {
+            stream: ctx.local(lane),
             seek,
             want,
             max_bytes: u32::MAX,
@@ -208,6 +208,6 @@ fn a_state_that_passes_its_checksum_and_does_not_decode_is_a_start_up_error() {
     }
     let (store, recovered) = open(&cluster, me.node, &disk);
     let config = Config { cluster, node: me.node, tuning: Tuning::default() };
-    let started = Server::new(config, me.run, store, recovered, Now { time: Time(0), wall_ms: 0 });
+    let started = Server::new(config, me.boot_id, store, recovered, Now { time: Time(0), wall_ms: 0 });
     assert!(matches!(started, Err(sennit_storage::OpenError::State(Lane(0)))));
 }

@@ -9,16 +9,16 @@ use sennit_wire::{Append, Cluster, Decoder, Lane, NodeId, Receipt, Request, Resp
 
 use super::process::{Effect, Event, Process, announcement, cluster, member, place};
 use super::truth::Truth;
-use crate::atomic::Step;
+use crate::atomic::AtomicMessage;
 use crate::config::TICK;
-use crate::control::Map;
+use crate::controller::ClusterMap;
 use crate::head::HeadMessage;
 use crate::lane::Change;
 use crate::message::Message;
 
 pub struct Region {
     pub nodes: Vec<Process>,
-    pub map: Map,
+    pub map: ClusterMap,
     pub truth: Truth,
     pub responses: Vec<Response>,
     /// Nothing happens to these nodes. What is sent to them waits.
@@ -49,7 +49,7 @@ impl Region {
         let start = |node| Process::start(&cluster, member(node, 0), Default::default()).0;
         let mut region = Self {
             nodes: (0..count).map(start).collect(),
-            map: Map::default(),
+            map: ClusterMap::default(),
             truth: Truth::default(),
             responses: Vec::new(),
             paused: BTreeSet::new(),
@@ -131,7 +131,7 @@ impl Region {
     }
 
     pub fn clock(&self, lane: u16) -> Stamp {
-        self.truth.log(Lane(lane)).last().unwrap().summary().clock
+        self.truth.log(Lane(lane)).last().unwrap().stream_state().clock
     }
 
     /// Runs until the transcript gains a line. Returns false if nothing was left to happen.
@@ -207,7 +207,7 @@ impl Region {
                     let mut input = Decoder::new(record.changes());
                     let changes = std::iter::from_fn(|| Change::decode(&mut input).ok());
                     let mut parts: Vec<_> = changes.flat_map(|change| names(&change)).collect();
-                    parts.extend(record.runs().map(|run| format!("an entry on shard {}", run.shard)));
+                    parts.extend(record.chunks().map(|run| format!("an entry on shard {}", run.shard)));
                     if record.header().previous != record.position().generation {
                         parts.push("a new generation".into());
                     }
@@ -215,11 +215,11 @@ impl Region {
                     self.transcript.push(format!("lane {} commits {parts}", commit.lane));
                 }
             }
-            Effect::Send(_, Message::Head(to, HeadMessage::News { from, steps, .. })) => {
+            Effect::Send(_, Message::Head(to, HeadMessage::ClockUpdate { from, steps, .. })) => {
                 for step in steps.iter() {
                     let step = match &step {
-                        Step::ToParticipant(step) => name(step),
-                        Step::ToDecider(step) => name(step),
+                        AtomicMessage::ToParticipant(step) => name(step),
+                        AtomicMessage::ToCoordinator(step) => name(step),
                     };
                     self.transcript.push(format!("lane {from} tells lane {to} {step}"));
                 }

@@ -21,10 +21,10 @@ pub fn batch(lane: u16, serial: u64) -> Append {
     Append {
         lane: Lane(lane),
         id,
-        settled: 0,
+        confirmed: 0,
         after: Stamp::ZERO,
         number: 0,
-        incarnation: 0,
+        controller_epoch: 0,
         body: Body::Batch(batch.into()),
     }
 }
@@ -39,7 +39,7 @@ pub fn atomic(writer: WriterId, serial: u64, shards: &[u32]) -> Append {
         tagging: None,
         data: payload(id),
     };
-    Append { lane, id, settled: 0, after: Stamp::ZERO, number: 0, incarnation: 0, body }
+    Append { lane, id, confirmed: 0, after: Stamp::ZERO, number: 0, controller_epoch: 0, body }
 }
 
 /// An entry from a writer of its own, under the one key that all of these share. Lane 0 remembers it.
@@ -52,7 +52,7 @@ pub fn keyed(writer: u64, shards: &[u32], data: &'static str) -> Append {
         tagging: None,
         data: data.into(),
     };
-    Append { lane: Lane(0), id, settled: 0, after: Stamp::ZERO, number: 0, incarnation: 0, body }
+    Append { lane: Lane(0), id, confirmed: 0, after: Stamp::ZERO, number: 0, controller_epoch: 0, body }
 }
 
 /// A conditional append from a writer of its own, in a region of so many lanes. A tag is a shard and a
@@ -70,9 +70,9 @@ pub fn conditional(
     let id = AppendId { writer: WriterId { key: writer, ..WRITER }, sequence: Sequence::Atomics, serial: 0 };
     let shards: sennit_wire::Shards = shards.iter().map(Shard::from).collect();
     let layout = super::process::cluster(1, lanes).layout();
-    let lane = layout.decider(id.writer, None, Some(&tagging), &shards);
+    let lane = layout.coordinator(id.writer, None, Some(&tagging), &shards);
     let body = Body::Atomic { shards, key: None, tagging: Some(tagging), data: payload(id) };
-    Append { lane, id, settled: 0, after: Stamp::ZERO, number: 0, incarnation: 0, body }
+    Append { lane, id, confirmed: 0, after: Stamp::ZERO, number: 0, controller_epoch: 0, body }
 }
 
 /// The same append with each of its guards from `stamp`.

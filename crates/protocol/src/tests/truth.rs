@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use sennit_wire::{
-    Append, AppendId, Body, Generation, Hold, Lane, Receipt, Record, Refusal, Request, Response, Selection,
-    Shard, Stamp, Tagging, Wire, watermark,
+    Append, AppendId, Body, Generation, Lane, OpenReservation, Receipt, Record, Refusal, Request, Response,
+    Selection, Shard, Stamp, Tagging, Wire, watermark,
 };
 
 use super::process::{Commit, Effect};
 use super::requests::{payload, shards_of};
 use crate::Tuning;
 use crate::atomic::OpenAgreements;
-use crate::lane::{Change, State};
+use crate::lane::{Change, LaneState};
 
 /// An error says which promise was broken.
 pub type Verdict = Result<(), String>;
@@ -79,11 +79,11 @@ impl Truth {
         match effect {
             Effect::Commit(commit) => return self.commit(commit),
             Effect::Respond(Response::Receipt { id, receipt, .. }) => return self.answer(*id, *receipt),
-            Effect::Respond(Response::End { id, summary }) => {
+            Effect::Respond(Response::End { id, stream_state }) => {
                 require!(
-                    summary.clock.tick() >= *id,
+                    stream_state.clock.tick() >= *id,
                     "the end {} is stale: tick {id} was readable",
-                    summary.clock
+                    stream_state.clock
                 )
             }
             Effect::Respond(_) | Effect::Send(..) => {}
@@ -109,8 +109,8 @@ impl Truth {
         Ok(())
     }
 
-    fn state(&self, lane: Lane, records: usize) -> State {
-        let mut state = State::default();
+    fn state(&self, lane: Lane, records: usize) -> LaneState {
+        let mut state = LaneState::default();
         self.log(lane)
             .iter()
             .take(records)
@@ -121,12 +121,16 @@ impl Truth {
     fn extend(&mut self, lane: Lane, record: &Record) -> Verdict {
         let before = self.log(lane).last().map(|last| last.header().clone()).unwrap_or_default();
         require!(
-            record.header().previous == before.summary.position.generation,
+            record.header().previous == before.stream_state.position.generation,
             "{record:?} follows another log"
         );
-        for run in record.runs() {
-            let holds = before.holds.iter().copied().filter(|hold: &Hold| hold.shard == run.shard);
-            let passed = watermark(before.summary.clock, holds);
+        for run in record.chunks() {
+            let holds = before
+                .open_reservations
+                .iter()
+                .copied()
+                .filter(|hold: &OpenReservation| hold.shard == run.shard);
+            let passed = watermark(before.stream_state.clock, holds);
             for entry in run.entries().flatten() {
                 let name = Bytes::copy_from_slice(entry.data);
                 require!(entry.stamp > passed, "{name:?} was put behind a reader of shard {}", run.shard);
@@ -255,7 +259,8 @@ impl Truth {
     /// What must come to hold once faults stop, whether or not any client is left.
     pub fn check_settled(&self) -> Verdict {
         for lane in self.logs.keys() {
-            let OpenAgreements { slots, decisions } = self.state(*lane, usize::MAX).agreements.into_open();
+            let OpenAgreements { reservations: slots, decisions } =
+                self.state(*lane, usize::MAX).agreements.into_open();
             require!(
                 slots.is_empty() && decisions.is_empty(),
                 "lane {lane} still has {slots:?} and {decisions:?}"

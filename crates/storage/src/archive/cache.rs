@@ -6,14 +6,14 @@ use std::sync::{Arc, Mutex};
 
 use sennit_wire::Record;
 
-use super::Directory;
+use super::ObjectDirectory;
 
 /// An object's id, and an offset in it.
-type Key = (u64, u64);
+type CacheKey = (u64, u64);
 
 #[derive(Debug)]
 pub(crate) struct ObjectCache {
-    pub(super) directories: Lru<Directory>,
+    pub(super) directories: Lru<ObjectDirectory>,
     pub(super) blocks: Lru<Vec<Record>>,
 }
 
@@ -33,8 +33,8 @@ pub(super) struct Lru<T> {
 #[derive(Debug)]
 struct Contents<T> {
     /// Each with its size, and when it was last used.
-    values: BTreeMap<Key, (Arc<T>, u64, u64)>,
-    by_use: BTreeMap<u64, Key>,
+    values: BTreeMap<CacheKey, (Arc<T>, u64, u64)>,
+    by_use: BTreeMap<u64, CacheKey>,
     uses: u64,
     bytes: u64,
 }
@@ -46,7 +46,7 @@ impl<T> Lru<T> {
     }
 
     /// `load` gives a value and its size. It runs outside the lock, so two threads may both run it.
-    pub fn get(&self, key: Key, load: impl FnOnce() -> io::Result<(T, u64)>) -> io::Result<Arc<T>> {
+    pub fn get(&self, key: CacheKey, load: impl FnOnce() -> io::Result<(T, u64)>) -> io::Result<Arc<T>> {
         let lock = || self.contents.lock().expect("nothing panics under this lock");
         let mut contents = lock();
         let (value, bytes) = match contents.remove(key) {
@@ -70,13 +70,13 @@ impl<T> Lru<T> {
 }
 
 impl<T> Contents<T> {
-    fn insert(&mut self, key: Key, value: Arc<T>, bytes: u64) {
+    fn insert(&mut self, key: CacheKey, value: Arc<T>, bytes: u64) {
         (self.uses, self.bytes) = (self.uses + 1, self.bytes + bytes);
         self.by_use.insert(self.uses, key);
         self.values.insert(key, (value, bytes, self.uses));
     }
 
-    fn remove(&mut self, key: Key) -> Option<(Arc<T>, u64)> {
+    fn remove(&mut self, key: CacheKey) -> Option<(Arc<T>, u64)> {
         let (value, bytes, used) = self.values.remove(&key)?;
         self.by_use.remove(&used);
         self.bytes -= bytes;

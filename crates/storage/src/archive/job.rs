@@ -16,7 +16,7 @@ pub struct BucketJob(pub(crate) Ticket, pub(crate) Box<Task>);
 #[derive(Debug)]
 pub(crate) enum Task {
     Read(ArchiveReader, Query),
-    Survey(ArchiveReader, Trim, TrimLimit),
+    TrimScan(ArchiveReader, Trim, TrimLimit),
     Sample(ArchiveReader, Index),
     Upload { folder: RegionFolder, archive: Archive, id: u64, first: Index, records: Vec<Record> },
     Check(ArchiveReader, Object),
@@ -63,7 +63,7 @@ impl Task {
     fn run(self, bucket: &dyn Bucket) -> io::Result<Product> {
         Ok(match self {
             Self::Read(reader, query) => Product::Answer(reader.answer(bucket, query)?),
-            Self::Survey(reader, trim, limit) => Product::Trim(reader.survey(bucket, trim, limit)?),
+            Self::TrimScan(reader, trim, limit) => Product::Trim(reader.trim_scan(bucket, trim, limit)?),
             Self::Sample(reader, trimmed) => Product::Samples(reader.sample(bucket, trimmed)?),
             Self::Upload { folder, archive, id, first, records } => {
                 Product::Upload(upload(bucket, (folder, &archive), id, first, &records)?)
@@ -112,7 +112,7 @@ impl fmt::Debug for BucketJob {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let kind = match *self.1 {
             Task::Read(..) => "read",
-            Task::Survey(..) => "survey",
+            Task::TrimScan(..) => "survey",
             Task::Sample(..) => "sample",
             Task::Upload { .. } => "upload",
             Task::Check(..) => "check",

@@ -19,14 +19,16 @@ mod writer;
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Hold, Index, Lane, Origin, Schema, Selection, Shard, Stamp, Stream, Summary, Wire};
+use sennit_wire::{
+    Index, Lane, OpenReservation, Origin, Schema, Selection, Shard, Stamp, Stream, StreamState, Wire,
+};
 
 pub use self::bucket::{Bucket, MemoryBucket};
 pub(crate) use self::cache::ObjectCache;
 pub use self::job::{BucketDone, BucketJob};
 pub use self::reader::ArchiveReader;
 pub use self::writer::{MAX_OBJECT_BYTES, Publication, read_cutoffs, read_manifest, upload};
-use crate::format::pack::Chunk;
+use crate::format::pack::Section;
 
 /// Which objects hold a stream. It is part of its lane's replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
@@ -57,22 +59,22 @@ pub struct Object {
     id: u64,
     /// Its first record. A bundle that holds that record may begin earlier.
     pub first: Index,
-    pub end: Summary,
+    pub end: StreamState,
     /// The size of its records and of all before them in the archive.
     total_bytes: u64,
-    directory: Chunk,
+    directory: Section,
 }
 
 #[derive(Clone, Debug, Wire)]
-struct Directory {
+struct ObjectDirectory {
     /// Oldest first.
     children: Vec<Object>,
     /// Each holds some consecutive records, and ends with this one.
-    blocks: Vec<(Summary, Chunk)>,
+    blocks: Vec<(StreamState, Section)>,
     /// Of this object and all before it.
     newest: NewestEntries,
     /// Those of the last record.
-    holds: Vec<Hold>,
+    open_reservations: Vec<OpenReservation>,
     /// Retention took the records before its first before they were uploaded.
     follows_a_gap: bool,
 }
@@ -81,12 +83,12 @@ struct Directory {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RegionFolder {
     pub region: Origin,
-    pub birth: u64,
+    pub region_uuid: u64,
 }
 
 impl Archive {
     /// The last record that it holds.
-    pub fn end(&self) -> Summary {
+    pub fn end(&self) -> StreamState {
         self.roots.last().map(|newest| newest.end).unwrap_or_default()
     }
 
@@ -162,13 +164,15 @@ impl Object {
 
 impl RegionFolder {
     pub fn name(self) -> String {
-        format!("{}-{:016x}", self.region.0, self.birth)
+        format!("{}-{:016x}", self.region.0, self.region_uuid)
     }
 
     pub fn parse(name: &str) -> Option<Self> {
-        let (region, birth) = name.split_once('-')?;
-        let folder =
-            Self { region: Origin(region.parse().ok()?), birth: u64::from_str_radix(birth, 16).ok()? };
+        let (region, region_uuid) = name.split_once('-')?;
+        let folder = Self {
+            region: Origin(region.parse().ok()?),
+            region_uuid: u64::from_str_radix(region_uuid, 16).ok()?,
+        };
         (folder.name() == name).then_some(folder)
     }
 
@@ -195,5 +199,5 @@ fn sortable(number: u64) -> String {
 }
 
 pub(crate) fn describe(schema: &mut Schema) {
-    Directory::describe(schema);
+    ObjectDirectory::describe(schema);
 }

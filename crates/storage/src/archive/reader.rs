@@ -3,15 +3,15 @@
 use std::io;
 use std::sync::Arc;
 
-use sennit_wire::{Index, Record, Seek, Stamp, Stream, Summary};
+use sennit_wire::{Index, Record, Seek, Stamp, Stream, StreamState};
 
 use super::writer::damaged;
-use super::{Archive, Bucket, Directory, Object, ObjectCache, RegionFolder};
-use crate::format::pack::Chunk;
+use super::{Archive, Bucket, Object, ObjectCache, ObjectDirectory, RegionFolder};
+use crate::format::pack::Section;
 use crate::query::page_through;
 use crate::{Answer, Query, Trim, TrimLimit, Want};
 
-/// Bounds the requests behind one survey.
+/// Bounds the requests behind one trim scan.
 const MAX_OBJECTS_AT_ONCE: usize = 32;
 
 /// Retention gets the exact sizes of this many of a stream's oldest objects.
@@ -52,11 +52,14 @@ impl ArchiveReader {
     /// The seek must begin after the stream's trim, since the objects before that may be gone.
     pub(super) fn answer(&self, bucket: &dyn Bucket, mut query: Query) -> io::Result<Answer> {
         // A query for no bytes is for the very record at its seek.
-        let selection =
-            if let (Want::Runs(it), 1..) = (&query.want, query.max_bytes) { Some(it.clone()) } else { None };
+        let selection = if let (Want::Chunks(it), 1..) = (&query.want, query.max_bytes) {
+            Some(it.clone())
+        } else {
+            None
+        };
         let (mut passed, after) = (None, query.seek.after);
         loop {
-            let is_of_no_use = |object: &Object, directory: &Directory| {
+            let is_of_no_use = |object: &Object, directory: &ObjectDirectory| {
                 selection.as_ref().is_some_and(|it| !directory.newest.is_any_above(it, after))
                     && !query.ends_at(object.end.closed)
             };
@@ -65,7 +68,7 @@ impl ArchiveReader {
             };
             if let Some(selection) = selection.as_ref().filter(|_| is_of_no_use(&object, &directory)) {
                 reached!("a reader passed over objects without its shards");
-                passed = Some(page_through(&object.end, &directory.holds, selection));
+                passed = Some(page_through(&object.end, &directory.open_reservations, selection));
                 query.seek.from = object.last() + 1;
             } else if directory.follows_a_gap && query.seek.from < object.first {
                 break;
@@ -81,25 +84,27 @@ impl ArchiveReader {
         &self,
         bucket: &dyn Bucket,
         object: &Object,
-        directory: &Directory,
+        directory: &ObjectDirectory,
         query: &Query,
     ) -> io::Result<Answer> {
-        let Some((_, chunk)) = directory.blocks.iter().find(|(end, _)| query.seek.is_reached_by(end)) else {
+        let Some((_, fragment)) = directory.blocks.iter().find(|(end, _)| query.seek.is_reached_by(end))
+        else {
             return Err(damaged(&self.folder.path_of(self.stream, object)));
         };
-        let block = self.cache.blocks.get((object.id, chunk.offset), || {
-            let records: Vec<Record> = self.load(bucket, object, chunk)?;
+        let block = self.cache.blocks.get((object.id, fragment.offset), || {
+            let records: Vec<Record> = self.load(bucket, object, fragment)?;
             let bytes = records.iter().map(|it| it.bytes().len() as u64 + RECORD_OVERHEAD_BYTES).sum();
             Ok((records, bytes))
         })?;
-        let records = &block[block.partition_point(|record| !query.seek.is_reached_by(record.summary()))..];
+        let records =
+            &block[block.partition_point(|record| !query.seek.is_reached_by(record.stream_state()))..];
         // A bundle that repeats earlier records must begin an answer, which leaves out what its seek has passed.
         let mut adjoining = records.chunk_by(|one, next| one.index() + 1 == next.first_index());
         Ok(adjoining.next().map_or(Answer::Missing, |records| query.answer_from(records.iter())))
     }
 
     /// The first object that reaches the seek.
-    fn find(&self, bucket: &dyn Bucket, seek: &Seek) -> io::Result<Option<(Object, Arc<Directory>)>> {
+    fn find(&self, bucket: &dyn Bucket, seek: &Seek) -> io::Result<Option<(Object, Arc<ObjectDirectory>)>> {
         self.search(bucket, seek, |_| {}, |_, _| false)
     }
 
@@ -110,8 +115,8 @@ impl ArchiveReader {
         bucket: &dyn Bucket,
         seek: &Seek,
         mut visit: impl FnMut(&[Object]),
-        stops_at: impl Fn(&Object, &Directory) -> bool,
-    ) -> io::Result<Option<(Object, Arc<Directory>)>> {
+        stops_at: impl Fn(&Object, &ObjectDirectory) -> bool,
+    ) -> io::Result<Option<(Object, Arc<ObjectDirectory>)>> {
         let mut first_of = |objects: &[Object]| {
             let reaching = &objects[objects.partition_point(|it| !seek.is_reached_by(&it.end))..];
             visit(reaching);
@@ -126,11 +131,11 @@ impl ArchiveReader {
         Ok(found)
     }
 
-    fn directory(&self, bucket: &dyn Bucket, object: &Object) -> io::Result<Arc<Directory>> {
+    fn directory(&self, bucket: &dyn Bucket, object: &Object) -> io::Result<Arc<ObjectDirectory>> {
         self.cache.directories.get((object.id, object.directory.offset), || {
-            let directory: Directory = self.load(bucket, object, &object.directory)?;
+            let directory: ObjectDirectory = self.load(bucket, object, &object.directory)?;
             let lists = size_of_val(&directory.children[..]) + size_of_val(&directory.blocks[..]);
-            let bytes = size_of::<Directory>() + lists + 48 * directory.newest.0.len();
+            let bytes = size_of::<ObjectDirectory>() + lists + 48 * directory.newest.0.len();
             Ok((directory, bytes as u64))
         })
     }
@@ -139,15 +144,17 @@ impl ArchiveReader {
         &self,
         bucket: &dyn Bucket,
         object: &Object,
-        chunk: &Chunk,
+        fragment: &Section,
     ) -> io::Result<T> {
         let path = self.folder.path_of(self.stream, object);
-        chunk.value(chunk.offset, &bucket.get(&path, Some(chunk.range()))?).ok_or_else(|| damaged(&path))
+        fragment
+            .value(fragment.offset, &bucket.get(&path, Some(fragment.range()))?)
+            .ok_or_else(|| damaged(&path))
     }
 
     /// Whether this node can read an object that another has uploaded.
     pub(super) fn check(&self, bucket: &dyn Bucket, object: &Object) -> io::Result<()> {
-        self.load::<Directory>(bucket, object, &object.directory).map(drop)
+        self.load::<ObjectDirectory>(bucket, object, &object.directory).map(drop)
     }
 
     /// Whether the oldest object after a trim is still there.
@@ -164,9 +171,15 @@ impl ArchiveReader {
 
     /// The furthest trim within the limit. It takes whole objects, by their directories, and goes into one
     /// only if all of that one's entries are due to go.
-    pub(super) fn survey(&self, bucket: &dyn Bucket, mut trim: Trim, limit: TrimLimit) -> io::Result<Trim> {
+    pub(super) fn trim_scan(
+        &self,
+        bucket: &dyn Bucket,
+        mut trim: Trim,
+        limit: TrimLimit,
+    ) -> io::Result<Trim> {
         let epoch = limit.stamp.epoch();
-        let admits_more = |summary: &Summary| limit.links.is_some_and(|links| !links.covers(&summary.links));
+        let admits_more =
+            |stream_state: &StreamState| limit.deps.is_some_and(|deps| !deps.covers(&stream_state.deps));
         for _ in 0..MAX_OBJECTS_AT_ONCE {
             let seek = Seek { from: trim.index() + 1, ..Seek::default() };
             let Some((object, directory)) = self.find(bucket, &seek)? else { break };
@@ -175,22 +188,23 @@ impl ArchiveReader {
                 break;
             }
             if end.closed < epoch && !admits_more(&end) {
-                (trim.through, trim.holds) = (end, Some(directory.holds.clone()));
+                (trim.through, trim.open_reservations) = (end, Some(directory.open_reservations.clone()));
                 directory.newest.0.iter().for_each(|(shard, stamp)| trim.account_for(*shard, *stamp));
                 continue;
             }
             // An idle stream's last object ends in records that no other region has admitted.
             if trim.through.closed < end.newest_entry.min(epoch) {
                 for record in self.records_from(bucket, seek.from)? {
-                    let is_closing = record.summary().closed >= epoch;
+                    let is_closing = record.stream_state().closed >= epoch;
                     if trim.through.closed >= epoch
                         || (is_closing && record.is_bundle())
-                        || admits_more(record.summary())
+                        || admits_more(record.stream_state())
                     {
                         break;
                     }
-                    (trim.through, trim.holds) = (*record.summary(), Some(record.header().holds.clone()));
-                    record.runs().for_each(|run| trim.account_for(run.shard, run.newest));
+                    (trim.through, trim.open_reservations) =
+                        (*record.stream_state(), Some(record.header().open_reservations.clone()));
+                    record.chunks().for_each(|chunk| trim.account_for(chunk.shard, chunk.newest));
                 }
             }
             break;

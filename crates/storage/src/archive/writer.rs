@@ -5,8 +5,8 @@ use std::io;
 use bytes::Bytes;
 use sennit_wire::{Epoch, Index, Lane, Position, Record, Stream, Wire, bundle, checksum};
 
-use super::{Archive, Bucket, Directory, NewestEntries, Object, RegionFolder, Upload, sortable};
-use crate::format::pack::Output;
+use super::{Archive, Bucket, NewestEntries, Object, ObjectDirectory, RegionFolder, Upload, sortable};
+use crate::format::pack::PackOutput;
 
 /// An object ends with the record that takes it to this size. Its uploader holds it in memory three times over.
 pub const MAX_OBJECT_BYTES: u64 = 32 << 20;
@@ -30,7 +30,7 @@ pub fn upload(
     assert!(records.is_sorted_by(|one, next| next.first_index() <= one.index() + 1), "an object has no gap");
     // The last record closes an epoch. A trim of that epoch must end there, and cannot split a bundle.
     let (earlier, closing) = records.split_at(records.len() - 1);
-    let (records, mut output) = ([&bundle(earlier)[..], closing].concat(), Output::default());
+    let (records, mut output) = ([&bundle(earlier)[..], closing].concat(), PackOutput::default());
     let last = records.last().expect("an object has a record").header();
 
     let (mut blocks, mut rest) = (Vec::new(), &records[..]);
@@ -42,14 +42,20 @@ pub fn upload(
         };
         let block;
         (block, rest) = rest.split_at(rest.iter().take_while(has_room).count());
-        blocks.push((*block[block.len() - 1].summary(), output.put(&block.to_vec().to_bytes())));
+        blocks.push((*block[block.len() - 1].stream_state(), output.put(&block.to_vec().to_bytes())));
     }
     let (mut added, mut newest) = (NewestEntries::default(), archive.newest.clone());
-    records.iter().flat_map(Record::runs).for_each(|run| added.raise(run.shard, run.newest));
+    records.iter().flat_map(Record::chunks).for_each(|chunk| added.raise(chunk.shard, chunk.newest));
     added.0.retain(|shard, stamp| newest.0.get(shard).is_none_or(|before| before < stamp));
     newest.0.extend(&added.0);
     let (children, follows_a_gap) = (archive.children_of_next().to_vec(), first > archive.index() + 1);
-    let directory = Directory { children, blocks, newest, holds: last.holds.clone(), follows_a_gap };
+    let directory = ObjectDirectory {
+        children,
+        blocks,
+        newest,
+        open_reservations: last.open_reservations.clone(),
+        follows_a_gap,
+    };
     // A bundle that repeats records counts as nothing. That can only make retention keep more.
     let mut next = first;
     let is_new = |it: &&Record| std::mem::replace(&mut next, it.index() + 1) <= it.first_index();
@@ -58,7 +64,7 @@ pub fn upload(
         number: archive.object_count() + 1,
         id,
         first,
-        end: last.summary,
+        end: last.stream_state,
         total_bytes: archive.total_bytes() + bytes,
         directory: output.put(&directory.to_bytes()),
     };

@@ -24,9 +24,9 @@ pub struct FileDisk {
     path: PathBuf,
     folder: File,
     // Three sets, so that the log's writer never waits while another thread opens a file.
-    readers: Handles<64>,
-    log_writers: Handles<4>,
-    other_writers: Handles<2>,
+    readers: OpenFiles<64>,
+    log_writers: OpenFiles<4>,
+    other_writers: OpenFiles<2>,
 }
 
 impl FileDisk {
@@ -63,7 +63,7 @@ impl FileDisk {
     fn writer(&self, name: &str) -> io::Result<Arc<File>> {
         let open = || OpenOptions::new().write(true).open(self.path.join(name));
         // A failed write is reported to each handle once. Two threads write the log, so each needs
-        // a handle of its own, or one could take the other's news.
+        // a handle of its own, or one could take the other's error.
         let owner = Some(thread::current().id());
         if name.ends_with(LOG_SUFFIX) {
             self.log_writers.get(name, owner, || open().inspect(|file| platform::set_direct(file, true)))
@@ -226,7 +226,7 @@ fn shrink_gently(file: &File) -> io::Result<()> {
 }
 
 #[derive(Debug)]
-struct Handle {
+struct OpenFile {
     name: String,
     owner: Option<ThreadId>,
     file: Arc<File>,
@@ -234,10 +234,10 @@ struct Handle {
 
 /// The `LIMIT` most recently opened files.
 #[derive(Debug, Default)]
-struct Handles<const LIMIT: usize>(Mutex<VecDeque<Handle>>);
+struct OpenFiles<const LIMIT: usize>(Mutex<VecDeque<OpenFile>>);
 
-impl<const LIMIT: usize> Handles<LIMIT> {
-    fn lock(&self) -> MutexGuard<'_, VecDeque<Handle>> {
+impl<const LIMIT: usize> OpenFiles<LIMIT> {
+    fn lock(&self) -> MutexGuard<'_, VecDeque<OpenFile>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -252,7 +252,7 @@ impl<const LIMIT: usize> Handles<LIMIT> {
             return Ok(held.file.clone());
         }
         let file = Arc::new(open()?);
-        handles.push_front(Handle { name: name.to_owned(), owner, file: file.clone() });
+        handles.push_front(OpenFile { name: name.to_owned(), owner, file: file.clone() });
         handles.truncate(LIMIT);
         Ok(file)
     }

@@ -5,10 +5,10 @@
 //! table     shards  rows  postings…              each of these is a blob
 //! shards    (shard, its newest stamp, the length of its postings)…
 //! rows      (offset, length)…                    one for each record
-//! postings  (row, offset, length, checksum)…     one for each run of one shard
+//! postings  (row, offset, length, checksum)…     one for each chunk of one shard
 //! ```
 //!
-//! A run's own checksum does not say where it belongs, and a recycled file is full of old runs. So a
+//! A chunk's own checksum does not say where it belongs, and a recycled file is full of old chunks. So a
 //! posting repeats the checksum.
 //!
 //! A bundle is an extent by itself, with one row for all of the records that it stands for.
@@ -21,13 +21,13 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use sennit_wire::{
-    Index, Malformed, Record, Shard, Stamp, Stream, Summary, Trailing, Wire, put_varint, take_number,
+    Index, Malformed, Record, Shard, Stamp, Stream, StreamState, Trailing, Wire, put_varint, take_number,
     take_u32, take_varint,
 };
 
 use super::item::HEADER_BYTES;
 use super::names::SegmentId;
-use super::pack::Chunk;
+use super::pack::Section;
 use super::{MAX_NUMBER, blob};
 use crate::disk::{Disk, is_full};
 
@@ -40,12 +40,12 @@ const _: () = assert!(sennit_wire::MAX_BUNDLED_RECORDS <= MAX_EXTENT_ROWS);
 
 /// Where an item is in its segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Spot {
+pub struct Location {
     pub offset: u64,
     pub body_bytes: u32,
 }
 
-impl Spot {
+impl Location {
     pub fn body_at(self) -> u64 {
         self.offset + HEADER_BYTES as u64
     }
@@ -55,13 +55,13 @@ impl Spot {
     }
 }
 
-/// A record's runs. The job that writes the record fills this in, so that the protocol's thread
+/// A record's chunks. The job that writes the record fills this in, so that the protocol's thread
 /// never has to walk them.
 #[derive(Clone, Debug, Default)]
-pub struct Outline(Arc<OnceLock<Box<[OutlinedRun]>>>);
+pub struct Outline(Arc<OnceLock<Box<[OutlinedChunk]>>>);
 
 #[derive(Clone, Copy, Debug)]
-pub struct OutlinedRun {
+pub struct OutlinedChunk {
     pub shard: Shard,
     pub length: u32,
     pub sum: u32,
@@ -70,31 +70,31 @@ pub struct OutlinedRun {
 
 impl Outline {
     pub fn fill(&self, record: &Record) {
-        let runs = record.runs();
-        let runs = runs.map(|run| OutlinedRun {
-            shard: run.shard,
-            length: run.bytes.len() as u32,
-            sum: run.sum(),
-            newest: run.newest,
+        let chunks = record.chunks();
+        let chunks = chunks.map(|chunk| OutlinedChunk {
+            shard: chunk.shard,
+            length: chunk.bytes.len() as u32,
+            sum: chunk.sum(),
+            newest: chunk.newest,
         });
-        self.0.get_or_init(|| runs.collect());
+        self.0.get_or_init(|| chunks.collect());
     }
 }
 
 #[derive(Clone, Debug)]
 pub struct Row {
-    pub spot: Spot,
+    pub location: Location,
     pub outline: Outline,
 }
 
 impl Row {
-    /// Each run and its offset in the segment, once the record has been written.
-    pub fn runs(&self) -> Option<impl Iterator<Item = (u64, &OutlinedRun)>> {
-        let runs = self.outline.0.get()?;
-        let mut end = self.spot.end() - runs.iter().map(|run| u64::from(run.length)).sum::<u64>();
-        Some(runs.iter().map(move |run| {
-            end += u64::from(run.length);
-            (end - u64::from(run.length), run)
+    /// Each chunk and its offset in the segment, once the record has been written.
+    pub fn chunks(&self) -> Option<impl Iterator<Item = (u64, &OutlinedChunk)>> {
+        let chunks = self.outline.0.get()?;
+        let mut end = self.location.end() - chunks.iter().map(|chunk| u64::from(chunk.length)).sum::<u64>();
+        Some(chunks.iter().map(move |chunk| {
+            end += u64::from(chunk.length);
+            (end - u64::from(chunk.length), chunk)
         }))
     }
 }
@@ -103,7 +103,7 @@ impl Row {
 #[derive(Clone, Debug)]
 pub struct Draft {
     pub rows: Vec<Row>,
-    pub last: Summary,
+    pub last: StreamState,
 }
 
 /// Where an extent's table is in the index file.
@@ -116,11 +116,11 @@ pub struct TableAt {
 }
 
 #[derive(Clone, Debug)]
-pub enum Table {
+pub enum ExtentTable {
     Draft(Arc<Draft>),
     Filed(TableAt),
     /// It is in a pack, where the extent is made of blocks.
-    Packed(Chunk),
+    Packed(Section),
 }
 
 #[derive(Clone, Debug)]
@@ -131,7 +131,7 @@ pub struct Extent {
     pub is_bundle: bool,
     /// The size of its records.
     pub bytes: u64,
-    pub table: Table,
+    pub table: ExtentTable,
 }
 
 #[derive(Clone, Copy, Debug, Wire)]
@@ -141,7 +141,7 @@ pub struct ShardEntry {
     pub postings_bytes: u32,
 }
 
-/// Where one run is.
+/// Where one chunk is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Posting {
     pub row: u32,
@@ -151,16 +151,16 @@ pub struct Posting {
 }
 
 #[derive(Debug, Wire)]
-pub struct Directory {
+pub struct IndexDirectory {
     version: u32,
-    pub sealed_ms: u64,
+    pub rolled_ms: u64,
     pub listings: Vec<Listing>,
-    details: Trailing<Details>,
+    details: Trailing<IndexDetails>,
 }
 
 /// What earlier versions of the index lack.
 #[derive(Debug, Default, PartialEq, Wire)]
-struct Details {
+struct IndexDetails {
     /// Which of the listings are bundles, ascending.
     bundles: Vec<u32>,
     /// The size of each listing's records.
@@ -171,7 +171,7 @@ struct Details {
 pub struct Listing {
     stream: Stream,
     first: Index,
-    pub last: Summary,
+    pub last: StreamState,
     table: TableAt,
 }
 
@@ -185,7 +185,7 @@ impl Listing {
     }
 }
 
-impl Directory {
+impl IndexDirectory {
     /// Returns nothing if the directory is damaged.
     pub fn read(disk: &dyn Disk, id: SegmentId, file_bytes: u64) -> io::Result<Option<Self>> {
         let body = blob::read_first(disk, &id.index_name(), file_bytes)?;
@@ -196,7 +196,14 @@ impl Directory {
         let extent = |(&Listing { stream, first, last, table }, number): (&Listing, u32)| {
             let is_bundle = self.details.0.bundles.binary_search(&number).is_ok();
             let bytes = self.details.0.bytes.0.get(number as usize).map_or(0, |bytes| u64::from(*bytes));
-            Extent { stream, first, last: last.position.index, is_bundle, bytes, table: Table::Filed(table) }
+            Extent {
+                stream,
+                first,
+                last: last.position.index,
+                is_bundle,
+                bytes,
+                table: ExtentTable::Filed(table),
+            }
         };
         self.listings.iter().zip(0..).map(extent).collect()
     }
@@ -218,20 +225,22 @@ impl Directory {
     pub fn write(
         disk: &dyn Disk,
         id: SegmentId,
-        sealed_ms: u64,
+        rolled_ms: u64,
         extents: &[Extent],
     ) -> io::Result<Option<(Self, u64)>> {
         let (mut front, mut tables) = (Vec::new(), Vec::new());
         let listings = extents.iter().map(|extent| {
-            let Table::Draft(draft) = &extent.table else { unreachable!("an index is written only once") };
+            let ExtentTable::Draft(draft) = &extent.table else {
+                unreachable!("an index is written only once")
+            };
             let table = put_table(&mut tables, &draft.rows);
             Listing { stream: extent.stream, first: extent.first, last: draft.last, table }
         });
         let bundles =
             extents.iter().zip(0..).filter_map(|(extent, number)| extent.is_bundle.then_some(number));
         let bytes = extents.iter().map(|extent| u32::try_from(extent.bytes).unwrap_or(u32::MAX));
-        let details = Trailing(Details { bundles: bundles.collect(), bytes: Trailing(bytes.collect()) });
-        let directory = Self { version: VERSION, sealed_ms, listings: listings.collect(), details };
+        let details = Trailing(IndexDetails { bundles: bundles.collect(), bytes: Trailing(bytes.collect()) });
+        let directory = Self { version: VERSION, rolled_ms, listings: listings.collect(), details };
         let tables_at = u64::from(blob::put(&mut front, &directory.to_bytes()));
 
         // The directory goes last, so that a power cut cannot leave it pointing at torn tables.
@@ -255,19 +264,19 @@ impl Directory {
 
 fn put_table(out: &mut Vec<u8>, rows: &[Row]) -> TableAt {
     let mut by_shard: BTreeMap<Shard, (Stamp, Posting, Vec<u8>)> = BTreeMap::new();
-    let (mut spots, mut end) = (Vec::new(), 0);
+    let (mut locations, mut end) = (Vec::new(), 0);
     for (row, number) in rows.iter().zip(0..) {
-        put_varint(&mut spots, row.spot.offset - end);
-        put_varint(&mut spots, row.spot.body_bytes.into());
-        end = row.spot.end();
-        for (offset, run) in row.runs().expect("a segment is written before its index") {
-            let (newest, previous, encoded) = by_shard.entry(run.shard).or_default();
+        put_varint(&mut locations, row.location.offset - end);
+        put_varint(&mut locations, row.location.body_bytes.into());
+        end = row.location.end();
+        for (offset, chunk) in row.chunks().expect("a segment is written before its index") {
+            let (newest, previous, encoded) = by_shard.entry(chunk.shard).or_default();
             put_varint(encoded, (number - previous.row).into());
             put_varint(encoded, offset - previous.offset);
-            put_varint(encoded, run.length.into());
-            encoded.extend_from_slice(&run.sum.to_le_bytes());
-            *previous = Posting { row: number, offset, length: run.length, sum: run.sum };
-            *newest = run.newest.max(*newest);
+            put_varint(encoded, chunk.length.into());
+            encoded.extend_from_slice(&chunk.sum.to_le_bytes());
+            *previous = Posting { row: number, offset, length: chunk.length, sum: chunk.sum };
+            *newest = chunk.newest.max(*newest);
         }
     }
     let mut postings = Vec::new();
@@ -278,21 +287,21 @@ fn put_table(out: &mut Vec<u8>, rows: &[Row]) -> TableAt {
     });
     let offset = out.len() as u64;
     let shards_bytes = blob::put(out, &shards.collect::<Vec<_>>().to_bytes());
-    let rows_bytes = blob::put(out, &spots);
+    let rows_bytes = blob::put(out, &locations);
     out.extend_from_slice(&postings);
     TableAt { offset, shards_bytes, rows_bytes, postings_bytes: postings.len() as u32 }
 }
 
 /// Decodes the body of a rows blob, for a segment of `log_bytes`.
-pub fn decode_rows(mut input: &[u8], log_bytes: u64) -> Result<Vec<Spot>, Malformed> {
-    let (mut spots, mut end) = (Vec::new(), 0u64);
+pub fn decode_rows(mut input: &[u8], log_bytes: u64) -> Result<Vec<Location>, Malformed> {
+    let (mut locations, mut end) = (Vec::new(), 0u64);
     while !input.is_empty() {
         let offset = end.saturating_add(take_varint(&mut input)?).min(MAX_NUMBER);
-        let spot = Spot { offset, body_bytes: take_number(&mut input)? };
-        end = within(spot.end(), log_bytes)?;
-        spots.push(spot);
+        let location = Location { offset, body_bytes: take_number(&mut input)? };
+        end = within(location.end(), log_bytes)?;
+        locations.push(location);
     }
-    Ok(spots)
+    Ok(locations)
 }
 
 /// Decodes the body of a postings blob, for a segment of `log_bytes`.

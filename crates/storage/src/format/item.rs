@@ -8,7 +8,7 @@
 //! nor a stale block can pass for an item.
 
 use bytes::Bytes;
-use sennit_wire::{Index, Lane, Position, Record, Stream, Summary, Wire, checksum, take_u32};
+use sennit_wire::{Index, Lane, Position, Record, Stream, StreamState, Wire, checksum, take_u32};
 
 use super::MAX_NUMBER;
 use crate::Trim;
@@ -20,10 +20,10 @@ pub const HEADER_BYTES: usize = 16;
 const IN_CHECKPOINT: u32 = 0x100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
+pub enum ItemKind {
     Staged = 1,
     History = 2,
-    Fact = 3,
+    MetaRecord = 3,
 }
 
 #[derive(Debug)]
@@ -32,17 +32,17 @@ pub enum Item {
     Staged(Record),
     /// A record that was already known to be committed.
     History(Record),
-    Fact(Box<Fact>),
+    MetaRecord(Box<MetaRecord>),
 }
 
 /// Everything in a segment that is not a record.
 #[derive(Debug, Wire)]
-pub enum Fact {
+pub enum MetaRecord {
     /// Begins a checkpoint, with the folder's [label](crate::Identity::label).
     Opening(Bytes),
     /// Ends a checkpoint.
     Opened,
-    Note(Bytes),
+    HardState(Bytes),
     /// A lane as of its tip, which leaves its tail alone.
     Snapshot {
         lane: Lane,
@@ -54,7 +54,7 @@ pub enum Fact {
         lane: Lane,
         /// The tip before. It is not a separate commit mark, which a torn write could lose.
         from: Position,
-        tip: Summary,
+        tip: StreamState,
         state: Bytes,
     },
     RemoteTip(Stream, Tip),
@@ -77,7 +77,7 @@ pub enum Fact {
 
 #[derive(Clone, Copy, Debug)]
 pub struct ItemHeader {
-    pub kind: Kind,
+    pub kind: ItemKind,
     pub in_checkpoint: bool,
     pub body_bytes: u32,
     pub body_sum: u32,
@@ -104,7 +104,7 @@ impl ItemHeader {
         let mut input = bytes;
         let mut number = || take_u32(&mut input).ok();
         let (tag, body_bytes, body_sum) = (number()?, number()?, number()?);
-        let kinds = [Kind::Staged, Kind::History, Kind::Fact];
+        let kinds = [ItemKind::Staged, ItemKind::History, ItemKind::MetaRecord];
         let kind = kinds.into_iter().find(|kind| *kind as u32 == tag & !IN_CHECKPOINT)?;
         let header = Self { kind, in_checkpoint: tag & IN_CHECKPOINT != 0, body_bytes, body_sum };
         bytes.starts_with(&header.encode(salt, offset)).then_some(header)
@@ -120,9 +120,9 @@ impl ItemHeader {
         let record =
             |body| Record::parse(body).ok().filter(|record| (1..MAX_NUMBER).contains(&record.index()));
         match self.kind {
-            Kind::Staged => record(body).filter(|record| !record.is_bundle()).map(Item::Staged),
-            Kind::History => record(body).map(Item::History),
-            Kind::Fact => Wire::from_bytes(body).ok().map(Item::Fact),
+            ItemKind::Staged => record(body).filter(|record| !record.is_bundle()).map(Item::Staged),
+            ItemKind::History => record(body).map(Item::History),
+            ItemKind::MetaRecord => Wire::from_bytes(body).ok().map(Item::MetaRecord),
         }
     }
 }

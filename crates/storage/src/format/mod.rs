@@ -28,7 +28,7 @@ pub const MAX_NUMBER: u64 = 1 << 62;
 /// Lists what a data folder's files are made of, apart from records and the caller's opaque values.
 pub fn describe(schema: &mut Schema) {
     Identity::describe(schema);
-    item::Fact::describe(schema);
+    item::MetaRecord::describe(schema);
     Vec::<(Stream, Trim)>::describe(schema);
     pack::PackDirectory::describe(schema);
     pack::PackTable::describe(schema);

@@ -3,7 +3,7 @@
 //! ```text
 //! identity            whose folder this is
 //! NUMBER-SALT.log     a segment
-//! NUMBER-SALT.index   where a sealed segment's records and runs are; it can be rebuilt
+//! NUMBER-SALT.index   where a rolled segment's records and chunks are; it can be rebuilt
 //! NUMBER-SALT.pack    compacted records, with their index; packs and segments are numbered together
 //! NUMBER.trims        what retention has dropped
 //! LANE-NAME.part      an attachment: a large part of a lane's state

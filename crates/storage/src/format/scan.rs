@@ -3,7 +3,7 @@
 use std::io;
 
 use super::BLOCK_BYTES;
-use super::index::Spot;
+use super::index::Location;
 use super::item::{HEADER_BYTES, Item, ItemHeader};
 use super::names::SegmentId;
 use crate::disk::{Disk, read_or_zero};
@@ -11,7 +11,7 @@ use crate::disk::{Disk, read_or_zero};
 const WINDOW_BYTES: u64 = 1 << 20;
 
 pub struct Scanned {
-    pub spot: Spot,
+    pub location: Location,
     pub in_checkpoint: bool,
     pub item: Item,
 }
@@ -46,11 +46,11 @@ impl<'a> Scanner<'a> {
                 self.offset = (offset + 1).next_multiple_of(BLOCK_BYTES);
                 continue;
             };
-            let spot = Spot { offset, body_bytes: header.body_bytes };
-            self.offset = spot.end();
-            if spot.end() <= self.file_bytes {
-                let item = header.item(self.view(spot.body_at(), spot.body_bytes.into())?);
-                found = item.map(|item| Scanned { spot, in_checkpoint: header.in_checkpoint, item });
+            let location = Location { offset, body_bytes: header.body_bytes };
+            self.offset = location.end();
+            if location.end() <= self.file_bytes {
+                let item = header.item(self.view(location.body_at(), location.body_bytes.into())?);
+                found = item.map(|item| Scanned { location, in_checkpoint: header.in_checkpoint, item });
             }
             damaged |= found.is_none();
         }

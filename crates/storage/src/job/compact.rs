@@ -14,8 +14,8 @@ use sennit_wire::{Epoch, Index, Record, rebundle};
 use crate::disk::{is_full, read_or_zero};
 use crate::format::names::SegmentId;
 use crate::format::pack::{PackDirectory, PackWriter};
-use crate::span::{Fault, Span};
-use crate::store::Sweep;
+use crate::span::{ReadFault, Span};
+use crate::store::DropRules;
 use crate::{Disk, Scratch};
 
 /// A page for a reader is 512 KiB at most, and should hold whole blocks.
@@ -35,14 +35,14 @@ const SAMPLED_BYTES: u64 = 64 << 10;
 
 /// The sizes that a compaction works in.
 #[derive(Clone, Copy, Debug)]
-pub struct Limits {
+pub struct CompactionLimits {
     pub segment_bytes: u64,
     /// A trim ends where an extent does, so retention limits an extent's size, and the time that it covers.
     pub extent_bytes: Option<u64>,
     pub extent_ms: Option<u64>,
 }
 
-impl Limits {
+impl CompactionLimits {
     fn step_bytes(&self) -> u64 {
         MAX_STEP_BYTES.min(self.segment_bytes / 4)
     }
@@ -53,24 +53,24 @@ pub struct Compaction {
     pub id: SegmentId,
     pub label: Bytes,
     pub precedes: u64,
-    pub sealed_ms: u64,
+    pub rolled_ms: u64,
     /// The parts of the source segments to bring into the page cache first. A stream's records lie scattered
     /// among the others', and reading them in turn would take a request to the disk for each.
     pub unread: Vec<(SegmentId, Range<u64>)>,
     /// In order of stream and index.
     pub spans: VecDeque<Span>,
-    pub packer: Packer,
+    pub output: CompactionWriter,
 }
 
-pub struct Step {
-    pub progress: Progress,
+pub struct CompactionStep {
+    pub progress: CompactionProgress,
     pub read_bytes: u64,
     pub written_bytes: u64,
     /// What could not be read. The rest of its span is left where it is.
-    pub faults: Vec<Fault>,
+    pub faults: Vec<ReadFault>,
 }
 
-pub enum Progress {
+pub enum CompactionProgress {
     Unfinished(Box<Compaction>),
     /// The pack is durable, and has this size.
     Finished(SegmentId, PackDirectory, u64),
@@ -81,10 +81,14 @@ pub enum Progress {
 }
 
 impl Compaction {
-    pub fn step(mut self: Box<Self>, disk: &dyn Disk, scratch: &mut Scratch) -> io::Result<Step> {
-        let mut step =
-            Step { progress: Progress::Empty, read_bytes: 0, written_bytes: 0, faults: Vec::new() };
-        let step_bytes = self.packer.limits.step_bytes();
+    pub fn step(mut self: Box<Self>, disk: &dyn Disk, scratch: &mut Scratch) -> io::Result<CompactionStep> {
+        let mut step = CompactionStep {
+            progress: CompactionProgress::Empty,
+            read_bytes: 0,
+            written_bytes: 0,
+            faults: Vec::new(),
+        };
+        let step_bytes = self.output.limits.step_bytes();
         while step.read_bytes < step_bytes {
             let room = step_bytes - step.read_bytes;
             if let Some((id, range)) = self.unread.last_mut() {
@@ -94,7 +98,7 @@ impl Compaction {
                 (range.start, step.read_bytes) = (range.start + length, step.read_bytes + length);
                 self.unread.pop_if(|(_, range)| range.is_empty());
             } else if let Some(span) = self.spans.front_mut() {
-                match self.packer.add_from(span, room, disk, scratch) {
+                match self.output.add_from(span, room, disk, scratch) {
                     Ok(bytes) => step.read_bytes += bytes,
                     Err(fault) => {
                         (span.first, step.read_bytes) = (span.last + 1, step_bytes);
@@ -108,13 +112,17 @@ impl Compaction {
         }
         let name = self.id.file_name();
         step.progress = match self.write(disk, &mut step.written_bytes) {
-            Err(error) if is_full(&error) => disk.remove(&name).map(|()| Progress::NoRoom)?,
+            Err(error) if is_full(&error) => disk.remove(&name).map(|()| CompactionProgress::NoRoom)?,
             progress => progress?,
         };
         Ok(step)
     }
 
-    fn write(mut self: Box<Self>, disk: &dyn Disk, written_bytes: &mut u64) -> io::Result<Progress> {
+    fn write(
+        mut self: Box<Self>,
+        disk: &dyn Disk,
+        written_bytes: &mut u64,
+    ) -> io::Result<CompactionProgress> {
         let name = self.id.file_name();
         let mut write = |(offset, bytes): &(u64, Vec<u8>)| {
             *written_bytes += bytes.len() as u64;
@@ -128,28 +136,28 @@ impl Compaction {
         };
         if !self.spans.is_empty() {
             // Each step syncs its own part, or the last sync would hold up the log's for all of them.
-            if self.packer.writer.ready_bytes() >= self.packer.limits.step_bytes() / 2 {
-                append(self.packer.writer.take_output())?;
+            if self.output.writer.ready_bytes() >= self.output.limits.step_bytes() / 2 {
+                append(self.output.writer.take_output())?;
             }
-            return Ok(Progress::Unfinished(self));
+            return Ok(CompactionProgress::Unfinished(self));
         }
-        self.packer.end_extent();
-        let ending = self.packer.writer.finish(self.label, self.precedes, self.sealed_ms);
+        self.output.end_extent();
+        let ending = self.output.writer.finish(self.label, self.precedes, self.rolled_ms);
         if ending.directory.listings.is_empty() {
-            return Ok(Progress::Empty);
+            return Ok(CompactionProgress::Empty);
         }
         append(ending.body)?;
         ending.pointers.iter().try_for_each(write)?;
         disk.sync(&name)?;
         disk.sync_folder()?;
         let (offset, pointer) = &ending.pointers[1];
-        Ok(Progress::Finished(self.id, ending.directory, offset + pointer.len() as u64))
+        Ok(CompactionProgress::Finished(self.id, ending.directory, offset + pointer.len() as u64))
     }
 }
 
 /// What compaction would make of some parts of a segment, as if each had been equally large.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Sample {
+pub struct CompressionSample {
     pub plain_bytes: u64,
     pub packed_bytes: u64,
     /// Packed, and without what cutoffs have passed.
@@ -159,21 +167,21 @@ pub struct Sample {
 /// Packs the start of each span in memory.
 pub fn sample(
     spans: Vec<Span>,
-    limits: Limits,
-    sweep: &Sweep,
+    limits: CompactionLimits,
+    sweep: &DropRules,
     disk: &dyn Disk,
     scratch: &mut Scratch,
-) -> Result<Sample, Fault> {
-    let mut sample = Sample::default();
+) -> Result<CompressionSample, ReadFault> {
+    let mut sample = CompressionSample::default();
     for span in spans {
-        let mut pack = |sweep: Sweep| {
-            let mut packer = Packer::new(limits, sweep);
-            packer.add_from(&mut span.clone(), SAMPLED_BYTES, disk, scratch)?;
-            packer.end_extent();
-            Ok::<_, Fault>((packer.writer.bytes() * SAMPLED_BYTES / packer.plain_bytes, packer.has_swept))
+        let mut pack = |sweep: DropRules| {
+            let mut output = CompactionWriter::new(limits, sweep);
+            output.add_from(&mut span.clone(), SAMPLED_BYTES, disk, scratch)?;
+            output.end_extent();
+            Ok::<_, ReadFault>((output.writer.bytes() * SAMPLED_BYTES / output.plain_bytes, output.has_swept))
         };
         let (surviving_bytes, has_swept) = pack(sweep.clone())?;
-        sample.packed_bytes += if has_swept { pack(Sweep::default())?.0 } else { surviving_bytes };
+        sample.packed_bytes += if has_swept { pack(DropRules::default())?.0 } else { surviving_bytes };
         sample.surviving_bytes += surviving_bytes;
         sample.plain_bytes += SAMPLED_BYTES;
     }
@@ -182,9 +190,9 @@ pub fn sample(
 
 /// Drops what cutoffs have passed, bundles records, and divides them into extents.
 #[derive(Debug)]
-pub struct Packer {
-    limits: Limits,
-    sweep: Sweep,
+pub struct CompactionWriter {
+    limits: CompactionLimits,
+    sweep: DropRules,
     /// Whether it has dropped any entry.
     has_swept: bool,
     writer: PackWriter,
@@ -204,8 +212,8 @@ struct OpenExtent {
     bytes: u64,
 }
 
-impl Packer {
-    pub fn new(limits: Limits, sweep: Sweep) -> Self {
+impl CompactionWriter {
+    pub fn new(limits: CompactionLimits, sweep: DropRules) -> Self {
         let writer = PackWriter::new(MAX_BLOCK_BYTES.min(limits.segment_bytes / 16) as usize);
         let (has_swept, extent, waiting, waiting_bytes, plain_bytes) = Default::default();
         Self { limits, sweep, has_swept, writer, extent, waiting, waiting_bytes, plain_bytes }
@@ -218,15 +226,16 @@ impl Packer {
         max_bytes: u64,
         disk: &dyn Disk,
         scratch: &mut Scratch,
-    ) -> Result<u64, Fault> {
+    ) -> Result<u64, ReadFault> {
         let mut bytes = 0;
         for record in span.read_front(disk, scratch, max_bytes, MIN_RECORD_BYTES)? {
             let held = span.first.max(record.first_index())..=span.last.min(record.index());
             // Its checksums are about to be dropped, and would be computed afresh over whatever is there.
-            let is_sound = record.runs().all(|run| run.is_intact() && run.parts().time_ms != Some(u64::MAX))
-                && record.runs().is_sorted_by(|run, next| run.shard < next.shard);
+            let is_sound =
+                record.chunks().all(|chunk| chunk.is_intact() && chunk.parts().time_ms != Some(u64::MAX))
+                    && record.chunks().is_sorted_by(|chunk, next| chunk.shard < next.shard);
             if !is_sound {
-                return Err(Fault::Records(span.extent.stream, held.into_inner(), span.id));
+                return Err(ReadFault::Records(span.extent.stream, held.into_inner(), span.id));
             }
             bytes += MIN_RECORD_BYTES.max(record.bytes().len() as u64);
             span.first = held.end() + 1;
@@ -239,10 +248,10 @@ impl Packer {
     }
 
     fn add(&mut self, record: Record, held: RangeInclusive<Index>) {
-        let (bytes, wall_ms) = (record.bytes().len() as u64, record.summary().wall_ms);
+        let (bytes, wall_ms) = (record.bytes().len() as u64, record.stream_state().wall_ms);
         // No trim has to end among records that retention has passed, and there may be years of them.
-        let Limits { extent_bytes, extent_ms, .. } = match self.sweep.has_passed(&record) {
-            true => Limits { extent_bytes: None, extent_ms: None, ..self.limits },
+        let CompactionLimits { extent_bytes, extent_ms, .. } = match self.sweep.has_passed(&record) {
+            true => CompactionLimits { extent_bytes: None, extent_ms: None, ..self.limits },
             false => self.limits,
         };
         match &mut self.extent {
@@ -273,9 +282,9 @@ impl Packer {
         let (records, _) = (mem::take(&mut self.waiting), mem::take(&mut self.waiting_bytes));
         let Some(OpenExtent { held, last, .. }) = &self.extent else { return };
         // A trim of the newest entries ends at the record that closes their epoch, and cannot split a bundle.
-        let newest_entry = last.summary().newest_entry;
+        let newest_entry = last.stream_state().newest_entry;
         let (open, closed) =
-            records.split_at(records.partition_point(|it| it.summary().closed < newest_entry));
+            records.split_at(records.partition_point(|it| it.stream_state().closed < newest_entry));
         let (closing, rest) = closed.split_at(closed.len().min(usize::from(newest_entry > Epoch(0))));
         for row in [open, closing, rest].into_iter().flat_map(rebundle) {
             // A bundle needs only one tombstone for each shard.

@@ -1,21 +1,21 @@
 //! Jobs: all the work that touches the disk, or copies and checks payloads.
 
-pub mod chore;
+pub mod background;
 pub mod compact;
 pub mod read;
 mod read_packed;
-pub mod survey;
+pub mod trim_scan;
 pub mod write;
 
 use std::fmt;
 
-use self::chore::{Chore, Finished};
-use self::read::{Basis, Read};
+use self::background::{BackgroundJob, BackgroundOutcome};
+use self::read::{DiskRead, ReadSnapshot};
 use self::write::Written;
 use crate::format::BLOCK_BYTES;
 use crate::format::index::Extent;
-use crate::span::Fault;
-use crate::writer::Batch;
+use crate::span::ReadFault;
+use crate::writer::WriteBatch;
 use crate::{Answer, Capacity, Disk, Failure, Query, Ticket};
 
 /// A thread keeps no more buffer than this between jobs.
@@ -24,56 +24,58 @@ const KEPT_SCRATCH_BYTES: usize = 24 << 20;
 /// At most two `Log` jobs and one `Background` job are out at a time. All jobs may run in parallel,
 /// and finish in any order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Queue {
+pub enum JobQueue {
     Log,
     Background,
     Read,
 }
 
 #[must_use = "the store waits for every job that it hands out"]
-pub struct Job(pub(crate) Box<Work>);
+pub struct Job(pub(crate) Box<JobKind>);
 
-pub(crate) enum Work {
-    Write(Batch),
+pub(crate) enum JobKind {
+    Write(WriteBatch),
     /// With drafts that have been filed, which are too many to free on the protocol's thread.
-    Chore(Chore, Vec<Extent>),
-    Read(Read),
+    Background(BackgroundJob, Vec<Extent>),
+    Read(DiskRead),
 }
 
 /// What came of a job, for [`Store::handle_done`](crate::Store::handle_done).
 #[must_use = "the store waits for every job that it hands out"]
 pub struct Done {
-    pub(crate) outcome: Box<Outcome>,
+    pub(crate) outcome: Box<JobOutcome>,
     /// The disk's count when the job ended.
     pub(crate) read_errors: u64,
 }
 
-pub(crate) enum Outcome {
-    Write(Batch, Result<Written, Failure>),
-    Chore(Result<Finished, Failure>, Option<Capacity>),
-    Read { ticket: Ticket, query: Query, basis: Basis, result: Result<Answer, Fault> },
+pub(crate) enum JobOutcome {
+    Write(WriteBatch, Result<Written, Failure>),
+    Background(Result<BackgroundOutcome, Failure>, Option<Capacity>),
+    Read { ticket: Ticket, query: Query, snapshot: ReadSnapshot, result: Result<Answer, ReadFault> },
 }
 
 impl Job {
-    pub fn queue(&self) -> Queue {
+    pub fn queue(&self) -> JobQueue {
         match *self.0 {
-            Work::Write(_) => Queue::Log,
-            Work::Chore(..) => Queue::Background,
-            Work::Read(_) => Queue::Read,
+            JobKind::Write(_) => JobQueue::Log,
+            JobKind::Background(..) => JobQueue::Background,
+            JobKind::Read(_) => JobQueue::Read,
         }
     }
 
     /// Does the work, blocking on the disk.
     pub fn run(self, disk: &dyn Disk, scratch: &mut Scratch) -> Done {
         let outcome = match *self.0 {
-            Work::Write(mut batch) => {
+            JobKind::Write(mut batch) => {
                 let result = write::write(&mut batch, disk, scratch);
-                Outcome::Write(batch, result)
+                JobOutcome::Write(batch, result)
             }
-            Work::Chore(chore, _filed) => Outcome::Chore(chore.run(disk, scratch), disk.capacity().ok()),
-            Work::Read(read) => {
+            JobKind::Background(background_job, _filed) => {
+                JobOutcome::Background(background_job.run(disk, scratch), disk.capacity().ok())
+            }
+            JobKind::Read(read) => {
                 let result = read.run(disk, scratch);
-                Outcome::Read { ticket: read.ticket, query: read.query, basis: read.basis, result }
+                JobOutcome::Read { ticket: read.ticket, query: read.query, snapshot: read.snapshot, result }
             }
         };
         if scratch.0.len() > KEPT_SCRATCH_BYTES {
@@ -85,11 +87,11 @@ impl Job {
 
 impl Done {
     /// The queue that the job came from.
-    pub fn queue(&self) -> Queue {
+    pub fn queue(&self) -> JobQueue {
         match *self.outcome {
-            Outcome::Write(..) => Queue::Log,
-            Outcome::Chore(..) => Queue::Background,
-            Outcome::Read { .. } => Queue::Read,
+            JobOutcome::Write(..) => JobQueue::Log,
+            JobOutcome::Background(..) => JobQueue::Background,
+            JobOutcome::Read { .. } => JobQueue::Read,
         }
     }
 }

@@ -4,16 +4,16 @@ use sennit_wire::{Index, Record, Selection, bundle};
 
 use super::read_packed::read_packed;
 use crate::format::BLOCK_BYTES;
-use crate::format::index::Spot;
+use crate::format::index::Location;
 use crate::query::page_through;
-use crate::span::{Fault, Span};
+use crate::span::{ReadFault, Span};
 use crate::{Answer, Disk, Query, Scratch, Ticket, Want};
 
 /// Bounds the separate reads behind one answer.
 const MAX_PARTS: usize = 8192;
 
 #[derive(Debug)]
-pub struct Read {
+pub struct DiskRead {
     pub ticket: Ticket,
     pub query: Query,
     /// Consecutive, and all of packs or none. The seek is not before the first, unless it is in a gap. Only the first may be a
@@ -25,12 +25,12 @@ pub struct Read {
     pub after_gap: bool,
     /// Whether the last span may close the query's last epoch.
     pub may_end_early: bool,
-    pub basis: Basis,
+    pub snapshot: ReadSnapshot,
 }
 
 /// What a read was planned on. If this has changed when it comes back, it is planned again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Basis {
+pub struct ReadSnapshot {
     /// How many indexes had been rebuilt.
     pub rebuilds: u64,
     /// The trim, if the seek fell inside it.
@@ -41,73 +41,73 @@ pub struct Basis {
 
 /// A record of one of the spans.
 #[derive(Clone, Copy)]
-struct Cursor {
+struct SpanCursor {
     span: usize,
     index: Index,
 }
 
-struct Reader<'a> {
-    read: &'a Read,
+struct SpanReader<'a> {
+    read: &'a DiskRead,
     disk: &'a dyn Disk,
     /// The rows of the span that was last looked at.
-    spots: Option<(usize, Vec<Spot>)>,
+    locations: Option<(usize, Vec<Location>)>,
 }
 
-impl Read {
-    pub fn run(&self, disk: &dyn Disk, scratch: &mut Scratch) -> Result<Answer, Fault> {
+impl DiskRead {
+    pub fn run(&self, disk: &dyn Disk, scratch: &mut Scratch) -> Result<Answer, ReadFault> {
         if self.spans.is_empty() {
             return Ok(Answer::Records(bundle(&self.cached)));
         }
         if self.spans[0].segment.is_pack {
             return read_packed(self, disk);
         }
-        let mut reader = Reader { read: self, disk, spots: None };
+        let mut reader = SpanReader { read: self, disk, locations: None };
         let span = self.spans.len() - 1;
-        let end = Cursor { span, index: self.spans[span].last };
+        let end = SpanCursor { span, index: self.spans[span].last };
         match (reader.seek()?, &self.query.want) {
             (Some(start), _) if self.after_gap && start.index == self.spans[0].first => Ok(Answer::Missing),
-            (Some(start), Want::Runs(selection @ Selection::Only(_)))
+            (Some(start), Want::Chunks(selection @ Selection::Only(_)))
                 if !self.spans[start.span].straddles(self.query.seek.from) =>
             {
-                reader.runs(start, selection, scratch)
+                reader.chunks(start, selection, scratch)
             }
             (Some(start), _) => reader.records(start, scratch),
-            (None, Want::Runs(selection)) if self.basis.short_tip.is_some() => {
+            (None, Want::Chunks(selection)) if self.snapshot.short_tip.is_some() => {
                 // After a crash, a bundle can go beyond the tip. Its header must not come without its entries.
                 if self.spans[span].straddles(self.query.seek.from) {
                     return reader.records(end, scratch);
                 }
                 reader.page(end, selection, Vec::new())
             }
-            (None, _) => Err(Fault::Short(end.index)),
+            (None, _) => Err(ReadFault::Short(end.index)),
         }
     }
 }
 
-impl Reader<'_> {
-    fn spots(&mut self, span: usize) -> Result<&[Spot], Fault> {
-        let loaded = match self.spots.take() {
+impl SpanReader<'_> {
+    fn locations(&mut self, span: usize) -> Result<&[Location], ReadFault> {
+        let loaded = match self.locations.take() {
             Some(loaded) if loaded.0 == span => loaded,
-            _ => (span, self.read.spans[span].spots(self.disk)?),
+            _ => (span, self.read.spans[span].locations(self.disk)?),
         };
-        Ok(&self.spots.insert(loaded).1)
+        Ok(&self.locations.insert(loaded).1)
     }
 
-    fn header(&mut self, at: Cursor) -> Result<sennit_wire::Header, Fault> {
+    fn header(&mut self, at: SpanCursor) -> Result<sennit_wire::Header, ReadFault> {
         let span = &self.read.spans[at.span];
-        let spot = self.spots(at.span)?[span.row(at.index)];
-        span.header(self.disk, at.index, spot)
+        let location = self.locations(at.span)?[span.row(at.index)];
+        span.header(self.disk, at.index, location)
     }
 
     /// The first record that reaches the seek.
-    fn seek(&mut self) -> Result<Option<Cursor>, Fault> {
+    fn seek(&mut self) -> Result<Option<SpanCursor>, ReadFault> {
         let seek = &self.read.query.seek;
         for (number, span) in self.read.spans.iter().enumerate() {
             let (mut low, mut high) = (span.first.max(seek.from), span.last + 1);
             // A reader that is paging wants the very first, so try that before halving.
             let mut index = low;
             while low < high {
-                if seek.is_reached_by(&self.header(Cursor { span: number, index })?.summary) {
+                if seek.is_reached_by(&self.header(SpanCursor { span: number, index })?.stream_state) {
                     high = index;
                 } else {
                     low = index + 1;
@@ -115,19 +115,19 @@ impl Reader<'_> {
                 index = low.midpoint(high);
             }
             if low <= span.last {
-                return Ok(Some(Cursor { span: number, index: low }));
+                return Ok(Some(SpanCursor { span: number, index: low }));
             }
         }
         Ok(None)
     }
 
     /// The last record to read of a span, when reading from `first`.
-    fn last(&mut self, span: usize, first: Index) -> Result<Index, Fault> {
-        let Read { query, spans, may_end_early, .. } = self.read;
+    fn last(&mut self, span: usize, first: Index) -> Result<Index, ReadFault> {
+        let DiskRead { query, spans, may_end_early, .. } = self.read;
         let (mut low, mut high) = (first, spans[span].last);
         while *may_end_early && span + 1 == spans.len() && low < high {
             let index = low.midpoint(high);
-            if query.ends_at(self.header(Cursor { span, index })?.summary.closed) {
+            if query.ends_at(self.header(SpanCursor { span, index })?.stream_state.closed) {
                 high = index;
             } else {
                 low = index + 1;
@@ -137,11 +137,11 @@ impl Reader<'_> {
     }
 
     /// Reads whole records.
-    fn records(&mut self, start: Cursor, scratch: &mut Scratch) -> Result<Answer, Fault> {
-        let (Read { query, spans, .. }, disk) = (self.read, self.disk);
+    fn records(&mut self, start: SpanCursor, scratch: &mut Scratch) -> Result<Answer, ReadFault> {
+        let (DiskRead { query, spans, .. }, disk) = (self.read, self.disk);
         let (mut records, mut size, mut full) = (Vec::new(), 0, false);
         // Records may have no entries, and a small page must not take a round trip for each of those.
-        let is_page = matches!(query.want, Want::Runs(_)) && query.max_bytes > 0;
+        let is_page = matches!(query.want, Want::Chunks(_)) && query.max_bytes > 0;
         let limit_bytes = query.limit_bytes().max(if is_page { BLOCK_BYTES as usize } else { 0 });
         for (number, span) in spans.iter().enumerate().skip(start.span) {
             let first = span.first.max(start.index);
@@ -149,18 +149,18 @@ impl Reader<'_> {
                 break;
             }
             let last = self.last(number, first)?.min(query.until());
-            let spots = &self.spots(number)?[span.row(first)..=span.row(last)];
+            let locations = &self.locations(number)?[span.row(first)..=span.row(last)];
             let mut count = 0;
-            while count < spots.len() && !full {
-                size += spots[count].body_bytes as usize;
+            while count < locations.len() && !full {
+                size += locations[count].body_bytes as usize;
                 count += 1;
                 full = size >= limit_bytes || records.len() + count >= MAX_PARTS;
             }
-            span.read_records(disk, scratch, first, &spots[..count], |record| records.push(record))?;
+            span.read_records(disk, scratch, first, &locations[..count], |record| records.push(record))?;
             // A lane's records lie among the others', and a reader has one page of each at a time. So the disk
             // fetches the next while this one is sent.
             if full && is_page {
-                span.prefetch_records(disk, &spots[count..], limit_bytes as u64);
+                span.prefetch_records(disk, &locations[count..], limit_bytes as u64);
             }
         }
         Ok(if query.want == Want::Bundles {
@@ -170,16 +170,21 @@ impl Reader<'_> {
         })
     }
 
-    /// Reads only the selected runs. An extent that has none costs one small read of its index.
-    fn runs(&mut self, start: Cursor, selection: &Selection, scratch: &mut Scratch) -> Result<Answer, Fault> {
-        let Read { query, spans, .. } = self.read;
+    /// Reads only the selected chunks. An extent that has none costs one small read of its index.
+    fn chunks(
+        &mut self,
+        start: SpanCursor,
+        selection: &Selection,
+        scratch: &mut Scratch,
+    ) -> Result<Answer, ReadFault> {
+        let DiskRead { query, spans, .. } = self.read;
         let (mut bytes, mut parts, mut through, mut full) = (Vec::new(), 0, start, false);
         for (number, span) in spans.iter().enumerate().skip(start.span) {
             if number == start.span + 1 {
                 spans[number..].iter().for_each(|span| span.prefetch_table(self.disk));
             }
             let first = span.first.max(start.index);
-            through = Cursor {
+            through = SpanCursor {
                 span: number,
                 index: if query.max_bytes == 0 { first } else { self.last(number, first)? },
             };
@@ -196,7 +201,7 @@ impl Reader<'_> {
                 }
             }
             parts += count;
-            span.read_runs(self.disk, scratch, &postings[..count], &mut bytes)?;
+            span.read_chunks(self.disk, scratch, &postings[..count], &mut bytes)?;
             if full || query.max_bytes == 0 {
                 break;
             }
@@ -204,10 +209,15 @@ impl Reader<'_> {
         self.page(through, selection, bytes)
     }
 
-    fn page(&mut self, through: Cursor, selection: &Selection, runs: Vec<u8>) -> Result<Answer, Fault> {
+    fn page(
+        &mut self,
+        through: SpanCursor,
+        selection: &Selection,
+        chunks: Vec<u8>,
+    ) -> Result<Answer, ReadFault> {
         let header = self.header(through)?;
-        let mut page = page_through(&header.summary, &header.holds, selection);
-        page.chunks.extend((!runs.is_empty()).then(|| runs.into()));
+        let mut page = page_through(&header.stream_state, &header.open_reservations, selection);
+        page.fragments.extend((!chunks.is_empty()).then(|| chunks.into()));
         Ok(Answer::Page(page))
     }
 }

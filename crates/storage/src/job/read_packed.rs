@@ -2,11 +2,11 @@
 
 use sennit_wire::{Index, Record, Selection};
 
-use super::read::Read;
-use crate::format::pack::{Block, Chunk, PackedShard};
+use super::read::DiskRead;
+use crate::format::pack::{Block, PackedShard, Section};
 use crate::packed::PackedSpan;
 use crate::query::page_through;
-use crate::span::Fault;
+use crate::span::ReadFault;
 use crate::{Answer, Disk, Query, Want};
 
 /// Bounds the time that one answer takes, when each block has little for it.
@@ -26,8 +26,8 @@ struct Gathering<'a> {
     blocks: usize,
 }
 
-pub fn read_packed(read: &Read, disk: &dyn Disk) -> Result<Answer, Fault> {
-    let Read { query, spans, .. } = read;
+pub fn read_packed(read: &DiskRead, disk: &dyn Disk) -> Result<Answer, ReadFault> {
+    let DiskRead { query, spans, .. } = read;
     let mut gathering = Gathering { query, rows: Vec::new(), bytes: 0, blocks: 0 };
     let mut passed: Option<PackedSpan> = None;
     for (number, span) in spans.iter().enumerate() {
@@ -63,36 +63,39 @@ pub fn read_packed(read: &Read, disk: &dyn Disk) -> Result<Answer, Fault> {
 }
 
 /// No row reaches the seek.
-fn answer_short(read: &Read, packed: &PackedSpan) -> Result<Answer, Fault> {
-    let (Read { query, basis, .. }, last) = (read, packed.span.last);
-    let (Want::Runs(selection), Some(_)) = (&query.want, basis.short_tip) else {
-        return Err(Fault::Short(last));
+fn answer_short(read: &DiskRead, packed: &PackedSpan) -> Result<Answer, ReadFault> {
+    let (DiskRead { query, snapshot, .. }, last) = (read, packed.span.last);
+    let (Want::Chunks(selection), Some(_)) = (&query.want, snapshot.short_tip) else {
+        return Err(ReadFault::Short(last));
     };
     let row = packed.whole_rows(packed.block_at(last))?.pop().expect("a block has each of its records");
     // After a crash, a bundle can go beyond the tip. Its header must not come without its entries.
     Ok(if (row.first_index() + 1..=row.index()).contains(&query.seek.from) {
         query.answer_from([row].iter())
     } else {
-        Answer::Page(page_through(row.summary(), &row.header().holds, selection))
+        Answer::Page(page_through(row.stream_state(), &row.header().open_reservations, selection))
     })
 }
 
 impl Gathering<'_> {
     /// Returns whether it got to the end of the span with room for more.
-    fn add_span(&mut self, packed: &PackedSpan) -> Result<bool, Fault> {
+    fn add_span(&mut self, packed: &PackedSpan) -> Result<bool, ReadFault> {
         let query = self.query;
         let (shards, ahead) = match &query.want {
-            Want::Runs(Selection::Only(shards)) => (Some(packed.shards(Some(shards))?), PARTIAL_BLOCKS_AHEAD),
+            Want::Chunks(Selection::Only(shards)) => {
+                (Some(packed.shards(Some(shards))?), PARTIAL_BLOCKS_AHEAD)
+            }
             _ => (None, WHOLE_BLOCKS_AHEAD),
         };
         // After a crash the seek can be beyond the span, and still inside its last bundle.
         let from = query.seek.from.min(packed.span.last);
-        let blocks = packed.blocks(from).filter(|(_, block)| query.seek.is_reached_by(&block.summary));
-        let mut plan: Vec<(&Block, Vec<Chunk>)> = Vec::new();
+        let blocks = packed.blocks(from).filter(|(_, block)| query.seek.is_reached_by(&block.stream_state));
+        let mut plan: Vec<(&Block, Vec<Section>)> = Vec::new();
         for (number, block) in blocks {
             let is_first = self.rows.is_empty() && plan.is_empty();
             let frames = frames_for(shards.as_deref(), number, block, query.seek.from);
-            if is_first || shards.is_none() || !frames.is_empty() || query.ends_at(block.summary.closed) {
+            if is_first || shards.is_none() || !frames.is_empty() || query.ends_at(block.stream_state.closed)
+            {
                 plan.push((block, frames));
             }
         }
@@ -108,14 +111,14 @@ impl Gathering<'_> {
                 asked += 1;
             }
             for row in packed.rows(block, frames)? {
-                if !self.rows.is_empty() || query.seek.is_reached_by(row.summary()) {
+                if !self.rows.is_empty() || query.seek.is_reached_by(row.stream_state()) {
                     self.bytes += size_for(query, &row);
                     self.rows.push(row);
                 }
             }
             self.blocks += 1;
             let is_full = self.bytes >= query.limit_bytes() || self.blocks >= MAX_BLOCKS;
-            if !self.rows.is_empty() && (is_full || query.ends_at(block.summary.closed)) {
+            if !self.rows.is_empty() && (is_full || query.ends_at(block.stream_state.closed)) {
                 return Ok(false);
             }
         }
@@ -124,7 +127,7 @@ impl Gathering<'_> {
 }
 
 /// The frames of a block that have the wanted `shards`, or else all.
-fn frames_for(shards: Option<&[PackedShard]>, number: usize, block: &Block, from: Index) -> Vec<Chunk> {
+fn frames_for(shards: Option<&[PackedShard]>, number: usize, block: &Block, from: Index) -> Vec<Section> {
     let Some(shards) = shards else { return block.frames.all() };
     let frames = block.frames.of(shards.iter().filter(|it| it.blocks >> number & 1 == 1).map(|it| it.shard));
     // Only a whole bundle can tell which of its entries come before `from`.
@@ -134,8 +137,8 @@ fn frames_for(shards: Option<&[PackedShard]>, number: usize, block: &Block, from
 /// What a row adds to the answer.
 fn size_for(query: &Query, row: &Record) -> usize {
     match &query.want {
-        Want::Runs(selection @ Selection::Only(_)) => {
-            row.runs().filter(|run| selection.contains(run.shard)).map(|run| run.bytes.len()).sum()
+        Want::Chunks(selection @ Selection::Only(_)) => {
+            row.chunks().filter(|chunk| selection.contains(chunk.shard)).map(|chunk| chunk.bytes.len()).sum()
         }
         _ => row.bytes().len(),
     }

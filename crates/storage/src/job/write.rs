@@ -5,9 +5,9 @@ use std::slice;
 use sennit_wire::checksum;
 
 use crate::disk::is_full;
-use crate::format::item::{HEADER_BYTES, ItemHeader, Kind};
+use crate::format::item::{HEADER_BYTES, ItemHeader, ItemKind};
 use crate::format::{BLOCK_BYTES, names};
-use crate::writer::{Batch, Body};
+use crate::writer::{ItemBody, WriteBatch};
 use crate::{Disk, Failure, Scratch};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,7 +18,7 @@ pub enum Written {
     NoRoom,
 }
 
-pub fn write(batch: &mut Batch, disk: &dyn Disk, scratch: &mut Scratch) -> Result<Written, Failure> {
+pub fn write(batch: &mut WriteBatch, disk: &dyn Disk, scratch: &mut Scratch) -> Result<Written, Failure> {
     let length = (batch.end - batch.offset).next_multiple_of(BLOCK_BYTES) + batch.clear_bytes;
     let buffer = scratch.aligned(length as usize);
     encode(batch, buffer);
@@ -51,18 +51,18 @@ pub fn write(batch: &mut Batch, disk: &dyn Disk, scratch: &mut Scratch) -> Resul
     Ok(written)
 }
 
-fn encode(batch: &Batch, buffer: &mut [u8]) {
+fn encode(batch: &WriteBatch, buffer: &mut [u8]) {
     let mut end = 0;
     for (number, body) in batch.bodies.iter().enumerate() {
-        let (kind, chunks) = match body {
-            Body::Record(kind, record, _) => (*kind, slice::from_ref(record.bytes())),
-            Body::Fact(chunks) => (Kind::Fact, &chunks[..]),
+        let (kind, fragments) = match body {
+            ItemBody::Record(kind, record, _) => (*kind, slice::from_ref(record.bytes())),
+            ItemBody::Meta(fragments) => (ItemKind::MetaRecord, &fragments[..]),
         };
         let (start, body_at) = (end, end + HEADER_BYTES);
         end = body_at;
-        for chunk in chunks {
-            buffer[end..end + chunk.len()].copy_from_slice(chunk);
-            end += chunk.len();
+        for fragment in fragments {
+            buffer[end..end + fragment.len()].copy_from_slice(fragment);
+            end += fragment.len();
         }
         let header = ItemHeader {
             kind,
@@ -72,7 +72,7 @@ fn encode(batch: &Batch, buffer: &mut [u8]) {
         };
         let offset = batch.offset + start as u64;
         buffer[start..body_at].copy_from_slice(&header.encode(batch.segment.salt, offset));
-        if let Body::Record(_, record, outline) = body {
+        if let ItemBody::Record(_, record, outline) = body {
             outline.fill(record);
         }
     }

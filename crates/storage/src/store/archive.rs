@@ -16,7 +16,7 @@ use crate::archive::{
     Archive, ArchiveReader, BucketDone, BucketJob, Object, ObjectCache, Publication, RegionFolder, Upload,
 };
 use crate::catalog::Segment;
-use crate::job::read::Basis;
+use crate::job::read::ReadSnapshot;
 use crate::{Answer, Found, Options, Query, Ticket, TrimLimit};
 
 /// With this many jobs out, as when the bucket hangs, no more are begun for readers or for retention.
@@ -26,7 +26,7 @@ const MAX_JOBS: usize = 256;
 const RECENT_ERROR_MS: u64 = 10_000;
 
 #[derive(Debug)]
-pub struct Archives {
+pub struct ArchiveStore {
     folder: RegionFolder,
     streams: BTreeMap<Stream, Archived>,
     cache: Arc<ObjectCache>,
@@ -48,8 +48,8 @@ struct Archived {
 
 #[derive(Debug, PartialEq, Eq)]
 enum Purpose {
-    Read(Box<Query>, Basis),
-    Survey(Stream),
+    Read(Box<Query>, ReadSnapshot),
+    TrimScan(Stream),
     Sample(Stream, (Index, Index)),
     /// With the stream's trim when it began.
     Probe(Stream, Index),
@@ -70,7 +70,7 @@ pub enum BucketOutcome {
     Failed,
 }
 
-impl Archives {
+impl ArchiveStore {
     pub fn new(options: &Options) -> Self {
         Self {
             folder: RegionFolder::default(),
@@ -87,8 +87,8 @@ impl Archives {
 
 impl Store {
     /// Says what the stream's lane has committed to having in the bucket. A store forgets that when it is closed.
-    pub fn set_archive(&mut self, birth: u64, stream: Stream, archive: &Archive) {
-        self.archives.folder = self.folder(birth);
+    pub fn set_archive(&mut self, region_uuid: u64, stream: Stream, archive: &Archive) {
+        self.archives.folder = self.folder(region_uuid);
         let known = self.archives.streams.entry(stream).or_default();
         if archive.index() < known.archive.index() {
             *known = Archived::default();
@@ -101,8 +101,8 @@ impl Store {
         self.archives.folder
     }
 
-    fn folder(&self, birth: u64) -> RegionFolder {
-        RegionFolder { region: self.identity.origin, birth }
+    fn folder(&self, region_uuid: u64) -> RegionFolder {
+        RegionFolder { region: self.identity.origin, region_uuid }
     }
 
     pub fn archive(&self, stream: Stream) -> Option<&Archive> {
@@ -181,34 +181,36 @@ impl Store {
         reached!("a read went to the bucket");
         let seek = Seek { from: query.seek.from.max(self.trim(stream).index() + 1), ..query.seek };
         let task = Task::Read(self.archive_reader(stream), Query { seek, ..query.clone() });
-        let basis = self.basis(&query);
-        self.submit(ticket, Purpose::Read(Box::new(query), basis), task);
+        let snapshot = self.snapshot(&query);
+        self.submit(ticket, Purpose::Read(Box::new(query), snapshot), task);
         None
     }
 
     /// Uploads consecutive records, of which `first` is the first that the archive lacks. `id` must be random.
     pub fn upload(
         &mut self,
-        birth: u64,
+        region_uuid: u64,
         archive: Archive,
         id: u64,
         first: Index,
         records: Vec<Record>,
     ) -> Ticket {
-        let (ticket, folder) = (self.new_ticket(), self.folder(birth));
+        let (ticket, folder) = (self.new_ticket(), self.folder(region_uuid));
         self.submit(ticket, Purpose::Archiving, Task::Upload { folder, archive, id, first, records })
     }
 
     /// Finds out whether this node can read an object that another has uploaded.
-    pub fn check_upload(&mut self, birth: u64, stream: Stream, object: Object) -> Ticket {
-        let (ticket, reader) =
-            (self.new_ticket(), ArchiveReader { folder: self.folder(birth), ..self.archive_reader(stream) });
+    pub fn check_upload(&mut self, region_uuid: u64, stream: Stream, object: Object) -> Ticket {
+        let (ticket, reader) = (
+            self.new_ticket(),
+            ArchiveReader { folder: self.folder(region_uuid), ..self.archive_reader(stream) },
+        );
         self.submit(ticket, Purpose::Archiving, Task::Check(reader, object))
     }
 
     /// Writes a lane's manifest, and then deletes the objects that are trimmed.
-    pub fn publish(&mut self, birth: u64, publication: Publication) -> Ticket {
-        let (ticket, folder) = (self.new_ticket(), self.folder(birth));
+    pub fn publish(&mut self, region_uuid: u64, publication: Publication) -> Ticket {
+        let (ticket, folder) = (self.new_ticket(), self.folder(region_uuid));
         self.submit(ticket, Purpose::Archiving, Task::Publish(folder, publication))
     }
 
@@ -225,19 +227,19 @@ impl Store {
         }
     }
 
-    /// Surveys the bucket, if the records that follow the trim are there and not here.
-    pub(super) fn survey_archive(&mut self, stream: Stream, limit: TrimLimit) {
+    /// Trim scans the bucket, if the records that follow the trim are there and not here.
+    pub(super) fn trim_scan_archive(&mut self, stream: Stream, limit: TrimLimit) {
         let next = self.trim(stream).index() + 1;
         if next <= self.archived(stream)
             && !self.holds(stream, next..=next)
             && self.may_submit()
-            && !self.archives.running.values().any(|purpose| *purpose == Purpose::Survey(stream))
+            && !self.archives.running.values().any(|purpose| *purpose == Purpose::TrimScan(stream))
         {
             let (ticket, trim) = (self.new_ticket(), self.trim(stream).clone());
             self.submit(
                 ticket,
-                Purpose::Survey(stream),
-                Task::Survey(self.archive_reader(stream), trim, limit),
+                Purpose::TrimScan(stream),
+                Task::TrimScan(self.archive_reader(stream), trim, limit),
             );
         }
     }
@@ -310,11 +312,11 @@ impl Store {
         // Each stream's first piece that could go. The work is in proportion to what does, and not to what stays.
         let next = |stream: Stream, from: Index, end: Index| {
             let piece =
-                self.log(stream).history.overlapping(from..=end).next().filter(|it| it.last <= end)?;
+                self.log(stream).extent_map.overlapping(from..=end).next().filter(|it| it.last <= end)?;
             let segment = &self.catalog.segments[&piece.extent.segment];
             let freed =
                 u128::from(size(segment)) * u128::from(piece.bytes) / u128::from(segment.live_bytes?.max(1));
-            Some((segment.sealed_ms(), stream, (piece.last, end), freed as u64))
+            Some((segment.rolled_ms(), stream, (piece.last, end), freed as u64))
         };
         let first = |(stream, limit): (&Stream, &Stamp)| {
             next(*stream, self.trim(*stream).index() + 1, self.evictable(*stream, *limit))
@@ -340,9 +342,9 @@ impl Store {
     /// that nothing lies in the gap, so tails and admissions never wait for the bucket.
     fn evictable(&self, stream: Stream, limit: Stamp) -> Index {
         let log = self.log(stream);
-        let beyond = log.history.seek(&Seek { after: limit, ..Seek::default() });
+        let beyond = log.extent_map.seek(&Seek { after: limit, ..Seek::default() });
         let last = beyond.map_or(log.tip.index(), |piece| piece.first - 1);
-        log.history.piece_at(last).map_or(last, |piece| piece.first - 1).min(self.archived(stream))
+        log.extent_map.piece_at(last).map_or(last, |piece| piece.first - 1).min(self.archived(stream))
     }
 
     pub fn poll_bucket_job(&mut self) -> Option<BucketJob> {
@@ -356,7 +358,7 @@ impl Store {
         self.archives.totals.downloaded_bytes += downloaded_bytes;
         let outcome = match (purpose, result.map(|product| *product)) {
             // Its records were trimmed while it was out, and their object may be gone.
-            (Purpose::Read(query, basis), _) if basis != self.basis(&query) => {
+            (Purpose::Read(query, snapshot), _) if snapshot != self.snapshot(&query) => {
                 self.archives.fallbacks.insert(ticket, Query::clone(&query));
                 let answer = self.begin(ticket, *query)?;
                 BucketOutcome::Answer(self.fall_back(ticket, answer)?)
@@ -364,8 +366,8 @@ impl Store {
             (Purpose::Read(query, _), Ok(Product::Answer(answer))) => {
                 BucketOutcome::Answer(self.complete(&query, answer))
             }
-            (Purpose::Survey(stream), Ok(Product::Trim(trim))) => {
-                self.handle_surveyed(stream, trim);
+            (Purpose::TrimScan(stream), Ok(Product::Trim(trim))) => {
+                self.handle_trim_scanned(stream, trim);
                 return None;
             }
             (Purpose::Sample(stream, sampled), Ok(Product::Samples(samples))) => {
@@ -385,7 +387,7 @@ impl Store {
                 self.record_bucket_error(&error);
                 match purpose {
                     Purpose::Read(..) => BucketOutcome::Answer(Answer::Missing),
-                    Purpose::Survey(_) | Purpose::Sample(..) | Purpose::Probe(..) => return None,
+                    Purpose::TrimScan(_) | Purpose::Sample(..) | Purpose::Probe(..) => return None,
                     Purpose::Archiving => BucketOutcome::Failed,
                 }
             }
@@ -398,7 +400,7 @@ impl Store {
         if !self.has_recent_bucket_error() {
             tracing::warn!(%error, "the bucket is failing");
         }
-        let Archives { totals, error_ms, .. } = &mut self.archives;
+        let ArchiveStore { totals, error_ms, .. } = &mut self.archives;
         (totals.errors, totals.error, *error_ms) = (totals.errors + 1, Some(error.to_string()), self.wall_ms);
     }
 
@@ -408,7 +410,7 @@ impl Store {
 
     /// Everything but the lag, which only the lanes' heads know.
     pub fn bucket_report(&self) -> BucketReport {
-        let Archives { totals, streams, .. } = &self.archives;
+        let ArchiveStore { totals, streams, .. } = &self.archives;
         let error = match self.options.has_bucket {
             true => totals.error.clone().filter(|_| self.has_recent_bucket_error()),
             false => (streams.keys().any(|stream| self.is_archived(*stream, &Seek::default())))

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use sennit_wire::Lane;
 
 use super::{Space, Store};
-use crate::format::item::Fact;
+use crate::format::item::MetaRecord;
 use crate::format::names::AttachmentId;
-use crate::job::chore::Chore;
+use crate::job::background::BackgroundJob;
 
 #[derive(Debug, Default)]
 pub struct Attachments {
@@ -49,7 +49,7 @@ impl Store {
         let wanted = &mut self.attachments.wanted;
         wanted.retain(|id, _| id.lane != lane);
         wanted.extend(named.into_iter().map(|(name, body)| (AttachmentId { lane, name }, body)));
-        self.upkeep.due = true;
+        self.background.due = true;
     }
 
     /// Whether each of the lane's attachments is durable in its own file.
@@ -59,19 +59,23 @@ impl Store {
 
     pub(super) fn checkpoint_attachments(&mut self) {
         for (id, body) in self.attachments.unwritten() {
-            self.writer.put_fact(&Fact::Attachment { lane: id.lane, name: id.name, body: body.clone() });
+            self.writer.put_meta(&MetaRecord::Attachment {
+                lane: id.lane,
+                name: id.name,
+                body: body.clone(),
+            });
         }
     }
 
-    pub(super) fn plan_attachments(&mut self) -> Option<Chore> {
+    pub(super) fn plan_attachments(&mut self) -> Option<BackgroundJob> {
         let Attachments { wanted, files, file_bytes } = &mut self.attachments;
         let unwanted: Vec<_> = files.extract_if(.., |id, _| !wanted.contains_key(id)).collect();
         if !unwanted.is_empty() {
             *file_bytes -= unwanted.iter().map(|(_, bytes)| bytes).sum::<u64>();
-            return Some(Chore::DeleteAttachments(unwanted.into_iter().map(|(id, _)| id).collect()));
+            return Some(BackgroundJob::DeleteAttachments(unwanted.into_iter().map(|(id, _)| id).collect()));
         }
         // The last of the space is better left to the log.
         let (id, body) = self.attachments.unwritten().next().filter(|_| self.space() != Space::Exhausted)?;
-        Some(Chore::WriteAttachment(id, body.clone()))
+        Some(BackgroundJob::WriteAttachment(id, body.clone()))
     }
 }

@@ -9,7 +9,7 @@ use sennit_wire::{Index, Lane, Record, Stream};
 use super::Store;
 use crate::catalog::Segment;
 use crate::format::BLOCK_BYTES;
-use crate::format::item::{Fact, Kind};
+use crate::format::item::{ItemKind, MetaRecord};
 use crate::format::names::SegmentId;
 use crate::{Identity, Space};
 
@@ -69,14 +69,14 @@ impl Checkpoints {
 }
 
 impl Store {
-    /// True straight after opening, when the segment is full, and when its records must be sealed
+    /// True straight after opening, when the segment is full, and when its records must be rolled
     /// so that they can expire or be compacted.
     pub fn wants_checkpoint(&self) -> bool {
         let Some(open) = self.writer.open_segment() else { return true };
         let ages = self.options.retain_ms().zip(self.checkpoints.occupied_ms);
         let old = ages.is_some_and(|(retain_ms, since)| self.wall_ms.saturating_sub(since) >= retain_ms / 4);
         let full = self.is_long() || self.writer.segment_items >= FULL_SEGMENT_ITEMS;
-        // The segment before the open one is kept for start-up to fall back on. So a store that goes idle seals
+        // The segment before the open one is kept for start-up to fall back on. So a store that goes idle rolls
         // once more, and is left with two that are little more than their checkpoints.
         let is_due = self.options.is_compaction_due(self.checkpoints.opened_ms, self.wall_ms)
             && (self.checkpoints.follows_bulk || self.is_bulky());
@@ -98,7 +98,7 @@ impl Store {
     /// Whether the open segment's file may be much larger than a checkpoint alone would make it.
     fn is_bulky(&self) -> bool {
         let bare_bytes = 2 * (self.checkpoints.bytes + self.tail_bytes()) + BARE_SEGMENT_BYTES;
-        self.room.rolled_when_full
+        self.space_tracker.rolled_when_full
             || self.writer.open_segment().is_none()
             || self.writer.segment_bytes() > bare_bytes
     }
@@ -118,7 +118,7 @@ impl Store {
     /// What the tails would take in a checkpoint.
     pub(super) fn tail_bytes(&self) -> u64 {
         let tails = self.catalog.streams.values().flat_map(|log| &log.tail.0);
-        tails.map(|placed| placed.row.spot.end() - placed.row.spot.offset).sum()
+        tails.map(|placed| placed.row.location.end() - placed.row.location.offset).sum()
     }
 
     /// Begins a new segment. `states` has each lane's state as of its tip, and may leave out only
@@ -126,29 +126,29 @@ impl Store {
     pub fn checkpoint(&mut self, states: Vec<(Lane, Bytes)>) {
         (self.checkpoints.follows_bulk, self.checkpoints.opened_ms) = (self.is_bulky(), self.wall_ms);
         // One that its checkpoint alone has filled does not count, or an idle store would roll for ever.
-        self.room.rolled_when_full = self.is_long();
-        self.seal();
+        self.space_tracker.rolled_when_full = self.is_long();
+        self.roll();
         let id = self.checkpoints.next_id(false);
         self.catalog
             .segments
             .insert(id.number, Segment { id, ..Segment::default() }.with_extents_for(&self.options));
-        self.writer.begin_checkpoint(id, self.room.rolled_when_full);
+        self.writer.begin_checkpoint(id, self.space_tracker.rolled_when_full);
 
-        self.writer.put_fact(&Fact::Opening(self.identity.label(self.version)));
+        self.writer.put_meta(&MetaRecord::Opening(self.identity.label(self.version)));
         self.checkpoints.version = self.version;
-        if let Some(note) = &self.note {
-            self.writer.put_fact(&Fact::Note(note.clone()));
+        if let Some(note) = &self.hard_state {
+            self.writer.put_meta(&MetaRecord::HardState(note.clone()));
         }
         self.checkpoints.state_bytes = states.iter().map(|(_, state)| state.len() as u64).sum();
         let lanes: BTreeSet<Lane> = states.iter().map(|(lane, _)| *lane).collect();
         for (lane, state) in states {
             let tip = self.log(self.local(lane)).tip.clone();
-            self.writer.put_fact(&Fact::Snapshot { lane, tip, state });
+            self.writer.put_meta(&MetaRecord::Snapshot { lane, tip, state });
         }
         self.checkpoint_attachments();
         for (stream, log) in &mut self.catalog.streams {
             if stream.origin != self.identity.origin {
-                self.writer.put_fact(&Fact::RemoteTip(*stream, log.tip.clone()));
+                self.writer.put_meta(&MetaRecord::RemoteTip(*stream, log.tip.clone()));
             } else {
                 assert!(
                     log.tip.index() == 0 || lanes.contains(&stream.lane),
@@ -157,38 +157,38 @@ impl Store {
                 );
             }
             if log.trim.index() > 0 {
-                self.writer.put_fact(&Fact::Trim(*stream, (*log.trim).clone()));
+                self.writer.put_meta(&MetaRecord::Trim(*stream, (*log.trim).clone()));
             }
             for range in log.released.within(0..=Index::MAX) {
-                self.writer.put_fact(&Fact::Release(*stream, *range.start(), *range.end()));
+                self.writer.put_meta(&MetaRecord::Release(*stream, *range.start(), *range.end()));
             }
             for placed in &mut log.tail.0 {
-                *placed = self.writer.put_record(Kind::Staged, placed.record.clone());
+                *placed = self.writer.put_record(ItemKind::Staged, placed.record.clone());
             }
             log.proven = log.tip.index();
         }
         let bytes = self.writer.segment_bytes() - self.tail_bytes();
         for record in std::mem::take(&mut self.checkpoints.strays) {
             if record.index() > self.log(record.header().stream).trim.index() {
-                self.catalog.index_again(self.writer.put_record(Kind::History, record));
+                self.catalog.index_again(self.writer.put_record(ItemKind::History, record));
             }
         }
 
         self.writer.end_checkpoint();
         (self.checkpoints.bytes, self.checkpoints.occupied_ms) = (bytes, None);
         self.checkpoints.is_occupied = false;
-        self.count_sealed_bytes();
+        self.count_rolled_bytes();
     }
 
     /// Ends the open segment with proof of its commits, so that it can be scanned alone.
-    fn seal(&mut self) {
+    fn roll(&mut self) {
         let Some(number) = self.writer.open_segment() else { return };
         for lane in self.identity.layout.all_lanes() {
             self.prove_commits(self.local(lane));
         }
         let segment = self.catalog.segment(number);
         segment.log_bytes = self.writer.segment_bytes();
-        segment.sealed = Some((self.wall_ms, self.writer.written));
+        segment.rolled = Some((self.wall_ms, self.writer.written));
     }
 
     /// Writes down how far each lane is committed, so that start-up finds no committed record in a tail.
@@ -203,7 +203,7 @@ impl Store {
     pub(super) fn prove_commits(&mut self, stream: Stream) {
         if let Some(log) = self.catalog.streams.get_mut(&stream).filter(|log| log.tip.index() > log.proven) {
             log.proven = log.tip.index();
-            self.writer.put_fact(&Fact::Commit(stream.lane, log.tip.summary.position));
+            self.writer.put_meta(&MetaRecord::Commit(stream.lane, log.tip.stream_state.position));
         }
     }
 }

@@ -11,9 +11,11 @@ use super::cutoffs::Expiry;
 use super::{Space, Store};
 use crate::catalog::Segment;
 use crate::format::BLOCK_BYTES;
-use crate::job::chore::Chore;
-use crate::job::compact::{Compaction, Limits, Packer, Progress, Sample, Step};
-use crate::span::{Fault, Span};
+use crate::job::background::BackgroundJob;
+use crate::job::compact::{
+    Compaction, CompactionLimits, CompactionProgress, CompactionStep, CompactionWriter, CompressionSample,
+};
+use crate::span::{ReadFault, Span};
 
 /// A trim leaves up to this many segments in part, so a store that far over `retain_bytes` is as it should be.
 const SLACK_SEGMENTS: u64 = 3;
@@ -43,7 +45,7 @@ pub struct Compactor {
 impl Store {
     /// Stops compaction from taking further steps, or lets it go on. A store that is short of space takes them anyway.
     pub fn pause_compaction(&mut self, is_paused: bool) {
-        self.upkeep.due |= self.compactor.is_held_up && !is_paused;
+        self.background.due |= self.compactor.is_held_up && !is_paused;
         self.compactor.is_paused = is_paused;
     }
 
@@ -52,12 +54,12 @@ impl Store {
         self.compactor.moved_bytes
     }
 
-    pub(super) fn plan_compaction(&mut self) -> Option<Chore> {
+    pub(super) fn plan_compaction(&mut self) -> Option<BackgroundJob> {
         self.options.compact_after?;
         let is_paused = self.compactor.is_paused && self.space() == Space::Plenty;
         self.compactor.is_held_up = is_paused && self.compactor.waiting.is_some();
         if self.compactor.waiting.is_some() {
-            return self.compactor.waiting.take_if(|_| !is_paused).map(Chore::Compact);
+            return self.compactor.waiting.take_if(|_| !is_paused).map(BackgroundJob::Compact);
         }
         let candidates = self.candidates();
         let sources = self.choose_sources(&candidates);
@@ -66,11 +68,11 @@ impl Store {
             self.compactor.is_held_up = !sources.is_empty() || unsampled.is_some();
             None
         } else if !sources.is_empty() {
-            Some(Chore::Compact(self.begin_compaction(sources)))
+            Some(BackgroundJob::Compact(self.begin_compaction(sources)))
         } else {
             unsampled.map(|number| {
                 self.catalog.segment(number).cut_ms = None;
-                Chore::Sample(number, self.spans_to_sample(number), self.limits(), self.sweep())
+                BackgroundJob::Sample(number, self.spans_to_sample(number), self.limits(), self.sweep())
             })
         }
     }
@@ -95,7 +97,7 @@ impl Store {
 
     /// Young records are left alone, since retention may be about to take them.
     fn is_due(&self, segment: &Segment) -> bool {
-        self.options.is_compaction_due(segment.sealed_ms(), self.wall_ms)
+        self.options.is_compaction_due(segment.rolled_ms(), self.wall_ms)
             || self.is_over_retained_bytes()
             || self.is_cache_crowded()
             || self.space() != Space::Plenty
@@ -145,11 +147,12 @@ impl Store {
         let mut paying: Vec<_> = candidates.iter().copied().filter(|it| self.pays(it)).collect();
         paying.sort_by_key(|segment| segment.packed_bytes() * 16 / segment.disk_bytes().max(1));
         // The pack takes its space before it frees any, and its size is only an estimate.
-        let mut room_bytes = self.room.capacity.free_bytes.saturating_sub(self.writer.unsynced_bytes) / 2;
+        let mut room_bytes =
+            self.space_tracker.capacity.free_bytes.saturating_sub(self.writer.unsynced_bytes) / 2;
         let mut sources: Vec<&Segment> = Vec::new();
         let mut take = |sources: &[&Segment], segment: &Segment| {
             let apart_ms =
-                sources.first().map_or(0, |first: &&Segment| first.sealed_ms().abs_diff(segment.sealed_ms()));
+                sources.first().map_or(0, |first: &&Segment| first.rolled_ms().abs_diff(segment.rolled_ms()));
             let have_expired = || sources.iter().chain([&segment]).all(|it| self.expiry(it) == Expiry::Whole);
             let fits = segment.packed_bytes() < room_bytes
                 && self.limits().extent_ms.is_none_or(|max| apart_ms <= max || have_expired());
@@ -182,8 +185,8 @@ impl Store {
         sources.iter().map(|segment| segment.id.number).collect()
     }
 
-    fn limits(&self) -> Limits {
-        Limits {
+    fn limits(&self) -> CompactionLimits {
+        CompactionLimits {
             segment_bytes: self.options.full_segment_bytes(),
             extent_bytes: self.options.max_extent_bytes(),
             extent_ms: self.options.retain_ms().map(|ms| ms / PACKS_IN_RETAINED_AGE),
@@ -208,17 +211,17 @@ impl Store {
         }
         spans.sort_by_key(|span| (span.extent.stream, span.first));
         sources.iter().for_each(|number| self.catalog.segment(*number).cut_ms = None);
-        let sealed_ms = sources.iter().map(|number| self.catalog.segments[number].sealed_ms()).min();
+        let rolled_ms = sources.iter().map(|number| self.catalog.segments[number].rolled_ms()).min();
         (self.compactor.sources, self.compactor.rebuilds) = (sources, self.reads.rebuilds);
         let id = self.checkpoints.next_id(true);
         Box::new(Compaction {
             id,
             label: self.identity.label(self.version),
             precedes: self.writer.open_segment().unwrap_or(id.number),
-            sealed_ms: sealed_ms.expect("a compaction has a source"),
+            rolled_ms: rolled_ms.expect("a compaction has a source"),
             unread,
             spans: spans.into(),
-            packer: Packer::new(self.limits(), self.sweep()),
+            output: CompactionWriter::new(self.limits(), self.sweep()),
         })
     }
 
@@ -238,8 +241,8 @@ impl Store {
         spans
     }
 
-    pub(super) fn handle_sampled(&mut self, number: u64, sample: Sample) {
-        let (segment, Sample { plain_bytes, packed_bytes, surviving_bytes }) =
+    pub(super) fn handle_sampled(&mut self, number: u64, sample: CompressionSample) {
+        let (segment, CompressionSample { plain_bytes, packed_bytes, surviving_bytes }) =
             (self.catalog.segment(number), sample);
         segment.compression = segment.compression.or(Some((packed_bytes, plain_bytes)));
         segment.surviving = (surviving_bytes < packed_bytes).then_some((surviving_bytes, packed_bytes));
@@ -247,18 +250,18 @@ impl Store {
         self.compactor.moved_bytes += plain_bytes;
     }
 
-    pub(super) fn handle_compaction_step(&mut self, step: Step) {
+    pub(super) fn handle_compaction_step(&mut self, step: CompactionStep) {
         self.totals.written_bytes += step.written_bytes;
         self.compactor.file_bytes += step.written_bytes;
         self.compactor.moved_bytes += step.read_bytes + step.written_bytes;
         // An error that says nothing about the data would come again at once, so it waits for the next maintenance.
-        self.upkeep.due &= !step.faults.iter().any(|fault| matches!(fault, Fault::Passing));
+        self.background.due &= !step.faults.iter().any(|fault| matches!(fault, ReadFault::Passing));
         if self.compactor.rebuilds == self.reads.rebuilds {
             step.faults.into_iter().for_each(|fault| self.handle_fault(fault));
         }
         match step.progress {
-            Progress::Unfinished(compaction) => return self.compactor.waiting = Some(compaction),
-            Progress::Finished(id, directory, file_bytes) => {
+            CompactionProgress::Unfinished(compaction) => return self.compactor.waiting = Some(compaction),
+            CompactionProgress::Finished(id, directory, file_bytes) => {
                 reached!("segments were compacted into a pack");
                 let (sources, extents) = (&self.compactor.sources, directory.listings.len());
                 tracing::debug!(pack = id.number, ?sources, extents, file_bytes, "compacted");
@@ -266,10 +269,10 @@ impl Store {
                 self.catalog.load_pack(id, file_bytes, &directory);
                 self.catalog.segment(id.number).cut_ms = cut_ms;
             }
-            Progress::Empty => {}
-            Progress::NoRoom => {
+            CompactionProgress::Empty => {}
+            CompactionProgress::NoRoom => {
                 reached!("a compaction ran out of space");
-                self.upkeep.due = false;
+                self.background.due = false;
                 // A sample may have promised too much, and must not fill the disk again.
                 for number in &self.compactor.sources {
                     let Some(segment) = self.catalog.segments.get_mut(number) else { continue };
@@ -279,6 +282,6 @@ impl Store {
             }
         }
         (self.compactor.sources, self.compactor.file_bytes) = (Vec::new(), 0);
-        self.count_sealed_bytes();
+        self.count_rolled_bytes();
     }
 }

@@ -9,32 +9,32 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sennit_wire::{Cutoffs, Links, Record, Seek, Stamp, Stream};
+use sennit_wire::{Cutoffs, EpochVector, Record, Seek, Stamp, Stream};
 
 use super::Store;
 use crate::catalog::Segment;
 
 /// What a compaction may drop, as of when it was planned.
 #[derive(Clone, Debug, Default)]
-pub struct Sweep {
+pub struct DropRules {
     cutoffs: BTreeMap<Stream, Arc<Cutoffs>>,
-    shipped: Links,
+    shipped: EpochVector,
     regions: u8,
 }
 
-impl Sweep {
+impl DropRules {
     /// The record with tombstones for all that may go, unless nothing may.
     pub fn apply(&self, record: &Record) -> Option<Record> {
         let stream = record.header().stream;
         let (cutoffs, shipped) = (self.cutoffs.get(&stream)?, Stamp::end_of(self.shipped[stream.origin]));
         // Another region takes only what follows a tombstone, so it must have admitted all of that record.
-        let is_shipped = record.summary().clock <= shipped;
+        let is_shipped = record.stream_state().clock <= shipped;
         is_shipped.then(|| record.with_tombstones(self.regions, |shard| cutoffs.of(shard).min(shipped)))?
     }
 
     /// Whether the cluster's retention has passed the record, so that only some topics keep it.
     pub fn has_passed(&self, record: &Record) -> bool {
-        self.cutoffs.get(&record.header().stream).is_some_and(|it| record.summary().clock <= it.default)
+        self.cutoffs.get(&record.header().stream).is_some_and(|it| record.stream_state().clock <= it.default)
     }
 }
 
@@ -67,8 +67,8 @@ impl Store {
                 continue;
             };
             log.newly_cut = (shipped < through).then_some((shipped, through));
-            let Some(first) = log.history.seek(&Seek { after, ..Seek::default() }) else { continue };
-            for piece in log.history.overlapping(first.first..=log.history.last()) {
+            let Some(first) = log.extent_map.seek(&Seek { after, ..Seek::default() }) else { continue };
+            for piece in log.extent_map.overlapping(first.first..=log.extent_map.last()) {
                 let segment = self.catalog.segments.get_mut(&piece.extent.segment);
                 segment.expect("a piece's segment is in the catalog").cut_ms.get_or_insert(self.wall_ms);
                 if Stamp::end_of(piece.bound.closed) >= through.min(shipped) {
@@ -78,17 +78,17 @@ impl Store {
         }
     }
 
-    pub(super) fn sweep(&self) -> Sweep {
+    pub(super) fn sweep(&self) -> DropRules {
         let cut = self.catalog.streams.iter().filter(|(_, log)| log.cutoffs.version > 0);
         let cutoffs = cut.map(|(stream, log)| (*stream, log.cutoffs.clone())).collect();
-        Sweep { cutoffs, shipped: self.retention.shipped, regions: self.retention.regions }
+        DropRules { cutoffs, shipped: self.retention.shipped, regions: self.retention.regions }
     }
 
     /// How far the cluster's retention has got through a segment, when some topic keeps it from taking whole records.
     pub(super) fn expiry(&self, segment: &Segment) -> Expiry {
         let (mut has_expired, mut has_young) = (false, false);
         for (stream, piece) in self.catalog.pieces_in(segment.id.number) {
-            let (default, end) = (self.cutoffs(stream).default, piece.bound.summary());
+            let (default, end) = (self.cutoffs(stream).default, piece.bound.stream_state());
             has_expired |= end.clock <= default;
             has_young |= end.clock.min(Stamp::end_of(end.newest_entry)) > default
                 && end.newest_entry.0 > 0

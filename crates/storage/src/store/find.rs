@@ -7,11 +7,11 @@ use sennit_wire::{Index, LARGE_RECORD_BYTES, MAX_BUNDLED_RECORDS, Record, Seek, 
 
 use super::Store;
 use crate::catalog::StreamLog;
-use crate::history::ExtentId;
-use crate::job::read::{Basis, Read};
+use crate::extent_map::ExtentId;
+use crate::job::read::{DiskRead, ReadSnapshot};
 use crate::query::page_through;
-use crate::span::{Fault, Span};
-use crate::{Answer, Found, Mark, Query, Ticket, Want};
+use crate::span::{ReadFault, Span};
+use crate::{Answer, Found, Lsn, Query, Ticket, Want};
 
 const MAX_READS: usize = 1024;
 
@@ -29,14 +29,14 @@ pub struct Reads {
     tickets: u64,
     /// Waiting here, or out as jobs.
     count: usize,
-    ready: VecDeque<Read>,
-    /// Reads of records that are not on disk until this mark.
-    early: VecDeque<(Mark, Read)>,
+    ready: VecDeque<DiskRead>,
+    /// Reads of records that are not on disk until this LSN.
+    early: VecDeque<(Lsn, DiskRead)>,
     /// How many indexes have been rebuilt.
     pub rebuilds: u64,
 }
 
-enum Plan {
+enum ReadPlan {
     Answer(Answer),
     Read { spans: Vec<Span>, after_gap: bool },
     Bundle(Vec<Record>),
@@ -56,7 +56,7 @@ impl Store {
         Ticket(self.reads.tickets)
     }
 
-    /// Like [`Self::find`], for a reader that is far behind. Picking its runs out of hundreds of cached records
+    /// Like [`Self::find`], for a reader that is far behind. Picking its chunks out of hundreds of cached records
     /// would take the protocol's thread, so a job finds them by the disk's index, unless few records are left.
     pub fn find_for_replay(&mut self, query: Query) -> Found {
         let Some(plan) = self.plan_past_cache(&query) else { return self.find(query) };
@@ -64,15 +64,15 @@ impl Store {
         self.start(ticket, query, plan).map_or(Found::Later(ticket), Found::Now)
     }
 
-    fn plan_past_cache(&self, query: &Query) -> Option<Plan> {
+    fn plan_past_cache(&self, query: &Query) -> Option<ReadPlan> {
         let (log, seek) = (self.log(query.stream), &query.seek);
-        let is_scattered = matches!(query.want, Want::Runs(Selection::Only(_)));
+        let is_scattered = matches!(query.want, Want::Chunks(Selection::Only(_)));
         if !is_scattered || seek.is_reached_by(&log.trim.through) || self.reads.count >= MAX_READS {
             return None;
         }
         let first = log.cache.seek(seek).ok()?.next()?.first_index().max(seek.from);
         let last = log.tip.index().checked_sub(MAX_CACHED_RECORDS as u64 / 2)?;
-        (first < last && log.history.piece_at(first).is_some())
+        (first < last && log.extent_map.piece_at(first).is_some())
             .then(|| self.plan_read(log, query, first..=last, false))
     }
 
@@ -84,7 +84,7 @@ impl Store {
 
     /// Whether all that is here from the seek on is small enough for one read, and no larger than `max_bytes`.
     pub fn is_near_end(&self, stream: Stream, seek: &Seek, max_bytes: u64) -> bool {
-        let history = &self.log(stream).history;
+        let history = &self.log(stream).extent_map;
         let first = history.seek(seek).map_or(Index::MAX, |piece| piece.first);
         let mut pieces = history.overlapping(first..=Index::MAX);
         pieces.by_ref().take(MAX_SPANS).map(|piece| piece.bytes).sum::<u64>() <= max_bytes
@@ -93,7 +93,7 @@ impl Store {
 
     /// Whether [`Self::find`] would make a job of this query.
     pub fn needs_disk(&self, query: &Query) -> bool {
-        !matches!(self.plan(query), Plan::Answer(_))
+        !matches!(self.plan(query), ReadPlan::Answer(_))
     }
 
     pub(super) fn begin(&mut self, ticket: Ticket, query: Query) -> Option<Answer> {
@@ -101,23 +101,23 @@ impl Store {
         self.start(ticket, query, plan)
     }
 
-    fn start(&mut self, ticket: Ticket, query: Query, plan: Plan) -> Option<Answer> {
+    fn start(&mut self, ticket: Ticket, query: Query, plan: ReadPlan) -> Option<Answer> {
         let is_busy = self.reads.count >= MAX_READS;
         let (spans, after_gap, cached) = match plan {
-            Plan::Answer(answer) => return Some(self.complete(&query, answer)),
-            Plan::Read { .. } if is_busy => return Some(Answer::Missing),
-            Plan::Bundle(records) if is_busy => return Some(Answer::Records(records)),
-            Plan::Read { spans, after_gap } => (spans, after_gap, Vec::new()),
-            Plan::Bundle(records) => {
+            ReadPlan::Answer(answer) => return Some(self.complete(&query, answer)),
+            ReadPlan::Read { .. } if is_busy => return Some(Answer::Missing),
+            ReadPlan::Bundle(records) if is_busy => return Some(Answer::Records(records)),
+            ReadPlan::Read { spans, after_gap } => (spans, after_gap, Vec::new()),
+            ReadPlan::Bundle(records) => {
                 reached!("a backlog was bundled from memory");
                 (Vec::new(), false, records)
             }
         };
         let on_disk = spans.iter().all(|span| span.ends_before(self.writer.durable_place));
-        let basis = self.basis(&query);
-        let last_piece = spans.last().and_then(|span| self.log(query.stream).history.piece_at(span.last));
+        let snapshot = self.snapshot(&query);
+        let last_piece = spans.last().and_then(|span| self.log(query.stream).extent_map.piece_at(span.last));
         let may_end_early = last_piece.is_some_and(|piece| query.ends_at(piece.bound.closed));
-        let read = Read { ticket, query, spans, cached, after_gap, may_end_early, basis };
+        let read = DiskRead { ticket, query, spans, cached, after_gap, may_end_early, snapshot };
         self.reads.count += 1;
         if on_disk {
             self.reads.ready.push_back(read);
@@ -127,38 +127,40 @@ impl Store {
         None
     }
 
-    pub(super) fn basis(&self, query: &Query) -> Basis {
+    pub(super) fn snapshot(&self, query: &Query) -> ReadSnapshot {
         let StreamLog { trim, tip, .. } = self.log(query.stream);
         let trimmed = if query.seek.is_reached_by(&trim.through) { trim.index() } else { 0 };
-        let short_tip = (!query.seek.is_reached_by(&tip.summary)).then(|| tip.index());
-        Basis { rebuilds: self.reads.rebuilds, trimmed, short_tip }
+        let short_tip = (!query.seek.is_reached_by(&tip.stream_state)).then(|| tip.index());
+        ReadSnapshot { rebuilds: self.reads.rebuilds, trimmed, short_tip }
     }
 
-    fn plan(&self, query: &Query) -> Plan {
+    fn plan(&self, query: &Query) -> ReadPlan {
         let log = self.log(query.stream);
         if self.is_trimmed(log, query) {
-            return Plan::Answer(Answer::Trimmed);
+            return ReadPlan::Answer(Answer::Trimmed);
         }
         let seek = Seek { from: query.seek.from.max(log.trim.index() + 1), ..query.seek };
         let tip = log.tip.index();
-        match (&query.want, seek.is_reached_by(&log.tip.summary), &log.tip.holds) {
+        match (&query.want, seek.is_reached_by(&log.tip.stream_state), &log.tip.open_reservations) {
             (Want::Records { .. } | Want::Bundles, reached, _) if !reached || query.until() < seek.from => {
-                Plan::Answer(Answer::Records(Vec::new()))
+                ReadPlan::Answer(Answer::Records(Vec::new()))
             }
-            (Want::Runs(selection), false, Some(holds)) => {
-                Plan::Answer(Answer::Page(page_through(&log.tip.summary, holds, selection)))
+            (Want::Chunks(selection), false, Some(holds)) => {
+                ReadPlan::Answer(Answer::Page(page_through(&log.tip.stream_state, holds, selection)))
             }
             // The job finds nothing that reaches the seek, and so reads the tip's header.
-            (Want::Runs(_), false, None) => self.plan_read(log, query, tip..=tip, false),
+            (Want::Chunks(_), false, None) => self.plan_read(log, query, tip..=tip, false),
             _ => match log.cache.seek(&seek) {
                 Ok(records) => plan_from_cache(query, records),
                 Err(uncached) => {
                     if let Some(plan) = self.plan_salvage(log, &query.want, seek.from) {
                         return plan;
                     }
-                    let Some(piece) = log.history.seek(&seek) else { return Plan::Answer(Answer::Missing) };
+                    let Some(piece) = log.extent_map.seek(&seek) else {
+                        return ReadPlan::Answer(Answer::Missing);
+                    };
                     let after_gap =
-                        seek.from < piece.first && log.history.piece_at(piece.first - 1).is_none();
+                        seek.from < piece.first && log.extent_map.piece_at(piece.first - 1).is_none();
                     self.plan_read(log, query, piece.first.max(seek.from)..=uncached.min(tip), after_gap)
                 }
             },
@@ -169,19 +171,19 @@ impl Store {
         query.seek.is_reached_by(&log.trim.through)
             && match &query.want {
                 Want::Records { .. } | Want::Bundles => true,
-                Want::Runs(_) if query.stream.lane == self.identity.layout.epoch_lane() => false,
-                Want::Runs(selection) => log.trim.dropped_above(selection, query.seek.after),
+                Want::Chunks(_) if query.stream.lane == self.identity.layout.epoch_lane() => false,
+                Want::Chunks(selection) => log.trim.dropped_above(selection, query.seek.after),
             }
     }
 
-    /// Each run has its own checksum, so a damaged record can still serve readers of its other shards.
-    fn plan_salvage(&self, log: &StreamLog, want: &Want, from: Index) -> Option<Plan> {
+    /// Each chunk has its own checksum, so a damaged record can still serve readers of its other shards.
+    fn plan_salvage(&self, log: &StreamLog, want: &Want, from: Index) -> Option<ReadPlan> {
         let piece = log.damaged.iter().find(|piece| (piece.first..=piece.last).contains(&from))?;
-        let is_usable = matches!(want, Want::Runs(Selection::Only(_)))
-            && log.history.piece_at(from).is_none()
+        let is_usable = matches!(want, Want::Chunks(Selection::Only(_)))
+            && log.extent_map.piece_at(from).is_none()
             && piece.last <= log.tip.index()
             && self.catalog.segments.contains_key(&piece.extent.segment);
-        is_usable.then(|| Plan::Read {
+        is_usable.then(|| ReadPlan::Read {
             spans: vec![self.catalog.span(piece, &(from..=piece.last))],
             after_gap: false,
         })
@@ -194,9 +196,9 @@ impl Store {
         query: &Query,
         range: RangeInclusive<Index>,
         after_gap: bool,
-    ) -> Plan {
+    ) -> ReadPlan {
         let mut spans: Vec<Span> = Vec::new();
-        for piece in log.history.overlapping(range.clone()).take(MAX_SPANS) {
+        for piece in log.extent_map.overlapping(range.clone()).take(MAX_SPANS) {
             let next = self.catalog.span(piece, &range);
             let adjoins = |span: &Span| {
                 span.segment.is_pack == next.segment.is_pack
@@ -212,7 +214,7 @@ impl Store {
                 break;
             }
         }
-        if spans.is_empty() { Plan::Answer(Answer::Missing) } else { Plan::Read { spans, after_gap } }
+        if spans.is_empty() { ReadPlan::Answer(Answer::Missing) } else { ReadPlan::Read { spans, after_gap } }
     }
 
     /// Adds to a page what only the store knows.
@@ -222,14 +224,14 @@ impl Store {
             page.at_end =
                 page.through.position.index >= log.tip.index() || query.ends_at(page.through.closed);
             if query.seek.is_reached_by(&log.trim.through) {
-                page.trimmed_links = Some(log.trim.through.links);
+                page.trimmed_deps = Some(log.trim.through.deps);
             }
         }
         answer
     }
 
-    pub(super) fn poll_read(&mut self) -> Option<Read> {
-        if self.reads.early.front().is_some_and(|(mark, _)| *mark <= self.writer.durable) {
+    pub(super) fn poll_read(&mut self) -> Option<DiskRead> {
+        if self.reads.early.front().is_some_and(|(lsn, _)| *lsn <= self.writer.durable) {
             return self.reads.early.pop_front().map(|(_, read)| read);
         }
         self.reads.ready.pop_front()
@@ -239,25 +241,23 @@ impl Store {
         &mut self,
         ticket: Ticket,
         query: Query,
-        basis: Basis,
-        result: Result<Answer, Fault>,
+        snapshot: ReadSnapshot,
+        result: Result<Answer, ReadFault>,
     ) -> Option<Answer> {
         self.reads.count -= 1;
         match result {
             // What a read found says nothing if its records were trimmed, moved or overtaken while it was out.
-            _ if basis != self.basis(&query) => self.begin(ticket, query),
+            _ if snapshot != self.snapshot(&query) => self.begin(ticket, query),
             Ok(answer) => Some(self.complete(&query, answer)),
             // A reader that seeks by clock would only ask the same again.
-            Err(Fault::Short(last)) => {
+            Err(ReadFault::Short(last)) => {
                 reached!("a read fell short of its seek, and went on");
                 self.begin(ticket, Query { seek: Seek { from: last + 1, ..query.seek }, ..query })
             }
             // A bundle or a pack took the records' place, and their segment went.
-            Err(Fault::Record(.., extent) | Fault::Records(.., extent) | Fault::Table(extent))
-                if !self.catalog.segments.contains_key(&extent.segment) =>
-            {
-                self.begin(ticket, query)
-            }
+            Err(
+                ReadFault::Record(.., extent) | ReadFault::Records(.., extent) | ReadFault::Table(extent),
+            ) if !self.catalog.segments.contains_key(&extent.segment) => self.begin(ticket, query),
             Err(fault) => {
                 self.handle_fault(fault);
                 Some(Answer::Missing)
@@ -266,32 +266,33 @@ impl Store {
     }
 
     /// Turns a damaged record into a gap, or has a damaged index rebuilt.
-    pub(super) fn handle_fault(&mut self, fault: Fault) {
+    pub(super) fn handle_fault(&mut self, fault: ReadFault) {
         match fault {
-            Fault::Record(stream, index, extent) => {
-                if let Some(piece) = self.log(stream).history.piece_at(index).filter(|it| it.extent == extent)
+            ReadFault::Record(stream, index, extent) => {
+                if let Some(piece) =
+                    self.log(stream).extent_map.piece_at(index).filter(|it| it.extent == extent)
                 {
                     let is_bundle = self.catalog.segments[&extent.segment].extents[extent.number].is_bundle;
                     let lost = if is_bundle { piece.first..=piece.last } else { index..=index };
                     self.lose(stream, lost, extent);
                 }
             }
-            Fault::Records(stream, (first, last), extent) => self.lose(stream, first..=last, extent),
-            Fault::Table(extent) => {
+            ReadFault::Records(stream, (first, last), extent) => self.lose(stream, first..=last, extent),
+            ReadFault::Table(extent) => {
                 if let Some(segment) = self.catalog.segments.get_mut(&extent.segment) {
                     self.totals.damage_found += u64::from(!segment.index_is_damaged);
                     segment.index_is_damaged = true;
-                    self.upkeep.due = true;
+                    self.background.due = true;
                 }
             }
-            Fault::Passing | Fault::Short(_) => {}
+            ReadFault::Passing | ReadFault::Short(_) => {}
         }
     }
 
     /// Makes a gap of those of the records that are read from this extent.
     fn lose(&mut self, stream: Stream, records: RangeInclusive<Index>, extent: ExtentId) {
         let pieces =
-            self.log(stream).history.overlapping(records.clone()).filter(|piece| piece.extent == extent);
+            self.log(stream).extent_map.overlapping(records.clone()).filter(|piece| piece.extent == extent);
         let lost =
             pieces.map(|piece| piece.part(piece.first.max(*records.start()), piece.last.min(*records.end())));
         for piece in lost.collect::<Vec<_>>() {
@@ -299,7 +300,7 @@ impl Store {
             self.catalog.invalidate_live_bytes(stream, first..=last);
             let log = self.catalog.stream(stream);
             log.damaged = log.unrepaired().cloned().chain([piece]).collect();
-            log.history.carve(first..=last);
+            log.extent_map.carve(first..=last);
             self.totals.damage_found += 1;
             // A failing disk can have millions.
             if self.totals.damage_found.is_power_of_two() {
@@ -310,15 +311,15 @@ impl Store {
     }
 }
 
-fn plan_from_cache<'a>(query: &Query, records: impl Iterator<Item = &'a Record>) -> Plan {
+fn plan_from_cache<'a>(query: &Query, records: impl Iterator<Item = &'a Record>) -> ReadPlan {
     let is_small = |record: &&Record| record.bytes().len() < LARGE_RECORD_BYTES;
     let most = if query.want == Want::Bundles { MAX_BUNDLED_RECORDS } else { MAX_CACHED_RECORDS };
     match (query.answer_from(records.take(most)), &query.want) {
         (Answer::Records(records), Want::Bundles)
             if records.iter().filter(is_small).count() >= CACHED_RECORDS_TO_BUNDLE =>
         {
-            Plan::Bundle(records)
+            ReadPlan::Bundle(records)
         }
-        (answer, _) => Plan::Answer(answer),
+        (answer, _) => ReadPlan::Answer(answer),
     }
 }

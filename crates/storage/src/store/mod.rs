@@ -7,6 +7,7 @@
 
 mod archive;
 mod attachments;
+mod background;
 mod checkpoint;
 mod compaction;
 mod cutoffs;
@@ -15,35 +16,36 @@ mod release;
 mod retention;
 mod scrub;
 mod space;
-mod upkeep;
 
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use sennit_wire::{DiskReport, Hold, Index, Lane, Links, Position, Record, Stream, Summary};
+use sennit_wire::{
+    DiskReport, EpochVector, Index, Lane, OpenReservation, Position, Record, Stream, StreamState,
+};
 
-use self::archive::Archives;
+use self::archive::ArchiveStore;
 pub use self::archive::BucketOutcome;
 use self::attachments::Attachments;
+use self::background::BackgroundScheduler;
 use self::checkpoint::Checkpoints;
 use self::compaction::Compactor;
-pub(crate) use self::cutoffs::Sweep;
+pub(crate) use self::cutoffs::DropRules;
 use self::find::Reads;
 pub use self::release::HeldRange;
 use self::retention::Retention;
 pub use self::retention::{SizeSample, TrimLimit};
 use self::scrub::Scrubber;
-use self::space::Room;
 pub use self::space::Space;
-use self::upkeep::Upkeep;
+use self::space::SpaceTracker;
 use crate::cache::Cache;
 use crate::catalog::{Catalog, StreamLog};
-use crate::format::item::{Fact, Kind};
-use crate::job::{Outcome, Work};
-use crate::recovery::{Recovery, recover};
+use crate::format::item::{ItemKind, MetaRecord};
+use crate::job::{JobKind, JobOutcome};
+use crate::recovery::{RecoveryState, recover};
 use crate::tail::{Fit, Placed, Tail};
-use crate::writer::Writer;
-use crate::{Answer, Disk, Done, Failure, Identity, Job, Mark, OpenError, Options, Recovered, Ticket, Trim};
+use crate::writer::LogWriter;
+use crate::{Answer, Disk, Done, Failure, Identity, Job, Lsn, OpenError, Options, Recovered, Ticket, Trim};
 
 /// The fractions of the cache that one stream's backlog may take, and that one eviction frees.
 const BACKLOG_FRACTION: u64 = 64;
@@ -61,19 +63,19 @@ pub struct Store {
     catalog: Catalog,
     /// Stands for every stream that has had no record.
     blank: StreamLog,
-    note: Option<Bytes>,
-    writer: Writer,
+    hard_state: Option<Bytes>,
+    writer: LogWriter,
     /// At least what the caches hold. It is counted afresh whenever it passes the budget.
     cached_bytes: u64,
     checkpoints: Checkpoints,
     attachments: Attachments,
-    archives: Archives,
+    archives: ArchiveStore,
     compactor: Compactor,
     reads: Reads,
     retention: Retention,
-    room: Room,
+    space_tracker: SpaceTracker,
     scrubber: Scrubber,
-    upkeep: Upkeep,
+    background: BackgroundScheduler,
     totals: DiskReport,
     /// When a read last failed.
     read_error_ms: Option<u64>,
@@ -88,19 +90,19 @@ impl Store {
         seed: u64,
         wall_ms: u64,
     ) -> Result<(Self, Recovered), OpenError> {
-        let Recovery { replay, checkpointed, newest, trims_files, attachment_files } =
+        let RecoveryState { replay, checkpointed, newest, trims_files, attachment_files } =
             recover(disk, &identity, &options, wall_ms)?;
         let mut store = Self {
-            room: Room::new(disk, &options)?,
-            archives: Archives::new(&options),
+            space_tracker: SpaceTracker::new(disk, &options)?,
+            archives: ArchiveStore::new(&options),
             identity,
             version: replay.version,
             options,
             wall_ms,
             catalog: replay.catalog,
             blank: StreamLog::default(),
-            note: replay.recovered.note.clone(),
-            writer: Writer::after(newest),
+            hard_state: replay.recovered.hard_state.clone(),
+            writer: LogWriter::after(newest),
             cached_bytes: 0,
             checkpoints: Checkpoints::new(seed, newest, checkpointed, replay.strays),
             attachments: Attachments::new(attachment_files),
@@ -108,11 +110,11 @@ impl Store {
             reads: Reads::default(),
             retention: Retention::new(trims_files),
             scrubber: Scrubber::default(),
-            upkeep: Upkeep::default(),
+            background: BackgroundScheduler::default(),
             read_error_ms: None,
             totals: DiskReport { damage_found: replay.damage, ..DiskReport::default() },
         };
-        store.count_sealed_bytes();
+        store.count_rolled_bytes();
         Ok((store, replay.recovered))
     }
 
@@ -132,10 +134,10 @@ impl Store {
             return false;
         }
         let log = self.catalog.stream(stream);
-        let Some(fit) = log.tail.fit(log.tip.summary.position, &record) else { return false };
+        let Some(fit) = log.tail.fit(log.tip.stream_state.position, &record) else { return false };
         if let Fit::New(_) = fit {
             log.proven = log.proven.max(record.header().committed.min(record.index()));
-            log.tail.put(fit, self.writer.put_record(Kind::Staged, record));
+            log.tail.put(fit, self.writer.put_record(ItemKind::Staged, record));
         }
         true
     }
@@ -147,13 +149,13 @@ impl Store {
     /// The end of the tail, or else the tip.
     pub fn last(&self, lane: Lane) -> Position {
         let log = self.log(self.local(lane));
-        log.tail.0.back().map_or(log.tip.summary.position, |placed| placed.record.position())
+        log.tail.0.back().map_or(log.tip.stream_state.position, |placed| placed.record.position())
     }
 
-    /// The links of the lane's newest record, whether or not that is committed.
-    pub fn last_links(&self, lane: Lane) -> &Links {
+    /// The dependencies of the lane's newest record, whether or not that is committed.
+    pub fn last_deps(&self, lane: Lane) -> &EpochVector {
         let log = self.log(self.local(lane));
-        &log.tail.0.back().map_or(&log.tip.summary, |placed| placed.record.summary()).links
+        &log.tail.0.back().map_or(&log.tip.stream_state, |placed| placed.record.stream_state()).deps
     }
 
     /// Commits the tail's first record, if its index is at most `through`. This writes nothing, so
@@ -171,11 +173,11 @@ impl Store {
     }
 
     /// Moves a lane's tip forward to another replica's. It drops the tail, and leaves a gap.
-    pub fn install(&mut self, lane: Lane, tip: Summary, state: Bytes) {
+    pub fn install(&mut self, lane: Lane, tip: StreamState, state: Bytes) {
         let stream = self.local(lane);
         let from = self.tip(stream).position;
         assert!(tip.position.index >= from.index, "a tip never goes back");
-        self.writer.put_fact(&Fact::Install { lane, from, tip, state });
+        self.writer.put_meta(&MetaRecord::Install { lane, from, tip, state });
         let log = self.catalog.stream(stream);
         log.tip.jump_to(tip, None);
         (log.tail, log.cache, log.proven) = (Tail::default(), Cache::default(), tip.position.index);
@@ -190,7 +192,7 @@ impl Store {
         let untrimmed = record.first_index().max(log.trim.index() + 1)..=index;
         if index <= log.trim.index()
             || (ahead && stream.origin == self.identity.origin)
-            || (log.history.piece_at(index).is_some() && log.history.gaps(untrimmed).next().is_none())
+            || (log.extent_map.piece_at(index).is_some() && log.extent_map.gaps(untrimmed).next().is_none())
         {
             return;
         }
@@ -202,9 +204,9 @@ impl Store {
         }
         self.checkpoints.is_occupied = true;
         self.reclaim(stream, record.header().indexes());
-        let placed = self.writer.put_record(Kind::History, record);
+        let placed = self.writer.put_record(ItemKind::History, record);
         if placed.record.is_bundle() {
-            self.note_replaced(&placed);
+            self.record_replaced(&placed);
         }
         if ahead {
             self.advance(placed);
@@ -217,21 +219,21 @@ impl Store {
     pub fn repack(&mut self, bundle: Record) {
         let log = self.log(bundle.header().stream);
         if (log.trim.index() + 1..=log.tip.index()).contains(&bundle.index()) {
-            let placed = self.writer.put_record(Kind::History, bundle);
-            self.note_replaced(&placed);
+            let placed = self.writer.put_record(ItemKind::History, bundle);
+            self.record_replaced(&placed);
             self.catalog.index_again(placed);
         }
     }
 
     /// Makes a record its stream's tip.
     fn advance(&mut self, placed: Placed) -> Record {
-        let mark = placed.mark;
+        let lsn = placed.lsn;
         self.checkpoints.is_occupied = true;
         let record = self.catalog.index(placed);
         let log = self.catalog.stream(record.header().stream);
         log.grown_bytes += record.bytes().len() as u64;
         let before = log.cache.bytes();
-        log.cache.push(&log.tip.summary, record.clone(), mark);
+        log.cache.push(&log.tip.stream_state, record.clone(), lsn);
         // A backlog passes through once, and the allocator could not reuse what it pushed out.
         if record.is_bundle() {
             log.cache.shed_to(self.options.cache_bytes / BACKLOG_FRACTION, self.writer.durable);
@@ -259,8 +261,8 @@ impl Store {
     }
 
     /// The newest committed record.
-    pub fn tip(&self, stream: Stream) -> &Summary {
-        &self.log(stream).tip.summary
+    pub fn tip(&self, stream: Stream) -> &StreamState {
+        &self.log(stream).tip.stream_state
     }
 
     /// How much the stream has grown since the store was opened.
@@ -269,8 +271,8 @@ impl Store {
     }
 
     /// The tip record's holds, if they are known.
-    pub fn tip_holds(&self, stream: Stream) -> Option<&[Hold]> {
-        self.log(stream).tip.holds.as_deref()
+    pub fn open_reservations_at_tip(&self, stream: Stream) -> Option<&[OpenReservation]> {
+        self.log(stream).tip.open_reservations.as_deref()
     }
 
     /// The records between the trim and the tip that are not here, ascending. They may have been released.
@@ -284,7 +286,7 @@ impl Store {
 
     /// The oldest record of the stream that is here.
     pub fn first_held(&self, stream: Stream) -> Option<Index> {
-        self.log(stream).history.overlapping(0..=Index::MAX).next().map(|piece| piece.first)
+        self.log(stream).extent_map.overlapping(0..=Index::MAX).next().map(|piece| piece.first)
     }
 
     pub fn options(&self) -> &Options {
@@ -305,21 +307,21 @@ impl Store {
             self.version
         );
         self.version = version;
-        self.writer.put_fact(&Fact::Version(version));
+        self.writer.put_meta(&MetaRecord::Version(version));
     }
 
     /// Replaces the one opaque value that the store keeps for its caller.
-    pub fn set_note(&mut self, note: Bytes) {
-        self.writer.put_fact(&Fact::Note(note.clone()));
-        self.note = Some(note);
+    pub fn set_hard_state(&mut self, hard_state: Bytes) {
+        self.writer.put_meta(&MetaRecord::HardState(hard_state.clone()));
+        self.hard_state = Some(hard_state);
     }
 
     /// Everything written so far survives a power cut once [`Self::durable`] reaches this.
-    pub fn written(&self) -> Mark {
+    pub fn written(&self) -> Lsn {
         self.writer.written
     }
 
-    pub fn durable(&self) -> Mark {
+    pub fn durable(&self) -> Lsn {
         self.writer.durable
     }
 
@@ -340,8 +342,10 @@ impl Store {
 
     /// The next job to run. This cuts a batch of all that is waiting, if it need not wait for a write in flight.
     pub fn poll_job(&mut self) -> Option<Job> {
-        let work =
-            self.poll_write().or_else(|| self.poll_read().map(Work::Read)).or_else(|| self.poll_chore());
+        let work = self
+            .poll_write()
+            .or_else(|| self.poll_read().map(JobKind::Read))
+            .or_else(|| self.poll_background_job());
         work.map(|work| Job(Box::new(work)))
     }
 
@@ -351,10 +355,10 @@ impl Store {
             (self.totals.read_errors, self.read_error_ms) = (done.read_errors, Some(self.wall_ms));
         }
         match *done.outcome {
-            Outcome::Write(batch, written) => self.handle_written(batch, written?),
-            Outcome::Chore(finished, capacity) => self.handle_chore(finished?, capacity),
-            Outcome::Read { ticket, query, basis, result } => {
-                let answer = self.handle_read(ticket, query, basis, result);
+            JobOutcome::Write(batch, written) => self.handle_written(batch, written?),
+            JobOutcome::Background(finished, capacity) => self.handle_background_job(finished?, capacity),
+            JobOutcome::Read { ticket, query, snapshot, result } => {
+                let answer = self.handle_read(ticket, query, snapshot, result);
                 return Ok(answer.and_then(|it| self.fall_back(ticket, it)).map(|answer| (ticket, answer)));
             }
         }

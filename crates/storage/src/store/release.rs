@@ -8,11 +8,11 @@
 
 use std::ops::RangeInclusive;
 
-use sennit_wire::{Index, Stream, Summary, Wire};
+use sennit_wire::{Index, Stream, StreamState, Wire};
 
 use super::Store;
-use crate::format::item::Fact;
-use crate::history::Piece;
+use crate::extent_map::Piece;
+use crate::format::item::MetaRecord;
 
 /// Consecutive records of one stream that a node holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
@@ -21,7 +21,7 @@ pub struct HeldRange {
     pub last: Index,
     pub bytes: u64,
     /// The stream as of the last record, or as of a later one if the range [is cut short](Self::is_cut_short).
-    pub end: Summary,
+    pub end: StreamState,
 }
 
 impl HeldRange {
@@ -44,7 +44,12 @@ impl HeldRange {
 
 impl From<&Piece> for HeldRange {
     fn from(piece: &Piece) -> Self {
-        Self { first: piece.first, last: piece.last, bytes: piece.min_bytes(), end: piece.bound.summary() }
+        Self {
+            first: piece.first,
+            last: piece.last,
+            bytes: piece.min_bytes(),
+            end: piece.bound.stream_state(),
+        }
     }
 }
 
@@ -52,36 +57,36 @@ impl Store {
     /// The records between the trim and the tip that are here, ascending. No two ranges touch.
     pub fn held(&self, stream: Stream) -> impl Iterator<Item = RangeInclusive<Index>> {
         let log = self.log(stream);
-        log.history.held().within(log.trim.index() + 1..=log.tip.index())
+        log.extent_map.held().within(log.trim.index() + 1..=log.tip.index())
     }
 
     /// The same, with each range's size and end.
     pub fn held_ranges(&self, stream: Stream) -> impl Iterator<Item = HeldRange> {
-        let history = &self.log(stream).history;
+        let history = &self.log(stream).extent_map;
         let is_one = history.held().within(0..=Index::MAX).count() == 1;
         self.held(stream).map(move |range| {
             let (first, last) = (*range.start(), *range.end());
             let bytes =
                 if is_one { history.bytes() } else { history.overlapping(range).map(|it| it.bytes).sum() };
-            let end = history.piece_at(last).expect("the record is held").bound.summary();
+            let end = history.piece_at(last).expect("the record is held").bound.stream_state();
             HeldRange { first, last, bytes, end }
         })
     }
 
     /// Each extent that has some of these records, as far as it is still read from. No size is too high.
     pub fn pieces(&self, stream: Stream, range: RangeInclusive<Index>) -> impl Iterator<Item = HeldRange> {
-        self.log(stream).history.overlapping(range).map(HeldRange::from)
+        self.log(stream).extent_map.overlapping(range).map(HeldRange::from)
     }
 
     /// Whether all of these records are here, and committed.
     pub fn holds(&self, stream: Stream, range: RangeInclusive<Index>) -> bool {
         let log = self.log(stream);
-        range.is_empty() || (*range.end() <= log.tip.index() && log.history.gaps(range).next().is_none())
+        range.is_empty() || (*range.end() <= log.tip.index() && log.extent_map.gaps(range).next().is_none())
     }
 
     /// Whether they would also be here after a power cut.
     pub fn holds_durably(&self, stream: Stream, range: RangeInclusive<Index>) -> bool {
-        let mut pieces = self.log(stream).history.overlapping(range.clone());
+        let mut pieces = self.log(stream).extent_map.overlapping(range.clone());
         self.holds(stream, range.clone())
             && pieces.all(|piece| self.catalog.span(piece, &range).ends_before(self.writer.durable_place))
     }
@@ -93,20 +98,20 @@ impl Store {
         let log = self.log(stream);
         let (first, last) = ((log.trim.index() + 1).max(*range.start()), log.tip.index().min(*range.end()));
         let is_damaged = log.damaged.iter().any(|piece| piece.first <= last && first <= piece.last);
-        if first > last || !(is_damaged || log.history.held().overlaps(first..=last)) {
+        if first > last || !(is_damaged || log.extent_map.held().overlaps(first..=last)) {
             return;
         }
         if stream.origin == self.identity.origin {
             self.prove_commits(stream);
         }
-        self.writer.put_fact(&Fact::Release(stream, first, last));
+        self.writer.put_meta(&MetaRecord::Release(stream, first, last));
         self.catalog.invalidate_live_bytes(stream, first..=last);
         let log = self.catalog.stream(stream);
         log.released.insert(first..=last);
-        log.history.carve(first..=last);
+        log.extent_map.carve(first..=last);
         log.damaged.retain(|piece| piece.last < first || last < piece.first);
         log.cache.drop_through(last);
-        (self.upkeep.due, self.checkpoints.is_occupied) = (true, true);
+        (self.background.due, self.checkpoints.is_occupied) = (true, true);
     }
 
     /// Undoes any release of records that are about to be added.
@@ -114,7 +119,7 @@ impl Store {
         let released = &mut self.catalog.stream(stream).released;
         if released.overlaps(range.clone()) {
             released.remove(range.clone());
-            self.writer.put_fact(&Fact::Reclaim(stream, *range.start(), *range.end()));
+            self.writer.put_meta(&MetaRecord::Reclaim(stream, *range.start(), *range.end()));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The store's part in retention. It never moves a trim itself: a lane commits one in its log.
 //!
 //! ```text
-//! survey: what would a trim drop? ──▶ the lane commits it ──▶ apply_trim ──▶ delete unused segments
+//! trim scan: what would a trim drop? ──▶ the lane commits it ──▶ apply_trim ──▶ delete unused segments
 //! ```
 //!
 //! A segment is deleted once nothing is read from it, in whatever order that comes about. Repair
@@ -9,34 +9,34 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{Index, Links, Stamp, Stream, Summary, Wire};
+use sennit_wire::{EpochVector, Index, Stamp, Stream, StreamState, Wire};
 
 use super::{HeldRange, Space, Store};
 use crate::catalog::{Segment, StreamLog};
-use crate::format::item::Fact;
+use crate::format::item::MetaRecord;
 use crate::format::names::SegmentId;
-use crate::job::chore::{Chore, Deletion};
-use crate::job::survey::Survey;
+use crate::job::background::{BackgroundJob, Deletion};
+use crate::job::trim_scan::TrimScan;
 use crate::tail::Placed;
-use crate::{Mark, Trim};
+use crate::{Lsn, Trim};
 
-/// Bounds the time that one survey or one measurement takes from the protocol's thread.
+/// Bounds the time that one trim scan or one measurement takes from the protocol's thread.
 const MAX_PIECES: usize = 4096;
 
 #[derive(Debug, Default)]
 pub struct Retention {
     /// For each origin, the newest epoch that no other region still needs from here.
-    pub shipped: Links,
+    pub shipped: EpochVector,
     /// How many regions that counts, retired ones included.
     pub regions: u8,
     requested: BTreeMap<Stream, TrimLimit>,
-    surveyed: BTreeMap<Stream, Trim>,
+    trim_scanned: BTreeMap<Stream, Trim>,
     /// A segment that is out of the catalog, and still on disk, with its size.
-    doomed: Option<(SegmentId, u64)>,
+    deletable: Option<(SegmentId, u64)>,
     pub deleting: bool,
     trims_files: Vec<u64>,
-    /// Sealed segments whose records have been written again. Each has the only copy until the mark is durable.
-    replaced: Vec<(Mark, u64)>,
+    /// Rolled segments whose records have been written again. Each has the only copy until the LSN is durable.
+    replaced: Vec<(Lsn, u64)>,
 }
 
 /// How far a stream's next trim may go. It stops short where going on would split an extent's entries.
@@ -46,7 +46,7 @@ pub struct TrimLimit {
     /// has admitted the epoch has all of those.
     pub stamp: Stamp,
     /// No record that admits more than this is dropped, since readers need it to place remote entries.
-    pub links: Option<Links>,
+    pub deps: Option<EpochVector>,
     /// It goes on over the gaps that end at or before this record, and so tells every shard's readers that they lost entries.
     pub gaps_through: Index,
 }
@@ -55,7 +55,7 @@ pub struct TrimLimit {
 #[derive(Clone, Copy, Debug)]
 pub struct SizeSample {
     pub clock: Stamp,
-    pub links: Links,
+    pub deps: EpochVector,
     /// The stream has at least this much from the record on.
     pub bytes: u64,
 }
@@ -81,11 +81,11 @@ impl Store {
         let (log, is_local) = (self.log(stream), stream.origin == self.identity.origin);
         let index = if is_local { trim.index().min(log.tip.index()) } else { trim.index() };
         // A torn write can leave records beyond a local tip, and those go all the same.
-        if index < trim.index() && log.history.held().overlaps(index + 1..=trim.index()) {
+        if index < trim.index() && log.extent_map.held().overlaps(index + 1..=trim.index()) {
             reached!("a trim dropped records beyond a local tip");
             self.catalog.invalidate_live_bytes(stream, index + 1..=trim.index());
-            self.catalog.stream(stream).history.carve(index + 1..=trim.index());
-            self.upkeep.due = true;
+            self.catalog.stream(stream).extent_map.carve(index + 1..=trim.index());
+            self.background.due = true;
         }
         let log = self.log(stream);
         if index <= log.trim.index() {
@@ -93,15 +93,16 @@ impl Store {
         }
         let mut trim = trim.clone();
         if index < trim.index() {
-            (trim.through, trim.holds) = (log.tip.summary, log.tip.holds.clone());
+            (trim.through, trim.open_reservations) =
+                (log.tip.stream_state, log.tip.open_reservations.clone());
         }
         if is_local {
             self.prove_commits(stream);
         }
-        self.writer.put_fact(&Fact::Trim(stream, trim.clone()));
+        self.writer.put_meta(&MetaRecord::Trim(stream, trim.clone()));
         self.catalog.invalidate_live_bytes(stream, 0..=index);
         self.catalog.stream(stream).raise_trim(trim);
-        (self.upkeep.due, self.checkpoints.is_occupied) = (true, true);
+        (self.background.due, self.checkpoints.is_occupied) = (true, true);
     }
 
     /// Takes back a trim that goes beyond the lane's, as version 0.2 left them. The rest becomes a gap.
@@ -109,24 +110,24 @@ impl Store {
         let log = self.catalog.stream(stream);
         assert!(trim.index() < log.trim.index(), "only a trim that is beyond the lane's is lowered");
         log.trim = trim.clone().into();
-        self.retention.surveyed.remove(&stream);
+        self.retention.trim_scanned.remove(&stream);
     }
 
     /// Asks what the furthest trim within `limit` would be. This drops nothing.
-    pub fn request_survey(&mut self, stream: Stream, limit: TrimLimit) {
-        self.survey_archive(stream, limit);
+    pub fn request_trim_scan(&mut self, stream: Stream, limit: TrimLimit) {
+        self.trim_scan_archive(stream, limit);
         self.retention.requested.insert(stream, limit);
-        self.upkeep.due = true;
+        self.background.due = true;
     }
 
-    /// The answer to [`Self::request_survey`], once there is one that goes beyond the present trim.
-    pub fn take_survey(&mut self, stream: Stream) -> Option<Trim> {
-        self.retention.surveyed.remove(&stream)
+    /// The answer to [`Self::request_trim_scan`], once there is one that goes beyond the present trim.
+    pub fn take_trim_scan(&mut self, stream: Stream) -> Option<Trim> {
+        self.retention.trim_scanned.remove(&stream)
     }
 
     /// The size of the stream's records that are here, without padding.
     pub fn held_bytes(&self, stream: Stream) -> u64 {
-        self.log(stream).history.bytes()
+        self.log(stream).extent_map.bytes()
     }
 
     /// Samples the oldest part of a stream, oldest first. Records with clocks above `through` do not count.
@@ -147,46 +148,46 @@ impl Store {
             });
             merged.take_while(|piece| piece.end.clock <= through)
         };
-        let mut newer_bytes = match log.tip.summary.clock <= through && after == 0 {
-            true => log.history.min_bytes() + elsewhere.iter().map(|it| it.bytes).sum::<u64>(),
+        let mut newer_bytes = match log.tip.stream_state.clock <= through && after == 0 {
+            true => log.extent_map.min_bytes() + elsewhere.iter().map(|it| it.bytes).sum::<u64>(),
             false => pieces().map(|piece| piece.bytes).sum(),
         };
         let sample = |piece: HeldRange| {
-            let Summary { clock, links, .. } = piece.end;
+            let StreamState { clock, deps, .. } = piece.end;
             newer_bytes -= piece.bytes;
             // Counting a lone record lets it go even if it is larger than all that is to be kept.
             let bytes = newer_bytes + if piece.first == piece.last { piece.bytes } else { 0 };
-            (!piece.is_cut_short()).then_some(SizeSample { clock, links, bytes })
+            (!piece.is_cut_short()).then_some(SizeSample { clock, deps, bytes })
         };
         // What retention has passed may stay for the sake of some topic, and would crowd out the samples that matter.
         let expired = log.cutoffs.default;
         pieces().filter_map(sample).skip_while(|it| it.clock < expired).take(MAX_PIECES).collect()
     }
 
-    pub(super) fn plan_survey(&mut self) -> Option<Chore> {
+    pub(super) fn plan_trim_scan(&mut self) -> Option<BackgroundJob> {
         while let Some((stream, limit)) = self.retention.requested.pop_first() {
-            if let Some(survey) = self.survey_within(stream, limit) {
-                return Some(Chore::Survey(Box::new(survey)));
+            if let Some(trim_scan) = self.trim_scan_within(stream, limit) {
+                return Some(BackgroundJob::TrimScan(Box::new(trim_scan)));
             }
         }
         None
     }
 
-    fn survey_within(&self, stream: Stream, limit: TrimLimit) -> Option<Survey> {
+    fn trim_scan_within(&self, stream: Stream, limit: TrimLimit) -> Option<TrimScan> {
         let (log, epoch) = (self.log(stream), limit.stamp.epoch());
         let range = log.trim.index() + 1..=log.tip.index();
         let (mut spans, mut whole_spans, mut closing) = (Vec::new(), 0, None);
         // The last record of the spans' extents, and what the record before the next piece had closed.
         let (mut next, mut reach, mut closed) = (*range.start(), 0, log.trim.through.closed);
-        for piece in log.history.overlapping(range.clone()).take(MAX_PIECES) {
-            let (span, bound) = (self.catalog.span(piece, &range), piece.bound.summary());
+        for piece in log.extent_map.overlapping(range.clone()).take(MAX_PIECES) {
+            let (span, bound) = (self.catalog.span(piece, &range), piece.bound.stream_state());
             if (piece.first > next && piece.first - 1 > limit.gaps_through)
                 || bound.clock.min(Stamp::end_of(bound.newest_entry)) > limit.stamp
                 || !span.ends_before(self.writer.durable_place)
             {
                 break;
             }
-            let is_within = limit.links.is_none_or(|it| it.covers(&bound.links)) && bound.closed < epoch;
+            let is_within = limit.deps.is_none_or(|it| it.covers(&bound.deps)) && bound.closed < epoch;
             if !is_within {
                 // An idle stream's last extent ends in records that no other region has admitted.
                 // To end inside a pack takes reading it, which is worth it only for entries.
@@ -209,19 +210,19 @@ impl Store {
             spans.truncate(whole_spans);
         }
         let trim = Trim::clone(&log.trim);
-        (!spans.is_empty()).then_some(Survey {
+        (!spans.is_empty()).then_some(TrimScan {
             stream,
             trim,
             spans,
             closing,
             whole_spans,
-            links: limit.links,
+            deps: limit.deps,
         })
     }
 
-    pub(super) fn handle_surveyed(&mut self, stream: Stream, trim: Trim) {
+    pub(super) fn handle_trim_scanned(&mut self, stream: Stream, trim: Trim) {
         if trim.index() > self.log(stream).trim.index() {
-            self.retention.surveyed.insert(stream, trim);
+            self.retention.trim_scanned.insert(stream, trim);
         }
     }
 
@@ -230,7 +231,7 @@ impl Store {
     pub fn held_back_bytes(&self) -> Option<u64> {
         let segments = self.options.has_retention().then(|| self.catalog.segments.values())?;
         let held = segments.filter(|segment| !self.retention.shipped.covers(&segment.newest_entry));
-        let bytes = |segment: &Segment| match segment.sealed {
+        let bytes = |segment: &Segment| match segment.rolled {
             Some(_) => segment.disk_bytes(),
             None => self.writer.segment_bytes(),
         };
@@ -242,17 +243,17 @@ impl Store {
     }
 
     /// To be called before the record is indexed.
-    pub(super) fn note_replaced(&mut self, placed: &Placed) {
+    pub(super) fn record_replaced(&mut self, placed: &Placed) {
         let header = placed.record.header();
         let segments =
-            self.log(header.stream).history.overlapping(header.indexes()).map(|it| it.extent.segment);
+            self.log(header.stream).extent_map.overlapping(header.indexes()).map(|it| it.extent.segment);
         let mut replaced: Vec<_> =
-            segments.filter(|number| *number != placed.segment).map(|number| (placed.mark, number)).collect();
+            segments.filter(|number| *number != placed.segment).map(|number| (placed.lsn, number)).collect();
         replaced.dedup();
         self.retention.replaced.extend(replaced);
     }
 
-    /// The packs and sealed segments that may be deleted once nothing is read from them. The segment that
+    /// The packs and rolled segments that may be deleted once nothing is read from them. The segment that
     /// start-up would fall back on is among them only if it has trimmed records, or space is short.
     pub(super) fn deletable_segments(&self) -> impl Iterator<Item = &Segment> {
         let (is_short, pinned) = (self.space() != Space::Plenty, self.segments_with_damage());
@@ -277,29 +278,29 @@ impl Store {
             .collect()
     }
 
-    pub(super) fn plan_deletion(&mut self) -> Option<Chore> {
-        self.retention.replaced.retain(|(mark, _)| *mark > self.writer.durable);
+    pub(super) fn plan_deletion(&mut self) -> Option<BackgroundJob> {
+        self.retention.replaced.retain(|(lsn, _)| *lsn > self.writer.durable);
         self.catalog.count_live_bytes();
-        if self.retention.doomed.is_none() {
+        if self.retention.deletable.is_none() {
             let is_replaced = |number| self.retention.replaced.iter().any(|(_, other)| *other == number);
             let unused =
                 self.deletable_segments().find(|it| it.live_bytes == Some(0) && !is_replaced(it.id.number));
             let number = unused?.id.number;
             assert!(self.catalog.pieces_in(number).next().is_none(), "only an unused segment is deleted");
             let segment = self.catalog.remove(number);
-            self.retention.doomed = Some((segment.id, segment.log_bytes));
+            self.retention.deletable = Some((segment.id, segment.log_bytes));
         }
         if self.writer.is_stuck() && self.writer.is_writing() {
             return None;
         }
         self.retention.deleting = true;
         let trims = self.catalog.streams.iter().filter(|(_, log)| log.trim.index() > 0);
-        let (id, log_bytes) = self.retention.doomed?;
+        let (id, log_bytes) = self.retention.deletable?;
         // A log that is rolled for its age is not busy, and should give its space back.
-        let is_busy = self.room.rolled_when_full && self.space() == Space::Plenty;
+        let is_busy = self.space_tracker.rolled_when_full && self.space() == Space::Plenty;
         // A file never shrinks, so one that a burst has stretched would stay large for ever.
         let is_stretched = log_bytes > self.options.full_segment_bytes() / 4 * 5;
-        Some(Chore::Delete(Deletion {
+        Some(BackgroundJob::Delete(Deletion {
             id,
             recycle: is_busy && !is_stretched,
             trims: trims.map(|(stream, log)| (*stream, log.trim.clone())).collect(),
@@ -310,9 +311,9 @@ impl Store {
 
     pub(super) fn handle_deleted(&mut self) {
         self.retention.trims_files = vec![self.retention.next_trims_file()];
-        self.retention.doomed = None;
+        self.retention.deletable = None;
         // The deletion may have had to use its ballast.
-        self.room.ballast_is_laid = false;
-        self.room.may_retry = true;
+        self.space_tracker.has_ballast = false;
+        self.space_tracker.may_retry = true;
     }
 }

@@ -5,7 +5,7 @@ use std::ops::{Bound, RangeInclusive};
 use sennit_wire::{Index, Stream};
 
 use super::Store;
-use crate::job::chore::Chore;
+use crate::job::background::BackgroundJob;
 
 const BYTES_PER_MS: u64 = 4096;
 
@@ -29,14 +29,14 @@ impl Scrubber {
 }
 
 impl Store {
-    pub(super) fn plan_scrub(&mut self) -> Option<Chore> {
+    pub(super) fn plan_scrub(&mut self) -> Option<BackgroundJob> {
         while self.scrubber.wait_ms == 0 {
             let mut after = Bound::Unbounded;
             if let Some((stream, range)) = &self.scrubber.place {
-                let piece = self.log(*stream).history.overlapping(range.clone()).next();
+                let piece = self.log(*stream).extent_map.overlapping(range.clone()).next();
                 let span = piece.map(|piece| self.catalog.span(piece, range));
                 if let Some(span) = span.filter(|span| span.ends_before(self.writer.durable_place)) {
-                    return Some(Chore::Scrub(span));
+                    return Some(BackgroundJob::Scrub(span));
                 }
                 after = Bound::Excluded(*stream);
             }

@@ -5,10 +5,10 @@ use std::io;
 use super::Store;
 use crate::catalog::Segment;
 use crate::format::BLOCK_BYTES;
-use crate::job::Work;
-use crate::job::chore::Ballast;
+use crate::job::JobKind;
+use crate::job::background::Ballast;
 use crate::job::write::Written;
-use crate::writer::Batch;
+use crate::writer::WriteBatch;
 use crate::{Capacity, Disk, Options};
 
 /// A batch of this share of a segment, 512 KiB by default, need not wait for the write before it.
@@ -24,28 +24,28 @@ pub enum Space {
 }
 
 #[derive(Debug)]
-pub struct Room {
+pub struct SpaceTracker {
     /// As last measured, less what has been written since.
     pub capacity: Capacity,
-    /// The packs, and the sealed segments with their indexes.
-    sealed_bytes: u64,
+    /// The packs, and the rolled segments with their indexes.
+    rolled_bytes: u64,
     pub ballast: Ballast,
-    pub ballast_is_laid: bool,
+    pub has_ballast: bool,
     /// Space may have been freed since a write last found the disk full.
     pub may_retry: bool,
     /// The last segment was closed because it was full.
     pub rolled_when_full: bool,
 }
 
-impl Room {
+impl SpaceTracker {
     pub fn new(disk: &dyn Disk, options: &Options) -> io::Result<Self> {
         let ballast = Ballast::for_segments_of(options.full_segment_bytes());
-        let (ballast_is_laid, capacity) = (ballast.lay(disk)?, disk.capacity()?);
+        let (has_ballast, capacity) = (ballast.create_missing(disk)?, disk.capacity()?);
         Ok(Self {
             capacity,
-            sealed_bytes: 0,
+            rolled_bytes: 0,
             ballast,
-            ballast_is_laid,
+            has_ballast,
             may_retry: false,
             rolled_when_full: false,
         })
@@ -54,7 +54,8 @@ impl Room {
 
 impl Store {
     pub fn space(&self) -> Space {
-        let (free, reserve) = (self.free_bytes(), self.options.reserve_on(self.room.capacity.total_bytes));
+        let (free, reserve) =
+            (self.free_bytes(), self.options.reserve_on(self.space_tracker.capacity.total_bytes));
         if self.writer.is_stuck() || free <= reserve / 2 {
             Space::Exhausted
         } else if free <= reserve {
@@ -66,15 +67,16 @@ impl Store {
 
     /// How much more it can take before it is inside its reserve.
     pub fn spare_bytes(&self) -> u64 {
-        let spare_bytes =
-            self.free_bytes().saturating_sub(self.options.reserve_on(self.room.capacity.total_bytes));
+        let spare_bytes = self
+            .free_bytes()
+            .saturating_sub(self.options.reserve_on(self.space_tracker.capacity.total_bytes));
         if self.writer.is_stuck() { 0 } else { spare_bytes }
     }
 
     /// How large the store could be before it was inside its reserve.
     pub fn room_bytes(&self) -> u64 {
         let disk_bytes = self.used_bytes().saturating_add(self.free_bytes());
-        let reserve = self.options.reserve_on(self.room.capacity.total_bytes);
+        let reserve = self.options.reserve_on(self.space_tracker.capacity.total_bytes);
         disk_bytes.min(self.options.max_bytes.unwrap_or(u64::MAX)).saturating_sub(reserve)
     }
 
@@ -82,20 +84,20 @@ impl Store {
     pub(super) fn free_bytes(&self) -> u64 {
         let used_bytes = self.used_bytes() + self.attachments.file_bytes();
         let quota = self.options.max_bytes.map_or(u64::MAX, |max| max.saturating_sub(used_bytes));
-        quota.min(self.room.capacity.free_bytes.saturating_sub(self.writer.unsynced_bytes))
+        quota.min(self.space_tracker.capacity.free_bytes.saturating_sub(self.writer.unsynced_bytes))
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.room.sealed_bytes + self.writer.segment_bytes() + self.compactor.file_bytes
+        self.space_tracker.rolled_bytes + self.writer.segment_bytes() + self.compactor.file_bytes
     }
 
-    pub(super) fn count_sealed_bytes(&mut self) {
-        self.room.sealed_bytes = self.catalog.segments.values().map(Segment::disk_bytes).sum();
+    pub(super) fn count_rolled_bytes(&mut self) {
+        self.space_tracker.rolled_bytes = self.catalog.segments.values().map(Segment::disk_bytes).sum();
     }
 
-    pub(super) fn poll_write(&mut self) -> Option<Work> {
+    pub(super) fn poll_write(&mut self) -> Option<JobKind> {
         // A retry must not snatch the little space that a deletion frees for its own use.
-        if self.writer.is_stuck() && (!self.room.may_retry || self.retention.deleting) {
+        if self.writer.is_stuck() && (!self.space_tracker.may_retry || self.retention.deleting) {
             return None;
         }
         let large_bytes = self.options.full_segment_bytes() / LARGE_BATCHES_PER_SEGMENT;
@@ -103,16 +105,16 @@ impl Store {
             Space::Plenty => (large_bytes / 2).next_multiple_of(BLOCK_BYTES),
             Space::Low | Space::Exhausted => 0,
         };
-        self.writer.cut(large_bytes, clear_bytes).map(Work::Write)
+        self.writer.cut(large_bytes, clear_bytes).map(JobKind::Write)
     }
 
-    pub(super) fn handle_written(&mut self, batch: Batch, written: Written) {
+    pub(super) fn handle_written(&mut self, batch: WriteBatch, written: Written) {
         if written != Written::Synced {
-            (self.room.capacity.free_bytes, self.room.ballast_is_laid) = (0, false);
+            (self.space_tracker.capacity.free_bytes, self.space_tracker.has_ballast) = (0, false);
         }
-        self.upkeep.due |=
+        self.background.due |=
             self.writer.is_stuck() || batch.offset == 0 || self.retention.is_awaiting_a_write();
-        self.room.may_retry = false;
+        self.space_tracker.may_retry = false;
         if written == Written::NoRoom {
             return self.writer.handle_refused(batch);
         }
@@ -121,7 +123,7 @@ impl Store {
                 std::mem::replace(&mut self.checkpoints.durable, batch.segment.number);
         }
         let bytes = (batch.end - batch.offset).next_multiple_of(BLOCK_BYTES);
-        self.room.capacity.free_bytes = self.room.capacity.free_bytes.saturating_sub(bytes);
+        self.space_tracker.capacity.free_bytes = self.space_tracker.capacity.free_bytes.saturating_sub(bytes);
         self.totals.written_bytes += bytes + batch.clear_bytes;
         self.totals.syncs += 1;
         self.writer.handle_synced(batch);

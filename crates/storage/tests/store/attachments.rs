@@ -37,7 +37,7 @@ fn a_checkpoint_carries_an_attachment_whose_file_is_not_yet_durable() {
     attach(&mut rig, &[1]);
     rig.roll();
     let jobs: Vec<_> = std::iter::from_fn(|| rig.store.poll_job()).collect();
-    for job in jobs.into_iter().filter(|job| job.queue() == Queue::Log) {
+    for job in jobs.into_iter().filter(|job| job.queue() == JobQueue::Log) {
         rig.store.handle_done(job.run(&rig.disk, &mut Scratch::default())).unwrap();
     }
     assert!(!rig.store.has_written_attachments(LANE));

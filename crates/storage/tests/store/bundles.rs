@@ -23,11 +23,11 @@ fn entries(
     let mut found = Vec::new();
     while next <= rig.tip(stream) {
         let page = rig.page(stream, from(next), selection.clone(), max_bytes);
-        let runs = page.chunks.iter().flat_map(|chunk| runs(chunk)).map(Result::unwrap);
-        let entries = runs.filter(|run| run.shard == Shard(0)).flat_map(|run| run.entries());
+        let chunks = page.fragments.iter().flat_map(|fragment| chunks(fragment)).map(Result::unwrap);
+        let entries = chunks.filter(|chunk| chunk.shard == Shard(0)).flat_map(|chunk| chunk.entries());
         found.extend(entries.map(|entry| entry.unwrap().stamp.epoch().0));
         next = page.through.position.index + 1;
-        assert_eq!((found.last(), page.holds.len() <= 1), (Some(&(next - 1)), true));
+        assert_eq!((found.last(), page.open_reservations.len() <= 1), (Some(&(next - 1)), true));
     }
     found
 }
@@ -97,7 +97,7 @@ fn a_damaged_bundle_is_a_gap_that_its_records_can_fill() {
     rig.store.add(bundle_of(REMOTE, 1..=20));
     rig.fill(REMOTE, 21..=22);
     rig.spoil_entry(7);
-    assert_eq!(rig.ask(REMOTE, from(1), Want::Runs(only(0)), 1), Answer::Missing);
+    assert_eq!(rig.ask(REMOTE, from(1), Want::Chunks(only(0)), 1), Answer::Missing);
     assert_eq!(rig.gaps(REMOTE), [(1, 20)]);
     rig.fill(REMOTE, 1..=5);
     rig.store.add(bundle_of(REMOTE, 4..=25));
@@ -108,11 +108,11 @@ fn a_damaged_bundle_is_a_gap_that_its_records_can_fill() {
 fn a_trim_that_falls_inside_a_bundle_has_the_holds_of_its_own_last_record() {
     let (mut head, mut rig) = (Rig::new(small()), Rig::new(small()));
     head.fill(REMOTE, 1..=10);
-    let trim = head.survey(REMOTE, through(10)).unwrap();
+    let trim = head.trim_scan(REMOTE, through(10)).unwrap();
     rig.store.add(bundle_of(REMOTE, 5..=20));
     rig.store.apply_trim(REMOTE, &trim);
     assert_eq!(entries(&mut rig, REMOTE, 11, &only(0), 1), Vec::from_iter(11..=20));
     let mut rig = Rig::new(small());
     rig.store.apply_trim(REMOTE, &trim);
-    assert_eq!(rig.store.tip_holds(REMOTE), Some(&header(REMOTE, 10).holds[..]));
+    assert_eq!(rig.store.open_reservations_at_tip(REMOTE), Some(&header(REMOTE, 10).open_reservations[..]));
 }

@@ -7,7 +7,7 @@ use crate::rig::*;
 
 fn rival(index: Index, previous: u64) -> Record {
     let mut header = Header { previous: Generation(previous), committed: 0, ..header(LOCAL, index) };
-    header.summary.position.generation = Generation(2);
+    header.stream_state.position.generation = Generation(2);
     build(header, &[0], 100)
 }
 
@@ -43,7 +43,7 @@ fn a_new_generation_supersedes_the_rest_of_the_tail_for_good() {
 fn a_restart_gives_a_state_and_the_records_after_it() {
     let mut rig = Rig::new(small());
     rig.fill(LOCAL, 1..=30);
-    rig.store.set_note("the map".into());
+    rig.store.set_hard_state("the map".into());
     rig.fill(LOCAL, 31..=45);
     let mut rig = rig.crash();
     let lane = rig.recovered.lanes[&LANE].clone();
@@ -51,7 +51,7 @@ fn a_restart_gives_a_state_and_the_records_after_it() {
     assert!(state.index > 30);
     assert_eq!(lane.records, records(LOCAL, state.index + 1..=44));
     assert_eq!((lane.commit_seen, rig.tip(LOCAL), rig.store.last(LANE).index), (44, 44, 45));
-    assert_eq!(rig.recovered.note, Some("the map".into()));
+    assert_eq!(rig.recovered.hard_state, Some("the map".into()));
     assert_eq!(rig.read(LOCAL, 1), records(LOCAL, 1..=44));
 }
 
@@ -71,11 +71,11 @@ fn everything_that_arrives_during_a_write_shares_the_next_sync() {
     let mut rig = Rig::new(Options::default());
     let syncs = rig.store.report().syncs;
     rig.store.add(record(REMOTE, 1));
-    let (first, mark) = (rig.store.poll_job().unwrap(), rig.store.written());
+    let (first, lsn) = (rig.store.poll_job().unwrap(), rig.store.written());
     records(REMOTE, 2..=50).into_iter().for_each(|record| rig.store.add(record));
-    assert!(rig.store.poll_job().is_none() && rig.store.is_writing() && rig.store.durable() < mark);
+    assert!(rig.store.poll_job().is_none() && rig.store.is_writing() && rig.store.durable() < lsn);
     rig.store.handle_done(first.run(&rig.disk, &mut Scratch::default())).unwrap();
-    assert_eq!(rig.store.durable(), mark);
+    assert_eq!(rig.store.durable(), lsn);
     rig.settle();
     assert_eq!((rig.store.report().syncs, rig.store.unsynced_bytes()), (syncs + 2, 0));
 }
@@ -89,11 +89,11 @@ fn a_large_batch_is_written_beside_another_but_is_not_durable_before_it() {
         rig.store.poll_job()
     };
     let (first, second) = (cut(1..=200).unwrap(), cut(201..=400).unwrap());
-    let mark = rig.store.written();
+    let lsn = rig.store.written();
     rig.store.handle_done(second.run(&rig.disk, &mut Scratch::default())).unwrap();
     assert_eq!(rig.store.durable(), durable);
     rig.store.handle_done(first.run(&rig.disk, &mut Scratch::default())).unwrap();
-    assert_eq!(rig.store.durable(), mark);
+    assert_eq!(rig.store.durable(), lsn);
 }
 
 #[test]
@@ -125,12 +125,12 @@ fn an_install_leaves_a_gap_that_fills_from_any_point() {
     let mut rig = Rig::new(small());
     rig.fill(LOCAL, 1..=3);
     rig.store.stage(record(LOCAL, 4));
-    rig.store.install(LANE, *record(LOCAL, 40).summary(), "forty".into());
-    assert_eq!((rig.store.tail(LANE).count(), rig.store.tip_holds(LOCAL)), (0, None));
+    rig.store.install(LANE, *record(LOCAL, 40).stream_state(), "forty".into());
+    assert_eq!((rig.store.tail(LANE).count(), rig.store.open_reservations_at_tip(LOCAL)), (0, None));
     rig.settle();
     let mut rig = rig.crash();
     assert_eq!(rig.recovered.lanes[&LANE].state, Some("forty".into()));
-    assert_eq!(rig.ask(LOCAL, from(41), Want::Runs(Selection::All), 1), Answer::Missing);
+    assert_eq!(rig.ask(LOCAL, from(41), Want::Chunks(Selection::All), 1), Answer::Missing);
     rig.fill(LOCAL, 41..=45);
     rig.fill(LOCAL, 20..=40);
     assert_eq!(rig.gaps(LOCAL), [(4, 19)]);
@@ -182,7 +182,7 @@ fn a_torn_install_does_not_drop_durable_records() {
         rig.settle();
         rig.store.stage(build(Header { committed: 0, ..header(LOCAL, 2) }, &[0], 2000));
         while rig.store.commit_next(LANE, 2).is_some() {}
-        rig.store.install(LANE, *record(LOCAL, 9).summary(), "nine".into());
+        rig.store.install(LANE, *record(LOCAL, 9).stream_state(), "nine".into());
         rig.disk.fail_after(1);
         drop(rig.store.poll_job().unwrap().run(&rig.disk, &mut Scratch::default()));
         rig.disk.power_loss(seed);

@@ -12,21 +12,21 @@ use crate::rig::*;
 type Entry = (Stamp, Shard, Vec<u8>);
 
 fn entries(records: &[Record]) -> Vec<Entry> {
-    let of = |run: Run| {
-        run.entries().map(Result::unwrap).map(|it| (it.stamp, run.shard, it.data.to_vec())).collect()
+    let of = |chunk: ShardChunk| {
+        chunk.entries().map(Result::unwrap).map(|it| (it.stamp, chunk.shard, it.data.to_vec())).collect()
     };
-    let mut entries: Vec<_> = records.iter().flat_map(Record::runs).flat_map::<Vec<_>, _>(of).collect();
+    let mut entries: Vec<_> = records.iter().flat_map(Record::chunks).flat_map::<Vec<_>, _>(of).collect();
     entries.sort();
     entries
 }
 
 /// A record whose entries cannot be compressed.
 fn noise(index: Index, shards: impl IntoIterator<Item = u64>, length: usize) -> Record {
-    let (mut runs, mut random) = (RunsBuilder::default(), Rng::with_seed(index));
+    let (mut chunks, mut random) = (ChunksBuilder::default(), Rng::with_seed(index));
     for shard in shards {
-        runs.add(Shard(shard), clock(REMOTE, index), None, (0..length).map(|_| random.u8(..)).collect());
+        chunks.add(Shard(shard), clock(REMOTE, index), None, (0..length).map(|_| random.u8(..)).collect());
     }
-    Record::build(header(REMOTE, index), b"", &mut runs)
+    Record::build(header(REMOTE, index), b"", &mut chunks)
 }
 
 fn noises(range: RangeInclusive<Index>) -> Vec<Record> {
@@ -282,14 +282,15 @@ fn a_cold_shard_and_a_start_up_each_read_a_small_part_of_the_packs() {
 fn the_last_entries_of_an_idle_stream_can_be_trimmed_out_of_a_pack() {
     let record = |index: Index| {
         let mut header = header(REMOTE, index);
-        (header.summary.closed, header.summary.newest_entry) = (Epoch(index - 1), Epoch(index.min(10)));
+        (header.stream_state.closed, header.stream_state.newest_entry) =
+            (Epoch(index - 1), Epoch(index.min(10)));
         build(header, if index <= 10 { &[0] } else { &[] }, 100)
     };
     let mut rig = Rig::new(Options { retain_age: Some(Duration::from_secs(3600)), ..compacting() });
     rig.add_each(&(1..=30).map(record).collect::<Vec<_>>(), 0);
     rig.pass_a_minute();
-    assert_eq!(rig.survey(REMOTE, through(10)).map(|trim| trim.index()), Some(11));
-    assert!((11..=21).contains(&rig.survey(REMOTE, through(20)).unwrap().index()));
+    assert_eq!(rig.trim_scan(REMOTE, through(10)).map(|trim| trim.index()), Some(11));
+    assert!((11..=21).contains(&rig.trim_scan(REMOTE, through(20)).unwrap().index()));
 }
 
 /// Another region may have nothing after the closing record, and could never go on if the next were dropped.
@@ -297,7 +298,8 @@ fn the_last_entries_of_an_idle_stream_can_be_trimmed_out_of_a_pack() {
 fn a_trim_does_not_cross_a_gap_that_may_hold_the_record_that_closes_its_epoch() {
     let record = |index: Index| {
         let mut header = header(REMOTE, index);
-        (header.summary.closed, header.summary.newest_entry) = (Epoch(index - 1), Epoch(index.min(10)));
+        (header.stream_state.closed, header.stream_state.newest_entry) =
+            (Epoch(index - 1), Epoch(index.min(10)));
         build(header, if index <= 10 { &[0] } else { &[] }, 100)
     };
     for is_packed in [false, true] {
@@ -306,11 +308,11 @@ fn a_trim_does_not_cross_a_gap_that_may_hold_the_record_that_closes_its_epoch() 
         if is_packed {
             rig.pass_a_minute();
         }
-        let mut survey =
-            |epoch| rig.survey(REMOTE, TrimLimit { gaps_through: 11, ..through(epoch) }).unwrap();
-        let short = survey(10);
+        let mut trim_scan =
+            |epoch| rig.trim_scan(REMOTE, TrimLimit { gaps_through: 11, ..through(epoch) }).unwrap();
+        let short = trim_scan(10);
         assert_eq!((short.index(), short.dropped_above(&only(4), Stamp::ZERO)), (5, false));
-        let across = survey(30);
+        let across = trim_scan(30);
         assert!(across.index() > 11 && across.dropped_above(&only(4), Stamp::ZERO));
     }
 }

@@ -7,7 +7,7 @@ use crate::rig::*;
 
 #[test]
 fn a_read_turns_just_the_damaged_record_into_a_gap_and_its_repair_lasts() {
-    for want in [Want::Runs(only(0)), Want::Runs(Selection::All), Want::Records { until: 40 }] {
+    for want in [Want::Chunks(only(0)), Want::Chunks(Selection::All), Want::Records { until: 40 }] {
         let mut rig = Rig::new(small());
         rig.fill(LOCAL, 1..=41);
         rig.spoil_entry(11);
@@ -29,15 +29,15 @@ fn an_old_run_that_shows_through_a_lost_write_is_not_served() {
     for index in [11, 40] {
         let mut rig = Rig::new(small());
         rig.fill(REMOTE, 1..=40);
-        let run_of = |index| record(REMOTE, index).runs().next().unwrap().bytes.to_vec();
-        let (old, new) = (run_of(2), run_of(index));
+        let chunk_of = |index| record(REMOTE, index).chunks().next().unwrap().bytes.to_vec();
+        let (old, new) = (chunk_of(2), chunk_of(index));
         assert_eq!(old.len(), new.len());
         for name in rig.files(".log") {
             if let Some(offset) = rig.contents(&name).windows(new.len()).position(|bytes| bytes == new) {
                 rig.disk.write_at(&name, offset as u64, &old).unwrap();
             }
         }
-        assert_eq!(rig.ask(REMOTE, from(index), Want::Runs(only(0)), 1), Answer::Missing);
+        assert_eq!(rig.ask(REMOTE, from(index), Want::Chunks(only(0)), 1), Answer::Missing);
         assert_eq!(rig.gaps(REMOTE), [(index, index)]);
     }
 }
@@ -114,8 +114,8 @@ fn a_rebuilt_index_leaves_out_a_record_that_a_damaged_one_superseded() {
     rig.fill(LOCAL, 1..=4);
     rig.store.stage(record(LOCAL, 5));
     let mut successor = header(LOCAL, 5);
-    successor.summary.position.generation = Generation(2);
-    let position = successor.summary.position;
+    successor.stream_state.position.generation = Generation(2);
+    let position = successor.stream_state.position;
     rig.store.stage(build(successor, &[0], 500));
     rig.store.commit_next(LANE, 5).unwrap();
     rig.roll();
@@ -133,9 +133,12 @@ fn records_beyond_damage_are_not_in_the_tail_but_count_after_an_install() {
     let mut rig = rig.restart();
     assert_eq!((rig.store.last(LANE).index, rig.recovered.lanes[&LANE].commit_seen), (7, 19));
     assert_eq!(rig.read(LOCAL, 1), records(LOCAL, 1..=6));
-    rig.store.install(LANE, *record(LOCAL, 19).summary(), "nineteen".into());
+    rig.store.install(LANE, *record(LOCAL, 19).stream_state(), "nineteen".into());
     assert_eq!(rig.gaps(LOCAL), [(7, 8)]);
-    assert_eq!(rig.page(LOCAL, from(20), Selection::All, 1).holds, header(LOCAL, 19).holds);
+    assert_eq!(
+        rig.page(LOCAL, from(20), Selection::All, 1).open_reservations,
+        header(LOCAL, 19).open_reservations
+    );
 }
 
 #[test]
@@ -151,14 +154,14 @@ fn a_damaged_checkpoint_falls_back_on_the_segment_before() {
 #[test]
 fn with_its_only_snapshot_damaged_a_lane_starts_from_nothing() {
     let mut rig = Rig::new(Options::default());
-    rig.store.install(LANE, *record(LOCAL, 5).summary(), "the state".into());
+    rig.store.install(LANE, *record(LOCAL, 5).stream_state(), "the state".into());
     rig.fill(LOCAL, 6..=9);
     rig.spoil(b"the state");
     let mut rig = rig.restart();
     let lane = &rig.recovered.lanes[&LANE];
     assert_eq!((lane.records.len(), lane.commit_seen, rig.store.last(LANE).index), (0, 8, 0));
     assert_eq!((rig.gaps(LOCAL), rig.read(LOCAL, 6)), (vec![], vec![]));
-    rig.store.install(LANE, *record(LOCAL, 8).summary(), "eight".into());
+    rig.store.install(LANE, *record(LOCAL, 8).stream_state(), "eight".into());
     assert_eq!(rig.read(LOCAL, 6), records(LOCAL, 6..=8));
 }
 
@@ -169,9 +172,9 @@ fn a_segment_inside_a_payload_cannot_pass_for_items() {
     let image = other.contents(&other.files(".log")[0]);
     for padding in 3900..4096 {
         let mut rig = Rig::new(Options::default());
-        let mut runs = RunsBuilder::default();
-        runs.add(Shard(0), clock(LOCAL, 1), None, [&vec![1; padding][..], &image].concat().into());
-        rig.store.stage(Record::build(header(LOCAL, 1), b"", &mut runs));
+        let mut chunks = ChunksBuilder::default();
+        chunks.add(Shard(0), clock(LOCAL, 1), None, [&vec![1; padding][..], &image].concat().into());
+        rig.store.stage(Record::build(header(LOCAL, 1), b"", &mut chunks));
         rig.settle();
         rig.flip(&rig.files(".log")[0], 4096);
         assert_eq!(rig.restart().tip(REMOTE), 0);

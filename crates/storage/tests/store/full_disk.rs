@@ -58,7 +58,7 @@ fn a_store_opens_and_serves_on_a_full_disk_and_retention_gets_it_out() {
 fn with_nothing_shipped() -> Rig {
     let mut rig =
         Rig::new(Options { max_bytes: Some(1 << 20), retain_bytes: Some(512 << 10), ..compacting() });
-    rig.shipped = Links::default();
+    rig.shipped = EpochVector::default();
     rig.pass(100);
     rig
 }
@@ -81,7 +81,7 @@ fn padding_that_retention_may_not_drop_is_compacted_out_wherever_it_lies() {
     let mut rig = Rig { options: small(), ..rig }.crash();
     assert_eq!(rig.read(REMOTE, 1), large);
     let local = rig.read(LOCAL, 1);
-    let entries = local.iter().flat_map(Record::runs).flat_map(|run| run.entries());
+    let entries = local.iter().flat_map(Record::chunks).flat_map(|chunk| chunk.entries());
     assert!(
         entries.map(|entry| entry.unwrap().stamp).eq((1..=rig.tip(LOCAL)).map(|index| clock(LOCAL, index)))
     );

@@ -73,7 +73,7 @@ fn a_forged_folder_never_causes_a_panic_or_a_hang() {
     }
     whole.trim(LOCAL, 60);
     whole.trim(REMOTE, 20);
-    whole.store.install(LANE, *record(LOCAL, 99).summary(), "state".into());
+    whole.store.install(LANE, *record(LOCAL, 99).stream_state(), "state".into());
     whole.fill(LOCAL, 100..=101);
     let files: Vec<_> = whole.files("").into_iter().map(|name| (whole.contents(&name), name)).collect();
 
@@ -98,7 +98,9 @@ fn a_forged_folder_never_causes_a_panic_or_a_hang() {
         for elapsed_ms in [100, 100, 10_000] {
             for stream in [LOCAL, REMOTE] {
                 let seek = Seek { after: clock(stream, random.u64(..100)), ..from(random.u64(..100)) };
-                for want in [Want::Runs(only(0)), Want::Runs(Selection::All), Want::Records { until: 200 }] {
+                for want in
+                    [Want::Chunks(only(0)), Want::Chunks(Selection::All), Want::Records { until: 200 }]
+                {
                     rig.ask(stream, seek, want, 1 << 20);
                 }
                 rig.gaps(stream);

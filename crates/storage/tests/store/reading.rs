@@ -17,12 +17,14 @@ fn rigs() -> [Rig; 2] {
 #[test]
 fn a_seek_lands_on_the_first_record_that_meets_every_condition() {
     for mut rig in rigs() {
-        let mut linking = Links::default();
+        let mut linking = EpochVector::default();
         linking[Origin(2)] = Epoch(20);
         let after = clock(LOCAL, 41);
-        for (seek, index) in
-            [(from(17), 17), (Seek { after, ..from(0) }, 42), (Seek { from: 5, after, linking }, 60)]
-        {
+        for (seek, index) in [
+            (from(17), 17),
+            (Seek { after, ..from(0) }, 42),
+            (Seek { from: 5, after, depending_on: linking }, 60),
+        ] {
             let page = rig.page(LOCAL, seek, Selection::All, 0);
             assert_eq!((page.through.position.index, stamps(&page)[0]), (index, clock(LOCAL, index)));
         }
@@ -34,10 +36,10 @@ fn a_page_has_only_the_selected_runs_and_holds() {
     for mut rig in rigs() {
         let page = rig.page(LOCAL, from(15), only(2), 1200);
         assert_eq!(stamps(&page), [20, 30, 40].map(|index| clock(LOCAL, index)));
-        assert_eq!((page.through.position.index, page.at_end, page.holds), (40, false, vec![]));
+        assert_eq!((page.through.position.index, page.at_end, page.open_reservations), (40, false, vec![]));
         let page = rig.page(LOCAL, from(41), only(2), 0);
-        assert_eq!((page.through.position.index, page.chunks), (41, vec![]));
-        assert_eq!(page.holds, header(LOCAL, 41).holds);
+        assert_eq!((page.through.position.index, page.fragments), (41, vec![]));
+        assert_eq!(page.open_reservations, header(LOCAL, 41).open_reservations);
     }
 }
 
@@ -45,9 +47,9 @@ fn a_page_has_only_the_selected_runs_and_holds() {
 fn a_page_ends_with_the_record_that_closes_its_last_epoch() {
     for mut rig in rigs() {
         for (index, selection) in (2..=100).flat_map(|index| [(index, Selection::All), (index, only(0))]) {
-            let closed = header(LOCAL, index).summary.closed;
-            let first = (index - 1..=100).find(|it| header(LOCAL, *it).summary.closed >= closed);
-            let (seek, want) = (from(index - 1), Want::Runs(selection));
+            let closed = header(LOCAL, index).stream_state.closed;
+            let first = (index - 1..=100).find(|it| header(LOCAL, *it).stream_state.closed >= closed);
+            let (seek, want) = (from(index - 1), Want::Chunks(selection));
             let query = Query { stream: LOCAL, seek, want, max_bytes: 1 << 20, last_epoch: Some(closed) };
             let answer = match rig.store.find(query) {
                 Found::Now(answer) => Some(answer),
@@ -65,7 +67,15 @@ fn a_seek_beyond_the_tip_gets_the_tip_even_after_a_restart() {
     rig.fill(REMOTE, 1..=6);
     let mut rig = rig.crash().crash();
     let (page, tip) = (rig.page(REMOTE, from(9), Selection::All, 100), header(REMOTE, 6));
-    assert_eq!(page, Page { through: tip.summary, holds: tip.holds, at_end: true, ..Page::default() });
+    assert_eq!(
+        page,
+        Page {
+            through: tip.stream_state,
+            open_reservations: tip.open_reservations,
+            at_end: true,
+            ..Page::default()
+        }
+    );
     assert_eq!(rig.ask(REMOTE, from(7), Want::Records { until: 9 }, 100), Answer::Records(vec![]));
 }
 
@@ -74,8 +84,8 @@ fn admissions_alone_add_nothing_to_a_read_of_all_shards() {
     let mut rig = Rig::new(small());
     rig.store.add(build(header(REMOTE, 1), &[Shard::ADMISSIONS.0 as u32], 10));
     for _ in ["cached", "on disk"] {
-        assert!(rig.page(REMOTE, from(1), Selection::All, 100).chunks.is_empty());
-        assert_eq!(rig.page(REMOTE, from(1), only(Shard::ADMISSIONS.0 as u32), 100).chunks.len(), 1);
+        assert!(rig.page(REMOTE, from(1), Selection::All, 100).fragments.is_empty());
+        assert_eq!(rig.page(REMOTE, from(1), only(Shard::ADMISSIONS.0 as u32), 100).fragments.len(), 1);
         rig.settle();
     }
 }
@@ -87,7 +97,7 @@ fn a_seek_that_may_fall_in_a_gap_is_refused() {
     rig.fill(REMOTE, 20..=25);
     let after = |index| Seek { after: clock(REMOTE, index), ..from(0) };
     for seek in [from(6), from(19), after(5), after(19)] {
-        assert_eq!(rig.ask(REMOTE, seek, Want::Runs(only(0)), 1 << 20), Answer::Missing);
+        assert_eq!(rig.ask(REMOTE, seek, Want::Chunks(only(0)), 1 << 20), Answer::Missing);
     }
     assert_eq!(rig.page(REMOTE, from(1), only(0), 1 << 20).through.position.index, 5);
     assert_eq!(stamps(&rig.page(REMOTE, after(20), only(0), 1 << 20)).len(), 5);
@@ -111,7 +121,7 @@ fn neither_a_busy_stream_nor_a_replay_evicts_a_quiet_stream() {
         let query = Query {
             stream,
             seek: from(index),
-            want: Want::Runs(Selection::All),
+            want: Want::Chunks(Selection::All),
             max_bytes: 1,
             last_epoch: None,
         };

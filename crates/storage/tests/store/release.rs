@@ -17,7 +17,7 @@ fn a_released_range_frees_its_space_and_stays_gone() {
         for _ in 0..3 {
             assert_eq!((rig.held(stream), rig.gaps(stream)), (vec![(1, 49), (250, 300)], vec![(50, 249)]));
             assert_eq!(rig.read(stream, 1), records(stream, 1..=49));
-            assert_eq!(rig.ask(stream, from(50), Want::Runs(only(0)), 1), Answer::Missing);
+            assert_eq!(rig.ask(stream, from(50), Want::Chunks(only(0)), 1), Answer::Missing);
             assert_eq!(rig.read(stream, 250), records(stream, 250..=300));
             rig = rig.crash();
         }

@@ -18,7 +18,7 @@ fn by_age() -> Options {
 
 fn is_trimmed(rig: &mut Rig, stream: Stream, shard: u32, after: Index) -> bool {
     let seek = Seek { after: clock(stream, after), ..from(0) };
-    rig.ask(stream, seek, Want::Runs(only(shard)), 1) == Answer::Trimmed
+    rig.ask(stream, seek, Want::Chunks(only(shard)), 1) == Answer::Trimmed
 }
 
 #[test]
@@ -26,9 +26,9 @@ fn a_store_never_trims_by_itself() {
     let mut rig = Rig::new(Options { retain_bytes: Some(64 << 10), ..by_age() });
     rig.fill(LOCAL, 1..=300);
     (0..10).for_each(|_| rig.pass(10_000));
-    assert!(rig.survey(LOCAL, through(200)).is_some());
+    assert!(rig.trim_scan(LOCAL, through(200)).is_some());
     let kept = rig.crash().read(LOCAL, 1);
-    assert_eq!(kept.iter().flat_map(Record::runs).flat_map(|run| run.entries()).count(), 330);
+    assert_eq!(kept.iter().flat_map(Record::chunks).flat_map(|chunk| chunk.entries()).count(), 330);
 }
 
 #[test]
@@ -41,7 +41,7 @@ fn a_bookmark_is_refused_exactly_when_its_shard_lost_a_later_entry() {
     let trim = rig.store.trim(LOCAL).through;
     let lost = trim.position.index / 10 * 10;
     assert!(is_trimmed(&mut rig, LOCAL, 2, lost - 1) && !is_trimmed(&mut rig, LOCAL, 2, lost));
-    assert_eq!(rig.page(LOCAL, from(0), only(4), 1).trimmed_links, Some(trim.links));
+    assert_eq!(rig.page(LOCAL, from(0), only(4), 1).trimmed_deps, Some(trim.deps));
     assert_eq!(rig.ask(LOCAL, from(trim.position.index), Want::Records { until: 300 }, 1), Answer::Trimmed);
     assert_eq!(rig.gaps(LOCAL), []);
 }
@@ -64,7 +64,7 @@ fn a_segment_that_a_burst_stretched_gives_its_space_back() {
 fn a_survey_stops_at_its_limit() {
     let mut rig = Rig::new(small());
     rig.fill(LOCAL, 1..=300);
-    let trim = rig.survey(LOCAL, through(50)).unwrap();
+    let trim = rig.trim_scan(LOCAL, through(50)).unwrap();
     assert!((40..=50).contains(&trim.index()));
 }
 
@@ -89,15 +89,15 @@ fn an_idle_store_frees_its_last_entries_and_then_writes_nothing() {
     (0..100).for_each(|_| rig.pass(10_000));
     assert_eq!(rig.disk.list().unwrap(), files);
     let page = rig.crash().page(LOCAL, from(0), only(6), 1);
-    assert_eq!((page.at_end, page.holds), (true, header(LOCAL, 3).holds));
+    assert_eq!((page.at_end, page.open_reservations), (true, header(LOCAL, 3).open_reservations));
 }
 
 #[test]
 fn a_survey_crosses_a_gap_only_if_told_to_and_then_assumes_that_every_shard_lost_entries() {
     let mut rig = Rig::new(small());
     rig.fill(REMOTE, 50..=200);
-    assert_eq!(rig.survey(REMOTE, through(100)), None);
-    let trim = rig.survey(REMOTE, TrimLimit { gaps_through: u64::MAX, ..through(100) }).unwrap();
+    assert_eq!(rig.trim_scan(REMOTE, through(100)), None);
+    let trim = rig.trim_scan(REMOTE, TrimLimit { gaps_through: u64::MAX, ..through(100) }).unwrap();
     assert!(trim.dropped_above(&only(4), clock(REMOTE, 20)));
 }
 
@@ -127,7 +127,10 @@ fn a_lanes_trim_closes_gaps_and_raises_only_a_remote_tip() {
     rig.settle();
     let mut rig = rig.crash();
     for stream in [LOCAL, REMOTE] {
-        assert_eq!((rig.gaps(stream), rig.store.tip_holds(stream)), (vec![], peer.store.tip_holds(stream)));
+        assert_eq!(
+            (rig.gaps(stream), rig.store.open_reservations_at_tip(stream)),
+            (vec![], peer.store.open_reservations_at_tip(stream))
+        );
         assert!(is_trimmed(&mut rig, stream, 2, 9) && !is_trimmed(&mut rig, stream, 4, 1));
     }
 }
@@ -138,7 +141,7 @@ fn a_lowered_trim_leaves_a_gap_that_can_be_filled() {
     rig.fill(REMOTE, 1..=10);
     rig.trim(REMOTE, 10);
     rig.store.lower_trim(REMOTE, &Trim::default());
-    assert_eq!(rig.ask(REMOTE, from(1), Want::Runs(only(0)), 1), Answer::Missing);
+    assert_eq!(rig.ask(REMOTE, from(1), Want::Chunks(only(0)), 1), Answer::Missing);
     rig.fill(REMOTE, 1..=10);
     assert_eq!(rig.read(REMOTE, 1), records(REMOTE, 1..=10));
 }
@@ -150,7 +153,7 @@ fn a_read_that_races_with_a_deletion_is_not_damage() {
     rig.store.find(Query {
         stream: LOCAL,
         seek: from(1),
-        want: Want::Runs(only(0)),
+        want: Want::Chunks(only(0)),
         max_bytes: 1,
         last_epoch: None,
     });
@@ -167,7 +170,7 @@ fn a_trim_drops_records_that_damage_left_beyond_the_tip() {
     rig.fill(LOCAL, 1..=20);
     rig.spoil_entry(8);
     let mut rig = rig.restart();
-    rig.store.apply_trim(LOCAL, &whole.survey(LOCAL, through(200)).unwrap());
+    rig.store.apply_trim(LOCAL, &whole.trim_scan(LOCAL, through(200)).unwrap());
     assert_eq!((rig.store.first_held(LOCAL), rig.store.held_bytes(LOCAL)), (None, 0));
 }
 
@@ -175,7 +178,7 @@ fn a_trim_drops_records_that_damage_left_beyond_the_tip() {
 fn largest_sample(rig: &Rig, records: &[Record]) -> u64 {
     let samples = rig.store.sample_sizes(REMOTE, Stamp::MAX, &[]);
     for sample in &samples {
-        let later = records.iter().filter(|record| record.summary().clock >= sample.clock);
+        let later = records.iter().filter(|record| record.stream_state().clock >= sample.clock);
         let bytes = later.map(|record| record.bytes().len() as u64).sum();
         assert!(sample.bytes <= bytes, "{sample:?} counts more than {bytes}");
     }

@@ -32,15 +32,21 @@ pub fn clock(stream: Stream, index: Index) -> Stamp {
 
 /// A header in which the epoch, the links and the holds all follow from the index.
 pub fn header(stream: Stream, index: Index) -> Header {
-    let mut links = Links::default();
-    links[Origin(2)] = Epoch(index / 3);
+    let mut deps = EpochVector::default();
+    deps[Origin(2)] = Epoch(index / 3);
     let (position, clock) = (Position { generation: Generation(1), index }, clock(stream, index));
     Header {
         stream,
-        summary: Summary { position, clock, links, newest_entry: Epoch(index), ..Summary::default() },
+        stream_state: StreamState {
+            position,
+            clock,
+            deps,
+            newest_entry: Epoch(index),
+            ..StreamState::default()
+        },
         previous: Generation(u64::from(index > 1)),
         committed: index - 1,
-        holds: vec![Hold { slot: clock, shard: Shard(index % 4 * 2) }],
+        open_reservations: vec![OpenReservation { stamp: clock, shard: Shard(index % 4 * 2) }],
         ..Header::default()
     }
 }
@@ -51,11 +57,11 @@ pub fn payload(position: Position, shard: u32, length: usize) -> Bytes {
 }
 
 pub fn build(header: Header, shards: &[u32], length: usize) -> Record {
-    let (mut runs, Summary { position, clock, .. }) = (RunsBuilder::default(), header.summary);
+    let (mut chunks, StreamState { position, clock, .. }) = (ChunksBuilder::default(), header.stream_state);
     shards
         .iter()
-        .for_each(|shard| runs.add(Shard::from(shard), clock, None, payload(position, *shard, length)));
-    Record::build(header, b"changes", &mut runs)
+        .for_each(|shard| chunks.add(Shard::from(shard), clock, None, payload(position, *shard, length)));
+    Record::build(header, b"changes", &mut chunks)
 }
 
 /// Has an entry on shard 0, and every tenth has one on shard 2 as well.
@@ -79,7 +85,7 @@ pub fn from(index: Index) -> Seek {
 
 /// Lets a trim go as far as this record.
 pub fn through(index: Index) -> TrimLimit {
-    TrimLimit { stamp: Stamp::end_of(Epoch(index)), links: None, gaps_through: 0 }
+    TrimLimit { stamp: Stamp::end_of(Epoch(index)), deps: None, gaps_through: 0 }
 }
 
 pub fn only(shard: u32) -> Selection {
@@ -87,7 +93,7 @@ pub fn only(shard: u32) -> Selection {
 }
 
 pub fn stamps(page: &Page) -> Vec<Stamp> {
-    page.chunks.iter().flat_map(|chunk| runs(chunk)).map(|run| run.unwrap().newest).collect()
+    page.fragments.iter().flat_map(|fragment| chunks(fragment)).map(|chunk| chunk.unwrap().newest).collect()
 }
 
 pub struct Rig<D = MemoryDisk> {
@@ -96,7 +102,7 @@ pub struct Rig<D = MemoryDisk> {
     pub recovered: Recovered,
     pub options: Options,
     pub wall_ms: u64,
-    pub shipped: Links,
+    pub shipped: EpochVector,
 }
 
 impl Rig {
@@ -113,7 +119,7 @@ impl Rig {
 impl<D: Disk> Rig<D> {
     pub fn open(disk: D, options: Options, wall_ms: u64) -> Self {
         let (store, recovered) = Store::open(&disk, IDENTITY, options.clone(), wall_ms, wall_ms).unwrap();
-        let mut shipped = Links::default();
+        let mut shipped = EpochVector::default();
         (shipped[Origin(0)], shipped[Origin(1)]) = (Epoch(u64::MAX), Epoch(u64::MAX));
         let mut rig = Self { disk, store, recovered, options, wall_ms, shipped };
         rig.pass(0);
@@ -160,15 +166,15 @@ impl<D: Disk> Rig<D> {
         }
     }
 
-    pub fn survey(&mut self, stream: Stream, limit: TrimLimit) -> Option<Trim> {
-        self.store.request_survey(stream, limit);
+    pub fn trim_scan(&mut self, stream: Stream, limit: TrimLimit) -> Option<Trim> {
+        self.store.request_trim_scan(stream, limit);
         self.settle();
-        self.store.take_survey(stream)
+        self.store.take_trim_scan(stream)
     }
 
     /// Trims as a lane would, to the end of the last extent that goes no further than `index`.
     pub fn trim(&mut self, stream: Stream, index: Index) {
-        if let Some(trim) = self.survey(stream, through(index)) {
+        if let Some(trim) = self.trim_scan(stream, through(index)) {
             self.store.apply_trim(stream, &trim);
             self.settle();
         }
@@ -194,7 +200,7 @@ impl<D: Disk> Rig<D> {
     }
 
     pub fn page(&mut self, stream: Stream, seek: Seek, selection: Selection, max_bytes: u32) -> Page {
-        match self.ask(stream, seek, Want::Runs(selection), max_bytes) {
+        match self.ask(stream, seek, Want::Chunks(selection), max_bytes) {
             Answer::Page(page) => *page,
             other => panic!("expected a page, not {other:?}"),
         }

@@ -18,24 +18,24 @@ const MIN_WAITS: u32 = 8;
 const CONGESTED_ONE_IN: u32 = 4;
 
 #[derive(Debug, Default)]
-pub struct Detector {
+pub struct CongestionDetector {
     waiting_since: Option<Time>,
-    sample: Option<Sample>,
+    sample: Option<WaitSample>,
 }
 
 #[derive(Debug)]
-struct Sample {
+struct WaitSample {
     began: Time,
     bytes: u64,
     waits: u32,
     waited: Duration,
 }
 
-impl Detector {
+impl CongestionDetector {
     /// The receiver has nothing to read, and is in the middle of an item.
     pub fn handle_wait(&mut self, now: Time) {
         self.waiting_since.get_or_insert(now);
-        self.sample.get_or_insert(Sample { began: now, bytes: 0, waits: 0, waited: Duration::ZERO });
+        self.sample.get_or_insert(WaitSample { began: now, bytes: 0, waits: 0, waited: Duration::ZERO });
     }
 
     /// Returns the connection's rate in bytes a second, if this ends a sample that shows congestion.

@@ -14,14 +14,14 @@
 //!
 //! Nothing is sent twice, so a stream ends when any of its connections is lost.
 //!
-//! The [`Detector`] at the receiver notices that a connection is the bottleneck, the [`Striper`] at
+//! The [`CongestionDetector`] at the receiver notices that a connection is the bottleneck, the [`Striper`] at
 //! the sender spreads the stream, and the [`Reassembler`] puts it back in order. None of them does I/O.
 
 mod detector;
 mod reassembler;
 mod striper;
 
-pub use self::detector::Detector;
+pub use self::detector::CongestionDetector;
 pub use self::reassembler::{MAX_BUFFERED_BYTES, Reassembler};
 pub use self::striper::Striper;
 use crate::frame::PREFIX_BYTES;
@@ -51,12 +51,12 @@ pub enum Signal {
 
 /// Follows the boundaries of length-prefixed records, in bytes that pass in pieces of any size.
 #[derive(Clone, Debug, Default)]
-pub struct Boundaries<const HEADER_BYTES: usize> {
+pub struct FrameBoundaries<const HEADER_BYTES: usize> {
     header: smallvec::SmallVec<[u8; HEADER_BYTES]>,
     missing_body_bytes: usize,
 }
 
-impl<const HEADER_BYTES: usize> Boundaries<HEADER_BYTES> {
+impl<const HEADER_BYTES: usize> FrameBoundaries<HEADER_BYTES> {
     pub fn is_at_boundary(&self) -> bool {
         self.header.is_empty() && self.missing_body_bytes == 0
     }

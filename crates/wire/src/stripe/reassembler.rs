@@ -23,18 +23,18 @@ pub struct Reassembler {
 
 #[derive(Debug, Default)]
 struct Incoming {
-    state: State,
+    state: ParserState,
     /// The part of a header, or of a signal, that has arrived.
     partial: SmallVec<[u8; PREFIX_BYTES]>,
     /// Where in the stream its next byte belongs.
     offset: u32,
     buffered: VecDeque<u8>,
     /// Where in the stream the buffered bytes belong.
-    extents: VecDeque<Extent>,
+    extents: VecDeque<BufferedRange>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-enum State {
+enum ParserState {
     #[default]
     Header,
     /// The body of a frame or a chunk.
@@ -49,7 +49,7 @@ enum State {
 }
 
 #[derive(Debug)]
-struct Extent {
+struct BufferedRange {
     offset: u32,
     bytes: u32,
 }
@@ -73,7 +73,7 @@ impl Reassembler {
     /// Whether the other end has closed the connection, and all that it brought has been delivered.
     pub fn is_finished(&self, connection: usize) -> bool {
         let connection = &self.connections[connection];
-        connection.state == State::Closed && connection.buffered.is_empty()
+        connection.state == ParserState::Closed && connection.buffered.is_empty()
     }
 
     pub fn remove(&mut self, connection: usize) {
@@ -82,14 +82,15 @@ impl Reassembler {
 
     pub fn is_mid_item(&self, connection: usize) -> bool {
         let connection = &self.connections[connection];
-        !matches!(connection.state, State::Header | State::Closed) || !connection.partial.is_empty()
+        !matches!(connection.state, ParserState::Header | ParserState::Closed)
+            || !connection.partial.is_empty()
     }
 
     /// How much may be read from a connection now.
     pub fn room(&self, connection: usize) -> usize {
         let Incoming { state, buffered, extents, .. } = &self.connections[connection];
-        let held = buffered.len() + extents.len() * size_of::<Extent>();
-        if *state == State::Closed { 0 } else { MAX_BUFFERED_BYTES.saturating_sub(held) }
+        let held = buffered.len() + extents.len() * size_of::<BufferedRange>();
+        if *state == ParserState::Closed { 0 } else { MAX_BUFFERED_BYTES.saturating_sub(held) }
     }
 
     /// Whether the first connection may be read straight into the reader's buffer, which must then
@@ -107,8 +108,8 @@ impl Reassembler {
         while skipped < bytes.len() {
             let rest = &bytes[skipped..];
             let item_bytes = match (only.state, rest.first_chunk()) {
-                (State::Body { missing_bytes }, _) => missing_bytes,
-                (State::Header, Some(prefix)) if is_frame(prefix) => PREFIX_BYTES + frame_bytes(prefix),
+                (ParserState::Body { missing_bytes }, _) => missing_bytes,
+                (ParserState::Header, Some(prefix)) if is_frame(prefix) => PREFIX_BYTES + frame_bytes(prefix),
                 _ => break,
             };
             let step = item_bytes.min(rest.len());
@@ -130,18 +131,18 @@ impl Reassembler {
         let (is_first, connection) = (connection == 0, &mut self.connections[connection]);
         while !bytes.is_empty() {
             match connection.state {
-                State::Header => {
+                ParserState::Header => {
                     if let Some(header) = connection.gather(&mut bytes, PREFIX_BYTES) {
                         connection.handle_header(header.first_chunk().expect("it is whole"))?;
                     }
                 }
-                State::Body { missing_bytes } => {
+                ParserState::Body { missing_bytes } => {
                     let (body, rest) = bytes.split_at(missing_bytes.min(bytes.len()));
                     connection.buffer(body);
                     connection.expect_body(missing_bytes - body.len());
                     bytes = rest;
                 }
-                State::Signal { bytes: signal_bytes, sum } => {
+                ParserState::Signal { bytes: signal_bytes, sum } => {
                     let Some(body) = connection.gather(&mut bytes, signal_bytes) else { continue };
                     if checksum(&body) != sum {
                         return Err(Malformed("a signal fails its checksum"));
@@ -150,10 +151,11 @@ impl Reassembler {
                     if is_first == matches!(signal, Signal::Open | Signal::Close) {
                         return Err(Malformed("a signal came on the wrong connection"));
                     }
-                    connection.state = if signal == Signal::Close { State::Closed } else { State::Header };
+                    connection.state =
+                        if signal == Signal::Close { ParserState::Closed } else { ParserState::Header };
                     signals.push(signal);
                 }
-                State::Closed => return Err(Malformed("bytes follow the end of a connection")),
+                ParserState::Closed => return Err(Malformed("bytes follow the end of a connection")),
             }
         }
         Ok(())
@@ -169,7 +171,7 @@ impl Reassembler {
             self.offset = self.offset.wrapping_add(bytes as u32);
             total += bytes;
         }
-        let may_bring_next = |it: &Incoming| it.buffered.is_empty() && it.state != State::Closed;
+        let may_bring_next = |it: &Incoming| it.buffered.is_empty() && it.state != ParserState::Closed;
         if total == 0 && max_bytes > 0 && !self.connections.iter().any(may_bring_next) {
             return Err(Malformed("no connection has the next part of the stream"));
         }
@@ -198,21 +200,22 @@ impl Incoming {
                 self.offset = value;
                 self.expect_body(bytes);
             }
-            (SIGNAL_TAG, 1..=MAX_SIGNAL_BYTES) => self.state = State::Signal { bytes, sum: value },
+            (SIGNAL_TAG, 1..=MAX_SIGNAL_BYTES) => self.state = ParserState::Signal { bytes, sum: value },
             _ => return Err(Malformed("a chunk or a signal has an impossible size")),
         }
         Ok(())
     }
 
     fn expect_body(&mut self, missing_bytes: usize) {
-        self.state = if missing_bytes == 0 { State::Header } else { State::Body { missing_bytes } };
+        self.state =
+            if missing_bytes == 0 { ParserState::Header } else { ParserState::Body { missing_bytes } };
     }
 
     fn buffer(&mut self, bytes: &[u8]) {
         let length = bytes.len() as u32;
         match self.extents.back_mut() {
             Some(last) if last.offset.wrapping_add(last.bytes) == self.offset => last.bytes += length,
-            _ => self.extents.push_back(Extent { offset: self.offset, bytes: length }),
+            _ => self.extents.push_back(BufferedRange { offset: self.offset, bytes: length }),
         }
         self.buffered.extend(bytes);
         self.offset = self.offset.wrapping_add(length);

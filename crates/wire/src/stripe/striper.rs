@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 
-use super::{Boundaries, CHUNK_TAG, MAX_CHUNK_BYTES, SIGNAL_TAG, Signal, frame_bytes};
+use super::{CHUNK_TAG, FrameBoundaries, MAX_CHUNK_BYTES, SIGNAL_TAG, Signal, frame_bytes};
 use crate::frame::PREFIX_BYTES;
 use crate::{Time, Wire, checksum};
 
@@ -30,12 +30,12 @@ pub struct Striper {
     connections: Vec<Outgoing>,
     /// How much of the stream has been taken, modulo 2^32.
     offset: u32,
-    frames: Boundaries<PREFIX_BYTES>,
+    frames: FrameBoundaries<PREFIX_BYTES>,
     /// A frame that began as an item of its own must end as one.
     is_in_direct_frame: bool,
     /// They wait until the first connection is between items, and has nothing unsent.
     signals: Vec<Signal>,
-    pacing: Option<Pacing>,
+    pacing: Option<StripePacing>,
     /// The last connection that took a chunk without tokens.
     turn: usize,
 }
@@ -50,7 +50,7 @@ struct Outgoing {
 }
 
 #[derive(Debug)]
-struct Pacing {
+struct StripePacing {
     bytes_per_s: f64,
     refilled: Time,
 }
@@ -67,7 +67,7 @@ impl Striper {
         Self {
             connections: vec![Outgoing { offset, takes_chunks: true, ..Outgoing::default() }],
             offset,
-            frames: Boundaries::default(),
+            frames: FrameBoundaries::default(),
             is_in_direct_frame: false,
             signals: Vec::new(),
             pacing: None,
@@ -105,7 +105,7 @@ impl Striper {
     }
 
     pub fn handle_congestion(&mut self, now: Time, bytes_per_s: u64) {
-        self.pacing = Some(Pacing { bytes_per_s: bytes_per_s.max(1) as f64 / 2.0, refilled: now });
+        self.pacing = Some(StripePacing { bytes_per_s: bytes_per_s.max(1) as f64 / 2.0, refilled: now });
     }
 
     /// Whether the next bytes may go straight to the first connection, in place of [`Self::push`].
@@ -118,7 +118,7 @@ impl Striper {
     /// The first `bytes` of `slices` have gone straight to the first connection.
     pub fn record_direct(&mut self, slices: &[IoSlice], bytes: usize) {
         assert!(self.is_direct(), "bytes went straight to a connection while the stream was striped");
-        Source::new(slices).take(bytes, |piece| self.frames.pass(piece, frame_bytes));
+        WriteSlices::new(slices).take(bytes, |piece| self.frames.pass(piece, frame_bytes));
         self.offset = self.offset.wrapping_add(bytes as u32);
         self.connections[0].offset = self.offset;
         self.is_in_direct_frame = !self.frames.is_at_boundary();
@@ -126,7 +126,7 @@ impl Striper {
 
     /// Takes as much of `slices` as the connections have room for, and returns how much that was.
     pub fn push(&mut self, now: Time, slices: &[IoSlice]) -> usize {
-        let (mut source, chunk_bytes) = (Source::new(slices), self.refill(now));
+        let (mut source, chunk_bytes) = (WriteSlices::new(slices), self.refill(now));
         let total: usize = slices.iter().map(|slice| slice.len()).sum();
         let mut left = total;
         while left > 0 {
@@ -198,7 +198,7 @@ impl Striper {
         Some(self.turn)
     }
 
-    fn copy(&mut self, source: &mut Source, bytes: usize, connection: usize) {
+    fn copy(&mut self, source: &mut WriteSlices, bytes: usize, connection: usize) {
         let connection = &mut self.connections[connection];
         connection.unsent.reserve(bytes);
         source.take(bytes, |piece| {
@@ -230,12 +230,12 @@ impl Outgoing {
 }
 
 /// The slices of a vectored write, read from the front.
-struct Source<'a> {
+struct WriteSlices<'a> {
     current: &'a [u8],
     rest: std::slice::Iter<'a, IoSlice<'a>>,
 }
 
-impl<'a> Source<'a> {
+impl<'a> WriteSlices<'a> {
     fn new(slices: &'a [IoSlice<'a>]) -> Self {
         Self { current: &[], rest: slices.iter() }
     }

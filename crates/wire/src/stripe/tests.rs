@@ -215,7 +215,7 @@ fn a_hostile_sender_gets_an_error() {
 
 /// The reports for a second in which 8,000 bytes come at each interval, after this much of a wait.
 fn reports(interval: Duration, wait: impl Fn(u32) -> Duration) -> Vec<u64> {
-    let (mut detector, began) = (Detector::default(), Time::default());
+    let (mut detector, began) = (CongestionDetector::default(), Time::default());
     let arrivals = (1..=Duration::from_secs(1).div_duration_f64(interval) as u32).filter_map(|count| {
         let now = began + count * interval;
         if !wait(count).is_zero() {

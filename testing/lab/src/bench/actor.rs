@@ -30,7 +30,7 @@ pub(super) struct Handover {
 
 /// Where a read starts.
 #[derive(Clone)]
-pub(super) struct Departure(Start, history::Start);
+pub(super) struct ReadStart(Start, history::Start);
 
 /// A reader that records what it is given, and how it ends.
 pub(super) struct Reading<'run> {
@@ -64,7 +64,7 @@ impl Actor {
         writer: Option<history::Writer>,
     ) -> Event {
         Event::AppendBegun {
-            id: Tag::seal_of(payload),
+            id: Tag::checksum_of(payload),
             session: self.name,
             client: self.client_name,
             region: self.origin.0,
@@ -85,7 +85,7 @@ impl Actor {
         };
         let guards = tagging.guards.iter().map(guard).collect();
         Event::AppendTagged {
-            id: Tag::seal_of(payload),
+            id: Tag::checksum_of(payload),
             tags: tagging.tags.into_iter().map(tag).collect(),
             guards,
         }
@@ -140,7 +140,7 @@ impl Actor {
         &self,
         run: &'run Run,
         shards: &[Shard],
-        Departure(start, recorded_start): Departure,
+        ReadStart(start, recorded_start): ReadStart,
         until: Until,
     ) -> Result<Reading<'run>, ReadError> {
         let name = run.new_name();
@@ -162,7 +162,7 @@ impl Actor {
     }
 }
 
-impl Departure {
+impl ReadStart {
     pub const BEGINNING: Self = Self(Start::Beginning, history::Start::Beginning);
     pub const OLDEST: Self = Self(Start::Oldest, history::Start::Oldest);
     pub const END: Self = Self(Start::End, history::Start::End);
@@ -190,15 +190,15 @@ impl Reading<'_> {
         batch
     }
 
-    pub fn bookmark(&self) -> Departure {
+    pub fn bookmark(&self) -> ReadStart {
         let recorded = history::Start::Bookmark { reader: self.name, deliveries: self.deliveries };
-        Departure(Start::Bookmark(self.reader.bookmark()), recorded)
+        ReadStart(Start::Bookmark(self.reader.bookmark()), recorded)
     }
 
     fn delivered(&self, entry: &Entry) -> Event {
         Event::Delivered {
             reader: self.name,
-            id: Tag::seal_of(&entry.data),
+            id: Tag::checksum_of(&entry.data),
             digest: checksum(&entry.data).into(),
             origin: entry.origin().0,
             shards: numbers(entry.shards()),

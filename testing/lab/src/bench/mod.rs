@@ -30,7 +30,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use faults::Saboteur;
+use faults::Nemesis;
 use futures::future::{join_all, join3, join4, try_join_all};
 use monitor::Monitor;
 use results::Count;
@@ -126,14 +126,14 @@ async fn conduct(run: &Arc<Run>, site: &Site, start_at: Option<SystemTime>) -> R
     tokio::time::sleep(wait.saturating_sub(WAKING_TIME)).await;
     keeper.open();
 
-    let saboteur = Saboteur::new(run, site.local.clone(), &monitors);
+    let nemesis = Nemesis::new(run, site.local.clone(), &monitors);
     let watching = join3(
         progress::show(run),
         network::watch(run, site.local.as_deref()),
         join_all(monitors.iter().map(|monitor| monitor.watch(run))),
     );
     tokio::select! {
-        () = play(run, &saboteur, status_check, &clients, writers, readers) => Ok(()),
+        () = play(run, &nemesis, status_check, &clients, writers, readers) => Ok(()),
         _ = watching => unreachable!("watching never ends"),
     }
 }
@@ -141,7 +141,7 @@ async fn conduct(run: &Arc<Run>, site: &Site, start_at: Option<SystemTime>) -> R
 /// The load and its faults, and then the steps that show everything arrived.
 async fn play(
     run: &Arc<Run>,
-    saboteur: &Saboteur<'_>,
+    nemesis: &Nemesis<'_>,
     mut status_check: Option<StatusCheck>,
     clients: &[Client],
     writers: Vec<Worker>,
@@ -150,7 +150,7 @@ async fn play(
     // The servers are asked once more as the last second ends.
     let last_look = run.sleep_until(run.workload.end_us() + 100_000);
     let watch_status = join_all(status_check.iter_mut().map(|check| check.watch(run)));
-    let (operator, ..) = join4(saboteur.work(), join_all(writers), last_look, watch_status).await;
+    let (operator, ..) = join4(nemesis.work(), join_all(writers), last_look, watch_status).await;
     let unknown = run.series.lock().unwrap().0.iter().any(|second| second.count(Count::Unknown) > 0);
     if unknown {
         tokio::time::sleep(SETTLING_TIME).await;
@@ -173,7 +173,7 @@ async fn play(
         }
         join_all(readers::start_final_reads(run, tailed && run.part.count == 1)).await;
     }
-    saboteur.report_all_crashes();
+    nemesis.report_all_crashes();
 }
 
 fn take_verdict(run: &Run, report: &sennit_checker::Report) {

@@ -34,9 +34,9 @@ struct Picture {
 
 /// Finds the stretches of time for which something was amiss, erring on the long side.
 #[derive(Default)]
-struct Lapses {
+struct Outages {
     fine_at_ms: u32,
-    amiss: bool,
+    outages: bool,
 }
 
 impl Monitor {
@@ -46,14 +46,14 @@ impl Monitor {
         let client = Client::connect(options).await.map_err(|error| run.unreachable(origin, error))?;
         let mut picture = Picture::default();
         let wait = async {
-            while picture.ailment().is_some() {
+            while picture.problem().is_some() {
                 tokio::time::sleep(Duration::from_millis(50)).await;
                 picture.nodes = client.reports().await;
             }
         };
         let _ = tokio::time::timeout(run.workload.patience, wait).await;
-        match picture.ailment() {
-            Some(ailment) => Err(run.unreachable(origin, ailment)),
+        match picture.problem() {
+            Some(problem) => Err(run.unreachable(origin, problem)),
             None => Ok(Self { origin, client, latest: watch::Sender::new(picture) }),
         }
     }
@@ -64,7 +64,7 @@ impl Monitor {
             run.workload.chaos.is_none() && run.workload.fault.iter().all(|it| it.fault.strikes_client());
         let period_us = if calm { CALM_PERIOD_US } else { ALERT_PERIOD_US };
         let (mut reports, mut heads) = (BTreeMap::new(), Vec::new());
-        let (mut shortages, mut rebuilds) = (Lapses::default(), Lapses::default());
+        let (mut shortages, mut rebuilds) = (Outages::default(), Outages::default());
         run.sleep_until(0).await;
         loop {
             let picture = Picture { asked_ms: run.now_ms(), nodes: self.client.reports().await };
@@ -85,12 +85,12 @@ impl Monitor {
     /// Waits until every node is up and every lane has all of its history on all of its replicas.
     pub async fn healthy(&self, run: &Run) -> bool {
         let (mut pictures, since_ms) = (self.latest.subscribe(), run.now_ms());
-        let healthy = pictures.wait_for(|picture| picture.asked_ms > since_ms && picture.ailment().is_none());
+        let healthy = pictures.wait_for(|picture| picture.asked_ms > since_ms && picture.problem().is_none());
         if tokio::time::timeout(run.workload.patience, healthy).await.is_ok() {
             return true;
         }
-        let ailment = self.latest.borrow().ailment().unwrap_or_default();
-        run.violation(format!("{} did not recover: {ailment}", run.name_of(self.origin)));
+        let problem = self.latest.borrow().problem().unwrap_or_default();
+        run.violation(format!("{} did not recover: {problem}", run.name_of(self.origin)));
         false
     }
 
@@ -184,7 +184,7 @@ impl Picture {
         })
     }
 
-    fn ailment(&self) -> Option<String> {
+    fn problem(&self) -> Option<String> {
         let outsider = |(node, _): &&(NodeInfo, _)| {
             self.reports().any(|report| report.controller.leader.is_none() && report.node == node.id)
         };
@@ -200,12 +200,12 @@ impl Picture {
     }
 }
 
-impl Lapses {
+impl Outages {
     /// Takes a look that lasted `look_ms`, and returns the lapse that it shows to be over.
-    fn note(&mut self, amiss: bool, look_ms: Range<u32>) -> Option<Range<u32>> {
-        let ended = (self.amiss && !amiss).then_some(self.fine_at_ms..look_ms.end);
-        self.amiss = amiss;
-        if !amiss {
+    fn note(&mut self, outages: bool, look_ms: Range<u32>) -> Option<Range<u32>> {
+        let ended = (self.outages && !outages).then_some(self.fine_at_ms..look_ms.end);
+        self.outages = outages;
+        if !outages {
             self.fine_at_ms = look_ms.start;
         }
         ended

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use futures::future::{join_all, try_join_all};
 use sennit::status::Lag;
 use sennit::{Bookmark, Client, ReadError, Start, Status, Until};
-use sennit_wire::{Epoch, Lane, Links, Origin};
+use sennit_wire::{Epoch, EpochVector, Lane, Origin};
 use tokio::time::{sleep, timeout};
 
 use super::BenchError;
@@ -50,7 +50,7 @@ struct RegionReader {
     origin: Origin,
     bookmark: Option<Bookmark>,
     /// The newest epoch of each origin that an entry has come from.
-    newest: Links,
+    newest: EpochVector,
     /// When each lane last gave a local entry.
     lanes_heard: Vec<Instant>,
     /// Each read that reached the end.
@@ -114,7 +114,7 @@ impl StatusCheck {
         let reader = |origin| RegionReader {
             origin,
             bookmark: None,
-            newest: Links::default(),
+            newest: EpochVector::default(),
             lanes_heard: vec![Instant::now(); run.cluster.lanes.into()],
             reads: Vec::new(),
         };

@@ -16,11 +16,11 @@ mod config;
 mod disk;
 mod error;
 mod fault;
+mod membership;
 mod node;
 mod plan;
 mod ports;
 mod process;
-mod roster;
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -31,12 +31,12 @@ use std::time::{Duration, Instant};
 use error::At;
 pub use error::ClusterError;
 pub use fault::Fault;
+use membership::{Membership, node_name, socket_address, unfounded_marker};
 use node::Node;
 pub use node::NodeState;
 pub use plan::{MAX_PROXIED_NODES, Plan};
 use ports::Ports;
 use process::Watchdog;
-use roster::{Roster, node_name, socket_address, unfounded_marker};
 use sennit::ClientOptions;
 use sennit_node::provision::{self, ADMIN_TOKEN_FILE, TOKENS_FILE};
 use sennit_wire::{Cluster, NodeInfo, Origin};
@@ -55,7 +55,7 @@ const SPARE_LINKS: usize = 2;
 pub struct LocalCluster {
     plan: Plan,
     nodes: Mutex<Vec<Arc<Node>>>,
-    roster: Mutex<Roster>,
+    membership: Mutex<Membership>,
     /// The cluster as it was when its nodes were all started.
     at_start: Cluster,
     network: Network,
@@ -75,11 +75,11 @@ impl LocalCluster {
         if !eventually(Duration::from_secs(1), || folder_lock.try_lock().is_ok()) {
             return Err(ClusterError::Running(plan.dir));
         }
-        let roster = Roster::open(&plan)?;
+        let membership = Membership::open(&plan)?;
         let cluster = Self {
             nodes: Mutex::default(),
-            at_start: roster.cluster.clone(),
-            roster: Mutex::new(roster),
+            at_start: membership.cluster.clone(),
+            membership: Mutex::new(membership),
             network: Network::new(plan.rtt, plan.links.clone(), plan.bandwidth)
                 .map_err(ClusterError::Links)?,
             inner_ports: Mutex::new(Ports::counting_from(None)),
@@ -104,7 +104,7 @@ impl LocalCluster {
     }
 
     pub fn cluster(&self) -> Cluster {
-        self.roster.lock().unwrap().cluster.clone()
+        self.membership.lock().unwrap().cluster.clone()
     }
 
     pub fn cluster_file(&self) -> PathBuf {
@@ -148,22 +148,22 @@ impl LocalCluster {
     /// Returns the new node's name.
     pub fn add_node(&self, region: &str) -> Result<String, ClusterError> {
         let origin = self.origin(region)?;
-        let mut roster = self.roster.lock().unwrap();
-        let count = roster.cluster.region(origin).map_or(0, |region| region.nodes.len());
-        if roster.cluster.regions.len() > 1 && count >= self.linked_nodes(origin) {
+        let mut membership = self.membership.lock().unwrap();
+        let count = membership.cluster.region(origin).map_or(0, |region| region.nodes.len());
+        if membership.cluster.regions.len() > 1 && count >= self.linked_nodes(origin) {
             return Err(ClusterError::NoSpareLink(region.into()));
         }
-        let node = [roster.add_node(origin)?];
-        roster.save(&self.plan.dir)?;
-        drop(roster);
+        let node = [membership.add_node(origin)?];
+        membership.save(&self.plan.dir)?;
+        drop(membership);
         self.launch(&self.enrol(region, &node)?).map(|()| node[0].name.clone())
     }
 
     fn add_region(&self, region: &str) -> Result<(), ClusterError> {
-        let mut roster = self.roster.lock().unwrap();
-        let nodes = roster.add_region(&self.plan, region)?;
-        roster.save(&self.plan.dir)?;
-        drop(roster);
+        let mut membership = self.membership.lock().unwrap();
+        let nodes = membership.add_region(&self.plan, region)?;
+        membership.save(&self.plan.dir)?;
+        drop(membership);
         self.launch(&self.enrol(region, &nodes)?)?;
         self.found_new_regions()
     }
@@ -195,7 +195,7 @@ impl LocalCluster {
             let (mut address, folder) = (socket_address(address)?, self.plan.dir.join(name));
             fs::create_dir_all(&folder).at(&folder)?;
             if self.at_start.authority.is_some() {
-                provision::equip(&self.plan.dir, self.at_start.id, info)?;
+                provision::write_node_files(&self.plan.dir, self.at_start.id, info)?;
             }
             if self.plan.proxies_all() {
                 let (clients, node) = (Endpoint::anyone_in(region), Endpoint::node(region, name));

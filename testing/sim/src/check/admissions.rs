@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Epoch, Layout, Links, NodeId, Origin, Record, Stream};
+use sennit_wire::{Epoch, EpochVector, Layout, NodeId, Origin, Record, Stream};
 
 use super::Commits;
 
@@ -14,47 +14,45 @@ pub struct Admissions {
     /// For each region and remote stream, the newest epoch that each node has ever had whole.
     copied: BTreeMap<(Origin, Stream), BTreeMap<NodeId, Epoch>>,
     /// For each region, its epochs' links.
-    links: BTreeMap<Origin, BTreeMap<Epoch, Links>>,
+    deps: BTreeMap<Origin, BTreeMap<Epoch, EpochVector>>,
 }
 
 impl Admissions {
     pub fn new(layout: Layout, min_replicas: Vec<usize>) -> Self {
-        Self { layout, min_replicas, copied: BTreeMap::new(), links: BTreeMap::new() }
+        Self { layout, min_replicas, copied: BTreeMap::new(), deps: BTreeMap::new() }
     }
 
-    pub fn note_copied(&mut self, node: NodeId, region: Origin, stream: Stream, closed: Epoch) {
+    pub fn record_copied(&mut self, node: NodeId, region: Origin, stream: Stream, closed: Epoch) {
         let known = self.copied.entry((region, stream)).or_default().entry(node).or_default();
         *known = closed.max(*known);
     }
 
     /// All that the region has admitted.
-    pub fn admitted_by(&self, region: Origin) -> Links {
-        self.links_at(region, Epoch(u64::MAX))
+    pub fn admitted_by(&self, region: Origin) -> EpochVector {
+        self.deps_at(region, Epoch(u64::MAX))
     }
 
-    pub fn links_at(&self, region: Origin, epoch: Epoch) -> Links {
-        let newest = self.links.get(&region).and_then(|links| links.range(..=epoch).next_back());
-        newest.map(|(_, links)| *links).unwrap_or_default()
+    pub fn deps_at(&self, region: Origin, epoch: Epoch) -> EpochVector {
+        let newest = self.deps.get(&region).and_then(|deps| deps.range(..=epoch).next_back());
+        newest.map(|(_, deps)| *deps).unwrap_or_default()
     }
 
     pub fn judge(&mut self, commits: &Commits, record: &Record) {
-        let (Stream { lane, origin: region }, summary) = (record.header().stream, record.summary());
-        let (epoch, links) = (summary.clock.epoch(), summary.links);
-        if lane == self.layout.epoch_lane() && links != self.admitted_by(region) {
-            links
-                .iter()
-                .for_each(|(origin, admitted)| self.judge_admission(region, &links, origin, admitted));
-            self.links.entry(region).or_default().insert(epoch, links);
+        let (Stream { lane, origin: region }, summary) = (record.header().stream, record.stream_state());
+        let (epoch, deps) = (summary.clock.epoch(), summary.deps);
+        if lane == self.layout.epoch_lane() && deps != self.admitted_by(region) {
+            deps.iter().for_each(|(origin, admitted)| self.judge_admission(region, &deps, origin, admitted));
+            self.deps.entry(region).or_default().insert(epoch, deps);
         }
         let opened = commits.tip(Stream { lane: self.layout.epoch_lane(), origin: region }).clock.epoch();
         assert!(
-            epoch <= opened.max(Epoch(1)) && links == self.links_at(region, epoch),
+            epoch <= opened.max(Epoch(1)) && deps == self.deps_at(region, epoch),
             "a lane disagrees with the epoch lane: \
-             lane {lane} of region {region} has {links:?} at epoch {epoch}"
+             lane {lane} of region {region} has {deps:?} at epoch {epoch}"
         );
     }
 
-    fn judge_admission(&self, region: Origin, links: &Links, origin: Origin, admitted: Epoch) {
+    fn judge_admission(&self, region: Origin, deps: &EpochVector, origin: Origin, admitted: Epoch) {
         for lane in self.layout.all_lanes() {
             let copies = self.copied.get(&(region, Stream { lane, origin })).into_iter().flatten();
             assert!(
@@ -64,11 +62,11 @@ impl Admissions {
                  {admitted} of region {origin}, in lane {lane} of region {region}"
             );
         }
-        let needed = self.links_at(origin, admitted);
+        let needed = self.deps_at(origin, admitted);
         assert!(
-            needed.iter().all(|(third, epoch)| third == region || links[third] >= epoch),
+            needed.iter().all(|(third, epoch)| third == region || deps[third] >= epoch),
             "an epoch was admitted before what it links to: \
-             region {region} has {links:?}, but region {origin} had {needed:?}"
+             region {region} has {deps:?}, but region {origin} had {needed:?}"
         );
     }
 }

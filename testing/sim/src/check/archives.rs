@@ -17,7 +17,7 @@ use bytes::Bytes;
 use sennit::{Start, Until};
 use sennit_protocol::restore::Backup;
 use sennit_storage::{Archive, ArchiveReader, Bucket, MemoryBucket, RegionFolder};
-use sennit_wire::{Epoch, Index, Links, NodeId, Origin, Record, RunEntry, Shard, Stamp, Stream};
+use sennit_wire::{ChunkEntry, Epoch, EpochVector, Index, NodeId, Origin, Record, Shard, Stamp, Stream};
 
 use super::holdings::streams;
 use super::kept::Entry;
@@ -73,13 +73,13 @@ impl Archives {
             for record in records {
                 let (first, last) = (record.first_index().max(next) as usize, record.index() as usize);
                 assert!(
-                    record.summary() == truth[last - 1].summary()
+                    record.stream_state() == truth[last - 1].stream_state()
                         && has_entries_of(&record.entries_from(next), &truth[first - 1..last]),
                     "O1: the bucket has a false record: {record:?} of {key:?}"
                 );
                 let closed_before = (record.first_index() as usize)
                     .checked_sub(2)
-                    .map_or(Epoch(0), |it| truth[it].summary().closed);
+                    .map_or(Epoch(0), |it| truth[it].stream_state().closed);
                 assert!(
                     stream.origin == folder.region || closed_before < admitted,
                     "O1: the bucket has a record that is not admitted: {record:?} of {key:?}"
@@ -104,8 +104,8 @@ impl Archives {
 /// Whether a record has exactly these records' entries, but for those that its tombstones stand for. Admissions are
 /// left out, since a bundle keeps all of its own.
 fn has_entries_of(record: &Record, truth: &[Record]) -> bool {
-    fn entries(records: &[Record]) -> impl Iterator<Item = (Shard, RunEntry<'_>)> {
-        let runs = records.iter().flat_map(Record::runs).filter(|run| run.shard != Shard::ADMISSIONS);
+    fn entries(records: &[Record]) -> impl Iterator<Item = (Shard, ChunkEntry<'_>)> {
+        let runs = records.iter().flat_map(Record::chunks).filter(|run| run.shard != Shard::ADMISSIONS);
         runs.flat_map(|run| run.entries().flatten().map(move |entry| (run.shard, entry)))
     }
     let record = std::slice::from_ref(record);
@@ -200,11 +200,11 @@ pub fn judge_restore(world: &mut World, backup: &MemoryBucket, source: Origin, w
 }
 
 /// No entry inside the cut may have links beyond it.
-fn judge_cut(world: &World, cut: &Links) {
+fn judge_cut(world: &World, cut: &EpochVector) {
     for origin in world.cluster.origins() {
         let log = world.checks.commits.records(Stream { lane: world.cluster.layout().epoch_lane(), origin });
-        let last = log.iter().map(Record::summary).rfind(|summary| summary.clock.epoch() <= cut[origin]);
-        assert!(last.is_none_or(|it| cut.covers(&it.links)), "a cut is not causal: {cut:?} has {last:?}");
+        let last = log.iter().map(Record::stream_state).rfind(|summary| summary.clock.epoch() <= cut[origin]);
+        assert!(last.is_none_or(|it| cut.covers(&it.deps)), "a cut is not causal: {cut:?} has {last:?}");
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Generation, Index, NodeId, Origin, Position, Record, Stream, Summary};
+use sennit_wire::{Generation, Index, NodeId, Origin, Position, Record, Stream, StreamState};
 
 #[derive(Default)]
 pub struct Commits(BTreeMap<Stream, Log>);
@@ -15,7 +15,7 @@ struct Log {
 }
 
 impl Commits {
-    pub fn note_written(&mut self, record: &Record) {
+    pub fn record_written(&mut self, record: &Record) {
         let (stream, position) = (record.header().stream, record.position());
         let known =
             self.0.entry(stream).or_default().written.entry(position).or_insert_with(|| record.clone());
@@ -23,7 +23,13 @@ impl Commits {
     }
 
     /// Returns the records that no node had committed before.
-    pub fn note_tip(&mut self, node: NodeId, is_local: bool, stream: Stream, tip: &Summary) -> Vec<Record> {
+    pub fn record_tip(
+        &mut self,
+        node: NodeId,
+        is_local: bool,
+        stream: Stream,
+        tip: &StreamState,
+    ) -> Vec<Record> {
         let Log { written, committed } = self.0.entry(stream).or_default();
         let (mut fresh, mut position) = (Vec::new(), tip.position);
         while position.index > committed.len() as Index {
@@ -37,7 +43,7 @@ impl Commits {
         }
         if let Some(known) = position.index.checked_sub(1).map(|place| &committed[place as usize]) {
             assert!(
-                known.position() == position && (!fresh.is_empty() || known.summary() == tip),
+                known.position() == position && (!fresh.is_empty() || known.stream_state() == tip),
                 "two records were committed at one index: \
                  n{node} has {position:?} of {stream:?}, against {known:?}"
             );
@@ -51,8 +57,8 @@ impl Commits {
         self.0.get(&stream).map_or(&[], |log| &log.committed)
     }
 
-    pub fn tip(&self, stream: Stream) -> Summary {
-        self.records(stream).last().map_or_else(Summary::default, |record| *record.summary())
+    pub fn tip(&self, stream: Stream) -> StreamState {
+        self.records(stream).last().map_or_else(StreamState::default, |record| *record.stream_state())
     }
 
     /// Whether any of the region's lanes has committed a record.

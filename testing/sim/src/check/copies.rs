@@ -2,24 +2,24 @@
 
 use std::collections::VecDeque;
 
-use sennit_storage::{Mark, Store};
+use sennit_storage::{Lsn, Store};
 use sennit_wire::{Epoch, Stream};
 
 /// One node's copies that are still on their way to its disk.
 #[derive(Clone, Default)]
 pub struct Unsynced {
     /// Each with a mark that it was written after.
-    copies: VecDeque<(Mark, Stream, Epoch)>,
+    copies: VecDeque<(Lsn, Stream, Epoch)>,
     /// As of the node's last step. There is none if it has just started.
-    written: Option<Mark>,
+    written: Option<Lsn>,
 }
 
 impl Unsynced {
-    pub fn note_stored(&mut self, stream: Stream, closed: Epoch) {
+    pub fn record_stored(&mut self, stream: Stream, closed: Epoch) {
         self.copies.push_back((self.written.unwrap_or_default(), stream, closed));
     }
 
-    pub fn note_started(&mut self) {
+    pub fn record_started(&mut self) {
         self.written = None;
     }
 

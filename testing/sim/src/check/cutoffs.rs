@@ -103,7 +103,7 @@ fn judge_record(world: &World, (node, region): (NodeId, Origin), record: &Record
     let (kept, stream) = (&world.checks.kept, record.header().stream);
     let is_present = |entry: &Entry| {
         let mut entries =
-            record.runs().filter(|run| run.shard == entry.shard).flat_map(|run| run.entries()).flatten();
+            record.chunks().filter(|run| run.shard == entry.shard).flat_map(|run| run.entries()).flatten();
         entries.any(|it| it.stamp == entry.stamp && !it.is_tombstone)
     };
     for entry in

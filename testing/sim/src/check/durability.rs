@@ -31,7 +31,7 @@ impl Durability {
             .is_none_or(|members| members.is_empty() || members.contains(&node))
     }
 
-    pub fn note_synced(&mut self, node: NodeId, record: &Record) {
+    pub fn record_synced(&mut self, node: NodeId, record: &Record) {
         self.synced_by.entry((record.header().stream, record.position())).or_default().push(node);
     }
 

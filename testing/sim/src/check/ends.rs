@@ -4,16 +4,22 @@
 use std::collections::BTreeMap;
 
 use sennit_protocol::ConnectionId;
-use sennit_wire::{Origin, Request, Response, Selection, Stream, Summary};
+use sennit_wire::{Origin, Request, Response, Selection, Stream, StreamState};
 
 use super::Commits;
 
 /// For each question, what it was about and the stream's true end when it first arrived.
 #[derive(Default)]
-pub struct Ends(BTreeMap<(ConnectionId, u64), (Stream, Selection, Summary)>);
+pub struct Ends(BTreeMap<(ConnectionId, u64), (Stream, Selection, StreamState)>);
 
 impl Ends {
-    pub fn note_request(&mut self, commits: &Commits, region: Origin, from: ConnectionId, request: &Request) {
+    pub fn record_request(
+        &mut self,
+        commits: &Commits,
+        region: Origin,
+        from: ConnectionId,
+        request: &Request,
+    ) {
         if let Request::End { id, lane, selection } = request {
             let stream = Stream { lane: *lane, origin: region };
             self.0.entry((from, *id)).or_insert_with(|| (stream, selection.clone(), commits.tip(stream)));
@@ -21,14 +27,14 @@ impl Ends {
     }
 
     pub fn judge(&self, commits: &Commits, to: ConnectionId, response: &Response) {
-        let Response::End { id, summary } = response else { return };
+        let Response::End { id, stream_state: summary } = response else { return };
         let (stream, selection, truth) = &self.0[&(to, *id)];
         assert!(
             summary.position >= truth.position,
             "a head gave an old end: {summary:?} of {stream:?}, after {truth:?}"
         );
-        let holds = &commits.records(*stream)[summary.position.index as usize - 1].header().holds;
-        let open = holds.iter().find(|hold| hold.slot <= truth.clock && selection.contains(hold.shard));
+        let holds = &commits.records(*stream)[summary.position.index as usize - 1].header().open_reservations;
+        let open = holds.iter().find(|hold| hold.stamp <= truth.clock && selection.contains(hold.shard));
         assert!(
             open.is_none(),
             "a head gave an end with a slot still open before it: {open:?} of {stream:?}"

@@ -16,13 +16,16 @@ impl Entries {
     pub fn judge(&mut self, commits: &Commits, record: &Record) {
         let stream = record.header().stream;
         let before = commits.records(stream)[..record.index() as usize - 1].last().map(Record::header);
-        let (was, is) = (before.map(|header| header.summary).unwrap_or_default(), record.summary());
+        let (was, is) = (before.map(|header| header.stream_state).unwrap_or_default(), record.stream_state());
         assert!(
-            is.clock >= was.clock && is.closed >= was.closed && is.links.covers(&was.links),
+            is.clock >= was.clock && is.closed >= was.closed && is.deps.covers(&was.deps),
             "a stream went backwards: {stream:?} from {was:?} to {is:?}"
         );
-        for run in record.runs().filter(|run| !run.shard.is_reserved()) {
-            let holds = before.iter().flat_map(|header| &header.holds).filter(|hold| hold.shard == run.shard);
+        for run in record.chunks().filter(|run| !run.shard.is_reserved()) {
+            let holds = before
+                .iter()
+                .flat_map(|header| &header.open_reservations)
+                .filter(|hold| hold.shard == run.shard);
             let watermark = watermark(was.clock, holds.copied());
             for entry in run.entries().map(|entry| entry.expect("a committed run decodes")) {
                 let (id, shard, stamp) = (AppendId::in_run(run.shard, &entry), run.shard, entry.stamp);

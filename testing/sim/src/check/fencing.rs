@@ -11,7 +11,7 @@ use sennit_wire::{Generation, Lane, NodeId};
 pub struct Fencing(BTreeMap<(NodeId, Lane), Generation>);
 
 impl Fencing {
-    pub fn note_started(&mut self, node: NodeId) {
+    pub fn record_started(&mut self, node: NodeId) {
         self.0.retain(|(speaker, _), _| *speaker != node);
     }
 

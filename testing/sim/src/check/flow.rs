@@ -10,7 +10,7 @@ use std::time::Duration;
 use sennit_wire::{Epoch, Origin, Stream, Time};
 
 use crate::World;
-use crate::dice::ms;
+use crate::rng::ms;
 
 /// How long a region may go without admitting entries that wait for it, with every link whole.
 const HEAL_WITHIN: Duration = ms(1000);

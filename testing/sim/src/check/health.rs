@@ -61,10 +61,10 @@ fn judge_lane(world: &World, region: Origin, lane: Lane, reports: &[Report]) -> 
             format!("a replica is waiting: {}: {:?}", place(), replica.waiting)
         })?;
         require(!replica.learner, || format!("a replica lacks history: {}", place()))?;
-        require(replica.slots.is_empty(), || format!("a slot is open: {}", place()))?;
+        require(replica.reservations.is_empty(), || format!("a slot is open: {}", place()))?;
         require(replica.tip == committed, || format!("a replica is behind: {}", place()))?;
     }
-    require(committed.links == world.checks.admissions.admitted_by(region), || {
+    require(committed.deps == world.checks.admissions.admitted_by(region), || {
         format!("a lane has not adopted the newest admission: lane {lane} of region {region}")
     })?;
     require(route.replicas.len() == wanted, || {
@@ -84,7 +84,8 @@ fn judge_admissions(world: &World, region: Origin, living: &[Origin]) -> Result<
         let limit = if living.contains(&origin) { Epoch(u64::MAX) } else { survived };
         let records =
             world.cluster.layout().all_lanes().flat_map(|lane| commits.records(Stream { lane, origin }));
-        let due = records.map(|record| record.summary().newest_entry).filter(|epoch| *epoch <= limit).max();
+        let due =
+            records.map(|record| record.stream_state().newest_entry).filter(|epoch| *epoch <= limit).max();
         let admitted = admissions.admitted_by(region)[origin];
         require(due.unwrap_or_default() <= admitted, || {
             format!(

@@ -17,8 +17,8 @@ use sennit_wire::{Index, NodeId, Origin, Record, Stamp, Stream, Time};
 
 use super::kept;
 use crate::World;
-use crate::dice::ms;
 use crate::faults::durable_records;
+use crate::rng::ms;
 
 /// PROMISES.md: a voucher's disk may be lost for this long before the release that rests on it.
 const VOUCH_TIMEOUT: Duration = ms(500);
@@ -53,15 +53,15 @@ pub struct Release {
 }
 
 impl Holdings {
-    pub fn note_flipped(&mut self, node: NodeId) {
+    pub fn record_flipped(&mut self, node: NodeId) {
         self.disks.entry(node).or_default().is_flipped = true;
     }
 
-    pub fn note_lost(&mut self, now: Time, node: NodeId) {
+    pub fn record_lost(&mut self, now: Time, node: NodeId) {
         self.disks.entry(node).or_default().lost_at = Some(now);
     }
 
-    pub fn note_stopped(&mut self, now: Time, node: NodeId) {
+    pub fn record_stopped(&mut self, now: Time, node: NodeId) {
         let disk = self.disks.entry(node).or_default();
         if disk.loss_count.take().is_some() && disk.is_flipped {
             disk.lost_at = Some(now);
@@ -199,12 +199,12 @@ fn judge_gaps(world: &World, node: NodeId, store: &Store, stream: Stream) {
     let Some(gap) = store.gaps(stream).last() else { return };
     let admitted = world.checks.admissions.admitted_by(world.region_of(node))[stream.origin];
     let reported = world.server(node).expect("it has just run").reported_copy(stream);
-    let last = world.checks.commits.records(stream)[*gap.end() as usize - 1].summary();
-    let incarnation = world.checks.commits.tip(stream).position.generation.incarnation();
+    let last = world.checks.commits.records(stream)[*gap.end() as usize - 1].stream_state();
+    let incarnation = world.checks.commits.tip(stream).position.generation.controller_epoch();
     assert!(
         last.newest_entry <= admitted
             || reported <= admitted
-            || last.position.generation.incarnation() != incarnation,
+            || last.position.generation.controller_epoch() != incarnation,
         "H3: a member has a gap above what is admitted: \
          n{node} lacks {gap:?} of {stream:?}, with entries of epoch {}, and {admitted} is admitted",
         last.newest_entry

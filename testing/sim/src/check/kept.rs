@@ -12,8 +12,8 @@ use std::time::Duration;
 use sennit_protocol::Server;
 use sennit_storage::{Options, Store};
 use sennit_wire::{
-    Bookmark, Cutoffs, Epoch, Index, Lane, Layout, Links, NodeId, Origin, PerOrigin, Record, Retain, Shard,
-    ShardSet, Stamp, Stream, Summary, Time, TopicDefinition, TopicId, Wire,
+    Bookmark, Cutoffs, Epoch, EpochVector, Index, Lane, Layout, NodeId, Origin, PerOrigin, Record, Retain,
+    Shard, ShardSet, Stamp, Stream, StreamState, Time, TopicDefinition, TopicId, Wire,
 };
 
 use crate::{AppendId, ReaderId, World};
@@ -66,7 +66,7 @@ struct Committed {
 struct Admission {
     at: Time,
     epoch: Epoch,
-    links: Links,
+    deps: EpochVector,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -82,7 +82,7 @@ pub struct Entry {
 
 impl Committed {
     fn entries(&self) -> impl Iterator<Item = Entry> {
-        self.record.runs().filter(|run| !run.shard.is_reserved()).flat_map(move |run| {
+        self.record.chunks().filter(|run| !run.shard.is_reserved()).flat_map(move |run| {
             run.entries().flatten().map(move |entry| Entry {
                 id: AppendId::in_run(run.shard, &entry),
                 time_ms: entry.time_ms,
@@ -105,17 +105,19 @@ impl Kept {
         Self { layout, retain_age, retain_bytes, streams, admissions, leaps, retentions, wanted, trims, cut }
     }
 
-    pub fn note_committed(&mut self, at: Time, record: &Record) {
-        let (stream, Summary { clock, links, .. }) = (record.header().stream, *record.summary());
+    pub fn record_committed(&mut self, at: Time, record: &Record) {
+        let (stream, StreamState { clock, deps, .. }) = (record.header().stream, *record.stream_state());
         let (log, epoch) = (self.streams.entry(stream).or_default(), clock.epoch());
         log.push(Committed { at, offset: log.last().map_or(0, Committed::end), record: record.clone() });
         let admissions = self.admissions.entry(stream.origin).or_default();
-        if stream.lane == self.layout.epoch_lane() && admissions.last().is_none_or(|last| last.links != links)
-        {
-            admissions.push(Admission { at, epoch, links });
+        if stream.lane == self.layout.epoch_lane() && admissions.last().is_none_or(|last| last.deps != deps) {
+            admissions.push(Admission { at, epoch, deps });
         }
-        for entry in
-            record.runs().filter(|run| run.shard == Shard::CATALOGUE).flat_map(|run| run.entries()).flatten()
+        for entry in record
+            .chunks()
+            .filter(|run| run.shard == Shard::CATALOGUE)
+            .flat_map(|run| run.entries())
+            .flatten()
         {
             let definition =
                 TopicDefinition::from_bytes(entry.data.to_vec().into()).expect("it is a definition");
@@ -128,7 +130,7 @@ impl Kept {
         }
     }
 
-    pub fn note_retention_wanted(&mut self, topic: TopicId, retain: Retain) {
+    pub fn record_retention_wanted(&mut self, topic: TopicId, retain: Retain) {
         self.wanted.insert((topic, retain));
     }
 
@@ -138,14 +140,16 @@ impl Kept {
     }
 
     /// Returns its number.
-    pub fn note_trim(&mut self, region: Origin, sets: &[ShardSet], before: Bookmark) -> usize {
+    pub fn record_trim(&mut self, region: Origin, sets: &[ShardSet], before: Bookmark) -> usize {
         let mut end = PerOrigin::default();
-        let links =
-            self.admissions.get(&region).and_then(|it| it.last()).map(|it| it.links).unwrap_or_default();
-        links.iter().for_each(|(origin, epoch)| end[origin] = Stamp::end_of(epoch));
+        let deps =
+            self.admissions.get(&region).and_then(|it| it.last()).map(|it| it.deps).unwrap_or_default();
+        deps.iter().for_each(|(origin, epoch)| end[origin] = Stamp::end_of(epoch));
         let local = self.streams.iter().filter(|(stream, _)| stream.origin == region);
-        end[region] =
-            local.filter_map(|(_, log)| Some(log.last()?.record.summary().clock)).max().unwrap_or_default();
+        end[region] = local
+            .filter_map(|(_, log)| Some(log.last()?.record.stream_state().clock))
+            .max()
+            .unwrap_or_default();
         let is_beyond_end = before.began[region] > Stamp::end_of(end[region].epoch());
         let shards = sets.iter().flat_map(|set| set.known_shards()).collect();
         self.trims.push(Trim { region, shards, before, end, is_beyond_end, is_acknowledged: false });
@@ -158,7 +162,7 @@ impl Kept {
         own.filter_map(|((_, topic), changes)| Some((*topic, changes.last()?.1))).collect()
     }
 
-    pub fn note_leap(&mut self, region: Origin, by: Duration) {
+    pub fn record_leap(&mut self, region: Origin, by: Duration) {
         *self.leaps.entry(region).or_default() += by;
     }
 
@@ -186,7 +190,7 @@ impl Kept {
     ) -> bool {
         let (origin, admissions) =
             (entry.stamp.origin(), self.admissions.get(&region).map_or(&[][..], |it| it));
-        let admitting = admissions.partition_point(|it| it.links[origin] < entry.stamp.epoch());
+        let admitting = admissions.partition_point(|it| it.deps[origin] < entry.stamp.epoch());
         let (since, place) = match admissions.get(admitting) {
             _ if origin == region => (entry.committed_at, entry.stamp),
             Some(admission) => (admission.at, Stamp::start_of(admission.epoch)),
@@ -199,7 +203,7 @@ impl Kept {
         // Inside an admission, the region's order is that of the stamps.
         let through = admissions.partition_point(|it| it.epoch <= place.epoch());
         let admitted = |count: usize, origin| {
-            Stamp::end_of(admissions[..count].last().map_or(Epoch(0), |it| it.links[origin]))
+            Stamp::end_of(admissions[..count].last().map_or(Epoch(0), |it| it.deps[origin]))
         };
         let bytes_after = |(stream, log): (&Stream, &Vec<Committed>)| {
             let first = match stream.origin {
@@ -208,7 +212,7 @@ impl Kept {
                 it => entry.stamp.clamp(admitted(admitting, it), admitted(through, it)),
             };
             let log = &log[..log.partition_point(|it| it.at <= now)];
-            let first = log.get(log.partition_point(|it| it.record.summary().clock < first));
+            let first = log.get(log.partition_point(|it| it.record.stream_state().clock < first));
             first.zip(log.last()).map_or(0, |(first, last)| last.end() - first.offset)
         };
         max_age.is_some_and(|limit| age >= limit)
@@ -265,7 +269,7 @@ impl Kept {
     pub fn order(&self, region: Origin, stamp: Stamp) -> (Epoch, Stamp) {
         let admissions = self.admissions.get(&region).map_or(&[][..], |it| it);
         let admitting =
-            admissions.get(admissions.partition_point(|it| it.links[stamp.origin()] < stamp.epoch()));
+            admissions.get(admissions.partition_point(|it| it.deps[stamp.origin()] < stamp.epoch()));
         let remote = admitting.map_or(Epoch(u64::MAX), |admission| admission.epoch);
         (if stamp.origin() == region { stamp.epoch() } else { remote }, stamp)
     }
@@ -274,7 +278,7 @@ impl Kept {
     pub fn has_steady_clock(&self, entry: &Entry) -> bool {
         let origin = entry.stamp.origin();
         let stream = Stream { lane: self.layout.of(origin).lane_of(entry.shard), origin };
-        self.streams[&stream].is_sorted_by_key(|it| it.record.summary().wall_ms)
+        self.streams[&stream].is_sorted_by_key(|it| it.record.stream_state().wall_ms)
     }
 
     pub fn entries_in(&self, stream: Stream, records: RangeInclusive<Index>) -> impl Iterator<Item = Entry> {
@@ -297,8 +301,7 @@ pub fn judge_read(world: &World, reader: ReaderId) {
     let delivered = BTreeSet::from_iter(&reading.delivered);
     // An append whose outcome was unknown can still be committed while the read is under way.
     let admissions = kept.admissions.get(&region).into_iter().flatten();
-    let admitted =
-        admissions.rev().find(|it| it.at < reading.began_at).map(|it| it.links).unwrap_or_default();
+    let admitted = admissions.rev().find(|it| it.at < reading.began_at).map(|it| it.deps).unwrap_or_default();
     let is_owed = |entry: &Entry| {
         reading.ids.contains(&entry.shard)
             && entry.committed_at < reading.began_at
@@ -318,7 +321,8 @@ pub fn owed_records(world: &World, region: Origin, stream: Stream) -> u64 {
         _ if stream.origin == region => records.len() as u64,
         Epoch(0) => 0,
         epoch => {
-            records.len().min(records.partition_point(|record| record.summary().closed < epoch) + 1) as u64
+            records.len().min(records.partition_point(|record| record.stream_state().closed < epoch) + 1)
+                as u64
         }
     }
 }

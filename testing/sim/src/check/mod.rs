@@ -120,18 +120,18 @@ impl Checks {
         for (stream, seen) in streams.zip(&mut self.seen[usize::from(node.0)]) {
             let (tip, is_local) = (store.tip(stream), stream.origin == region);
             if is_local && has_moved(&mut seen.last, store.last(stream.lane)) {
-                store.tail(stream.lane).for_each(|record| self.commits.note_written(record));
+                store.tail(stream.lane).for_each(|record| self.commits.record_written(record));
             }
             if has_moved(&mut seen.tip, tip.position) {
-                for record in self.commits.note_tip(node, is_local, stream, tip) {
+                for record in self.commits.record_tip(node, is_local, stream, tip) {
                     trace!("n{node} commits in {stream:?}: {record:?}");
                     self.durability.judge(node, server, &record, tip.position.generation);
                     self.entries.judge(&self.commits, &record);
                     self.admissions.judge(&self.commits, &record);
-                    self.kept.note_committed(now, &record);
+                    self.kept.record_committed(now, &record);
                 }
                 if !is_local {
-                    self.unsynced[usize::from(node.0)].note_stored(stream, tip.closed);
+                    self.unsynced[usize::from(node.0)].record_stored(stream, tip.closed);
                 }
             }
             let (trim, before) = (&store.trim(stream).through, seen.trimmed.index);
@@ -145,13 +145,13 @@ impl Checks {
             }
         }
         for (stream, closed) in self.unsynced[usize::from(node.0)].take_synced(store) {
-            self.admissions.note_copied(node, region, stream, closed);
+            self.admissions.record_copied(node, region, stream, closed);
         }
     }
 
-    pub fn note_started(&mut self, node: NodeId) {
-        self.unsynced[usize::from(node.0)].note_started();
-        self.fencing.note_started(node);
+    pub fn record_started(&mut self, node: NodeId) {
+        self.unsynced[usize::from(node.0)].record_started();
+        self.fencing.record_started(node);
     }
 
     /// Whether it would be news that the node has synced the record.
@@ -160,11 +160,11 @@ impl Checks {
             && !self.durability.has(node, record)
     }
 
-    pub fn note_synced(&mut self, node: NodeId, record: &Record) {
-        self.durability.note_synced(node, record);
+    pub fn record_synced(&mut self, node: NodeId, record: &Record) {
+        self.durability.record_synced(node, record);
     }
 
-    pub fn note_destroyed(&mut self, region: Origin) {
+    pub fn record_destroyed(&mut self, region: Origin) {
         self.living.remove(&region);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use sennit_wire::{Epoch, NodeId, Origin, Stream, Summary};
+use sennit_wire::{Epoch, NodeId, Origin, Stream, StreamState};
 
 use super::Admissions;
 
@@ -10,7 +10,7 @@ pub fn judge(
     node: NodeId,
     home: Origin,
     stream: Stream,
-    trimmed: &Summary,
+    trimmed: &StreamState,
     living: &BTreeSet<Origin>,
     admissions: &Admissions,
 ) {

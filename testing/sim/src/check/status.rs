@@ -22,9 +22,9 @@ use sennit_storage::Space;
 use sennit_wire::{Epoch, Lane, NodeId, Origin, Record, Stream, Time};
 
 use super::{holdings, kept};
-use crate::dice::ms;
 use crate::faults::durable_records;
-use crate::world::{DAWN_MS, MAX_WALL_LEAD_MS, Standing};
+use crate::rng::ms;
+use crate::world::{DAWN_MS, MAX_WALL_LEAD_MS, NodeRole};
 use crate::{Party, World};
 
 const LOOK_EVERY: Duration = ms(100);
@@ -110,7 +110,7 @@ impl StatusCheck {
         let ages = world.cluster.layout().all_lanes().filter_map(|lane| {
             let stream = Stream { lane, origin: from };
             let records = world.checks.commits.records(stream);
-            let first = records.partition_point(|record| record.summary().newest_entry <= admitted);
+            let first = records.partition_point(|record| record.stream_state().newest_entry <= admitted);
             let since_writing = world.now() - written_at(records.get(first)?);
             Some(Age { since_commit: world.now() - self.committed_at[&stream][first], since_writing })
         });
@@ -162,7 +162,7 @@ impl StatusCheck {
         self.drains_judged += drained.len() as u64;
         others.extend(world.all_nodes().filter(|node| {
             world.region_of(*node) == region
-                && world.node(*node).standing == Standing::Destroyed
+                && world.node(*node).role == NodeRole::Destroyed
                 && holdings.has_lost_within(world.now(), *node, LOSS_NOTICED_WITHIN)
         }));
         for stream in holdings::streams(world).filter(|_| !drained.is_empty()) {
@@ -223,7 +223,7 @@ impl StatusCheck {
                 return Err(format!("n{node} has only {:?} of {due} records", store.last(lane)));
             }
             let admitted =
-                due.checked_sub(1).map(|last| world.checks.commits.records(local)[last].summary().links);
+                due.checked_sub(1).map(|last| world.checks.commits.records(local)[last].stream_state().deps);
             for stream in world.cluster.origins().map(|origin| Stream { lane, origin }) {
                 if store.tip(stream).closed < admitted.map_or(Epoch(0), |links| links[stream.origin]) {
                     return Err(format!("n{node} lacks admitted epochs of {stream:?}"));
@@ -274,5 +274,5 @@ fn replicas_of(world: &World, region: Origin, lane: &LaneStatus) -> Vec<NodeId> 
 
 /// Late by as much as its head's wall clock leads.
 fn written_at(record: &Record) -> Time {
-    Time(record.summary().wall_ms.saturating_sub(DAWN_MS) * 1_000_000)
+    Time(record.stream_state().wall_ms.saturating_sub(DAWN_MS) * 1_000_000)
 }

@@ -8,7 +8,7 @@ use sennit_storage::MemoryBucket;
 use sennit_wire::Time;
 
 use crate::check::archives;
-use crate::dice::{Dice, ms};
+use crate::rng::{RngExt, ms};
 use crate::{BucketFault, Shape, World};
 
 /// These found bugs before there were buckets, and must go on doing what they did then.

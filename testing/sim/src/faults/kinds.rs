@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 
-use crate::dice::Dice;
+use crate::rng::RngExt;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {

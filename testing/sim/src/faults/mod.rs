@@ -12,20 +12,20 @@
 //! ```
 
 mod bucket;
+mod depose;
+mod inject;
 mod kinds;
 mod model;
 mod operator;
 mod recipes;
 mod roaming;
-mod strike;
-mod usurp;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
 use sennit_storage::MemoryDisk;
-use sennit_wire::{Lane, NodeId, Order, Origin, Time};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Time};
 
 pub use self::bucket::BucketFaults;
 pub use self::kinds::Fault;
@@ -33,7 +33,7 @@ pub use self::model::durable_records;
 pub use self::operator::Operator;
 pub use self::recipes::Recipe;
 pub use self::roaming::Roaming;
-use crate::dice::{Dice, ms};
+use crate::rng::{RngExt, ms};
 use crate::world::Agenda;
 use crate::{ClientId, Notice, Party, Scope, SessionId, Shape, World};
 
@@ -48,14 +48,14 @@ pub struct Faults {
     focus: Origin,
     mean_gap: Duration,
     /// How many more faults may be aimed at a moment of recovery.
-    ambushes: u32,
+    aimed_faults: u32,
     /// The kinds of moment that they wait for.
     moments: u32,
     /// Each fault lasts up to one of these. Where all are brief, many can follow each other.
     lifetimes: Vec<Duration>,
-    agenda: Agenda<Deed>,
+    agenda: Agenda<FaultAction>,
     /// What the operator keeps ordering.
-    orders: Vec<(Origin, Order)>,
+    orders: Vec<(Origin, AdminCommand)>,
     backups: BTreeMap<NodeId, Vec<MemoryDisk>>,
     /// The nodes whose disks may have a flipped bit.
     flipped: BTreeSet<NodeId>,
@@ -64,11 +64,11 @@ pub struct Faults {
     pub counts: BTreeMap<Fault, u64>,
 }
 
-enum Deed {
+enum FaultAction {
     Draw,
-    Strike(Fault, NodeId),
+    Inject(Fault, NodeId),
     /// Has the client use a lane whose head is being usurped.
-    Tempt(ClientId, Lane),
+    AppendAtDeposed(ClientId, Lane),
     Move,
     Append(SessionId),
     Backup,
@@ -82,7 +82,7 @@ enum Deed {
     },
     Clear(Scope),
     MakeRoom(NodeId),
-    Quicken(NodeId),
+    RestoreDiskSpeed(NodeId),
     Cure(NodeId),
     Wake(ClientId),
     Enlist(NodeId),
@@ -100,7 +100,7 @@ impl Faults {
             moments: random.u32(..) & random.u32(..),
             focus: random.pick(&world.regions()),
             mean_gap: length / random.pick(&[2, 4, 8, 16]) / zeal,
-            ambushes: zeal * random.pick(&[0, 3, 10]),
+            aimed_faults: zeal * random.pick(&[0, 3, 10]),
             agenda: Agenda::default(),
             orders: Vec::new(),
             backups: BTreeMap::new(),
@@ -110,13 +110,15 @@ impl Faults {
             mix,
             random,
         };
-        faults.agenda.push(world.now() + faults.random.up_to(faults.mean_gap), Deed::Draw);
-        faults.agenda.push(world.now(), Deed::RepeatOrders);
+        faults.agenda.push(world.now() + faults.random.up_to(faults.mean_gap), FaultAction::Draw);
+        faults.agenda.push(world.now(), FaultAction::RepeatOrders);
         if faults.mix.contains(&Fault::LocalStorm) {
-            faults.agenda.push(world.now(), Deed::Strike(Fault::LocalStorm, world.nodes_of(faults.focus)[0]));
+            faults
+                .agenda
+                .push(world.now(), FaultAction::Inject(Fault::LocalStorm, world.nodes_of(faults.focus)[0]));
         }
         if faults.mix.iter().any(|fault| fault.needs_backups()) {
-            faults.agenda.push(world.now(), Deed::Backup);
+            faults.agenda.push(world.now(), FaultAction::Backup);
         }
         faults
     }
@@ -128,24 +130,24 @@ impl Faults {
     /// Does the next deed that is due. Returns the region that a fault is about to strike, if one is.
     pub fn act(&mut self, world: &mut World) -> Option<Origin> {
         match self.agenda.pop_due(world.now())? {
-            Deed::Draw => return Some(self.draw(world)),
-            Deed::Strike(fault, node) => self.strike(world, fault, node),
-            Deed::Tempt(client, lane) => self.tempt(world, client, lane),
-            Deed::Move => self.force_a_move(world),
-            Deed::Append(session) => self.keep_appending(world, session),
-            Deed::Backup => {
+            FaultAction::Draw => return Some(self.draw(world)),
+            FaultAction::Inject(fault, node) => self.inject(world, fault, node),
+            FaultAction::AppendAtDeposed(client, lane) => self.append_at_deposed(world, client, lane),
+            FaultAction::Move => self.force_a_move(world),
+            FaultAction::Append(session) => self.keep_appending(world, session),
+            FaultAction::Backup => {
                 for node in world.all_nodes() {
                     if self.random.bool() {
                         self.back_up(world, node);
                     }
                 }
-                self.agenda.push(world.now() + self.random.up_to(2 * self.mean_gap), Deed::Backup);
+                self.agenda.push(world.now() + self.random.up_to(2 * self.mean_gap), FaultAction::Backup);
             }
-            Deed::RepeatOrders => {
+            FaultAction::RepeatOrders => {
                 self.repeat_orders(world);
-                self.agenda.push(world.now() + REPEAT_ORDERS_EVERY, Deed::RepeatOrders);
+                self.agenda.push(world.now() + REPEAT_ORDERS_EVERY, FaultAction::RepeatOrders);
             }
-            deed => self.undo(world, deed),
+            action => self.undo(world, action),
         }
         None
     }
@@ -158,25 +160,25 @@ impl Faults {
         let node = leader.unwrap_or_else(|| self.random.pick(&world.nodes_of(region)));
         self.agenda.push(
             world.now() + self.random.any_scale(WARNING),
-            Deed::Strike(self.random.pick(&self.mix), node),
+            FaultAction::Inject(self.random.pick(&self.mix), node),
         );
-        self.agenda.push(world.now() + self.random.up_to(2 * self.mean_gap), Deed::Draw);
+        self.agenda.push(world.now() + self.random.up_to(2 * self.mean_gap), FaultAction::Draw);
         region
     }
 
     pub fn react(&mut self, world: &World, notice: Notice) {
         match notice {
-            Notice::Exited(node) => self.later(world, Deed::Start(node)),
+            Notice::Exited(node) => self.later(world, FaultAction::Start(node)),
             Notice::Recovering { node, moments }
-                if self.ambushes > 0 && moments & self.moments != 0 && self.random.one_in(3) =>
+                if self.aimed_faults > 0 && moments & self.moments != 0 && self.random.one_in(3) =>
             {
-                self.ambushes -= 1;
+                self.aimed_faults -= 1;
                 let neighbours = world.nodes_of(world.region_of(node));
                 let victim = self.random.choice(neighbours).filter(|_| self.random.bool()).unwrap_or(node);
-                let deed = Deed::Strike(self.random.pick(&self.mix), victim);
+                let action = FaultAction::Inject(self.random.pick(&self.mix), victim);
                 let Shape { local_hop, disk_job, .. } = world.shape;
                 let longest = self.random.pick(&[Duration::ZERO, 2 * local_hop, 4 * (local_hop + disk_job)]);
-                self.agenda.push(world.now() + self.random.up_to(longest), deed);
+                self.agenda.push(world.now() + self.random.up_to(longest), action);
             }
             _ => {}
         }
@@ -189,9 +191,9 @@ impl Faults {
         self.random.up_to(longest)
     }
 
-    fn later(&mut self, world: &World, deed: Deed) {
+    fn later(&mut self, world: &World, action: FaultAction) {
         let duration = self.duration();
-        self.agenda.push(world.now() + duration, deed);
+        self.agenda.push(world.now() + duration, action);
     }
 
     fn back_up(&mut self, world: &World, node: NodeId) {
@@ -202,16 +204,20 @@ impl Faults {
         self.orders.iter().for_each(|(region, order)| world.order(*region, *order));
     }
 
-    fn undo(&mut self, world: &mut World, deed: Deed) {
-        match deed {
-            Deed::Draw | Deed::Strike(..) | Deed::Tempt(..) | Deed::Backup | Deed::RepeatOrders => {}
-            Deed::Move | Deed::Append(_) => {}
-            Deed::Start(node) => world.start(node),
-            Deed::Evict(node) => {
+    fn undo(&mut self, world: &mut World, action: FaultAction) {
+        match action {
+            FaultAction::Draw
+            | FaultAction::Inject(..)
+            | FaultAction::AppendAtDeposed(..)
+            | FaultAction::Backup
+            | FaultAction::RepeatOrders => {}
+            FaultAction::Move | FaultAction::Append(_) => {}
+            FaultAction::Start(node) => world.start(node),
+            FaultAction::Evict(node) => {
                 world.crash(node);
                 world.start(node);
             }
-            Deed::Mend { links, is_split } => {
+            FaultAction::Mend { links, is_split } => {
                 trace!("mended: {links:?}");
                 links.into_iter().for_each(|(from, to)| world.mend(from, to));
                 self.splits -= u32::from(is_split);
@@ -219,17 +225,17 @@ impl Faults {
                     world.declare_split(None);
                 }
             }
-            Deed::Clear(scope) => world.set_weather(scope, None),
-            Deed::MakeRoom(node) => world.fill_disk(node, None),
-            Deed::Quicken(node) => world.slow_disk(node, Duration::ZERO),
-            Deed::Cure(node) => {
+            FaultAction::Clear(scope) => world.set_faults(scope, None),
+            FaultAction::MakeRoom(node) => world.fill_disk(node, None),
+            FaultAction::RestoreDiskSpeed(node) => world.slow_disk(node, Duration::ZERO),
+            FaultAction::Cure(node) => {
                 world.delay_syncs(node, Duration::ZERO);
                 world.delay_link(node, Duration::ZERO);
             }
-            Deed::Wake(client) => world.resume_client(client),
-            Deed::Enlist(node) => {
-                let drains = self.orders.iter_mut().filter(|(_, order)| *order == Order::Drain(node));
-                drains.for_each(|(_, order)| *order = Order::Enlist(node));
+            FaultAction::Wake(client) => world.resume_client(client),
+            FaultAction::Enlist(node) => {
+                let drains = self.orders.iter_mut().filter(|(_, order)| *order == AdminCommand::Drain(node));
+                drains.for_each(|(_, order)| *order = AdminCommand::Enlist(node));
             }
         }
     }
@@ -237,9 +243,9 @@ impl Faults {
     /// Ends every fault that can be ended.
     pub fn heal(&mut self, world: &mut World) {
         trace!("healing");
-        world.all_nodes().for_each(|node| world.put_out_fuse(node));
-        while let Some(deed) = self.agenda.pop_due(Time::NEVER) {
-            self.undo(world, deed);
+        world.all_nodes().for_each(|node| world.disarm_crash(node));
+        while let Some(action) = self.agenda.pop_due(Time::NEVER) {
+            self.undo(world, action);
         }
         world.all_nodes().for_each(|node| world.resume(node));
     }

@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 
 use sennit_protocol::{Server, stored};
 use sennit_storage::{Answer, Found, MemoryDisk, Options, Query, Scratch, Store, Want};
-use sennit_wire::{Index, Lane, Links, NodeId, Origin, Seek, Stream};
+use sennit_wire::{EpochVector, Index, Lane, NodeId, Origin, Seek, Stream};
 
 use crate::World;
 use crate::check::{holdings, kept};
@@ -22,14 +22,14 @@ use crate::check::{holdings, kept};
 const SCRUB_STEPS: u64 = 400;
 
 /// The copies of each thing that must be kept.
-pub struct Keepers {
+pub struct ProtectedReplicas {
     copies: BTreeSet<Copies>,
     replicas: usize,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Copies {
-    keepers: Vec<NodeId>,
+    protected: Vec<NodeId>,
     /// The nodes that may believe that they have it, and do not.
     deceived: Vec<NodeId>,
     /// The nodes that have it whole on a disk with a flipped bit. They need not be keepers.
@@ -51,7 +51,7 @@ impl FlippedDisk {
     }
 }
 
-impl Keepers {
+impl ProtectedReplicas {
     /// A disk that may have a `flipped` bit is read through, and not only opened.
     pub fn find(world: &World, region: Origin, flipped: &BTreeSet<NodeId>) -> Self {
         let mut disks = Vec::new();
@@ -71,8 +71,8 @@ impl Keepers {
                 world.checks.was_member(*node, Stream { lane, origin: region })
                     && cuts.iter().all(|it| it.has_state(world, region, lane))
             };
-            let keepers = disks.iter().filter(has_state).map(|(node, _)| *node).collect();
-            copies.insert(Copies { keepers, ..Copies::default() });
+            let protected = disks.iter().filter(has_state).map(|(node, _)| *node).collect();
+            copies.insert(Copies { protected, ..Copies::default() });
             for stream in world.cluster.origins().map(|origin| Stream { lane, origin }) {
                 copies.extend(copies_of_records(world, region, stream, &mut disks, &mut flipped));
             }
@@ -83,16 +83,16 @@ impl Keepers {
     /// Counts the node's disk as lost, if everything can spare it.
     pub fn spare(&mut self, node: NodeId) -> Option<()> {
         let without = |it: &Copies| Copies {
-            keepers: it.keepers.iter().copied().filter(|it| *it != node).collect(),
+            protected: it.protected.iter().copied().filter(|it| *it != node).collect(),
             ..it.clone()
         };
         let rest: BTreeSet<_> = self.copies.iter().map(without).collect();
-        rest.iter().all(|it| !it.keepers.is_empty()).then(|| self.copies = rest)
+        rest.iter().all(|it| !it.protected.is_empty()).then(|| self.copies = rest)
     }
 
     /// Whether the node's disk may be damaged without its knowing.
     pub fn may_deceive(&self, node: NodeId) -> bool {
-        let is_whole_here = |it: &&Copies| it.keepers.contains(&node) || it.unharmed.contains(&node);
+        let is_whole_here = |it: &&Copies| it.protected.contains(&node) || it.unharmed.contains(&node);
         self.copies.iter().filter(is_whole_here).all(|it| it.deceived.len() + 1 < self.replicas)
     }
 
@@ -134,7 +134,7 @@ fn copies_of_records(
             let is_staying =
                 is_held(index) && releasing.as_ref().is_none_or(|(_, range)| !range.contains(&index));
             copies
-                .keepers
+                .protected
                 .extend((is_staying && kept.iter().all(|kept| kept[index as usize - 1])).then_some(*node));
         }
     }
@@ -225,7 +225,7 @@ impl Copy {
     /// loses a record that could still be read if every witness to its commit is damaged too.
     fn scrub(&mut self) {
         for second in 1..=SCRUB_STEPS {
-            self.store.maintain(1000 * second, &Links::default());
+            self.store.maintain(1000 * second, &EpochVector::default());
             while let Some(job) = self.store.poll_job() {
                 if self.store.handle_done(job.run(&self.disk, &mut Scratch::default())).is_err() {
                     return;

@@ -10,12 +10,12 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit_protocol::Server;
 use sennit_storage::MemoryDisk;
-use sennit_wire::{Epoch, NodeId, Order, Origin, Stream, Time};
+use sennit_wire::{AdminCommand, Epoch, NodeId, Origin, Stream, Time};
 
 use super::recipes::{Recipe, Step};
 use super::{Fault, Faults};
-use crate::dice::{Dice, ms};
-use crate::world::Standing;
+use crate::rng::{RngExt, ms};
+use crate::world::NodeRole;
 use crate::{Death, SessionId, Shape, World};
 
 const POLL_INTERVAL: Duration = ms(40);
@@ -169,10 +169,13 @@ impl Operator {
             Step::Wait(_) => {}
             Step::Give(order) => {
                 // Orders are repeated for good, since a controller that is formed again can lose them.
-                if let Order::Drain(node) | Order::Enlist(node) | Order::Forget(node) | Order::Exclude(node) =
-                    order
+                if let AdminCommand::Drain(node)
+                | AdminCommand::Enlist(node)
+                | AdminCommand::Forget(node)
+                | AdminCommand::Exclude(node) = order
                 {
-                    let superseded = [Order::Drain(node), Order::Enlist(node), Order::Exclude(node)];
+                    let superseded =
+                        [AdminCommand::Drain(node), AdminCommand::Enlist(node), AdminCommand::Exclude(node)];
                     faults.orders.retain(|(_, earlier)| !superseded.contains(earlier));
                 }
                 faults.orders.push((region, order));
@@ -218,9 +221,9 @@ impl Operator {
             Step::AwaitStopped => return check_stopped(world, region, waited),
             Step::RetireRegion => {
                 unwatched(world, region).into_iter().for_each(|node| world.destroy(node));
-                faults
-                    .orders
-                    .extend(world.regions().into_iter().map(|survivor| (survivor, Order::Retire(region))));
+                faults.orders.extend(
+                    world.regions().into_iter().map(|survivor| (survivor, AdminCommand::Retire(region))),
+                );
             }
             Step::Restore(node) => world.restore(node, &self.backups[&node]),
         }
@@ -238,7 +241,7 @@ impl Operator {
 fn check_stopped(world: &World, region: Origin, waited: Duration) -> Result<(), String> {
     let report = |node| world.server(node).map(Server::report).ok_or_else(|| format!("n{node} is down"));
     let reports = unwatched(world, region).into_iter().map(report).collect::<Result<Vec<_>, _>>()?;
-    let has_noticed = reports.iter().all(|report| !report.controller.rollback_witnesses.is_empty());
+    let has_noticed = reports.iter().all(|report| !report.controller.regions_ahead.is_empty());
     let is_serving = reports.iter().flat_map(|it| &it.replicas).any(|it| it.head && it.waiting.is_none());
     if has_noticed || (!is_serving && waited > OPEN_TIMEOUT) {
         Ok(())
@@ -248,7 +251,7 @@ fn check_stopped(world: &World, region: Origin, waited: Duration) -> Result<(), 
 }
 
 fn unwatched(world: &World, region: Origin) -> Vec<NodeId> {
-    let is_unwatched = |node: &NodeId| world.node(*node).standing == Standing::Impostor;
+    let is_unwatched = |node: &NodeId| world.node(*node).role == NodeRole::Impostor;
     world.all_nodes().filter(|node| world.region_of(*node) == region).filter(is_unwatched).collect()
 }
 

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use sennit_wire::{NodeId, Order, Origin};
+use sennit_wire::{AdminCommand, NodeId, Origin};
 
 use crate::World;
-use crate::dice::{Dice, ms};
-use crate::world::Standing;
+use crate::rng::{RngExt, ms};
+use crate::world::NodeRole;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Recipe {
@@ -38,7 +38,7 @@ pub enum Step {
     /// The wait with which `sennit admin drain` ends.
     AwaitDrained(NodeId),
     Wait(Duration),
-    Give(Order),
+    Give(AdminCommand),
     AddNode,
     /// Asks for a clean shutdown.
     Leave(NodeId),
@@ -85,14 +85,14 @@ impl Recipe {
         random.shuffle(&mut nodes);
         let (node, replicas) = (*nodes.first()?, usize::from(world.shape.tuning.replicas));
         let min_replicas = usize::from(world.shape.tuning.min_replicas);
-        let can_add = world.node(world.spare_of(region)).standing == Standing::Spare;
+        let can_add = world.node(world.spare_of(region)).role == NodeRole::Spare;
         let can_drain = nodes.len() > replicas;
         let can_lose_a_disk = nodes.len().min(replicas) > 1;
 
         let each = |step: fn(NodeId) -> Step| nodes.iter().copied().map(step);
         let restart = |node| [Leave(node), AwaitExit(node), Start(node)];
-        let drain = [Give(Order::Drain(node)), AwaitDrained(node)];
-        let (enlist, forget) = (Give(Order::Enlist(node)), Give(Order::Forget(node)));
+        let drain = [Give(AdminCommand::Drain(node)), AwaitDrained(node)];
+        let (enlist, forget) = (Give(AdminCommand::Enlist(node)), Give(AdminCommand::Forget(node)));
         let steps = match self {
             Self::AddNode if can_add => vec![AddNode],
             Self::DrainAndForget if can_drain => {
@@ -120,7 +120,8 @@ impl Recipe {
                 unmount.chain([Wait(random.up_to(ms(3000)))]).chain(mount).collect()
             }
             Self::ExcludeNode if can_lose_a_disk && nodes.len() > min_replicas => {
-                let exclude = [Wait(random.any_scale(ms(2000))), Give(Order::Exclude(node)), AwaitServing];
+                let exclude =
+                    [Wait(random.any_scale(ms(2000))), Give(AdminCommand::Exclude(node)), AwaitServing];
                 let take_back = [Wait(random.up_to(ms(1000))), Start(node), enlist];
                 each(CutPower).chain(each(Start).skip(1)).chain(exclude).chain(take_back).collect()
             }

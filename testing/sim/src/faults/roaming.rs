@@ -6,8 +6,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit_wire::{Lane, NodeId, Origin};
 
-use super::{Deed, Fault, Faults};
-use crate::dice::{Dice, ms};
+use super::{Fault, FaultAction, Faults};
+use crate::rng::{RngExt, ms};
 use crate::{SessionId, Shape, World, transcript};
 
 /// The region whose lanes roam.
@@ -47,22 +47,22 @@ impl Roaming {
 
 impl Faults {
     pub fn begin_roaming(&mut self, world: &mut World) {
-        (self.focus, self.ambushes) = (REGION, self.random.pick(&[0, 5, 15]));
+        (self.focus, self.aimed_faults) = (REGION, self.random.pick(&[0, 5, 15]));
         self.moments = AMBUSHED_MARKS.into_iter().map(transcript::moment_of_mark).fold(0, |all, it| all | it);
         self.mean_gap = self.mean_gap.max(ms(self.random.pick(&[300, 1500])));
         self.lifetimes = vec![ms(200), ms(1500), ms(3000)];
-        self.agenda.push(world.now(), Deed::Move);
+        self.agenda.push(world.now(), FaultAction::Move);
         for region in world.regions() {
             let session = world.new_session(region);
-            self.agenda.push(world.now(), Deed::Append(session));
+            self.agenda.push(world.now(), FaultAction::Append(session));
         }
     }
 
     pub(super) fn force_a_move(&mut self, world: &mut World) {
         let Some(node) = self.random.choice(world.nodes_of(REGION)) else { return };
         let fault = self.random.pick(MOVES);
-        self.strike(world, fault, node);
-        self.agenda.push(world.now() + self.random.up_to(ms(1500)), Deed::Move);
+        self.inject(world, fault, node);
+        self.agenda.push(world.now() + self.random.up_to(ms(1500)), FaultAction::Move);
     }
 
     /// Each move should leave some records behind, and only a lane that commits can show a member to be slow.
@@ -71,7 +71,7 @@ impl Faults {
             world.append(session, &[self.random.u32(..world.cluster.shards)]);
         }
         let longest = ms(if world.home_of(session) == REGION { 60 } else { 200 });
-        self.agenda.push(world.now() + self.random.up_to(longest), Deed::Append(session));
+        self.agenda.push(world.now() + self.random.up_to(longest), FaultAction::Append(session));
     }
 
     /// Drains all the members of one of the node's region's lanes.

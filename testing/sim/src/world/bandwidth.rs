@@ -6,7 +6,7 @@
 //! small message on an idle connection waits for at most one turn of each. `sennit bench` emulates
 //! its links in the same way.
 //!
-//! A flow has one connection until the real [`Detector`] finds that congested. A few round trips later
+//! A flow has one connection until the real [`CongestionDetector`] finds that congested. A few round trips later
 //! it has as many as a real stream would. Its messages stay in order.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use sennit_protocol::Channel;
-use sennit_wire::stripe::{Detector, MAX_CONNECTIONS};
+use sennit_wire::stripe::{CongestionDetector, MAX_CONNECTIONS};
 use sennit_wire::{NodeId, Time, Wire};
 
 use super::{Event, Message, Party, World};
@@ -54,7 +54,7 @@ struct SendQueue {
     /// The bytes of each turn that is under way, oldest first.
     turns: VecDeque<u64>,
     last_turn_ends: Time,
-    detector: Detector,
+    detector: CongestionDetector,
     /// When it has its added connections.
     wide: Range<Time>,
 }

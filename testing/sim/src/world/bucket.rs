@@ -13,9 +13,9 @@ use sennit_protocol::restore::{Backup, Restore};
 use sennit_storage::{Bucket, BucketDone, BucketJob, MemoryBucket, MemoryDisk};
 use sennit_wire::{NodeId, Origin};
 
-use super::{DAWN_MS, Event, Standing, World};
+use super::{DAWN_MS, Event, NodeRole, World};
 use crate::check::archives::Archives;
-use crate::dice::{Dice, ms};
+use crate::rng::{RngExt, ms};
 
 /// The longest that a healthy bucket takes over a job.
 const USUAL_DELAY: Duration = ms(40);
@@ -84,7 +84,7 @@ impl World {
 
     fn run_bucket_job(&mut self, id: NodeId, job: BucketJob) -> BucketDone {
         let (fault, random) = (self.bucket_fault(id), Mutex::new(self.random.fork()));
-        let is_watched = self.is_checked && self.node(id).standing != Standing::Impostor;
+        let is_watched = self.is_checked && self.node(id).role != NodeRole::Impostor;
         job.run(&Faulty {
             bucket: &self.bucket,
             fault,
@@ -110,7 +110,7 @@ impl World {
             self.clients_of(region).into_iter().for_each(|client| self.kill_client(client));
         }
         let machines: Vec<_> =
-            self.all_nodes().filter(|node| self.node(*node).standing != Standing::Spare).collect();
+            self.all_nodes().filter(|node| self.node(*node).role != NodeRole::Spare).collect();
         machines.iter().for_each(|node| self.destroy(*node));
         // The new machines have the old ones' addresses, so what is in flight must first be lost.
         self.run_for(ms(10_000));
@@ -119,7 +119,7 @@ impl World {
             machines.into_iter().filter(|node| living.contains(&self.region_of(*node))).collect::<Vec<_>>()
         {
             self.restore(node, &MemoryDisk::new());
-            self.node_mut(node).standing = Standing::Member;
+            self.node_mut(node).role = NodeRole::Member;
         }
         for region in living {
             let seeded = self.random.pick(&self.nodes_of(region));

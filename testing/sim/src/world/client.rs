@@ -1,6 +1,6 @@
 //! A client's process: the real client machine, driven as the real driver does it.
 //!
-//! An errand or a reader is polled only when the machine has woken it, so a lost wake-up hangs here
+//! An operation or a reader is polled only when the machine has woken it, so a lost wake-up hangs here
 //! as it would in production.
 
 use std::collections::BTreeMap;
@@ -14,30 +14,30 @@ use sennit_checker::Event as Mark;
 use sennit_protocol::ConnectionId;
 use sennit_wire::{NodeId, Origin, Response, Time};
 
-use super::operations::{Attempt, Errand};
+use super::operations::{Attempt, Operation};
 use super::{AppendId, Event, Message, Party, SessionId, World};
-use crate::dice::Dice;
+use crate::rng::RngExt;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ClientId(pub usize);
 
-pub(super) struct Client {
+pub(super) struct SimClient {
     pub region: Origin,
-    pub machine: machine::Client,
-    pub lines: BTreeMap<NodeId, Line>,
+    pub machine: machine::ClientCore,
+    pub lines: BTreeMap<NodeId, ClientLink>,
     pub appends: Vec<(AppendId, SessionId, Attempt)>,
-    pub errands: Vec<(Arc<Bell>, Errand)>,
-    programs: Vec<(Arc<Bell>, Program)>,
-    inbox: Vec<News>,
+    pub operations: Vec<(Arc<WakeFlag>, Operation)>,
+    programs: Vec<(Arc<WakeFlag>, Program)>,
+    inbox: Vec<ClientEvent>,
     life: Life,
 }
 
 /// An application, which is polled whenever its waker has been woken.
-type Program = Box<dyn FnMut(&mut machine::Client, Time, &Waker)>;
+type Program = Box<dyn FnMut(&mut machine::ClientCore, Time, &Waker)>;
 
 /// One client's way to one node.
 #[derive(Default)]
-pub(super) struct Line {
+pub(super) struct ClientLink {
     pub connection: Option<ConnectionId>,
     /// The latest arrival at the node, and at the client.
     pub arrivals: [Time; 2],
@@ -53,15 +53,15 @@ enum Life {
     Dead,
 }
 
-pub(super) enum News {
+pub(super) enum ClientEvent {
     Connected(NodeId),
     Disconnected(NodeId),
     Response(NodeId, Response),
 }
 
-pub(super) struct Bell(AtomicBool);
+pub(super) struct WakeFlag(AtomicBool);
 
-impl Wake for Bell {
+impl Wake for WakeFlag {
     fn wake(self: Arc<Self>) {
         self.0.store(true, Ordering::Relaxed);
     }
@@ -71,19 +71,19 @@ impl World {
     pub fn new_client(&mut self, region: Origin) -> ClientId {
         // The first cluster file, however stale, unless every node in it is gone.
         let is_replaced = self.nodes_of(region) == [self.spare_of(region)];
-        let machine = machine::Client::new(
+        let machine = machine::ClientCore::new(
             if is_replaced { Arc::new(self.cluster_file(region)) } else { self.cluster.clone() },
             region,
             self.shape.client.clone(),
             self.random.u64(..),
         );
-        let (lines, appends, errands, programs, inbox) = Default::default();
-        self.clients.push(Client {
+        let (lines, appends, operations, programs, inbox) = Default::default();
+        self.clients.push(SimClient {
             region,
             machine,
             lines,
             appends,
-            errands,
+            operations,
             programs,
             inbox,
             life: Life::Awake,
@@ -100,7 +100,7 @@ impl World {
 
     /// False if every node that the client has ever been told of is gone for good.
     pub(crate) fn knows_a_node(&self, client: ClientId) -> bool {
-        let Client { region, lines, .. } = &self.clients[client.0];
+        let SimClient { region, lines, .. } = &self.clients[client.0];
         self.nodes_of(*region).iter().any(|node| lines.contains_key(node) || *node != self.spare_of(*region))
     }
 
@@ -140,23 +140,23 @@ impl World {
         }
     }
 
-    pub(super) fn tell(&mut self, client: ClientId, news: News) {
+    pub(super) fn send_event(&mut self, client: ClientId, news: ClientEvent) {
         if self.is_alive(client) {
             self.clients[client.0].inbox.push(news);
-            self.rouse(client);
+            self.wake_client(client);
         }
     }
 
-    pub(super) fn rouse(&mut self, client: ClientId) {
+    pub(super) fn wake_client(&mut self, client: ClientId) {
         if self.is_awake(client) {
             let alarm = &mut self.alarms[self.nodes.len() + client.0];
             *alarm = (self.now + self.random.up_to(self.shape.reaction)).min(*alarm);
         }
     }
 
-    pub(super) fn add_errand(&mut self, client: ClientId, errand: Errand) {
-        self.clients[client.0].errands.push((Arc::new(Bell(AtomicBool::new(true))), errand));
-        self.rouse(client);
+    pub(super) fn add_operation(&mut self, client: ClientId, operation: Operation) {
+        self.clients[client.0].operations.push((Arc::new(WakeFlag(AtomicBool::new(true))), operation));
+        self.wake_client(client);
     }
 
     /// Runs an application in the client's process, and returns its waker. Its appends and reads are not in the
@@ -164,23 +164,23 @@ impl World {
     pub fn run_program(
         &mut self,
         client: ClientId,
-        program: impl FnMut(&mut machine::Client, Time, &Waker) + 'static,
+        program: impl FnMut(&mut machine::ClientCore, Time, &Waker) + 'static,
     ) -> Waker {
-        let bell = Arc::new(Bell(AtomicBool::new(true)));
+        let bell = Arc::new(WakeFlag(AtomicBool::new(true)));
         self.clients[client.0].programs.push((bell.clone(), Box::new(program)));
         self.is_checked = false;
-        self.rouse(client);
+        self.wake_client(client);
         bell.into()
     }
 
     /// Has a program polled, as a timer of its own would.
     pub fn wake_program(&mut self, client: ClientId, waker: &Waker) {
         waker.wake_by_ref();
-        self.rouse(client);
+        self.wake_client(client);
     }
 
     fn poll_programs(&mut self, id: ClientId) {
-        let Client { machine, programs, .. } = &mut self.clients[id.0];
+        let SimClient { machine, programs, .. } = &mut self.clients[id.0];
         for (bell, program) in programs {
             while bell.0.swap(false, Ordering::Relaxed) {
                 program(machine, self.now, &bell.clone().into());
@@ -190,17 +190,17 @@ impl World {
     }
 
     pub(super) fn run_client(&mut self, id: ClientId) {
-        let (now, Client { machine, inbox, .. }) = (self.now, &mut self.clients[id.0]);
+        let (now, SimClient { machine, inbox, .. }) = (self.now, &mut self.clients[id.0]);
         for news in inbox.drain(..) {
             match news {
-                News::Connected(node) => machine.handle_connected(now, node),
-                News::Disconnected(node) => machine.handle_disconnected(now, node),
-                News::Response(node, response) => machine.handle_response(now, node, response),
+                ClientEvent::Connected(node) => machine.handle_connected(now, node),
+                ClientEvent::Disconnected(node) => machine.handle_disconnected(now, node),
+                ClientEvent::Response(node, response) => machine.handle_response(now, node, response),
             }
         }
         machine.advance(now);
         self.poll_appends(id);
-        self.poll_errands(id);
+        self.poll_operations(id);
         self.poll_programs(id);
 
         while let Some(node) = self.clients[id.0].machine.poll_new_node() {
@@ -216,15 +216,15 @@ impl World {
         self.alarms[self.nodes.len() + id.0] = self.clients[id.0].machine.wake_at().max(soonest);
     }
 
-    fn poll_errands(&mut self, id: ClientId) {
+    fn poll_operations(&mut self, id: ClientId) {
         self.clients[id.0].machine.take_wakers().into_iter().for_each(Waker::wake);
-        for (bell, errand) in std::mem::take(&mut self.clients[id.0].errands) {
+        for (bell, operation) in std::mem::take(&mut self.clients[id.0].operations) {
             if !bell.0.swap(false, Ordering::Relaxed) {
-                self.clients[id.0].errands.push((bell, errand));
-            } else if let Some(errand) = self.poll_errand(id, errand) {
+                self.clients[id.0].operations.push((bell, operation));
+            } else if let Some(operation) = self.poll_operation(id, operation) {
                 let client = &mut self.clients[id.0];
-                client.machine.wake_on_mail(errand.mailbox(), &Waker::from(bell.clone()));
-                client.errands.push((bell, errand));
+                client.machine.wake_on_mail(operation.mailbox(), &Waker::from(bell.clone()));
+                client.operations.push((bell, operation));
             }
         }
     }

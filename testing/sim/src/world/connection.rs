@@ -5,9 +5,9 @@ use std::time::Duration;
 use sennit_protocol::{ConnectionId, Input};
 use sennit_wire::{NodeId, Outage, Principal, Request, Response, Stamp};
 
-use super::client::{Line, News};
+use super::client::{ClientEvent, ClientLink};
 use super::{ClientId, Event, Party, World};
-use crate::dice::{Dice, ms};
+use crate::rng::{RngExt, ms};
 
 const FIRST_REDIAL: Duration = ms(20);
 const LONGEST_REDIAL: Duration = ms(500);
@@ -15,7 +15,7 @@ const LONGEST_REDIAL: Duration = ms(500);
 const SILENCE: Duration = ms(2500);
 
 impl World {
-    pub(super) fn line(&mut self, client: ClientId, node: NodeId) -> &mut Line {
+    pub(super) fn line(&mut self, client: ClientId, node: NodeId) -> &mut ClientLink {
         self.clients[client.0].lines.entry(node).or_default()
     }
 
@@ -31,21 +31,21 @@ impl World {
             return self.redial(client, node);
         };
         process.connections.insert(connection, client);
-        *self.line(client, node) = Line { connection: Some(connection), ..Line::default() };
+        *self.line(client, node) = ClientLink { connection: Some(connection), ..ClientLink::default() };
         self.give(node, Input::Connected(connection));
-        self.tell(client, News::Connected(node));
+        self.send_event(client, ClientEvent::Connected(node));
     }
 
     fn redial(&mut self, client: ClientId, node: NodeId) {
         let line = self.line(client, node);
         let wait = LONGEST_REDIAL.min(FIRST_REDIAL * (1 << line.failures.min(8)));
         (line.connection, line.failures) = (None, line.failures + 1);
-        self.tell(client, News::Disconnected(node));
+        self.send_event(client, ClientEvent::Disconnected(node));
         self.schedule(wait, Event::Dial(client, node));
     }
 
     /// Ends the connection once the client has had time to notice that something is wrong.
-    pub(super) fn doom(&mut self, client: ClientId, node: NodeId, connection: ConnectionId) {
+    pub(super) fn schedule_reset(&mut self, client: ClientId, node: NodeId, connection: ConnectionId) {
         let wait = self.random.any_scale(SILENCE);
         self.schedule(wait, Event::Reset(client, node, connection));
     }
@@ -77,7 +77,7 @@ impl World {
         request: Request,
     ) {
         if self.node(node).process.as_ref().is_some_and(|process| process.connections.contains_key(&from)) {
-            self.checks.ends.note_request(&self.checks.commits, self.region_of(node), from, &request);
+            self.checks.ends.record_request(&self.checks.commits, self.region_of(node), from, &request);
             self.give(node, Input::Request { from, principal: Principal::default(), request });
         } else {
             let wait = if self.node(node).is_silent { SILENCE } else { self.shape.local_hop };
@@ -102,7 +102,7 @@ impl World {
                 }
                 (_, unchanged) => unchanged,
             };
-            self.tell(client, News::Response(node, response));
+            self.send_event(client, ClientEvent::Response(node, response));
         }
     }
 }

@@ -4,12 +4,12 @@ use std::io;
 use std::sync::Mutex;
 
 use sennit_protocol::Input;
-use sennit_storage::{Capacity, Disk, Job, MemoryDisk, Queue, Store};
+use sennit_storage::{Capacity, Disk, Job, JobQueue, MemoryDisk, Store};
 use sennit_wire::{Lane, NodeId, Record};
 
 use super::{Event, World};
-use crate::dice::Dice;
 use crate::limits::transfer_time;
+use crate::rng::RngExt;
 
 impl World {
     pub(super) fn begin_job(&mut self, id: NodeId, job: Job) {
@@ -29,7 +29,7 @@ impl World {
         trace!("n{id} finishes {job:?}");
 
         let mut awaited = Vec::new();
-        if job.queue() == Queue::Log {
+        if job.queue() == JobQueue::Log {
             let tails = self.cluster.layout().all_lanes().flat_map(|lane| process.server.store().tail(lane));
             awaited.extend(tails.filter(|record| self.checks.awaits_sync(id, record)).cloned());
         }
@@ -37,11 +37,11 @@ impl World {
         let done = job.run(&watched, &mut self.scratch);
         let seen = watched.seen.into_inner().expect("nothing panicked");
         node.written_bytes += seen.bytes;
-        seen.synced.iter().for_each(|record| self.checks.note_synced(id, record));
+        seen.synced.iter().for_each(|record| self.checks.record_synced(id, record));
 
         let bytes_per_s = self.shape.limits.disk_bytes_per_s;
         if node.disk.is_dead() {
-            self.fall_over(id, &done);
+            self.exit(id, &done);
         } else if bytes_per_s.is_none() {
             self.give(id, Input::Disk(done));
         } else {

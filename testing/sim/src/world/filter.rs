@@ -9,7 +9,7 @@ use std::panic::Location;
 use std::rc::Rc;
 use std::time::Duration;
 
-use sennit_protocol::messages::{self, ControlMessage, HeadMessage, Kind, ShippingMessage};
+use sennit_protocol::messages::{self, ControlMessage, HeadMessage, ReplicationMessage, ShippingMessage};
 use sennit_wire::{Lane, NodeId, Record, Request, Response, Stream};
 
 use super::{Envelope, Message, Party, World};
@@ -54,9 +54,9 @@ impl Envelope {
     }
 
     /// A message between the replicas of a lane.
-    pub fn replication(&self) -> Option<(Lane, &Kind)> {
+    pub fn replication(&self) -> Option<(Lane, &ReplicationMessage)> {
         let messages::Message::Replica(lane, message) = self.peer()? else { return None };
-        Some((*lane, &message.kind))
+        Some((*lane, &message.body))
     }
 
     /// A message to the head of a lane, from another head.
@@ -71,19 +71,19 @@ impl Envelope {
     }
 
     pub fn shipment(&self) -> Option<Shipment<'_>> {
-        let ShippingMessage::Records { subject, records, .. } = self.shipping()? else { return None };
+        let ShippingMessage::Records { feed: subject, records, .. } = self.shipping()? else { return None };
         Some(Shipment { stream: subject.stream, records })
     }
 
     /// Whether it is any part of filling a gap in a replica's history.
     pub fn is_backfill(&self) -> bool {
         match self.shipping() {
-            Some(ShippingMessage::Pull(pull)) => pull.subject.history,
+            Some(ShippingMessage::Pull(pull)) => pull.feed.is_backfill,
             Some(
-                ShippingMessage::Records { subject, .. }
-                | ShippingMessage::Sent { subject, .. }
-                | ShippingMessage::Status { subject, .. },
-            ) => subject.history,
+                ShippingMessage::Records { feed: subject, .. }
+                | ShippingMessage::Sent { feed: subject, .. }
+                | ShippingMessage::FeedStatus { feed: subject, .. },
+            ) => subject.is_backfill,
             _ => false,
         }
     }

@@ -7,7 +7,7 @@ mod client;
 mod connection;
 mod disk;
 mod filter;
-mod harm;
+mod inject;
 mod network;
 mod node;
 mod operations;
@@ -28,17 +28,17 @@ use sennit_wire::{Cluster, NodeId, Origin, Time};
 pub(crate) use self::agenda::Agenda;
 use self::bandwidth::{Bandwidth, Flow};
 pub use self::bucket::BucketFault;
-use self::client::Client;
 pub use self::client::ClientId;
+use self::client::SimClient;
 pub use self::filter::{Counter, Fate, Shipment};
 use self::filter::{Script, Trigger};
-pub use self::harm::Death;
+pub use self::inject::Death;
 use self::network::Network;
-pub use self::network::{Envelope, Message, Party, Scope, Weather};
-pub(crate) use self::node::{DAWN_MS, MAX_WALL_LEAD_MS, Node, Standing};
-use self::operations::Book;
+pub use self::network::{Envelope, Message, NetworkFaults, Party, Scope};
+pub(crate) use self::node::{DAWN_MS, MAX_WALL_LEAD_MS, NodeRole, SimNode};
+use self::operations::Operations;
 pub(crate) use self::operations::topics::MAX_SHARDS as MAX_TOPIC_SHARDS;
-pub use self::operations::{AppendId, Keepsake, ReaderId, Reading, SessionId, WriterId};
+pub use self::operations::{AppendId, ReaderId, Reading, SavedBookmark, SessionId, WriterId};
 pub use self::process::{Output, Process};
 use crate::check::Checks;
 use crate::check::status::StatusCheck;
@@ -63,7 +63,7 @@ const BOUNDS: Bounds = Bounds {
 pub struct World {
     pub(crate) shape: Shape,
     pub(crate) cluster: Arc<Cluster>,
-    pub(crate) nodes: Vec<Node>,
+    pub(crate) nodes: Vec<SimNode>,
     pub(crate) checks: Checks,
     pub(crate) history: Checker,
     pub(crate) status_check: Option<StatusCheck>,
@@ -83,10 +83,10 @@ pub struct World {
     bucket: MemoryBucket,
     bucket_faults: BTreeMap<Origin, BucketFault>,
     without_bucket: Vec<NodeId>,
-    clients: Vec<Client>,
-    book: Book,
+    clients: Vec<SimClient>,
+    operations: Operations,
     troubled: BTreeSet<Origin>,
-    flood: Option<harm::Flood>,
+    flood: Option<inject::Flood>,
     notices: VecDeque<Notice>,
     scratch: Scratch,
 }
@@ -132,10 +132,10 @@ impl World {
         transcript::set_time(Time(0));
         let mut random = Rng::with_seed(seed);
         let cluster = Arc::new(shape.cluster.clone());
-        let members = cluster.nodes().map(|(origin, _)| (origin, Standing::Member));
-        let machines = members.chain(cluster.origins().map(|origin| (origin, Standing::Spare)));
+        let members = cluster.nodes().map(|(origin, _)| (origin, NodeRole::Member));
+        let machines = members.chain(cluster.origins().map(|origin| (origin, NodeRole::Spare)));
         let nodes: Vec<_> =
-            machines.map(|(origin, standing)| Node::new(origin, standing, &mut random)).collect();
+            machines.map(|(origin, standing)| SimNode::new(origin, standing, &mut random)).collect();
         let regions = cluster.regions.iter().map(|region| &region.name);
         // A history cannot tell a slow disk or reader from a slow heal. The simulator's own check can,
         // and holds every shape to the same bounds.
@@ -163,7 +163,7 @@ impl World {
             agenda: Agenda::default(),
             script: Script::default(),
             clients: Vec::new(),
-            book: Book::default(),
+            operations: Operations::default(),
             troubled: BTreeSet::new(),
             flood: None,
             notices: VecDeque::new(),
@@ -190,7 +190,7 @@ impl World {
     /// The region's nodes, with any that were added and without any that were destroyed.
     pub fn nodes_of(&self, region: Origin) -> Vec<NodeId> {
         self.all_nodes()
-            .filter(|node| self.region_of(*node) == region && self.node(*node).standing == Standing::Member)
+            .filter(|node| self.region_of(*node) == region && self.node(*node).role == NodeRole::Member)
             .collect()
     }
 
@@ -208,11 +208,11 @@ impl World {
         self.node(node).process.as_ref().map(|process| &process.server)
     }
 
-    pub(crate) fn node(&self, node: NodeId) -> &Node {
+    pub(crate) fn node(&self, node: NodeId) -> &SimNode {
         &self.nodes[usize::from(node.0)]
     }
 
-    fn node_mut(&mut self, node: NodeId) -> &mut Node {
+    fn node_mut(&mut self, node: NodeId) -> &mut SimNode {
         &mut self.nodes[usize::from(node.0)]
     }
 

@@ -1,6 +1,6 @@
 //! The network: how long a message takes, and whether it gets there.
 //!
-//! In fair weather each channel between two parties keeps its order, as a TCP connection would.
+//! In fair network faults each channel between two parties keeps its order, as a TCP connection would.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,7 +10,7 @@ use sennit_protocol::{Channel, ConnectionId, Input, PeerMessage};
 use sennit_wire::{NodeId, Origin, Request, Response, Time, Wire};
 
 use super::{ClientId, Event, Fate, Trigger, World};
-use crate::dice::{Dice, ms};
+use crate::rng::{RngExt, ms};
 
 /// How often a node that dials a dead process is refused.
 const REFUSED_EVERY: Duration = ms(125);
@@ -37,7 +37,7 @@ pub struct Envelope {
     pub message: Message,
 }
 
-/// The links that share their weather.
+/// The links that share their network faults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Scope {
     Inside(Origin),
@@ -46,7 +46,7 @@ pub enum Scope {
 
 /// What happens to each hundred messages.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub struct NetworkFaults {
     pub lost: u8,
     pub repeated: u8,
     /// Others overtake these.
@@ -57,7 +57,7 @@ pub struct Weather {
 pub(super) struct Network {
     /// How many cuts each one-way link has.
     cuts: BTreeMap<(Party, Party), u32>,
-    weather: BTreeMap<Scope, Weather>,
+    faults: BTreeMap<Scope, NetworkFaults>,
     /// For each sender and receiver among the nodes.
     links: Vec<Link>,
     held: Vec<Envelope>,
@@ -73,8 +73,8 @@ struct Link {
 
 impl Network {
     pub fn new(nodes: usize) -> Self {
-        let (cuts, weather, links) = (BTreeMap::new(), BTreeMap::new(), vec![Link::default(); nodes * nodes]);
-        Self { cuts, weather, links, held: Vec::new(), last_connection: 0 }
+        let (cuts, faults, links) = (BTreeMap::new(), BTreeMap::new(), vec![Link::default(); nodes * nodes]);
+        Self { cuts, faults, links, held: Vec::new(), last_connection: 0 }
     }
 
     pub fn is_cut(&self, from: Party, to: Party) -> bool {
@@ -129,11 +129,11 @@ impl World {
         self.network.cuts.clear();
     }
 
-    pub fn set_weather(&mut self, scope: Scope, weather: Option<Weather>) {
-        trace!("weather {scope:?}: {weather:?}");
-        match weather {
-            Some(weather) => self.network.weather.insert(scope, weather),
-            None => self.network.weather.remove(&scope),
+    pub fn set_faults(&mut self, scope: Scope, faults: Option<NetworkFaults>) {
+        trace!("weather {scope:?}: {faults:?}");
+        match faults {
+            Some(faults) => self.network.faults.insert(scope, faults),
+            None => self.network.faults.remove(&scope),
         };
     }
 
@@ -189,18 +189,18 @@ impl World {
             Fate::Hold => return self.network.held.push(*envelope),
             Fate::Delay(delay) => arrival = arrival + delay,
         }
-        if let Some(&weather) = self.network.weather.get(&self.scope(from, to)) {
-            if self.random.u8(..100) < weather.lost {
+        if let Some(&faults) = self.network.faults.get(&self.scope(from, to)) {
+            if self.random.u8(..100) < faults.lost {
                 return self.lose(&envelope);
             }
-            if self.random.u8(..100) < weather.repeated {
+            if self.random.u8(..100) < faults.repeated {
                 self.agenda.push(
-                    arrival + self.random.any_scale(weather.longest_delay),
+                    arrival + self.random.any_scale(faults.longest_delay),
                     Event::Arrival(envelope.clone()),
                 );
             }
-            if self.random.u8(..100) < weather.delayed {
-                arrival = arrival + self.random.any_scale(weather.longest_delay);
+            if self.random.u8(..100) < faults.delayed {
+                arrival = arrival + self.random.any_scale(faults.longest_delay);
             }
         }
         self.agenda.push(arrival, Event::Arrival(envelope));
@@ -228,7 +228,7 @@ impl World {
         if let (Party::Node(node), Party::Client(client)) = (envelope.from, envelope.to)
             && let Message::Response(connection, Response::Routes(_)) = envelope.message
         {
-            self.doom(client, node, connection);
+            self.schedule_reset(client, node, connection);
         }
     }
 

@@ -6,12 +6,12 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit_protocol::{Config, ConnectionId, Input, Now, Output, Server};
 use sennit_storage::{Done, Identity, Job, MemoryDisk, Store};
-use sennit_wire::{Cluster, NodeId, NodeInfo, Order, Origin, RunId, Time};
+use sennit_wire::{AdminCommand, BootId, Cluster, NodeId, NodeInfo, Origin, Time};
 
 use super::{ClientId, Death, Message, Notice, Party, Trigger, World};
 use crate::check::archives::Archives;
 use crate::check::holdings::Holdings;
-use crate::dice::{Dice, ms};
+use crate::rng::{RngExt, ms};
 use crate::transcript;
 
 /// The wall clock as a world begins.
@@ -22,13 +22,13 @@ pub const MAX_WALL_LEAD_MS: u64 = 100;
 /// How a [`MemoryDisk`] words the failure that it was told to have.
 const INJECTED_SYNC_FAILURE: &str = "the sync failed";
 
-pub struct Node {
+pub struct SimNode {
     pub region: Origin,
     pub disk: MemoryDisk,
     pub process: Option<Process>,
     /// Nothing answers for the machine, so no one is told that its process is gone.
     pub is_silent: bool,
-    pub standing: Standing,
+    pub role: NodeRole,
     /// How much longer than usual each of its disk's jobs may take.
     pub disk_delay: Duration,
     /// How much longer than usual every one of its disk's jobs takes, and every message to or from it.
@@ -36,7 +36,7 @@ pub struct Node {
     pub link_delay: Duration,
     /// When its disk will have moved all the bytes of the jobs so far.
     pub disk_free_at: Time,
-    /// How it is to die when its disk's [fuse](World::light_fuse) runs out.
+    /// How it is to die when its disk's [fuse](World::arm_crash) runs out.
     pub fuse: Option<Death>,
 
     /// How many bytes its servers have written.
@@ -46,7 +46,7 @@ pub struct Node {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Standing {
+pub enum NodeRole {
     Member,
     /// It has yet to be added to its region.
     Spare,
@@ -74,14 +74,14 @@ pub struct Process {
     pub is_undermined: bool,
 }
 
-impl Node {
-    pub fn new(region: Origin, standing: Standing, random: &mut Rng) -> Self {
+impl SimNode {
+    pub fn new(region: Origin, role: NodeRole, random: &mut Rng) -> Self {
         Self {
             region,
             disk: MemoryDisk::new(),
             process: None,
             is_silent: true,
-            standing,
+            role,
             disk_delay: Duration::ZERO,
             sync_delay: Duration::ZERO,
             link_delay: Duration::ZERO,
@@ -111,9 +111,7 @@ impl World {
 
     /// Starts the node's process, unless it is running or was destroyed.
     pub fn start(&mut self, id: NodeId) {
-        if self.server(id).is_some()
-            || matches!(self.node(id).standing, Standing::Spare | Standing::Destroyed)
-        {
+        if self.server(id).is_some() || matches!(self.node(id).role, NodeRole::Spare | NodeRole::Destroyed) {
             return;
         }
         trace!("n{id} starts");
@@ -131,12 +129,12 @@ impl World {
             now.wall_ms,
         ) {
             Ok(opened) if !node.disk.is_dead() => opened,
-            opened => return self.fall_over(id, &opened.err()),
+            opened => return self.exit(id, &opened.err()),
         };
         let met = cluster.nodes().map(|(_, listed)| listed.id).collect();
         let config = Config { cluster, node: id, tuning: self.shape.tuning.clone() };
         node.process = Some(Process {
-            server: Server::new(config, RunId(self.random.u64(1..)), store, recovered, now)
+            server: Server::new(config, BootId(self.random.u64(1..)), store, recovered, now)
                 .expect("whatever passes its checksum decodes"),
             inbox: Vec::new(),
             jobs: Vec::new(),
@@ -149,12 +147,12 @@ impl World {
             is_undermined: false,
         });
         self.alarms[usize::from(id.0)] = self.now;
-        self.checks.note_started(id);
+        self.checks.record_started(id);
         self.all_nodes().filter(|other| *other != id).for_each(|other| self.give(other, Input::PeerUp(id)));
         // An operator repeats the order until a lane has committed a record, and never after that.
         let is_new = !self.is_restored && !self.checks.commits.has_any(self.region_of(id));
-        if self.node(id).standing == Standing::Impostor || is_new {
-            self.give_order(id, Order::Found);
+        if self.node(id).role == NodeRole::Impostor || is_new {
+            self.give_order(id, AdminCommand::Found);
         }
         self.notify(Notice::Recovering { node: id, moments: 1 });
     }
@@ -163,7 +161,7 @@ impl World {
     pub(crate) fn repeat_founding(&mut self) {
         for region in self.regions() {
             if !self.checks.commits.has_any(region) {
-                self.order(region, Order::Found);
+                self.order(region, AdminCommand::Found);
             }
         }
     }
@@ -172,8 +170,8 @@ impl World {
     /// it, and its running nodes do not read the file again.
     pub fn add_node(&mut self, region: Origin) -> Option<NodeId> {
         let spare = self.spare_of(region);
-        (self.node(spare).standing == Standing::Spare).then(|| {
-            self.node_mut(spare).standing = Standing::Member;
+        (self.node(spare).role == NodeRole::Spare).then(|| {
+            self.node_mut(spare).role = NodeRole::Member;
             self.start(spare);
             spare
         })
@@ -185,7 +183,7 @@ impl World {
 
     pub(crate) fn cluster_file(&self, region: Origin) -> Cluster {
         let (mut cluster, id) = (self.shape.cluster.clone(), self.spare_of(region));
-        if self.node(id).standing != Standing::Spare {
+        if self.node(id).role != NodeRole::Spare {
             let listed = &mut cluster.regions[usize::from(region.0)];
             let name = format!("{}-spare", listed.name);
             listed.nodes.push(NodeInfo { id, address: format!("{name}:1"), name, ..NodeInfo::default() });
@@ -194,7 +192,7 @@ impl World {
     }
 
     /// The process has met a disk error, which must be one that was injected.
-    pub(super) fn fall_over(&mut self, id: NodeId, error: &dyn std::fmt::Debug) {
+    pub(super) fn exit(&mut self, id: NodeId, error: &dyn std::fmt::Debug) {
         let node = self.node(id);
         let death = node.fuse.filter(|_| node.disk.is_dead());
         assert!(
@@ -230,7 +228,7 @@ impl World {
         server.advance(now);
         self.alarms[usize::from(id.0)] =
             self.now + (server.wake_at() - now.time).max(Duration::from_micros(1));
-        if node.standing == Standing::Member && self.is_checked {
+        if node.role == NodeRole::Member && self.is_checked {
             self.checks.observe(self.now, id, node.region, server);
             if self.shape.storage.has_bucket {
                 Archives::observe(self, id);
@@ -281,7 +279,7 @@ impl World {
                 self.crash(id);
                 self.notify(Notice::Exited(id));
             }
-            Output::Halt(failure) => self.fall_over(id, &failure),
+            Output::Halt(failure) => self.exit(id, &failure),
         }
     }
 }

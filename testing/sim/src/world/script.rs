@@ -9,10 +9,10 @@ use sennit_wire::{Lane, NodeId, Origin, Stamp};
 use super::{AppendId, World};
 use crate::Shape;
 use crate::check::health;
-use crate::dice::ms;
+use crate::rng::ms;
 
 /// Longer than the controller ever passes over a node that held up a lane.
-const PATIENCE: Duration = ms(120_000);
+const SCRIPT_TIMEOUT: Duration = ms(120_000);
 
 impl World {
     /// Where most scripts begin.
@@ -41,13 +41,13 @@ impl World {
     /// Stops at the very step after which `condition` holds, and panics if it never does.
     #[track_caller]
     pub fn run_until(&mut self, what: &str, condition: impl FnMut(&Self) -> bool) {
-        assert!(self.run_at_most(PATIENCE, condition), "waited in vain for {what}");
+        assert!(self.run_at_most(SCRIPT_TIMEOUT, condition), "waited in vain for {what}");
     }
 
     /// Looks now and then until there is no obstacle, and panics with the one that never goes.
     #[track_caller]
     pub fn outwait(&mut self, mut obstacle: impl FnMut(&mut Self) -> Option<String>) {
-        let end = self.now + PATIENCE;
+        let end = self.now + SCRIPT_TIMEOUT;
         while let Some(obstacle) = obstacle(self) {
             assert!(self.now < end, "no progress: {obstacle}");
             self.run_for(ms(50));

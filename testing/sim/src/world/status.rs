@@ -3,7 +3,7 @@
 use sennit::Status;
 use sennit_wire::{NodeId, NodeInfo, Origin};
 
-use super::{Standing, World};
+use super::{NodeRole, World};
 use crate::check::status::StatusCheck;
 
 impl World {
@@ -26,8 +26,7 @@ impl World {
     /// Whether the node is a member of its region, and running, and not paused.
     pub(crate) fn answers(&self, node: NodeId) -> bool {
         let node = self.node(node);
-        node.standing == Standing::Member
-            && node.process.as_ref().is_some_and(|it| it.paused_until <= self.now)
+        node.role == NodeRole::Member && node.process.as_ref().is_some_and(|it| it.paused_until <= self.now)
     }
 
     /// From now on, holds the [status](Self::status) to the truth ten times a second.

@@ -37,17 +37,17 @@ use crate::BadConditions;
 #[derive(Clone, Debug, Default)]
 pub struct Conditions {
     /// A name without a shard is on all of the entry's.
-    tags: Vec<(Option<Shard>, Name)>,
+    tags: Vec<(Option<Shard>, TagName)>,
     /// Guarded at the bookmark, as the tags are.
-    guards: Vec<Name>,
-    stamped_guards: Vec<(Shard, Name, Stamp)>,
+    guards: Vec<TagName>,
+    stamped_guards: Vec<(Shard, TagName, Stamp)>,
     bookmark: Option<Box<Bookmark>>,
 }
 
 /// A name's hash. None if the name is empty, which is never meant.
-type Name = Option<u64>;
+type TagName = Option<u64>;
 
-fn hash(name: impl AsRef<[u8]>) -> Name {
+fn hash(name: impl AsRef<[u8]>) -> TagName {
     Some(name.as_ref()).filter(|name| !name.is_empty()).map(|name| key::hash(name).0)
 }
 
@@ -112,7 +112,7 @@ impl Conditions {
         here: Origin,
         shards: &[Shard],
     ) -> Result<Tagging, BadConditions> {
-        let tag = |shard, name: Name| name.map(|hash| Tag { shard, hash }).ok_or(BadConditions::EmptyTag);
+        let tag = |shard, name: TagName| name.map(|hash| Tag { shard, hash }).ok_or(BadConditions::EmptyTag);
         let mut tagging = Tagging::default();
         for (shard, name) in &self.tags {
             for shard in shard.as_ref().map_or(shards, std::slice::from_ref) {

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Lane, Layout, Request, Response, Shard, Shards, Standing, WriterId};
+use sennit_wire::{Lane, Layout, Request, Response, Shard, Shards, WriterId, WriterState};
 
 use super::key;
 use crate::WriterError;
 use crate::machine::calls::{CallId, Target};
-use crate::machine::{Desk, Errand, Session};
+use crate::machine::{OpContext, Operation, SessionState};
 
 /// Rivals that each take the other for themselves would otherwise begin again for ever.
 const MAX_FRESH_STARTS: u32 = 2;
@@ -17,9 +17,9 @@ const MAX_FRESH_STARTS: u32 = 2;
 pub struct NamedWriter {
     id: WriterId,
     layout: Layout,
-    session: Session,
+    session: SessionState,
     /// One for each lane, as of the opening.
-    standings: Vec<Standing>,
+    writer_states: Vec<WriterState>,
 }
 
 impl NamedWriter {
@@ -28,32 +28,32 @@ impl NamedWriter {
     }
 
     /// The session that its acknowledgements add to.
-    pub fn session(&self) -> &Session {
+    pub fn session(&self) -> &SessionState {
         &self.session
     }
 
     /// One more than the highest number that earlier incarnations committed.
     pub fn next_number(&self) -> u64 {
-        let highest = |standing: &Standing| {
-            let atomic = standing.atomics.last().copied().unwrap_or_default();
-            atomic.max(standing.forgotten_through).max(standing.batched_through)
+        let highest = |writer_state: &WriterState| {
+            let atomic = writer_state.atomics.last().copied().unwrap_or_default();
+            atomic.max(writer_state.forgotten_through).max(writer_state.batched_through)
         };
-        self.standings.iter().map(highest).max().unwrap_or_default().saturating_add(1)
+        self.writer_states.iter().map(highest).max().unwrap_or_default().saturating_add(1)
     }
 
     /// Whether an earlier incarnation committed the append that it gave this number and these
     /// shards. None for an atomic append so old that its lane no longer lists it.
     pub fn was_committed(&self, number: u64, shards: &[Shard]) -> Option<bool> {
-        let standing = |lane: Lane| &self.standings[usize::from(lane.0)];
+        let writer_state = |lane: Lane| &self.writer_states[usize::from(lane.0)];
         match shards {
             [] => Some(false),
-            [shard] => Some(number <= standing(self.layout.lane_of(*shard)).batched_through),
+            [shard] => Some(number <= writer_state(self.layout.lane_of(*shard)).batched_through),
             _ => {
                 let mut shards = Shards::from_slice(shards);
                 shards.sort_unstable();
-                let standing = standing(self.layout.decider(self.id, None, None, &shards));
-                let listed = standing.atomics.binary_search(&number).is_ok();
-                (listed || number > standing.forgotten_through).then_some(listed)
+                let writer_state = writer_state(self.layout.coordinator(self.id, None, None, &shards));
+                let listed = writer_state.atomics.binary_search(&number).is_ok();
+                (listed || number > writer_state.forgotten_through).then_some(listed)
             }
         }
     }
@@ -64,7 +64,7 @@ pub struct OpenWriter {
     /// The incarnation is zero until the home lane has answered.
     id: WriterId,
     asked: BTreeMap<Lane, CallId>,
-    standings: BTreeMap<Lane, Standing>,
+    writer_states: BTreeMap<Lane, WriterState>,
     /// A repeat of the first request can make a newer incarnation, so we may be our own rival.
     asked_twice: bool,
     fresh_starts: u32,
@@ -73,61 +73,67 @@ pub struct OpenWriter {
 impl OpenWriter {
     pub fn new(name: &str) -> Self {
         let id = WriterId { key: key::hash(name.as_bytes()).0, incarnation: 0 };
-        Self { id, asked: BTreeMap::new(), standings: BTreeMap::new(), asked_twice: false, fresh_starts: 0 }
+        Self {
+            id,
+            asked: BTreeMap::new(),
+            writer_states: BTreeMap::new(),
+            asked_twice: false,
+            fresh_starts: 0,
+        }
     }
 
-    fn fence(&mut self, desk: &mut Desk, incarnation: u64) {
-        desk.cancel_all();
+    fn fence(&mut self, ctx: &mut OpContext, incarnation: u64) {
+        ctx.cancel_all();
         self.id.incarnation = incarnation;
-        let (layout, writer) = (desk.view.layout, self.id);
+        let (layout, writer) = (ctx.view.layout, self.id);
         let lanes =
             (0..layout.lanes).map(Lane).filter(|lane| incarnation > 0 || *lane == layout.home(writer.key));
-        let mut ask = |lane| desk.ask(Target::Head(lane), |id| Request::Fence { id, lane, writer });
+        let mut ask = |lane| ctx.ask(Target::Head(lane), |id| Request::Fence { id, lane, writer });
         self.asked = lanes.map(|lane| (lane, ask(lane))).collect();
-        self.standings.clear();
+        self.writer_states.clear();
     }
 }
 
-impl Errand for OpenWriter {
+impl Operation for OpenWriter {
     type Output = Result<NamedWriter, WriterError>;
 
-    fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
-        if let Some(outage) = desk.view.outage {
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        if let Some(outage) = ctx.view.outage {
             return Some(Err(WriterError::Outage(outage)));
         }
         if self.asked.is_empty() {
-            self.fence(desk, 0);
+            self.fence(ctx, 0);
         }
         for (lane, call) in self.asked.clone() {
-            let was_repeated = desk.calls.was_repeated(call);
-            let standing = match desk.calls.take(call) {
-                Some(Response::Fenced { standing, .. }) => *standing,
+            let was_repeated = ctx.calls.was_repeated(call);
+            let writer_state = match ctx.calls.take(call) {
+                Some(Response::Fenced { writer_state, .. }) => *writer_state,
                 Some(Response::Refused { refusal, .. }) => return Some(Err(WriterError::Refused(refusal))),
                 _ => continue,
             };
             if self.id.incarnation == 0 {
                 self.asked_twice |= was_repeated;
-                self.fence(desk, standing.incarnation);
+                self.fence(ctx, writer_state.incarnation);
                 return None;
-            } else if standing.incarnation == self.id.incarnation {
+            } else if writer_state.incarnation == self.id.incarnation {
                 self.asked.remove(&lane);
-                self.standings.insert(lane, standing);
+                self.writer_states.insert(lane, writer_state);
             } else if self.asked_twice && self.fresh_starts < MAX_FRESH_STARTS {
                 (self.asked_twice, self.fresh_starts) = (false, self.fresh_starts + 1);
-                self.fence(desk, 0);
+                self.fence(ctx, 0);
                 return None;
             } else {
                 return Some(Err(WriterError::LostRace));
             }
         }
         self.asked.is_empty().then(|| {
-            let standings = std::mem::take(&mut self.standings).into_values().collect();
-            let session = Session::new(desk.view.cluster.id);
-            Ok(NamedWriter { id: self.id, layout: desk.view.layout, session, standings })
+            let writer_states = std::mem::take(&mut self.writer_states).into_values().collect();
+            let session = SessionState::new(ctx.view.cluster.id);
+            Ok(NamedWriter { id: self.id, layout: ctx.view.layout, session, writer_states })
         })
     }
 
-    fn give_up(&mut self, _: &mut Desk) -> Self::Output {
+    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
         Err(WriterError::Unavailable(self.asked.keys().next().copied().unwrap_or_default()))
     }
 }

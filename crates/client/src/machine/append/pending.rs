@@ -10,16 +10,16 @@ use sennit_wire::{Anchor, Stamp};
 use crate::{AppendError, KeyedError};
 
 /// The stamp of a batch's first entry, and its anchor.
-pub type Outcome = Result<(Stamp, Anchor), AppendError>;
+pub type BatchOutcome = Result<(Stamp, Anchor), AppendError>;
 
 #[derive(Debug, Default)]
-pub struct Ticket {
-    outcome: OnceLock<Outcome>,
+pub struct Completion {
+    outcome: OnceLock<BatchOutcome>,
     waiting: Mutex<Vec<Waker>>,
 }
 
-impl Ticket {
-    pub fn settle(&self, outcome: Outcome, wakers: &mut Vec<Waker>) {
+impl Completion {
+    pub fn complete(&self, outcome: BatchOutcome, wakers: &mut Vec<Waker>) {
         self.outcome.set(outcome).expect("an append is settled once");
         wakers.append(&mut self.waiting.lock());
     }
@@ -29,7 +29,7 @@ impl Ticket {
 /// this is awaited or kept.
 #[derive(Debug)]
 pub struct Pending {
-    ticket: Arc<Ticket>,
+    completion: Arc<Completion>,
     /// The entry's place in its batch.
     place: u32,
     /// Where in the ticket's list this one's waker is.
@@ -38,18 +38,18 @@ pub struct Pending {
 
 impl Pending {
     #[inline]
-    pub(super) fn new(ticket: &Arc<Ticket>, place: u32) -> Self {
-        Self { ticket: ticket.clone(), place, waker: None }
+    pub(super) fn new(completion: &Arc<Completion>, place: u32) -> Self {
+        Self { completion: completion.clone(), place, waker: None }
     }
 
     pub(crate) fn failed(error: impl Into<AppendError>) -> Self {
-        Self::new(&Arc::new(Ticket { outcome: Err(error.into()).into(), ..Ticket::default() }), 0)
+        Self::new(&Arc::new(Completion { outcome: Err(error.into()).into(), ..Completion::default() }), 0)
     }
 
     /// The outcome, if it is known.
     #[inline]
     pub fn try_result(&self) -> Option<Result<Stamp, AppendError>> {
-        Some(self.ticket.outcome.get()?.map(|(first, _)| first.plus(self.place.into())))
+        Some(self.completion.outcome.get()?.map(|(first, _)| first.plus(self.place.into())))
     }
 }
 
@@ -61,8 +61,8 @@ impl Future for Pending {
         if let Some(outcome) = this.try_result() {
             return Poll::Ready(outcome);
         }
-        let mut waiting = this.ticket.waiting.lock();
-        // The ticket may have been settled, and its list emptied, since the look above.
+        let mut waiting = this.completion.waiting.lock();
+        // The completion may have been set, and its list emptied, since the look above.
         if let Some(outcome) = this.try_result() {
             return Poll::Ready(outcome);
         }

@@ -6,9 +6,9 @@ use std::task::Waker;
 use bytes::Bytes;
 use sennit_wire::{Body, Key, Lane, Refusal, Sequence, Shard, ShardRanges, Shards, Tagging, Time, WriterId};
 
-use super::pipe::ENTRY_OVERHEAD_BYTES;
-use super::{AppendKey, Conditions, KeyedPending, NamedWriter, NoRoom, Parcel, Pending, Writer, key};
-use crate::machine::{Client, Session};
+use super::lane_writer::ENTRY_OVERHEAD_BYTES;
+use super::{AppendKey, Batch, Conditions, KeyedPending, NamedWriter, NoRoom, Pending, WriterCore, key};
+use crate::machine::{ClientCore, SessionState};
 use crate::{AppendError, BadEntry, Refused};
 
 /// The room that an atomic append takes beyond its data.
@@ -21,22 +21,24 @@ const TIMED_EVERY: u32 = 8;
 /// Who an append is from.
 #[derive(Clone, Copy)]
 struct Sender<'a> {
-    session: &'a Session,
+    session: &'a SessionState,
     writer: WriterId,
     number: u64,
 }
 
-impl Client {
+impl ClientCore {
     /// The common case of [`Self::submit`] under load, which needs neither the time nor an
     /// [advance](Self::advance): the entry joins a batch that is already waiting.
     #[inline]
-    pub fn join_batch(&mut self, session: &Session, shard: Shard, data: &[u8]) -> Option<Pending> {
+    pub fn join_batch(&mut self, session: &SessionState, shard: Shard, data: &[u8]) -> Option<Pending> {
         self.check_entry(shard, data).ok()?;
         let (appends, lane) = (&mut self.appends, self.view.layout.lane_of(shard));
-        appends.room.check(lane, Sequence::Batches).ok()?;
-        let pipe = appends.pipe(appends.own, lane).filter(|pipe| pipe.gathered() % TIMED_EVERY != 0)?;
-        let pending = pipe.join(session, 0, shard, data)?;
-        appends.room.take_for_entry(lane, data.len() + ENTRY_OVERHEAD_BYTES);
+        appends.budget.check(lane, Sequence::Batches).ok()?;
+        let lane_writer = appends
+            .lane_writer(appends.own, lane)
+            .filter(|lane_writer| lane_writer.gathered() % TIMED_EVERY != 0)?;
+        let pending = lane_writer.join(session, 0, shard, data)?;
+        appends.budget.take_for_entry(lane, data.len() + ENTRY_OVERHEAD_BYTES);
         Some(pending)
     }
 
@@ -44,7 +46,7 @@ impl Client {
     pub fn submit(
         &mut self,
         now: Time,
-        session: &Session,
+        session: &SessionState,
         shard: Shard,
         data: &[u8],
     ) -> Result<Pending, NoRoom> {
@@ -55,7 +57,7 @@ impl Client {
     pub fn submit_atomic(
         &mut self,
         now: Time,
-        session: &Session,
+        session: &SessionState,
         shards: &[Shard],
         data: &[u8],
     ) -> Result<Pending, NoRoom> {
@@ -67,7 +69,7 @@ impl Client {
     pub fn submit_if(
         &mut self,
         now: Time,
-        session: &Session,
+        session: &SessionState,
         shards: &[Shard],
         data: &[u8],
         conditions: &Conditions,
@@ -80,7 +82,7 @@ impl Client {
     pub fn submit_keyed(
         &mut self,
         now: Time,
-        session: &Session,
+        session: &SessionState,
         key: &AppendKey,
         shards: &[Shard],
         data: &[u8],
@@ -92,7 +94,7 @@ impl Client {
     pub fn submit_keyed_if(
         &mut self,
         now: Time,
-        session: &Session,
+        session: &SessionState,
         key: &AppendKey,
         shards: &[Shard],
         data: &[u8],
@@ -116,7 +118,7 @@ impl Client {
     ) -> Result<Pending, NoRoom> {
         let (id, session) = (named.id(), named.session());
         let writer =
-            self.appends.writers.entry(id).or_insert_with(|| Writer::new(id, self.view.layout.lanes));
+            self.appends.writers.entry(id).or_insert_with(|| WriterCore::new(id, self.view.layout.lanes));
         if let Some(refusal) = writer.stopped {
             return Ok(Pending::failed(refusal));
         }
@@ -135,11 +137,11 @@ impl Client {
     /// Fails an entry that could not be submitted. As after any failure, the writer takes no more.
     pub fn refuse_numbered(&mut self, named: &NamedWriter, mistake: BadEntry) -> Pending {
         let id = named.id();
-        self.appends.writers.entry(id).or_insert_with(|| Writer::new(id, self.view.layout.lanes));
+        self.appends.writers.entry(id).or_insert_with(|| WriterCore::new(id, self.view.layout.lanes));
         self.refuse(Sender { session: named.session(), writer: id, number: 0 }, mistake)
     }
 
-    /// Lets the client forget a named writer once its appends are settled. It must submit no more.
+    /// Lets the client forget a named writer once its appends are complete. It must submit no more.
     pub fn close_writer(&mut self, named: &NamedWriter) {
         self.appends.writers.entry(named.id()).and_modify(|writer| writer.is_closed = true);
         self.appends.next_due = Time::default();
@@ -159,12 +161,12 @@ impl Client {
 
     /// Has [`Self::take_wakers`] give `waker` when the lane has room.
     pub fn wake_on_room(&mut self, NoRoom(lane): NoRoom, waker: &Waker) {
-        self.appends.room.wait(lane, waker, &mut self.view.wakers);
+        self.appends.budget.wait(lane, waker, &mut self.view.wakers);
     }
 
     /// Whether every append that was submitted has its outcome.
-    pub fn is_settled(&self) -> bool {
-        self.appends.room.is_empty()
+    pub fn is_complete(&self) -> bool {
+        self.appends.budget.is_empty()
     }
 
     fn queue_entry(
@@ -179,15 +181,15 @@ impl Client {
         if let Err(refusal) = self.check_entry(shard, data).and_then(|()| self.check_disk(now, lane)) {
             return Ok(self.refuse(sender, refusal));
         }
-        self.appends.room.check(lane, Sequence::Batches)?;
-        self.appends.room.take_for_entry(lane, data.len() + ENTRY_OVERHEAD_BYTES);
-        let pipe = self.appends.pipe(writer, lane).expect("the writer is open");
-        if let Some(pending) = pipe.join(session, number, shard, data) {
+        self.appends.budget.check(lane, Sequence::Batches)?;
+        self.appends.budget.take_for_entry(lane, data.len() + ENTRY_OVERHEAD_BYTES);
+        let lane_writer = self.appends.lane_writer(writer, lane).expect("the writer is open");
+        if let Some(pending) = lane_writer.join(session, number, shard, data) {
             return Ok(pending);
         }
-        pipe.begin_batch(now, data.len(), &self.view.tuning);
-        let pending = pipe.join(session, number, shard, data).expect("an empty batch takes any entry");
-        self.appends.stir(writer, lane);
+        lane_writer.begin_batch(now, data.len(), &self.view.tuning);
+        let pending = lane_writer.join(session, number, shard, data).expect("an empty batch takes any entry");
+        self.appends.mark_dirty(writer, lane);
         Ok(pending)
     }
 
@@ -212,7 +214,7 @@ impl Client {
             Some(Ok(tagging)) => Some(Box::new(tagging)),
             Some(Err(error)) => return Ok(Pending::failed(error)),
         };
-        let lane = self.view.layout.decider(writer, key, tagging.as_deref(), &shards);
+        let lane = self.view.layout.coordinator(writer, key, tagging.as_deref(), &shards);
         // A keyed append may be a repeat of one that happened, which only its lane can say.
         if key.is_none()
             && let Err(refusal) = self.check_disk(now, lane)
@@ -220,8 +222,8 @@ impl Client {
             return Ok(self.refuse(sender, refusal));
         }
         let bytes = data.len() + tagging.as_deref().map_or(0, Tagging::bytes) + ATOMIC_OVERHEAD_BYTES;
-        self.appends.room.take_for_atomic(lane, &shards, bytes)?;
-        let parcel = Parcel {
+        self.appends.budget.take_for_atomic(lane, &shards, bytes)?;
+        let batch = Batch {
             body: Body::Atomic { shards, key, tagging, data: Bytes::copy_from_slice(data) },
             guarded_from: conditions.and_then(|it| it.anchored_stamp(self.view.origin)),
             number,
@@ -229,11 +231,11 @@ impl Client {
             bytes,
             deadline: now + self.view.tuning.timeout,
             sessions: vec![(session.clone(), 0)],
-            ticket: Arc::default(),
+            completion: Arc::default(),
         };
-        let pending = Pending::new(&parcel.ticket, 0);
-        self.appends.pipe(writer, lane).expect("the writer is open").atomics.waiting.push_back(parcel);
-        self.appends.stir(writer, lane);
+        let pending = Pending::new(&batch.completion, 0);
+        self.appends.lane_writer(writer, lane).expect("the writer is open").atomics.waiting.push_back(batch);
+        self.appends.mark_dirty(writer, lane);
         Ok(pending)
     }
 
@@ -251,13 +253,13 @@ impl Client {
     }
 
     fn check_disk(&mut self, now: Time, lane: Lane) -> Result<(), Refusal> {
-        if now < self.appends.room.lane(lane).disk_full_until { Err(Refusal::DiskFull) } else { Ok(()) }
+        if now < self.appends.budget.lane(lane).disk_full_until { Err(Refusal::DiskFull) } else { Ok(()) }
     }
 
     /// What a named writer has already queued came before this, and so goes ahead.
     fn refuse(&mut self, sender: Sender, refusal: impl Into<AppendError>) -> Pending {
         if sender.writer != self.appends.own {
-            let stop = |writer: &mut Writer| writer.stopped = Some(Refusal::Interrupted);
+            let stop = |writer: &mut WriterCore| writer.stopped = Some(Refusal::Interrupted);
             self.appends.writers.entry(sender.writer).and_modify(stop);
         }
         Pending::failed(refusal)

@@ -18,8 +18,8 @@ use std::task::{Poll, Waker, ready};
 use sennit_wire::{Bookmark, Decoder, Encoder, Malformed, Origin, Ranges, Shard, Time, Wire};
 
 use super::PLAN_TAG;
-use super::feed::Feed;
-use crate::machine::{Client, Conditions, Entry, Session, Start, Until};
+use super::lazy_reader::LazyReader;
+use crate::machine::{ClientCore, Conditions, Entry, SessionState, Start, Until};
 use crate::{GroupError, ReadError};
 
 /// The header that makes an entry a commit. Its value is the member's id, the group's generation and a bookmark,
@@ -43,15 +43,15 @@ impl fmt::Display for MemberId {
 pub type Owners = BTreeMap<MemberId, Vec<Shard>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
-pub enum Record {
+pub enum GroupRecord {
     Heartbeat(MemberId),
-    Plan(Box<Plan>),
+    Assignment(Box<Assignment>),
     /// The generation that follows, and the place that its author had read to.
     Deletion(u64, Box<Framed>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
-pub struct Plan {
+pub struct Assignment {
     /// It is leaving unless it is among the owners.
     pub author: MemberId,
     pub generation: u64,
@@ -78,9 +78,9 @@ impl Wire for Framed {
 }
 
 /// What a record meant, beyond what it did to the [`GroupState`].
-pub enum Event {
+pub enum GroupEvent {
     /// A heartbeat or a commit in this region.
-    Heard(MemberId),
+    Heartbeat(MemberId),
     /// A plan for this region, by this member.
     Planned(MemberId),
     /// The group was deleted, in any region.
@@ -101,7 +101,7 @@ pub struct GroupState {
 }
 
 impl GroupState {
-    fn new(plan: &Plan) -> Self {
+    fn new(plan: &Assignment) -> Self {
         let (topic, places) = (plan.topic.clone(), plan.places.0.clone());
         Self { topic, places, owners: Owners::new(), last_active: None }
     }
@@ -113,64 +113,68 @@ pub struct GroupLog {
     pub state: Option<GroupState>,
     /// How often the group has been deleted.
     pub generation: u64,
-    session: Session,
+    session: SessionState,
     shard: Shard,
-    feed: Feed,
-    stage: Stage,
+    feed: LazyReader,
+    stage: LoadStage,
     /// If retention has dropped the last plan, go on with what is left.
     takes_what_is_left: bool,
 }
 
-enum Stage {
+enum LoadStage {
     /// Reads the last `wanted` records, or all that retention has left.
     Searching {
         wanted: Option<u64>,
         read: u64,
         /// The last plan or deletion among them.
-        found: Option<Record>,
+        found: Option<GroupRecord>,
     },
     Replaying,
     Following,
 }
 
 impl GroupLog {
-    pub fn new(session: &Session, shard: Shard, takes_what_is_left: bool) -> Self {
-        let feed = Feed::new(session, vec![shard.into()], Start::Last(FIRST_SEARCH_RECORDS), Until::End);
-        let stage = Stage::Searching { wanted: Some(FIRST_SEARCH_RECORDS), read: 0, found: None };
+    pub fn new(session: &SessionState, shard: Shard, takes_what_is_left: bool) -> Self {
+        let feed =
+            LazyReader::new(session, vec![shard.into()], Start::Last(FIRST_SEARCH_RECORDS), Until::End);
+        let stage = LoadStage::Searching { wanted: Some(FIRST_SEARCH_RECORDS), read: 0, found: None };
         Self { state: None, generation: 0, session: session.clone(), shard, feed, stage, takes_what_is_left }
     }
 
     /// Waits until the state covers all that was acknowledged in the region before this was made.
     pub fn poll_load(
         &mut self,
-        client: &mut Client,
+        client: &mut ClientCore,
         now: Time,
         waker: &Waker,
     ) -> Poll<Result<(), GroupError>> {
         while !self.is_loaded() {
             let next = ready!(self.feed.poll(client, now, waker)).transpose();
             match (&mut self.stage, next) {
-                (Stage::Searching { read, found, .. }, Ok(Some(entry))) => {
+                (LoadStage::Searching { read, found, .. }, Ok(Some(entry))) => {
                     *read += 1;
-                    *found = decode(&entry).filter(|it| !matches!(it, Record::Heartbeat(_))).or(found.take());
+                    *found =
+                        decode(&entry).filter(|it| !matches!(it, GroupRecord::Heartbeat(_))).or(found.take());
                 }
-                (Stage::Searching { found: Some(Record::Plan(plan)), .. }, Ok(None)) => {
+                (LoadStage::Searching { found: Some(GroupRecord::Assignment(plan)), .. }, Ok(None)) => {
                     let start = Start::Bookmark(plan.as_of.0.clone());
                     (self.state, self.generation) = (Some(GroupState::new(plan)), plan.generation);
                     self.replay(client, start);
                 }
-                (Stage::Searching { found: Some(Record::Deletion(_, as_of)), .. }, Ok(None)) => {
+                (LoadStage::Searching { found: Some(GroupRecord::Deletion(_, as_of)), .. }, Ok(None)) => {
                     let start = Start::Bookmark(as_of.0.clone());
                     self.replay(client, start);
                 }
-                (&mut Stage::Searching { wanted: Some(wanted), read, .. }, Ok(None)) if read == wanted => {
+                (&mut LoadStage::Searching { wanted: Some(wanted), read, .. }, Ok(None))
+                    if read == wanted =>
+                {
                     self.search(client, Some(4 * wanted))
                 }
-                (Stage::Searching { .. }, Ok(None)) => self.replay(client, Start::Beginning),
-                (Stage::Searching { wanted: Some(_), .. }, Err(ReadError::Trimmed { .. })) => {
+                (LoadStage::Searching { .. }, Ok(None)) => self.replay(client, Start::Beginning),
+                (LoadStage::Searching { wanted: Some(_), .. }, Err(ReadError::Trimmed { .. })) => {
                     self.search(client, None)
                 }
-                (Stage::Replaying, Err(ReadError::Trimmed { .. })) if self.takes_what_is_left => {
+                (LoadStage::Replaying, Err(ReadError::Trimmed { .. })) if self.takes_what_is_left => {
                     self.replay(client, Start::Oldest)
                 }
                 (_, Err(ReadError::Trimmed { .. })) => return Poll::Ready(Err(GroupError::Expired)),
@@ -178,7 +182,7 @@ impl GroupLog {
                 (_, Ok(Some(entry))) => _ = self.apply(client.view.origin, &entry),
                 (_, Ok(None)) => {
                     self.feed.follow();
-                    self.stage = Stage::Following;
+                    self.stage = LoadStage::Following;
                 }
             }
         }
@@ -186,16 +190,16 @@ impl GroupLog {
     }
 
     pub fn is_loaded(&self) -> bool {
-        matches!(self.stage, Stage::Following)
+        matches!(self.stage, LoadStage::Following)
     }
 
     /// Applies the next record of a log that is loaded.
     pub fn poll_event(
         &mut self,
-        client: &mut Client,
+        client: &mut ClientCore,
         now: Time,
         waker: &Waker,
-    ) -> Poll<Result<Event, ReadError>> {
+    ) -> Poll<Result<GroupEvent, ReadError>> {
         let entry = ready!(self.feed.poll(client, now, waker)).expect("a follower ends only with an error");
         Poll::Ready(entry.map(|entry| self.apply(client.view.origin, &entry)))
     }
@@ -205,55 +209,55 @@ impl GroupLog {
         self.feed.bookmark().expect("a loaded log is open")
     }
 
-    pub fn close(&self, client: &mut Client) {
+    pub fn close(&self, client: &mut ClientCore) {
         self.feed.close(client);
     }
 
-    fn search(&mut self, client: &mut Client, wanted: Option<u64>) {
+    fn search(&mut self, client: &mut ClientCore, wanted: Option<u64>) {
         self.read(client, wanted.map_or(Start::Oldest, Start::Last));
-        self.stage = Stage::Searching { wanted, read: 0, found: None };
+        self.stage = LoadStage::Searching { wanted, read: 0, found: None };
     }
 
-    fn replay(&mut self, client: &mut Client, start: Start) {
+    fn replay(&mut self, client: &mut ClientCore, start: Start) {
         self.read(client, start);
-        self.stage = Stage::Replaying;
+        self.stage = LoadStage::Replaying;
     }
 
-    fn read(&mut self, client: &mut Client, start: Start) {
+    fn read(&mut self, client: &mut ClientCore, start: Start) {
         self.feed.close(client);
-        self.feed = Feed::new(&self.session, vec![self.shard.into()], start, Until::End);
+        self.feed = LazyReader::new(&self.session, vec![self.shard.into()], start, Until::End);
     }
 
-    fn apply(&mut self, here: Origin, entry: &Entry) -> Event {
+    fn apply(&mut self, here: Origin, entry: &Entry) -> GroupEvent {
         let (is_local, before) = (entry.origin() == here, self.generation);
         let event = match (entry.header(COMMIT_HEADER).and_then(parse_commit), decode(entry)) {
             (Some((member, generation, place)), _) if generation == self.generation => {
                 self.state.iter_mut().for_each(|state| state.places.advance_to(&place));
-                Event::Heard(member)
+                GroupEvent::Heartbeat(member)
             }
-            (_, Some(Record::Heartbeat(member))) => Event::Heard(member),
-            (_, Some(Record::Plan(plan))) if plan.generation >= self.generation => {
+            (_, Some(GroupRecord::Heartbeat(member))) => GroupEvent::Heartbeat(member),
+            (_, Some(GroupRecord::Assignment(plan))) if plan.generation >= self.generation => {
                 self.enter(plan.generation);
                 let state = self.state.get_or_insert_with(|| GroupState::new(&plan));
                 state.places.advance_to(&plan.places.0);
                 if is_local {
                     state.owners = plan.owners.iter().map(|(id, ranges)| (*id, spell_out(ranges))).collect();
                 }
-                Event::Planned(plan.author)
+                GroupEvent::Planned(plan.author)
             }
-            (_, Some(Record::Deletion(generation, _))) => {
+            (_, Some(GroupRecord::Deletion(generation, _))) => {
                 self.enter(generation);
-                Event::Other
+                GroupEvent::Other
             }
-            _ => Event::Other,
+            _ => GroupEvent::Other,
         };
         if let Some(state) = &mut self.state {
             state.last_active = entry.time().map(|time| (entry.origin(), time));
         }
         match event {
-            _ if self.generation > before => Event::Deleted,
+            _ if self.generation > before => GroupEvent::Deleted,
             event if is_local => event,
-            _ => Event::Other,
+            _ => GroupEvent::Other,
         }
     }
 
@@ -264,15 +268,16 @@ impl GroupLog {
     }
 
     /// The record that deletes the group, unless a plan has come since this was read.
-    pub fn deletion(&self) -> (Record, Conditions) {
-        let record = Record::Deletion(self.generation.saturating_add(1), Box::new(Framed(self.bookmark())));
+    pub fn deletion(&self) -> (GroupRecord, Conditions) {
+        let record =
+            GroupRecord::Deletion(self.generation.saturating_add(1), Box::new(Framed(self.bookmark())));
         (record, Conditions::new().tag(PLAN_TAG).unless_changed(&self.bookmark()))
     }
 }
 
 /// None for a commit, whose data is the application's.
-fn decode(entry: &Entry) -> Option<Record> {
-    entry.header(COMMIT_HEADER).is_none().then(|| Record::from_bytes(entry.data.clone()).ok())?
+fn decode(entry: &Entry) -> Option<GroupRecord> {
+    entry.header(COMMIT_HEADER).is_none().then(|| GroupRecord::from_bytes(entry.data.clone()).ok())?
 }
 
 pub fn format_commit(member: MemberId, generation: u64, place: &Bookmark) -> String {
@@ -302,7 +307,7 @@ mod tests {
         let place =
             Bookmark::new(ClusterId(1), BookmarkPart { shards: shards.clone(), ..Default::default() });
         let (author, topic) = (MemberId(7), "orders".to_string());
-        let plan = Plan {
+        let plan = Assignment {
             author,
             generation: 9,
             topic,
@@ -310,10 +315,10 @@ mod tests {
             places: Framed(place.clone()),
             as_of: Framed(place),
         };
-        let plan = Record::Plan(Box::new(plan));
-        assert_eq!(Record::from_bytes(plan.to_bytes()), Ok(plan.clone()));
+        let plan = GroupRecord::Assignment(Box::new(plan));
+        assert_eq!(GroupRecord::from_bytes(plan.to_bytes()), Ok(plan.clone()));
         assert_eq!(
-            format!("{:x} {:x}", Record::Heartbeat(author).to_bytes(), plan.to_bytes()),
+            format!("{:x} {:x}", GroupRecord::Heartbeat(author).to_bytes(), plan.to_bytes()),
             "0007 010709066f726465727301070102030601010203000006010102030000"
         );
     }

@@ -9,7 +9,7 @@
 //! Timeouts decide only when to write a plan. See journal/109.
 
 mod assign;
-mod feed;
+mod lazy_reader;
 mod log;
 
 use std::collections::BTreeMap;
@@ -20,10 +20,12 @@ use std::time::Duration;
 use sennit_wire::{Bookmark, Shard, ShardSet, Stamp, Time, Wire, shard_ranges};
 
 use self::assign::assign;
-use self::feed::Feed;
+use self::lazy_reader::LazyReader;
+use self::log::{Assignment, GroupEvent, GroupRecord, Owners, format_commit};
 pub use self::log::{COMMIT_HEADER, Framed, GroupLog, GroupState, MemberId};
-use self::log::{Event, Owners, Plan, Record, format_commit};
-use super::{Client, Conditions, Entry, FindTopics, Mailbox, Pending, Running, Session, Start, Topic, Until};
+use super::{
+    ClientCore, Conditions, Entry, FindTopics, Mailbox, Pending, PendingOp, SessionState, Start, Topic, Until,
+};
 use crate::{Addressed, AppendError, AsEntry, GroupError, NewEntry, choose_shards};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -60,16 +62,16 @@ impl Default for GroupOptions {
 }
 
 /// One member of a group. Its driver calls [`Self::advance`] whenever the waker is woken, until [`Self::has_ended`].
-pub struct Member {
+pub struct MemberCore {
     id: MemberId,
-    session: Session,
+    session: SessionState,
     topic: Topic,
     options: GroupOptions,
     log_shard: Shard,
     log: GroupLog,
     /// Holds its alarm.
     mailbox: Mailbox,
-    life: Life,
+    state: MemberState,
     /// It has read a plan that names it.
     has_joined: bool,
 
@@ -84,33 +86,33 @@ pub struct Member {
     planned_at: Time,
     records_since_plan: u64,
     /// A heartbeat or a plan. There is one at a time.
-    write: Option<Write>,
+    write: Option<PendingWrite>,
     /// Something has happened that may call for a plan.
     needs_review: bool,
     /// Since when it has had more than its share, and uncommitted work that keeps it from giving any away.
     surplus_since: Option<Time>,
     /// It finds where a new group starts.
-    start_search: Option<Feed>,
+    start_search: Option<LazyReader>,
     /// While the topic is unsettled, another region can give it more shards.
-    lookup: Option<Running<FindTopics>>,
+    lookup: Option<PendingOp<FindTopics>>,
 
     shards: Vec<Shard>,
     /// Reads `shards`. It is opened when an entry is wanted.
-    input: Option<Feed>,
-    work: Work,
-    commit: Option<Commit>,
+    input: Option<LazyReader>,
+    work: Delivered,
+    commit: Option<PendingCommit>,
     /// The outcome of the last commit, until it is taken.
     committed: Option<Result<Option<Stamp>, GroupError>>,
 }
 
-enum Life {
+enum MemberState {
     Active,
     Leaving,
     Ended(GroupError),
 }
 
 /// What the application has been given since its last commit.
-enum Work {
+enum Delivered {
     None,
     /// If the input has been opened again since, this is the place that it had reached.
     Uncommitted(Option<Box<Bookmark>>),
@@ -120,33 +122,33 @@ enum Work {
     },
 }
 
-struct Write {
+struct PendingWrite {
     is_plan: bool,
     /// It takes shards from this member, which hands out no entries meanwhile.
     is_giving: bool,
-    append: Append,
+    append: AppendState,
 }
 
-struct Commit {
+struct PendingCommit {
     shards: Vec<Shard>,
     payload: Vec<u8>,
     place: Bookmark,
-    append: Append,
+    append: AppendState,
 }
 
-enum Append {
+enum AppendState {
     Unsent,
     Sent(Pending),
     /// It was appended with this stamp or refused because of it, and the member has yet to read that far.
     Behind(Stamp),
 }
 
-impl Member {
+impl MemberCore {
     /// `log` is the group's own topic.
     pub fn new(
-        client: &mut Client,
+        client: &mut ClientCore,
         now: Time,
-        session: &Session,
+        session: &SessionState,
         log: &Topic,
         topic: Topic,
         options: GroupOptions,
@@ -160,7 +162,7 @@ impl Member {
             options,
             log_shard,
             mailbox: client.calls.open(),
-            life: Life::Active,
+            state: MemberState::Active,
             has_joined: false,
             heard_at: BTreeMap::new(),
             joined_at: now,
@@ -176,7 +178,7 @@ impl Member {
             lookup: None,
             shards: Vec::new(),
             input: None,
-            work: Work::None,
+            work: Delivered::None,
             commit: None,
             committed: None,
         }
@@ -193,13 +195,13 @@ impl Member {
 
     /// Whether it has left or failed, and holds nothing of the client's.
     pub fn has_ended(&self) -> bool {
-        matches!(self.life, Life::Ended(_))
+        matches!(self.state, MemberState::Ended(_))
     }
 
     /// Waits until a plan names this member, perhaps with no shards yet.
     pub fn poll_joined(
         &mut self,
-        client: &mut Client,
+        client: &mut ClientCore,
         now: Time,
         waker: &Waker,
     ) -> Poll<Result<(), GroupError>> {
@@ -212,7 +214,7 @@ impl Member {
     /// Up to `limit` entries, and at least one. None is the end, which comes only with [`Until::End`].
     pub fn poll_entries(
         &mut self,
-        client: &mut Client,
+        client: &mut ClientCore,
         now: Time,
         waker: &Waker,
         limit: usize,
@@ -229,15 +231,15 @@ impl Member {
         } else if let Some(Err(error)) = self.committed.take() {
             // Nobody waited for this commit.
             return Poll::Ready(Err(error));
-        } else if let Work::Lost { is_reported: is_reported @ false } = &mut self.work {
+        } else if let Delivered::Lost { is_reported: is_reported @ false } = &mut self.work {
             *is_reported = true;
             return Poll::Ready(Err(GroupError::Replaced));
         }
         let entries = ready!(self.poll_input(client, now, waker, limit))?;
         if entries.is_empty() {
             return if self.is_all_attended() { Poll::Ready(Ok(None)) } else { Poll::Pending };
-        } else if !matches!(self.work, Work::Uncommitted(_)) {
-            self.work = Work::Uncommitted(None);
+        } else if !matches!(self.work, Delivered::Uncommitted(_)) {
+            self.work = Delivered::Uncommitted(None);
         }
         Poll::Ready(Ok(Some(entries)))
     }
@@ -245,7 +247,7 @@ impl Member {
     /// Gives no entries at the input's end, or if it owns no shard.
     fn poll_input(
         &mut self,
-        client: &mut Client,
+        client: &mut ClientCore,
         now: Time,
         waker: &Waker,
         limit: usize,
@@ -256,8 +258,12 @@ impl Member {
         }
         if self.input.is_none() {
             let (shards, start) = (self.shards.iter().map(|shard| ShardSet::One(*shard)), self.place());
-            self.input =
-                Some(Feed::new(&self.session, shards.collect(), Start::Bookmark(start), self.options.until));
+            self.input = Some(LazyReader::new(
+                &self.session,
+                shards.collect(),
+                Start::Bookmark(start),
+                self.options.until,
+            ));
         }
         let input = self.input.as_mut().expect("it was just opened");
         let error = loop {
@@ -278,7 +284,7 @@ impl Member {
     /// The place after all that was stored or handed out, for the shards that it owns.
     fn place(&self) -> Bookmark {
         let mut places = self.log.state.as_ref().expect("an owner has read a plan").places.clone();
-        if let Work::Uncommitted(Some(reached)) = &self.work {
+        if let Delivered::Uncommitted(Some(reached)) = &self.work {
             places.advance_to(reached);
         }
         places.split(self.shards.iter().copied()).expect("its shards are the topic's").simplified()
@@ -295,24 +301,24 @@ impl Member {
 
     /// Begins to store the place after every entry that was handed out. With a result, the same atomic append puts
     /// that on `sets`. [`Self::poll_commit`] gives the outcome.
-    pub fn begin_commit(&mut self, client: &mut Client, result: Option<(Vec<ShardSet>, &impl AsEntry)>) {
+    pub fn begin_commit(&mut self, client: &mut ClientCore, result: Option<(Vec<ShardSet>, &impl AsEntry)>) {
         if self.commit.is_some() {
             // The caller stopped waiting for the last one, and has had no entry since.
             return;
         }
-        let place = match (&self.life, &mut self.work) {
-            (Life::Ended(error), _) => return self.committed = Some(Err(error.clone())),
-            (_, Work::Lost { is_reported }) => {
+        let place = match (&self.state, &mut self.work) {
+            (MemberState::Ended(error), _) => return self.committed = Some(Err(error.clone())),
+            (_, Delivered::Lost { is_reported }) => {
                 *is_reported = true;
                 return self.committed = Some(Err(GroupError::Replaced));
             }
-            (_, Work::None) => {
+            (_, Delivered::None) => {
                 let outcome = if result.is_some() { Err(GroupError::NothingToCommit) } else { Ok(None) };
                 self.committed.get_or_insert(outcome);
                 return;
             }
-            (_, Work::Uncommitted(_)) => {
-                self.input.as_ref().and_then(Feed::bookmark).unwrap_or_else(|| self.place())
+            (_, Delivered::Uncommitted(_)) => {
+                self.input.as_ref().and_then(LazyReader::bookmark).unwrap_or_else(|| self.place())
             }
         };
         let (mut shards, mut entry) = (vec![self.log_shard], NewEntry::new(&[][..]));
@@ -326,7 +332,12 @@ impl Member {
         let entry = entry.header(COMMIT_HEADER, format_commit(self.id, self.log.generation, &place));
         match Addressed::new(shards.iter().copied(), &entry) {
             Ok(Addressed { payload, .. }) => {
-                self.commit = Some(Commit { shards, payload: payload.into(), place, append: Append::Unsent })
+                self.commit = Some(PendingCommit {
+                    shards,
+                    payload: payload.into(),
+                    place,
+                    append: AppendState::Unsent,
+                })
             }
             Err(mistake) => self.fail_commit(client, AppendError::from(mistake).into()),
         }
@@ -335,7 +346,7 @@ impl Member {
     /// The stamp of the commit that was begun, or None if there was nothing to store.
     pub fn poll_commit(
         &mut self,
-        client: &mut Client,
+        client: &mut ClientCore,
         now: Time,
         waker: &Waker,
     ) -> Poll<Result<Option<Stamp>, GroupError>> {
@@ -345,22 +356,22 @@ impl Member {
     }
 
     /// Forgets what was handed out since the last commit, so that it comes again.
-    pub fn rewind(&mut self, client: &mut Client) {
-        if self.commit.is_none() && !matches!(self.work, Work::None) {
+    pub fn rewind(&mut self, client: &mut ClientCore) {
+        if self.commit.is_none() && !matches!(self.work, Delivered::None) {
             self.lose_work(client);
-            self.work = Work::Lost { is_reported: true };
+            self.work = Delivered::Lost { is_reported: true };
         }
     }
 
     /// Begins to hand its shards to the others. It commits nothing by itself.
     pub fn leave(&mut self) {
-        if matches!(self.life, Life::Active) {
-            (self.life, self.needs_review) = (Life::Leaving, true);
+        if matches!(self.state, MemberState::Active) {
+            (self.state, self.needs_review) = (MemberState::Leaving, true);
         }
     }
 
     /// Reads the group's log, and writes whatever is due.
-    pub fn advance(&mut self, client: &mut Client, now: Time, waker: &Waker) {
+    pub fn advance(&mut self, client: &mut ClientCore, now: Time, waker: &Waker) {
         if !self.has_ended()
             && let Poll::Ready(Err(error)) = self.step(client, now, waker)
         {
@@ -372,9 +383,9 @@ impl Member {
         }
     }
 
-    fn step(&mut self, client: &mut Client, now: Time, waker: &Waker) -> Poll<Result<(), GroupError>> {
+    fn step(&mut self, client: &mut ClientCore, now: Time, waker: &Waker) -> Poll<Result<(), GroupError>> {
         if !self.log.is_loaded() {
-            if matches!(self.life, Life::Leaving) {
+            if matches!(self.state, MemberState::Leaving) {
                 return Poll::Ready(Err(GroupError::Left));
             }
             ready!(self.log.poll_load(client, now, waker))?;
@@ -394,22 +405,27 @@ impl Member {
         Poll::Pending
     }
 
-    fn handle_event(&mut self, client: &mut Client, now: Time, event: Event) -> Result<(), GroupError> {
+    fn handle_event(
+        &mut self,
+        client: &mut ClientCore,
+        now: Time,
+        event: GroupEvent,
+    ) -> Result<(), GroupError> {
         self.records_since_plan += 1;
         self.needs_review |= self.records_since_plan >= PLAN_INTERVAL_RECORDS;
         match event {
-            Event::Heard(id) => self.needs_review |= self.heard_at.insert(id, now).is_none(),
-            Event::Planned(author) => {
+            GroupEvent::Heartbeat(id) => self.needs_review |= self.heard_at.insert(id, now).is_none(),
+            GroupEvent::Planned(author) => {
                 self.heard_at.insert(author, now);
                 return self.handle_plan(client, now);
             }
-            Event::Deleted => return Err(GroupError::Deleted),
-            Event::Other => {}
+            GroupEvent::Deleted => return Err(GroupError::Deleted),
+            GroupEvent::Other => {}
         }
         Ok(())
     }
 
-    fn handle_plan(&mut self, client: &mut Client, now: Time) -> Result<(), GroupError> {
+    fn handle_plan(&mut self, client: &mut ClientCore, now: Time) -> Result<(), GroupError> {
         (self.planned_at, self.records_since_plan, self.needs_review) = (now, 0, true);
         let Some(state) = self.checked_state()? else { return Ok(()) };
         let members: Vec<_> = state.owners.keys().copied().collect();
@@ -426,7 +442,7 @@ impl Member {
         if !self.shards.iter().all(|shard| shards.contains(shard)) {
             self.lose_work(client);
         } else if let Some(input) = self.input.take() {
-            if let (Work::Uncommitted(reached), Some(place)) = (&mut self.work, input.bookmark()) {
+            if let (Delivered::Uncommitted(reached), Some(place)) = (&mut self.work, input.bookmark()) {
                 *reached = Some(Box::new(place));
             }
             input.close(client);
@@ -445,10 +461,10 @@ impl Member {
     }
 
     /// Goes back to the stored place.
-    fn lose_work(&mut self, client: &mut Client) {
+    fn lose_work(&mut self, client: &mut ClientCore) {
         self.input.take().inspect(|input| input.close(client));
-        if matches!(self.work, Work::Uncommitted(_)) {
-            self.work = Work::Lost { is_reported: false };
+        if matches!(self.work, Delivered::Uncommitted(_)) {
+            self.work = Delivered::Lost { is_reported: false };
         }
         (self.surplus_since, self.needs_review) = (None, true);
     }
@@ -457,73 +473,75 @@ impl Member {
         self.log.bookmark().place_on(self.log_shard, stamp.origin()) >= Some(stamp)
     }
 
-    fn drive_commit(&mut self, client: &mut Client, now: Time, waker: &Waker) {
+    fn drive_commit(&mut self, client: &mut ClientCore, now: Time, waker: &Waker) {
         while let Some(mut commit) = self.commit.take() {
-            if let (Life::Ended(error), Append::Unsent | Append::Behind(_)) = (&self.life, &commit.append) {
+            if let (MemberState::Ended(error), AppendState::Unsent | AppendState::Behind(_)) =
+                (&self.state, &commit.append)
+            {
                 return self.committed = Some(Err(error.clone()));
             }
             commit.append = match commit.append {
-                Append::Behind(plan) if self.has_read(plan) => Append::Unsent,
-                Append::Unsent if matches!(self.work, Work::Lost { .. }) => {
+                AppendState::Behind(plan) if self.has_read(plan) => AppendState::Unsent,
+                AppendState::Unsent if matches!(self.work, Delivered::Lost { .. }) => {
                     return self.fail_commit(client, GroupError::Replaced);
                 }
-                Append::Unsent => {
+                AppendState::Unsent => {
                     let (shards, payload) = (&commit.shards, &commit.payload);
                     let conditions = Conditions::new().guard(PLAN_TAG).unless_changed(&self.log.bookmark());
                     match client.submit_if(now, &self.session, shards, payload, &conditions) {
-                        Ok(pending) => Append::Sent(pending),
+                        Ok(pending) => AppendState::Sent(pending),
                         Err(full) => {
                             client.wake_on_room(full, waker);
                             return self.commit = Some(commit);
                         }
                     }
                 }
-                Append::Sent(ref mut pending) => match poll_append(pending, waker) {
+                AppendState::Sent(ref mut pending) => match poll_append(pending, waker) {
                     Poll::Pending => return self.commit = Some(commit),
                     Poll::Ready(Ok(stamp)) => {
                         self.log.state.iter_mut().for_each(|state| state.places.advance_to(&commit.place));
                         self.needs_review |= self.surplus_since.take().is_some();
-                        return (self.work, self.committed) = (Work::None, Some(Ok(Some(stamp))));
+                        return (self.work, self.committed) = (Delivered::None, Some(Ok(Some(stamp))));
                     }
                     Poll::Ready(Err(error)) => match error.conflict() {
-                        Some(plan) => Append::Behind(plan),
+                        Some(plan) => AppendState::Behind(plan),
                         None => return self.fail_commit(client, error.into()),
                     },
                 },
-                Append::Behind(_) => return self.commit = Some(commit),
+                AppendState::Behind(_) => return self.commit = Some(commit),
             };
             self.commit = Some(commit);
         }
     }
 
-    fn fail_commit(&mut self, client: &mut Client, error: GroupError) {
+    fn fail_commit(&mut self, client: &mut ClientCore, error: GroupError) {
         self.lose_work(client);
         if matches!(error, GroupError::Append(AppendError::Unknown(_))) {
             // G3.
             self.heard_at.remove(&self.id);
             (self.id, self.shards) = (MemberId(client.view.random.u64(..)), Vec::new());
         }
-        (self.work, self.committed) = (Work::Lost { is_reported: true }, Some(Err(error)));
+        (self.work, self.committed) = (Delivered::Lost { is_reported: true }, Some(Err(error)));
     }
 
     fn finish_write(&mut self, waker: &Waker) -> Result<(), GroupError> {
-        let keeps_trying = matches!(self.life, Life::Active) && self.has_joined;
+        let keeps_trying = matches!(self.state, MemberState::Active) && self.has_joined;
         let Some(write) = &mut self.write else { return Ok(()) };
-        if let Append::Sent(pending) = &mut write.append {
+        if let AppendState::Sent(pending) = &mut write.append {
             let Poll::Ready(outcome) = poll_append(pending, waker) else { return Ok(()) };
             write.append = match outcome.or_else(|error| error.conflict().ok_or(GroupError::from(error))) {
-                Ok(stamp) => Append::Behind(stamp),
-                Err(error) if error.is_retryable() && keeps_trying => Append::Unsent,
+                Ok(stamp) => AppendState::Behind(stamp),
+                Err(error) if error.is_retryable() && keeps_trying => AppendState::Unsent,
                 Err(error) => return Err(error),
             };
         }
         let write = self.write.as_ref().expect("it is still there");
         match write.append {
-            Append::Behind(stamp) if !self.has_read(stamp) => return Ok(()),
-            Append::Behind(_) if !write.is_plan => {
+            AppendState::Behind(stamp) if !self.has_read(stamp) => return Ok(()),
+            AppendState::Behind(_) if !write.is_plan => {
                 (self.echoed_at, self.needs_review) = (self.heartbeat_at, true)
             }
-            Append::Behind(_) => self.needs_review = true,
+            AppendState::Behind(_) => self.needs_review = true,
             // A plan that failed is tried again after the next heartbeat, and not at once.
             _ => self.needs_review = false,
         }
@@ -531,10 +549,10 @@ impl Member {
         Ok(())
     }
 
-    fn begin_write(&mut self, client: &mut Client, now: Time, waker: &Waker) -> Result<(), GroupError> {
-        let is_leaving = matches!(self.life, Life::Leaving);
+    fn begin_write(&mut self, client: &mut ClientCore, now: Time, waker: &Waker) -> Result<(), GroupError> {
+        let is_leaving = matches!(self.state, MemberState::Leaving);
         let is_idle = !is_leaving && now - self.used_at >= self.options.max_idle;
-        let is_due = client.desk(self.mailbox, now).has_come(self.heartbeat_at + HEARTBEAT_INTERVAL);
+        let is_due = client.ctx(self.mailbox, now).has_come(self.heartbeat_at + HEARTBEAT_INTERVAL);
         if is_idle || is_leaving && self.commit.is_some() {
             return Ok(());
         }
@@ -542,17 +560,18 @@ impl Member {
         let (record, conditions) = match plan {
             Some(plan) => {
                 let conditions = Conditions::new().tag(PLAN_TAG).unless_changed(&plan.as_of.0);
-                (Record::Plan(Box::new(plan)), conditions)
+                (GroupRecord::Assignment(Box::new(plan)), conditions)
             }
             None if is_leaving => return Err(GroupError::Left),
             None if is_due => {
                 self.heartbeat_at = now;
-                (Record::Heartbeat(self.id), Conditions::new())
+                (GroupRecord::Heartbeat(self.id), Conditions::new())
             }
             None => return Ok(()),
         };
-        let is_plan = matches!(record, Record::Plan(_));
-        let is_giving = matches!(&record, Record::Plan(plan) if plan.takes_from(self.id, &self.shards));
+        let is_plan = matches!(record, GroupRecord::Assignment(_));
+        let is_giving =
+            matches!(&record, GroupRecord::Assignment(plan) if plan.takes_from(self.id, &self.shards));
         let bytes = record.to_bytes();
         let entry = Addressed::new([self.log_shard], &bytes).expect("it has no key or headers");
         match client.submit_if(now, &self.session, &entry.shards, &entry.payload, &conditions) {
@@ -560,7 +579,7 @@ impl Member {
                 if poll_append(&mut pending, waker).is_ready() {
                     waker.wake_by_ref();
                 }
-                self.write = Some(Write { is_plan, is_giving, append: Append::Sent(pending) });
+                self.write = Some(PendingWrite { is_plan, is_giving, append: AppendState::Sent(pending) });
             }
             Err(full) => {
                 self.needs_review = true;
@@ -571,8 +590,13 @@ impl Member {
     }
 
     /// The plan that this member should write now, if any.
-    fn review(&mut self, client: &mut Client, now: Time, waker: &Waker) -> Result<Option<Plan>, GroupError> {
-        let is_leaving = matches!(self.life, Life::Leaving);
+    fn review(
+        &mut self,
+        client: &mut ClientCore,
+        now: Time,
+        waker: &Waker,
+    ) -> Result<Option<Assignment>, GroupError> {
+        let is_leaving = matches!(self.state, MemberState::Leaving);
         let (owners, places) = match self.checked_state()? {
             Some(state) => (state.owners.clone(), state.places.clone()),
             None if is_leaving => return Ok(None),
@@ -602,7 +626,8 @@ impl Member {
             )
         };
         let (mut next, kept) = (share(Some(self.id)), share(None));
-        let is_held_up = next != kept && (self.commit.is_some() || matches!(self.work, Work::Uncommitted(_)));
+        let is_held_up =
+            next != kept && (self.commit.is_some() || matches!(self.work, Delivered::Uncommitted(_)));
         self.surplus_since = is_held_up.then(|| self.surplus_since.unwrap_or(now));
         if is_held_up {
             next = kept;
@@ -611,7 +636,7 @@ impl Member {
             || self.records_since_plan >= PLAN_INTERVAL_RECORDS)
             && owners.keys().next() == Some(&self.id);
         let is_wanted = if is_leaving { owners.contains_key(&self.id) } else { next != owners || is_due };
-        Ok(is_wanted.then(|| Plan {
+        Ok(is_wanted.then(|| Assignment {
             author: self.id,
             generation: self.log.generation,
             topic: self.topic.name().into(),
@@ -624,12 +649,12 @@ impl Member {
     /// Turns the options' start into a bookmark. That of `Oldest` is known only once the reader has some output.
     fn poll_start(
         &mut self,
-        client: &mut Client,
+        client: &mut ClientCore,
         now: Time,
         waker: &Waker,
     ) -> Poll<Result<Bookmark, GroupError>> {
         let Self { session, topic, options, .. } = self;
-        let open = || Feed::new(session, vec![(&*topic).into()], options.start.clone(), Until::End);
+        let open = || LazyReader::new(session, vec![(&*topic).into()], options.start.clone(), Until::End);
         let reader = ready!(self.start_search.get_or_insert_with(open).poll_output(client, now, waker))?;
         let start = reader.bookmark();
         let first = reader.take_entry().transpose();
@@ -637,7 +662,7 @@ impl Member {
         Poll::Ready(Ok(first.map(|_| start)?))
     }
 
-    fn look_up_topic(&mut self, client: &mut Client, now: Time, waker: &Waker) {
+    fn look_up_topic(&mut self, client: &mut ClientCore, now: Time, waker: &Waker) {
         // Once for each plan, which is often enough.
         if !self.topic.is_settled() && self.lookup.is_none() && self.planned_at == now {
             self.lookup = Some(client.begin(now, FindTopics::one(self.topic.id())));
@@ -653,19 +678,19 @@ impl Member {
     }
 
     fn check_alive(&self) -> Result<(), GroupError> {
-        if let Life::Ended(error) = &self.life { Err(error.clone()) } else { Ok(()) }
+        if let MemberState::Ended(error) = &self.state { Err(error.clone()) } else { Ok(()) }
     }
 
-    fn end(&mut self, client: &mut Client, error: GroupError) {
+    fn end(&mut self, client: &mut ClientCore, error: GroupError) {
         self.log.close(client);
         [self.input.take(), self.start_search.take()].iter().flatten().for_each(|feed| feed.close(client));
         self.lookup.take().inspect(|lookup| client.close(lookup.mailbox()));
         client.close(self.mailbox);
-        (self.life, self.shards) = (Life::Ended(error), Vec::new());
+        (self.state, self.shards) = (MemberState::Ended(error), Vec::new());
     }
 }
 
-impl Plan {
+impl Assignment {
     fn takes_from(&self, member: MemberId, shards: &[Shard]) -> bool {
         let kept = self.owners.iter().find(|(id, _)| *id == member).map_or(&[][..], |(_, ranges)| ranges);
         !shards.iter().all(|shard| sennit_wire::has_shard(kept, *shard))

@@ -3,17 +3,17 @@
 //! A region admits something a hundred times a second, and most of that is nothing to a reader of
 //! a few shards. So the reader says which remote epochs it waits for, and the server leaps to the
 //! first admission that reaches one. Often it need not even ask, because every local page ends
-//! with the links so far.
+//! with the dependencies so far.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use sennit_wire::{
-    Epoch, Lane, Links, Malformed, Origin, Page, Position, Read, Seek, Selection, Shard, Stamp, Stream,
-    Summary, Time, Wire, runs,
+    Epoch, EpochVector, Lane, Malformed, Origin, Page, Position, Read, Seek, Selection, Shard, Stamp, Stream,
+    StreamState, Time, Wire, chunks,
 };
 
-use crate::machine::Desk;
+use crate::machine::OpContext;
 use crate::machine::calls::CallId;
 
 /// About the size of one admission in a page.
@@ -22,49 +22,49 @@ const ADMISSION_BYTES: u32 = 32;
 const MAX_PAGE_BYTES: u32 = 32 << 10;
 
 #[derive(Clone, Copy)]
-pub struct Admission {
+pub struct SeenAdmission {
     /// None stands for all the admissions that retention has dropped.
     pub epoch: Option<Epoch>,
-    pub links: Links,
+    pub deps: EpochVector,
 }
 
-/// The highest stamp of `origin` that `links` admit.
-pub fn admitted(links: &Links, origin: Origin) -> Stamp {
-    if links[origin] == Epoch(0) { Stamp::ZERO } else { Stamp::end_of(links[origin]) }
+/// The highest stamp of `origin` that `deps` admit.
+pub fn admitted(deps: &EpochVector, origin: Origin) -> Stamp {
+    if deps[origin] == Epoch(0) { Stamp::ZERO } else { Stamp::end_of(deps[origin]) }
 }
 
-/// Whether `links` admit any of the epochs that are awaited.
-fn reaches(links: &Links, awaited: &Links) -> bool {
-    awaited.iter().any(|(origin, epoch)| links[origin] >= epoch)
+/// Whether `deps` admit any of the epochs that are awaited.
+fn reaches(deps: &EpochVector, awaited: &EpochVector) -> bool {
+    awaited.iter().any(|(origin, epoch)| deps[origin] >= epoch)
 }
 
-pub struct Admissions {
+pub struct AdmissionCursor {
     stream: Stream,
     pub call: CallId,
-    queue: VecDeque<Admission>,
+    queue: VecDeque<SeenAdmission>,
     /// Each admission through this epoch is in the queue, or admits nothing that is undelivered.
     pub known_through: Epoch,
     /// For each remote origin, an epoch no later than that of its next undelivered entry.
-    awaited: Links,
+    awaited: EpochVector,
     /// The merge cannot go on without knowing more.
     pub is_needed: bool,
     pub has_answered: bool,
     pub is_asking: bool,
     /// What its first read awaits, and when that was sent.
-    first_read: Option<(Links, Time)>,
+    first_read: Option<(EpochVector, Time)>,
     undecoded: Option<Page>,
     /// How many of the last page's admissions gave entries. It sizes the next page.
     pub fruitful: u32,
 }
 
-impl Admissions {
-    pub fn new(desk: &mut Desk, stream: Stream) -> Self {
+impl AdmissionCursor {
+    pub fn new(ctx: &mut OpContext, stream: Stream) -> Self {
         Self {
             stream,
-            call: desk.add_cursor(stream.lane),
+            call: ctx.add_cursor(stream.lane),
             queue: VecDeque::new(),
             known_through: Epoch(0),
-            awaited: Links::default(),
+            awaited: EpochVector::default(),
             is_needed: false,
             has_answered: false,
             is_asking: false,
@@ -85,14 +85,14 @@ impl Admissions {
 
     pub fn decode(&mut self) -> Result<(), Malformed> {
         let Some(page) = self.undecoded.take() else { return Ok(()) };
-        let mut found = vec![Admission { epoch: None, links: page.trimmed_links.unwrap_or_default() }];
-        for run in page.chunks.iter().flat_map(|chunk| runs(chunk)) {
-            let run = run?;
-            for entry in run.entries().filter(|_| run.shard == Shard::ADMISSIONS) {
+        let mut found = vec![SeenAdmission { epoch: None, deps: page.trimmed_deps.unwrap_or_default() }];
+        for chunk in page.fragments.iter().flat_map(|fragment| chunks(fragment)) {
+            let chunk = chunk?;
+            for entry in chunk.entries().filter(|_| chunk.shard == Shard::ADMISSIONS) {
                 let entry = entry?;
                 if entry.stamp.epoch() > self.known_through {
-                    let links = Links::from_bytes(Bytes::copy_from_slice(entry.data))?;
-                    found.push(Admission { epoch: Some(entry.stamp.epoch()), links });
+                    let deps = EpochVector::from_bytes(Bytes::copy_from_slice(entry.data))?;
+                    found.push(SeenAdmission { epoch: Some(entry.stamp.epoch()), deps });
                 }
             }
         }
@@ -102,23 +102,23 @@ impl Admissions {
         Ok(())
     }
 
-    /// The first admission that may still give an entry. `newest` is any local summary.
-    pub fn next(&mut self, awaited: Links, newest: &Summary) -> Option<Admission> {
+    /// The first admission that may still give an entry. `newest` is any local stream state.
+    pub fn next(&mut self, awaited: EpochVector, newest: &StreamState) -> Option<SeenAdmission> {
         self.awaited = awaited;
-        while self.queue.front().is_some_and(|admission| !reaches(&admission.links, &awaited)) {
+        while self.queue.front().is_some_and(|admission| !reaches(&admission.deps, &awaited)) {
             self.queue.pop_front();
         }
-        if self.queue.is_empty() && !reaches(&newest.links, &awaited) {
+        if self.queue.is_empty() && !reaches(&newest.deps, &awaited) {
             self.known_through = self.known_through.max(newest.clock.epoch());
         }
         self.queue.front().copied()
     }
 
-    pub fn ask(&mut self, desk: &mut Desk, newest: Stamp) {
+    pub fn ask(&mut self, ctx: &mut OpContext, newest: Stamp) {
         // The first read is sent before the cursors have said how far their shards are quiet. So it may be for an
         // admission that is of no use, and that only a failing bucket has.
-        let is_outdated = |(awaited, sent): &mut (Links, Time)| {
-            *awaited != self.awaited && desk.has_come(*sent + desk.view.tuning.resend_after)
+        let is_outdated = |(awaited, sent): &mut (EpochVector, Time)| {
+            *awaited != self.awaited && ctx.has_come(*sent + ctx.view.tuning.resend_after)
         };
         if !self.has_answered && self.first_read.take_if(is_outdated).is_some() {
             self.is_asking = false;
@@ -131,11 +131,11 @@ impl Admissions {
             true if newest.epoch() > self.known_through => Stamp::start_of(newest.epoch()),
             true => Stamp::MAX,
         };
-        let seek = Seek { from: 0, after: Stamp::end_of(self.known_through), linking: self.awaited };
+        let seek = Seek { from: 0, after: Stamp::end_of(self.known_through), depending_on: self.awaited };
         let fruitful = std::mem::take(&mut self.fruitful);
         let max_bytes = fruitful.saturating_add(1).saturating_mul(4 * ADMISSION_BYTES).min(MAX_PAGE_BYTES);
         let (stream, selection) = (self.stream, Selection::Only(vec![Shard::ADMISSIONS]));
-        desk.read(self.call, |id| Read {
+        ctx.read(self.call, |id| Read {
             id,
             stream,
             selection,
@@ -147,6 +147,6 @@ impl Admissions {
             is_tailing: true,
         });
         self.is_asking = true;
-        self.first_read.get_or_insert((self.awaited, desk.now));
+        self.first_read.get_or_insert((self.awaited, ctx.now));
     }
 }

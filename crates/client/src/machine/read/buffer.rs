@@ -13,7 +13,7 @@ use crate::ReadError;
 
 /// Which of a page's entries are wanted.
 #[derive(Clone, Copy, Debug)]
-pub struct Sieve {
+pub struct Filter {
     /// Entries at or below this are before the reader's start.
     pub start: Stamp,
     /// The watermark before the page, which no wanted entry can be at or below.
@@ -24,7 +24,7 @@ pub struct Sieve {
     pub finding_through: Option<Stamp>,
 }
 
-impl Sieve {
+impl Filter {
     /// `slot` is the hold that the entry ends, or zero.
     #[inline]
     fn keeps(&self, stamp: Stamp, slot: Stamp) -> bool {
@@ -36,7 +36,7 @@ impl Sieve {
 }
 
 /// Where a page came from, in case it proves to be wrong.
-pub struct Provenance {
+pub struct PageOrigin {
     pub stream: Stream,
     pub node: NodeId,
     pub from: Index,
@@ -44,27 +44,27 @@ pub struct Provenance {
     /// The last record that the cursor has taken whole, and its clock.
     pub taken: (Index, Stamp),
     /// The same for the last record in which it has looked ahead.
-    pub gleaned: (Index, Stamp),
+    pub found_ahead: (Index, Stamp),
 }
 
-impl Provenance {
+impl PageOrigin {
     #[cold]
-    fn blame(&self, entry: &Entry, slot: Option<Stamp>, sieve: &Sieve) -> ReadError {
-        let Self { stream: Stream { lane, origin }, node, from, through, taken, gleaned } = self;
+    fn blame(&self, entry: &Entry, slot: Option<Stamp>, filter: &Filter) -> ReadError {
+        let Self { stream: Stream { lane, origin }, node, from, through, taken, found_ahead } = self;
         let (stamp, shards) = (entry.stamp, entry.shards());
         ReadError::OutOfOrder(format!(
             "entry {stamp} on {shards:?}, slot {slot:?}; from node {node}, lane {lane}, origin {origin}, \
-             record {from} through {through:?}; taken {taken:?}, gleaned {gleaned:?}, {sieve:?}"
+             record {from} through {through:?}; taken {taken:?}, gleaned {found_ahead:?}, {filter:?}"
         ))
     }
 }
 
 /// A page that has yet to be taken apart. Pages are only queued while the client is locked.
 struct QueuedPage {
-    chunks: Vec<Bytes>,
+    fragments: Vec<Bytes>,
     decoded: Option<DecodedPage>,
-    sieve: Sieve,
-    provenance: Provenance,
+    filter: Filter,
+    provenance: PageOrigin,
 }
 
 #[derive(Default)]
@@ -116,25 +116,25 @@ impl Buffer {
 
     pub fn add(
         &mut self,
-        chunks: Vec<Bytes>,
+        fragments: Vec<Bytes>,
         decoded: Option<DecodedPage>,
-        sieve: Sieve,
-        provenance: Provenance,
+        filter: Filter,
+        provenance: PageOrigin,
     ) {
-        if !chunks.is_empty() {
-            self.bytes += chunks.iter().map(Bytes::len).sum::<usize>();
-            self.undecoded.push(QueuedPage { chunks, decoded, sieve, provenance });
+        if !fragments.is_empty() {
+            self.bytes += fragments.iter().map(Bytes::len).sum::<usize>();
+            self.undecoded.push(QueuedPage { fragments, decoded, filter, provenance });
         }
     }
 
     pub fn decode(&mut self, selection: &Selection) -> Result<(), ReadError> {
-        for QueuedPage { chunks, decoded, sieve, provenance } in std::mem::take(&mut self.undecoded) {
-            self.bytes -= chunks.iter().map(Bytes::len).sum::<usize>();
+        for QueuedPage { fragments, decoded, filter, provenance } in std::mem::take(&mut self.undecoded) {
+            self.bytes -= fragments.iter().map(Bytes::len).sum::<usize>();
             let DecodedPage { shards, mut plain, mut atomics, tombstones } =
-                decoded.map_or_else(|| DecodedPage::new(&chunks), Ok)?;
-            // One may stand for an entry that ends a hold, so they count while looking ahead too.
+                decoded.map_or_else(|| DecodedPage::new(&fragments), Ok)?;
+            // One may stand for an entry that ends a reservation, so they count while looking ahead too.
             for (tombstone, cutoff) in tombstones {
-                if tombstone.entry.stamp <= sieve.watermark || !selection.contains(tombstone.shard) {
+                if tombstone.entry.stamp <= filter.watermark || !selection.contains(tombstone.shard) {
                     continue;
                 }
                 match &mut self.counted_tombstone {
@@ -147,12 +147,12 @@ impl Buffer {
                 plain.retain(|entry| selection.contains(entry.shards()[0]));
                 atomics.retain(|it| selection.contains(it.shard));
             }
-            plain.drain(..plain.partition_point(|entry| !sieve.keeps(entry.stamp, Stamp::ZERO)));
-            atomics.retain(|it| sieve.keeps(it.entry.stamp, it.slot));
+            plain.drain(..plain.partition_point(|entry| !filter.keeps(entry.stamp, Stamp::ZERO)));
+            atomics.retain(|it| filter.keeps(it.entry.stamp, it.slot));
             let atomic_slots = atomics.iter().map(|it| (&it.entry, Some(it.slot)));
             let mut lowest = plain.first().map(|entry| (entry, None)).into_iter().chain(atomic_slots);
-            if let Some((entry, slot)) = lowest.find(|(entry, _)| entry.stamp <= sieve.watermark) {
-                return Err(provenance.blame(entry, slot, &sieve));
+            if let Some((entry, slot)) = lowest.find(|(entry, _)| entry.stamp <= filter.watermark) {
+                return Err(provenance.blame(entry, slot, &filter));
             }
             self.bytes += insert(&mut self.plain, plain);
             let mut atomics: Vec<_> = atomics.into_iter().map(|AtomicEntry { entry, .. }| entry).collect();

@@ -1,16 +1,16 @@
 //! A cursor: a reader's place in one stream, and the read that keeps its buffer filled.
 //!
-//! A hold keeps the watermark back while entries pile up behind it. If the buffer fills, the cursor
+//! A reservation keeps the watermark back while entries pile up behind it. If the buffer fills, the cursor
 //! looks ahead for just the entries that end holds, and then goes back:
 //!
 //! ```text
 //!  buffered ──────────▶│ index, clock
-//!                      │ ··· keep only what ends a hold ···▶│ no hold ≤ clock is left
+//!                      │ ··· keep only what ends a reservation ···▶│ no reservation ≤ clock is left
 //!                      │◀───────────────────────────────────┘
 //!                      │ read on ──▶ full again             │ ··· the next search starts here ···▶
 //! ```
 //!
-//! So however slow the holds, a stream is fetched about twice, unless what ends them overflows the
+//! So however slow the open reservations, a stream is fetched about twice, unless what ends them overflows the
 //! buffer too. An entry that both passes keep is dropped by the merge, like any repeated stamp.
 
 use std::time::Duration;
@@ -20,12 +20,12 @@ use sennit_wire::{
     watermark,
 };
 
-use super::asking::Asking;
-use super::buffer::{Buffer, Provenance, Sieve};
+use super::buffer::{Buffer, Filter, PageOrigin};
+use super::lease::ReadLease;
 use super::page::DecodedPage;
-use crate::machine::Desk;
+use crate::machine::OpContext;
 use crate::machine::calls::CallId;
-use crate::machine::view::FLOOR_EVERY;
+use crate::machine::view::ADVANCE_CLOCK_INTERVAL;
 
 /// A read's window is twice what lately came in this long. With a fixed one, pages could queue on a slow
 /// link for longer than a read's timeout, and each would then arrive after it had been asked for again.
@@ -45,10 +45,10 @@ const MAX_LINGER: Duration = Duration::from_millis(50);
 
 /// A look ahead that is under way.
 #[derive(Clone, Copy)]
-struct Search {
+struct LookAhead {
     /// The last record that was searched.
     index: Index,
-    /// It keeps what ends the holds at or below this, which is all of them until room runs out.
+    /// It keeps what ends the open reservations at or below this, which is all of them until room runs out.
     through: Stamp,
     /// How many atomic entries the buffer held as it began.
     entries_before: usize,
@@ -74,15 +74,15 @@ pub struct Cursor {
     /// The last record that was taken whole, and its clock.
     index: Index,
     clock: Stamp,
-    search: Option<Search>,
-    /// The last record, and its clock, through which searches have kept all that ends a hold.
-    gleaned: (Index, Stamp),
+    search: Option<LookAhead>,
+    /// The last record, and its clock, through which searches have kept all that ends a reservation.
+    found_ahead: (Index, Stamp),
     /// Holds at or below this have been ended by looking ahead.
     found_through: Stamp,
     limit_bytes: usize,
     page_bytes: usize,
     received: RateWindow,
-    asking: Option<Asking>,
+    lease: Option<ReadLease>,
     in_the_way_since: Option<Time>,
     /// When the last page came, and how long the replica had held it back.
     paged_at: Time,
@@ -91,7 +91,7 @@ pub struct Cursor {
 
 impl Cursor {
     pub fn new(
-        desk: &mut Desk,
+        ctx: &mut OpContext,
         stream: Stream,
         selection: Selection,
         start: Stamp,
@@ -100,7 +100,7 @@ impl Cursor {
         Self {
             stream,
             selection,
-            call: desk.add_cursor(stream.lane),
+            call: ctx.add_cursor(stream.lane),
             buffer: Buffer::default(),
             watermark: start,
             need: Stamp::ZERO,
@@ -112,12 +112,12 @@ impl Cursor {
             index: 0,
             clock: Stamp::ZERO,
             search: None,
-            gleaned: (0, Stamp::ZERO),
+            found_ahead: (0, Stamp::ZERO),
             found_through: Stamp::ZERO,
             limit_bytes,
-            page_bytes: desk.view.tuning.page_bytes,
+            page_bytes: ctx.view.tuning.page_bytes,
             received: RateWindow::new(WINDOW_PERIOD),
-            asking: None,
+            lease: None,
             in_the_way_since: None,
             paged_at: Time::default(),
             linger: Duration::ZERO,
@@ -153,18 +153,18 @@ impl Cursor {
         self.has_answered = true;
         (self.paged_at, self.linger) = (now, MAX_LINGER.min(Duration::from_micros(page.lingered_us.into())));
         self.received.record(now, page.bytes() as u64);
-        self.asking.iter_mut().for_each(|asking| asking.hear(now, &page));
+        self.lease.iter_mut().for_each(|lease| lease.record_page(now, &page));
         let (index, clock) = (page.through.position.index, page.through.clock);
         if index < self.last_index() {
             return;
         }
         self.seen = self.seen.max(page.through.position);
         self.first_end = self.first_end.or(page.at_end.then_some(clock.max(self.start)));
-        let Self { stream, start, found_through, watermark: before, gleaned, .. } = *self;
+        let Self { stream, start, found_through, watermark: before, found_ahead, .. } = *self;
         let (from, taken) = (self.last_index().saturating_add(1), (self.index, self.clock));
-        let provenance = Provenance { stream, node, from, through: (index, clock), taken, gleaned };
-        // A hold that has been looked past may hide later ones on its shard.
-        let held_at = watermark(Stamp::MAX, page.holds.iter().copied()).max(found_through);
+        let provenance = PageOrigin { stream, node, from, through: (index, clock), taken, found_ahead };
+        // A reservation that has been looked past may hide later ones on its shard.
+        let held_at = watermark(Stamp::MAX, page.open_reservations.iter().copied()).max(found_through);
         let finding_through = match self.search {
             Some(search) => Some(self.search_on(search, &page, held_at)),
             None => {
@@ -172,8 +172,8 @@ impl Cursor {
                 None
             }
         };
-        let sieve = Sieve { start, watermark: before, found_through, finding_through };
-        self.buffer.add(page.chunks, decoded, sieve, provenance);
+        let filter = Filter { start, watermark: before, found_through, finding_through };
+        self.buffer.add(page.fragments, decoded, filter, provenance);
         self.watermark = before.max(self.clock.min(held_at));
         if self.watermark > before {
             self.in_the_way_since = None;
@@ -181,51 +181,51 @@ impl Cursor {
     }
 
     /// Moves the search past `page`, and returns the newest hold whose ending is to be kept from it.
-    fn search_on(&mut self, search: Search, page: &Page, held_at: Stamp) -> Stamp {
-        let Search { mut through, entries_before, .. } = search;
+    fn search_on(&mut self, search: LookAhead, page: &Page, held_at: Stamp) -> Stamp {
+        let LookAhead { mut through, entries_before, .. } = search;
         let (index, clock) = (page.through.position.index, page.through.clock);
         if through == Stamp::MAX
             && self.buffer.bytes() >= SEARCH_ROOM * self.limit_bytes
             && self.buffer.atomic_entries() >= entries_before + MIN_SEARCH_ENTRIES
         {
-            through = self.gleaned.1.max(self.clock);
+            through = self.found_ahead.1.max(self.clock);
         } else if through == Stamp::MAX {
-            self.gleaned = (index, clock);
+            self.found_ahead = (index, clock);
         }
         self.found_through = self.found_through.max(through.min(clock).min(held_at.just_before()));
         // A narrowed search must be repeated, so it gets all that it can out of this pass.
         let goal = if through == Stamp::MAX || page.at_end { self.clock } else { through };
-        self.search = (self.found_through < goal).then_some(Search { index, through, entries_before });
+        self.search = (self.found_through < goal).then_some(LookAhead { index, through, entries_before });
         through
     }
 
     /// Forgets the last read, so that the next begins at the present watermark.
     pub fn ask_afresh(&mut self) {
-        self.asking = None;
+        self.lease = None;
     }
 
     /// Asks for more if there is room for it, and presses for it if the merge is waiting.
     /// `newest` is the highest local clock that the reader has seen.
-    pub fn ask(&mut self, desk: &mut Desk, newest: Stamp) {
-        self.asking.take_if(|asking| asking.wants_renewing(desk, self.call, self.linger));
-        if self.asking.is_none() {
-            self.fetch(desk);
+    pub fn ask(&mut self, ctx: &mut OpContext, newest: Stamp) {
+        self.lease.take_if(|lease| lease.wants_renewing(ctx, self.call, self.linger));
+        if self.lease.is_none() {
+            self.fetch(ctx);
         }
         if self.is_in_the_way() {
-            self.press(desk, newest);
+            self.hurry_source(ctx, newest);
         } else {
             self.in_the_way_since = None;
         }
     }
 
-    fn fetch(&mut self, desk: &mut Desk) {
+    fn fetch(&mut self, ctx: &mut OpContext) {
         if self.buffer.bytes() >= self.limit_bytes && self.search.is_none() {
             if !self.buffer.is_decoded() || self.buffer.front().is_some_and(|front| front <= self.watermark) {
                 return;
             }
             // The buffer is full and none of it can leave.
-            let search = Search {
-                index: self.index.max(self.gleaned.0),
+            let search = LookAhead {
+                index: self.index.max(self.found_ahead.0),
                 through: Stamp::MAX,
                 entries_before: self.buffer.atomic_entries(),
             };
@@ -238,10 +238,10 @@ impl Cursor {
             true if self.is_in_the_way() => self.need,
             true => Stamp::MAX,
         };
-        self.read(desk, need);
+        self.read(ctx, need);
     }
 
-    fn read(&mut self, desk: &mut Desk, need: Stamp) {
+    fn read(&mut self, ctx: &mut OpContext, need: Stamp) {
         let from = self.last_index().saturating_add(1);
         let seek = Seek { from, after: self.watermark, ..Seek::default() };
         let (limit_bytes, page_bytes) = (self.limit_bytes, self.page_bytes);
@@ -258,7 +258,7 @@ impl Cursor {
         let (max_bytes, window_bytes) = (narrow(max_bytes).max(1), narrow(window_bytes.min(limit_bytes / 2)));
         let (stream, selection, seen) = (self.stream, self.selection.clone(), self.seen);
         let is_tailing = self.first_end.is_some();
-        desk.read(self.call, |id| Read {
+        ctx.read(self.call, |id| Read {
             id,
             stream,
             selection,
@@ -269,24 +269,23 @@ impl Cursor {
             window_bytes,
             is_tailing,
         });
-        self.asking = Some(Asking::new(desk.now, need, window_bytes));
+        self.lease = Some(ReadLease::new(ctx.now, need, window_bytes));
     }
 
     /// A busy stream soon answers by itself, so each step here is taken only after a pause.
-    fn press(&mut self, desk: &mut Desk, newest: Stamp) {
-        let Some(asking) = &self.asking else { return };
-        if !desk.has_come(self.paged_at + self.linger * 3 / 2) {
+    fn hurry_source(&mut self, ctx: &mut OpContext, newest: Stamp) {
+        let Some(lease) = &self.lease else { return };
+        if !ctx.has_come(self.paged_at + self.linger * 3 / 2) {
             return;
         }
-        let patience = desk.view.tuning.patience;
-        if asking.need > self.need && desk.has_come(asking.quiet_since + patience) {
-            self.read(desk, self.need);
+        let patience = ctx.view.tuning.patience;
+        if lease.need > self.need && ctx.has_come(lease.quiet_since + patience) {
+            self.read(ctx, self.need);
         }
-        let since = *self.in_the_way_since.get_or_insert(desk.now);
-        if self.stream.origin == desk.view.origin && self.clock < self.need && desk.has_come(since + patience)
-        {
-            desk.view.floor(desk.now, self.stream.lane, self.need, newest);
-            desk.wake_at(desk.now + FLOOR_EVERY);
+        let since = *self.in_the_way_since.get_or_insert(ctx.now);
+        if self.stream.origin == ctx.view.origin && self.clock < self.need && ctx.has_come(since + patience) {
+            ctx.view.advance_clock(ctx.now, self.stream.lane, self.need, newest);
+            ctx.wake_at(ctx.now + ADVANCE_CLOCK_INTERVAL);
         }
     }
 }

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Lane, PerOrigin, Refusal, Selection, Stamp, Summary, Time};
+use sennit_wire::{Lane, PerOrigin, Refusal, Selection, Stamp, StreamState, Time};
 
 use super::frontier::Frontier;
 use super::keep_newer;
-use crate::machine::Desk;
+use crate::machine::OpContext;
 use crate::machine::calls::CallId;
 use crate::machine::follow::admits;
 use crate::machine::view::SHORT_WAIT;
@@ -23,7 +23,7 @@ pub struct EndSearch {
     clocks: BTreeMap<Lane, Stamp>,
     /// Present while an end is wanted and the region's newest admission is not yet known.
     frontier: Option<Frontier>,
-    pub end: Summary,
+    pub end: StreamState,
     /// The end is found, and it remains to bring every lane up to it.
     is_end_fixed: bool,
     rounds: u32,
@@ -38,7 +38,7 @@ impl EndSearch {
             unanswered: lanes.iter().map(|(lane, _)| (*lane, None)).collect(),
             clocks: BTreeMap::new(),
             frontier: Some(Frontier::default()),
-            end: Summary::default(),
+            end: StreamState::default(),
             is_end_fixed: false,
             rounds: 0,
             ask_at: Time::default(),
@@ -51,57 +51,57 @@ impl EndSearch {
     }
 
     /// A lane that the search is waiting for.
-    pub fn awaited(&self, desk: &Desk) -> Lane {
-        self.unanswered.keys().next().copied().unwrap_or(desk.view.layout.epoch_lane())
+    pub fn awaited(&self, ctx: &OpContext) -> Lane {
+        self.unanswered.keys().next().copied().unwrap_or(ctx.view.layout.epoch_lane())
     }
 
     /// Returns whether every lane that is being asked has answered.
-    fn ask_ends(&mut self, desk: &mut Desk, lanes: &[(Lane, Selection)]) -> Result<bool, Refusal> {
+    fn ask_ends(&mut self, ctx: &mut OpContext, lanes: &[(Lane, Selection)]) -> Result<bool, Refusal> {
         for (lane, selection) in lanes {
             let Some(call) = self.unanswered.get_mut(lane) else { continue };
-            let call = *call.get_or_insert_with(|| desk.ask_end(*lane, selection.clone()));
-            let Some(summary) = desk.take_end(call).transpose()? else { continue };
+            let call = *call.get_or_insert_with(|| ctx.ask_end(*lane, selection.clone()));
+            let Some(stream_state) = ctx.take_end(call).transpose()? else { continue };
             self.unanswered.remove(lane);
-            self.clocks.insert(*lane, summary.clock);
+            self.clocks.insert(*lane, stream_state.clock);
             if !self.is_end_fixed {
-                keep_newer(&mut self.end, &summary);
+                keep_newer(&mut self.end, &stream_state);
             }
         }
         if let Some(frontier) = &mut self.frontier {
             // A client learns how many regions there are from the routes, and so before any lane answers.
-            if frontier.poll(desk, &mut self.end)? && self.unanswered.is_empty() {
+            if frontier.poll(ctx, &mut self.end)? && self.unanswered.is_empty() {
                 self.frontier = None;
             }
         }
         Ok(self.unanswered.is_empty() && self.frontier.is_none())
     }
 
-    /// Returns whether the end is settled. If a round of answers will not do, it floors the lanes
+    /// Returns whether the end is final. If a round of answers will not do, it advances the clocks of the lanes
     /// that lag and asks them again.
-    pub fn poll(&mut self, desk: &mut Desk, lanes: &[(Lane, Selection)]) -> Result<bool, Refusal> {
-        if !desk.has_come(self.ask_at) || !self.ask_ends(desk, lanes)? {
+    pub fn poll(&mut self, ctx: &mut OpContext, lanes: &[(Lane, Selection)]) -> Result<bool, Refusal> {
+        if !ctx.has_come(self.ask_at) || !self.ask_ends(ctx, lanes)? {
             return Ok(false);
         }
         // The session may know of an admission that none of these lanes has adopted yet.
-        let here = desk.view.origin;
+        let here = ctx.view.origin;
         self.is_end_fixed =
-            self.seen.iter().all(|(origin, stamp)| origin == here || admits(&self.end.links, stamp));
+            self.seen.iter().all(|(origin, stamp)| origin == here || admits(&self.end.deps, stamp));
         let floor = match self.is_start {
-            _ if !self.is_end_fixed => desk.view.after,
+            _ if !self.is_end_fixed => ctx.view.after,
             // A lane left behind the start could stamp a later append before it.
             true => self.end.clock,
             false => Stamp::ZERO,
         };
         for (lane, _) in self.clocks.iter().filter(|(_, clock)| **clock < floor) {
-            desk.view.floor(desk.now, *lane, floor, floor);
+            ctx.view.advance_clock(ctx.now, *lane, floor, floor);
             self.unanswered.insert(*lane, None);
         }
         if self.unanswered.is_empty() {
             return Ok(true);
         }
-        self.ask_at = desk.now + desk.view.backoff(SHORT_WAIT / 4, self.rounds.min(6));
+        self.ask_at = ctx.now + ctx.view.backoff(SHORT_WAIT / 4, self.rounds.min(6));
         self.rounds += 1;
-        desk.wake_at(self.ask_at);
+        ctx.wake_at(self.ask_at);
         Ok(false)
     }
 }

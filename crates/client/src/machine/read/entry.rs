@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use sennit_wire::{Origin, Shard, Shards, Spread, Stamp};
+use sennit_wire::{AtomicHeader, Origin, Shard, Shards, Stamp};
 
 use crate::metadata;
 
@@ -14,12 +14,12 @@ pub struct Entry {
     pub stamp: Stamp,
     pub data: Bytes,
     time_ms: u64,
-    details: Details,
+    details: EntryDetails,
 }
 
 /// Most entries have one shard and no metadata, and need no allocation.
 #[derive(Clone, Debug, PartialEq, Eq)]
-enum Details {
+enum EntryDetails {
     Plain(Shard),
     Boxed(Box<(Shards, Bytes)>),
 }
@@ -34,9 +34,9 @@ impl Entry {
         time_ms: u64,
         payload: Bytes,
         shard: Shard,
-        spread: Option<Box<Spread>>,
+        spread: Option<Box<AtomicHeader>>,
     ) -> Self {
-        let mut entry = Self { stamp, data: payload, time_ms, details: Details::Plain(shard) };
+        let mut entry = Self { stamp, data: payload, time_ms, details: EntryDetails::Plain(shard) };
         if spread.is_some() || !shard.is_numbered() {
             entry.unpack(spread.map_or_else(|| Shards::from_slice(&[shard]), |spread| spread.shards));
         }
@@ -52,15 +52,15 @@ impl Entry {
             (encoded, self.data) = (self.data.slice_ref(metadata), self.data.slice_ref(data));
         }
         if shards.len() > 1 || !encoded.is_empty() {
-            self.details = Details::Boxed(Box::new((shards, encoded)));
+            self.details = EntryDetails::Boxed(Box::new((shards, encoded)));
         }
     }
 
     /// All the shards that it was appended to, ascending, whether or not they are being read.
     pub fn shards(&self) -> &[Shard] {
         match &self.details {
-            Details::Plain(shard) => std::slice::from_ref(shard),
-            Details::Boxed(details) => &details.0,
+            EntryDetails::Plain(shard) => std::slice::from_ref(shard),
+            EntryDetails::Boxed(details) => &details.0,
         }
     }
 
@@ -97,8 +97,8 @@ impl Entry {
 
     fn metadata(&self) -> &[u8] {
         match &self.details {
-            Details::Plain(_) => &[],
-            Details::Boxed(details) => &details.1,
+            EntryDetails::Plain(_) => &[],
+            EntryDetails::Boxed(details) => &details.1,
         }
     }
 }

@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use sennit_wire::{Lane, Refusal, Selection, Summary, Time};
+use sennit_wire::{Lane, Refusal, Selection, StreamState, Time};
 
 use super::keep_newer;
-use crate::machine::Desk;
+use crate::machine::OpContext;
 use crate::machine::calls::CallId;
 
 #[derive(Default)]
@@ -22,24 +22,24 @@ pub struct Frontier {
 
 impl Frontier {
     /// Raises `end`, and returns whether it now covers every admission that has been acted on.
-    pub fn poll(&mut self, desk: &mut Desk, end: &mut Summary) -> Result<bool, Refusal> {
-        let layout = desk.view.layout;
-        if desk.view.origins == 1 || self.ask(desk, layout.epoch_lane(), end)? {
+    pub fn poll(&mut self, ctx: &mut OpContext, end: &mut StreamState) -> Result<bool, Refusal> {
+        let layout = ctx.view.layout;
+        if ctx.view.origins == 1 || self.ask(ctx, layout.epoch_lane(), end)? {
             return Ok(true);
         }
-        let widen_at = *self.widen_at.get_or_insert(desk.now + desk.view.tuning.resend_after / 4);
-        if !desk.has_come(widen_at) {
+        let widen_at = *self.widen_at.get_or_insert(ctx.now + ctx.view.tuning.resend_after / 4);
+        if !ctx.has_come(widen_at) {
             return Ok(false);
         }
-        (0..layout.lanes).map(Lane).try_fold(true, |all, lane| Ok(self.ask(desk, lane, end)? && all))
+        (0..layout.lanes).map(Lane).try_fold(true, |all, lane| Ok(self.ask(ctx, lane, end)? && all))
     }
 
     /// Returns whether the lane has answered.
-    fn ask(&mut self, desk: &mut Desk, lane: Lane, end: &mut Summary) -> Result<bool, Refusal> {
+    fn ask(&mut self, ctx: &mut OpContext, lane: Lane, end: &mut StreamState) -> Result<bool, Refusal> {
         let call =
-            self.asked.entry(lane).or_insert_with(|| Some(desk.ask_end(lane, Selection::Only(Vec::new()))));
-        if let Some(summary) = call.and_then(|call| desk.take_end(call)).transpose()? {
-            keep_newer(end, &summary);
+            self.asked.entry(lane).or_insert_with(|| Some(ctx.ask_end(lane, Selection::Only(Vec::new()))));
+        if let Some(stream_state) = call.and_then(|call| ctx.take_end(call)).transpose()? {
+            keep_newer(end, &stream_state);
             *call = None;
         }
         Ok(call.is_none())

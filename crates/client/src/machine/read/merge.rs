@@ -12,14 +12,14 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-use sennit_wire::{Epoch, Links, Origin, PerOrigin, Shard, SharedCutoff, Stamp, Stream, Summary};
+use sennit_wire::{Epoch, EpochVector, Origin, PerOrigin, Shard, SharedCutoff, Stamp, Stream, StreamState};
 
 use super::Entry;
-use super::admissions::{Admission, Admissions, admitted};
+use super::admissions::{AdmissionCursor, SeenAdmission, admitted};
 use super::cursor::Cursor;
 use super::scope::Group;
 use crate::ReadError;
-use crate::machine::Desk;
+use crate::machine::OpContext;
 
 /// The merge pauses after this many entries, so that the next pages are asked for in good time.
 const BATCH_ENTRIES: usize = 4096;
@@ -39,30 +39,38 @@ pub struct Merge {
     pub local: Vec<Cursor>,
     pub remote: Vec<Cursor>,
     /// It stays idle when there is one origin.
-    pub admissions: Admissions,
+    pub admissions: AdmissionCursor,
     pub origins: u8,
     /// For each origin, the last stamp that was merged, or else where the merge began.
     pub position: PerOrigin<Stamp>,
-    /// The local summary with the highest clock so far.
-    pub newest: Summary,
+    /// The local stream state with the highest clock so far.
+    pub newest: StreamState,
     /// The last local stamp to deliver.
     pub end: Option<Stamp>,
 }
 
 impl Merge {
-    pub fn new(desk: &mut Desk, groups: &[Group], start: PerOrigin<Stamp>) -> Self {
-        let (here, origins, tuning) = (desk.view.origin, desk.view.origins, &desk.view.tuning);
+    pub fn new(ctx: &mut OpContext, groups: &[Group], start: PerOrigin<Stamp>) -> Self {
+        let (here, origins, tuning) = (ctx.view.origin, ctx.view.origins, &ctx.view.tuning);
         let limit_bytes =
             (tuning.reader_bytes / groups.len() / usize::from(origins)).min(PAGES_AHEAD * tuning.page_bytes);
         let streams = (0..origins).map(Origin).flat_map(|origin| groups.iter().map(move |it| (origin, it)));
         let cursors = streams.map(|(origin, Group { lane, selection, start })| {
-            let stream = desk.view.layout.stream_of(*lane, origin);
-            Cursor::new(desk, stream, selection.clone(), start[origin], limit_bytes)
+            let stream = ctx.view.layout.stream_of(*lane, origin);
+            Cursor::new(ctx, stream, selection.clone(), start[origin], limit_bytes)
         });
         let (local, remote) = cursors.partition(|cursor| cursor.stream.origin == here);
-        let lane = groups[desk.view.random.usize(..groups.len())].lane;
-        let admissions = Admissions::new(desk, Stream { lane, origin: here });
-        Self { local, remote, admissions, origins, position: start, newest: Summary::default(), end: None }
+        let lane = groups[ctx.view.random.usize(..groups.len())].lane;
+        let admissions = AdmissionCursor::new(ctx, Stream { lane, origin: here });
+        Self {
+            local,
+            remote,
+            admissions,
+            origins,
+            position: start,
+            newest: StreamState::default(),
+            end: None,
+        }
     }
 
     pub fn cursors(&mut self) -> impl Iterator<Item = &mut Cursor> {
@@ -74,7 +82,7 @@ impl Merge {
         if !self.remote.is_empty() && !self.admissions.has_answered {
             // Once the cursors have pages, they know what they await only when those are decoded.
             if !self.admissions.is_asking {
-                self.admissions.next(self.awaited(), &Summary::default());
+                self.admissions.next(self.awaited(), &StreamState::default());
             }
             self.admissions.is_needed = true;
             return false;
@@ -117,8 +125,8 @@ impl Merge {
         loop {
             // Local entries go first, as far as the next admission or as far as admissions are known.
             let local_limit = match next {
-                Some(Admission { epoch: Some(epoch), .. }) => Stamp::start_of(epoch).just_before(),
-                Some(Admission { epoch: None, .. }) => Stamp::ZERO,
+                Some(SeenAdmission { epoch: Some(epoch), .. }) => Stamp::start_of(epoch).just_before(),
+                Some(SeenAdmission { epoch: None, .. }) => Stamp::ZERO,
                 None if self.remote.is_empty() => Stamp::MAX,
                 None => Stamp::end_of(self.admissions.known_through),
             };
@@ -131,13 +139,13 @@ impl Merge {
             }
             let Some(admission) = next else { break };
             let Some(epoch) = admission.epoch else {
-                self.check_trimmed(&admission.links)?;
+                self.check_trimmed(&admission.deps)?;
                 break;
             };
             if watermark < Stamp::start_of(epoch) {
                 break;
             }
-            self.drain_admitted(&admission.links, out);
+            self.drain_admitted(&admission.deps, out);
             next = self.next_admission();
             if next.is_some_and(|next| next.epoch == admission.epoch) {
                 break;
@@ -147,8 +155,8 @@ impl Merge {
         Ok(())
     }
 
-    fn awaited(&self) -> Links {
-        let mut awaited = Links::default();
+    fn awaited(&self) -> EpochVector {
+        let mut awaited = EpochVector::default();
         for cursors in self.remote.chunk_by(|left, right| left.stream.origin == right.stream.origin) {
             let earliest = cursors.iter().map(Cursor::next_epoch).min().unwrap_or_default();
             awaited[cursors[0].stream.origin] = earliest.max(Epoch(1));
@@ -156,45 +164,45 @@ impl Merge {
         awaited
     }
 
-    fn next_admission(&mut self) -> Option<Admission> {
+    fn next_admission(&mut self) -> Option<SeenAdmission> {
         self.admissions.next(self.awaited(), &self.newest)
     }
 
-    fn check_trimmed(&self, links: &Links) -> Result<(), Stop> {
+    fn check_trimmed(&self, deps: &EpochVector) -> Result<(), Stop> {
         let mut fronts = self.remote.iter().filter_map(|cursor| cursor.buffer.front());
-        let orphan = fronts.find(|front| *front <= admitted(links, front.origin()));
+        let orphan = fronts.find(|front| *front <= admitted(deps, front.origin()));
         orphan.map_or(Ok(()), |orphan| Err(Stop::Trimmed(orphan.origin())))
     }
 
-    fn drain_admitted(&mut self, links: &Links, out: &mut VecDeque<Entry>) {
+    fn drain_admitted(&mut self, deps: &EpochVector, out: &mut VecDeque<Entry>) {
         // A cursor that has fetched all that is admitted from its origin holds nobody back.
         let unfinished =
-            self.remote.iter().filter(|cursor| cursor.watermark < admitted(links, cursor.stream.origin));
+            self.remote.iter().filter(|cursor| cursor.watermark < admitted(deps, cursor.stream.origin));
         let limit = unfinished.map(|cursor| cursor.watermark).min().unwrap_or(Stamp::MAX);
         let before = out.len();
-        drain(&mut self.remote, |origin| limit.min(admitted(links, origin)), &mut self.position, out);
+        drain(&mut self.remote, |origin| limit.min(admitted(deps, origin)), &mut self.position, out);
         self.admissions.fruitful = self.admissions.fruitful.saturating_add((out.len() > before).into());
     }
 
-    fn set_needs(&mut self, next: Option<Admission>) {
+    fn set_needs(&mut self, next: Option<SeenAdmission>) {
         let first_local = self.local.iter().filter_map(|cursor| cursor.buffer.front()).chain(self.end).min();
         let mut remote_fronts = self.remote.iter().filter_map(|cursor| cursor.buffer.front());
-        let (admitting, links) = match next {
-            Some(Admission { epoch, links }) => {
+        let (admitting, deps) = match next {
+            Some(SeenAdmission { epoch, deps }) => {
                 self.admissions.is_needed = false;
-                let has_entry = remote_fronts.any(|front| front <= admitted(&links, front.origin()));
-                (epoch.filter(|_| has_entry).map(Stamp::start_of), links)
+                let has_entry = remote_fronts.any(|front| front <= admitted(&deps, front.origin()));
+                (epoch.filter(|_| has_entry).map(Stamp::start_of), deps)
             }
             None => {
                 let unknown = first_local.is_some_and(|first| first.epoch() > self.admissions.known_through);
                 self.admissions.is_needed =
                     !self.remote.is_empty() && (unknown || remote_fronts.next().is_some());
-                (None, if unknown { self.newest.links } else { Links::default() })
+                (None, if unknown { self.newest.deps } else { EpochVector::default() })
             }
         };
         let local_need = first_local.into_iter().chain(admitting).min().unwrap_or_default();
         self.local.iter_mut().for_each(|cursor| cursor.need = local_need);
-        self.remote.iter_mut().for_each(|cursor| cursor.need = admitted(&links, cursor.stream.origin));
+        self.remote.iter_mut().for_each(|cursor| cursor.need = admitted(&deps, cursor.stream.origin));
     }
 }
 

@@ -1,17 +1,17 @@
-//! Reading: a server only finds runs, and the reader merges them into the region's order.
+//! Reading: a server only finds chunks, and the reader merges them into the region's order.
 //!
-//! A reader's work has two halves. [`Reader::exchange`] trades pages for requests with the client,
-//! and is quick. [`Reader::merge`] decodes and sorts, and does not need the client at all, so a
+//! A reader's work has two halves. [`ReaderCore::exchange`] trades pages for requests with the client,
+//! and is quick. [`ReaderCore::merge`] decodes and sorts, and does not need the client at all, so a
 //! driver can do it outside the client's lock while the next pages are on their way.
 
 mod admissions;
-mod asking;
 mod buffer;
 mod cursor;
+mod deps;
 mod end;
 mod entry;
 mod frontier;
-mod links;
+mod lease;
 mod merge;
 mod open;
 mod page;
@@ -23,32 +23,32 @@ use std::task::Poll;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Bookmark, Damage, Lane, Links, Origin, Outage, PerOrigin, ReadAnswer, Selection, SharedCutoff,
-    Stamp, Summary, Time,
+    Anchor, Bookmark, Damage, EpochVector, Lane, Origin, Outage, PerOrigin, ReadAnswer, Selection,
+    SharedCutoff, Stamp, StreamState, Time,
 };
 
 use self::admissions::admitted;
+pub use self::deps::FindDeps;
 pub(super) use self::end::EndSearch;
 pub use self::entry::Entry;
-pub use self::links::FindLinks;
 use self::merge::{Merge, Stop};
 pub use self::open::{OpenReader, Start, Until};
 pub(super) use self::page::DecodedPage;
 pub use self::page::Received;
 use self::scope::Scope;
 use self::seek::ResumeSearch;
-use super::flow::Answered;
+use super::read_stream::Answered;
 use super::trim::{FindCutoffs, skip_cutoffs};
-use super::{Client, Desk, Mailbox, Running, Session};
+use super::{ClientCore, Mailbox, OpContext, PendingOp, SessionState};
 use crate::ReadError;
 
 /// In a stopped region, how long a reader that has fetched all there is waits for more to be merged.
 const STOPPED_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Some shards, merged. One that is dropped before it ends must be [closed](Client::close).
-pub struct Reader {
+/// Some shards, merged. One that is dropped before it ends must be [closed](ClientCore::close).
+pub struct ReaderCore {
     mailbox: Mailbox,
-    session: Session,
+    session: SessionState,
     scope: Scope,
     lanes: Vec<(Lane, Selection)>,
     until: Until,
@@ -81,22 +81,22 @@ pub struct Reader {
 /// A reader that is being opened again at its own bookmark.
 enum Reopening {
     Due,
-    Running(Box<Running<OpenReader>>),
+    Running(Box<PendingOp<OpenReader>>),
 }
 
-impl Reader {
+impl ReaderCore {
     fn new(
-        desk: &mut Desk,
-        session: Session,
+        ctx: &mut OpContext,
+        session: SessionState,
         scope: Scope,
         bookmark: Bookmark,
         until: Until,
     ) -> Result<Self, ReadError> {
-        let (lanes, mut start) = (scope.lanes(desk.view)?, bookmark.began);
+        let (lanes, mut start) = (scope.lanes(ctx.view)?, bookmark.began);
         start.merge(&bookmark.delivered);
         Ok(Self {
-            mailbox: desk.mailbox,
-            merge: Merge::new(desk, &scope.groups(desk.view, &bookmark, start), start),
+            mailbox: ctx.mailbox,
+            merge: Merge::new(ctx, &scope.groups(ctx.view, &bookmark, start), start),
             session,
             scope,
             lanes,
@@ -132,7 +132,7 @@ impl Reader {
     }
 
     /// Returns whether it is open again. A follower keeps trying for as long as that may help.
-    fn reopen(&mut self, client: &mut Client, now: Time) -> bool {
+    fn reopen(&mut self, client: &mut ClientCore, now: Time) -> bool {
         loop {
             let Some(Reopening::Running(running)) = &mut self.reopening else {
                 client.close(self.mailbox);
@@ -156,7 +156,7 @@ impl Reader {
     }
 
     /// Does both halves of the work and takes an entry, for a driver with no lock to care about.
-    pub fn poll(&mut self, client: &mut Client, now: Time) -> Poll<Option<Result<Entry, ReadError>>> {
+    pub fn poll(&mut self, client: &mut ClientCore, now: Time) -> Poll<Option<Result<Entry, ReadError>>> {
         while !self.has_output() {
             self.merge();
             if !self.exchange(client, now) && !self.has_output() {
@@ -232,89 +232,89 @@ impl Reader {
     }
 
     /// Takes pages from the client and asks it for more. Returns whether another merge is called for.
-    pub fn exchange(&mut self, client: &mut Client, now: Time) -> bool {
+    pub fn exchange(&mut self, client: &mut ClientCore, now: Time) -> bool {
         if self.ending.is_some() {
             return false;
         } else if self.reopening.is_some() {
             return self.reopen(client, now);
         }
-        let has_news = self.exchange_at(&mut client.desk(self.mailbox, now));
+        let has_news = self.exchange_at(&mut client.ctx(self.mailbox, now));
         if self.ending.is_some() {
             client.close(self.mailbox);
         }
         has_news
     }
 
-    fn exchange_at(&mut self, desk: &mut Desk) -> bool {
+    fn exchange_at(&mut self, ctx: &mut OpContext) -> bool {
         let outcome = match self.stop.take() {
-            None => self.trade(desk).map(Some),
+            None => self.exchange_messages(ctx).map(Some),
             Some(Stop::Finished) => Ok(None),
-            Some(Stop::Trimmed(origin)) => self.pass_tombstones(desk, origin).map(Some),
+            Some(Stop::Trimmed(origin)) => self.pass_tombstones(ctx, origin).map(Some),
             Some(Stop::Failed(error)) => Err(error),
         };
         if let Ok(Some(has_news)) = outcome {
             return has_news;
         }
         self.ending = Some(outcome.map(drop));
-        desk.cancel_all();
+        ctx.cancel_all();
         false
     }
 
     /// A reader that is seeking begins again beyond them, since their cutoffs have risen after it asked.
-    fn pass_tombstones(&mut self, desk: &mut Desk, origin: Origin) -> Result<bool, ReadError> {
+    fn pass_tombstones(&mut self, ctx: &mut OpContext, origin: Origin) -> Result<bool, ReadError> {
         let cutoffs = self.merge.cutoffs();
         if !self.is_seeking || cutoffs.is_empty() {
-            return Err(trimmed(desk, origin));
+            return Err(trimmed(ctx, origin));
         }
-        self.skip(desk, cutoffs);
+        self.skip(ctx, cutoffs);
         Ok(true)
     }
 
-    fn skip(&mut self, desk: &mut Desk, cutoffs: Vec<SharedCutoff>) {
+    fn skip(&mut self, ctx: &mut OpContext, cutoffs: Vec<SharedCutoff>) {
         if !cutoffs.is_empty() {
             skip_cutoffs(&mut self.bookmark, cutoffs);
-            self.begin_again(desk, self.merge.position);
+            self.begin_again(ctx, self.merge.position);
         }
     }
 
-    fn trade(&mut self, desk: &mut Desk) -> Result<bool, ReadError> {
-        if desk.view.is_made_anew() {
+    fn exchange_messages(&mut self, ctx: &mut OpContext) -> Result<bool, ReadError> {
+        if ctx.view.is_made_anew() {
             return Err(ReadError::MadeAnew);
         }
-        match desk.view.outage {
+        match ctx.view.outage {
             Some(Outage::RolledBack) => return Err(ReadError::RolledBack),
             // A follower that has seen the region's history waits for its disks to return.
-            Some(Outage::Unfounded) if self.has_end() || desk.view.after == Stamp::ZERO => {
+            Some(Outage::Unfounded) if self.has_end() || ctx.view.after == Stamp::ZERO => {
                 return Err(Outage::Unfounded.into());
             }
             _ => {}
         }
         if let Some(search) = &mut self.resume_search {
-            return search.poll(desk).map_or(Ok(false), Err);
+            return search.poll(ctx).map_or(Ok(false), Err);
         }
-        // The client sees each page's links before the reader does, so no new region is ever missed.
-        let mut has_news = desk.view.origins > self.merge.origins;
+        // The client sees each page's dependencies before the reader does, so no new region is ever missed.
+        let mut has_news = ctx.view.origins > self.merge.origins;
         if has_news {
-            self.lanes = self.scope.lanes(desk.view)?;
-            self.begin_again(desk, self.merge.position);
+            self.lanes = self.scope.lanes(ctx.view)?;
+            self.begin_again(ctx, self.merge.position);
         }
         let mut start = self.merge.position;
-        has_news |= self.take_answers(desk, &mut start)?;
+        has_news |= self.take_answers(ctx, &mut start)?;
         if self.resume_search.is_some() {
             return Ok(true);
         }
         if start != self.merge.position {
             self.bookmark.began.merge(&start);
-            self.begin_again(desk, start);
+            self.begin_again(ctx, start);
         }
         if let Some(find) = &mut self.find_cutoffs
-            && let Some(cutoffs) = find.poll(desk, &self.lanes)?
+            && let Some(cutoffs) = find.poll(ctx, &self.lanes)?
         {
             (self.find_cutoffs, has_news) = (None, true);
-            self.skip(desk, cutoffs);
+            self.skip(ctx, cutoffs);
         }
         if let Some(search) = &mut self.end_search
-            && search.poll(desk, &self.lanes)?
+            && search.poll(ctx, &self.lanes)?
         {
             keep_newer(&mut self.merge.newest, &search.end);
             (self.merge.end, self.end_search, self.stalled_since) = (Some(search.end.clock), None, None);
@@ -323,26 +323,26 @@ impl Reader {
         // New entries are no progress towards the end. Otherwise a busy shard would be read for ever.
         if let Some(search) = &self.end_search
             && self.merge.is_following()
-            && desk.has_come(*self.following_since.get_or_insert(desk.now) + desk.view.tuning.timeout)
+            && ctx.has_come(*self.following_since.get_or_insert(ctx.now) + ctx.view.tuning.timeout)
         {
-            return Err(ReadError::EndUnknown(search.awaited(desk)));
+            return Err(ReadError::EndUnknown(search.awaited(ctx)));
         }
         let newest = self.merge.newest.clock;
-        self.merge.cursors().for_each(|cursor| cursor.ask(desk, newest));
-        self.merge.admissions.ask(desk, newest);
+        self.merge.cursors().for_each(|cursor| cursor.ask(ctx, newest));
+        self.merge.admissions.ask(ctx, newest);
         if !has_news {
-            self.check_progress(desk)?;
+            self.check_progress(ctx)?;
         }
         Ok(has_news)
     }
 
     /// A reader that is seeking raises `start` past whatever it hears was trimmed.
-    fn take_answers(&mut self, desk: &mut Desk, start: &mut PerOrigin<Stamp>) -> Result<bool, ReadError> {
+    fn take_answers(&mut self, ctx: &mut OpContext, start: &mut PerOrigin<Stamp>) -> Result<bool, ReadError> {
         let Merge { local, remote, admissions, newest, .. } = &mut self.merge;
-        let (here, mut has_news) = (desk.view.origin, false);
+        let (here, mut has_news) = (ctx.view.origin, false);
         for cursor in local.iter_mut().chain(remote) {
             let origin = cursor.stream.origin;
-            while let Some(Answered { node, answer, decoded }) = desk.calls.take_read(cursor.call) {
+            while let Some(Answered { node, answer, decoded }) = ctx.calls.take_read(cursor.call) {
                 has_news = true;
                 match answer {
                     ReadAnswer::Page(page) => {
@@ -350,9 +350,9 @@ impl Reader {
                             keep_newer(newest, &page.through);
                         }
                         let (before, was_in_the_way) = (cursor.watermark, cursor.is_in_the_way());
-                        // The way to the end of a hold can be long, and is not the lane's silence.
+                        // The way to the end of a reservation can be long, and is not the lane's silence.
                         let has_more = !page.at_end;
-                        cursor.accept(desk.now, node, *page, decoded);
+                        cursor.accept(ctx.now, node, *page, decoded);
                         if was_in_the_way && (cursor.watermark > before || has_more) {
                             self.stalled_since = None;
                         }
@@ -362,14 +362,14 @@ impl Reader {
                     ReadAnswer::Trimmed(last) if self.is_seeking => {
                         start[origin] = start[origin].max(last.clock);
                         if origin == here {
-                            skip_admitted(start, &last.links);
+                            skip_admitted(start, &last.deps);
                         }
                     }
-                    ReadAnswer::Trimmed(_) => return Err(trimmed(desk, origin)),
+                    ReadAnswer::Trimmed(_) => return Err(trimmed(ctx, origin)),
                     ReadAnswer::Damaged(damage) => {
-                        desk.cancel_all();
+                        ctx.cancel_all();
                         self.resume_search =
-                            Some(Box::new(ResumeSearch::new(desk, damage, cursor.selection.clone())));
+                            Some(Box::new(ResumeSearch::new(ctx, damage, cursor.selection.clone())));
                         return Ok(true);
                     }
                     ReadAnswer::RolledBack => return Err(ReadError::RolledBack),
@@ -378,22 +378,22 @@ impl Reader {
                     | ReadAnswer::HeldBy(_)
                     | ReadAnswer::Delayed
                     | ReadAnswer::Queued => {
-                        return Err(forbidden(desk));
+                        return Err(forbidden(ctx));
                     }
                 }
             }
         }
-        match desk.take_read(admissions.call) {
+        match ctx.take_read(admissions.call) {
             None => return Ok(has_news),
             Some(ReadAnswer::Page(page)) => {
                 if self.is_seeking {
-                    skip_admitted(start, &page.trimmed_links.unwrap_or_default());
+                    skip_admitted(start, &page.trimmed_deps.unwrap_or_default());
                 }
                 keep_newer(newest, &page.through);
                 admissions.accept(*page);
             }
-            Some(ReadAnswer::Trimmed(_)) => return Err(trimmed(desk, here)),
-            Some(ReadAnswer::Damaged(damage)) => return Err(damaged(desk, damage, None)),
+            Some(ReadAnswer::Trimmed(_)) => return Err(trimmed(ctx, here)),
+            Some(ReadAnswer::Damaged(damage)) => return Err(damaged(ctx, damage, None)),
             Some(ReadAnswer::RolledBack) => return Err(ReadError::RolledBack),
             Some(
                 ReadAnswer::Forbidden
@@ -402,18 +402,18 @@ impl Reader {
                 | ReadAnswer::Delayed
                 | ReadAnswer::Queued,
             ) => {
-                return Err(forbidden(desk));
+                return Err(forbidden(ctx));
             }
         }
         Ok(true)
     }
 
-    fn begin_again(&mut self, desk: &mut Desk, start: PerOrigin<Stamp>) {
-        desk.cancel_all();
+    fn begin_again(&mut self, ctx: &mut OpContext, start: PerOrigin<Stamp>) {
+        ctx.cancel_all();
         self.find_cutoffs.iter_mut().for_each(|find| *find = FindCutoffs::default());
         self.end_search.iter_mut().for_each(|search| **search = search.restarted(&self.lanes));
-        let groups = self.scope.groups(desk.view, &self.bookmark, start);
-        let old = std::mem::replace(&mut self.merge, Merge::new(desk, &groups, start));
+        let groups = self.scope.groups(ctx.view, &self.bookmark, start);
+        let old = std::mem::replace(&mut self.merge, Merge::new(ctx, &groups, start));
         (self.merge.newest, self.merge.end) = (old.newest, old.end);
     }
 
@@ -422,22 +422,22 @@ impl Reader {
     }
 
     /// A reader that follows waits for ever, but one with an end gives up on a lane that is stuck.
-    fn check_progress(&mut self, desk: &mut Desk) -> Result<(), ReadError> {
+    fn check_progress(&mut self, ctx: &mut OpContext) -> Result<(), ReadError> {
         if !self.has_end() || !self.ready.is_empty() {
             return Ok(());
         }
-        let stalled_since = *self.stalled_since.get_or_insert(desk.now);
-        if desk.view.outage == Some(Outage::Stopped)
+        let stalled_since = *self.stalled_since.get_or_insert(ctx.now);
+        if ctx.view.outage == Some(Outage::Stopped)
             && self.merge.cursors().all(|cursor| cursor.first_end.is_some())
-            && desk.has_come(stalled_since + STOPPED_TIMEOUT)
+            && ctx.has_come(stalled_since + STOPPED_TIMEOUT)
         {
             return Err(Outage::Stopped.into());
         }
-        if !desk.has_come(stalled_since + desk.view.tuning.timeout) {
+        if !ctx.has_come(stalled_since + ctx.view.tuning.timeout) {
             return Ok(());
         }
         if let Some(search) = &self.end_search {
-            return Err(ReadError::EndUnknown(search.awaited(desk)));
+            return Err(ReadError::EndUnknown(search.awaited(ctx)));
         }
         let stuck = self.merge.cursors().find(|cursor| cursor.is_in_the_way() || !cursor.has_answered);
         let lane = stuck.map(|cursor| cursor.stream.lane);
@@ -445,13 +445,13 @@ impl Reader {
     }
 }
 
-fn trimmed(desk: &Desk, origin: Origin) -> ReadError {
-    ReadError::Trimmed { region: desk.view.region_name(origin) }
+fn trimmed(ctx: &OpContext, origin: Origin) -> ReadError {
+    ReadError::Trimmed { region: ctx.view.region_name(origin) }
 }
 
-fn damaged(desk: &Desk, Damage { stream, first, last }: Damage, resume_at: Option<Stamp>) -> ReadError {
+fn damaged(ctx: &OpContext, Damage { stream, first, last }: Damage, resume_at: Option<Stamp>) -> ReadError {
     ReadError::Damaged {
-        region: desk.view.region_name(stream.origin),
+        region: ctx.view.region_name(stream.origin),
         lane: stream.lane,
         first,
         last,
@@ -459,27 +459,27 @@ fn damaged(desk: &Desk, Damage { stream, first, last }: Damage, resume_at: Optio
     }
 }
 
-fn forbidden(desk: &Desk) -> ReadError {
-    if desk.view.is_shut_out() { ReadError::ShutOut } else { ReadError::Forbidden }
+fn forbidden(ctx: &OpContext) -> ReadError {
+    if ctx.view.is_shut_out() { ReadError::ShutOut } else { ReadError::Forbidden }
 }
 
-fn keep_newer(newest: &mut Summary, other: &Summary) {
+fn keep_newer(newest: &mut StreamState, other: &StreamState) {
     if other.clock > newest.clock {
         *newest = *other;
     }
 }
 
 /// The place in the region's order just after a local record.
-pub(super) fn place_of(record: &Summary, here: Origin) -> PerOrigin<Stamp> {
+pub(super) fn place_of(record: &StreamState, here: Origin) -> PerOrigin<Stamp> {
     let mut place = PerOrigin::default();
-    skip_admitted(&mut place, &record.links);
+    skip_admitted(&mut place, &record.deps);
     place[here] = record.clock;
     place
 }
 
-/// Raises `start` past every remote entry that `links` admit.
-fn skip_admitted(start: &mut PerOrigin<Stamp>, links: &Links) {
-    for (origin, _) in links.iter() {
-        start[origin] = start[origin].max(admitted(links, origin));
+/// Raises `start` past every remote entry that `deps` admit.
+fn skip_admitted(start: &mut PerOrigin<Stamp>, deps: &EpochVector) {
+    for (origin, _) in deps.iter() {
+        start[origin] = start[origin].max(admitted(deps, origin));
     }
 }

@@ -4,17 +4,17 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use sennit_wire::{
-    Bookmark, BookmarkPart, Context, Lane, Malformed, Outage, PerOrigin, Selection, ShardSet, Stamp, Summary,
-    Time,
+    Bookmark, BookmarkPart, Context, Lane, Malformed, Outage, PerOrigin, Selection, ShardSet, Stamp,
+    StreamState, Time,
 };
 
 use super::end::EndSearch;
 use super::scope::Scope;
-use super::seek::{LastSearch, Search, TimeSearch};
-use super::{FindLinks, Reader, place_of, skip_admitted};
+use super::seek::{LastSearch, StartSearch, TimeSearch};
+use super::{FindDeps, ReaderCore, place_of, skip_admitted};
 use crate::machine::trim::FindCutoffs;
 use crate::machine::view::View;
-use crate::machine::{Desk, Errand, Follow, Session};
+use crate::machine::{Follow, OpContext, Operation, SessionState};
 use crate::{ContextError, ReadError};
 
 /// After this long, a reader begins without knowing its end, and goes on looking for it.
@@ -93,7 +93,7 @@ pub enum Until {
 }
 
 pub struct OpenReader {
-    session: Session,
+    session: SessionState,
     scope: Scope,
     start: Start,
     until: Until,
@@ -104,18 +104,18 @@ pub struct OpenReader {
     /// The reader's first bookmark, as far as it is known.
     place: Bookmark,
     follow: Option<Follow>,
-    find_links: Option<FindLinks>,
+    find_deps: Option<FindDeps>,
     /// Present while an end is wanted, and once it is found.
     search: Option<EndSearch>,
     /// It follows the search for the end.
-    start_search: Option<Search>,
+    start_search: Option<StartSearch>,
     has_progressed: bool,
     began: Time,
 }
 
 impl OpenReader {
     /// The shards may be in any order.
-    pub fn new(session: &Session, shards: Vec<impl Into<ShardSet>>, start: Start, until: Until) -> Self {
+    pub fn new(session: &SessionState, shards: Vec<impl Into<ShardSet>>, start: Start, until: Until) -> Self {
         let scope = Scope(shards.into_iter().map(Into::into).collect());
         let beginning = BookmarkPart { shards: scope.ranges(), ..BookmarkPart::default() };
         Self {
@@ -127,7 +127,7 @@ impl OpenReader {
             lanes: Vec::new(),
             origins: 0,
             follow: None,
-            find_links: None,
+            find_deps: None,
             search: None,
             start_search: None,
             has_progressed: false,
@@ -150,7 +150,7 @@ impl OpenReader {
             Start::Stamp(stamp) => {
                 let mut seen = PerOrigin::default();
                 seen[stamp.origin()] = *stamp;
-                self.find_links = Some(FindLinks::new(*stamp));
+                self.find_deps = Some(FindDeps::new(*stamp));
                 Some(Context { seen, ..self.place.context() })
             }
             _ => None,
@@ -164,79 +164,83 @@ impl OpenReader {
         Ok(())
     }
 
-    fn step(&mut self, desk: &mut Desk) -> Result<Option<Reader>, ReadError> {
+    fn step(&mut self, ctx: &mut OpContext) -> Result<Option<ReaderCore>, ReadError> {
         if self.lanes.is_empty() {
-            self.began = desk.now;
-            self.prepare(desk.view)?;
+            self.began = ctx.now;
+            self.prepare(ctx.view)?;
         }
-        match desk.view.outage {
+        match ctx.view.outage {
             // A stopped region still gives its history, though not its end.
             Some(Outage::Stopped) if !self.starts_from_end() => {}
             Some(outage) => return Err(outage.into()),
             None => {}
         }
-        if !desk.view.history.is_verified() {
+        if !ctx.view.history.is_verified() {
             return Ok(None);
         }
         // A topic may have more shards in a region that the client has only now heard of.
-        if desk.view.origins > self.origins && self.scope.lanes(desk.view)? != self.lanes {
-            desk.cancel_all();
+        if ctx.view.origins > self.origins && self.scope.lanes(ctx.view)? != self.lanes {
+            ctx.cancel_all();
             self.start_search = None;
-            self.prepare(desk.view)?;
+            self.prepare(ctx.view)?;
         }
         if let Some(follow) = &mut self.follow {
-            let Some(outcome) = follow.poll(desk) else { return Ok(None) };
+            let Some(outcome) = follow.poll(ctx) else { return Ok(None) };
             outcome.map_err(|error| self.explain(error))?;
             self.follow = None;
-            desk.cancel_all();
+            ctx.cancel_all();
         }
-        if let (Some(find), Start::Stamp(stamp)) = (&mut self.find_links, &self.start) {
-            let Some(links) = find.poll(desk).transpose()? else { return Ok(None) };
-            skip_admitted(&mut self.place.began, &links);
-            (self.place.began[stamp.origin()], self.find_links) = (stamp.just_before(), None);
+        if let (Some(find), Start::Stamp(stamp)) = (&mut self.find_deps, &self.start) {
+            let Some(deps) = find.poll(ctx).transpose()? else { return Ok(None) };
+            skip_admitted(&mut self.place.began, &deps);
+            (self.place.began[stamp.origin()], self.find_deps) = (stamp.just_before(), None);
         }
-        let Some(search) = &mut self.search else { return self.build(desk).map(Some) };
-        if self.start_search.is_some() || search.poll(desk, &self.lanes)? {
+        let Some(search) = &mut self.search else { return self.build(ctx).map(Some) };
+        if self.start_search.is_some() || search.poll(ctx, &self.lanes)? {
             let end = search.end;
             if self.starts_from_end() {
-                let Some(start) = self.find_start(desk, end)? else { return Ok(None) };
+                let Some(start) = self.find_start(ctx, end)? else { return Ok(None) };
                 self.place.began = start;
             }
-            let mut reader = self.build(desk)?;
+            let mut reader = self.build(ctx)?;
             (reader.merge.newest, reader.merge.end) = (end, (self.until == Until::End).then_some(end.clock));
             return Ok(Some(reader));
         }
         // Only a head can say where the end is, but any replica can give the history before it.
         let end_search = Some(Box::new(search.restarted(&self.lanes)));
-        let wait = END_TIMEOUT.min(desk.view.tuning.timeout / 2);
-        if self.starts_from_end() || !desk.has_come(self.began + wait) {
+        let wait = END_TIMEOUT.min(ctx.view.tuning.timeout / 2);
+        if self.starts_from_end() || !ctx.has_come(self.began + wait) {
             return Ok(None);
         }
-        Ok(Some(Reader { end_search, stalled_since: Some(self.began), ..self.build(desk)? }))
+        Ok(Some(ReaderCore { end_search, stalled_since: Some(self.began), ..self.build(ctx)? }))
     }
 
-    fn find_start(&mut self, desk: &mut Desk, end: Summary) -> Result<Option<PerOrigin<Stamp>>, ReadError> {
+    fn find_start(
+        &mut self,
+        ctx: &mut OpContext,
+        end: StreamState,
+    ) -> Result<Option<PerOrigin<Stamp>>, ReadError> {
         let search = match (&mut self.start_search, &self.start) {
             (Some(search), _) => search,
             (none, Start::Time(time)) => {
                 let time_ms = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
                 let time_ms = time_ms.try_into().unwrap_or(u64::MAX);
-                none.insert(Search::Time(Box::new(TimeSearch::new(desk, &self.lanes, &end, time_ms))))
+                none.insert(StartSearch::Time(Box::new(TimeSearch::new(ctx, &self.lanes, &end, time_ms))))
             }
             (none, &Start::Last(count @ 1..)) => {
                 let (scope, place, lane) = (self.scope.clone(), self.place.clone(), self.lanes[0].0);
-                none.insert(Search::Last(Box::new(LastSearch::new(desk, scope, place, lane, end, count))))
+                none.insert(StartSearch::Last(Box::new(LastSearch::new(ctx, scope, place, lane, end, count))))
             }
-            _ => return Ok(Some(place_of(&end, desk.view.origin))),
+            _ => return Ok(Some(place_of(&end, ctx.view.origin))),
         };
-        search.poll(desk, &mut self.has_progressed)
+        search.poll(ctx, &mut self.has_progressed)
     }
 
-    fn build(&mut self, desk: &mut Desk) -> Result<Reader, ReadError> {
+    fn build(&mut self, ctx: &mut OpContext) -> Result<ReaderCore, ReadError> {
         let (session, scope, place) = (self.session.clone(), self.scope.clone(), self.place.clone());
-        let reader = Reader::new(&mut desk.with_new_mailbox(), session, scope, place, self.until)?;
+        let reader = ReaderCore::new(&mut ctx.with_new_mailbox(), session, scope, place, self.until)?;
         let is_seeking = matches!(self.start, Start::Oldest);
-        Ok(Reader { is_seeking, find_cutoffs: is_seeking.then(FindCutoffs::default), ..reader })
+        Ok(ReaderCore { is_seeking, find_cutoffs: is_seeking.then(FindCutoffs::default), ..reader })
     }
 
     fn explain(&self, error: ContextError) -> ReadError {
@@ -247,25 +251,25 @@ impl OpenReader {
     }
 }
 
-impl Errand for OpenReader {
-    type Output = Result<Reader, ReadError>;
+impl Operation for OpenReader {
+    type Output = Result<ReaderCore, ReadError>;
 
-    fn poll(&mut self, desk: &mut Desk) -> Option<Self::Output> {
-        self.step(desk).transpose()
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        self.step(ctx).transpose()
     }
 
-    fn give_up(&mut self, desk: &mut Desk) -> Self::Output {
+    fn timeout_error(&mut self, ctx: &mut OpContext) -> Self::Output {
         if let Some(follow) = &mut self.follow {
-            follow.give_up(desk).map_err(ReadError::Bookmark)?;
+            follow.timeout_error(ctx).map_err(ReadError::Bookmark)?;
         }
-        if let Some(find) = &mut self.find_links {
-            find.give_up(desk)?;
+        if let Some(find) = &mut self.find_deps {
+            find.timeout_error(ctx)?;
         }
         let awaited = match &self.start_search {
             Some(search) => search.awaited(),
-            None => self.search.as_ref().map(|search| search.awaited(desk)),
+            None => self.search.as_ref().map(|search| search.awaited(ctx)),
         };
-        Err(ReadError::Unavailable(awaited.unwrap_or(desk.view.layout.epoch_lane())))
+        Err(ReadError::Unavailable(awaited.unwrap_or(ctx.view.layout.epoch_lane())))
     }
 
     fn take_progress(&mut self) -> bool {

@@ -1,14 +1,14 @@
-//! Turns a page's runs into entries in stamp order.
+//! Turns a page's chunks into entries in stamp order.
 //!
 //! This is half of a reader's work, and needs nothing but the page. So a large page is decoded by the task that
 //! received it, while it is still in that core's cache, and a reader's connections work in parallel. See journal/140.
 
 use bytes::Bytes;
-use sennit_wire::{Malformed, ReadAnswer, Response, RunEntry, Shard, Stamp, runs};
+use sennit_wire::{ChunkEntry, Malformed, ReadAnswer, Response, Shard, Stamp, chunks};
 
 use super::Entry;
 
-/// A chunk smaller than this is copied, so that its entries do not pin a whole receive buffer.
+/// A fragment smaller than this is copied, so that its entries do not pin a whole receive buffer.
 const COPY_BYTES: usize = 2048;
 
 /// Smaller pages are mostly of tails and searches, and are left to whoever asked for them.
@@ -25,7 +25,7 @@ impl From<Response> for Received {
         let decoded = match &response {
             // Its reader will find out for itself that it is malformed.
             Response::Read { answer: ReadAnswer::Page(page), .. } if page.bytes() >= MIN_EARLY_BYTES => {
-                DecodedPage::new(&page.chunks).ok()
+                DecodedPage::new(&page.fragments).ok()
             }
             _ => None,
         };
@@ -35,9 +35,9 @@ impl From<Response> for Received {
 
 #[derive(Default)]
 pub struct DecodedPage {
-    /// The shard of each run.
+    /// The shard of each chunk.
     pub(super) shards: Vec<Shard>,
-    /// The entries that have one shard and end no hold, in stamp order.
+    /// The entries that have one shard and end no reservation, in stamp order.
     pub(super) plain: Vec<Entry>,
     /// As they came.
     pub(super) atomics: Vec<AtomicEntry>,
@@ -55,15 +55,15 @@ pub(super) struct AtomicEntry {
 }
 
 impl AtomicEntry {
-    fn new(shard: Shard, RunEntry { stamp, time_ms, atomic, data, .. }: RunEntry) -> Self {
-        let slot = atomic.as_ref().map_or(Stamp::ZERO, |spread| spread.slot);
+    fn new(shard: Shard, ChunkEntry { stamp, time_ms, atomic, data, .. }: ChunkEntry) -> Self {
+        let slot = atomic.as_ref().map_or(Stamp::ZERO, |spread| spread.reservation);
         // It may wait long after its neighbours have gone, and must not pin them.
         Self { entry: Entry::new(stamp, time_ms, Bytes::copy_from_slice(data), shard, atomic), shard, slot }
     }
 }
 
-/// Where a plain entry is in its chunk.
-struct Place {
+/// Where a plain entry is in its fragment.
+struct EntryLocation {
     stamp: Stamp,
     time_ms: u64,
     shard: Shard,
@@ -72,51 +72,51 @@ struct Place {
 }
 
 impl DecodedPage {
-    pub(super) fn new(chunks: &[Bytes]) -> Result<Self, Malformed> {
+    pub(super) fn new(fragments: &[Bytes]) -> Result<Self, Malformed> {
         let (mut page, mut places, mut keys) = (Self::default(), Vec::new(), Vec::new());
-        let page_bytes: usize = chunks.iter().map(Bytes::len).sum();
-        for chunk in chunks {
+        let page_bytes: usize = fragments.iter().map(Bytes::len).sum();
+        for fragment in fragments {
             places.clear();
-            page.add_runs(chunk, &mut places)?;
+            page.add_chunks(fragment, &mut places)?;
             if places.is_empty() {
                 continue;
             }
             if page.plain.is_empty() {
-                page.plain.reserve(places.len() * (page_bytes / chunk.len()).min(chunks.len()));
+                page.plain.reserve(places.len() * (page_bytes / fragment.len()).min(fragments.len()));
             }
             // It gets a reference count of its own, or threads that are handed entries would fight
             // this one for the whole page's.
-            let source = match chunk.len() < COPY_BYTES {
-                true => Bytes::copy_from_slice(chunk),
-                false => Bytes::from_owner(chunk.clone()),
+            let source = match fragment.len() < COPY_BYTES {
+                true => Bytes::copy_from_slice(fragment),
+                false => Bytes::from_owner(fragment.clone()),
             };
             page.plain.extend(in_stamp_order(&mut places, &mut keys).map(|place| {
                 let data = source.slice(place.start as usize..(place.start + place.length) as usize);
                 Entry::new(place.stamp, place.time_ms, data, place.shard, None)
             }));
         }
-        // A record's runs may be in several chunks.
+        // A record's chunks may be in several fragments.
         if !page.plain.is_sorted_by_key(|entry| entry.stamp) {
             page.plain.sort_by_key(|entry| entry.stamp);
         }
         Ok(page)
     }
 
-    fn add_runs(&mut self, chunk: &[u8], places: &mut Vec<Place>) -> Result<(), Malformed> {
-        for run in runs(chunk) {
-            let run = run?;
-            let shard = run.shard;
+    fn add_chunks(&mut self, fragment: &[u8], places: &mut Vec<EntryLocation>) -> Result<(), Malformed> {
+        for chunk in chunks(fragment) {
+            let chunk = chunk?;
+            let shard = chunk.shard;
             self.shards.push(shard);
-            for entry in run.entries() {
+            for entry in chunk.entries() {
                 let entry = entry?;
                 if let Some(tombstone) = entry.tombstone(shard) {
                     self.tombstones.push((AtomicEntry::new(shard, entry), tombstone.cutoff));
                 } else if entry.atomic.is_some() {
                     self.atomics.push(AtomicEntry::new(shard, entry));
                 } else {
-                    let RunEntry { stamp, time_ms, data, .. } = entry;
-                    let start = (data.as_ptr().addr() - chunk.as_ptr().addr()) as u32;
-                    places.push(Place { stamp, time_ms, shard, start, length: data.len() as u32 });
+                    let ChunkEntry { stamp, time_ms, data, .. } = entry;
+                    let start = (data.as_ptr().addr() - fragment.as_ptr().addr()) as u32;
+                    places.push(EntryLocation { stamp, time_ms, shard, start, length: data.len() as u32 });
                 }
             }
         }
@@ -125,7 +125,10 @@ impl DecodedPage {
 }
 
 /// `keys` is room to work in.
-fn in_stamp_order<'a>(places: &'a mut [Place], keys: &'a mut Vec<u64>) -> impl Iterator<Item = &'a Place> {
+fn in_stamp_order<'a>(
+    places: &'a mut [EntryLocation],
+    keys: &'a mut Vec<u64>,
+) -> impl Iterator<Item = &'a EntryLocation> {
     let is_one_epoch = places.windows(2).all(|pair| pair[0].stamp.epoch() == pair[1].stamp.epoch());
     keys.clear();
     if is_one_epoch && places.len() <= 1 << 16 {

@@ -5,15 +5,15 @@
 
 use sennit_wire::{
     Bookmark, Damage, Index, Lane, Origin, Page, PerOrigin, Position, Read, ReadAnswer, Seek, Selection,
-    Stamp, Stream, Summary, Time, runs,
+    Stamp, Stream, StreamState, Time, chunks,
 };
 
 use super::cursor::Cursor;
 use super::scope::Scope;
-use super::{Reader, Until, damaged, forbidden, place_of, trimmed};
+use super::{ReaderCore, Until, damaged, forbidden, place_of, trimmed};
 use crate::ReadError;
 use crate::machine::calls::CallId;
-use crate::machine::{Desk, Session};
+use crate::machine::{OpContext, SessionState};
 
 /// The size of a page that is searched for a time. One whose entries are counted is no smaller.
 const SCAN_BYTES: u32 = 32 << 10;
@@ -27,21 +27,21 @@ const MAX_GROWTH: u64 = 16;
 /// A stretch is given up for its later half once this much of it has been read, and is known to precede the start.
 const MAX_SURPLUS_BYTES: usize = 256 << 10;
 
-pub enum Search {
+pub enum StartSearch {
     Time(Box<TimeSearch>),
     Last(Box<LastSearch>),
 }
 
-impl Search {
+impl StartSearch {
     /// Sets `has_progressed` if anything was answered.
     pub fn poll(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut OpContext,
         has_progressed: &mut bool,
     ) -> Result<Option<PerOrigin<Stamp>>, ReadError> {
         match self {
-            Self::Time(search) => search.poll(desk, has_progressed),
-            Self::Last(search) => search.poll(desk, has_progressed),
+            Self::Time(search) => search.poll(ctx, has_progressed),
+            Self::Last(search) => search.poll(ctx, has_progressed),
         }
     }
 
@@ -54,7 +54,7 @@ impl Search {
 }
 
 /// One read after another of a stream, a page at a time.
-struct Probe {
+struct PageProbe {
     stream: Stream,
     call: CallId,
 }
@@ -62,22 +62,22 @@ struct Probe {
 enum Probed {
     Page(Box<Page>),
     /// The last record that was dropped.
-    Trimmed(Box<Summary>),
+    Trimmed(Box<StreamState>),
 }
 
-impl Probe {
-    fn new(desk: &mut Desk, stream: Stream) -> Self {
-        Self { stream, call: desk.add_cursor(stream.lane) }
+impl PageProbe {
+    fn new(ctx: &mut OpContext, stream: Stream) -> Self {
+        Self { stream, call: ctx.add_cursor(stream.lane) }
     }
 
     /// Asks for the header of the first record from `index` on, or else of the tip.
-    fn ask_header(&self, desk: &mut Desk, index: Index) {
-        self.ask(desk, index, Selection::Only(Vec::new()), Stamp::ZERO, 0);
+    fn ask_header(&self, ctx: &mut OpContext, index: Index) {
+        self.ask(ctx, index, Selection::Only(Vec::new()), Stamp::ZERO, 0);
     }
 
-    fn ask(&self, desk: &mut Desk, from: Index, selection: Selection, need: Stamp, max_bytes: u32) {
+    fn ask(&self, ctx: &mut OpContext, from: Index, selection: Selection, need: Stamp, max_bytes: u32) {
         let (stream, seek, seen) = (self.stream, Seek { from, ..Seek::default() }, Position::default());
-        desk.read(self.call, |id| Read {
+        ctx.read(self.call, |id| Read {
             id,
             stream,
             selection,
@@ -90,12 +90,12 @@ impl Probe {
         });
     }
 
-    fn take(&self, desk: &mut Desk) -> Result<Option<Probed>, ReadError> {
-        match desk.take_read(self.call) {
+    fn take(&self, ctx: &mut OpContext) -> Result<Option<Probed>, ReadError> {
+        match ctx.take_read(self.call) {
             None => Ok(None),
             Some(ReadAnswer::Page(page)) => Ok(Some(Probed::Page(page))),
             Some(ReadAnswer::Trimmed(last)) => Ok(Some(Probed::Trimmed(last))),
-            Some(ReadAnswer::Damaged(damage)) => Err(damaged(desk, damage, None)),
+            Some(ReadAnswer::Damaged(damage)) => Err(damaged(ctx, damage, None)),
             Some(ReadAnswer::RolledBack) => Err(ReadError::RolledBack),
             Some(
                 ReadAnswer::Forbidden
@@ -103,7 +103,7 @@ impl Probe {
                 | ReadAnswer::HeldBy(_)
                 | ReadAnswer::Delayed
                 | ReadAnswer::Queued,
-            ) => Err(forbidden(desk)),
+            ) => Err(forbidden(ctx)),
         }
     }
 }
@@ -115,40 +115,35 @@ impl Probe {
 pub struct ResumeSearch {
     damage: Damage,
     selection: Selection,
-    probe: Probe,
+    probe: PageProbe,
     /// The clock of that record, once it is known.
     intact_clock: Option<Stamp>,
     deadline: Time,
 }
 
 impl ResumeSearch {
-    pub fn new(desk: &mut Desk, damage: Damage, selection: Selection) -> Self {
-        let probe = Probe::new(desk, damage.stream);
-        probe.ask_header(desk, damage.last.saturating_add(1));
-        Self {
-            damage,
-            selection,
-            probe,
-            intact_clock: None,
-            deadline: desk.now + desk.view.tuning.timeout / 2,
-        }
+    pub fn new(ctx: &mut OpContext, damage: Damage, selection: Selection) -> Self {
+        let probe = PageProbe::new(ctx, damage.stream);
+        probe.ask_header(ctx, damage.last.saturating_add(1));
+        Self { damage, selection, probe, intact_clock: None, deadline: ctx.now + ctx.view.tuning.timeout / 2 }
     }
 
     /// The reader's error, once the search has ended in any way.
-    pub fn poll(&mut self, desk: &mut Desk) -> Option<ReadError> {
-        let page = match self.probe.take(desk) {
-            Ok(None) if !desk.has_come(self.deadline) => return None,
+    pub fn poll(&mut self, ctx: &mut OpContext) -> Option<ReadError> {
+        let page = match self.probe.take(ctx) {
+            Ok(None) if !ctx.has_come(self.deadline) => return None,
             Ok(Some(Probed::Page(page))) if page.through.position.index > self.damage.last => page,
-            _ => return Some(damaged(desk, self.damage, None)),
+            _ => return Some(damaged(ctx, self.damage, None)),
         };
         let intact_clock = *self.intact_clock.get_or_insert(page.through.clock);
-        let runs = page.chunks.iter().flat_map(|chunk| runs(chunk)).flatten();
-        let entries = runs.filter(|run| self.selection.contains(run.shard)).flat_map(|run| run.entries());
+        let chunks = page.fragments.iter().flat_map(|fragment| chunks(fragment)).flatten();
+        let entries =
+            chunks.filter(|chunk| self.selection.contains(chunk.shard)).flat_map(|chunk| chunk.entries());
         let found = entries.flatten().map(|entry| entry.stamp).filter(|stamp| *stamp > intact_clock).min();
-        if found.is_some() || page.at_end || desk.has_come(self.deadline) {
-            return Some(damaged(desk, self.damage, found));
+        if found.is_some() || page.at_end || ctx.has_come(self.deadline) {
+            return Some(damaged(ctx, self.damage, found));
         }
-        self.probe.ask(desk, page.next_after(0), self.selection.clone(), Stamp::ZERO, SCAN_BYTES);
+        self.probe.ask(ctx, page.next_after(0), self.selection.clone(), Stamp::ZERO, SCAN_BYTES);
         None
     }
 }
@@ -163,7 +158,7 @@ pub struct TimeSearch {
 }
 
 struct Bisection {
-    probe: Probe,
+    probe: PageProbe,
     selection: Selection,
     /// No record up to this one has an entry that is still to be looked at.
     low: Index,
@@ -172,31 +167,31 @@ struct Bisection {
 }
 
 impl TimeSearch {
-    pub fn new(desk: &mut Desk, lanes: &[(Lane, Selection)], end: &Summary, time_ms: u64) -> Self {
-        let (start, mut streams) = (place_of(end, desk.view.origin), Vec::new());
+    pub fn new(ctx: &mut OpContext, lanes: &[(Lane, Selection)], end: &StreamState, time_ms: u64) -> Self {
+        let (start, mut streams) = (place_of(end, ctx.view.origin), Vec::new());
         for (origin, _) in start.iter() {
             for (lane, selection) in lanes {
-                let probe = Probe::new(desk, desk.view.layout.stream_of(*lane, origin));
+                let probe = PageProbe::new(ctx, ctx.view.layout.stream_of(*lane, origin));
                 streams.push(Bisection { probe, selection: selection.clone(), low: 0, high: Index::MAX });
             }
         }
-        streams.iter().for_each(|stream| stream.ask(desk, &start));
+        streams.iter().for_each(|stream| stream.ask(ctx, &start));
         Self { time_ms, start, streams }
     }
 
     fn poll(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut OpContext,
         has_progressed: &mut bool,
     ) -> Result<Option<PerOrigin<Stamp>>, ReadError> {
         for mut stream in std::mem::take(&mut self.streams) {
-            if let Some(answer) = stream.probe.take(desk)? {
+            if let Some(answer) = stream.probe.take(ctx)? {
                 let (before, origin) = ((stream.low, stream.high), stream.probe.stream.origin);
-                if stream.accept(desk, answer, self.time_ms, &mut self.start[origin])? {
+                if stream.accept(ctx, answer, self.time_ms, &mut self.start[origin])? {
                     continue;
                 }
                 *has_progressed |= before != (stream.low, stream.high);
-                stream.ask(desk, &self.start);
+                stream.ask(ctx, &self.start);
             }
             self.streams.push(stream);
         }
@@ -209,18 +204,18 @@ impl Bisection {
         (self.high.saturating_sub(self.low) > 1).then(|| self.low.midpoint(self.high))
     }
 
-    fn ask(&self, desk: &mut Desk, start: &PerOrigin<Stamp>) {
+    fn ask(&self, ctx: &mut OpContext, start: &PerOrigin<Stamp>) {
         let need = start[self.probe.stream.origin];
         match self.middle() {
-            Some(middle) => self.probe.ask_header(desk, middle),
-            None => self.probe.ask(desk, self.low + 1, self.selection.clone(), need, SCAN_BYTES),
+            Some(middle) => self.probe.ask_header(ctx, middle),
+            None => self.probe.ask(ctx, self.low + 1, self.selection.clone(), need, SCAN_BYTES),
         }
     }
 
     /// Lowers `start` to before any entry that is late enough. Returns whether the stream has no lower one.
     fn accept(
         &mut self,
-        desk: &Desk,
+        ctx: &OpContext,
         answer: Probed,
         time_ms: u64,
         start: &mut Stamp,
@@ -229,9 +224,9 @@ impl Bisection {
             (Probed::Trimmed(last), _) if last.wall_ms < time_ms => {
                 self.low = self.low.max(last.position.index)
             }
-            (Probed::Trimmed(_), _) => return Err(trimmed(desk, self.probe.stream.origin)),
+            (Probed::Trimmed(_), _) => return Err(trimmed(ctx, self.probe.stream.origin)),
             (Probed::Page(page), Some(middle)) => {
-                let Summary { position: Position { index, .. }, wall_ms, .. } = page.through;
+                let StreamState { position: Position { index, .. }, wall_ms, .. } = page.through;
                 if wall_ms < time_ms {
                     self.low = self.low.max(index);
                 }
@@ -240,9 +235,9 @@ impl Bisection {
                 }
             }
             (Probed::Page(page), None) => {
-                for run in page.chunks.iter().flat_map(|chunk| runs(chunk)) {
-                    let run = run?;
-                    for entry in run.entries().filter(|_| self.selection.contains(run.shard)) {
+                for chunk in page.fragments.iter().flat_map(|fragment| chunks(fragment)) {
+                    let chunk = chunk?;
+                    for entry in chunk.entries().filter(|_| self.selection.contains(chunk.shard)) {
                         let entry = entry?;
                         // An entry of version 0.2 has no time, but its record is late enough.
                         if entry.time_ms == 0 || entry.time_ms >= time_ms {
@@ -264,22 +259,22 @@ pub struct LastSearch {
     scope: Scope,
     /// Its place is that of the stretch.
     bookmark: Bookmark,
-    probe: Probe,
+    probe: PageProbe,
     /// How many entries are still to be found before `counted`.
     wanted: u64,
     /// The entries after this record have been counted.
-    counted: Summary,
+    counted: StreamState,
     /// Its index in the probe's lane. None until the lane has said where its tip is.
     index: Option<Index>,
     step: Index,
     /// Some stretch reached into what is trimmed, or far beyond the wanted entries, so steps now only shorten.
     has_overshot: bool,
-    stretch: Option<Stretch>,
+    stretch: Option<TailWindow>,
 }
 
-struct Stretch {
-    from: Summary,
-    reader: Reader,
+struct TailWindow {
+    from: StreamState,
+    reader: ReaderCore,
     /// The stamps and sizes of the last `wanted` of its entries.
     stamps: std::collections::VecDeque<(Stamp, usize)>,
     /// The place before those, and the size of what precedes it.
@@ -289,15 +284,15 @@ struct Stretch {
 
 impl LastSearch {
     pub fn new(
-        desk: &mut Desk,
+        ctx: &mut OpContext,
         scope: Scope,
         bookmark: Bookmark,
         lane: Lane,
-        end: Summary,
+        end: StreamState,
         count: u64,
     ) -> Self {
-        let probe = Probe::new(desk, Stream { lane, origin: desk.view.origin });
-        probe.ask_header(desk, Index::MAX / 2);
+        let probe = PageProbe::new(ctx, Stream { lane, origin: ctx.view.origin });
+        probe.ask_header(ctx, Index::MAX / 2);
         let (wanted, counted, step) = (count, end, FIRST_STEP);
         Self {
             scope,
@@ -314,34 +309,34 @@ impl LastSearch {
 
     fn poll(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut OpContext,
         has_progressed: &mut bool,
     ) -> Result<Option<PerOrigin<Stamp>>, ReadError> {
         if self.stretch.is_none() {
-            let Some(Probed::Page(page)) = self.probe.take(desk)? else { return Ok(None) };
+            let Some(Probed::Page(page)) = self.probe.take(ctx)? else { return Ok(None) };
             *has_progressed = true;
             let Some(index) = self.index else {
                 self.index = Some(page.through.position.index);
-                self.ask(desk);
+                self.ask(ctx);
                 return Ok(None);
             };
             // With this lane's records gone, other lanes may still have older entries.
-            let is_first = index <= self.step || page.trimmed_links.is_some();
-            self.begin_stretch(desk, if is_first { Summary::default() } else { page.through })?;
+            let is_first = index <= self.step || page.trimmed_deps.is_some();
+            self.begin_stretch(ctx, if is_first { StreamState::default() } else { page.through })?;
         }
         let stretch = self.stretch.as_mut().expect("one has begun");
-        let outcome = stretch.read(desk, self.wanted, has_progressed);
+        let outcome = stretch.read(ctx, self.wanted, has_progressed);
         if outcome.is_none() && self.step > 1 && stretch.surplus_bytes > MAX_SURPLUS_BYTES {
-            desk.cancel_all();
+            ctx.cancel_all();
             (self.stretch, self.step, self.has_overshot) = (None, self.step / 2, true);
-            self.ask_afresh(desk);
+            self.ask_afresh(ctx);
         }
         let Some(outcome) = outcome else { return Ok(None) };
-        let Stretch { from, stamps, start, mut reader, .. } = self.stretch.take().expect("one has ended");
+        let TailWindow { from, stamps, start, mut reader, .. } = self.stretch.take().expect("one has ended");
         // A tombstone may stand for many entries, so the count is right only if all of them are before the start.
         let is_among_last = |it: &&mut Cursor| it.buffer.counted_tombstone > Some(start[it.stream.origin]);
         if let Some(cursor) = reader.merge.cursors().find(is_among_last).filter(|_| outcome.is_ok()) {
-            return Err(trimmed(desk, cursor.stream.origin));
+            return Err(trimmed(ctx, cursor.stream.origin));
         }
         match outcome {
             Ok(()) if stamps.len() as u64 == self.wanted || from.clock == Stamp::ZERO => {
@@ -358,39 +353,39 @@ impl LastSearch {
             }
             Err(error) => return Err(error),
         }
-        self.ask_afresh(desk);
+        self.ask_afresh(ctx);
         Ok(None)
     }
 
     /// The reader's calls were cancelled, and the probe's with them.
-    fn ask_afresh(&mut self, desk: &mut Desk) {
-        self.probe = Probe::new(desk, self.probe.stream);
-        self.ask(desk);
+    fn ask_afresh(&mut self, ctx: &mut OpContext) {
+        self.probe = PageProbe::new(ctx, self.probe.stream);
+        self.ask(ctx);
     }
 
-    fn ask(&self, desk: &mut Desk) {
-        self.probe.ask_header(desk, self.index.unwrap_or(0).saturating_sub(self.step));
+    fn ask(&self, ctx: &mut OpContext) {
+        self.probe.ask_header(ctx, self.index.unwrap_or(0).saturating_sub(self.step));
     }
 
-    fn begin_stretch(&mut self, desk: &mut Desk, from: Summary) -> Result<(), ReadError> {
+    fn begin_stretch(&mut self, ctx: &mut OpContext, from: StreamState) -> Result<(), ReadError> {
         let from = if from.clock < self.counted.clock { from } else { self.counted };
-        let (here, session): (Origin, _) = (desk.view.origin, Session::new(self.bookmark.cluster));
+        let (here, session): (Origin, _) = (ctx.view.origin, SessionState::new(self.bookmark.cluster));
         let start = place_of(&from, here);
         let bookmark = Bookmark { began: start, ..self.bookmark.clone() };
-        let mut reader = Reader::new(desk, session, self.scope.clone(), bookmark, Until::End)?;
+        let mut reader = ReaderCore::new(ctx, session, self.scope.clone(), bookmark, Until::End)?;
         (reader.merge.newest, reader.merge.end) = (self.counted, Some(self.counted.clock));
         reader.merge.cursors().for_each(|cursor| cursor.allow_pages_of(SCAN_BYTES as usize));
         reader.merge.cursors().for_each(|cursor| cursor.buffer.counted_tombstone = Some(Stamp::ZERO));
-        self.stretch = Some(Stretch { from, reader, stamps: Default::default(), start, surplus_bytes: 0 });
+        self.stretch = Some(TailWindow { from, reader, stamps: Default::default(), start, surplus_bytes: 0 });
         Ok(())
     }
 }
 
-impl Stretch {
+impl TailWindow {
     /// Returns how the stretch ended, once it has.
     fn read(
         &mut self,
-        desk: &mut Desk,
+        ctx: &mut OpContext,
         wanted: u64,
         has_progressed: &mut bool,
     ) -> Option<Result<(), ReadError>> {
@@ -406,7 +401,7 @@ impl Stretch {
             }
             // The reader has a timeout of its own.
             *has_progressed = true;
-            if !self.reader.exchange_at(desk) {
+            if !self.reader.exchange_at(ctx) {
                 return self.reader.ending.take();
             }
         }

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
-use crate::http::caller::Caller;
+use crate::http::caller::HttpCaller;
 use crate::http::cross_site::host_name;
 use crate::http::problem::Problem;
 
@@ -29,7 +29,7 @@ const SAMPLE_TOPIC: &str = "sample-orders";
 /// The faults that a page may ask for, as `dev` spells them. None of them loses data.
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "fault", rename_all = "snake_case", deny_unknown_fields)]
-pub enum Fault {
+pub enum FaultRequest {
     Split { from: String, to: String },
     Heal,
     Kill { node: String },
@@ -38,14 +38,14 @@ pub enum Fault {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Sample {
+pub struct SampleRequest {
     region: String,
     text: String,
 }
 
 /// A request from the console's own page, with an admin's token, to a node that `dev` started.
 pub struct DevCaller {
-    caller: Caller,
+    caller: HttpCaller,
     socket: PathBuf,
 }
 
@@ -53,30 +53,37 @@ impl<State: Sync> FromRequestParts<State> for DevCaller {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &State) -> Result<Self, Problem> {
-        let caller = Caller::from_request_parts(parts, state).await?;
-        let Some(socket) = caller.gateway.host.dev_socket.clone() else {
+        let caller = HttpCaller::from_request_parts(parts, state).await?;
+        let Some(socket) = caller.state.shared.dev_socket.clone() else {
             return Err(Problem::new(StatusCode::NOT_FOUND, "not_dev", "this works only under `sennit dev`"));
         };
         if !is_from_own_page(&parts.headers) {
             let message = "this works only from the console's own page, opened at localhost or 127.0.0.1";
             return Err(Problem::new(StatusCode::FORBIDDEN, "cross_site", message));
         }
-        if caller.pass.grants.admin { Ok(Self { caller, socket }) } else { Err(Refusal::Forbidden.into()) }
+        if caller.authorization.grants.admin {
+            Ok(Self { caller, socket })
+        } else {
+            Err(Refusal::Forbidden.into())
+        }
     }
 }
 
 /// Stricter than the [filter](crate::http::cross_site) for other requests: it must come from a page, on loopback.
 fn is_from_own_page(headers: &HeaderMap) -> bool {
     let header = |name| headers.get(name).and_then(|value| value.to_str().ok());
-    let (Some(host), Some(origin)) = (header(HOST), header(ORIGIN)) else { return false };
-    let is_loopback = host_name(host).is_some_and(|name| {
+    let (Some(shared), Some(origin)) = (header(HOST), header(ORIGIN)) else { return false };
+    let is_loopback = host_name(shared).is_some_and(|name| {
         name == "localhost" || name.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
     });
-    is_loopback && origin.split_once("://").is_some_and(|(_, origin)| origin == host)
+    is_loopback && origin.split_once("://").is_some_and(|(_, origin)| origin == shared)
 }
 
 /// Answers once the fault has taken effect.
-pub async fn fault(dev: DevCaller, body: Result<Json<Fault>, JsonRejection>) -> Result<Json<()>, Problem> {
+pub async fn fault(
+    dev: DevCaller,
+    body: Result<Json<FaultRequest>, JsonRejection>,
+) -> Result<Json<()>, Problem> {
     let Json(fault) = body.map_err(Problem::bad_request)?;
     let answer = send(&dev.socket, &fault).await;
     let answer =
@@ -84,7 +91,7 @@ pub async fn fault(dev: DevCaller, body: Result<Json<Fault>, JsonRejection>) -> 
     answer.map(Json).map_err(Problem::bad_request)
 }
 
-async fn send(socket: &Path, fault: &Fault) -> io::Result<Result<(), String>> {
+async fn send(socket: &Path, fault: &FaultRequest) -> io::Result<Result<(), String>> {
     let mut stream = connect(socket).await?;
     stream.write_all((serde_json::to_string(fault)? + "\n").as_bytes()).await?;
     let mut answer = Vec::new();
@@ -104,8 +111,11 @@ async fn connect(socket: &Path) -> io::Result<UnixStream> {
 }
 
 /// Appends in any region, which `/v1/append` cannot.
-pub async fn sample(dev: DevCaller, body: Result<Json<Sample>, JsonRejection>) -> Result<Json<()>, Problem> {
-    let Json(Sample { region, text }) = body.map_err(Problem::bad_request)?;
+pub async fn sample(
+    dev: DevCaller,
+    body: Result<Json<SampleRequest>, JsonRejection>,
+) -> Result<Json<()>, Problem> {
+    let Json(SampleRequest { region, text }) = body.map_err(Problem::bad_request)?;
     let clients = super::clients(&dev.caller)?;
     let client = clients.iter().find(|client| client.region_name(client.origin()) == region);
     let client = client.ok_or_else(|| Problem::bad_request(format!("there is no region {region}")))?;
@@ -119,21 +129,21 @@ pub async fn sample(dev: DevCaller, body: Result<Json<Sample>, JsonRejection>) -
 mod tests {
     use super::*;
 
-    fn is_accepted(host: &str, origin: Option<&str>) -> bool {
-        let headers = [(HOST, host)].into_iter().chain(origin.map(|origin| (ORIGIN, origin)));
+    fn is_accepted(shared: &str, origin: Option<&str>) -> bool {
+        let headers = [(HOST, shared)].into_iter().chain(origin.map(|origin| (ORIGIN, origin)));
         is_from_own_page(&headers.map(|(name, value)| (name, value.parse().unwrap())).collect())
     }
 
     #[test]
     fn only_the_consoles_own_page_on_loopback_is_obeyed() {
-        for host in ["127.0.0.1:7405", "localhost:7405", "[::1]:7405"] {
-            assert!(is_accepted(host, Some(&format!("http://{host}"))), "{host}");
+        for shared in ["127.0.0.1:7405", "localhost:7405", "[::1]:7405"] {
+            assert!(is_accepted(shared, Some(&format!("http://{shared}"))), "{shared}");
             for origin in [None, Some("null"), Some("https://evil.example"), Some("http://localhost:3000")] {
-                assert!(!is_accepted(host, origin), "{origin:?}");
+                assert!(!is_accepted(shared, origin), "{origin:?}");
             }
         }
-        for host in ["evil.example:7405", "localhost.evil.example", "127.0.0.1.evil.example", "10.0.0.1"] {
-            assert!(!is_accepted(host, Some(&format!("http://{host}"))), "{host}");
+        for shared in ["evil.example:7405", "localhost.evil.example", "127.0.0.1.evil.example", "10.0.0.1"] {
+            assert!(!is_accepted(shared, Some(&format!("http://{shared}"))), "{shared}");
         }
     }
 }

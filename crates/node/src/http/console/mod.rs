@@ -22,10 +22,10 @@ use sennit::{Client, Status};
 use serde::Serialize;
 use tokio::time::sleep;
 
-use super::Gateway;
-use super::caller::Caller;
+use super::HttpState;
+use super::caller::HttpCaller;
 use super::problem::Problem;
-use crate::security::pass::Fingerprint;
+use crate::security::authorization::Fingerprint;
 
 /// Only our own files run or load, no other site may frame the page, and the browser refuses to turn any
 /// string into markup (Trusted Types, with no policy allowed).
@@ -53,7 +53,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Counting a group's lag reads its backlog, so it is done less often than the page polls.
 const GROUPS_FRESH_FOR: Duration = Duration::from_secs(3);
 
-pub fn routes() -> Router<Arc<Gateway>> {
+pub fn routes() -> Router<Arc<HttpState>> {
     let mut router = Router::new()
         .route("/console/status", get(status))
         .route("/console/timeline", get(timeline::timeline))
@@ -94,22 +94,22 @@ impl RegionClients {
 }
 
 /// The caller's client of each region, in the order of the cluster file, whether or not the region answers.
-fn clients(caller: &Caller) -> Result<Vec<Client>, Problem> {
-    let host = &caller.gateway.host;
-    let mut open = caller.gateway.console.0.lock();
-    if let Some(console) = open.get_mut(&caller.pass.fingerprint) {
+fn clients(caller: &HttpCaller) -> Result<Vec<Client>, Problem> {
+    let shared = &caller.state.shared;
+    let mut open = caller.state.console.0.lock();
+    if let Some(console) = open.get_mut(&caller.authorization.fingerprint) {
         console.last_used = Instant::now();
         return Ok(console.clients.clone());
     }
     let start = |origin| {
         // Under `dev`, `[dial]` leads through the links that a split cuts, and the console watches both sides.
         let options = caller.options(origin);
-        Client::start(if host.dev_socket.is_some() { options } else { caller.with_detours(options) })
+        Client::start(if shared.dev_socket.is_some() { options } else { caller.with_dial_overrides(options) })
     };
-    let clients: Result<Vec<_>, _> = host.cluster.origins().map(start).collect();
+    let clients: Result<Vec<_>, _> = shared.cluster.origins().map(start).collect();
     let clients = clients.map_err(Problem::unavailable)?;
     open.insert(
-        caller.pass.fingerprint,
+        caller.authorization.fingerprint,
         OpenConsole { clients: clients.clone(), last_used: Instant::now(), groups: None },
     );
     Ok(clients)
@@ -134,8 +134,8 @@ struct Counters {
     entries: u64,
 }
 
-async fn groups(caller: &Caller, clients: &[Client]) -> Status {
-    let (open, token) = (&caller.gateway.console.0, &caller.pass.fingerprint);
+async fn groups(caller: &HttpCaller, clients: &[Client]) -> Status {
+    let (open, token) = (&caller.state.console.0, &caller.authorization.fingerprint);
     let cached = open.lock().get(token).and_then(|console| console.groups.clone());
     if let Some((_, status)) = cached.filter(|(at, _)| at.elapsed() < GROUPS_FRESH_FOR) {
         return status;
@@ -146,11 +146,11 @@ async fn groups(caller: &Caller, clients: &[Client]) -> Status {
     status
 }
 
-async fn status(caller: Caller) -> Result<Json<Overview>, Problem> {
-    let (host, clients) = (&caller.gateway.host, clients(&caller)?);
+async fn status(caller: HttpCaller) -> Result<Json<Overview>, Problem> {
+    let (shared, clients) = (&caller.state.shared, clients(&caller)?);
     let reports =
         join_all(clients.iter().map(async |client| (client.origin(), client.reports().await))).await;
-    let mut status = Status::from_reports(&host.cluster, &reports);
+    let mut status = Status::from_reports(&shared.cluster, &reports);
     let ((), groups) = tokio::join!(status.gather_topics(&clients), groups(&caller, &clients));
     status.groups = groups.groups;
     status.warnings.extend(groups.warnings);
@@ -162,7 +162,7 @@ async fn status(caller: Caller) -> Result<Json<Overview>, Problem> {
     Ok(Json(Overview {
         status,
         counters: counters.collect(),
-        served_by: host.me.name.clone(),
-        may_inject_faults: host.dev_socket.is_some() && caller.pass.grants.admin,
+        served_by: shared.me.name.clone(),
+        may_inject_faults: shared.dev_socket.is_some() && caller.authorization.grants.admin,
     }))
 }

@@ -17,7 +17,7 @@ use sennit_wire::{Origin, PerOrigin, Shard, Stamp};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::http::caller::Caller;
+use crate::http::caller::HttpCaller;
 use crate::http::problem::Problem;
 
 /// How many entries are read in each region. So a busy log is sampled, and not followed.
@@ -34,7 +34,7 @@ const MAX_DEFAULT_TOPICS: usize = 32;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Parameters {
+pub struct TimelineQuery {
     shards: Option<String>,
 }
 
@@ -65,26 +65,26 @@ struct TimelineEntry {
 }
 
 /// The end of one region's order.
-struct Tail {
+struct RegionTail {
     entries: Vec<TimelineEntry>,
     /// The region has every entry of the shards up to these stamps.
     reached: PerOrigin<Stamp>,
 }
 
 pub async fn timeline(
-    caller: Caller,
-    parameters: Result<Query<Parameters>, QueryRejection>,
+    caller: HttpCaller,
+    parameters: Result<Query<TimelineQuery>, QueryRejection>,
 ) -> Result<Json<Timeline>, Problem> {
-    let Query(Parameters { shards }) = parameters?;
+    let Query(TimelineQuery { shards }) = parameters?;
     let clients = super::clients(&caller)?;
     let shards = match shards {
-        Some(list) => caller.shards(Some(list), None, &caller.pass.grants.read).await?,
+        Some(list) => caller.shards(Some(list), None, &caller.authorization.grants.read).await?,
         None => readable_shards(&caller, &clients).await,
     };
     if shards.is_empty() {
         return Err(ReadError::Forbidden.into());
     }
-    let readers = caller.gateway.readers.try_acquire(&caller.holder, clients.len());
+    let readers = caller.state.readers.try_acquire(&caller.holder, clients.len());
     let _permit = readers.ok_or_else(Problem::crowded)?;
     let tails =
         join_all(clients.iter().map(|client| timeout(TAIL_TIMEOUT, read_tail(client, &shards)))).await;
@@ -116,20 +116,20 @@ pub async fn timeline(
 }
 
 /// The numbered shards and the topics that the token may read.
-async fn readable_shards(caller: &Caller, clients: &[Client]) -> Vec<ShardSet> {
-    let granted = &caller.pass.grants.read;
+async fn readable_shards(caller: &HttpCaller, clients: &[Client]) -> Vec<ShardSet> {
+    let granted = &caller.authorization.grants.read;
     let lists = join_all(clients.iter().map(|client| timeout(TAIL_TIMEOUT, client.topics()))).await;
     let topics: BTreeMap<_, _> =
         lists.iter().flatten().flatten().flatten().map(|topic| (topic.name(), topic)).collect();
     let topics = topics.into_values().map(ShardSet::from);
     let topics =
         topics.filter(|set| matches!(*set, ShardSet::Topic { id, .. } if granted.contains_topic(id)));
-    let numbered = (0..caller.gateway.host.cluster.shards).map(Shard::from);
+    let numbered = (0..caller.state.shared.cluster.shards).map(Shard::from);
     let numbered = numbered.filter(|shard| granted.contains(*shard)).map(ShardSet::One);
     numbered.chain(topics.take(MAX_DEFAULT_TOPICS)).collect()
 }
 
-async fn read_tail(client: &Client, shards: &[ShardSet]) -> Result<Tail, ReadError> {
+async fn read_tail(client: &Client, shards: &[ShardSet]) -> Result<RegionTail, ReadError> {
     let read = async |start| {
         let mut reader = client.session().read(shards.iter().copied(), start, Until::End).await?;
         let mut entries = Vec::new();
@@ -140,7 +140,7 @@ async fn read_tail(client: &Client, shards: &[ShardSet]) -> Result<Tail, ReadErr
         let bookmark = reader.bookmark();
         let mut reached = bookmark.began;
         reached.merge(&bookmark.delivered);
-        Ok(Tail { entries, reached })
+        Ok(RegionTail { entries, reached })
     };
     // One shard may be trimmed among the last entries. What is left of the others could be any amount.
     let mut count = TAIL_ENTRIES;

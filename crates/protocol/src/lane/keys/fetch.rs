@@ -11,7 +11,7 @@ use std::time::Duration;
 use sennit_wire::{Lane, NodeId, Time};
 
 use super::{KeyTable, RunName};
-use crate::host::Host;
+use crate::context::NodeContext;
 
 /// How long a node has to send a run before the next one is asked.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,19 +35,19 @@ impl RunFetcher {
     }
 
     /// Whether this node has been out of the lane for so long that all of its keys must have expired there.
-    pub fn is_obsolete(&mut self, host: &Host, lane: Lane) -> bool {
-        let is_outside = host.map.placement(lane).is_some_and(|placement| {
-            let mut rosters = placement.earlier.iter().chain([&placement.roster]);
-            rosters.all(|roster| roster.nodes().all(|node| node != host.me.node))
+    pub fn is_obsolete(&mut self, ctx: &NodeContext, lane: Lane) -> bool {
+        let is_outside = ctx.map.placement(lane).is_some_and(|placement| {
+            let mut replica_sets = placement.earlier.iter().chain([&placement.replica_set]);
+            replica_sets.all(|replica_set| replica_set.nodes().all(|node| node != ctx.me.node))
         });
-        self.outside_since = is_outside.then(|| self.outside_since.unwrap_or(host.now));
-        self.outside_since.is_some_and(|since| host.now - since > 2 * host.tuning.key_window)
+        self.outside_since = is_outside.then(|| self.outside_since.unwrap_or(ctx.now));
+        self.outside_since.is_some_and(|since| ctx.now - since > 2 * ctx.tuning.key_window)
     }
 
     /// Whom to ask for which run, if it is time to.
-    pub fn tick(&mut self, host: &Host, lane: Lane, keys: &KeyTable) -> Option<(NodeId, RunName)> {
-        self.is_writing = self.is_writing && !host.store.has_written_attachments(lane);
-        if self.deadline.take_if(|deadline| host.now >= *deadline).is_some() {
+    pub fn tick(&mut self, ctx: &NodeContext, lane: Lane, keys: &KeyTable) -> Option<(NodeId, RunName)> {
+        self.is_writing = self.is_writing && !ctx.store.has_written_attachments(lane);
+        if self.deadline.take_if(|deadline| ctx.now >= *deadline).is_some() {
             self.failures += 1;
         }
         let missing: Vec<_> = keys.missing_runs().collect();
@@ -55,11 +55,11 @@ impl RunFetcher {
             return None;
         }
         // Members come first, but a former member may have what none of them has.
-        let placement = host.map.placement(lane).filter(|placement| placement.includes(host.me))?;
-        let others = host.map.nodes.keys().copied().filter(|node| !placement.has_node(*node));
-        let nodes: Vec<_> = placement.nodes().chain(others).filter(|node| *node != host.me.node).collect();
+        let placement = ctx.map.placement(lane).filter(|placement| placement.includes(ctx.me))?;
+        let others = ctx.map.nodes.keys().copied().filter(|node| !placement.has_node(*node));
+        let nodes: Vec<_> = placement.nodes().chain(others).filter(|node| *node != ctx.me.node).collect();
         let node = nodes[self.failures.checked_rem(nodes.len())?];
-        self.deadline = Some(host.now + FETCH_TIMEOUT);
+        self.deadline = Some(ctx.now + FETCH_TIMEOUT);
         Some((node, missing[self.failures / nodes.len() % missing.len()]))
     }
 

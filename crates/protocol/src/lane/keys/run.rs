@@ -21,7 +21,7 @@ const WORD_BYTES: usize = 8;
 const KEYS_PER_WORD: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
-pub struct Row {
+pub struct KeyRow {
     pub fingerprint: Digest,
     pub stamp: Stamp,
 }
@@ -30,8 +30,8 @@ fn field(row: &[u8; ROW_BYTES], place: usize) -> u128 {
     u128::from_le_bytes(row.as_chunks().0[place])
 }
 
-fn decode_row(row: &[u8; ROW_BYTES]) -> Row {
-    Row { fingerprint: Digest(field(row, 1)), stamp: Stamp::from_wide(field(row, 2)) }
+fn decode_row(row: &[u8; ROW_BYTES]) -> KeyRow {
+    KeyRow { fingerprint: Digest(field(row, 1)), stamp: Stamp::from_wide(field(row, 2)) }
 }
 
 /// The word of a filter that stands for `id`, and the four bits that it sets there.
@@ -42,15 +42,15 @@ fn filter_bits(id: Digest, words: usize) -> (usize, u64) {
 
 /// Keys that have yet to be frozen.
 #[derive(Clone, Debug, Default)]
-pub struct Rows(BTreeMap<Digest, Row>);
+pub struct KeyRows(BTreeMap<Digest, KeyRow>);
 
-impl Rows {
-    pub fn get(&self, id: Digest) -> Option<Row> {
+impl KeyRows {
+    pub fn get(&self, id: Digest) -> Option<KeyRow> {
         self.0.get(&id).copied()
     }
 
     pub fn insert(&mut self, claim: &KeyClaim, stamp: Stamp) {
-        self.0.insert(claim.id, Row { fingerprint: claim.fingerprint, stamp });
+        self.0.insert(claim.id, KeyRow { fingerprint: claim.fingerprint, stamp });
     }
 
     fn encode_rows(&self, spare_bytes: usize) -> Vec<u8> {
@@ -63,7 +63,7 @@ impl Rows {
     }
 }
 
-impl Wire for Rows {
+impl Wire for KeyRows {
     fn encode(&self, out: &mut Encoder) {
         Bytes::from(self.encode_rows(0)).encode(out);
     }
@@ -88,20 +88,20 @@ impl RunName {
 }
 
 #[derive(Clone, Debug, Wire)]
-pub struct Run {
+pub struct KeyRun {
     pub name: RunName,
     /// The key clock's reading when it was frozen, which is after all of its keys were stamped.
     pub frozen_ms: u64,
     pub newest: Stamp,
     pub counts: Counts,
-    body: Body,
+    body: RunBody,
 }
 
 /// A run's rows and filter, if this replica has them. It is no part of the state's encoding.
 #[derive(Clone)]
-struct Body(Option<Bytes>);
+struct RunBody(Option<Bytes>);
 
-impl Wire for Body {
+impl Wire for RunBody {
     fn encode(&self, _: &mut Encoder) {}
 
     fn decode(_: &mut Decoder) -> Result<Self, Malformed> {
@@ -109,14 +109,14 @@ impl Wire for Body {
     }
 }
 
-impl fmt::Debug for Body {
+impl fmt::Debug for RunBody {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Body({:?} bytes)", self.0.as_ref().map(Bytes::len))
     }
 }
 
-impl Run {
-    pub fn freeze(rows: &Rows, counts: Counts, frozen_ms: u64) -> Self {
+impl KeyRun {
+    pub fn freeze(rows: &KeyRows, counts: Counts, frozen_ms: u64) -> Self {
         let mut filter = vec![0_u64; rows.0.len().div_ceil(KEYS_PER_WORD)];
         let mut newest = Stamp::ZERO;
         for (id, row) in &rows.0 {
@@ -127,7 +127,7 @@ impl Run {
         let mut body = rows.encode_rows(filter.len() * WORD_BYTES);
         filter.iter().for_each(|word| body.extend_from_slice(&word.to_le_bytes()));
         let name = RunName::new(frozen_ms, &body);
-        Self { name, frozen_ms, newest, counts, body: Body(Some(body.into())) }
+        Self { name, frozen_ms, newest, counts, body: RunBody(Some(body.into())) }
     }
 
     pub fn body(&self) -> Option<&Bytes> {
@@ -138,13 +138,13 @@ impl Run {
     pub fn supply(&mut self, body: Bytes) -> bool {
         let is_intact = RunName::new(self.frozen_ms, &body) == self.name;
         if is_intact {
-            self.body = Body(Some(body));
+            self.body = RunBody(Some(body));
         }
         is_intact
     }
 
     pub fn drop_body(&mut self) {
-        self.body = Body(None);
+        self.body = RunBody(None);
     }
 
     pub fn share_body(&mut self, other: &Self) {
@@ -155,7 +155,7 @@ impl Run {
     }
 
     /// None too if the body is missing.
-    pub fn get(&self, id: Digest) -> Option<Row> {
+    pub fn get(&self, id: Digest) -> Option<KeyRow> {
         let rows_bytes = usize::try_from(self.counts.total).ok()?.checked_mul(ROW_BYTES)?;
         let (rows, filter) = self.body()?.split_at_checked(rows_bytes)?;
         let (rows, filter) = (rows.as_chunks::<ROW_BYTES>().0, filter.as_chunks::<WORD_BYTES>().0);

@@ -18,7 +18,7 @@ fn claim_for(principal: Principal, key: u64, shards: &[u32], data: &'static [u8]
         data: data.into(),
     };
     let append =
-        Append { lane: Lane(0), id, settled: 0, after: Stamp::ZERO, number: 0, incarnation: 0, body };
+        Append { lane: Lane(0), id, confirmed: 0, after: Stamp::ZERO, number: 0, controller_epoch: 0, body };
     KeyClaim::of(principal, &append).unwrap()
 }
 

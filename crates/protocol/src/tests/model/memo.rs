@@ -12,7 +12,7 @@ use sennit_storage::MemoryDisk;
 use sennit_wire::{Cluster, Generation, Lane, NodeId, Wire};
 
 use crate::Tuning;
-use crate::control::{ControlMessage, Map, Member};
+use crate::controller::{ClusterMap, ControlMessage, Member};
 use crate::message::Message;
 use crate::tests::process::{Effect, Event, Process, open};
 use crate::tests::truth::Truth;
@@ -65,7 +65,7 @@ pub struct Local {
     pub has_jobs: bool,
     /// For each lane, its generation and whether it takes itself for the head.
     pub lanes: Vec<(Generation, bool)>,
-    pub map: Arc<Map>,
+    pub map: Arc<ClusterMap>,
     /// The state and event that first led here. Without one, it has just started on this disk.
     cause: Result<(Id, Id), Id>,
 }
@@ -114,17 +114,17 @@ impl Memo {
             let records = it.records.iter().chain(store.tail(*lane)).map(|record| record.bytes());
             (&it.state, it.commit_seen, it.records.len(), records.collect::<Vec<_>>())
         });
-        self.disks.id((node, &recovered.note, lanes.collect::<Vec<_>>()), disk.clone())
+        self.disks.id((node, &recovered.hard_state, lanes.collect::<Vec<_>>()), disk.clone())
     }
 
     pub fn start(&mut self, me: Member, disk: Id) -> Rc<Outcome> {
-        if !self.starts.contains_key(&(me.run.0, disk)) {
+        if !self.starts.contains_key(&(me.boot_id.0, disk)) {
             let (process, effects) =
                 Process::start_with(&self.cluster, self.tuning.clone(), me, self.disks[disk].clone());
             let outcome = self.note(process, effects, disk, Err(disk));
-            self.starts.insert((me.run.0, disk), outcome);
+            self.starts.insert((me.boot_id.0, disk), outcome);
         }
-        self.starts[&(me.run.0, disk)].clone()
+        self.starts[&(me.boot_id.0, disk)].clone()
     }
 
     pub fn step(&mut self, local: Id, event: Id) -> Rc<Outcome> {
@@ -170,17 +170,26 @@ impl Memo {
         cause: Result<(Id, Id), Id>,
     ) -> Rc<Outcome> {
         let promised = process.server.promised().to_bytes();
-        let (has_jobs, (host, replicas)) = (process.has_jobs(), process.server.parts());
-        let (me, replicas) = (host.me, &replicas[..replicas.len() - 1]);
+        let (has_jobs, (ctx, replicas)) = (process.has_jobs(), process.server.parts());
+        let (me, replicas) = (ctx.me, &replicas[..replicas.len() - 1]);
         let logs = (0..replicas.len() as u16)
-            .map(|lane| (*host.tip(Lane(lane)), host.store.tail(Lane(lane)).cloned().collect()));
+            .map(|lane| (*ctx.tip(Lane(lane)), ctx.store.tail(Lane(lane)).cloned().collect()));
         let logs: Vec<(_, Vec<_>)> = logs.collect();
         let early = Vec::from_iter(replicas.iter().map(|it| it.early_records())).to_bytes();
-        let memory = without_marks(&format!("{replicas:?}"), &format!("{:?}", host.store.durable()));
-        let key =
-            (me.run, host.now, promised, host.map.to_bytes(), logs.to_bytes(), memory, early, disk, has_jobs);
-        let lanes = replicas.iter().map(|it| (it.report(host).generation, it.as_head().is_some())).collect();
-        let local = Local { me, disk, has_jobs, lanes, map: host.map.clone(), cause };
+        let memory = without_marks(&format!("{replicas:?}"), &format!("{:?}", ctx.store.durable()));
+        let key = (
+            me.boot_id,
+            ctx.now,
+            promised,
+            ctx.map.to_bytes(),
+            logs.to_bytes(),
+            memory,
+            early,
+            disk,
+            has_jobs,
+        );
+        let lanes = replicas.iter().map(|it| (it.report(ctx).generation, it.as_head().is_some())).collect();
+        let local = Local { me, disk, has_jobs, lanes, map: ctx.map.clone(), cause };
         let mut outcome = Outcome { local: self.locals.id(key, local), sends: Vec::new(), facts: Vec::new() };
         for effect in effects {
             match &effect {

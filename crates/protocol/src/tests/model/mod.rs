@@ -1,5 +1,5 @@
 //! A model checker whose model is the server itself: every schedule within some bounds, with real
-//! replicas, heads and stores, under a controller that may issue any roster at any moment.
+//! replicas, heads and stores, under a controller that may issue any replica set at any moment.
 //!
 //! [`Truth`](super::truth::Truth) is checked after each event. Whenever a schedule comes to rest,
 //! the region is healed, and must then finish all that was begun.
@@ -16,7 +16,7 @@ use self::world::{Action, Model, World};
 use super::requests::{WRITER, atomic, batch, conditional, keyed, under_key};
 use super::truth::Verdict;
 use crate::Tuning;
-use crate::control::{Exclusion, may_exclude_automatically};
+use crate::controller::{Exclusion, may_exclude_automatically};
 
 #[derive(Clone, Debug)]
 pub struct Bounds {
@@ -24,7 +24,7 @@ pub struct Bounds {
     /// Each lane's first members.
     lanes: Vec<Vec<u16>>,
     /// For each lane, what the controller may choose from.
-    rosters: Vec<Vec<Vec<u16>>>,
+    replica_sets: Vec<Vec<Vec<u16>>>,
     appends: Vec<Append>,
     /// Whether messages and syncs may come in any order, or never, at no cost in faults. If not,
     /// they come in the order that they were caused, but for delays and pauses.
@@ -109,15 +109,19 @@ impl Faults {
 }
 
 /// Every ordered choice of so many nodes.
-fn rosters(nodes: u16, sizes: std::ops::RangeInclusive<usize>) -> Vec<Vec<u16>> {
+fn replica_sets(nodes: u16, sizes: std::ops::RangeInclusive<usize>) -> Vec<Vec<u16>> {
     let (mut all, mut next) = (vec![Vec::new()], 0);
-    while let Some(roster) = all.get(next).filter(|roster| roster.len() < *sizes.end()).cloned() {
+    while let Some(replica_set) =
+        all.get(next).filter(|replica_set| replica_set.len() < *sizes.end()).cloned()
+    {
         all.extend(
-            (0..nodes).filter(|node| !roster.contains(node)).map(|node| [&roster[..], &[node]].concat()),
+            (0..nodes)
+                .filter(|node| !replica_set.contains(node))
+                .map(|node| [&replica_set[..], &[node]].concat()),
         );
         next += 1;
     }
-    all.retain(|roster| sizes.contains(&roster.len()));
+    all.retain(|replica_set| sizes.contains(&replica_set.len()));
     all
 }
 
@@ -173,7 +177,7 @@ fn lane(faults: Faults) -> Bounds {
     Bounds {
         nodes: 3,
         lanes,
-        rosters: vec![rosters(3, 2..=2)],
+        replica_sets: vec![replica_sets(3, 2..=2)],
         appends,
         any_order: false,
         faults,
@@ -189,7 +193,7 @@ fn wide_lane(faults: Faults) -> Bounds {
     Bounds {
         nodes: 4,
         lanes,
-        rosters: vec![rosters(4, 2..=3)],
+        replica_sets: vec![replica_sets(4, 2..=3)],
         appends,
         any_order: false,
         faults,
@@ -205,7 +209,7 @@ fn two_lanes(faults: Faults) -> Bounds {
     Bounds {
         nodes: 3,
         lanes,
-        rosters: vec![rosters(3, 2..=2); 2],
+        replica_sets: vec![replica_sets(3, 2..=2); 2],
         appends,
         any_order: false,
         faults,
@@ -220,7 +224,7 @@ fn two_bare_lanes(faults: Faults) -> Bounds {
     Bounds {
         nodes: 2,
         lanes: vec![vec![0], vec![1]],
-        rosters: vec![rosters(2, 1..=1); 2],
+        replica_sets: vec![replica_sets(2, 1..=1); 2],
         ..two_lanes(faults)
     }
 }
@@ -258,14 +262,14 @@ fn a_deposed_head_gives_no_stale_end() {
 #[test]
 fn a_state_that_was_taken_for_repair_does_not_open_a_lane_whose_members_are_all_wiped() {
     let faults = Faults { repairs: 1, restarts: 2, generations: 1, ..Faults::NO_OTHERS };
-    check(Bounds { wipes_all: true, rosters: vec![vec![vec![2, 0], vec![1, 2]]], ..lane(faults) });
+    check(Bounds { wipes_all: true, replica_sets: vec![vec![vec![2, 0], vec![1, 2]]], ..lane(faults) });
 }
 
-/// Only rosters with no member in common can show that a seal is needed.
+/// Only replica sets with no member in common can show that a seal is needed.
 #[test]
 fn a_lane_moves_twice_among_four_nodes_around_a_pause() {
     let lane = lane(Faults { pauses: 1, generations: 2, ..Faults::NO_OTHERS });
-    check(Bounds { nodes: 4, rosters: vec![vec![vec![1, 2], vec![0, 3]]], ..lane });
+    check(Bounds { nodes: 4, replica_sets: vec![vec![vec![1, 2], vec![0, 3]]], ..lane });
 }
 
 #[test]
@@ -368,14 +372,14 @@ mod guards {
     }
 
     #[test]
-    fn rivals_with_different_deciders_do_not_deadlock() {
+    fn rivals_with_different_coordinators_do_not_deadlock() {
         races(crossed_rivals());
     }
 }
 
 /// An operator excludes any one node, and what the command says that it assumes is true.
 fn by_command(bounds: Bounds) -> Bounds {
-    let (how, missing) = (Exclusion::Manual, rosters(bounds.nodes, 1..=1));
+    let (how, missing) = (Exclusion::Manual, replica_sets(bounds.nodes, 1..=1));
     Bounds {
         exclusions: Some(Exclusions { how, missing, forms_controller: true, spares_a_disk: true }),
         ..bounds
@@ -384,7 +388,7 @@ fn by_command(bounds: Bounds) -> Bounds {
 
 /// `exclude_after` excludes as many nodes as the server would let it.
 fn by_setting(bounds: Bounds) -> Bounds {
-    let mut missing = rosters(bounds.nodes, 1..=usize::from(bounds.nodes) - 1);
+    let mut missing = replica_sets(bounds.nodes, 1..=usize::from(bounds.nodes) - 1);
     missing.retain(|it| {
         it.is_sorted() && may_exclude_automatically(&Tuning::default(), it.len(), bounds.nodes.into())
     });
@@ -400,8 +404,8 @@ fn with_exclusions(mut bounds: Bounds, change: impl FnOnce(&mut Exclusions)) -> 
 
 /// One lane on three of five nodes. It may move to the other two, and those that it left need not hear.
 fn roaming_lane(faults: Faults) -> Bounds {
-    let rosters = vec![vec![vec![3, 4], vec![2, 3], vec![0, 1], vec![1, 4]]];
-    Bounds { nodes: 5, rosters, appends: vec![batch(0, 0)], ..wide_lane(faults) }
+    let replica_sets = vec![vec![vec![3, 4], vec![2, 3], vec![0, 1], vec![1, 4]]];
+    Bounds { nodes: 5, replica_sets, appends: vec![batch(0, 0)], ..wide_lane(faults) }
 }
 
 #[test]
@@ -480,7 +484,7 @@ mod large {
     fn a_running_controller_may_exclude_two_nodes() {
         let bounds = by_setting(roaming_lane(Faults { restarts: 1, generations: 1, ..Faults::NO_OTHERS }));
         check(with_exclusions(bounds, |it| {
-            (it.missing, it.forms_controller) = (rosters(5, 1..=2), false);
+            (it.missing, it.forms_controller) = (replica_sets(5, 1..=2), false);
             it.missing.retain(|nodes| nodes.is_sorted());
         }));
     }
@@ -563,11 +567,11 @@ mod large {
 
     #[test]
     #[ignore = "takes minutes"]
-    fn a_deposed_decider_aborts_nothing_in_any_order() {
+    fn a_deposed_coordinator_aborts_nothing_in_any_order() {
         let lanes = two_lanes(Faults { repeats: 1, generations: 1, retries: 1, ..Faults::NO_OTHERS });
         check(in_any_order(Bounds {
             lanes: vec![vec![0, 1], vec![2]],
-            rosters: vec![vec![vec![1]]],
+            replica_sets: vec![vec![vec![1]]],
             ..lanes
         }));
     }

@@ -4,17 +4,17 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use sennit_storage::MemoryDisk;
-use sennit_wire::{Generation, Lane, NodeId, Receipt, Refusal, Request, RunId, Wire};
+use sennit_wire::{BootId, Generation, Lane, NodeId, Receipt, Refusal, Request, Wire};
 use smallvec::SmallVec;
 
 use super::memo::{Id, Memo, Outcome, Table};
 use super::{Bounds, Exclusions, Faults};
-use crate::control::{ControlMessage, Map, Member, Placement};
+use crate::controller::{ClusterMap, ControlMessage, Member, Placement};
 use crate::message::Message;
 use crate::tests::process::{Event, announcement, cluster, member, place};
 use crate::tests::truth::{Truth, Verdict};
 
-/// Long enough for every step to be repeated, and then for a decider to give up.
+/// Long enough for every step to be repeated, and then for a coordinator to give up.
 const TIMEOUTS: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(500)];
 
 /// How many short timeouts a healed region has in which to finish.
@@ -67,13 +67,13 @@ pub enum Action {
     /// With `informed`, the controller first hears which generation has committed.
     Place {
         lane: u16,
-        roster: usize,
+        replica_set: usize,
         informed: bool,
     },
-    /// The region goes on without a set of nodes, and gives lane 0 a roster of the others.
+    /// The region goes on without a set of nodes, and gives lane 0 a replica set of the others.
     Exclude {
         missing: usize,
-        roster: usize,
+        replica_set: usize,
     },
     Retry(Pending),
     AskEnd {
@@ -88,8 +88,8 @@ pub enum Action {
 pub struct Model {
     pub memo: Memo,
     bounds: Bounds,
-    /// Each map, its announcement, and the nodes of every roster so far as bits.
-    maps: Table<(Map, Id, Vec<u8>)>,
+    /// Each map, its announcement, and the nodes of every replica set so far as bits.
+    maps: Table<(ClusterMap, Id, Vec<u8>)>,
     placings: FxHashMap<Placing, Id>,
     /// Each node's old disk, and its empty one.
     disks: Vec<[Id; 2]>,
@@ -114,7 +114,7 @@ impl Model {
             (World { left: bounds.faults, ..World::default() }, Truth::default(), Table::default());
         bounds.appends.iter().for_each(|append| truth.expect(append));
         world.truth = memo.truths.id(truth.to_bytes(), truth);
-        world.map = maps.id((), (Map::default(), sync, Vec::new()));
+        world.map = maps.id((), (ClusterMap::default(), sync, Vec::new()));
         let empty: Vec<_> =
             (0..bounds.nodes).map(|node| memo.disk(NodeId(node), &MemoryDisk::new())).collect();
         world.locals =
@@ -188,14 +188,16 @@ impl Model {
                 actions.extend(self.timeouts.map(|timeout| Action::Timeout((node, timeout))));
             }
         }
-        for (lane, rosters) in (0..).zip(&self.bounds.rosters).filter(|_| left.generations > 0) {
-            for (roster, _) in
-                rosters.iter().enumerate().filter(|(_, nodes)| Self::may_place(world, nodes, world.missing))
+        for (lane, replica_sets) in (0..).zip(&self.bounds.replica_sets).filter(|_| left.generations > 0) {
+            for (replica_set, _) in replica_sets
+                .iter()
+                .enumerate()
+                .filter(|(_, nodes)| Self::may_place(world, nodes, world.missing))
             {
                 let is_news = self.maps[world.map].0.lanes[usize::from(lane)].active
                     < self.memo.truths[world.truth].active(Lane(lane));
-                actions.push(Action::Place { lane, roster, informed: false });
-                actions.extend(is_news.then_some(Action::Place { lane, roster, informed: true }));
+                actions.push(Action::Place { lane, replica_set, informed: false });
+                actions.extend(is_news.then_some(Action::Place { lane, replica_set, informed: true }));
             }
         }
         (actions, is_at_rest)
@@ -205,7 +207,7 @@ impl Model {
     fn keeps_a_disk(&self, world: &World, lost: u8, missing: u8) -> bool {
         let spares_a_disk = self.bounds.exclusions.as_ref().is_some_and(|it| it.spares_a_disk);
         let unavailable = if spares_a_disk { lost | missing } else { lost };
-        self.maps[world.map].2.iter().all(|roster| roster & !unavailable != 0)
+        self.maps[world.map].2.iter().all(|replica_set| replica_set & !unavailable != 0)
     }
 
     fn may_place(world: &World, nodes: &[u16], missing: u8) -> bool {
@@ -220,41 +222,43 @@ impl Model {
             if self.keeps_a_disk(world, world.lost, bits(nodes))
                 && self.newest_map(world, bits(nodes)).is_some()
             {
-                let rosters = self.bounds.rosters[0].iter().enumerate();
-                let rosters = rosters.filter(|(_, members)| Self::may_place(world, members, bits(nodes)));
-                actions.extend(rosters.map(|(roster, _)| Action::Exclude { missing, roster }));
+                let replica_sets = self.bounds.replica_sets[0].iter().enumerate();
+                let replica_sets =
+                    replica_sets.filter(|(_, members)| Self::may_place(world, members, bits(nodes)));
+                actions.extend(replica_sets.map(|(replica_set, _)| Action::Exclude { missing, replica_set }));
             }
         }
         actions
     }
 
     /// The newest map of the nodes that answer. If none has one, they would wait to be founded.
-    fn newest_map(&self, world: &World, missing: u8) -> Option<&Map> {
+    fn newest_map(&self, world: &World, missing: u8) -> Option<&ClusterMap> {
         let answering = (0..).zip(&world.locals).filter(|(node, _)| missing & 1 << node == 0);
         let maps = answering.map(|(_, local)| &*self.memo.locals[*local].map);
         maps.filter(|map| !map.lanes.is_empty()).max_by_key(|map| map.version)
     }
 
     /// Forming a controller takes one step here, since its two rounds make it as good as instant.
-    fn exclude(&mut self, world: &mut World, missing: usize, roster: usize) -> Verdict {
+    fn exclude(&mut self, world: &mut World, missing: usize, replica_set: usize) -> Verdict {
         let Exclusions { how, forms_controller, missing: sets, .. } =
             self.bounds.exclusions.clone().expect("the bounds have exclusions");
-        let (mut map, _, rosters) = self.maps[world.map].clone();
+        let (mut map, _, replica_sets) = self.maps[world.map].clone();
         world.missing = bits(&sets[missing]);
         if forms_controller {
-            let incarnation = map.version.incarnation.next(0);
-            let form =
-                self.memo.event(Event::Peer(NodeId(0), Message::Control(ControlMessage::Form(incarnation))));
+            let incarnation = map.version.controller_epoch.next(0);
+            let form = self
+                .memo
+                .event(Event::Peer(NodeId(0), Message::Control(ControlMessage::Prepare(incarnation))));
             for node in (0..self.bounds.nodes).filter(|node| !sets[missing].contains(node)) {
                 [form, self.sync].into_iter().try_for_each(|event| self.happen(world, (node, event)))?;
             }
             map = self.newest_map(world, world.missing).expect("some node has a map").clone();
-            map.version.incarnation = incarnation;
+            map.version.controller_epoch = incarnation;
         }
         map.excluded = sets[missing].iter().map(|node| (NodeId(*node), how)).collect();
         let event = self.memo.event(announcement(&map));
-        world.map = self.maps.id((map.to_bytes(), rosters.clone()), (map, event, rosters));
-        self.place(world, 0, &self.bounds.rosters[0][roster].clone(), false);
+        world.map = self.maps.id((map.to_bytes(), replica_sets.clone()), (map, event, replica_sets));
+        self.place(world, 0, &self.bounds.replica_sets[0][replica_set].clone(), false);
         // A client that had no answer tries the new head.
         self.submit(world);
         Ok(())
@@ -280,7 +284,7 @@ impl Model {
             Action::Restart(node, disk) => {
                 let (local, [old, empty]) =
                     (&self.memo.locals[world.locals[usize::from(node)]], self.disks[usize::from(node)]);
-                let me = Member { run: RunId(local.me.run.0 + 1), ..local.me };
+                let me = Member { boot_id: BootId(local.me.boot_id.0 + 1), ..local.me };
                 world.lost |= u8::from(disk != Disk::Whole) << node;
                 [&mut world.queue, &mut world.loose]
                     .into_iter()
@@ -288,10 +292,13 @@ impl Model {
                 let outcome = self.memo.start(me, [local.disk, old, empty][disk as usize]);
                 self.follow(world, node, &outcome)?;
             }
-            Action::Place { lane, roster, informed } => {
-                self.place(world, lane, &self.bounds.rosters[usize::from(lane)][roster].clone(), informed)
-            }
-            Action::Exclude { missing, roster } => self.exclude(world, missing, roster)?,
+            Action::Place { lane, replica_set, informed } => self.place(
+                world,
+                lane,
+                &self.bounds.replica_sets[usize::from(lane)][replica_set].clone(),
+                informed,
+            ),
+            Action::Exclude { missing, replica_set } => self.exclude(world, missing, replica_set)?,
             Action::Repair(node) => {
                 self.confirm(world);
                 let events = [self.maps[world.map].1, self.memo.event(Event::Repair(Lane(0)))];
@@ -347,14 +354,14 @@ impl Model {
         let members = nodes.iter().map(|node| self.memo.locals[world.locals[usize::from(*node)]].me);
         let active = if informed { self.memo.truths[world.truth].active(Lane(lane)) } else { Generation(0) };
         let (key, members) =
-            ((world.map, lane, members.clone().map(|it| it.run.0).collect(), active), members.collect());
+            ((world.map, lane, members.clone().map(|it| it.boot_id.0).collect(), active), members.collect());
         world.map = *self.placings.entry(key).or_insert_with(|| {
-            let (mut map, _, mut rosters) = self.maps[world.map].clone();
+            let (mut map, _, mut replica_sets) = self.maps[world.map].clone();
             map.lanes.iter_mut().skip(lane.into()).take(1).for_each(|placement| placement.confirm(active));
             place(&mut map, Lane(lane), members);
-            rosters.push(bits(nodes));
+            replica_sets.push(bits(nodes));
             let event = self.memo.event(announcement(&map));
-            self.maps.id((map.to_bytes(), rosters.clone()), (map, event, rosters))
+            self.maps.id((map.to_bytes(), replica_sets.clone()), (map, event, replica_sets))
         });
         // With one lane, the others could take the map only as a seal, which the new head sends anyway.
         world.queue.extend(nodes.iter().map(|node| (*node, self.maps[world.map].1)));
@@ -365,11 +372,11 @@ impl Model {
 
     /// The controller hears which generation of lane 0 has committed.
     fn confirm(&mut self, world: &mut World) {
-        let (mut map, _, rosters) = self.maps[world.map].clone();
+        let (mut map, _, replica_sets) = self.maps[world.map].clone();
         map.lanes[0].confirm(self.memo.truths[world.truth].active(Lane(0)));
         map.version.number += 1;
         let event = self.memo.event(announcement(&map));
-        world.map = self.maps.id((map.to_bytes(), rosters.clone()), (map, event, rosters));
+        world.map = self.maps.id((map.to_bytes(), replica_sets.clone()), (map, event, replica_sets));
     }
 
     fn submit(&mut self, world: &mut World) {
@@ -401,7 +408,7 @@ impl Model {
         }
         for (lane, placement) in (0..).zip(self.maps[world.map].0.lanes.clone()) {
             let is_running = |it: &Member| self.memo.locals[world.locals[usize::from(it.node.0)]].me == *it;
-            if !placement.roster.members.iter().all(is_running) {
+            if !placement.replica_set.members.iter().all(is_running) {
                 self.place(
                     &mut world,
                     lane,
@@ -465,8 +472,8 @@ impl Model {
             Action::Happen(pending) | Action::Retry(pending) | Action::Timeout(pending) => event(pending),
             Action::Delay(pending) => format!("DELAY {}", event(pending)),
             Action::Repeat(pending) => format!("REPEAT {}", event(pending)),
-            Action::Place { lane, roster, .. } => {
-                format!("{action:?}: nodes {:?}", self.bounds.rosters[usize::from(lane)][roster])
+            Action::Place { lane, replica_set, .. } => {
+                format!("{action:?}: nodes {:?}", self.bounds.replica_sets[usize::from(lane)][replica_set])
             }
             _ => format!("{action:?}"),
         }

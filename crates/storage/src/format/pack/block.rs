@@ -1,27 +1,27 @@
-//! A block: consecutive rows, taken apart so that each shard's runs lie together.
+//! A block: consecutive rows, taken apart so that each shard's chunks lie together.
 //!
 //! ```text
 //! headers  (header, changes)…                                  one for each row
-//! frame    stride  length of the list  list  entries…          the runs of one or more shards
-//! list     (shard, row, newest stamp, time, length of its entries)…  one for each run, as steps from the last
+//! frame    stride  length of the list  list  entries…          the chunks of one or more shards
+//! list     (shard, row, newest stamp, time, length of its entries)…  one for each chunk, as steps from the last
 //! ```
 //!
 //! A stride other than zero says that the entries have been through the [`delta`] filter.
 //!
-//! A run's checksum and the header's are left out, since they cannot be compressed, and are computed again
+//! A chunk's checksum and the header's are left out, since they cannot be compressed, and are computed again
 //! when the row is read.
 
 use std::borrow::Cow;
 
 use bytes::Bytes;
 use sennit_wire::{
-    Header, Index, MAX_BUNDLED_RECORDS, Malformed, Record, Run, RunParts, Shard, Stamp, Stream, Summary,
-    Wire, put_varint, take_number, take_slice, take_varint,
+    ChunkParts, Header, Index, MAX_BUNDLED_RECORDS, Malformed, Record, Shard, ShardChunk, Stamp, Stream,
+    StreamState, Wire, put_varint, take_number, take_slice, take_varint,
 };
 
-use super::chunk::Output;
 use super::delta::{self, unzigzag, zigzag};
-use super::{ByShard, Chunk};
+use super::section::PackOutput;
+use super::{ByShard, Section};
 
 /// Small shards share a frame up to this size. Larger frames compress better, and cost a cold shard more.
 const FRAME_BYTES: usize = 16 << 10;
@@ -30,74 +30,77 @@ const FRAME_BYTES: usize = 16 << 10;
 pub struct Block {
     pub first: Index,
     /// The last row's.
-    pub summary: Summary,
+    pub stream_state: StreamState,
     /// The size of the rows, as records.
     pub bytes: u32,
-    pub headers: Chunk,
+    pub headers: Section,
     pub frames: ByShard,
 }
 
 impl Block {
     pub fn last(&self) -> Index {
-        self.summary.position.index
+        self.stream_state.position.index
     }
 
     /// Writes consecutive rows, of which there must be one at least.
-    pub(super) fn write(rows: &[Record], out: &mut Output) -> Self {
+    pub(super) fn write(rows: &[Record], out: &mut PackOutput) -> Self {
         let headers: Vec<_> = rows.iter().map(|row| (row.header().to_bytes(), row.changes())).collect();
         let headers = out.put(&headers.to_bytes());
-        let runs = rows.iter().zip(0..).flat_map(|(row, number)| row.runs().map(move |run| (number, run)));
-        let mut runs: Vec<_> = runs.collect();
-        runs.sort_by_key(|(_, run)| run.shard);
+        let chunks =
+            rows.iter().zip(0..).flat_map(|(row, number)| row.chunks().map(move |chunk| (number, chunk)));
+        let mut chunks: Vec<_> = chunks.collect();
+        chunks.sort_by_key(|(_, chunk)| chunk.shard);
 
         let (mut frames, mut start, mut end, mut frame_bytes) = (Vec::new(), 0, 0, 0);
-        let mut put = |runs: &[(u64, Run)]| frames.push((runs[0].1.shard, out.put(&encode_frame(runs))));
-        for of_shard in runs.chunk_by(|left, right| left.1.shard == right.1.shard) {
-            let bytes: usize = of_shard.iter().map(|(_, run)| run.bytes.len()).sum();
+        let mut put =
+            |chunks: &[(u64, ShardChunk)]| frames.push((chunks[0].1.shard, out.put(&encode_frame(chunks))));
+        for of_shard in chunks.chunk_by(|left, right| left.1.shard == right.1.shard) {
+            let bytes: usize = of_shard.iter().map(|(_, chunk)| chunk.bytes.len()).sum();
             // Admissions have a frame to themselves.
-            let is_apart = [&runs[start].1, &of_shard[0].1].iter().any(|run| run.shard == Shard::ADMISSIONS);
+            let is_apart =
+                [&chunks[start].1, &of_shard[0].1].iter().any(|chunk| chunk.shard == Shard::ADMISSIONS);
             if start < end && (frame_bytes + bytes > FRAME_BYTES || is_apart) {
-                put(&runs[start..end]);
+                put(&chunks[start..end]);
                 (start, frame_bytes) = (end, 0);
             }
             (end, frame_bytes) = (end + of_shard.len(), frame_bytes + bytes);
         }
         if start < end {
-            put(&runs[start..end]);
+            put(&chunks[start..end]);
         }
         Self {
             first: rows[0].first_index(),
-            summary: *rows[rows.len() - 1].summary(),
+            stream_state: *rows[rows.len() - 1].stream_state(),
             bytes: rows.iter().map(|row| row.bytes().len() as u32).sum(),
             headers,
             frames: ByShard(frames),
         }
     }
 
-    /// Puts the rows together again, with the runs of only these frames. Returns nothing if they are malformed.
+    /// Puts the rows together again, with the chunks of only these frames. Returns nothing if they are malformed.
     pub fn rows(&self, stream: Stream, headers: &[u8], mut frames: Vec<Cow<[u8]>>) -> Option<Vec<Record>> {
         let headers = Vec::<(Bytes, Bytes)>::from_bytes(Bytes::copy_from_slice(headers)).ok()?;
-        let mut runs = vec![Vec::new(); headers.len()];
+        let mut chunks = vec![Vec::new(); headers.len()];
         for frame in &mut frames {
-            decode_frame(frame, &mut runs).ok()?;
+            decode_frame(frame, &mut chunks).ok()?;
         }
         let (mut rows, mut next) = (Vec::with_capacity(headers.len()), self.first);
-        for ((header, changes), runs) in headers.into_iter().zip(runs) {
+        for ((header, changes), chunks) in headers.into_iter().zip(chunks) {
             let header = Header::from_bytes(header).ok().filter(|header| header.stream == stream)?;
-            let (index, absorbed) = (header.summary.position.index, header.absorbed.0);
+            let (index, absorbed) = (header.stream_state.position.index, header.absorbed.0);
             if index > self.last() || absorbed >= MAX_BUNDLED_RECORDS as u64 || index != next + absorbed {
                 return None;
             }
             next = index + 1;
-            rows.push(Record::assemble(header, &changes, &runs));
+            rows.push(Record::assemble(header, &changes, &chunks));
         }
-        (*rows.last()?.summary() == self.summary).then_some(rows)
+        (*rows.last()?.stream_state() == self.stream_state).then_some(rows)
     }
 }
 
-/// The fields of a run in a frame's list, which the next is written relative to.
+/// The fields of a chunk in a frame's list, which the next is written relative to.
 #[derive(Default)]
-struct Previous {
+struct PreviousChunk {
     shard: u64,
     row: u64,
     epoch: u64,
@@ -105,30 +108,30 @@ struct Previous {
     time: u64,
 }
 
-fn encode_frame(runs: &[(u64, Run)]) -> Vec<u8> {
-    let (mut list, mut previous) = (Vec::new(), Previous::default());
-    for &(row, run) in runs {
-        let (shard, epoch) = (run.shard.0, run.newest.epoch().0);
-        let lane_and_origin = u64::from(run.newest.wide() as u16);
-        // Zero stands for a run without a time.
-        let time = run.parts().time_ms.map_or(0, |ms| ms.wrapping_add(1));
+fn encode_frame(chunks: &[(u64, ShardChunk)]) -> Vec<u8> {
+    let (mut list, mut previous) = (Vec::new(), PreviousChunk::default());
+    for &(row, chunk) in chunks {
+        let (shard, epoch) = (chunk.shard.0, chunk.newest.epoch().0);
+        let lane_and_origin = u64::from(chunk.newest.wide() as u16);
+        // Zero stands for a chunk without a time.
+        let time = chunk.parts().time_ms.map_or(0, |ms| ms.wrapping_add(1));
         let fields = [
             shard - previous.shard,
             if shard == previous.shard { row - previous.row } else { row },
             zigzag(epoch.wrapping_sub(previous.epoch)),
-            run.newest.tick(),
+            chunk.newest.tick(),
             lane_and_origin ^ previous.lane_and_origin,
             zigzag(time.wrapping_sub(previous.time)),
-            run.parts().entries.len() as u64,
+            chunk.parts().entries.len() as u64,
         ];
         fields.into_iter().for_each(|field| put_varint(&mut list, field));
-        previous = Previous { shard, row, epoch, lane_and_origin, time };
+        previous = PreviousChunk { shard, row, epoch, lane_and_origin, time };
     }
-    let entries = || runs.iter().map(|(_, run)| run.parts().entries);
+    let entries = || chunks.iter().map(|(_, chunk)| chunk.parts().entries);
     let filter = |stride| Some((stride, delta::apply(&entries().collect::<Vec<_>>().concat(), stride)?));
-    let filtered = admission_stride(runs).and_then(filter);
+    let filtered = admission_stride(chunks).and_then(filter);
     let mut frame =
-        Vec::with_capacity(list.len() + runs.iter().map(|(_, run)| run.bytes.len()).sum::<usize>());
+        Vec::with_capacity(list.len() + chunks.iter().map(|(_, chunk)| chunk.bytes.len()).sum::<usize>());
     put_varint(&mut frame, filtered.as_ref().map_or(0, |(stride, _)| *stride as u64));
     put_varint(&mut frame, list.len() as u64);
     frame.extend_from_slice(&list);
@@ -139,16 +142,16 @@ fn encode_frame(runs: &[(u64, Run)]) -> Vec<u8> {
     frame
 }
 
-/// How many varints an admission usually has, if these runs are of admissions.
-fn admission_stride(runs: &[(u64, Run)]) -> Option<usize> {
-    let admissions = runs.iter().map(|(_, run)| run).filter(|run| run.shard == Shard::ADMISSIONS);
-    let longest = admissions.max_by_key(|run| run.bytes.len())?;
+/// How many varints an admission usually has, if these chunks are of admissions.
+fn admission_stride(chunks: &[(u64, ShardChunk)]) -> Option<usize> {
+    let admissions = chunks.iter().map(|(_, chunk)| chunk).filter(|chunk| chunk.shard == Shard::ADMISSIONS);
+    let longest = admissions.max_by_key(|chunk| chunk.bytes.len())?;
     let (numbers, count) = (delta::numbers(longest.parts().entries).ok()?.len(), longest.entries().count());
     (numbers + count / 2).checked_div(count).filter(|stride| *stride > 0)
 }
 
-/// Adds each of the frame's runs to those of its row.
-fn decode_frame<'a>(frame: &'a mut Cow<[u8]>, rows: &mut [Vec<RunParts<'a>>]) -> Result<(), Malformed> {
+/// Adds each of the frame's chunks to those of its row.
+fn decode_frame<'a>(frame: &'a mut Cow<[u8]>, rows: &mut [Vec<ChunkParts<'a>>]) -> Result<(), Malformed> {
     let mut input = &frame[..];
     let (stride, list_bytes): (usize, usize) = (take_number(&mut input)?, take_number(&mut input)?);
     take_slice(&mut input, list_bytes)?;
@@ -157,7 +160,7 @@ fn decode_frame<'a>(frame: &'a mut Cow<[u8]>, rows: &mut [Vec<RunParts<'a>>]) ->
         *frame = [&frame[..entries_at], &delta::undo(input, stride)?].concat().into();
     }
     let (mut list, mut entries) = frame[entries_at - list_bytes..].split_at(list_bytes);
-    let mut previous = Previous::default();
+    let mut previous = PreviousChunk::default();
     while !list.is_empty() {
         let mut field = || take_varint(&mut list);
         let shard = previous.shard.wrapping_add(field()?);
@@ -165,46 +168,46 @@ fn decode_frame<'a>(frame: &'a mut Cow<[u8]>, rows: &mut [Vec<RunParts<'a>>]) ->
         let (epoch, tick) = (previous.epoch.wrapping_add(unzigzag(field()?)), field()?);
         let lane_and_origin = previous.lane_and_origin ^ field()?;
         let time = previous.time.wrapping_add(unzigzag(field()?));
-        let run = RunParts {
+        let chunk = ChunkParts {
             shard: Shard(shard),
             time_ms: time.checked_sub(1),
             newest: Stamp::from_wide(u128::from(epoch) << 64 | u128::from(tick << 16 | lane_and_origin)),
             entries: take_slice(&mut entries, field()? as usize)?,
         };
-        rows.get_mut(row as usize).ok_or(Malformed("a frame names no row"))?.push(run);
-        previous = Previous { shard, row, epoch, lane_and_origin, time };
+        rows.get_mut(row as usize).ok_or(Malformed("a frame names no row"))?.push(chunk);
+        previous = PreviousChunk { shard, row, epoch, lane_and_origin, time };
     }
     Ok(())
 }
 
 #[cfg(test)]
 mod tests {
-    use sennit_wire::{Epoch, Lane, Origin, RunsBuilder};
+    use sennit_wire::{ChunksBuilder, Epoch, Lane, Origin};
 
     use super::*;
 
     #[test]
     fn forged_chunks_never_cause_a_panic() {
         let row = |index| {
-            let (mut header, mut runs) = (Header::default(), RunsBuilder::default());
-            header.summary.position.index = index;
+            let (mut header, mut chunks) = (Header::default(), ChunksBuilder::default());
+            header.stream_state.position.index = index;
             for shard in [Shard(index % 3), Shard(1 << 50), Shard::ADMISSIONS] {
-                runs.add(shard, Stamp::new(Epoch(index), 7, Lane(1), Origin(2)), None, "data".into());
+                chunks.add(shard, Stamp::new(Epoch(index), 7, Lane(1), Origin(2)), None, "data".into());
             }
-            Record::build(header, b"changes", &mut runs)
+            Record::build(header, b"changes", &mut chunks)
         };
-        let (rows, mut out) = ((1..9).map(row).collect::<Vec<_>>(), Output::default());
+        let (rows, mut out) = ((1..9).map(row).collect::<Vec<_>>(), PackOutput::default());
         let block = Block::write(&rows, &mut out);
-        let chunks = [block.headers].into_iter().chain(block.frames.all());
-        let chunks: Vec<_> = chunks.map(|chunk| chunk.open(0, &out.bytes).unwrap()).collect();
-        assert_eq!(block.rows(Stream::default(), &chunks[0], chunks[1..].to_vec()), Some(rows));
+        let fragments = [block.headers].into_iter().chain(block.frames.all());
+        let fragments: Vec<_> = fragments.map(|fragment| fragment.open(0, &out.bytes).unwrap()).collect();
+        assert_eq!(block.rows(Stream::default(), &fragments[0], fragments[1..].to_vec()), Some(rows));
 
         let mut random = fastrand::Rng::with_seed(1);
         for _ in 0..20_000 {
-            let mut forged = chunks.clone();
-            let chunk = forged[random.usize(..chunks.len())].to_mut();
-            let (start, byte) = (random.usize(..chunk.len()), random.choice([Some(0xff), None]).flatten());
-            chunk[start..]
+            let mut forged = fragments.clone();
+            let fragment = forged[random.usize(..fragments.len())].to_mut();
+            let (start, byte) = (random.usize(..fragment.len()), random.choice([Some(0xff), None]).flatten());
+            fragment[start..]
                 .iter_mut()
                 .take(random.usize(1..12))
                 .for_each(|old| *old = byte.unwrap_or(random.u8(..)));

@@ -5,12 +5,12 @@
 //! extent     block…  shard page…  table      consecutive rows of one stream
 //! block      headers  frame…                 about 256 KiB of those rows
 //!
-//! directory  each extent's stream, range of records, last summary and table
-//! table      each block's last summary, headers and frames; each shard page
+//! directory  each extent's stream, range of records, last stream state and table
+//! table      each block's last stream state, headers and frames; each shard page
 //! shard page each shard's newest stamp and size, and which blocks have it
 //! ```
 //!
-//! A *row* is a record or a bundle. Everything but the pointers is a [`Chunk`], and a chunk's checksum
+//! A *row* is a record or a bundle. Everything but the pointers is a [`Section`], and a section's checksum
 //! is kept in whatever points to it, so no stale or misplaced write can pass for one.
 //!
 //! A reader of all shards reads an extent from start to end. A reader of one shard reads the table, one shard
@@ -18,19 +18,19 @@
 //! those can as well be ranged requests to an object store, which would want larger blocks.
 
 mod block;
-mod chunk;
 mod delta;
+mod section;
 mod writer;
 
 use bytes::Bytes;
-use sennit_wire::{Decoder, Index, Shard, Stamp, Stream, Summary, Wire};
+use sennit_wire::{Decoder, Index, Shard, Stamp, Stream, StreamState, Wire};
 
 pub use self::block::Block;
-pub use self::chunk::{Chunk, Output};
+pub use self::section::{PackOutput, Section};
 pub use self::writer::PackWriter;
 use super::{MAX_NUMBER, blob};
 
-/// A pointer is a blob that holds the directory's chunk, padded to this size.
+/// A pointer is a blob that holds the directory's section, padded to this size.
 pub const POINTER_BYTES: usize = 40;
 
 /// Bounds the table, which every read decodes.
@@ -42,8 +42,8 @@ pub struct PackDirectory {
     pub label: Bytes,
     /// The segment that was open when the records were chosen. Only it and later ones can have newer copies.
     pub precedes: u64,
-    /// When the oldest of the segments that it was made from was sealed.
-    pub sealed_ms: u64,
+    /// When the oldest of the segments that it was made from was rolled.
+    pub rolled_ms: u64,
     pub listings: Vec<PackListing>,
 }
 
@@ -54,10 +54,10 @@ pub struct PackListing {
     pub first: Index,
     pub last: Index,
     /// The last row's.
-    pub summary: Summary,
+    pub stream_state: StreamState,
     /// The size of the rows, as records.
     pub bytes: u32,
-    pub table: Chunk,
+    pub table: Section,
 }
 
 #[derive(Debug, Default, Wire)]
@@ -66,16 +66,16 @@ pub struct PackTable {
     pub shard_pages: ByShard,
 }
 
-/// Chunks that divide the shards between them, each with its first shard. They ascend.
+/// Sections that divide the shards between them, each with its first shard. They ascend.
 #[derive(Debug, Default, Wire)]
-pub struct ByShard(pub Vec<(Shard, Chunk)>);
+pub struct ByShard(pub Vec<(Shard, Section)>);
 
 /// One shard's part of an extent.
 #[derive(Clone, Copy, Debug, Default, Wire)]
 pub struct PackedShard {
     pub shard: Shard,
     pub newest: Stamp,
-    /// The size of its runs.
+    /// The size of its chunks.
     pub bytes: u32,
     /// A bit for each block that has some of them.
     pub blocks: u32,
@@ -83,13 +83,13 @@ pub struct PackedShard {
 
 impl PackDirectory {
     /// Where the directory is, if the pointer is intact.
-    pub fn locate(pointer: &[u8]) -> Option<Chunk> {
-        Chunk::decode(&mut Decoder::new(Bytes::copy_from_slice(blob::body(pointer)?))).ok()
+    pub fn locate(pointer: &[u8]) -> Option<Section> {
+        Section::decode(&mut Decoder::new(Bytes::copy_from_slice(blob::body(pointer)?))).ok()
     }
 
     pub fn is_plausible(&self) -> bool {
-        self.listings.iter().all(|&PackListing { first, last, summary, .. }| {
-            [1, first, last, summary.position.index, MAX_NUMBER].is_sorted()
+        self.listings.iter().all(|&PackListing { first, last, stream_state, .. }| {
+            [1, first, last, stream_state.position.index, MAX_NUMBER].is_sorted()
         })
     }
 }
@@ -106,15 +106,15 @@ impl PackTable {
 }
 
 impl ByShard {
-    pub fn all(&self) -> Vec<Chunk> {
-        self.0.iter().map(|(_, chunk)| *chunk).collect()
+    pub fn all(&self) -> Vec<Section> {
+        self.0.iter().map(|(_, fragment)| *fragment).collect()
     }
 
-    /// The chunks that would have these shards, which must ascend.
-    pub fn of(&self, shards: impl IntoIterator<Item = Shard>) -> Vec<Chunk> {
+    /// The sections that would have these shards, which must ascend.
+    pub fn of(&self, shards: impl IntoIterator<Item = Shard>) -> Vec<Section> {
         let slot = |shard| self.0.partition_point(|(first, _)| *first <= shard).checked_sub(1);
-        let mut chunks: Vec<_> = shards.into_iter().filter_map(slot).map(|slot| self.0[slot].1).collect();
-        chunks.dedup();
-        chunks
+        let mut fragments: Vec<_> = shards.into_iter().filter_map(slot).map(|slot| self.0[slot].1).collect();
+        fragments.dedup();
+        fragments
     }
 }

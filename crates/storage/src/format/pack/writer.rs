@@ -7,9 +7,9 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use sennit_wire::{Index, Record, Shard, Wire};
 
-use super::chunk::Output;
+use super::section::PackOutput;
 use super::{
-    Block, Chunk, MAX_EXTENT_BLOCKS, POINTER_BYTES, PackDirectory, PackListing, PackTable, PackedShard,
+    Block, MAX_EXTENT_BLOCKS, POINTER_BYTES, PackDirectory, PackListing, PackTable, PackedShard, Section,
 };
 use crate::format::{BLOCK_BYTES, blob};
 
@@ -24,7 +24,7 @@ const PADDED_PACK_BYTES: u64 = 1 << 20;
 #[derive(Debug)]
 pub struct PackWriter {
     block_bytes: usize,
-    out: Output,
+    out: PackOutput,
     listings: Vec<PackListing>,
     /// The extent in hand: its records, its finished blocks and their shards, and the rows of its next block.
     held: Option<(Record, RangeInclusive<Index>)>,
@@ -47,7 +47,7 @@ impl PackWriter {
     pub fn new(block_bytes: usize) -> Self {
         Self {
             block_bytes,
-            out: Output { offset: 0, bytes: vec![0; POINTER_BYTES] },
+            out: PackOutput { offset: 0, bytes: vec![0; POINTER_BYTES] },
             listings: Vec::new(),
             held: None,
             held_bytes: 0,
@@ -96,24 +96,24 @@ impl PackWriter {
         let block = Block::write(&rows, &mut self.out);
         // Every replica runs this code, and then deletes the originals.
         assert!(self.reads_back(&block, &rows), "a block must give back the rows that it was made from");
-        for run in rows.iter().flat_map(Record::runs) {
-            let packed = self.shards.entry(run.shard).or_default();
-            (packed.shard, packed.newest) = (run.shard, packed.newest.max(run.newest));
-            packed.bytes += run.bytes.len() as u32;
+        for chunk in rows.iter().flat_map(Record::chunks) {
+            let packed = self.shards.entry(chunk.shard).or_default();
+            (packed.shard, packed.newest) = (chunk.shard, packed.newest.max(chunk.newest));
+            packed.bytes += chunk.bytes.len() as u32;
             packed.blocks |= 1 << self.table.blocks.len();
         }
         self.table.blocks.push(block);
     }
 
     fn reads_back(&self, block: &Block, rows: &[Record]) -> bool {
-        let open = |chunk: Chunk| chunk.open(self.out.offset, &self.out.bytes);
+        let open = |fragment: Section| fragment.open(self.out.offset, &self.out.bytes);
         let read = || {
             let frames = block.frames.all().into_iter().map(open).collect::<Option<_>>()?;
             block.rows(rows[0].header().stream, &open(block.headers)?, frames)
         };
         let is_same = |(one, other): (&Record, &Record)| {
             (one.header(), one.changes()) == (other.header(), other.changes())
-                && one.runs().map(|run| run.parts()).eq(other.runs().map(|run| run.parts()))
+                && one.chunks().map(|chunk| chunk.parts()).eq(other.chunks().map(|chunk| chunk.parts()))
         };
         read().is_some_and(|read| read.len() == rows.len() && read.iter().zip(rows).all(is_same))
     }
@@ -129,7 +129,7 @@ impl PackWriter {
             stream: last.header().stream,
             first: *held.start(),
             last: *held.end(),
-            summary: *last.summary(),
+            stream_state: *last.stream_state(),
             bytes: mem::take(&mut self.held_bytes) as u32,
             table: self.out.put(&mem::take(&mut self.table).to_bytes()),
         });
@@ -146,9 +146,9 @@ impl PackWriter {
         (offset, bytes)
     }
 
-    pub fn finish(mut self, label: Bytes, precedes: u64, sealed_ms: u64) -> Ending {
+    pub fn finish(mut self, label: Bytes, precedes: u64, rolled_ms: u64) -> Ending {
         self.end_extent();
-        let directory = PackDirectory { label, precedes, sealed_ms, listings: mem::take(&mut self.listings) };
+        let directory = PackDirectory { label, precedes, rolled_ms, listings: mem::take(&mut self.listings) };
         let encoded = directory.to_bytes();
         let first = self.out.put(&encoded);
         if self.out.end() >= PADDED_PACK_BYTES {
@@ -167,7 +167,7 @@ fn bytes_within(row: &Record, held: RangeInclusive<Index>) -> usize {
     bytes_from(*held.start()).saturating_sub(bytes_from(held.end() + 1))
 }
 
-fn pointer(directory: Chunk) -> Vec<u8> {
+fn pointer(directory: Section) -> Vec<u8> {
     let (mut body, mut pointer) = (directory.to_bytes().to_vec(), Vec::new());
     assert!(blob::PREFIX_BYTES + body.len() <= POINTER_BYTES, "a chunk's numbers fit in a pointer");
     body.resize(POINTER_BYTES - blob::PREFIX_BYTES, 0);

@@ -53,7 +53,7 @@ impl World {
             self.store.add(record.clone());
             if record.index() <= self.store.tip(stream).position.index {
                 for index in record.header().indexes() {
-                    self.promise(Promise::Record(stream, self.truths[which].summary(index).position));
+                    self.promise(Promise::Record(stream, self.truths[which].stream_state(index).position));
                 }
             }
         }
@@ -62,7 +62,8 @@ impl World {
     /// An answer may begin before its seek, and after a crash end beyond the tip, but only inside a
     /// bundle. A page never has an entry from before the index that was sought.
     pub fn check_bundled_answer(&self, truth: &Truth, query: &Query, answer: &Answer) {
-        let first = truth.records.partition_point(|it| !query.seek.is_reached_by(it.summary())) as Index + 1;
+        let first =
+            truth.records.partition_point(|it| !query.seek.is_reached_by(it.stream_state())) as Index + 1;
         let (tip, trimmed) = (self.store.tip(query.stream).position.index, self.trim_index(query.stream));
         match (answer, &query.want) {
             (Answer::Records(records), Want::Records { .. } | Want::Bundles) => {
@@ -77,22 +78,25 @@ impl World {
                     }
                 }
             }
-            (Answer::Page(page), Want::Runs(selection)) => {
+            (Answer::Page(page), Want::Chunks(selection)) => {
                 let through = page.through.position.index;
                 let is_last_epoch = query.last_epoch.is_some_and(|last| page.through.closed >= last);
                 assert_eq!(
                     (page.through, page.at_end),
-                    (truth.summary(through), through >= tip || is_last_epoch)
+                    (truth.stream_state(through), through >= tip || is_last_epoch)
                 );
                 assert!(page.at_end || query.seek.is_reached_by(&page.through), "a page must make progress");
-                let holds = truth.get(through).into_iter().flat_map(|record| &record.header().holds);
-                assert!(page.holds.iter().eq(holds.filter(|hold| selection.contains(hold.shard))));
-                assert_eq!(page.trimmed_links, (first <= trimmed).then(|| truth.summary(trimmed).links));
+                let holds =
+                    truth.get(through).into_iter().flat_map(|record| &record.header().open_reservations);
+                assert!(
+                    page.open_reservations.iter().eq(holds.filter(|hold| selection.contains(hold.shard)))
+                );
+                assert_eq!(page.trimmed_deps, (first <= trimmed).then(|| truth.stream_state(trimmed).deps));
 
                 let is_real = |(shard, ..): &Entry| *shard != Shard::ADMISSIONS;
-                let among = |range| entries(truth.slice(range).iter().flat_map(Record::runs), selection);
+                let among = |range| entries(truth.slice(range).iter().flat_map(Record::chunks), selection);
                 assert!(!among(first..=trimmed).iter().any(is_real), "a silent skip");
-                let found = page.chunks.iter().flat_map(|chunk| runs(chunk)).map(Result::unwrap);
+                let found = page.fragments.iter().flat_map(|fragment| chunks(fragment)).map(Result::unwrap);
                 let (found, allowed) = (entries(found, selection), among(query.seek.from.max(1)..=through));
                 let due = among(first.max(trimmed + 1)..=through);
                 assert!(due.iter().all(|entry| found.contains(entry)), "a silent skip by {query:?}");
@@ -106,9 +110,11 @@ impl World {
 
 type Entry<'a> = (Shard, Stamp, &'a [u8]);
 
-fn entries<'a>(runs: impl Iterator<Item = Run<'a>>, selection: &Selection) -> Vec<Entry<'a>> {
-    let of = |run: Run<'a>| run.entries().map(Result::unwrap).map(move |it| (run.shard, it.stamp, it.data));
-    let mut entries: Vec<_> = runs.filter(|run| selection.contains(run.shard)).flat_map(of).collect();
+fn entries<'a>(chunks: impl Iterator<Item = ShardChunk<'a>>, selection: &Selection) -> Vec<Entry<'a>> {
+    let of = |chunk: ShardChunk<'a>| {
+        chunk.entries().map(Result::unwrap).map(move |it| (chunk.shard, it.stamp, it.data))
+    };
+    let mut entries: Vec<_> = chunks.filter(|chunk| selection.contains(chunk.shard)).flat_map(of).collect();
     entries.sort();
     entries
 }

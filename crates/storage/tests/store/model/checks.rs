@@ -19,10 +19,12 @@ impl World {
     pub fn check_recovery(&mut self, recovered: &Recovered) {
         for truth in &self.truths {
             let (stream, tip) = (truth.stream, self.store.tip(truth.stream));
-            assert_eq!(*tip, truth.summary(tip.position.index));
+            assert_eq!(*tip, truth.stream_state(tip.position.index));
             assert!(self.trim_index(stream) <= tip.position.index);
-            if let Some((holds, record)) = self.store.tip_holds(stream).zip(truth.get(tip.position.index)) {
-                assert_eq!(holds, record.header().holds);
+            if let Some((holds, record)) =
+                self.store.open_reservations_at_tip(stream).zip(truth.get(tip.position.index))
+            {
+                assert_eq!(holds, record.header().open_reservations);
             }
             if stream.origin == IDENTITY.origin {
                 let lane = &recovered.lanes[&stream.lane];
@@ -58,7 +60,7 @@ impl World {
             Promise::Trim(stream, index) => self.trim_index(stream) >= index,
             Promise::Released(stream, index) => self.store.held(stream).all(|held| !held.contains(&index)),
             Promise::Note(number) => {
-                recovered.note.clone().is_some_and(|note| u64::from_bytes(note).unwrap() >= number)
+                recovered.hard_state.clone().is_some_and(|note| u64::from_bytes(note).unwrap() >= number)
             }
         }
     }
@@ -70,21 +72,22 @@ impl World {
             if trim.through.position.index == 0 {
                 continue;
             }
-            assert_eq!(trim.through, truth.summary(trim.through.position.index));
+            assert_eq!(trim.through, truth.stream_state(trim.through.position.index));
             assert!(trim.index() <= truth.trim.index());
             assert!(trim.through.newest_entry <= self.shipped[truth.stream.origin]);
-            let before_last = truth.summary(trim.index() - 1);
+            let before_last = truth.stream_state(trim.index() - 1);
             assert!(!truth.closes_epochs || before_last.closed < self.shipped[truth.stream.origin]);
-            let dropped = truth.records[..trim.through.position.index as usize].iter().flat_map(Record::runs);
-            for run in dropped.filter(|run| run.shard != Shard::ADMISSIONS) {
-                assert!(trim.dropped_above(&Selection::Only(vec![run.shard]), run.newest.just_before()));
+            let dropped =
+                truth.records[..trim.through.position.index as usize].iter().flat_map(Record::chunks);
+            for chunk in dropped.filter(|chunk| chunk.shard != Shard::ADMISSIONS) {
+                assert!(trim.dropped_above(&Selection::Only(vec![chunk.shard]), chunk.newest.just_before()));
             }
         }
     }
 
     pub fn check_answer(&self, query: &Query, answer: &Answer, had_gaps: bool) {
         let (truth, tip) = (self.truth(query.stream), self.store.tip(query.stream));
-        let first = truth.records.partition_point(|record| !query.seek.is_reached_by(record.summary()));
+        let first = truth.records.partition_point(|record| !query.seek.is_reached_by(record.stream_state()));
         let (wanted, first) = (&truth.records[first..], first as u64 + 1);
         let trimmed = self.trim_index(query.stream);
         match (answer, &query.want) {
@@ -97,26 +100,30 @@ impl World {
                 assert!(records.last().is_none_or(|last| last.index() <= tip.position.index.min(*until)));
                 assert!(query.max_bytes > 0 || records.len() <= 1);
             }
-            (Answer::Page(page), Want::Runs(selection)) => {
+            (Answer::Page(page), Want::Chunks(selection)) => {
                 let through = page.through.position.index;
-                assert_eq!(page.through, truth.summary(through));
+                assert_eq!(page.through, truth.stream_state(through));
                 assert!(through <= tip.position.index && page.at_end == (through == tip.position.index));
                 assert!(page.at_end || query.seek.is_reached_by(&page.through), "a page must make progress");
                 assert!(query.max_bytes > 0 || through <= first.max(trimmed + 1));
-                let holds = truth.get(through).into_iter().flat_map(|record| &record.header().holds);
-                assert!(page.holds.iter().eq(holds.filter(|hold| selection.contains(hold.shard))));
-                let links = (first <= trimmed).then(|| truth.summary(trimmed).links);
-                assert_eq!(page.trimmed_links, links);
+                let holds =
+                    truth.get(through).into_iter().flat_map(|record| &record.header().open_reservations);
+                assert!(
+                    page.open_reservations.iter().eq(holds.filter(|hold| selection.contains(hold.shard)))
+                );
+                let deps = (first <= trimmed).then(|| truth.stream_state(trimmed).deps);
+                assert_eq!(page.trimmed_deps, deps);
 
-                let is_selected = |run: &Run| selection.contains(run.shard);
+                let is_selected = |chunk: &ShardChunk| selection.contains(chunk.shard);
                 let (lost, kept) =
                     wanted.split_at(wanted.partition_point(|record| record.index() <= trimmed));
-                let lost = lost.iter().flat_map(Record::runs).filter(is_selected);
-                assert_eq!(lost.filter(|run| run.shard != Shard::ADMISSIONS).count(), 0, "a silent skip");
-                let kept = kept.iter().take_while(|record| record.index() <= through).flat_map(Record::runs);
-                let found = page.chunks.iter().flat_map(|chunk| runs(chunk)).map(Result::unwrap);
-                let found = found.filter(|run| *selection != Selection::All || is_selected(run));
-                assert!(found.map(|run| run.bytes).eq(kept.filter(is_selected).map(|run| run.bytes)));
+                let lost = lost.iter().flat_map(Record::chunks).filter(is_selected);
+                assert_eq!(lost.filter(|chunk| chunk.shard != Shard::ADMISSIONS).count(), 0, "a silent skip");
+                let kept =
+                    kept.iter().take_while(|record| record.index() <= through).flat_map(Record::chunks);
+                let found = page.fragments.iter().flat_map(|fragment| chunks(fragment)).map(Result::unwrap);
+                let found = found.filter(|chunk| *selection != Selection::All || is_selected(chunk));
+                assert!(found.map(|chunk| chunk.bytes).eq(kept.filter(is_selected).map(|chunk| chunk.bytes)));
             }
             _ => panic!("{answer:?} does not answer {query:?}"),
         }

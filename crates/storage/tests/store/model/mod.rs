@@ -34,10 +34,10 @@ struct World {
     options: Options,
     store: Store,
     wall_ms: u64,
-    shipped: Links,
+    shipped: EpochVector,
     truths: Vec<Truth>,
     notes: u64,
-    promises: Vec<(Mark, Promise)>,
+    promises: Vec<(Lsn, Promise)>,
     jobs: Vec<Job>,
     dones: Vec<Done>,
     /// Reads in flight, and whether they have had a gap ahead of them at any time since they began.
@@ -102,14 +102,14 @@ fn nor_do_they_while_everything_is_compacted() {
     });
 }
 
-fn for_many_seeds(run: fn(u64)) {
+fn for_many_seeds(chunk: fn(u64)) {
     let seeds = std::env::var("SENNIT_STORAGE_SEEDS").map_or(1000, |text| text.parse().unwrap());
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     std::thread::scope(|scope| {
         for thread in 0..threads {
             scope.spawn(move || {
                 for seed in (thread as u64..seeds).step_by(threads) {
-                    assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
+                    assert!(std::panic::catch_unwind(|| chunk(seed)).is_ok(), "seed {seed} failed");
                 }
             });
         }
@@ -144,10 +144,10 @@ fn run_with_bundles(seed: u64) {
 /// A seek for runs beyond the tip needs the tip's own record, for its holds.
 fn has_gap_ahead(store: &Store, truths: &[Truth], Query { stream, seek, want, .. }: &Query) -> bool {
     let truth = truths.iter().find(|truth| truth.stream == *stream).unwrap();
-    let first = truth.records.partition_point(|record| !seek.is_reached_by(record.summary())) as u64 + 1;
+    let first = truth.records.partition_point(|record| !seek.is_reached_by(record.stream_state())) as u64 + 1;
     let (first, tip) =
         (first.max(store.trim(*stream).through.position.index + 1), store.tip(*stream).position.index);
-    (first <= tip || matches!(want, Want::Runs(_)))
+    (first <= tip || matches!(want, Want::Chunks(_)))
         && store.gaps(*stream).any(|gap| *gap.end() >= seek.from.min(tip) && *gap.start() <= first)
 }
 
@@ -176,7 +176,7 @@ impl World {
             options,
             store,
             wall_ms: 0,
-            shipped: Links::default(),
+            shipped: EpochVector::default(),
             truths: [LOCAL, Stream { lane: Lane(1), ..LOCAL }, REMOTE].map(Truth::new).into(),
             notes: 0,
             promises: Vec::new(),
@@ -203,7 +203,7 @@ impl World {
             456..466 => self.apply_trim(any),
             466..476 => {
                 self.notes += 1;
-                self.store.set_note(self.notes.to_bytes());
+                self.store.set_hard_state(self.notes.to_bytes());
                 self.promise(Promise::Note(self.notes));
             }
             476..520 => self.maintain(),
@@ -307,13 +307,13 @@ impl World {
         let stream = self.truths[which].stream;
         let index = self.truths[which].last().max(1) + self.random.u64(..6);
         self.truths[which].grow_to(index, &mut self.random);
-        let tip = *self.truths[which].get(index).unwrap().summary();
+        let tip = *self.truths[which].get(index).unwrap().stream_state();
         self.forget_tail(stream, 0);
         self.store.install(stream.lane, tip, tip.position.to_bytes());
         self.promise(Promise::Tip(stream, index));
     }
 
-    /// The furthest trim that was ever surveyed stands in for the lane's.
+    /// The furthest trim that was ever scanned stands in for the lane's.
     fn apply_trim(&mut self, which: usize) {
         let (truth, written) = (&self.truths[which], self.store.written());
         self.store.apply_trim(truth.stream, &truth.trim);
@@ -331,7 +331,7 @@ impl World {
         for which in 0..3 {
             let stream = self.truths[which].stream;
             if let Some(trim) =
-                self.store.take_survey(stream).filter(|it| it.index() > self.truths[which].trim.index())
+                self.store.take_trim_scan(stream).filter(|it| it.index() > self.truths[which].trim.index())
             {
                 self.truths[which].trim = trim;
                 self.apply_trim(which);
@@ -340,7 +340,7 @@ impl World {
                 let epoch =
                     self.shipped[stream.origin].min(Epoch(self.random.u64(..=self.truths[which].last())));
                 let gaps_through = if self.random.bool() { u64::MAX } else { 0 };
-                self.store.request_survey(stream, TrimLimit { gaps_through, ..through(epoch.0) });
+                self.store.request_trim_scan(stream, TrimLimit { gaps_through, ..through(epoch.0) });
             }
         }
     }
@@ -364,7 +364,7 @@ impl World {
             *had_gaps |= has_gap_ahead(&self.store, &self.truths, query);
         }
         self.jobs.extend(std::iter::from_fn(|| self.store.poll_job()));
-        for (queue, most) in [(Queue::Log, 2), (Queue::Background, 1)] {
+        for (queue, most) in [(JobQueue::Log, 2), (JobQueue::Background, 1)] {
             let queues = self.jobs.iter().map(Job::queue).chain(self.dones.iter().map(Done::queue));
             assert!(queues.filter(|other| *other == queue).count() <= most);
         }
@@ -396,8 +396,8 @@ impl World {
 
     fn crash(&mut self) {
         let durable = self.store.durable();
-        self.promises.retain(|(mark, _)| *mark <= durable);
-        self.promises.iter_mut().for_each(|(mark, _)| *mark = Mark::default());
+        self.promises.retain(|(lsn, _)| *lsn <= durable);
+        self.promises.iter_mut().for_each(|(lsn, _)| *lsn = Lsn::default());
         (self.jobs, self.dones, self.reads) = Default::default();
         let recovered = loop {
             match self.random.u8(..4) {

@@ -35,16 +35,16 @@ impl Truth {
         self.get(position.index).is_some_and(|record| record.position() == position)
     }
 
-    pub fn summary(&self, index: Index) -> Summary {
-        if index == 0 { Summary::default() } else { *self.records[index as usize - 1].summary() }
+    pub fn stream_state(&self, index: Index) -> StreamState {
+        if index == 0 { StreamState::default() } else { *self.records[index as usize - 1].stream_state() }
     }
 
     /// A record that follows `before`, or else the last committed one.
     pub fn invent(&mut self, before: Option<Position>, random: &mut Rng) -> Record {
-        let before = before.unwrap_or(self.summary(self.last()).position);
+        let before = before.unwrap_or(self.stream_state(self.last()).position);
         let mut header = header(self.stream, before.index + 1);
         self.generation += 1;
-        header.summary.position.generation = Generation(self.generation);
+        header.stream_state.position.generation = Generation(self.generation);
         (header.previous, header.committed) =
             (before.generation, self.last().saturating_sub(random.u64(..3)));
         let shards = SHARDS.into_iter().zip([2, 3, 8, 30, 4]).filter(|(_, rarity)| random.u8(..*rarity) == 0);
@@ -52,7 +52,7 @@ impl Truth {
         if self.closes_epochs {
             // Each 40 records end with 25 that have no entries. This depends on nothing but the index.
             let (index, newest) = (before.index + 1, (before.index / 40 * 40 + 15).min(before.index + 1));
-            (header.summary.closed, header.summary.newest_entry) =
+            (header.stream_state.closed, header.stream_state.newest_entry) =
                 (Epoch(index.saturating_sub(2)), Epoch(newest));
             shards.retain(|shard| index == newest || u64::from(*shard) == Shard::ADMISSIONS.0);
         }
@@ -70,12 +70,12 @@ impl Truth {
     pub fn invent_query(&self, random: &mut Rng) -> Query {
         let mut somewhere = || if random.bool() { 0 } else { random.u64(..self.last() + 3) };
         let (from, after, epoch) = (somewhere(), somewhere(), somewhere() / 6);
-        let mut seek = Seek { from, after: clock(self.stream, after), linking: Links::default() };
-        seek.linking[Origin(2)] = Epoch(epoch);
+        let mut seek = Seek { from, after: clock(self.stream, after), depending_on: EpochVector::default() };
+        seek.depending_on[Origin(2)] = Epoch(epoch);
         let want = match random.u8(..4) {
             0 => Want::Records { until: random.u64(from..from + 60) },
-            1 => Want::Runs(Selection::All),
-            _ => Want::Runs(Selection::Only(
+            1 => Want::Chunks(Selection::All),
+            _ => Want::Chunks(Selection::Only(
                 SHARDS.into_iter().filter(|_| random.u8(..3) == 0).map(Shard::from).collect(),
             )),
         };

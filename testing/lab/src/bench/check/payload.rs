@@ -142,12 +142,12 @@ impl Tag {
         let mut words = [0; MAX_LABEL_WORDS];
         let count = label.to_words(&mut words);
         let bytes = bytes.max(PREFIX_BYTES + count * 8);
-        let seal = self.seal(&words[..count], bytes);
+        let checksum = self.checksum(&words[..count], bytes);
         out.resize(PREFIX_BYTES + (bytes - PREFIX_BYTES).next_multiple_of(8), 0);
         out[..4].copy_from_slice(&self.0.to_le_bytes());
-        out[4..PREFIX_BYTES].copy_from_slice(&seal.to_le_bytes());
+        out[4..PREFIX_BYTES].copy_from_slice(&checksum.to_le_bytes());
         let (head, filler) = out[PREFIX_BYTES..].as_chunks_mut().0.split_at_mut(count);
-        let mut mask = Mask(seal);
+        let mut mask = Mask(checksum);
         head.iter_mut().zip(words).for_each(|(chunk, word)| *chunk = (word ^ mask.next()).to_le_bytes());
         for (place, chunk) in filler.iter_mut().enumerate() {
             *chunk = self.filler_word(place, &mut mask).to_le_bytes();
@@ -169,16 +169,16 @@ impl Tag {
 
     /// A payload's seal, which also serves as its name.
     #[inline]
-    pub fn seal_of(payload: &[u8]) -> u64 {
-        payload.get(4..).and_then(<[u8]>::first_chunk).map_or(0, |seal| u64::from_le_bytes(*seal))
+    pub fn checksum_of(payload: &[u8]) -> u64 {
+        payload.get(4..).and_then(<[u8]>::first_chunk).map_or(0, |checksum| u64::from_le_bytes(*checksum))
     }
 
     #[inline]
     fn unmask(self, sealed: &[u8], label: &mut Label) -> Option<()> {
-        let (seal, body) = sealed.split_first_chunk()?;
-        let seal = u64::from_le_bytes(*seal);
+        let (checksum, body) = sealed.split_first_chunk()?;
+        let checksum = u64::from_le_bytes(*checksum);
         let (chunks, tail) = body.as_chunks();
-        let mut mask = Mask(seal);
+        let mut mask = Mask(checksum);
         let mut plain = chunks.iter().map(|chunk| u64::from_le_bytes(*chunk) ^ mask.next());
         let mut words = [0; MAX_LABEL_WORDS];
         words[0] = plain.next()?;
@@ -192,12 +192,12 @@ impl Tag {
         });
         let intact = stray_bits == 0
             && self.filler_word(filler.len(), &mut mask).to_le_bytes().starts_with(tail)
-            && seal == self.seal(&words[..count], body.len() + PREFIX_BYTES);
+            && checksum == self.checksum(&words[..count], body.len() + PREFIX_BYTES);
         intact.then(|| label.set_from_words(&words))?
     }
 
     #[inline]
-    fn seal(self, words: &[u64], bytes: usize) -> u64 {
+    fn checksum(self, words: &[u64], bytes: usize) -> u64 {
         words.iter().fold(u64::from(self.0) << 32 | bytes as u64, |hash, word| mix(mix(hash) ^ word))
     }
 }

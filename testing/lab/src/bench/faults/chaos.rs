@@ -11,13 +11,13 @@ use fastrand::Rng;
 use futures::future::join_all;
 use sennit_wire::{Cluster, Shard};
 
-use super::Saboteur;
+use super::Nemesis;
 use super::recipes::Operator;
 use crate::bench::load::VICTIM_LEAD_US;
-use crate::bench::workload::{Chaos, Harm, Mishap, Target};
+use crate::bench::workload::{Chaos, FaultKind, FaultSpec, Target};
 
-impl<'run> Saboteur<'run> {
-    pub(super) async fn wreak(&self, chaos: &Chaos) -> Operator<'_, 'run> {
+impl<'run> Nemesis<'run> {
+    pub(super) async fn run_chaos(&self, chaos: &Chaos) -> Operator<'_, 'run> {
         let (run, end_us) = (self.run, self.run.workload.end_us());
         let mut random = run.random("chaos");
         run.sleep_until(run.workload.time_us(Duration::ZERO).saturating_sub(VICTIM_LEAD_US)).await;
@@ -26,8 +26,9 @@ impl<'run> Saboteur<'run> {
             let mut mishaps = episode(chaos, &self.members(), &mut random);
             let task = operator.next_task();
             // A recipe is for a healthy region, so the faults that come with it are those of the others.
-            let is_beside =
-                |mishap: &mut Mishap| task.is_some_and(|it| it.origin != run.origin_of(&mishap.region));
+            let is_beside = |random_fault: &mut FaultSpec| {
+                task.is_some_and(|it| it.origin != run.origin_of(&random_fault.region))
+            };
             let beside: Vec<_> = mishaps.extract_if(.., is_beside).collect();
             if let Some(task) = task
                 && !operator.perform(task, self.inflict_episode(&beside)).await
@@ -42,38 +43,40 @@ impl<'run> Saboteur<'run> {
     }
 
     /// Returns whether every region recovered.
-    async fn inflict_episode(&self, episode: &[Mishap]) -> bool {
+    async fn inflict_episode(&self, episode: &[FaultSpec]) -> bool {
         let (run, start_us) = (self.run, self.run.now_us() + VICTIM_LEAD_US);
         let time_us = |after: Duration| run.workload.end_us().min(start_us + after.as_micros() as u64);
         let during_us =
-            |it: &Mishap| -> Range<u64> { time_us(it.at)..time_us(it.at + it.lasts.unwrap_or_default()) };
-        join_all(episode.iter().map(|mishap| self.inflict(mishap, during_us(mishap)))).await;
+            |it: &FaultSpec| -> Range<u64> { time_us(it.at)..time_us(it.at + it.lasts.unwrap_or_default()) };
+        join_all(episode.iter().map(|random_fault| self.inflict(random_fault, during_us(random_fault))))
+            .await;
         !join_all(self.monitors.iter().map(|monitor| monitor.healthy(run))).await.contains(&false)
     }
 }
 
-fn episode(chaos: &Chaos, cluster: &Cluster, random: &mut Rng) -> Vec<Mishap> {
+fn episode(chaos: &Chaos, cluster: &Cluster, random: &mut Rng) -> Vec<FaultSpec> {
     let region = random.usize(..cluster.regions.len());
-    let mut first = mishap(chaos, cluster, region, random);
+    let mut first = random_fault(chaos, cluster, region, random);
     // Trouble during recovery finds the most, so the second fault is usually close by.
     let nearby = if random.u8(..4) > 0 { region } else { random.usize(..cluster.regions.len()) };
-    let mut second = mishap(chaos, cluster, nearby, random);
+    let mut second = random_fault(chaos, cluster, nearby, random);
     second.at = first.lasts.unwrap_or_default().mul_f64(1.2 * random.f64());
-    if random.bool() || (first.fault == Harm::Split && second.fault == Harm::Split) {
+    if random.bool() || (first.fault == FaultKind::Split && second.fault == FaultKind::Split) {
         return vec![first];
     }
     let harms = [first.fault, second.fault];
-    if nearby == region && harms.iter().all(|harm| harm.loses_data()) && !harms.contains(&Harm::Corrupt) {
+    if nearby == region && harms.iter().all(|kind| kind.loses_data()) && !harms.contains(&FaultKind::Corrupt)
+    {
         first.node = Some(rotting_node(cluster, region));
     }
     vec![first, second]
 }
 
-fn mishap(chaos: &Chaos, cluster: &Cluster, region: usize, random: &mut Rng) -> Mishap {
+fn random_fault(chaos: &Chaos, cluster: &Cluster, region: usize, random: &mut Rng) -> FaultSpec {
     let fault = chaos.faults[random.usize(..chaos.faults.len())];
     let (nodes, shard) = (&cluster.regions[region].nodes, Shard::from(random.u32(..cluster.shards)));
     let target = match random.u8(..6) {
-        _ if fault == Harm::Corrupt => rotting_node(cluster, region),
+        _ if fault == FaultKind::Corrupt => rotting_node(cluster, region),
         0 | 1 => Target::Head(shard),
         2 => Target::Follower(shard),
         3 => Target::EpochHead,
@@ -82,7 +85,7 @@ fn mishap(chaos: &Chaos, cluster: &Cluster, region: usize, random: &mut Rng) -> 
     };
     // Drawing the region itself cuts it off from all the others.
     let other = random.usize(..cluster.regions.len());
-    Mishap {
+    FaultSpec {
         fault,
         at: Duration::ZERO,
         lasts: Some(chaos.longest.mul_f64(random.f64().powi(2))),
@@ -91,7 +94,7 @@ fn mishap(chaos: &Chaos, cluster: &Cluster, region: usize, random: &mut Rng) -> 
         node: fault.needs_node().then_some(target),
         from: (other != region).then(|| cluster.regions[other].name.clone()),
         one_way: random.u8(..3) == 0,
-        own_region_only: fault == Harm::Isolate && random.bool(),
+        own_region_only: fault == FaultKind::Isolate && random.bool(),
         sync_delay: None,
         mb_per_s: None,
     }

@@ -18,13 +18,13 @@ use super::load::{VICTIM_LEAD_US, start_victim};
 use super::monitor::Monitor;
 use super::results::Incident;
 use super::run::Run;
-use super::workload::{Harm, Mishap, Target};
+use super::workload::{FaultKind, FaultSpec, Target};
 use crate::cluster::{ClusterError, Fault, LocalCluster, NodeState};
 
 /// How old the disk is that a rolled-back node returns with.
 const ROLL_BACK_AGE: Duration = Duration::from_secs(1);
 
-pub(super) struct Saboteur<'run> {
+pub(super) struct Nemesis<'run> {
     run: &'run Arc<Run>,
     /// Without one, faults on servers are somebody else's to cause, and are only marked.
     cluster: Option<Arc<LocalCluster>>,
@@ -35,7 +35,7 @@ pub(super) struct Saboteur<'run> {
     forgotten: RefCell<BTreeSet<String>>,
 }
 
-impl<'run> Saboteur<'run> {
+impl<'run> Nemesis<'run> {
     pub fn new(run: &'run Arc<Run>, cluster: Option<Arc<LocalCluster>>, monitors: &'run [Monitor]) -> Self {
         Self { run, cluster, monitors, struck: RefCell::default(), forgotten: RefCell::default() }
     }
@@ -57,59 +57,64 @@ impl<'run> Saboteur<'run> {
     pub async fn work(&self) -> Option<Operator<'_, 'run>> {
         let workload = &self.run.workload;
         match (&workload.chaos, &self.cluster) {
-            (Some(chaos), Some(_)) => return Some(self.wreak(chaos).await),
+            (Some(chaos), Some(_)) => return Some(self.run_chaos(chaos).await),
             (Some(_), None) => {
                 self.run.warn("no random faults were caused, since the cluster is not ours".into())
             }
             (None, _) => {}
         }
-        let timeline = workload.fault.iter().flat_map(|mishap| {
-            let stretches_us = workload.stretches_us(mishap.at, mishap.lasts, mishap.every);
-            stretches_us.into_iter().map(|during_us| self.inflict(mishap, during_us))
+        let timeline = workload.fault.iter().flat_map(|spec| {
+            let stretches_us = workload.stretches_us(spec.at, spec.lasts, spec.every);
+            stretches_us.into_iter().map(|during_us| self.inflict(spec, during_us))
         });
         join_all(timeline).await;
         None
     }
 
-    async fn inflict(&self, mishap: &Mishap, during_us: Range<u64>) {
-        let (run, harm) = (self.run, mishap.fault);
-        let origin = match &mishap.node {
+    async fn inflict(&self, spec: &FaultSpec, during_us: Range<u64>) {
+        let (run, inject_at_node) = (self.run, spec.fault);
+        let origin = match &spec.node {
             Some(Target::Named(name)) => {
                 run.cluster.nodes().find(|(_, node)| node.name == *name).map(|(origin, _)| origin)
             }
             _ => None,
         };
-        let origin = origin.unwrap_or(run.origin_of(&mishap.region));
+        let origin = origin.unwrap_or(run.origin_of(&spec.region));
         let planned_ms = (during_us.start / 1_000) as u32..(during_us.end / 1_000) as u32;
-        let planned = |what| Incident { what, during_ms: planned_ms, split: harm == Harm::Split };
-        if harm.strikes_client() {
+        let planned =
+            |what| Incident { what, during_ms: planned_ms, split: inject_at_node == FaultKind::Split };
+        if inject_at_node.strikes_client() {
             if run.leads(origin) {
                 run.sleep_until(during_us.start.saturating_sub(VICTIM_LEAD_US)).await;
-                start_victim(run, origin, harm, during_us).await;
-                run.results().incidents.push(planned(format!("{} in {}", harm.verb(), run.name_of(origin))));
+                start_victim(run, origin, inject_at_node, during_us).await;
+                run.results().incidents.push(planned(format!(
+                    "{} in {}",
+                    inject_at_node.verb(),
+                    run.name_of(origin)
+                )));
             }
         } else if self.cluster.is_none() {
             run.warn("the faults on servers were only marked, since the cluster is not ours".into());
             run.results().incidents.push(planned(format!(
                 "(expected) {} in {}",
-                harm.verb(),
+                inject_at_node.verb(),
                 run.name_of(origin)
             )));
         } else {
             run.sleep_until(during_us.start).await;
-            let outcome = match harm {
-                Harm::Split => self.split(origin, mishap, during_us.end).await,
-                _ => self.strike(origin, mishap, during_us).await,
+            let outcome = match inject_at_node {
+                FaultKind::Split => self.split(origin, spec, during_us.end).await,
+                _ => self.inject(origin, spec, during_us).await,
             };
             outcome.unwrap_or_else(|error| {
-                run.violation(format!("a fault ({}) went wrong: {error}", harm.verb()))
+                run.violation(format!("a fault ({}) went wrong: {error}", inject_at_node.verb()))
             });
         }
     }
 
-    async fn split(&self, origin: Origin, mishap: &Mishap, until_us: u64) -> Result<(), ClusterError> {
-        let (run, one_way) = (self.run, mishap.one_way);
-        let is_cut_off = |other: &Origin| mishap.from.is_none() || *other == run.origin_of(&mishap.from);
+    async fn split(&self, origin: Origin, spec: &FaultSpec, until_us: u64) -> Result<(), ClusterError> {
+        let (run, one_way) = (self.run, spec.one_way);
+        let is_cut_off = |other: &Origin| spec.from.is_none() || *other == run.origin_of(&spec.from);
         let (mut cuts, began_ms) = (Vec::new(), run.now_ms());
         for other in run.cluster.origins().filter(|other| *other != origin).filter(is_cut_off) {
             run.record(|| Event::Split { between: [origin.0, other.0] });
@@ -124,14 +129,14 @@ impl<'run> Saboteur<'run> {
         Ok(())
     }
 
-    async fn strike(
+    async fn inject(
         &self,
         origin: Origin,
-        mishap: &Mishap,
+        spec: &FaultSpec,
         during_us: Range<u64>,
     ) -> Result<(), ClusterError> {
-        let (run, harm, monitor) = (self.run, mishap.fault, &self.monitors[usize::from(origin.0)]);
-        let nodes: Vec<String> = match &mishap.node {
+        let (run, inject_at_node, monitor) = (self.run, spec.fault, &self.monitors[usize::from(origin.0)]);
+        let nodes: Vec<String> = match &spec.node {
             Some(target) => monitor.find(run, target).into_iter().collect(),
             None => self.members_of(origin),
         };
@@ -140,7 +145,7 @@ impl<'run> Saboteur<'run> {
             if run.workload.chaos.is_none() {
                 run.warn(format!(
                     "the fault at {:?} was left out, since its target was already down",
-                    mishap.at
+                    spec.at
                 ));
             }
             return Ok(());
@@ -148,14 +153,15 @@ impl<'run> Saboteur<'run> {
         self.struck.borrow_mut().extend(nodes.clone());
         self.report_crashes(&nodes);
         for node in nodes.iter().cloned() {
-            run.record(|| Event::NodeFault { region: origin.0, node, what: harm.verb().into() });
+            run.record(|| Event::NodeFault { region: origin.0, node, what: inject_at_node.verb().into() });
         }
         let began_ms = run.now_ms();
         let harmed =
-            join_all(nodes.iter().map(|node| self.harm(node.clone(), mishap, during_us.start))).await;
-        self.hold(format!("{} {}", harm.verb(), nodes.join(", ")), began_ms, during_us.end, false).await;
+            join_all(nodes.iter().map(|node| self.inject_at_node(node.clone(), spec, during_us.start))).await;
+        self.hold(format!("{} {}", inject_at_node.verb(), nodes.join(", ")), began_ms, during_us.end, false)
+            .await;
         self.report_crashes(&nodes);
-        let mended = join_all(nodes.iter().map(|node| self.mend(node.clone(), harm))).await;
+        let mended = join_all(nodes.iter().map(|node| self.undo(node.clone(), inject_at_node))).await;
         self.struck.borrow_mut().retain(|node| !nodes.contains(node));
         harmed.into_iter().chain(mended).collect::<Result<(), _>>()?;
         if self.struck.borrow().is_empty() {
@@ -165,19 +171,19 @@ impl<'run> Saboteur<'run> {
         Ok(())
     }
 
-    async fn harm(&self, node: String, mishap: &Mishap, time_us: u64) -> Result<(), ClusterError> {
+    async fn inject_at_node(&self, node: String, spec: &FaultSpec, time_us: u64) -> Result<(), ClusterError> {
         let mut random = self.run.random(("damage", time_us));
-        let Mishap { own_region_only, sync_delay, mb_per_s, .. } = *mishap;
-        let fault = match mishap.fault {
-            Harm::Isolate => Fault::Isolate { node, own_region_only },
-            Harm::SlowDisk => Fault::slow_disk(node, sync_delay, mb_per_s),
-            Harm::FillDisk => Fault::FillDisk { node },
-            Harm::Stop => Fault::Stop { node },
-            Harm::Pause => Fault::Pause { node },
-            Harm::Wipe => Fault::Wipe { node },
-            Harm::Tear => Fault::Tear { node, bytes: random.u64(1..20_000) },
-            Harm::Corrupt => Fault::Corrupt { node, bytes: random.u32(1..10), seed: random.u64(..) },
-            Harm::RollBack => {
+        let FaultSpec { own_region_only, sync_delay, mb_per_s, .. } = *spec;
+        let fault = match spec.fault {
+            FaultKind::Isolate => Fault::Isolate { node, own_region_only },
+            FaultKind::SlowDisk => Fault::slow_disk(node, sync_delay, mb_per_s),
+            FaultKind::FillDisk => Fault::FillDisk { node },
+            FaultKind::Stop => Fault::Stop { node },
+            FaultKind::Pause => Fault::Pause { node },
+            FaultKind::Wipe => Fault::Wipe { node },
+            FaultKind::Tear => Fault::Tear { node, bytes: random.u64(1..20_000) },
+            FaultKind::Corrupt => Fault::Corrupt { node, bytes: random.u32(1..10), seed: random.u64(..) },
+            FaultKind::RollBack => {
                 self.apply(Fault::SaveDisk { node: node.clone() }).await?;
                 tokio::time::sleep(ROLL_BACK_AGE).await;
                 Fault::RestoreDisk { node }
@@ -187,11 +193,11 @@ impl<'run> Saboteur<'run> {
         self.apply(fault).await
     }
 
-    async fn mend(&self, node: String, harm: Harm) -> Result<(), ClusterError> {
-        match harm {
-            Harm::Corrupt => Ok(()),
-            _ if harm.is_healed_in_place() => self.apply(Fault::HealNode { node }).await,
-            Harm::Pause => self.apply(Fault::Resume { node }).await,
+    async fn undo(&self, node: String, inject_at_node: FaultKind) -> Result<(), ClusterError> {
+        match inject_at_node {
+            FaultKind::Corrupt => Ok(()),
+            _ if inject_at_node.is_healed_in_place() => self.apply(Fault::HealNode { node }).await,
+            FaultKind::Pause => self.apply(Fault::Resume { node }).await,
             _ => self.apply(Fault::Restart { node, wipe: false }).await,
         }
     }
@@ -232,7 +238,7 @@ impl<'run> Saboteur<'run> {
     }
 }
 
-impl Harm {
+impl FaultKind {
     fn verb(self) -> &'static str {
         match self {
             Self::Kill => "kill",

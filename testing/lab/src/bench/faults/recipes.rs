@@ -19,7 +19,7 @@ use sennit_wire::{Origin, Report, Shard};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::Saboteur;
+use super::Nemesis;
 use crate::bench::readers::RetentionProbe;
 use crate::bench::workload::Recipe;
 use crate::cluster::{ClusterError, Fault, LocalCluster, eventually};
@@ -29,7 +29,7 @@ const MISTAKE_LASTS: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(in crate::bench) struct Operator<'a, 'run> {
-    saboteur: &'a Saboteur<'run>,
+    nemesis: &'a Nemesis<'run>,
     cluster: Arc<LocalCluster>,
     random: Rng,
     /// How often each recipe has run to completion.
@@ -57,15 +57,14 @@ enum RecipeError {
 }
 
 impl<'a, 'run> Operator<'a, 'run> {
-    pub async fn new(saboteur: &'a Saboteur<'run>, recipes: &[Recipe]) -> Self {
-        let (run, cluster) =
-            (saboteur.run, saboteur.cluster.clone().expect("chaos has a cluster of its own"));
+    pub async fn new(nemesis: &'a Nemesis<'run>, recipes: &[Recipe]) -> Self {
+        let (run, cluster) = (nemesis.run, nemesis.cluster.clone().expect("chaos has a cluster of its own"));
         let completed = recipes.iter().map(|recipe| (*recipe, 0)).collect();
         let mut operator =
-            Self { saboteur, cluster, random: run.random("recipes"), completed, backed_up: Vec::new() };
+            Self { nemesis, cluster, random: run.random("recipes"), completed, backed_up: Vec::new() };
         for origin in run.cluster.origins().filter(|_| recipes.contains(&Recipe::RestoreNode)) {
-            let node = operator.random.choice(saboteur.members_of(origin)).expect("a region has nodes");
-            match saboteur.apply(Fault::SaveDisk { node: node.clone() }).await {
+            let node = operator.random.choice(nemesis.members_of(origin)).expect("a region has nodes");
+            match nemesis.apply(Fault::SaveDisk { node: node.clone() }).await {
                 Ok(()) => operator.backed_up.push(node),
                 Err(error) => run.violation(format!("{node} could not be backed up: {error}")),
             }
@@ -75,7 +74,7 @@ impl<'a, 'run> Operator<'a, 'run> {
 
     /// One of the recipes that have been completed least often, in a region where it is possible.
     pub fn next_task(&mut self) -> Option<Task> {
-        let origins = || self.saboteur.run.cluster.origins();
+        let origins = || self.nemesis.run.cluster.origins();
         let tasks =
             self.completed.keys().flat_map(|&recipe| origins().map(move |origin| Task { recipe, origin }));
         let mut tasks: Vec<_> = tasks.filter(|task| self.is_possible(*task)).collect();
@@ -87,8 +86,8 @@ impl<'a, 'run> Operator<'a, 'run> {
         match recipe {
             // A region gains few nodes and never shrinks, so clients with the first cluster file still find it.
             Recipe::AddNode | Recipe::ReplaceNode => self.cluster.spare_links(origin) > 0,
-            Recipe::DrainAndForget => self.saboteur.members_of(origin).len() > self.cluster.plan().nodes,
-            Recipe::DrainAndEnlist => self.saboteur.members_of(origin).len() > 3,
+            Recipe::DrainAndForget => self.nemesis.members_of(origin).len() > self.cluster.plan().nodes,
+            Recipe::DrainAndEnlist => self.nemesis.members_of(origin).len() > 3,
             Recipe::RestoreNode => self.backup_in(origin).is_some(),
             // It waits for `finish`.
             Recipe::RestoreRegion => false,
@@ -97,19 +96,19 @@ impl<'a, 'run> Operator<'a, 'run> {
     }
 
     fn backup_in(&self, origin: Origin) -> Option<String> {
-        self.saboteur.members_of(origin).into_iter().find(|node| self.backed_up.contains(node))
+        self.nemesis.members_of(origin).into_iter().find(|node| self.backed_up.contains(node))
     }
 
     /// Follows the recipe while `faults` runs. Returns whether both ended in health.
     pub async fn perform(&mut self, task: Task, faults: impl Future<Output = bool>) -> bool {
-        let (saboteur, run, region) = (self.saboteur, self.saboteur.run, task.origin.0);
+        let (nemesis, run, region) = (self.nemesis, self.nemesis.run, task.origin.0);
         let probes = join_all(run.cluster.origins().map(|origin| RetentionProbe::begin(run, origin))).await;
         let (what, began_ms) = (format!("{} in {}", task.recipe, run.name_of(task.origin)), run.now_ms());
         run.record(|| Event::NodeFault { region, node: "operator".into(), what: what.clone() });
-        saboteur.announce(&what, began_ms);
+        nemesis.announce(&what, began_ms);
         let (outcome, has_recovered) = join(self.follow(task), faults).await;
         run.record(|| Event::NodeRecovered { region, node: "operator".into() });
-        saboteur.record_incident(what.clone(), began_ms, false);
+        nemesis.record_incident(what.clone(), began_ms, false);
         match &outcome {
             Ok(()) => *self.completed.entry(task.recipe).or_default() += 1,
             Err(error) => run.violation(format!("the recipe to {what} failed: {error}")),
@@ -122,11 +121,11 @@ impl<'a, 'run> Operator<'a, 'run> {
     }
 
     async fn follow(&mut self, Task { recipe, origin }: Task) -> Result<(), RecipeError> {
-        let mut nodes = self.saboteur.members_of(origin);
+        let mut nodes = self.nemesis.members_of(origin);
         self.random.shuffle(&mut nodes);
-        let (node, region) = (&nodes[0], self.saboteur.run.name_of(origin));
+        let (node, region) = (&nodes[0], self.nemesis.run.name_of(origin));
         match recipe {
-            Recipe::AddNode => self.saboteur.apply(Fault::AddNode { region: region.into() }).await?,
+            Recipe::AddNode => self.nemesis.apply(Fault::AddNode { region: region.into() }).await?,
             Recipe::DrainAndForget => {
                 self.sennit(&["admin", "drain", node]).await?;
                 self.apply(node, |node| Fault::Stop { node }).await?;
@@ -146,7 +145,7 @@ impl<'a, 'run> Operator<'a, 'run> {
             Recipe::ReplaceDisk => self.apply(node, |node| Fault::Restart { node, wipe: true }).await?,
             Recipe::ReplaceNode => {
                 self.apply(node, |node| Fault::Wipe { node }).await?;
-                self.saboteur.apply(Fault::AddNode { region: region.into() }).await?;
+                self.nemesis.apply(Fault::AddNode { region: region.into() }).await?;
                 self.forget(node).await?;
             }
             Recipe::ReplaceEveryDisk => {
@@ -188,7 +187,7 @@ impl<'a, 'run> Operator<'a, 'run> {
 
     /// Appends an entry, and waits until every other region has it.
     async fn await_newer_entries_abroad(&self, origin: Origin) -> Result<(), RecipeError> {
-        let run = self.saboteur.run;
+        let run = self.nemesis.run;
         let wait = async {
             let session = run.connect(origin).await.ok()?.session();
             session.append(Shard(0), "after the snapshots").await.ok()?;
@@ -205,11 +204,11 @@ impl<'a, 'run> Operator<'a, 'run> {
 
     /// Waits until every node says that the region has lost entries, and then sees an append fail.
     async fn await_stop(&self, origin: Origin) -> Result<(), RecipeError> {
-        let run = self.saboteur.run;
+        let run = self.nemesis.run;
         let wait = async {
             let options = run.options.clone().region(run.name_of(origin)).timeout(MISTAKE_LASTS);
-            let (client, members) = (Client::connect(options).await.ok()?, self.saboteur.members_of(origin));
-            let has_stopped = |it: &&Report| !it.controller.rollback_witnesses.is_empty();
+            let (client, members) = (Client::connect(options).await.ok()?, self.nemesis.members_of(origin));
+            let has_stopped = |it: &&Report| !it.controller.regions_ahead.is_empty();
             while client.reports().await.iter().filter_map(|(_, it)| it.as_ref()).filter(has_stopped).count()
                 < members.len()
             {
@@ -234,8 +233,8 @@ impl<'a, 'run> Operator<'a, 'run> {
     }
 
     async fn apply(&self, node: &str, fault: fn(String) -> Fault) -> Result<(), RecipeError> {
-        self.saboteur.report_crashes(&[node.into()]);
-        Ok(self.saboteur.apply(fault(node.into())).await?)
+        self.nemesis.report_crashes(&[node.into()]);
+        Ok(self.nemesis.apply(fault(node.into())).await?)
     }
 
     async fn restart(&self, node: &str) -> Result<(), RecipeError> {
@@ -244,18 +243,18 @@ impl<'a, 'run> Operator<'a, 'run> {
     }
 
     async fn forget(&self, node: &str) -> Result<(), RecipeError> {
-        self.saboteur.report_crashes(&[node.into()]);
-        self.saboteur.forgotten.borrow_mut().insert(node.into());
+        self.nemesis.report_crashes(&[node.into()]);
+        self.nemesis.forgotten.borrow_mut().insert(node.into());
         self.sennit(&["admin", "forget", node, "--yes"]).await
     }
 
     async fn await_health(&self) -> Result<(), RecipeError> {
-        self.sennit(&["status", "--wait", &self.saboteur.run.workload.patience.as_secs().to_string()]).await
+        self.sennit(&["status", "--wait", &self.nemesis.run.workload.patience.as_secs().to_string()]).await
     }
 
     async fn sennit(&self, arguments: &[&str]) -> Result<(), RecipeError> {
         // Some commands wait for ever. This is longer than any wait that the operator asks for.
-        let limit = 2 * self.saboteur.run.workload.patience;
+        let limit = 2 * self.nemesis.run.workload.patience;
         let mut command = Command::new(&self.cluster.plan().binary);
         command.args(arguments).arg("--cluster").arg(self.cluster.cluster_file());
         command.envs(self.cluster.token().map(|token| ("SENNIT_TOKEN", token)));
@@ -268,7 +267,7 @@ impl<'a, 'run> Operator<'a, 'run> {
     /// To be called once every client has stopped. A recipe that was never completed was not tested, so
     /// the run fails.
     pub async fn finish(mut self) {
-        let run = self.saboteur.run;
+        let run = self.nemesis.run;
         // Until it has heard from another region, a restored one acknowledges appends that are then lost,
         // as the recipe warns. So this one recipe is followed without load.
         if self.completed.contains_key(&Recipe::RestoreRegion) {

@@ -98,6 +98,6 @@ impl Drop for Author<'_> {
 
 impl Draft {
     pub fn id(&self) -> u64 {
-        Tag::seal_of(&self.payload)
+        Tag::checksum_of(&self.payload)
     }
 }

@@ -9,7 +9,7 @@ use sennit::{Client, ReadError, Until};
 use sennit_wire::{Shard, Stamp};
 
 use super::author::Author;
-use crate::bench::actor::{Actor, Departure};
+use crate::bench::actor::{Actor, ReadStart};
 use crate::bench::results::Wait;
 use crate::bench::run::{Gate, Run, Worker};
 
@@ -40,15 +40,15 @@ pub fn start(run: &Arc<Run>, gate: &Gate) -> Option<Worker> {
 
 impl Contest<'_> {
     async fn contend(&self, client: &Client) {
-        let (run, mut departure) = (self.run, Departure::END);
+        let (run, mut read_start) = (self.run, ReadStart::END);
         let (actor, mut author) = (Actor::new(run, client), Author::new(run, client.origin()));
         while run.is_loading() {
-            departure = match self.read_on(&actor, departure.clone()).await {
+            read_start = match self.read_on(&actor, read_start.clone()).await {
                 Ok(further) => further,
                 Err(ReadError::Unavailable(_) | ReadError::EndUnknown(_)) => continue,
                 Err(error) => return run.violation(format!("a contender's read failed: {error}")),
             };
-            let bookmark = departure.bookmark().expect("a reader leaves a bookmark");
+            let bookmark = read_start.bookmark().expect("a reader leaves a bookmark");
             let draft = author.draft(self.shards, run.workload.load.payloads[0].bytes, None);
             if let Ok(stamp) = author.append_unless_changed(&actor, draft, bookmark).await {
                 let since = bookmark.delivered[actor.origin].max(bookmark.began[actor.origin]);
@@ -58,8 +58,8 @@ impl Contest<'_> {
         }
     }
 
-    async fn read_on(&self, actor: &Actor, departure: Departure) -> Result<Departure, ReadError> {
-        let mut reading = actor.read(self.run, self.shards, departure, Until::End).await?;
+    async fn read_on(&self, actor: &Actor, read_start: ReadStart) -> Result<ReadStart, ReadError> {
+        let mut reading = actor.read(self.run, self.shards, read_start, Until::End).await?;
         while reading.next_batch().await.transpose()?.is_some() {}
         Ok(reading.bookmark())
     }

@@ -7,8 +7,8 @@ use sennit::NoRoom;
 use sennit_wire::{Lane, Layout};
 
 use super::backlog::Backlog;
-use super::books::Books;
 use super::chooser::{Choice, Chooser};
+use super::in_flight::InFlight;
 use super::pace::Pacer;
 use crate::bench::check::Role;
 use crate::bench::results::{Count, Wait};
@@ -50,11 +50,11 @@ impl Flow {
     }
 
     /// Returns whether more is due, and has room, than one step takes.
-    pub fn submit_due(&mut self, books: &mut Books, random: &mut Rng, now_us: u64) -> bool {
+    pub fn submit_due(&mut self, in_flight: &mut InFlight, random: &mut Rng, now_us: u64) -> bool {
         self.chooser.set_time(now_us);
-        let mut is_behind = self.overdue > 0 && self.submit_overdue(books, now_us);
+        let mut is_behind = self.overdue > 0 && self.submit_overdue(in_flight, now_us);
         for count in 1..=STEP_ENTRIES {
-            if !self.submit_next(books, random, now_us) {
+            if !self.submit_next(in_flight, random, now_us) {
                 break;
             }
             is_behind |= count == STEP_ENTRIES;
@@ -64,16 +64,16 @@ impl Flow {
 
     /// Returns whether there may be another.
     #[inline]
-    fn submit_next(&mut self, books: &mut Books, random: &mut Rng, now_us: u64) -> bool {
+    fn submit_next(&mut self, in_flight: &mut InFlight, random: &mut Rng, now_us: u64) -> bool {
         match &mut self.tempo {
             Tempo::Paced(pacer) if pacer.due_us() <= now_us => {
                 let due_us = pacer.due_us();
                 pacer.advance();
                 self.chooser.pick(random, &mut self.next);
-                let full = self.blocked_lane(books.layout).map(NoRoom);
-                match full.map_or_else(|| books.submit(&self.next, self.role, due_us), Err) {
+                let full = self.blocked_lane(in_flight.layout).map(NoRoom);
+                match full.map_or_else(|| in_flight.submit(&self.next, self.role, due_us), Err) {
                     Ok(()) if self.role == Role::Ordinary => {
-                        books.meter.record(Wait::Lateness, due_us, now_us)
+                        in_flight.meter.record(Wait::Lateness, due_us, now_us)
                     }
                     Ok(()) => {}
                     Err(NoRoom(lane)) => {
@@ -85,12 +85,12 @@ impl Flow {
                 true
             }
             Tempo::FlatOut { during_us, window }
-                if during_us.contains(&now_us) && books.unanswered() < *window =>
+                if during_us.contains(&now_us) && in_flight.unanswered() < *window =>
             {
                 if !self.is_next_chosen {
                     self.chooser.pick(random, &mut self.next);
                 }
-                self.is_next_chosen = books.submit(&self.next, self.role, now_us).is_err();
+                self.is_next_chosen = in_flight.submit(&self.next, self.role, now_us).is_err();
                 !self.is_next_chosen
             }
             _ => false,
@@ -108,18 +108,18 @@ impl Flow {
         lanes.find(|lane| self.backlogs[usize::from(lane.0)][kind].len() > 0)
     }
 
-    fn submit_overdue(&mut self, books: &mut Books, now_us: u64) -> bool {
+    fn submit_overdue(&mut self, in_flight: &mut InFlight, now_us: u64) -> bool {
         let mut is_behind = false;
         for backlog in self.backlogs.iter_mut().flatten() {
             for count in 1..=STEP_OVERDUE_ENTRIES {
                 let Some((due_us, choice)) = backlog.front() else { break };
-                if books.submit(choice, self.role, due_us).is_err() {
+                if in_flight.submit(choice, self.role, due_us).is_err() {
                     break;
                 }
                 backlog.pop();
                 self.overdue -= 1;
                 if self.role == Role::Ordinary {
-                    books.meter.record(Wait::Backpressure, due_us, now_us);
+                    in_flight.meter.record(Wait::Backpressure, due_us, now_us);
                 }
                 is_behind |= count == STEP_OVERDUE_ENTRIES;
             }
@@ -128,14 +128,14 @@ impl Flow {
     }
 
     /// Counts the appends that fell due and were never submitted.
-    pub fn write_off(self, books: &mut Books, now_us: u64) {
+    pub fn write_off(self, in_flight: &mut InFlight, now_us: u64) {
         let Tempo::Paced(pacer) = &self.tempo else { return };
         let unsent = pacer.remaining() + self.overdue as u64;
         if unsent > 0 {
             let fronts = self.backlogs.iter().flatten().filter_map(Backlog::front);
             let oldest_us = fronts.map(|(due_us, _)| due_us).fold(pacer.due_us(), u64::min);
-            books.meter.add(Count::Unsent, unsent);
-            books.meter.record(Wait::Failure, oldest_us, now_us);
+            in_flight.meter.add(Count::Unsent, unsent);
+            in_flight.meter.record(Wait::Failure, oldest_us, now_us);
         }
     }
 }

@@ -12,8 +12,8 @@ use sennit_wire::Origin;
 use tokio::task::yield_now;
 
 use super::alarm::Alarm;
-use super::books::Books;
 use super::flow::Flow;
+use super::in_flight::InFlight;
 use crate::bench::BenchError;
 use crate::bench::check::Failure;
 use crate::bench::run::Run;
@@ -24,7 +24,7 @@ const GRACE_US: u64 = 2_000_000;
 pub struct Generator<'run> {
     run: &'run Run,
     random: Rng,
-    books: Books<'run>,
+    in_flight: InFlight<'run>,
 }
 
 impl<'run> Generator<'run> {
@@ -37,12 +37,12 @@ impl<'run> Generator<'run> {
     ) -> Result<Self, BenchError> {
         let connecting = stream::repeat(origin).take(clients).map(|origin| run.connect(origin));
         let clients: Vec<Client> = connecting.buffered(32).try_collect().await?;
-        Ok(Self { run, random, books: Books::new(run, origin, &clients, sessions) })
+        Ok(Self { run, random, in_flight: InFlight::new(run, origin, &clients, sessions) })
     }
 
     /// The history's name for the first client.
     pub fn client_name(&self) -> u64 {
-        self.books.client_name()
+        self.in_flight.client_name()
     }
 
     /// Submits all that the flows hold, and returns with the last of it still in flight.
@@ -51,10 +51,10 @@ impl<'run> Generator<'run> {
         let (step_us, cut_off_us) = (workload.load.step.as_micros() as u64, workload.end_us() + GRACE_US);
         let mut now_us = self.run.now_us();
         while now_us < cut_off_us {
-            self.books.meter.set_time(now_us);
+            self.in_flight.meter.set_time(now_us);
             let mut is_behind = false;
             for flow in &mut flows {
-                is_behind |= flow.submit_due(&mut self.books, &mut self.random, now_us);
+                is_behind |= flow.submit_due(&mut self.in_flight, &mut self.random, now_us);
             }
             let Some(due_us) = flows.iter().filter_map(|flow| flow.due_us(now_us)).min() else { break };
             let (run, step_end_us) = (self.run, now_us + step_us);
@@ -73,12 +73,12 @@ impl<'run> Generator<'run> {
             };
             tokio::select! {
                 biased;
-                () = self.books.settle_all().then(|()| std::future::pending()) => {}
+                () = self.in_flight.settle_all().then(|()| std::future::pending()) => {}
                 () = rest => {}
             }
             now_us = self.run.now_us();
         }
-        flows.into_iter().for_each(|flow| flow.write_off(&mut self.books, now_us));
+        flows.into_iter().for_each(|flow| flow.write_off(&mut self.in_flight, now_us));
     }
 
     /// Waits for every answer.
@@ -86,9 +86,9 @@ impl<'run> Generator<'run> {
         let workload = &self.run.workload;
         let deadline_us = self.run.now_us().max(workload.end_us()) + workload.patience.as_micros() as u64;
         tokio::select! {
-            () = self.books.settle_all() => {}
+            () = self.in_flight.settle_all() => {}
             () = self.run.sleep_until(deadline_us) => {
-                self.run.violation(format!("{} appends never ended, one way or another", self.books.unanswered()));
+                self.run.violation(format!("{} appends never ended, one way or another", self.in_flight.unanswered()));
             }
         }
         self.give_up(Failure::Unknown);
@@ -96,6 +96,6 @@ impl<'run> Generator<'run> {
 
     /// Writes off whatever is in flight.
     pub fn give_up(self, failure: Failure) {
-        self.books.close(failure);
+        self.in_flight.close(failure);
     }
 }

@@ -3,14 +3,14 @@
 mod alarm;
 mod author;
 mod backlog;
-mod books;
 mod chooser;
 mod contention;
 mod flow;
 mod generator;
+mod in_flight;
 mod pace;
+mod random_client;
 mod reactions;
-mod roamer;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use flow::{Flow, Tempo};
 use futures::future::join_all;
 use generator::Generator;
 use pace::{Pacer, Pulse, Rate};
-pub(super) use reactions::{Causes, Prompter};
+pub(super) use reactions::{CausalTrigger, Causes};
 use sennit::Client;
 use sennit_checker::Event;
 use sennit_wire::{Origin, Shard};
@@ -29,7 +29,7 @@ use sennit_wire::{Origin, Shard};
 use super::check::{Failure, Label, MIN_PAYLOAD_BYTES, Place, Role};
 use super::results::Count;
 use super::run::{Gate, Run, Worker};
-use super::workload::Harm;
+use super::workload::FaultKind;
 
 const APPENDS_PER_THREAD: f64 = 750_000.0;
 /// An atomic append is watched alone, and costs a generator about as much as this many others.
@@ -41,7 +41,7 @@ pub(super) fn start(run: &Arc<Run>, gate: &Gate) -> (Vec<Worker>, Option<Causes>
     let mut workers: Vec<Worker> =
         run.origins.iter().flat_map(|origin| start_region(run, gate, *origin)).collect();
     workers.extend(start_greedy(run, gate));
-    workers.extend(roamer::start(run, gate));
+    workers.extend(random_client::start(run, gate));
     workers.extend(contention::start(run, gate));
     let (reactors, causes) = reactions::start(run, gate).unzip();
     workers.extend(reactors);
@@ -157,7 +157,7 @@ pub(super) const VICTIM_LEAD_US: u64 = 500_000;
 ///
 /// It has a thread and a runtime to itself. Blocking the thread freezes it with its connections
 /// open, and dropping the runtime closes them without a word.
-pub(super) fn start_victim(run: &Arc<Run>, origin: Origin, harm: Harm, during_us: Range<u64>) -> Worker {
+pub(super) fn start_victim(run: &Arc<Run>, origin: Origin, kind: FaultKind, during_us: Range<u64>) -> Worker {
     run.spawn("victim", async move |run| {
         let random = run.random(("victim", origin, during_us.start));
         let mut generator = match Generator::connect(run, origin, 1, 4, random).await {
@@ -170,19 +170,19 @@ pub(super) fn start_victim(run: &Arc<Run>, origin: Origin, harm: Harm, during_us
         let rate = Rate { base: 5_000.0, ..Rate::default() };
         let pacer = Pacer::new(rate, run.now_us()..run.now_us() + 50_000, 0.0);
         let chooser = Chooser::new(&run.workload.load, run.cluster.shards).with_atomic_share(0.5);
-        let role = if harm == Harm::PauseClient { Role::Untimed } else { Role::Doomed };
+        let role = if kind == FaultKind::PauseClient { Role::Untimed } else { Role::Doomed };
         generator.drive(vec![Flow::new(chooser, Tempo::Paced(pacer), role, run.cluster.layout())]).await;
 
         let client = generator.client_name();
         let freeze = || std::thread::sleep(Duration::from_micros(during_us.end.saturating_sub(run.now_us())));
-        if harm == Harm::PauseClient {
+        if kind == FaultKind::PauseClient {
             run.record(|| Event::ClientPaused { client });
             freeze();
             run.record(|| Event::ClientResumed { client });
             return generator.drain().await;
         }
         run.record(|| Event::ClientDied { client });
-        if harm == Harm::FreezeClient {
+        if kind == FaultKind::FreezeClient {
             freeze();
         }
         generator.give_up(Failure::Abandoned);

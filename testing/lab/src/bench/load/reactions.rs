@@ -31,7 +31,7 @@ struct Prompt {
 pub struct Causes(BTreeMap<Origin, mpsc::Sender<Prompt>>);
 
 /// One reader's part: it picks causes from what it is given, at its share of the rate.
-pub struct Prompter {
+pub struct CausalTrigger {
     causes: Causes,
     random: Rng,
     gap_us: u64,
@@ -76,7 +76,7 @@ async fn react(run: &Run, origin: Origin, client: &Client, prompts: &Mutex<mpsc:
     }
 }
 
-impl Prompter {
+impl CausalTrigger {
     /// `readers` is how many share the rate, over all regions and machines.
     pub fn new(run: &Run, causes: Causes, readers: usize, random: Rng) -> Self {
         let rate = run.workload.read_then_write.as_ref().map_or(0.0, |reactions| reactions.rate);

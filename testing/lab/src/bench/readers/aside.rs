@@ -16,11 +16,11 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::poll::poll;
 use super::{excuse, open};
-use crate::bench::actor::Departure;
+use crate::bench::actor::ReadStart;
 use crate::bench::check::{Inspector, Label, Role, Seen};
 use crate::bench::results::{Meter, Replay, Wait};
 use crate::bench::run::{Gate, Run, Worker};
-use crate::bench::workload::{ExtraReader, Manner};
+use crate::bench::workload::{ExtraReader, ReaderKind};
 
 /// How many batches may wait to be checked.
 const UNCHECKED_BATCHES: usize = 4;
@@ -30,7 +30,7 @@ const SHARED_THREADS: usize = 8;
 
 struct Extra {
     seen: Seen,
-    kind: Manner,
+    kind: ReaderKind,
     at: Duration,
     rate: Option<f64>,
     has_own_threads: bool,
@@ -48,13 +48,13 @@ pub fn start_extras(run: &Arc<Run>, gate: &Gate) -> Vec<Worker> {
         }
         let name = format!("reader {number} ({kind:?}, {} of the shards)", shards.len()).to_lowercase();
         let mut seen = Seen::new(name, origin, shards);
-        seen.from_the_start = kind == Manner::Replay && !run.may_trim;
+        seen.from_the_start = kind == ReaderKind::Replay && !run.may_trim;
         Some(Extra {
             seen,
             kind,
             at,
             rate,
-            has_own_threads: kind == Manner::Replay && reader.count <= SHARED_THREADS,
+            has_own_threads: kind == ReaderKind::Replay && reader.count <= SHARED_THREADS,
         })
     };
     let readers = run.workload.reader.iter().flat_map(|reader| std::iter::repeat_n(reader, reader.count));
@@ -81,7 +81,7 @@ impl Extra {
     async fn read(self, run: &Run) {
         let Self { seen, kind, at, rate, has_own_threads } = self;
         run.sleep_until(run.workload.time_us(at)).await;
-        if let (Manner::Poll, Some(rate)) = (kind, rate) {
+        if let (ReaderKind::Poll, Some(rate)) = (kind, rate) {
             poll(run, seen, rate).await;
         } else if let Some(replay) = read_aside(run, seen, kind, rate, has_own_threads).await {
             run.results().replays.push(replay);
@@ -95,7 +95,9 @@ pub fn start_final_reads(run: &Arc<Run>, settled: bool) -> Vec<Worker> {
         let shards = (0..run.cluster.shards).map(Shard::from).collect();
         let mut seen = Seen::new(format!("{}'s final read", run.name_of(*origin)), *origin, shards);
         (seen.from_the_start, seen.to_the_end) = (!run.may_trim, settled && !run.may_trim);
-        run.spawn("reader", async move |run| drop(read_aside(run, seen, Manner::Replay, None, true).await))
+        run.spawn("reader", async move |run| {
+            drop(read_aside(run, seen, ReaderKind::Replay, None, true).await)
+        })
     };
     run.origins.iter().filter(|origin| run.leads(**origin)).map(start).collect()
 }
@@ -104,16 +106,16 @@ pub fn start_final_reads(run: &Arc<Run>, settled: bool) -> Vec<Worker> {
 async fn read_aside(
     run: &Run,
     seen: Seen,
-    manner: Manner,
+    manner: ReaderKind,
     rate: Option<f64>,
     has_own_threads: bool,
 ) -> Option<Replay> {
     let (reader, shards, began) = (seen.reader.clone(), seen.shards.len(), Instant::now());
     let (began_ms, region) = (run.now_ms(), seen.region);
-    let mut meter = (manner == Manner::Slow && rate.is_none()).then(|| run.meter());
-    let replays = manner == Manner::Replay;
+    let mut meter = (manner == ReaderKind::Slow && rate.is_none()).then(|| run.meter());
+    let replays = manner == ReaderKind::Replay;
     let (from, until) =
-        if replays { (Departure::OLDEST, Until::End) } else { (Departure::END, Until::Forever) };
+        if replays { (ReadStart::OLDEST, Until::End) } else { (ReadStart::END, Until::Forever) };
     let sockets = has_own_threads.then(Sockets::start);
     let handle = sockets.as_ref().map_or_else(Handle::current, |sockets| sockets.handle().clone());
     let opened = open(run, &handle, &seen, from, until).await;
@@ -138,7 +140,7 @@ async fn read_aside(
                 time_deliveries(run, meter, region, &batch);
             }
             checks.check(batch).await;
-            if manner == Manner::Stuck {
+            if manner == ReaderKind::Stuck {
                 std::future::pending::<()>().await;
             }
             if let Some(rate) = rate.filter(|_| run.is_loading()) {

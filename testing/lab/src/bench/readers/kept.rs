@@ -7,7 +7,7 @@ use std::sync::Arc;
 use sennit::{ReadError, Until};
 use sennit_wire::{Origin, Shard};
 
-use crate::bench::actor::{Actor, Departure};
+use crate::bench::actor::{Actor, ReadStart};
 use crate::bench::run::{Run, Worker};
 
 /// Under load, retention may overtake a read from the oldest entry, which then shows little.
@@ -16,12 +16,12 @@ const MAX_REPLAYS: usize = 4;
 /// Where one region's log ended before a recipe.
 pub struct RetentionProbe {
     origin: Origin,
-    bookmark: Option<Departure>,
+    bookmark: Option<ReadStart>,
 }
 
 impl RetentionProbe {
     pub async fn begin(run: &Run, origin: Origin) -> Self {
-        Self { origin, bookmark: read_to_the_end(run, origin, Departure::END).await }
+        Self { origin, bookmark: read_to_the_end(run, origin, ReadStart::END).await }
     }
 
     /// Reads from the bookmark, from the oldest entry, and from the beginning.
@@ -31,18 +31,18 @@ impl RetentionProbe {
                 read_to_the_end(run, self.origin, bookmark).await;
             }
             for _ in 0..MAX_REPLAYS {
-                if read_to_the_end(run, self.origin, Departure::OLDEST).await.is_some() {
+                if read_to_the_end(run, self.origin, ReadStart::OLDEST).await.is_some() {
                     break;
                 }
             }
-            read_to_the_end(run, self.origin, Departure::BEGINNING).await;
+            read_to_the_end(run, self.origin, ReadStart::BEGINNING).await;
         })
     }
 }
 
 /// Reads every shard with a new client, and returns its bookmark if it got to the end. The region is
 /// healthy, so only a trim may stop it.
-async fn read_to_the_end(run: &Run, origin: Origin, from: Departure) -> Option<Departure> {
+async fn read_to_the_end(run: &Run, origin: Origin, from: ReadStart) -> Option<ReadStart> {
     let fail =
         |why: String| run.violation(format!("a read of {} around a recipe {why}", run.name_of(origin)));
     let client = run.connect(origin).await.map_err(|error| fail(format!("did not start: {error}"))).ok()?;

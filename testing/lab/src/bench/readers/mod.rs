@@ -15,7 +15,7 @@ pub(super) use tail::start_tails;
 use tokio::runtime::Handle;
 
 use super::BenchError;
-use super::actor::{Actor, Departure, Reading, ending_of};
+use super::actor::{Actor, ReadStart, Reading, ending_of};
 use super::check::Seen;
 use super::run::Run;
 
@@ -24,7 +24,7 @@ async fn open<'run>(
     run: &'run Run,
     sockets: &Handle,
     seen: &Seen,
-    from: Departure,
+    from: ReadStart,
     until: Until,
 ) -> Result<(Actor, Reading<'run>), BenchError> {
     let options = run.options.clone().region(run.name_of(seen.region));

@@ -5,7 +5,7 @@ use sennit_wire::Shard;
 use tokio::runtime::Handle;
 
 use super::{excuse, open};
-use crate::bench::actor::{Actor, Departure};
+use crate::bench::actor::{Actor, ReadStart};
 use crate::bench::check::{Inspector, Seen};
 use crate::bench::results::Wait;
 use crate::bench::run::Run;
@@ -13,7 +13,7 @@ use crate::bench::run::Run;
 /// Each read is timed from when it began. One that overruns delays the next, and the count shows it.
 pub(super) async fn poll(run: &Run, seen: Seen, reads_per_s: f64) {
     let (name, shards) = (seen.reader.clone(), seen.shards.clone());
-    let (actor, mut bookmark) = match open(run, &Handle::current(), &seen, Departure::END, Until::End).await {
+    let (actor, mut bookmark) = match open(run, &Handle::current(), &seen, ReadStart::END, Until::End).await {
         Ok((actor, reading)) => (actor, reading.bookmark()),
         Err(error) => return run.violation(format!("{name} could not start: {error}")),
     };
@@ -47,9 +47,9 @@ async fn read_to_end(
     run: &Run,
     actor: &Actor,
     shards: &[Shard],
-    from: Departure,
+    from: ReadStart,
     inspector: &mut Inspector,
-) -> Result<Departure, ReadError> {
+) -> Result<ReadStart, ReadError> {
     let mut reading = actor.read(run, shards, from, Until::End).await?;
     while let Some(batch) = reading.next_batch().await {
         batch?.iter().for_each(|entry| _ = inspector.inspect(entry.stamp, entry.shards(), &entry.data));

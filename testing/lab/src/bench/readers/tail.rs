@@ -7,9 +7,9 @@ use sennit_wire::{Lane, Shard};
 use tokio::runtime::Handle;
 
 use super::{excuse, open};
-use crate::bench::actor::{Actor, Departure, Reading};
+use crate::bench::actor::{Actor, ReadStart, Reading};
 use crate::bench::check::{Inspector, Role, Seen};
-use crate::bench::load::{Causes, Prompter};
+use crate::bench::load::{CausalTrigger, Causes};
 use crate::bench::results::{Count, Meter, Sample, Trace, Wait};
 use crate::bench::run::{Gate, Run, Worker};
 
@@ -22,7 +22,7 @@ struct Tailer<'run> {
     meter: Meter,
     /// For each origin, how far the reader has got and how it got there.
     progress: Vec<(Sample, Trace)>,
-    prompter: Option<Prompter>,
+    trigger: Option<CausalTrigger>,
     /// Of a reader's copies, only the first is traced, so that a backlog is counted once.
     traced: bool,
 }
@@ -45,12 +45,12 @@ pub fn start_tails(run: &Arc<Run>, gate: &Gate, causes: Option<Causes>) -> Vec<W
                 let seen = Seen::new(name, origin, shards.collect());
                 let sharers = run.cluster.regions.len() * readers * tail.copies;
                 let random = run.random(("prompter", origin, reader, copy));
-                let prompter = causes.clone().map(|causes| Prompter::new(run, causes, sharers, random));
+                let trigger = causes.clone().map(|causes| CausalTrigger::new(run, causes, sharers, random));
                 let gate = gate.clone();
                 workers.push(run.spawn("tail", async move |run| {
-                    let opened = open(run, &Handle::current(), &seen, Departure::END, Until::Forever).await;
+                    let opened = open(run, &Handle::current(), &seen, ReadStart::END, Until::Forever).await;
                     if let Some((actor, reading)) = gate.pass(opened).await {
-                        Tailer::new(run, actor, seen, prompter, copy == 0).follow(reading).await;
+                        Tailer::new(run, actor, seen, trigger, copy == 0).follow(reading).await;
                     }
                 }));
             }
@@ -81,13 +81,19 @@ fn deal_lanes(run: &Run, readers: usize) -> Vec<usize> {
 }
 
 impl<'run> Tailer<'run> {
-    fn new(run: &'run Run, actor: Actor, mut seen: Seen, prompter: Option<Prompter>, traced: bool) -> Self {
+    fn new(
+        run: &'run Run,
+        actor: Actor,
+        mut seen: Seen,
+        trigger: Option<CausalTrigger>,
+        traced: bool,
+    ) -> Self {
         (seen.from_the_start, seen.to_the_end) = (true, true);
         let progress =
             run.cluster.origins().map(|origin| (Sample::default(), Trace::new(seen.region, origin)));
         let (progress, shards) = (progress.collect(), seen.shards.clone());
         let inspector = Inspector::new(run.tag, seen, &run.writers);
-        Self { run, actor, shards, inspector, meter: run.meter(), progress, prompter, traced }
+        Self { run, actor, shards, inspector, meter: run.meter(), progress, trigger, traced }
     }
 
     async fn follow(mut self, mut reading: Reading<'run>) {
@@ -145,15 +151,15 @@ impl<'run> Tailer<'run> {
                 sample.count += 1;
                 self.meter.add(Count::Delivered, 1);
             }
-            if let Some(prompter) = &mut self.prompter {
-                prompter.consider(label, now_us);
+            if let Some(trigger) = &mut self.trigger {
+                trigger.consider(label, now_us);
             }
         }
         for (sample, trace) in self.progress.iter_mut().filter(|(sample, _)| sample.count > 0) {
             trace.note(Sample { at_ms: (now_us / 1_000) as u32, ..*sample });
         }
-        if let Some(prompter) = &mut self.prompter {
-            prompter.prompt(self.run, &self.actor, &self.shards);
+        if let Some(trigger) = &mut self.trigger {
+            trigger.prompt(self.run, &self.actor, &self.shards);
         }
     }
 }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 /// A fault on the timeline. It is undone after `lasts`, or else when the load ends.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Mishap {
-    pub fault: Harm,
+pub struct FaultSpec {
+    pub fault: FaultKind,
     #[serde(with = "humantime_serde")]
     pub at: Duration,
     #[serde(default, with = "humantime_serde")]
@@ -36,7 +36,7 @@ pub struct Mishap {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Harm {
+pub enum FaultKind {
     Kill,
     /// A clean shutdown.
     Stop,
@@ -80,7 +80,7 @@ pub enum Target {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Chaos {
-    pub faults: Vec<Harm>,
+    pub faults: Vec<FaultKind>,
     /// The longest that one lasts.
     #[serde(with = "humantime_serde")]
     pub longest: Duration,
@@ -112,7 +112,7 @@ pub enum Recipe {
     RestoreRegion,
 }
 
-impl Harm {
+impl FaultKind {
     pub fn needs_node(self) -> bool {
         self.loses_data()
             || self.is_healed_in_place()
@@ -153,7 +153,7 @@ impl TryFrom<String> for Target {
 
 impl Default for Chaos {
     fn default() -> Self {
-        use Harm::*;
+        use FaultKind::*;
         let servers = [Kill, Stop, Pause, Wipe, RollBack, Tear, Corrupt, Blackout, Split];
         let clients = [KillClient, FreezeClient, PauseClient];
         Self {

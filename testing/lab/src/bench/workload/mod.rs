@@ -12,9 +12,9 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-pub use faults::{Chaos, Harm, Mishap, Recipe, Target};
+pub use faults::{Chaos, FaultKind, FaultSpec, Recipe, Target};
 pub use load::{Burst, Contention, Greedy, HotSpot, Load, Payload, ReadThenWrite, Roaming};
-pub use readers::{ExtraReader, Manner, Tail};
+pub use readers::{ExtraReader, ReaderKind, Tail};
 use sennit_checker::Bounds;
 use serde::Deserialize;
 
@@ -42,7 +42,7 @@ pub struct Workload {
     pub contention: Option<Contention>,
     pub tail: Tail,
     pub reader: Vec<ExtraReader>,
-    pub fault: Vec<Mishap>,
+    pub fault: Vec<FaultSpec>,
     pub chaos: Option<Chaos>,
     /// The time limits that a recorded history is held to.
     pub bounds: Bounds,
@@ -115,7 +115,7 @@ impl Workload {
         } = self.cluster.clone();
         let random = self.chaos.iter().flat_map(|chaos| chaos.faults.iter().copied());
         let isolates =
-            self.fault.iter().map(|mishap| mishap.fault).chain(random).any(|it| it == Harm::Isolate);
+            self.fault.iter().map(|spec| spec.fault).chain(random).any(|it| it == FaultKind::Isolate);
         let proxy_all = proxy_all || isolates;
         Plan {
             regions,

@@ -19,7 +19,7 @@ pub struct Tail {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ExtraReader {
-    pub kind: Manner,
+    pub kind: ReaderKind,
     /// By default, the first.
     pub region: Option<String>,
     /// By default, all.
@@ -41,7 +41,7 @@ fn one() -> usize {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Manner {
+pub enum ReaderKind {
     /// From the oldest entry to the end as it then is. Its speed is reported.
     Replay,
     /// Follows from the present end until the load is over.

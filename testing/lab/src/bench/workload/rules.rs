@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit_wire::{Cluster, MAX_ATOMIC_SHARDS};
 
-use super::{BadWorkload, Contention, Harm, Manner, Recipe, Target, Workload};
+use super::{BadWorkload, Contention, FaultKind, ReaderKind, Recipe, Target, Workload};
 use crate::bench::check::MIN_PAYLOAD_BYTES;
 
 fn require(holds: bool, rule: &str) -> Result<(), BadWorkload> {
@@ -37,7 +37,7 @@ impl Workload {
             require((1..=1000).contains(&reader.count), "a reader's count must be from 1 to 1000")?;
             require(reader.width != Some(0), "a reader's width must be at least 1")?;
             require(
-                reader.kind != Manner::Poll || reader.rate.is_some(),
+                reader.kind != ReaderKind::Poll || reader.rate.is_some(),
                 "a reader that polls needs a rate",
             )?;
         }
@@ -50,7 +50,7 @@ impl Workload {
         self.check_names(&regions, cluster.shards)?;
         let fits = self.load.payloads.iter().all(|payload| payload.bytes <= cluster.max_entry_bytes as usize);
         require(fits, &format!("the cluster takes no payload over {} bytes", cluster.max_entry_bytes))?;
-        self.fault.iter().try_for_each(|mishap| match &mishap.node {
+        self.fault.iter().try_for_each(|spec| match &spec.node {
             Some(Target::Named(name)) => require(
                 cluster.nodes().any(|(_, node)| node.name == *name),
                 &format!("there is no node {name}"),
@@ -92,7 +92,7 @@ impl Workload {
         )?;
         require(load.step >= Duration::from_micros(10), "step must be at least 10us")?;
         let mut periods = (self.burst.iter().map(|burst| burst.every))
-            .chain(self.fault.iter().map(|mishap| mishap.every))
+            .chain(self.fault.iter().map(|spec| spec.every))
             .chain([load.skew_moves_every])
             .flatten();
         require(
@@ -102,27 +102,27 @@ impl Workload {
     }
 
     fn check_faults(&self) -> Result<(), BadWorkload> {
-        for mishap in &self.fault {
-            let (harm, at) = (mishap.fault, mishap.at);
-            let needs = if harm.needs_node() { "needs a" } else { "takes no" };
+        for spec in &self.fault {
+            let (kind, at) = (spec.fault, spec.at);
+            let needs = if kind.needs_node() { "needs a" } else { "takes no" };
+            require(kind.needs_node() == spec.node.is_some(), &format!("the fault at {at:?} {needs} node"))?;
+            let plain = spec.from.is_none() && !spec.one_way;
+            require(plain || kind == FaultKind::Split, "only a split takes `from` and `one_way`")?;
             require(
-                harm.needs_node() == mishap.node.is_some(),
-                &format!("the fault at {at:?} {needs} node"),
-            )?;
-            let plain = mishap.from.is_none() && !mishap.one_way;
-            require(plain || harm == Harm::Split, "only a split takes `from` and `one_way`")?;
-            require(
-                !mishap.own_region_only || harm == Harm::Isolate,
+                !spec.own_region_only || kind == FaultKind::Isolate,
                 "only isolate takes `own_region_only`",
             )?;
-            let plain = mishap.sync_delay.is_none() && mishap.mb_per_s.is_none();
-            require(plain || harm == Harm::SlowDisk, "only slow_disk takes `sync_delay` and `mb_per_s`")?;
-            require(mishap.every.is_none() || mishap.lasts.is_some(), "a fault with `every` needs `lasts`")?;
+            let plain = spec.sync_delay.is_none() && spec.mb_per_s.is_none();
+            require(
+                plain || kind == FaultKind::SlowDisk,
+                "only slow_disk takes `sync_delay` and `mb_per_s`",
+            )?;
+            require(spec.every.is_none() || spec.lasts.is_some(), "a fault with `every` needs `lasts`")?;
         }
         let Some(chaos) = &self.chaos else { return Ok(()) };
         require(self.fault.is_empty(), "chaos cannot keep within the promises beside a timeline of faults")?;
         require(self.cluster.nodes >= 3, "chaos needs at least three nodes in a region")?;
-        let rots = chaos.faults.contains(&Harm::Corrupt);
+        let rots = chaos.faults.contains(&FaultKind::Corrupt);
         require(
             chaos.recipes.is_empty() || !rots,
             "chaos cannot keep within the promises with recipes and `corrupt`",
@@ -141,7 +141,7 @@ impl Workload {
             .chain(self.hot_spot.iter().map(|hot_spot| &hot_spot.region))
             .chain(self.greedy.iter().map(|greedy| &greedy.region))
             .chain(self.reader.iter().map(|reader| &reader.region))
-            .chain(self.fault.iter().flat_map(|mishap| [&mishap.region, &mishap.from]));
+            .chain(self.fault.iter().flat_map(|spec| [&spec.region, &spec.from]));
         for name in named.flatten().chain(self.load.shares.keys()) {
             let complaint = format!("there is no region {name}; the regions are {}", regions.join(", "));
             require(regions.contains(name), &complaint)?;
@@ -163,7 +163,7 @@ impl Workload {
                 &complaint,
             )?;
         }
-        self.fault.iter().try_for_each(|mishap| match mishap.node {
+        self.fault.iter().try_for_each(|spec| match spec.node {
             Some(Target::Head(shard) | Target::Follower(shard)) => {
                 require(shard.0 < shards.into(), &format!("there is no shard {shard}"))
             }

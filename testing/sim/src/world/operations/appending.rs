@@ -6,10 +6,10 @@ use sennit::{
     KeyedUnknown, Metadata, Pending, Refused, Unknown, WithMetadata,
 };
 use sennit_checker::{self as history, Event as Mark, Outcome};
-use sennit_wire::{Lane, Origin, Refusal, RunEntry, Shard, ShardSet, Stamp, Tag, Time, checksum};
+use sennit_wire::{ChunkEntry, Lane, Origin, Refusal, Shard, ShardSet, Stamp, Tag, Time, checksum};
 
 use super::reading::opaque;
-use super::{Errand, SessionId};
+use super::{Operation, SessionId};
 use crate::world::{ClientId, Notice, World};
 
 /// Also the first eight bytes of the append's payload.
@@ -56,7 +56,7 @@ impl Attempt {
 
 impl AppendId {
     /// On disk, the payload of a topic's entry begins with its metadata, which here is under 128 bytes.
-    pub(crate) fn in_run(shard: Shard, entry: &RunEntry) -> Self {
+    pub(crate) fn in_run(shard: Shard, entry: &ChunkEntry) -> Self {
         let shards = entry.atomic.as_ref().map_or(std::slice::from_ref(&shard), |spread| &spread.shards);
         let has_topic = shards.iter().any(|shard| shard.topic().is_some());
         Self::in_payload(&entry.data[if has_topic { 1 + usize::from(entry.data[0]) } else { 0 }..])
@@ -77,7 +77,7 @@ impl World {
     /// The same, with a payload of this size, which must be at least 8.
     pub fn append_sized(&mut self, session: SessionId, shards: &[u32], bytes: usize) -> AppendId {
         let id = self.draft(session, shards);
-        self.book.appends[id.0 as usize].data = payload(id, bytes);
+        self.operations.appends[id.0 as usize].data = payload(id, bytes);
         self.attempt(id, session, None)
     }
 
@@ -90,7 +90,7 @@ impl World {
         conditions: Conditions,
     ) -> AppendId {
         let id = self.draft(session, shards);
-        let append = &mut self.book.appends[id.0 as usize];
+        let append = &mut self.operations.appends[id.0 as usize];
         (append.key, append.conditions) = (key, conditions);
         self.attempt(id, session, None)
     }
@@ -98,7 +98,7 @@ impl World {
     /// Begins an append to topics and shards, of which at least one must be a topic.
     pub fn append_to(&mut self, session: SessionId, sets: &[ShardSet], metadata: Metadata) -> AppendId {
         let id = self.draft(session, &[]);
-        let append = &mut self.book.appends[id.0 as usize];
+        let append = &mut self.operations.appends[id.0 as usize];
         append.shards =
             sennit::choose_shards(sets.iter().copied(), &WithMetadata(&append.data, &metadata)).to_vec();
         append.metadata = metadata;
@@ -108,12 +108,12 @@ impl World {
     pub(super) fn judge_metadata(&self, id: AppendId, entry: &Entry) {
         let headers = entry.headers().map(|(name, value)| (name.into(), value.into())).collect();
         let (got, sent) =
-            (Metadata { key: entry.key().map(Into::into), headers }, &self.book.appends[id.0 as usize]);
+            (Metadata { key: entry.key().map(Into::into), headers }, &self.operations.appends[id.0 as usize]);
         assert!(got == sent.metadata, "an entry's metadata changed: {id:?} came with {got:?}");
     }
 
     pub(crate) fn acknowledged_at(&self, append: AppendId) -> Time {
-        self.book.appends[append.0 as usize].acknowledged_at
+        self.operations.appends[append.0 as usize].acknowledged_at
     }
 
     /// Begins an append under a new key.
@@ -139,11 +139,11 @@ impl World {
     /// Begins a new entry under this key, which another entry may have too.
     pub fn append_under(&mut self, session: SessionId, key: AppendKey, shards: &[u32]) -> AppendId {
         let (id, region) = (self.draft(session, shards), self.home_of(session));
-        let first = self.book.appends.iter().position(|it| it.key == Some(key) && it.region == region);
+        let first = self.operations.appends.iter().position(|it| it.key == Some(key) && it.region == region);
         if let Some(first) = first {
             self.record(Mark::KeyShared { id: id.0, first: first as u64 });
         }
-        self.book.appends[id.0 as usize].key = Some(key);
+        self.operations.appends[id.0 as usize].key = Some(key);
         self.attempt(id, session, None)
     }
 
@@ -154,34 +154,34 @@ impl World {
 
     /// Begins to open the name on the client. [`Notice::WriterOpened`] says that it has.
     pub fn open_writer(&mut self, client: ClientId, name: u64) -> WriterId {
-        let (id, session) = (WriterId(self.book.writers.len()), self.new_session_on(client));
-        self.book.writers.push((session, name, None));
+        let (id, session) = (WriterId(self.operations.writers.len()), self.new_session_on(client));
+        self.operations.writers.push((session, name, None));
         let running =
             self.clients[client.0].machine.begin(self.now, OpenWriter::new(&format!("writer-{name}")));
-        self.add_errand(client, Errand::OpenWriter(id, Box::new(running)));
+        self.add_operation(client, Operation::OpenWriter(id, Box::new(running)));
         id
     }
 
     pub fn is_open(&self, writer: WriterId) -> bool {
-        self.book.writers[writer.0].2.is_some()
+        self.operations.writers[writer.0].2.is_some()
     }
 
     pub fn session_of(&self, writer: WriterId) -> SessionId {
-        self.book.writers[writer.0].0
+        self.operations.writers[writer.0].0
     }
 
     /// Begins an append from a writer that is open.
     pub fn append_as(&mut self, writer: WriterId, shards: &[u32]) -> AppendId {
-        let (session, name, named) = self.book.writers[writer.0].clone();
+        let (session, name, named) = self.operations.writers[writer.0].clone();
         let (id, named) = (self.draft(session, shards), named.expect("the writer is open"));
-        self.book.appends[id.0 as usize].writer =
+        self.operations.appends[id.0 as usize].writer =
             Some(sennit_checker::Writer { name, incarnation: named.id().incarnation });
         self.attempt(id, session, Some(&named))
     }
 
     /// The answer to an append without a key, if it has had one.
     pub fn result(&self, append: AppendId) -> Option<Result<Stamp, AppendError>> {
-        match self.book.appends[append.0 as usize].answer? {
+        match self.operations.appends[append.0 as usize].answer? {
             Answer::Plain(result) => Some(result),
             Answer::Keyed(_) => panic!("{append:?} has a key"),
         }
@@ -189,7 +189,7 @@ impl World {
 
     /// The answer to a keyed append's latest attempt, if it has had one.
     pub fn keyed_result(&self, append: AppendId) -> Option<Result<Stamp, KeyedError>> {
-        match self.book.appends[append.0 as usize].answer? {
+        match self.operations.appends[append.0 as usize].answer? {
             Answer::Keyed(result) => Some(result),
             Answer::Plain(_) => panic!("{append:?} has no key"),
         }
@@ -197,7 +197,7 @@ impl World {
 
     /// The stamp that the append's latest attempt was given, with a key or without.
     pub fn acknowledged_stamp(&self, append: AppendId) -> Option<Stamp> {
-        match self.book.appends[append.0 as usize].answer? {
+        match self.operations.appends[append.0 as usize].answer? {
             Answer::Plain(result) => result.ok(),
             Answer::Keyed(result) => result.ok(),
         }
@@ -209,11 +209,11 @@ impl World {
     }
 
     fn draft(&mut self, session: SessionId, shards: &[u32]) -> AppendId {
-        let id = AppendId(self.book.appends.len() as u64);
+        let id = AppendId(self.operations.appends.len() as u64);
         let data = payload(id, self.random.u32(8..=self.shape.entry_bytes as u32) as usize);
         let (region, shards) = (self.home_of(session), shards.iter().map(Shard::from).collect());
         let conditions = Conditions::new();
-        self.book.appends.push(Append {
+        self.operations.appends.push(Append {
             region,
             shards,
             data,
@@ -228,10 +228,10 @@ impl World {
     }
 
     fn attempt(&mut self, id: AppendId, session: SessionId, named: Option<&NamedWriter>) -> AppendId {
-        let (client, seen) = &self.book.sessions[session.0];
+        let (client, seen) = &self.operations.sessions[session.0];
         let (client, now, machine) = (*client, self.now, &mut self.clients[client.0].machine);
         let Append { region, shards, data, metadata, key, conditions, writer, answer, .. } =
-            &mut self.book.appends[id.0 as usize];
+            &mut self.operations.appends[id.0 as usize];
         let (entry, digest) = (WithMetadata(data, metadata), checksum(data).into());
         let data = &Addressed::new(&shards[..], &entry).expect("the entry is sound").payload;
         *answer = None;
@@ -280,7 +280,7 @@ impl World {
             self.record(Mark::AppendTagged { id: id.0, tags, guards: guards.collect() });
         }
         self.clients[client.0].appends.push((id, session, pending));
-        self.rouse(client);
+        self.wake_client(client);
         id
     }
 
@@ -301,7 +301,7 @@ impl World {
             {
                 assert!(self.is_in_outage(session, outage), "{id:?} failed in a healthy region: {outage}");
             }
-            let append = &mut self.book.appends[id.0 as usize];
+            let append = &mut self.operations.appends[id.0 as usize];
             append.answer = Some(answer);
             let judge = |refused| {
                 assert!(
@@ -324,7 +324,7 @@ impl World {
                     Outcome::Refused
                 }
                 Answer::Keyed(Err(KeyedError::Reused(stamp))) => {
-                    let (key, mut all) = (append.key, (0..).map(AppendId).zip(&self.book.appends));
+                    let (key, mut all) = (append.key, (0..).map(AppendId).zip(&self.operations.appends));
                     let is_owner = |(other, it): (AppendId, &Append)| {
                         // It may be decided, and have yet to fill the slots that its shards' readers wait at.
                         let committed = self.checks.entries.stamp_of(other);
@@ -358,14 +358,14 @@ impl World {
     /// The writer asks what became of the last incarnation's appends. It cannot ask about older
     /// ones, because a hole looks filled once another has appended past it.
     pub(super) fn finish_opening(&mut self, id: WriterId, named: NamedWriter) {
-        let (session, name, _) = self.book.writers[id.0];
+        let (session, name, _) = self.operations.writers[id.0];
         let (region, writer) =
             (self.home_of(session), sennit_checker::Writer { name, incarnation: named.id().incarnation });
         self.record(Mark::WriterOpened { region: region.0, writer });
 
         let life = |append: &Append| append.writer.filter(|it| it.name == name && append.region == region);
-        let last = self.book.appends.iter().filter_map(life).max_by_key(|life| life.incarnation);
-        let asked = (0..).zip(&self.book.appends).filter(|(_, append)| {
+        let last = self.operations.appends.iter().filter_map(life).max_by_key(|life| life.incarnation);
+        let asked = (0..).zip(&self.operations.appends).filter(|(_, append)| {
             life(append).is_some_and(|life| Some(life) == last && life.incarnation < writer.incarnation)
         });
         let answers =
@@ -373,8 +373,8 @@ impl World {
         for (id, committed) in answers.collect::<Vec<_>>() {
             self.record(Mark::WriterTold { id, committed });
         }
-        self.book.sessions[session.0].1 = named.session().clone();
-        self.book.writers[id.0].2 = Some(named);
+        self.operations.sessions[session.0].1 = named.session().clone();
+        self.operations.writers[id.0].2 = Some(named);
         self.notify(Notice::WriterOpened(id));
     }
 }

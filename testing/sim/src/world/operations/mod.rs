@@ -1,15 +1,15 @@
 //! What clients can be asked to do. Each operation is written into the history as it goes.
 
 mod appending;
-mod links;
+mod deps;
 mod reading;
 pub(crate) mod topics;
 
 use std::collections::BTreeMap;
 
 use sennit::machine::{
-    self, CreateTopic, FindLinks, FindTopics, Follow, Mailbox, NamedWriter, OpenReader, OpenWriter, Running,
-    SetRetention, Topic, Trim,
+    self, CreateTopic, FindDeps, FindTopics, Follow, Mailbox, NamedWriter, OpenReader, OpenWriter, PendingOp,
+    SetRetention, Topic, TrimShards,
 };
 use sennit_checker::Event as Mark;
 use sennit_wire::{Context, Origin, Stamp, Time, TopicId};
@@ -17,7 +17,7 @@ use sennit_wire::{Context, Origin, Stamp, Time, TopicId};
 use self::appending::Append;
 pub(super) use self::appending::Attempt;
 pub use self::appending::{AppendId, WriterId};
-pub use self::reading::{Keepsake, ReaderId, Reading};
+pub use self::reading::{ReaderId, Reading, SavedBookmark};
 use super::{ClientId, Notice, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,8 +25,8 @@ pub struct SessionId(pub usize);
 
 /// Everything that clients have begun.
 #[derive(Default)]
-pub(super) struct Book {
-    sessions: Vec<(ClientId, machine::Session)>,
+pub(super) struct Operations {
+    sessions: Vec<(ClientId, machine::SessionState)>,
     appends: Vec<Append>,
     readings: Vec<Reading>,
     /// Each opening's session and name, and the writer once it is open.
@@ -36,19 +36,19 @@ pub(super) struct Book {
     topics: BTreeMap<(ClientId, TopicId), Topic>,
 }
 
-pub(super) enum Errand {
-    Follow(SessionId, u64, Box<Running<Follow>>),
-    OpenWriter(WriterId, Box<Running<OpenWriter>>),
-    OpenReader(ReaderId, Box<Running<OpenReader>>),
-    Read(ReaderId, Box<machine::Reader>),
-    CreateTopic(TopicId, Time, Box<Running<CreateTopic>>),
-    FindTopic(TopicId, Time, Box<Running<FindTopics>>),
-    FindLinks(Stamp, Box<Running<FindLinks>>),
-    SetRetention(TopicId, Box<Running<SetRetention>>),
-    Trim(SessionId, usize, Box<Running<Trim>>),
+pub(super) enum Operation {
+    Follow(SessionId, u64, Box<PendingOp<Follow>>),
+    OpenWriter(WriterId, Box<PendingOp<OpenWriter>>),
+    OpenReader(ReaderId, Box<PendingOp<OpenReader>>),
+    Read(ReaderId, Box<machine::ReaderCore>),
+    CreateTopic(TopicId, Time, Box<PendingOp<CreateTopic>>),
+    FindTopic(TopicId, Time, Box<PendingOp<FindTopics>>),
+    FindDeps(Stamp, Box<PendingOp<FindDeps>>),
+    SetRetention(TopicId, Box<PendingOp<SetRetention>>),
+    Trim(SessionId, usize, Box<PendingOp<TrimShards>>),
 }
 
-impl Errand {
+impl Operation {
     pub fn mailbox(&self) -> Mailbox {
         match self {
             Self::Follow(.., running) => running.mailbox(),
@@ -57,7 +57,7 @@ impl Errand {
             Self::Read(_, reader) => reader.mailbox(),
             Self::CreateTopic(.., running) => running.mailbox(),
             Self::FindTopic(.., running) => running.mailbox(),
-            Self::FindLinks(_, running) => running.mailbox(),
+            Self::FindDeps(_, running) => running.mailbox(),
             Self::SetRetention(_, running) => running.mailbox(),
             Self::Trim(.., running) => running.mailbox(),
         }
@@ -72,12 +72,12 @@ impl World {
     }
 
     pub fn new_session_on(&mut self, client: ClientId) -> SessionId {
-        self.book.sessions.push((client, self.clients[client.0].machine.session()));
-        SessionId(self.book.sessions.len() - 1)
+        self.operations.sessions.push((client, self.clients[client.0].machine.session()));
+        SessionId(self.operations.sessions.len() - 1)
     }
 
     pub fn client_of(&self, session: SessionId) -> ClientId {
-        self.book.sessions[session.0].0
+        self.operations.sessions[session.0].0
     }
 
     pub fn home_of(&self, session: SessionId) -> Origin {
@@ -85,18 +85,19 @@ impl World {
     }
 
     pub fn context_of(&self, session: SessionId) -> Context {
-        self.book.sessions[session.0].1.context()
+        self.operations.sessions[session.0].1.context()
     }
 
     /// Has `to` begin to take on all that `from` has seen. [`Notice::Learned`] says that it has.
     pub fn pass_context(&mut self, from: SessionId, to: SessionId) {
-        self.book.contexts += 1;
-        let (number, text) = (self.book.contexts, self.book.sessions[from.0].1.context().to_string());
+        self.operations.contexts += 1;
+        let (number, text) =
+            (self.operations.contexts, self.operations.sessions[from.0].1.context().to_string());
         self.record(Mark::ContextExported { session: from.0 as u64, context: number });
         let context: Context = text.parse().expect("a context parses");
-        let (client, session) = &self.book.sessions[to.0];
+        let (client, session) = &self.operations.sessions[to.0];
         let running = self.clients[client.0].machine.begin(self.now, Follow::new(session, context));
-        self.add_errand(*client, Errand::Follow(to, number, Box::new(running)));
+        self.add_operation(*client, Operation::Follow(to, number, Box::new(running)));
     }
 
     /// Something that a living client has yet to finish, other than following the log.
@@ -105,70 +106,72 @@ impl World {
         living.into_iter().find_map(|id| {
             let client = &self.clients[id.0];
             let append = client.appends.first().map(|(append, ..)| format!("{append:?}"));
-            let mut errands = client.errands.iter().filter_map(|(_, errand)| match errand {
-                Errand::Follow(session, ..) => Some(format!("a context for {session:?}")),
-                Errand::CreateTopic(id, ..) | Errand::FindTopic(id, ..) => Some(format!("asking about {id}")),
-                Errand::SetRetention(id, _) => Some(format!("setting the retention of {id}")),
-                Errand::Trim(_, number, _) => Some(format!("trim {number}")),
-                Errand::FindLinks(stamp, _) => Some(format!("finding the links of {stamp}")),
-                Errand::OpenWriter(writer, _) => Some(format!("opening {writer:?}")),
-                Errand::OpenReader(reader, _) => Some(format!("opening {reader:?}")),
-                Errand::Read(reader, _) => (!self.reading(*reader).follows).then(|| format!("{reader:?}")),
+            let mut operations = client.operations.iter().filter_map(|(_, operation)| match operation {
+                Operation::Follow(session, ..) => Some(format!("a context for {session:?}")),
+                Operation::CreateTopic(id, ..) | Operation::FindTopic(id, ..) => {
+                    Some(format!("asking about {id}"))
+                }
+                Operation::SetRetention(id, _) => Some(format!("setting the retention of {id}")),
+                Operation::Trim(_, number, _) => Some(format!("trim {number}")),
+                Operation::FindDeps(stamp, _) => Some(format!("finding the links of {stamp}")),
+                Operation::OpenWriter(writer, _) => Some(format!("opening {writer:?}")),
+                Operation::OpenReader(reader, _) => Some(format!("opening {reader:?}")),
+                Operation::Read(reader, _) => (!self.reading(*reader).follows).then(|| format!("{reader:?}")),
             });
-            Some(format!("c{} has not finished {}", id.0, append.or_else(|| errands.next())?))
+            Some(format!("c{} has not finished {}", id.0, append.or_else(|| operations.next())?))
         })
     }
 
-    /// Hands the errand back unless it is over.
-    pub(super) fn poll_errand(&mut self, client: ClientId, mut errand: Errand) -> Option<Errand> {
+    /// Hands the operation back unless it is over.
+    pub(super) fn poll_operation(&mut self, client: ClientId, mut operation: Operation) -> Option<Operation> {
         let (now, machine) = (self.now, &mut self.clients[client.0].machine);
-        match &mut errand {
-            Errand::Follow(session, context, running) => match running.poll(machine, now) {
-                None => return Some(errand),
+        match &mut operation {
+            Operation::Follow(session, context, running) => match running.poll(machine, now) {
+                None => return Some(operation),
                 Some(Ok(())) => {
                     self.record(Mark::ContextImported { session: session.0 as u64, context: *context });
                     self.notify(Notice::Learned(*session));
                 }
                 Some(Err(error)) => self.judge_context_error(*session, &error),
             },
-            Errand::OpenWriter(writer, running) => match running.poll(machine, now) {
-                None => return Some(errand),
+            Operation::OpenWriter(writer, running) => match running.poll(machine, now) {
+                None => return Some(operation),
                 Some(Ok(named)) => self.finish_opening(*writer, named),
                 Some(Err(error)) => trace!("{writer:?} was not opened: {error}"),
             },
-            Errand::OpenReader(id, running) => match running.poll(machine, now) {
-                None => return Some(errand),
+            Operation::OpenReader(id, running) => match running.poll(machine, now) {
+                None => return Some(operation),
                 Some(Ok(reader)) => {
                     self.record_for(*id, Mark::ReadOpened { reader: id.0 as u64 });
-                    self.book.readings[id.0].bookmark = Some(reader.bookmark());
-                    return self.poll_errand(client, Errand::Read(*id, Box::new(reader)));
+                    self.operations.readings[id.0].bookmark = Some(reader.bookmark());
+                    return self.poll_operation(client, Operation::Read(*id, Box::new(reader)));
                 }
                 Some(Err(error)) => self.end_reading(*id, Err(error)),
             },
-            Errand::CreateTopic(id, began, running) => match running.poll(machine, now) {
-                None => return Some(errand),
-                Some(answer) => self.hear_topic(client, *id, *began, answer.map(Some)),
+            Operation::CreateTopic(id, began, running) => match running.poll(machine, now) {
+                None => return Some(operation),
+                Some(answer) => self.handle_topic(client, *id, *began, answer.map(Some)),
             },
-            Errand::FindTopic(id, began, running) => match running.poll(machine, now) {
-                None => return Some(errand),
+            Operation::FindTopic(id, began, running) => match running.poll(machine, now) {
+                None => return Some(operation),
                 Some(answer) => {
                     let found = answer.map(|topics| topics.into_iter().find(|topic| topic.id() == *id));
-                    self.hear_topic(client, *id, *began, found)
+                    self.handle_topic(client, *id, *began, found)
                 }
             },
-            Errand::FindLinks(stamp, running) => match running.poll(machine, now) {
-                None => return Some(errand),
-                Some(answer) => self.judge_links(*stamp, answer),
+            Operation::FindDeps(stamp, running) => match running.poll(machine, now) {
+                None => return Some(operation),
+                Some(answer) => self.judge_deps(*stamp, answer),
             },
-            Errand::SetRetention(id, running) => match running.poll(machine, now) {
-                None => return Some(errand),
+            Operation::SetRetention(id, running) => match running.poll(machine, now) {
+                None => return Some(operation),
                 Some(answer) => trace!("c{} set the retention of {id}: {answer:?}", client.0),
             },
-            Errand::Trim(session, number, running) => match running.poll(machine, now) {
-                None => return Some(errand),
+            Operation::Trim(session, number, running) => match running.poll(machine, now) {
+                None => return Some(operation),
                 Some(result) => self.end_trim(*session, *number, result),
             },
-            Errand::Read(id, reader) => return self.poll_reader(client, id, reader).then_some(errand),
+            Operation::Read(id, reader) => return self.poll_reader(client, id, reader).then_some(operation),
         }
         None
     }

@@ -5,12 +5,12 @@ use std::task::Poll;
 use sennit::machine::{self, OpenReader};
 use sennit::{ContextError, ReadError, Start, Until};
 use sennit_checker::{self as history, Ending, Event as Mark};
-use sennit_wire::{Bookmark, Links, Outage, Shard, ShardSet, Stamp, checksum};
+use sennit_wire::{Bookmark, EpochVector, Outage, Shard, ShardSet, Stamp, checksum};
 
 use super::topics::MAX_SHARDS;
-use super::{AppendId, Errand, SessionId};
+use super::{AppendId, Operation, SessionId};
 use crate::check::starts::{self, Wanted};
-use crate::dice::ms;
+use crate::rng::ms;
 use crate::world::{ClientId, Notice, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +34,7 @@ pub struct Reading {
     pub from_oldest: bool,
     pub began_at: sennit_wire::Time,
     /// What its region had admitted when it began.
-    pub admitted: Links,
+    pub admitted: EpochVector,
     pub delivered: Vec<AppendId>,
     /// How it ended. One that was abandoned ended well.
     pub ending: Option<Result<(), ReadError>>,
@@ -44,13 +44,13 @@ pub struct Reading {
 
 /// A bookmark, with whose it was.
 #[derive(Clone, Debug)]
-pub struct Keepsake {
+pub struct SavedBookmark {
     reader: ReaderId,
     deliveries: usize,
     text: String,
 }
 
-impl Keepsake {
+impl SavedBookmark {
     pub fn bookmark(&self) -> Bookmark {
         self.text.parse().expect("a bookmark parses")
     }
@@ -69,12 +69,12 @@ impl World {
     }
 
     /// The reader's present bookmark, once it is open.
-    pub fn keepsake(&self, reader: ReaderId) -> Option<Keepsake> {
+    pub fn saved_bookmark(&self, reader: ReaderId) -> Option<SavedBookmark> {
         let Reading { bookmark, delivered, .. } = self.reading(reader);
-        Some(Keepsake { reader, deliveries: delivered.len(), text: bookmark.as_ref()?.to_string() })
+        Some(SavedBookmark { reader, deliveries: delivered.len(), text: bookmark.as_ref()?.to_string() })
     }
 
-    pub fn resume_reading(&mut self, session: SessionId, from: &Keepsake, until: Until) -> ReaderId {
+    pub fn resume_reading(&mut self, session: SessionId, from: &SavedBookmark, until: Until) -> ReaderId {
         let start = Start::Bookmark(from.bookmark());
         let told =
             history::Start::Bookmark { reader: from.reader.0 as u64, deliveries: from.deliveries as u64 };
@@ -82,15 +82,15 @@ impl World {
     }
 
     pub(crate) fn reading_mut(&mut self, reader: ReaderId) -> &mut Reading {
-        &mut self.book.readings[reader.0]
+        &mut self.operations.readings[reader.0]
     }
 
     pub fn reader_count(&self) -> usize {
-        self.book.readings.len()
+        self.operations.readings.len()
     }
 
     pub fn reading(&self, reader: ReaderId) -> &Reading {
-        &self.book.readings[reader.0]
+        &self.operations.readings[reader.0]
     }
 
     /// The readers of living clients that have not ended.
@@ -98,7 +98,7 @@ impl World {
         let is_live =
             |reading: &Reading| reading.ending.is_none() && self.is_alive(self.client_of(reading.session));
         let is_listed = |reading: &Reading| reading.is_recorded && is_live(reading);
-        (0..self.book.readings.len())
+        (0..self.operations.readings.len())
             .map(ReaderId)
             .filter(|reader| is_listed(self.reading(*reader)))
             .collect()
@@ -107,13 +107,14 @@ impl World {
     pub fn abandon(&mut self, id: ReaderId) {
         let owner = self.client_of(self.reading(id).session);
         let client = &mut self.clients[owner.0];
-        let is_it =
-            |errand: &Errand| matches!(errand, Errand::OpenReader(it, _) | Errand::Read(it, _) if *it == id);
-        let Some(place) = client.errands.iter().position(|(_, errand)| is_it(errand)) else { return };
-        client.machine.close(client.errands.remove(place).1.mailbox());
-        self.book.readings[id.0].ending = Some(Ok(()));
+        let is_it = |operation: &Operation| matches!(operation, Operation::OpenReader(it, _) | Operation::Read(it, _) if *it == id);
+        let Some(place) = client.operations.iter().position(|(_, operation)| is_it(operation)) else {
+            return;
+        };
+        client.machine.close(client.operations.remove(place).1.mailbox());
+        self.operations.readings[id.0].ending = Some(Ok(()));
         self.record_for(id, Mark::ReadEnded { reader: id.0 as u64, ending: Ending::Abandoned });
-        self.rouse(owner);
+        self.wake_client(owner);
     }
 
     /// Begins any read. `told` is its start in the history, which leaves it out if there is none.
@@ -125,9 +126,9 @@ impl World {
         until: Until,
     ) -> ReaderId {
         let (id, client) = (self.add_reading(session, sets.clone(), told, until), self.client_of(session));
-        let open = OpenReader::new(&self.book.sessions[session.0].1, sets, start, until);
+        let open = OpenReader::new(&self.operations.sessions[session.0].1, sets, start, until);
         let running = self.clients[client.0].machine.begin(self.now, open);
-        self.add_errand(client, Errand::OpenReader(id, Box::new(running)));
+        self.add_operation(client, Operation::OpenReader(id, Box::new(running)));
         id
     }
 
@@ -138,7 +139,7 @@ impl World {
         told: Option<history::Start>,
         until: Until,
     ) -> ReaderId {
-        let (id, follows) = (ReaderId(self.book.readings.len()), until == Until::Forever);
+        let (id, follows) = (ReaderId(self.operations.readings.len()), until == Until::Forever);
         let ids: Vec<_> =
             sets.iter().flat_map(|set| set.possible_shards(u8::MAX).take(MAX_SHARDS as usize)).collect();
         if let Some(start) = told {
@@ -152,7 +153,7 @@ impl World {
                 until: if follows { history::Until::Forever } else { history::Until::End },
             });
         }
-        self.book.readings.push(Reading {
+        self.operations.readings.push(Reading {
             session,
             shards: ids.iter().filter(|shard| shard.is_numbered()).map(|shard| shard.number()).collect(),
             sets,
@@ -178,7 +179,7 @@ impl World {
     }
 
     /// To the history, a reader that goes on is a new one, from the old one's bookmark.
-    fn go_on(&mut self, id: ReaderId, reader: &mut machine::Reader) -> Option<ReaderId> {
+    fn go_on(&mut self, id: ReaderId, reader: &mut machine::ReaderCore) -> Option<ReaderId> {
         let Reading { session, sets, delivered, ending, resumes, follows, .. } = self.reading(id);
         let until = match ending.as_ref()? {
             Ok(()) => resumes.inspect(|until| reader.resume(*until))?,
@@ -196,7 +197,7 @@ impl World {
         &mut self,
         client: ClientId,
         current: &mut ReaderId,
-        reader: &mut machine::Reader,
+        reader: &mut machine::ReaderCore,
     ) -> bool {
         loop {
             let id = *current;
@@ -226,7 +227,7 @@ impl World {
                     stamp: opaque(entry.stamp),
                 },
             );
-            let reading = &mut self.book.readings[id.0];
+            let reading = &mut self.operations.readings[id.0];
             reading.delivered.push(append);
             reading.bookmark = Some(reader.bookmark());
             self.notify(Notice::Learned(self.reading(id).session));
@@ -257,7 +258,7 @@ impl World {
             }
             Err(error) => panic!("a sound read failed: {id:?}: {error}"),
         };
-        self.book.readings[id.0].ending = Some(result);
+        self.operations.readings[id.0].ending = Some(result);
         self.record_for(id, Mark::ReadEnded { reader: id.0 as u64, ending });
     }
 

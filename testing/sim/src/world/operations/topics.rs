@@ -1,11 +1,11 @@
 //! Creating topics, looking them up, and setting their retention. Also trims.
 
-use sennit::machine::{CreateTopic, FindTopics, SetRetention, Trim};
+use sennit::machine::{CreateTopic, FindTopics, SetRetention, TrimShards};
 use sennit::{Retain, Topic, TopicError, TrimError};
 use sennit_checker::Event as Mark;
 use sennit_wire::{Bookmark, Refusal, ShardSet, Time, TopicId};
 
-use super::{Errand, SessionId};
+use super::{Operation, SessionId};
 use crate::world::{ClientId, World};
 
 /// No simulated topic has more.
@@ -22,25 +22,25 @@ impl World {
         self.record(Mark::TopicRequested { topic: id.shard(0).0, shards });
         let running =
             self.clients[client.0].machine.begin(self.now, CreateTopic::new(name, shards).retaining(retain));
-        self.checks.kept.note_retention_wanted(id, retain);
-        self.add_errand(client, Errand::CreateTopic(id, self.now, Box::new(running)));
+        self.checks.kept.record_retention_wanted(id, retain);
+        self.add_operation(client, Operation::CreateTopic(id, self.now, Box::new(running)));
     }
 
     pub fn set_retention(&mut self, client: ClientId, name: &str, retain: Retain) {
         let id = TopicId::of(name).expect("the name is sound");
-        self.checks.kept.note_retention_wanted(id, retain);
+        self.checks.kept.record_retention_wanted(id, retain);
         let running = self.clients[client.0].machine.begin(self.now, SetRetention::new(name, retain));
-        self.add_errand(client, Errand::SetRetention(id, Box::new(running)));
+        self.add_operation(client, Operation::SetRetention(id, Box::new(running)));
     }
 
     /// Begins a trim. [`Self::unfinished_operation`] says when it is over.
     pub fn trim(&mut self, session: SessionId, sets: Vec<ShardSet>, before: Bookmark) {
         let (client, region) = (self.client_of(session), self.home_of(session));
-        let number = self.checks.kept.note_trim(region, &sets, before.clone());
+        let number = self.checks.kept.record_trim(region, &sets, before.clone());
         // The history does not know of bookmarks that are used for this, so the session must learn nothing from it.
         let machine = &mut self.clients[client.0].machine;
-        let running = machine.begin(self.now, Trim::new(&machine.session(), sets, before));
-        self.add_errand(client, Errand::Trim(session, number, Box::new(running)));
+        let running = machine.begin(self.now, TrimShards::new(&machine.session(), sets, before));
+        self.add_operation(client, Operation::Trim(session, number, Box::new(running)));
     }
 
     pub(super) fn end_trim(&mut self, session: SessionId, number: usize, result: Result<(), TrimError>) {
@@ -63,16 +63,16 @@ impl World {
         let id = TopicId::of(name).expect("the name is sound");
         let find = if in_list { FindTopics::all() } else { FindTopics::one(id) };
         let running = self.clients[client.0].machine.begin(self.now, find);
-        self.add_errand(client, Errand::FindTopic(id, self.now, Box::new(running)));
+        self.add_operation(client, Operation::FindTopic(id, self.now, Box::new(running)));
     }
 
     /// The topics that the client has created or found.
     pub fn topics_of(&self, client: ClientId) -> Vec<Topic> {
-        let own = self.book.topics.range((client, TopicId(0))..=(client, TopicId(u64::MAX)));
+        let own = self.operations.topics.range((client, TopicId(0))..=(client, TopicId(u64::MAX)));
         own.map(|(_, topic)| topic.clone()).collect()
     }
 
-    pub(super) fn hear_topic(
+    pub(super) fn handle_topic(
         &mut self,
         client: ClientId,
         id: TopicId,
@@ -82,7 +82,7 @@ impl World {
         trace!("c{} hears of {id}: {answer:?}", client.0);
         let (shards, settled) = match answer {
             Ok(Some(topic)) => {
-                self.book.topics.insert((client, id), topic.clone());
+                self.operations.topics.insert((client, id), topic.clone());
                 (topic.shard_count(), topic.is_settled())
             }
             Ok(None) => (0, false),

@@ -1,0 +1,133 @@
+//! Backpressure: how many unacknowledged bytes each lane holds, and who waits for it to hold fewer.
+//!
+//! A slow lane must hold up only the appends that touch it. An atomic append is as slow as the
+//! slowest of its lanes, so it takes room in all of them, and apart from their batches. Otherwise
+//! those that wait for a dead lane would fill the room of every lane that decides them.
+
+use std::task::Waker;
+
+use sennit_wire::{Body, Lane, Layout, Sequence, Shard, Time};
+
+use super::in_flight::Batch;
+use crate::machine::Tuning;
+
+/// With this many waiting for one lane, they are woken to weed out those that have gone away.
+const MAX_WAITING: usize = 1 << 17;
+
+/// Atomic appends get this fraction of the room that batches do. It is small enough that those held
+/// up by one lane leave their coordinators' windows open to the rest.
+const ATOMIC_FRACTION: usize = 8;
+
+/// This lane holds too much that is unacknowledged. Nothing was submitted, and other lanes may have room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("lane {0} has no room; try again when some of its appends have ended")]
+pub struct NoRoom(pub Lane);
+
+#[derive(Clone, Default)]
+pub struct LaneBudget {
+    /// For each sequence.
+    bytes: [usize; 2],
+    waiting: Vec<Waker>,
+    /// The lane has said that a disk is full, and is not troubled again before this.
+    pub disk_full_until: Time,
+}
+
+pub struct BufferBudget {
+    layout: Layout,
+    lanes: Vec<LaneBudget>,
+    bytes: usize,
+    /// For each sequence.
+    lane_limits: [usize; 2],
+    client_limit: usize,
+    /// What a lane may hold in each sequence however much the others do, so that dead lanes cannot block it.
+    share: usize,
+}
+
+impl BufferBudget {
+    pub fn new(layout: Layout, tuning: &Tuning) -> Self {
+        Self {
+            layout,
+            lanes: vec![LaneBudget::default(); layout.lanes.into()],
+            bytes: 0,
+            lane_limits: [tuning.lane_bytes, tuning.lane_bytes / ATOMIC_FRACTION].map(|limit| limit.max(1)),
+            client_limit: tuning.client_bytes,
+            share: (tuning.client_bytes / 2 / usize::from(layout.lanes)).max(1),
+        }
+    }
+
+    #[inline]
+    pub fn lane(&mut self, lane: Lane) -> &mut LaneBudget {
+        &mut self.lanes[usize::from(lane.0)]
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    /// A lane with no room always holds something, so its own next receipt or deadline wakes it.
+    #[inline]
+    pub fn check(&self, lane: Lane, sequence: Sequence) -> Result<(), NoRoom> {
+        let held = self.lanes[usize::from(lane.0)].bytes[sequence as usize];
+        let fits = held < self.lane_limits[sequence as usize]
+            && (self.bytes < self.client_limit || held < self.share);
+        if fits { Ok(()) } else { Err(NoRoom(lane)) }
+    }
+
+    #[inline]
+    pub fn take_for_entry(&mut self, lane: Lane, bytes: usize) {
+        self.lane(lane).bytes[Sequence::Batches as usize] += bytes;
+        self.bytes += bytes;
+    }
+
+    pub fn take_for_atomic(
+        &mut self,
+        coordinator: Lane,
+        shards: &[Shard],
+        bytes: usize,
+    ) -> Result<(), NoRoom> {
+        let layout = self.layout;
+        lanes_of(layout, coordinator, shards).try_for_each(|lane| self.check(lane, Sequence::Atomics))?;
+        lanes_of(layout, coordinator, shards)
+            .for_each(|lane| self.lane(lane).bytes[Sequence::Atomics as usize] += bytes);
+        self.bytes += bytes;
+        Ok(())
+    }
+
+    /// `lane` is the one that the batch was for.
+    pub fn release(&mut self, lane: Lane, batch: &Batch, wakers: &mut Vec<Waker>) {
+        self.bytes -= batch.bytes;
+        let layout = self.layout;
+        let mut release = |lane, sequence: Sequence| {
+            self.lane(lane).bytes[sequence as usize] -= batch.bytes;
+            if self.check(lane, sequence).is_ok() {
+                wakers.append(&mut self.lane(lane).waiting);
+            }
+        };
+        match &batch.body {
+            Body::Batch(_) => release(lane, Sequence::Batches),
+            Body::Atomic { shards, .. } => {
+                lanes_of(layout, lane, shards).for_each(|lane| release(lane, Sequence::Atomics))
+            }
+        }
+    }
+
+    pub fn wait(&mut self, lane: Lane, waker: &Waker, wakers: &mut Vec<Waker>) {
+        let waiting = &mut self.lane(lane).waiting;
+        if waiting.len() >= MAX_WAITING {
+            wakers.append(waiting);
+        }
+        if !waiting.last().is_some_and(|last| last.will_wake(waker)) {
+            waiting.push(waker.clone());
+        }
+    }
+}
+
+/// The lanes that an atomic append waits for, each once. A key's lane may hold none of the shards.
+fn lanes_of(layout: Layout, coordinator: Lane, shards: &[Shard]) -> impl Iterator<Item = Lane> {
+    let lanes = shards.iter().map(move |shard| layout.lane_of(*shard));
+    let is_new = move |(place, lane): &(usize, Lane)| {
+        shards[..*place].iter().all(|earlier| layout.lane_of(*earlier) != *lane)
+    };
+    let is_apart = lanes.clone().all(|lane| lane != coordinator);
+    lanes.enumerate().filter(is_new).map(|(_, lane)| lane).chain(is_apart.then_some(coordinator))
+}

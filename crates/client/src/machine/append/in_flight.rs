@@ -1,0 +1,262 @@
+//! One sequence of one writer to one lane: serials, retries and deadlines.
+//!
+//! ```text
+//!  first                        first + sent.len()
+//!    │ sent: ▣ ▢ ▣ ▣ ▢ ▣          │ waiting: ▣ ▣ ▣          ▢ answered out of order
+//! ```
+//!
+//! An append gets its serial and its `after` when it is first sent. One that never was has used no
+//! serial, and can be failed for certain.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sennit_wire::{
+    Anchor, Append, AppendId, Body, Lane, NodeId, Request, Sequence, Stamp, Time, WRITER_WINDOW, WriterId,
+};
+
+use super::congestion_window::CongestionWindow;
+use super::key::UNDATED;
+use super::pending::Completion;
+use crate::machine::SessionState;
+use crate::machine::view::{SHORT_WAIT, View};
+
+/// The most appends in flight, however small they are.
+const MAX_IN_FLIGHT: usize = 1024;
+
+/// A batch or an atomic append, whole and ready to go.
+pub struct Batch {
+    pub body: Body,
+    /// Where its guards' bookmark is. It is sent only while the region is known to have that history.
+    pub guarded_from: Option<(Stamp, Anchor)>,
+    pub number: u64,
+    pub entries: u32,
+    /// The room that it takes.
+    pub bytes: usize,
+    pub deadline: Time,
+    /// Whose its entries are: each session, and the place of the last of its consecutive entries.
+    pub sessions: Vec<(SessionState, u32)>,
+    pub completion: Arc<Completion>,
+}
+
+impl Batch {
+    /// Whether its guards count from a place in the region's history. None until the region has said.
+    fn is_anchored(&self, view: &mut View) -> Option<bool> {
+        self.guarded_from.map_or(Some(true), |(stamp, anchor)| view.has_history_of(stamp, anchor))
+    }
+}
+
+struct SentBatch {
+    batch: Batch,
+    after: Stamp,
+    /// When it was sent, unless it has been sent again.
+    once_at: Option<Time>,
+}
+
+pub struct InFlight {
+    writer: WriterId,
+    lane: Lane,
+    sequence: Sequence,
+    first: u64,
+    /// The front is always unanswered.
+    sent: VecDeque<Option<SentBatch>>,
+    in_flight: usize,
+    in_flight_bytes: usize,
+    congestion_window: CongestionWindow,
+    pub waiting: VecDeque<Batch>,
+    /// A named writer's failed batch. Settling it would let the lane take later ones past the gap.
+    stuck_at: Option<u64>,
+    resend_at: Time,
+    /// How long recent answers took. Repeating sooner would only add to an overload.
+    latency: Duration,
+    /// Resends since the front last moved.
+    resends: u32,
+    /// The head has dropped a batch, so new ones would only fall into the gap.
+    is_paused: bool,
+}
+
+impl InFlight {
+    pub fn new(writer: WriterId, lane: Lane, sequence: Sequence) -> Self {
+        Self {
+            writer,
+            lane,
+            sequence,
+            first: 0,
+            sent: VecDeque::new(),
+            in_flight: 0,
+            in_flight_bytes: 0,
+            congestion_window: CongestionWindow::default(),
+            waiting: VecDeque::new(),
+            stuck_at: None,
+            resend_at: Time::NEVER,
+            latency: Duration::ZERO,
+            resends: 0,
+            is_paused: false,
+        }
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
+    pub fn limit_bytes(&self) -> usize {
+        self.congestion_window.limit_bytes()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sent.is_empty() && self.waiting.is_empty()
+    }
+
+    /// Whether a batch added now would go at once, given a head to send it to.
+    pub fn is_clear(&self) -> bool {
+        self.waiting.is_empty() && self.has_serial()
+    }
+
+    fn has_serial(&self) -> bool {
+        !self.is_paused
+            && (self.sent.len() as u64) < WRITER_WINDOW
+            && self.in_flight < MAX_IN_FLIGHT
+            && self.in_flight_bytes < self.limit_bytes()
+    }
+
+    /// Sends again what is due, and then sends what is waiting.
+    pub fn transmit(&mut self, now: Time, head: Option<NodeId>, view: &mut View) {
+        let Some(head) = head else {
+            // New routes or a new connection will ask for a resend.
+            self.resend_at = Time::NEVER;
+            return;
+        };
+        if now >= self.resend_at {
+            (0..self.sent.len()).for_each(|place| self.send(place, head, view));
+            self.sent.iter_mut().flatten().for_each(|sent| sent.once_at = None);
+            self.resends += 1;
+            self.is_paused = false;
+            self.resend_at = now + self.resend_delay(self.resends.min(3), view);
+        }
+        while self.has_serial()
+            && let Some(mut batch) = self.waiting.pop_front_if(|next| next.is_anchored(view) == Some(true))
+        {
+            // A bookmark may come from another client, which has seen more than this one.
+            let mut after = batch.body.tagging().map_or(view.after, |it| it.since().max(view.after));
+            if let Body::Atomic { key: Some(key), .. } = &mut batch.body {
+                if key.since == UNDATED {
+                    key.since = view.after;
+                }
+                // Every attempt is stamped above the key's date, even from a client that is behind it.
+                after = after.max(key.since);
+            }
+            if self.sent.is_empty() {
+                self.resend_at = now + self.resend_delay(0, view);
+            }
+            self.in_flight_bytes += batch.bytes;
+            self.sent.push_back(Some(SentBatch { batch, after, once_at: Some(now) }));
+            self.in_flight += 1;
+            self.send(self.sent.len() - 1, head, view);
+        }
+    }
+
+    /// How long to wait for an answer before sending again.
+    fn resend_delay(&self, doublings: u32, view: &mut View) -> Duration {
+        view.backoff(view.tuning.resend_after.max(3 * self.latency), doublings)
+    }
+
+    fn send(&self, place: usize, head: NodeId, view: &mut View) {
+        let Some(SentBatch { batch, after, .. }) = &self.sent[place] else { return };
+        if batch.is_anchored(view) != Some(true) {
+            return;
+        }
+        let append = Append {
+            lane: self.lane,
+            id: AppendId { writer: self.writer, sequence: self.sequence, serial: self.first + place as u64 },
+            confirmed: self.stuck_at.map_or(self.first, |stuck| stuck.min(self.first)),
+            after: *after,
+            number: batch.number,
+            controller_epoch: view.routes.version.0,
+            body: batch.body.clone(),
+        };
+        view.outbox.push_back((head, Request::Append(append)));
+    }
+
+    /// Stops sending `serial`, and returns its batch unless it was complete before.
+    pub fn complete(&mut self, now: Time, serial: u64, succeeded: bool, view: &mut View) -> Option<Batch> {
+        let place = usize::try_from(serial.checked_sub(self.first)?).ok()?;
+        let SentBatch { batch, once_at, .. } = self.sent.get_mut(place)?.take()?;
+        if let Some(sent_at) = once_at.filter(|_| succeeded) {
+            self.latency = (now - sent_at).max(self.latency * 7 / 8);
+            self.congestion_window.handle_acknowledged(serial, batch.bytes);
+        }
+        self.in_flight -= 1;
+        self.in_flight_bytes -= batch.bytes;
+        if !succeeded && self.writer.incarnation != 0 && self.sequence == Sequence::Batches {
+            self.stuck_at = Some(self.stuck_at.map_or(serial, |stuck| stuck.min(serial)));
+        }
+        while let Some(None) = self.sent.front() {
+            self.sent.pop_front();
+            self.first += 1;
+        }
+        if self.sent.is_empty() {
+            (self.resend_at, self.resends, self.is_paused) = (Time::NEVER, 0, false);
+        } else if place == 0 && succeeded {
+            // Only the front counts as progress: later answers must not hide that its own was lost.
+            self.resends = 0;
+            if !self.is_paused && self.resend_at > now {
+                self.resend_at = now + self.resend_delay(0, view);
+            }
+        }
+        Some(batch)
+    }
+
+    /// Stops sending all that comes after `serial`, and returns those batches.
+    pub fn abandon_after(&mut self, now: Time, serial: u64, view: &mut View) -> Vec<Batch> {
+        let later = serial + 1..self.first + self.sent.len() as u64;
+        later.filter_map(|serial| self.complete(now, serial, false, view)).collect()
+    }
+
+    /// The next batch to be sent, if its guards' bookmark is from a history that the region has lost.
+    pub fn pop_unanchored(&mut self, view: &mut View) -> Option<Batch> {
+        self.waiting.pop_front_if(|next| view.has_pong && next.is_anchored(view) == Some(false))
+    }
+
+    /// The oldest batch if its time is up, and whether it was ever sent.
+    pub fn pop_expired(&mut self, now: Time, view: &mut View) -> Option<(Batch, bool)> {
+        if now < self.deadline() {
+            None
+        } else if self.sent.is_empty() {
+            Some((self.waiting.pop_front()?, false))
+        } else {
+            Some((self.complete(now, self.first, false, view)?, true))
+        }
+    }
+
+    /// Deadlines rise along the window, so the first is the earliest.
+    fn deadline(&self) -> Time {
+        let sent = self.sent.front().and_then(Option::as_ref).map(|sent| &sent.batch);
+        sent.or(self.waiting.front()).map_or(Time::NEVER, |batch| batch.deadline)
+    }
+
+    /// The head is new, or the way to it is.
+    pub fn resend(&mut self, now: Time) {
+        self.latency = Duration::ZERO;
+        if !self.sent.is_empty() {
+            (self.resend_at, self.resends) = (now, 0);
+        }
+    }
+
+    /// The head has said "not now".
+    pub fn back_off(&mut self, now: Time, view: &mut View) {
+        if !self.sent.is_empty() {
+            self.resend_at =
+                self.resend_at.min(now + view.backoff(SHORT_WAIT, self.resends.min(5)).max(self.latency));
+            self.is_paused = self.sequence == Sequence::Batches;
+        }
+    }
+
+    pub fn handle_crowded(&mut self, serial: u64) {
+        self.congestion_window.handle_crowded(serial, self.first + self.sent.len() as u64);
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.resend_at.min(self.deadline())
+    }
+}

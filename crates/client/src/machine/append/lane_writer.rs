@@ -1,0 +1,189 @@
+//! All that one writer has under way to one lane: the batch being filled, and its two windows.
+//!
+//! Batching is natural. An entry to a quiet lane goes at once, and while the lane is busy with
+//! earlier batches the next one grows. Busy lane writers all send on the same beat, so that the batches for
+//! one node share a packet.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sennit_wire::{
+    Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Sequence, Shard, Time, WriterId, put_batch_entry,
+};
+
+use super::in_flight::{Batch, InFlight};
+use super::pending::{Completion, Pending};
+use crate::machine::view::View;
+use crate::machine::{SessionState, Tuning};
+
+/// The most that a shard and a length take in a batch.
+const ENTRY_PREFIX_BYTES: usize = 13;
+
+/// The room that an entry takes beyond its data.
+pub const ENTRY_OVERHEAD_BYTES: usize = 16;
+
+/// A batch fails at its first entry's deadline. So that the last entry has most of its own time, a
+/// batch takes no more once this fraction of that time has gone.
+const OPEN_FRACTION: u32 = 32;
+
+struct OpenBatch {
+    encoded: Vec<u8>,
+    limit_bytes: usize,
+    entries: u32,
+    room_bytes: usize,
+    number: u64,
+    opened: Time,
+    sessions: Vec<(SessionState, u32)>,
+    completion: Arc<Completion>,
+}
+
+pub struct LaneWriter {
+    lane: Lane,
+    open: Option<OpenBatch>,
+    pub batches: InFlight,
+    pub atomics: InFlight,
+    /// The size of the last batch, which is the best guess at the next.
+    last_bytes: usize,
+    /// It is on the list for the next advance.
+    pub is_dirty: bool,
+}
+
+impl LaneWriter {
+    pub fn new(writer: WriterId, lane: Lane) -> Self {
+        Self {
+            lane,
+            open: None,
+            batches: InFlight::new(writer, lane, Sequence::Batches),
+            atomics: InFlight::new(writer, lane, Sequence::Atomics),
+            last_bytes: 0,
+            is_dirty: false,
+        }
+    }
+
+    pub fn window(&mut self, sequence: Sequence) -> &mut InFlight {
+        match sequence {
+            Sequence::Batches => &mut self.batches,
+            Sequence::Atomics => &mut self.atomics,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_none() && self.batches.is_empty() && self.atomics.is_empty()
+    }
+
+    /// How many entries the open batch has.
+    #[inline]
+    pub fn gathered(&self) -> u32 {
+        self.open.as_ref().map_or(0, |open| open.entries)
+    }
+
+    /// Adds an entry to the open batch, if there is one and the entry fits.
+    #[inline]
+    pub fn join(
+        &mut self,
+        session: &SessionState,
+        number: u64,
+        shard: Shard,
+        data: &[u8],
+    ) -> Option<Pending> {
+        let open = self.open.as_mut()?;
+        let fits = open.encoded.len() + ENTRY_PREFIX_BYTES + data.len() <= open.limit_bytes
+            && (open.entries as usize) < MAX_BATCH_ENTRIES;
+        if !fits && open.entries > 0 {
+            return None;
+        }
+        put_batch_entry(&mut open.encoded, shard, data);
+        open.entries += 1;
+        open.room_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
+        open.number = number;
+        let place = open.entries - 1;
+        match open.sessions.last_mut() {
+            Some((last, last_place)) if last.is(session) => *last_place = place,
+            _ => open.sessions.push((session.clone(), place)),
+        }
+        Some(Pending::new(&open.completion, place))
+    }
+
+    /// Closes the open batch and opens another, which takes a first entry of any size.
+    pub fn begin_batch(&mut self, now: Time, first_bytes: usize, tuning: &Tuning) {
+        self.close_batch(tuning);
+        let limit_bytes = tuning.batch_bytes.min(MAX_BATCH_BYTES).min(self.batches.limit_bytes() / 2);
+        let guess = (self.last_bytes + self.last_bytes / 2).min(limit_bytes);
+        self.open = Some(OpenBatch {
+            encoded: Vec::with_capacity(guess.max(first_bytes + ENTRY_PREFIX_BYTES)),
+            limit_bytes,
+            entries: 0,
+            room_bytes: 0,
+            number: 0,
+            opened: now,
+            sessions: Vec::new(),
+            completion: Arc::default(),
+        });
+    }
+
+    pub fn close_batch(&mut self, tuning: &Tuning) {
+        let Some(open) = self.open.take() else { return };
+        self.last_bytes = open.encoded.len();
+        self.batches.waiting.push_back(Batch {
+            body: Body::Batch(open.encoded.into()),
+            guarded_from: None,
+            number: open.number,
+            entries: open.entries,
+            bytes: open.room_bytes,
+            deadline: open.opened + tuning.timeout,
+            sessions: open.sessions,
+            completion: open.completion,
+        });
+    }
+
+    /// A batch whose time is up, and whether it was ever sent.
+    pub fn pop_expired(&mut self, now: Time, view: &mut View) -> Option<(Batch, bool)> {
+        if self.open.as_ref().is_some_and(|open| now >= open.opened + view.tuning.timeout) {
+            self.close_batch(&view.tuning);
+        }
+        self.batches.pop_expired(now, view).or_else(|| self.atomics.pop_expired(now, view))
+    }
+
+    /// When the open batch is to be closed, unless it fills first.
+    fn close_at(&self, has_head: bool, tuning: &Tuning) -> Time {
+        let Some(open) = &self.open else { return Time::NEVER };
+        let in_flight = self.batches.in_flight();
+        if !has_head || !self.batches.is_clear() || in_flight >= tuning.batches_in_flight.max(1) {
+            open.opened + tuning.timeout / OPEN_FRACTION
+        } else if in_flight > 0 {
+            beat_after(open.opened, tuning.linger)
+        } else {
+            open.opened
+        }
+    }
+
+    /// Sends what can be sent, and returns when to look again.
+    pub fn transmit(&mut self, now: Time, view: &mut View) -> Time {
+        // Without a fresh `after`, a lane that has forgotten any writer would call this one too old.
+        let head = view.head(self.lane).filter(|_| view.has_pong && view.history.is_verified());
+        self.batches.transmit(now, head, view);
+        if now >= self.close_at(head.is_some(), &view.tuning) {
+            self.close_batch(&view.tuning);
+            self.batches.transmit(now, head, view);
+        }
+        let atomics_at = match self.atomics_beat(&view.tuning).filter(|beat| *beat > now) {
+            Some(beat) => beat,
+            None => {
+                self.atomics.transmit(now, head, view);
+                self.atomics.wake_at()
+            }
+        };
+        self.close_at(head.is_some(), &view.tuning).min(self.batches.wake_at()).min(atomics_at)
+    }
+
+    /// The beat that the next atomic append waits for, if the lane is busy with earlier ones.
+    fn atomics_beat(&self, tuning: &Tuning) -> Option<Time> {
+        let next = self.atomics.waiting.front().filter(|_| self.atomics.in_flight() > 0)?;
+        Some(beat_after(Time::default() + (next.deadline - Time::default() - tuning.timeout), tuning.linger))
+    }
+}
+
+fn beat_after(now: Time, every: Duration) -> Time {
+    let past_ns = ((now - Time::default()).as_nanos() as u64).checked_rem(every.as_nanos() as u64);
+    now + (every - Duration::from_nanos(past_ns.unwrap_or(0)))
+}

@@ -1,0 +1,92 @@
+//! A reader that is still being opened, or is open, behind one `poll`.
+
+use std::task::{Poll, Waker};
+
+use sennit_wire::{Bookmark, ShardSet, Time};
+
+use crate::ReadError;
+use crate::machine::{ClientCore, Entry, OpenReader, PendingOp, ReaderCore, SessionState, Start, Until};
+
+/// One that is dropped must be [closed](Self::close).
+pub struct LazyReader {
+    session: SessionState,
+    shards: Vec<ShardSet>,
+    start: Start,
+    until: Until,
+    stage: ReaderStage,
+}
+
+enum ReaderStage {
+    New,
+    Opening(Box<PendingOp<OpenReader>>),
+    Open(Box<ReaderCore>),
+}
+
+impl LazyReader {
+    pub fn new(session: &SessionState, shards: Vec<ShardSet>, start: Start, until: Until) -> Self {
+        Self { session: session.clone(), shards, start, until, stage: ReaderStage::New }
+    }
+
+    /// Waits until the reader has an entry or an ending to take. After an error it can be polled again.
+    pub fn poll_output(
+        &mut self,
+        client: &mut ClientCore,
+        now: Time,
+        waker: &Waker,
+    ) -> Poll<Result<&mut ReaderCore, ReadError>> {
+        while !matches!(self.stage, ReaderStage::Open(_)) {
+            let ReaderStage::Opening(running) = &mut self.stage else {
+                let open =
+                    OpenReader::new(&self.session, self.shards.clone(), self.start.clone(), self.until);
+                self.stage = ReaderStage::Opening(Box::new(client.begin(now, open)));
+                continue;
+            };
+            let Some(opened) = running.poll(client, now) else {
+                client.wake_on_mail(running.mailbox(), waker);
+                return Poll::Pending;
+            };
+            self.stage = ReaderStage::New;
+            self.stage = ReaderStage::Open(Box::new(opened?));
+        }
+        let ReaderStage::Open(reader) = &mut self.stage else {
+            unreachable!("the loop ends once it is open")
+        };
+        while !reader.has_output() {
+            reader.merge();
+            if !reader.exchange(client, now) && !reader.has_output() {
+                client.wake_on_mail(reader.mailbox(), waker);
+                return Poll::Pending;
+            }
+        }
+        Poll::Ready(Ok(reader))
+    }
+
+    pub fn poll(
+        &mut self,
+        client: &mut ClientCore,
+        now: Time,
+        waker: &Waker,
+    ) -> Poll<Option<Result<Entry, ReadError>>> {
+        self.poll_output(client, now, waker)?.map(ReaderCore::take_entry)
+    }
+
+    pub fn follow(&mut self) {
+        self.until = Until::Forever;
+        if let ReaderStage::Open(reader) = &mut self.stage {
+            reader.resume(Until::Forever);
+        }
+    }
+
+    /// None until it is open.
+    pub fn bookmark(&self) -> Option<Bookmark> {
+        if let ReaderStage::Open(reader) = &self.stage { Some(reader.bookmark()) } else { None }
+    }
+
+    pub fn close(&self, client: &mut ClientCore) {
+        match &self.stage {
+            ReaderStage::New => {}
+            ReaderStage::Opening(running) => client.close(running.mailbox()),
+            ReaderStage::Open(reader) => client.close(reader.mailbox()),
+        }
+    }
+}

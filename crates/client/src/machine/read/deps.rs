@@ -1,0 +1,97 @@
+//! Finding an entry's epoch vector, which are in the header of the record that stamped it. If that
+//! has become part of a bundle, they are in the admission before it.
+
+use bytes::Bytes;
+use sennit_wire::{
+    EpochVector, Page, Position, Read, ReadAnswer, Seek, Selection, Shard, Stamp, Stream, Wire, chunks,
+};
+
+use super::{forbidden, trimmed};
+use crate::ReadError;
+use crate::machine::calls::CallId;
+use crate::machine::{OpContext, Operation};
+
+/// Gives the newest epoch of each other origin that comes before an entry.
+pub struct FindDeps {
+    stamp: Stamp,
+    cursor: Option<CallId>,
+    /// A replica has answered that it has nothing so new.
+    was_absent: bool,
+}
+
+impl FindDeps {
+    pub fn new(stamp: Stamp) -> Self {
+        Self { stamp, cursor: None, was_absent: false }
+    }
+
+    fn ask(&self, ctx: &mut OpContext, cursor: CallId) {
+        let stream = Stream { lane: self.stamp.lane(), origin: self.stamp.origin() };
+        let seek = Seek { after: self.stamp.just_before(), ..Seek::default() };
+        let (selection, need) = (Selection::Only(vec![Shard::ADMISSIONS]), self.stamp);
+        ctx.read(cursor, |id| Read {
+            id,
+            stream,
+            selection,
+            seek,
+            seen: Position::default(),
+            need,
+            max_bytes: 0,
+            window_bytes: 0,
+            is_tailing: true,
+        });
+    }
+}
+
+fn deps_in(page: &Page, stamp: Stamp) -> EpochVector {
+    let admissions = page
+        .fragments
+        .iter()
+        .flat_map(|fragment| chunks(fragment))
+        .flatten()
+        .flat_map(|chunk| chunk.entries());
+    let latest =
+        admissions.flatten().filter(|it| it.stamp.epoch() <= stamp.epoch()).max_by_key(|it| it.stamp);
+    latest
+        .and_then(|it| EpochVector::from_bytes(Bytes::copy_from_slice(it.data)).ok())
+        .unwrap_or(page.through.deps)
+}
+
+impl Operation for FindDeps {
+    type Output = Result<EpochVector, ReadError>;
+
+    fn poll(&mut self, ctx: &mut OpContext) -> Option<Self::Output> {
+        let (stamp, view) = (self.stamp, &ctx.view);
+        if stamp.lane() >= view.layout.epoch_lane() || view.has_pong && stamp.origin().0 >= view.origins {
+            return Some(Err(ReadError::UnknownStamp(stamp)));
+        }
+        let Some(cursor) = self.cursor else {
+            let cursor = *self.cursor.insert(ctx.add_cursor(stamp.lane()));
+            self.ask(ctx, cursor);
+            return None;
+        };
+        Some(match ctx.take_read(cursor)? {
+            ReadAnswer::Page(page) if page.trimmed_deps.is_some() => Err(trimmed(ctx, stamp.origin())),
+            ReadAnswer::Page(page) if page.through.clock >= stamp => Ok(deps_in(&page, stamp)),
+            ReadAnswer::Page(_) => {
+                self.was_absent = true;
+                self.ask(ctx, cursor);
+                return None;
+            }
+            ReadAnswer::Trimmed(_) => Err(trimmed(ctx, stamp.origin())),
+            ReadAnswer::Damaged(damage) => Err(super::damaged(ctx, damage, None)),
+            ReadAnswer::RolledBack => Err(ReadError::RolledBack),
+            ReadAnswer::Forbidden
+            | ReadAnswer::Elsewhere
+            | ReadAnswer::HeldBy(_)
+            | ReadAnswer::Delayed
+            | ReadAnswer::Queued => Err(forbidden(ctx)),
+        })
+    }
+
+    fn timeout_error(&mut self, _: &mut OpContext) -> Self::Output {
+        Err(match self.was_absent {
+            true => ReadError::UnknownStamp(self.stamp),
+            false => ReadError::Unavailable(self.stamp.lane()),
+        })
+    }
+}

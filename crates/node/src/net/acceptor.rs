@@ -1,0 +1,262 @@
+//! The node's port: TLS, the Hello, and who may come in. Then a connection moves to the thread
+//! that will serve it, so that handshakes delay no one who is already inside.
+
+use std::cell::Cell;
+use std::net::{SocketAddr, TcpListener};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{AbortHandle, AbortRegistration};
+use sennit::transport::Socket;
+use sennit_protocol::Channel;
+use sennit_wire::{
+    Caller, Cluster, Description, Greeting, Hello, NodeId, Rejection, VersionRange, Wire, take_number,
+};
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{debug, warn};
+
+use super::connection::{Connection, ConnectionError};
+use super::handshakes;
+use super::invitations::{AddedConnection, Invitation, Invitee};
+use super::io_threads::{AcceptedClient, AcceptedPeer};
+use super::outbox::send_one;
+use super::pool::{Holder, Permit, Pool};
+use crate::peer::LinkHeader;
+use crate::security::authorization::Authorization;
+use crate::security::{tls, tokens};
+use crate::shared::Shared;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long a rejected caller has to read the reason and hang up.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Peers have permits of their own, so that clients cannot crowd them out.
+const MAX_PEER_CONNECTIONS: usize = 8192;
+
+/// Unauthenticated callers get a warning in the log at most this often.
+const WARNING_INTERVAL: Duration = Duration::from_millis(250);
+
+struct Acceptor {
+    shared: Arc<Shared>,
+    client_permits: Arc<Pool>,
+    peer_permits: Arc<Semaphore>,
+    clients_so_far: Cell<u64>,
+    next_warning: Cell<Instant>,
+}
+
+enum Identity {
+    Client {
+        authorization: Authorization,
+        holder: Holder,
+        eviction: AbortRegistration,
+        permit: Permit,
+    },
+    Peer {
+        node: NodeId,
+        permit: OwnedSemaphorePermit,
+    },
+    /// One more connection for a stream that is already inside.
+    Joining {
+        arrivals: mpsc::Sender<AddedConnection>,
+        permit: Box<dyn Send>,
+    },
+}
+
+enum Verdict {
+    /// The connection stays open, and holds the caller's permit until it closes.
+    Serve(Identity),
+    /// The caller gets the cluster file, and nothing more.
+    Describe,
+}
+
+pub async fn serve(shared: Arc<Shared>, listener: TcpListener, max_clients: usize) {
+    let acceptor = Rc::new(Acceptor {
+        shared: shared.clone(),
+        client_permits: Pool::new(max_clients, shared.metrics.pool("connections")),
+        peer_permits: Arc::new(Semaphore::new(MAX_PEER_CONNECTIONS)),
+        clients_so_far: Cell::new(0),
+        next_warning: Cell::new(Instant::now()),
+    });
+    let callers = handshakes::run(listener, |tcp, address, place| {
+        let acceptor = acceptor.clone();
+        async move {
+            acceptor.receive(tcp, address).await;
+            drop(place);
+        }
+    });
+    tokio::join!(callers, watch_tokens(&shared));
+}
+
+async fn watch_tokens(shared: &Shared) {
+    while shared.tokens.are_required() {
+        sleep(tokens::RELOAD_INTERVAL).await;
+        if shared.tokens.reload() {
+            shared.io_threads.check_authorizations().await;
+        }
+    }
+}
+
+impl Acceptor {
+    async fn receive(&self, tcp: TcpStream, address: SocketAddr) {
+        match timeout(HANDSHAKE_TIMEOUT, self.admit(tcp)).await.unwrap_or(Err(ConnectionError::Silent)) {
+            Ok(()) => {}
+            // A peer that dials several times at once hangs up on all but the quickest.
+            Err(ConnectionError::Closed) => debug!(%address, "a caller hung up"),
+            Err(reason) => {
+                self.shared.metrics.rejected.inc();
+                if Instant::now() >= self.next_warning.get() {
+                    self.next_warning.set(Instant::now() + WARNING_INTERVAL);
+                    warn!(%address, %reason, "turned a caller away");
+                }
+            }
+        }
+    }
+
+    async fn admit(&self, tcp: TcpStream) -> Result<(), ConnectionError> {
+        let acceptor = self.shared.tls.as_ref().map(|tls| &tls.acceptor);
+        let connection = Connection::new(Socket::accept(tcp, acceptor).await?);
+        let negotiated = match connection.receive_one().await {
+            Ok(hello) => self.negotiate(hello),
+            Err(ConnectionError::Malformed(_)) => Err(malformed()),
+            Err(failure) => return Err(failure),
+        };
+        let (hello, version) = match negotiated {
+            Ok(negotiated) => negotiated,
+            Err((rejection, reason)) => return reject(&connection, rejection).await.and(Err(reason)),
+        };
+        let judgement = self.authenticate(hello, &connection.socket());
+        let identity = match judgement {
+            Ok(Verdict::Serve(identity)) => identity,
+            Ok(Verdict::Describe) => {
+                send_one(&connection, &Greeting::Described(self.describe())).await?;
+                timeout(CLOSE_TIMEOUT, connection.await_close()).await.ok();
+                return Ok(());
+            }
+            Err(rejection) => return reject(&connection, rejection.clone()).await.and(Err(rejection.into())),
+        };
+        send_one(&connection, &Greeting::Welcome(version)).await?;
+        let io_threads = &self.shared.io_threads;
+        match identity {
+            Identity::Client { authorization, holder, eviction, permit } => {
+                let open = self.client_permits.used();
+                let serial = self.clients_so_far.replace(self.clients_so_far.get() + 1);
+                let accepted = AcceptedClient {
+                    socket: connection.into_socket(),
+                    version,
+                    authorization,
+                    holder,
+                    eviction,
+                    permit,
+                };
+                io_threads.hand_over_client(io_threads.number_client(serial, open), accepted).await;
+            }
+            Identity::Peer { node, permit } => {
+                let caller = LinkHeader::from_bytes(connection.receive_one().await?)?;
+                let accepted = AcceptedPeer { socket: connection.into_socket(), caller, version, permit };
+                io_threads.hand_over_peer(node, accepted).await;
+                io_threads.redial(node, &[Channel::Control, Channel::Data, Channel::Bulk]);
+            }
+            // If the stream has ended or has enough, the caller sees the connection close unopened.
+            Identity::Joining { arrivals, permit } => {
+                arrivals.try_send(AddedConnection { socket: connection.into_socket(), permit }).ok();
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads a hello, and agrees on a version. An error has what to tell the caller, and what to log.
+    fn negotiate(&self, bytes: Bytes) -> Result<(Hello, u32), (Rejection, ConnectionError)> {
+        let max = take_number(&mut &bytes[..]).map_err(|_| malformed())?;
+        let hello = Hello::from_bytes(bytes).ok();
+        let ours = match hello.as_ref().map(|hello| &hello.caller) {
+            Some(Caller::Node(_) | Caller::JoiningNode { .. }) => self.shared.peer_versions(),
+            _ => VersionRange::SUPPORTED,
+        };
+        // Release 0.2 sends one version, and then a hello of another shape.
+        let theirs = hello.as_ref().map_or(VersionRange { max, min: max }, |hello| hello.versions);
+        let refusal =
+            |nearest| (Rejection::Version(nearest), ConnectionError::Incompatible { theirs: max, ours });
+        let version = ours.negotiate(theirs).map_err(refusal)?;
+        Ok((hello.ok_or_else(malformed)?, version))
+    }
+
+    fn authenticate(&self, hello: Hello, socket: &Socket) -> Result<Verdict, Rejection> {
+        let shared = &self.shared;
+        if hello.cluster != shared.cluster.id && !matches!(hello.caller, Caller::Discovery { .. }) {
+            return Err(Rejection::OtherCluster);
+        }
+        // Nothing more is said to a caller, and no permit is taken, until it has shown who it is.
+        let check_callee = || {
+            if hello.layout != shared.cluster.layout() {
+                Err(Rejection::OtherLayout)
+            } else if hello.callee != shared.me.id {
+                Err(Rejection::OtherNode(shared.me.id))
+            } else {
+                Ok(())
+            }
+        };
+        let is_node = |node| shared.tls.is_none() || tls::is_node(socket.certificate(), node);
+        let take_permit = || self.peer_permits.clone().try_acquire_owned().map_err(|_| Rejection::Crowded);
+        match hello.caller {
+            Caller::Client { ref token } => {
+                let authorization =
+                    shared.tokens.authenticate(token.as_deref()).ok_or(Rejection::Unauthenticated)?;
+                check_callee()?;
+                let (abort, eviction) = AbortHandle::new_pair();
+                let holder = Holder { principal: authorization.principal(), abort };
+                let permit = self.client_permits.try_acquire(&holder, 1).ok_or(Rejection::Crowded)?;
+                Ok(Verdict::Serve(Identity::Client { authorization, holder, eviction, permit }))
+            }
+            // The cluster file need not list it: a node that was added later is not in this copy.
+            Caller::Node(node) if is_node(node) => {
+                check_callee()?;
+                Ok(Verdict::Serve(Identity::Peer { node, permit: take_permit()? }))
+            }
+            Caller::JoiningClient { ref token, ticket } => {
+                let authorization =
+                    shared.tokens.authenticate(token.as_deref()).ok_or(Rejection::Unauthenticated)?;
+                match shared.invitations.find(ticket) {
+                    Some(Invitation { invitee: Invitee::Client { fingerprint, holder }, arrivals })
+                        if fingerprint == authorization.fingerprint =>
+                    {
+                        let permit =
+                            self.client_permits.try_acquire_spare(&holder).ok_or(Rejection::Crowded)?;
+                        Ok(Verdict::Serve(Identity::Joining { arrivals, permit: Box::new(permit) }))
+                    }
+                    _ => Err(Rejection::UnknownTicket),
+                }
+            }
+            Caller::JoiningNode { node, ticket } if is_node(node) => match shared.invitations.find(ticket) {
+                Some(Invitation { invitee: Invitee::Node(invited), arrivals }) if invited == node => {
+                    Ok(Verdict::Serve(Identity::Joining { arrivals, permit: Box::new(take_permit()?) }))
+                }
+                _ => Err(Rejection::UnknownTicket),
+            },
+            Caller::Node(_) | Caller::JoiningNode { .. } => Err(Rejection::Unauthenticated),
+            Caller::Discovery { ref token } => {
+                shared.tokens.authenticate(token.as_deref()).ok_or(Rejection::Unauthenticated)?;
+                Ok(Verdict::Describe)
+            }
+        }
+    }
+
+    fn describe(&self) -> Description {
+        let cluster =
+            self.shared.directory.update(Cluster { authority: None, ..self.shared.cluster.clone() });
+        Description { origin: self.shared.origin, cluster_toml: cluster.to_toml() }
+    }
+}
+
+fn malformed() -> (Rejection, ConnectionError) {
+    (Rejection::Malformed, Rejection::Malformed.into())
+}
+
+async fn reject(connection: &Connection<Socket>, rejection: Rejection) -> Result<(), ConnectionError> {
+    send_one(connection, &Greeting::Rejected(rejection)).await?;
+    timeout(CLOSE_TIMEOUT, connection.await_close()).await.ok();
+    Ok(())
+}

@@ -1,0 +1,124 @@
+//! Where callers wait until they have shown who they are.
+//!
+//! It holds a limited number, so unauthenticated callers cannot use up the node's memory or files. When it is
+//! full, the source address that has the most loses its oldest, so idlers cannot keep others out either.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::rc::Rc;
+use std::time::Duration;
+
+use sennit_protocol::Shares;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{AbortHandle, spawn_local};
+use tokio::time::{Instant, sleep};
+use tracing::warn;
+
+use crate::process;
+
+const MAX_HANDSHAKES: u64 = 1024;
+/// Unauthenticated callers may hold one in this many of the files that the process may open.
+const FILES_PER_HANDSHAKE: u64 = 16;
+
+/// No one is put out sooner than this, except for an address that has fewer. It is time for a handshake
+/// from another continent, and yet lets a caller through a full backlog of idlers before it gives up.
+const GRACE: Duration = Duration::from_millis(400);
+
+/// Waiting for room holds up the whole listen queue. So if another address has called within this
+/// time, a newcomer from the address that has the most slots is closed instead.
+const CONTENDED_FOR: Duration = Duration::from_secs(60);
+
+/// How often a full table is looked at again.
+const RETRY: Duration = Duration::from_millis(5);
+/// The rest after `accept` has failed, as it does when the process is out of files.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+struct PendingHandshakes {
+    shares: Shares<IpAddr>,
+    /// By source, and then in order of arrival.
+    waiting: BTreeMap<(IpAddr, u64), Handshake>,
+}
+
+struct Handshake {
+    arrived: Instant,
+    task: AbortHandle,
+}
+
+/// A caller's slot among the pending handshakes. Its task may be aborted for as long as it holds this.
+pub struct HandshakeSlot {
+    key: (IpAddr, u64),
+    handshakes: Rc<RefCell<PendingHandshakes>>,
+}
+
+impl Drop for HandshakeSlot {
+    fn drop(&mut self) {
+        self.handshakes.borrow_mut().remove(self.key);
+    }
+}
+
+/// Accepts connections for ever, and runs `receive` for each as a task of its own.
+pub async fn run<F: Future<Output = ()> + 'static>(
+    listener: std::net::TcpListener,
+    mut receive: impl FnMut(TcpStream, SocketAddr, HandshakeSlot) -> F,
+) {
+    let listener = TcpListener::from_std(listener).expect("a starting node can watch its listener");
+    let capacity = MAX_HANDSHAKES.min(process::file_limit() / FILES_PER_HANDSHAKE) as usize;
+    let handshakes = Rc::<RefCell<PendingHandshakes>>::default();
+    let (mut last_source, mut contended_until) = (None, Instant::now());
+    'accept: for number in 0.. {
+        let (tcp, address) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                warn!(%error, "cannot accept a connection");
+                sleep(ACCEPT_RETRY).await;
+                continue;
+            }
+        };
+        let source = source_of(address);
+        if last_source.replace(source).is_some_and(|last| last != source) {
+            contended_until = Instant::now() + CONTENDED_FOR;
+        }
+        while !handshakes.borrow_mut().make_room(source, capacity) {
+            // If the slots are spread over many addresses, this is a crowd and not one flood.
+            if Instant::now() < contended_until && handshakes.borrow().shares.held(source) > capacity / 16 {
+                continue 'accept;
+            }
+            sleep(RETRY).await;
+        }
+        let key = (source, number);
+        let task = spawn_local(receive(tcp, address, HandshakeSlot { key, handshakes: handshakes.clone() }));
+        let mut handshakes = handshakes.borrow_mut();
+        handshakes.shares.add(source, 1);
+        handshakes.waiting.insert(key, Handshake { arrived: Instant::now(), task: task.abort_handle() });
+    }
+}
+
+/// One host usually has a whole /64 of IPv6 addresses.
+fn source_of(address: SocketAddr) -> IpAddr {
+    match address.ip().to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
+    }
+}
+
+impl PendingHandshakes {
+    fn make_room(&mut self, source: IpAddr, capacity: usize) -> bool {
+        if self.shares.total() >= capacity
+            && let Some(largest) = self.shares.largest()
+            && let Some((&key, oldest)) = self.waiting.range((largest, 0)..).next()
+            && (self.shares.victim(source, 1).is_some() || oldest.arrived.elapsed() >= GRACE)
+        {
+            oldest.task.abort();
+            self.remove(key);
+        }
+        self.shares.total() < capacity
+    }
+
+    fn remove(&mut self, key: (IpAddr, u64)) {
+        if self.waiting.remove(&key).is_some() {
+            self.shares.remove(key.0, 1);
+        }
+    }
+}

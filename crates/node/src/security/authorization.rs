@@ -1,0 +1,93 @@
+//! What an admitted client may ask for. This is checked before a request reaches the server.
+//!
+//! A token's grants never change, so a request that is refused here was refused at every earlier
+//! attempt and by every node, and the refusal is definite without a committed record.
+
+use sennit_wire::{
+    Body, Grants, Lane, Layout, Principal, ReadAnswer, Receipt, Refusal, Request, Response, Selection, Shard,
+    batch_entries,
+};
+
+/// The SHA-256 of a token's text.
+pub type Fingerprint = [u8; 32];
+
+#[derive(Clone)]
+pub struct Authorization {
+    /// All zeros on a node that asks for no tokens.
+    pub fingerprint: Fingerprint,
+    pub grants: Grants,
+}
+
+impl Authorization {
+    pub fn principal(&self) -> Principal {
+        Principal(u64::from_le_bytes(*self.fingerprint.first_chunk().expect("a fingerprint is longer")))
+    }
+
+    /// The answer to a request that the token does not grant.
+    pub fn refusal(&self, request: &Request, layout: Layout) -> Option<Response> {
+        let refused = |id: &u64| Response::Refused { id: *id, refusal: Refusal::Forbidden };
+        match request {
+            Request::Append(append) => (!self.may_append(&append.body)).then_some(Response::Receipt {
+                lane: append.lane,
+                id: append.id,
+                receipt: Receipt::Refused(Refusal::Forbidden),
+                position: Default::default(),
+            }),
+            Request::Read(read) => {
+                (!self.may_read(read.stream.lane, &read.selection, layout.of(read.stream.origin)))
+                    .then_some(Response::Read { id: read.id, answer: ReadAnswer::Forbidden })
+            }
+            Request::End { id, lane, selection } => {
+                (!self.may_read(*lane, selection, layout)).then(|| refused(id))
+            }
+            Request::Cutoffs { id, stream, selection } => {
+                (!self.may_read(stream.lane, selection, layout.of(stream.origin))).then(|| refused(id))
+            }
+            Request::Fence { id, .. } => self.grants.append.is_empty().then(|| refused(id)),
+            Request::Admin { id, .. } => (!self.grants.admin).then(|| refused(id)),
+            Request::Ping
+            | Request::Cancel { .. }
+            | Request::AdvanceClock { .. }
+            | Request::Report { .. }
+            | Request::Verify { .. } => None,
+            Request::CreateTopic { id, definition } => {
+                let is_granted = |topic| self.grants.append.contains_topic(topic);
+                (!self.grants.admin && !definition.validate().is_ok_and(is_granted)).then(|| refused(id))
+            }
+            Request::SetRetention { id, topic, .. } => {
+                (!self.grants.trimmable().contains_topic(*topic)).then(|| refused(id))
+            }
+            Request::Trim { id, cutoffs, .. } => {
+                let (granted, mut shards) =
+                    (self.grants.trimmable(), cutoffs.iter().flat_map(|it| &it.shards));
+                (granted.is_empty() || !shards.all(|shard| granted.contains(*shard))).then(|| refused(id))
+            }
+            // Like status, the names of topics are for any token.
+            Request::Topics { .. } => None,
+        }
+    }
+
+    fn may_append(&self, body: &Body) -> bool {
+        let granted = &self.grants.append;
+        match body {
+            _ if granted.is_all() => true,
+            _ if granted.is_empty() => false,
+            Body::Batch(batch) => {
+                batch_entries(batch).map_while(Result::ok).all(|(shard, _)| granted.contains(shard))
+            }
+            Body::Atomic { shards, .. } => shards.iter().all(|shard| granted.contains(*shard)),
+        }
+    }
+
+    /// Admissions hold no application's data, and every session needs them to follow a context.
+    fn may_read(&self, lane: Lane, selection: &Selection, layout: Layout) -> bool {
+        let granted = &self.grants.read;
+        match selection {
+            _ if granted.is_all() => true,
+            Selection::All => layout.shards_of(lane).all(|shard| granted.contains(shard)),
+            Selection::Only(shards) => {
+                shards.iter().all(|shard| *shard == Shard::ADMISSIONS || granted.contains(*shard))
+            }
+        }
+    }
+}

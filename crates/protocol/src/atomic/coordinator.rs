@@ -1,0 +1,504 @@
+//! The lane that decides an atomic append. It holds no reservation, so it can always give up.
+
+use std::collections::{BTreeMap, hash_map};
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use sennit_wire::{Body, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Time};
+use smallvec::SmallVec;
+
+use super::guards::{Verdict, Waiter};
+use super::{
+    AtomicEntry, AtomicMessage, Attempt, Backoff, Decision, LoggedAt, Outbox, Proposal, TagQueue,
+    ToCoordinator, ToParticipant,
+};
+use crate::context::NodeContext;
+use crate::head::{PendingAppend, RecordBuilder, ReplyTo};
+use crate::lane::DedupStatus;
+
+/// At 25 ms each, this lets one lane decide 160,000 a second.
+pub const MAX_UNDER_WAY: usize = 4096;
+const MAX_BYTES: usize = 16 << 20;
+
+/// How long an attempt may keep some lanes' readers waiting for another lane's reservation.
+const PATIENCE: Duration = Duration::from_millis(400);
+
+/// A lane that is still answering earlier attempts is only slow, and would be as slow with the next.
+/// It has until the append is this old.
+const PATIENCE_WITH_THE_SLOW: Duration = Duration::from_secs(1);
+
+/// How many retries of one append may wait for its receipt.
+const MAX_WAITING_RETRIES: usize = 64;
+
+#[derive(Debug, Default)]
+pub(crate) struct Coordinator {
+    next_number: u64,
+    undecided: FxHashMap<Attempt, Box<Undecided>>,
+    /// Their callers, so that one who asks again begins no second attempt.
+    reply_tos: FxHashSet<ReplyTo>,
+    /// The payloads of the undecided and the unfinished.
+    bytes: usize,
+    /// The lane's decisions that some reservation has yet to hear, as of the builder's draft.
+    unfinished: FxHashMap<Attempt, Box<Unfinished>>,
+    /// The same by their entries' stamps. Under overload, clients repeat thousands of appends at once.
+    attempts_by_stamp: FxHashMap<Stamp, Attempt>,
+    /// When each lane last answered.
+    heard: FxHashMap<Lane, Time>,
+    /// Lanes that let an attempt time out. Nothing is proposed for them until they answer again.
+    suspects: BTreeMap<Lane, Backoff>,
+}
+
+#[derive(Debug)]
+struct Undecided {
+    pending: PendingAppend,
+    /// Each participant in ascending order, and its reservation once that is known.
+    reservations: SmallVec<[(Lane, Option<Stamp>); 2]>,
+    backoff: Backoff,
+}
+
+#[derive(Debug)]
+struct Unfinished {
+    decision: Decision,
+    logged: LoggedAt,
+    awaited: SmallVec<[Lane; 2]>,
+    reply_tos: SmallVec<[ReplyTo; 1]>,
+    backoff: Backoff,
+}
+
+impl Unfinished {
+    /// The outcome for each participant that has yet to finish.
+    fn outcomes(&self, attempt: Attempt) -> impl Iterator<Item = (Lane, AtomicMessage)> {
+        let Decision { entry, reservations } = &self.decision;
+        let commit = move |reservation| {
+            AtomicMessage::ToParticipant(ToParticipant::Commit { attempt, reservation, entry: entry.clone() })
+        };
+        reservations
+            .iter()
+            .filter(|(lane, _)| self.awaited.contains(lane))
+            .map(move |&(lane, reservation)| (lane, commit(reservation)))
+    }
+
+    /// Sends the outcomes again, if the decision is committed.
+    fn announce(&self, ctx: &NodeContext, builder: &RecordBuilder, outbox: &mut Outbox, attempt: Attempt) {
+        if builder.has_committed(ctx, self.logged) {
+            self.outcomes(attempt).for_each(|(lane, step)| outbox.add(lane, &step));
+        }
+    }
+}
+
+fn parts(pending: &PendingAppend) -> (&Shards, &bytes::Bytes) {
+    let Body::Atomic { shards, data, .. } = &pending.append.body else {
+        unreachable!("only atomic appends are decided")
+    };
+    (shards, data)
+}
+
+impl Coordinator {
+    /// Undecided attempts died with the old head. Its decisions are carried through.
+    pub fn inherit(
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        decisions: FxHashMap<Attempt, Decision>,
+    ) -> Self {
+        let mut coordinator = Self::default();
+        for (attempt, decision) in decisions {
+            reached!("a new head inherited a decision");
+            coordinator.carry_out(ctx, builder, attempt, decision, LoggedAt::INHERITED);
+        }
+        coordinator
+    }
+
+    /// Has the participants told of a decision once the draft is committed, and waits for them.
+    fn carry_out(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        attempt: Attempt,
+        decision: Decision,
+        logged: LoggedAt,
+    ) -> &mut Unfinished {
+        self.bytes += decision.entry.data.len();
+        self.attempts_by_stamp.insert(decision.entry.stamp, attempt);
+        let awaited = decision.reservations.iter().map(|(lane, _)| *lane).collect();
+        let (reply_tos, backoff) = (SmallVec::new(), Backoff::new(ctx.now));
+        let unfinished = Box::new(Unfinished { decision, logged, awaited, reply_tos, backoff });
+        unfinished.outcomes(attempt).for_each(|(lane, step)| builder.send_on_commit(lane, &step));
+        self.unfinished.entry(attempt).insert_entry(unfinished).into_mut()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.undecided.len() + self.unfinished.len() < MAX_UNDER_WAY && self.bytes < MAX_BYTES
+    }
+
+    pub fn suspects_any(&self, ctx: &NodeContext, shards: &[Shard]) -> bool {
+        !self.suspects.is_empty() && shards.iter().any(|shard| self.suspects(ctx.layout.lane_of(*shard)))
+    }
+
+    fn suspects(&self, lane: Lane) -> bool {
+        self.suspects.contains_key(&lane)
+    }
+
+    pub fn begin(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &mut RecordBuilder,
+        outbox: &mut Outbox,
+        queue: &mut TagQueue,
+        pending: PendingAppend,
+    ) {
+        if !self.reply_tos.insert(pending.reply_to()) {
+            reached!("a retry found its append under way");
+            return;
+        }
+        let (shards, data) = parts(&pending);
+        // Only a key's lane can have tags below another lane's. It must lock them in their turn, as a participant.
+        let tagged = || pending.append.body.tagging().into_iter().flat_map(|it| it.lanes(ctx.layout));
+        let here = builder.stream.lane;
+        let is_participant = tagged().any(|lane| lane == here) && tagged().any(|lane| lane > here);
+        let lanes = shards.iter().map(|shard| ctx.layout.lane_of(*shard));
+        let mut reservations: SmallVec<_> =
+            lanes.filter(|lane| *lane != here || is_participant).map(|lane| (lane, None)).collect();
+        reservations.sort_unstable();
+        reservations.dedup();
+        self.next_number += 1;
+        self.bytes += data.len();
+        let attempt = Attempt { generation: builder.generation, number: self.next_number };
+        let undecided = Box::new(Undecided { pending, reservations, backoff: Backoff::new(ctx.now) });
+        if undecided.reservations.is_empty() {
+            self.decide(ctx, builder, outbox, queue, attempt, undecided);
+        } else {
+            undecided.propose(ctx, outbox, attempt);
+            self.undecided.insert(attempt, undecided);
+        }
+    }
+
+    /// Notes that a participant has answered. Returns whether the lane had been suspected.
+    pub fn record_answer(&mut self, now: Time, lane: Lane) -> bool {
+        self.heard.insert(lane, now);
+        self.suspects.remove(&lane).is_some()
+    }
+
+    pub fn handle(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &mut RecordBuilder,
+        outbox: &mut Outbox,
+        queue: &mut TagQueue,
+        from: Lane,
+        step: ToCoordinator,
+    ) {
+        match step {
+            ToCoordinator::Proposed { attempt, reservation } if self.undecided.contains_key(&attempt) => {
+                self.handle_proposed(ctx, builder, outbox, from, attempt, reservation);
+                self.resume(ctx, builder, outbox, queue, attempt);
+            }
+            ToCoordinator::Proposed { attempt, reservation } => match self.unfinished.get(&attempt) {
+                Some(it) if it.decision.reservations.contains(&(from, reservation)) => {
+                    it.announce(ctx, builder, outbox, attempt)
+                }
+                // No one can now decide for this reservation: earlier heads are fenced once this reply's
+                // record is committed, and a later head would not let that record commit.
+                _ => {
+                    reached!("a coordinator cancelled an unknown reservation");
+                    builder.send_on_commit(
+                        from,
+                        &AtomicMessage::ToParticipant(ToParticipant::Abort { attempt, reservation }),
+                    );
+                }
+            },
+            ToCoordinator::Finished { attempt } => self.handle_finished(ctx, builder, from, attempt),
+            ToCoordinator::Alive => {}
+            ToCoordinator::DiskFull { attempt } => {
+                self.refuse(ctx, builder, outbox, attempt, Refusal::DiskFull)
+            }
+            ToCoordinator::GuardFailed { attempt, refusal } => {
+                self.refuse(ctx, builder, outbox, attempt, refusal)
+            }
+            ToCoordinator::LegacyKey { attempt } => self.handle_legacy_key(builder, outbox, attempt),
+        }
+    }
+
+    /// Ends the attempt, unless it is already decided.
+    pub fn refuse(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &mut RecordBuilder,
+        outbox: &mut Outbox,
+        attempt: Attempt,
+        refusal: Refusal,
+    ) {
+        let Some(undecided) = self.undecided.remove(&attempt) else { return };
+        if refusal == Refusal::DiskFull {
+            reached!("an attempt met a full disk");
+        }
+        undecided.abort(outbox, attempt);
+        let pending = &undecided.pending;
+        self.release(pending);
+        match pending.lookup(builder) {
+            DedupStatus::Duplicate(receipt) => self.answer_retry(builder, pending.reply_to(), receipt),
+            DedupStatus::KeyReused(stamp) => pending.refuse(ctx, builder, Refusal::KeyReused(stamp)),
+            _ => pending.refuse(ctx, builder, refusal),
+        }
+    }
+
+    /// Ends an attempt under a key that version 0.2 may have used in a participant's lane.
+    fn handle_legacy_key(&mut self, builder: &mut RecordBuilder, outbox: &mut Outbox, attempt: Attempt) {
+        let Some(undecided) = self.undecided.remove(&attempt) else { return };
+        undecided.abort(outbox, attempt);
+        self.release(&undecided.pending);
+        builder.on_commit(undecided.pending.reply_to().on_commit(Receipt::TooOld));
+    }
+
+    fn handle_proposed(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &RecordBuilder,
+        outbox: &mut Outbox,
+        from: Lane,
+        attempt: Attempt,
+        reservation: Stamp,
+    ) {
+        // The participant will repeat it, and by then this lane will have asked for the epoch.
+        let Some(undecided) =
+            self.undecided.get_mut(&attempt).filter(|_| reservation.epoch() <= builder.clock.epoch())
+        else {
+            return;
+        };
+        let was_next = undecided.next_to_lock(ctx.layout) == Some(from);
+        undecided
+            .reservations
+            .iter_mut()
+            .filter(|(lane, _)| *lane == from)
+            .for_each(|(_, known)| *known = Some(reservation));
+        if was_next && let Some(lane) = undecided.next_to_lock(ctx.layout) {
+            undecided.backoff = Backoff::new(ctx.now);
+            undecided.propose_to(ctx, outbox, attempt, lane);
+        }
+    }
+
+    /// Decides the attempt if it has all of its reservations, and is not waiting for a tag.
+    pub fn resume(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &mut RecordBuilder,
+        outbox: &mut Outbox,
+        queue: &mut TagQueue,
+        attempt: Attempt,
+    ) {
+        if let hash_map::Entry::Occupied(undecided) = self.undecided.entry(attempt)
+            && undecided.get().silent().next().is_none()
+            && !queue.contains(builder.stream.lane, attempt)
+        {
+            let undecided = undecided.remove();
+            self.decide(ctx, builder, outbox, queue, attempt, undecided);
+        }
+    }
+
+    fn decide(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &mut RecordBuilder,
+        outbox: &mut Outbox,
+        queue: &mut TagQueue,
+        attempt: Attempt,
+        undecided: Box<Undecided>,
+    ) {
+        let here = builder.stream.lane;
+        let is_participant = undecided.reservations.iter().any(|(lane, _)| *lane == here);
+        let tagging = undecided.pending.append.body.tagging().filter(|_| !is_participant);
+        let (guards, tags) = match tagging.and_then(|tagging| tagging.in_lane(ctx.layout, here)) {
+            None => (Ok(()), Vec::new()),
+            Some(tagging) => match queue.judge(builder, &tagging) {
+                Verdict::Clear => (Ok(()), tagging.tags),
+                Verdict::Refused(refusal) => (Err(refusal), Vec::new()),
+                Verdict::Blocked => {
+                    queue.push(Waiter { coordinator: here, attempt, tagging, shards: None, since: ctx.now });
+                    self.undecided.insert(attempt, undecided);
+                    return;
+                }
+            },
+        };
+        let pending = &undecided.pending;
+        let (shards, data) = parts(pending);
+        self.release(pending);
+        // Another attempt, another entry under the same key, or a fence may have come since this attempt began.
+        let verdict = match pending.lookup(builder) {
+            DedupStatus::New => pending.check_rights(ctx, builder),
+            DedupStatus::KeyReused(stamp) => Err(Refusal::KeyReused(stamp)),
+            DedupStatus::Duplicate(receipt) => {
+                reached!("an attempt lost to another of the same append");
+                undecided.abort(outbox, attempt);
+                return self.answer_retry(builder, pending.reply_to(), receipt);
+            }
+            DedupStatus::OutOfOrder => unreachable!("only a batch waits for an earlier one"),
+            DedupStatus::KeysUnavailable => unreachable!("a head that had all of its keys never loses one"),
+        };
+        if let Err(refusal) = verdict.and(guards) {
+            reached!("an attempt lost its writer's fence, its key or a guard while it was under way");
+            undecided.abort(outbox, attempt);
+            return pending.refuse(ctx, builder, refusal);
+        }
+        let reservations: SmallVec<_> = undecided.proposed().collect();
+        let stamp = builder.stamp(
+            ctx,
+            reservations.iter().map(|(_, reservation)| *reservation).fold(pending.append.after, Stamp::max),
+            1,
+        );
+        builder.pin_deps();
+        if !is_participant {
+            builder.write_atomic(ctx, stamp, shards, Stamp::ZERO, data);
+            builder.write_tags(ctx, stamp, tags);
+        }
+        let receipt = pending.record_outcome(ctx, builder, stamp, None);
+        ctx.totals.entries += 1;
+        ctx.totals.entry_bytes += data.len() as u64;
+        ctx.totals.atomic_entries += u64::from(shards.len() > 1);
+        if reservations.is_empty() {
+            return builder.on_commit(pending.reply_to().on_commit(receipt));
+        }
+        let decision = Decision {
+            entry: AtomicEntry { stamp, shards: shards.clone(), data: data.clone() },
+            reservations,
+        };
+        let is_in_place = !is_participant && shards.iter().any(|shard| ctx.layout.lane_of(*shard) == here);
+        let logged = builder.agreements.decide(attempt, &decision, is_in_place);
+        let unfinished = self.carry_out(ctx, builder, attempt, decision, logged);
+        unfinished.reply_tos.push(pending.reply_to());
+    }
+
+    /// To be called as an attempt stops being undecided.
+    fn release(&mut self, pending: &PendingAppend) {
+        self.bytes -= parts(pending).1.len();
+        self.reply_tos.remove(&pending.reply_to());
+    }
+
+    /// Answers a retry, though not before the entry is in all of its shards.
+    pub fn answer_retry(&mut self, builder: &mut RecordBuilder, reply_to: ReplyTo, receipt: Receipt) {
+        let attempt =
+            if let Receipt::Stamped(stamp) = receipt { self.attempts_by_stamp.get(&stamp) } else { None };
+        match attempt.and_then(|attempt| self.unfinished.get_mut(attempt)).map(|it| &mut it.reply_tos) {
+            Some(reply_tos) => {
+                reply_tos.truncate(MAX_WAITING_RETRIES - 1);
+                reply_tos.insert(0, reply_to);
+            }
+            None => builder.on_commit(reply_to.on_commit(receipt)),
+        }
+    }
+
+    fn handle_finished(
+        &mut self,
+        ctx: &mut NodeContext,
+        builder: &mut RecordBuilder,
+        from: Lane,
+        attempt: Attempt,
+    ) {
+        let hash_map::Entry::Occupied(mut unfinished) = self.unfinished.entry(attempt) else { return };
+        unfinished.get_mut().awaited.retain(|lane| *lane != from);
+        if unfinished.get().awaited.is_empty() {
+            let Unfinished { decision: Decision { entry, .. }, logged, reply_tos, .. } =
+                &*unfinished.remove();
+            reply_tos.iter().for_each(|reply_to| reply_to.respond(ctx, Receipt::Stamped(entry.stamp)));
+            self.bytes -= entry.data.len();
+            self.attempts_by_stamp.remove(&entry.stamp);
+            builder.agreements.finish(attempt, *logged);
+        }
+    }
+
+    pub fn handle_new_head(&mut self, ctx: &NodeContext, lane: Lane) {
+        self.suspects.remove(&lane);
+        // The new head is given the whole timeout.
+        for undecided in
+            self.undecided.values_mut().filter(|it| it.asked(ctx.layout).any(|asked| asked == lane))
+        {
+            undecided.backoff = Backoff::due_now(ctx.now);
+        }
+        for unfinished in self.unfinished.values_mut().filter(|it| it.awaited.contains(&lane)) {
+            unfinished.backoff.reset(ctx.now);
+        }
+    }
+
+    /// Repeats unanswered steps, and returns the appends whose attempts it gave up.
+    pub fn tick(
+        &mut self,
+        ctx: &NodeContext,
+        builder: &RecordBuilder,
+        outbox: &mut Outbox,
+    ) -> Vec<PendingAppend> {
+        let mut given_up = Vec::new();
+        for (attempt, undecided) in self.undecided.extract_if(|_, it| it.is_overdue(ctx, &self.heard)) {
+            reached!("an attempt was given up for a silent participant");
+            undecided.abort(outbox, attempt);
+            self.suspects.extend(undecided.asked(ctx.layout).map(|lane| (lane, Backoff::due_now(ctx.now))));
+            given_up.push(undecided.pending);
+        }
+        given_up.iter().for_each(|pending| self.release(pending));
+        for (attempt, undecided) in &mut self.undecided {
+            if undecided.backoff.is_due(ctx.now) {
+                undecided.propose(ctx, outbox, *attempt);
+            }
+        }
+        for (attempt, unfinished) in &mut self.unfinished {
+            if unfinished.backoff.is_due(ctx.now) {
+                unfinished.announce(ctx, builder, outbox, *attempt);
+            }
+        }
+        for (lane, backoff) in &mut self.suspects {
+            if backoff.is_due(ctx.now) {
+                outbox.send_to_participant(*lane, ToParticipant::Probe);
+            }
+        }
+        given_up
+    }
+}
+
+impl Undecided {
+    fn is_overdue(&self, ctx: &NodeContext, heard: &FxHashMap<Lane, Time>) -> bool {
+        let now = ctx.now;
+        let is_answering = |lane| heard.get(&lane).is_some_and(|at| now - *at < PATIENCE);
+        now - self.backoff.since >= PATIENCE
+            && (now - self.pending.arrived >= PATIENCE_WITH_THE_SLOW
+                || !self.asked(ctx.layout).all(is_answering))
+    }
+
+    fn silent(&self) -> impl Iterator<Item = Lane> {
+        self.reservations.iter().filter(|(_, reservation)| reservation.is_none()).map(|(lane, _)| *lane)
+    }
+
+    fn is_tagged_in(&self, layout: Layout, lane: Lane) -> bool {
+        self.pending.append.body.tagging().is_some_and(|it| it.lanes(layout).any(|tagged| tagged == lane))
+    }
+
+    /// Lanes with tags are asked one at a time, in ascending order, so that no two attempts wait for each other.
+    fn next_to_lock(&self, layout: Layout) -> Option<Lane> {
+        self.silent().find(|lane| self.is_tagged_in(layout, *lane))
+    }
+
+    /// The silent lanes whose turn it is.
+    fn asked(&self, layout: Layout) -> impl Iterator<Item = Lane> {
+        self.silent().filter(move |lane| !self.is_tagged_in(layout, *lane)).chain(self.next_to_lock(layout))
+    }
+
+    fn proposed(&self) -> impl Iterator<Item = (Lane, Stamp)> {
+        self.reservations.iter().filter_map(|(lane, reservation)| Some((*lane, (*reservation)?)))
+    }
+
+    fn propose(&self, ctx: &NodeContext, outbox: &mut Outbox, attempt: Attempt) {
+        self.asked(ctx.layout).for_each(|lane| self.propose_to(ctx, outbox, attempt, lane));
+    }
+
+    fn propose_to(&self, ctx: &NodeContext, outbox: &mut Outbox, attempt: Attempt, lane: Lane) {
+        let PendingAppend { principal, append, .. } = &self.pending;
+        let shards = parts(&self.pending).0.iter().copied();
+        let shards = shards.filter(|shard| ctx.layout.lane_of(*shard) == lane).collect();
+        let key = append.body.key().map(|key| Box::new((*principal, key)));
+        let tagging = append.body.tagging().and_then(|tagging| tagging.in_lane(ctx.layout, lane));
+        outbox.send_to_participant(lane, ToParticipant::Propose(Proposal { attempt, shards, key, tagging }));
+    }
+
+    /// Needs no record: only this head could have decided the attempt, and now it never will.
+    fn abort(&self, outbox: &mut Outbox, attempt: Attempt) {
+        self.proposed().for_each(|(lane, reservation)| {
+            outbox.send_to_participant(lane, ToParticipant::Abort { attempt, reservation })
+        });
+    }
+}

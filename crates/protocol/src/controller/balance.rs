@@ -1,0 +1,171 @@
+//! Spreading lanes over nodes: by zone first, and then by measured load.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit_wire::{Lane, NodeId, Time};
+
+use super::load::{Loads, SAMPLE_INTERVAL};
+use super::map::{ClusterMap, Member, Placement};
+use super::moves::MoveSearch;
+use super::view::{ClusterView, min_members};
+
+const MOVE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A move copies nothing, but it pauses its lane. So none is made for an imbalance younger than this, and a
+/// lane that has been moved is then left alone until its load has been measured again.
+const MIN_IMBALANCE_AGE: Duration = Duration::from_secs(2);
+const LANE_REST: Duration = Duration::from_secs(5);
+
+pub(super) struct Balance {
+    pub loads: Loads,
+    move_at: Time,
+    /// Since when some move has been worthwhile.
+    uneven_since: Option<Time>,
+    moved: BTreeMap<Lane, Time>,
+}
+
+impl Balance {
+    pub fn new(now: Time) -> Self {
+        Self {
+            loads: Loads::new(now),
+            move_at: now + 3 * SAMPLE_INTERVAL,
+            uneven_since: None,
+            moved: BTreeMap::new(),
+        }
+    }
+
+    fn is_rested(&self, view: &ClusterView, lane: Lane) -> bool {
+        self.moved.get(&lane).is_none_or(|at| view.ctx.now - *at >= LANE_REST)
+    }
+
+    /// Places every lane for the first time, once all of the region's nodes are there.
+    pub fn place_all(&self, view: &ClusterView, map: &mut ClusterMap) {
+        let nodes: Vec<_> = view.alive.values().copied().collect();
+        if nodes.len() < map.present_nodes().count().max(min_members(view.ctx, map)) {
+            return;
+        }
+        for lane in view.ctx.layout.all_lanes() {
+            // Low shards tend to be the hot ones, so heads and followers are both dealt out in turn.
+            let wanted = usize::from(view.ctx.tuning.replicas).min(nodes.len());
+            let head = usize::from(lane.0) % nodes.len();
+            // The stride varies, so that a node has many partners to share its work when it fails.
+            let strides = ((nodes.len() - 1) / (wanted - 1).max(1)).max(1);
+            let stride = strides - usize::from(lane.0) / nodes.len() % strides;
+            let mut members = vec![nodes[head]];
+            while members.len() < wanted {
+                let from = head + members.len() * stride;
+                let others = (from..from + nodes.len())
+                    .map(|it| nodes[it % nodes.len()])
+                    .filter(|it| !members.contains(it));
+                members.extend(others.min_by_key(|it| map.zone_clashes(it.node, &members)));
+            }
+            let mut placement = Placement::first(map.version.controller_epoch, members, map.present_nodes());
+            // Every node has just said that it has nothing of the lane, so none need be asked again.
+            if nodes.iter().all(|member| view.detector.status(member.node, lane).is_none()) {
+                placement.earlier.clear();
+            }
+            map.lanes.push(placement);
+        }
+    }
+
+    /// The best node to add to a lane. If `desperate`, one that is running will do.
+    pub fn recruit(
+        &self,
+        view: &ClusterView,
+        map: &ClusterMap,
+        lane: Lane,
+        members: &[Member],
+        desperate: bool,
+    ) -> Option<Member> {
+        let utilisation = self.loads.utilisation(map);
+        let is_willing = |node| view.detector.alive(view.ctx, node).is_some_and(|it| !it.health.leaving);
+        let candidates = view.alive.values().filter(|it| {
+            members.iter().all(|member| member.node != it.node)
+                && (view.fit.contains(&it.node) || (desperate && is_willing(it.node)))
+        });
+        let was_member = |node| map.placement(lane).is_some_and(|placement| placement.has_node(node));
+        let rank = |it: &&Member| {
+            let (is_fit, clashes) = (view.fit.contains(&it.node), map.zone_clashes(it.node, members));
+            (!is_fit, !was_member(it.node), clashes, utilisation.of(it.node) as u64)
+        };
+        candidates.min_by_key(rank).copied()
+    }
+
+    /// Gives the seats to these members. Those that stay keep theirs, with its duties, unless one must be the head.
+    pub fn seat(
+        &self,
+        view: &ClusterView,
+        map: &ClusterMap,
+        lane: Lane,
+        placement: &Placement,
+        members: &mut [Member],
+    ) {
+        if members.first() != Some(&placement.head()) {
+            // The best head is one that stayed, that is no learner, and that is least busy.
+            let utilisation = self.loads.utilisation(map);
+            let rank = |it: &Member| {
+                let is_whole = view.detector.status(it.node, lane).is_some_and(|status| status.whole);
+                (
+                    !placement.includes(*it),
+                    !view.fit.contains(&it.node),
+                    !is_whole,
+                    utilisation.of(it.node) as u64,
+                )
+            };
+            members.sort_by_key(rank);
+        }
+        for (seat, node) in placement.nodes().enumerate().take(members.len()).skip(1) {
+            if let Some(place) = members.iter().skip(1).position(|member| member.node == node) {
+                members.swap(seat, place + 1);
+            }
+        }
+    }
+
+    /// Makes one move, if all is quiet and one is worthwhile.
+    pub fn improve(&mut self, view: &ClusterView, map: &mut ClusterMap) {
+        let is_steady =
+            |it: &Placement| it.is_active() && it.replica_set.members.iter().all(|it| view.is_running(*it));
+        if view.ctx.now < self.move_at || !map.lanes.iter().all(is_steady) {
+            return;
+        }
+        self.move_at = view.ctx.now + MOVE_INTERVAL;
+        if let Some((lane, nodes)) = self.move_for_zones(view, map).or_else(|| self.move_for_load(view, map))
+        {
+            reached!("a lane was moved for balance");
+            tracing::info!(%lane, "moving a lane for balance");
+            self.moved.insert(lane, view.ctx.now);
+            let members = nodes.iter().map(|node| view.alive[node]).collect();
+            map.lanes[usize::from(lane.0)].reconfigure(map.version.controller_epoch, members);
+        }
+    }
+
+    /// Takes a follower out of a zone that has another member.
+    fn move_for_zones(&self, view: &ClusterView, map: &ClusterMap) -> Option<(Lane, Vec<NodeId>)> {
+        let utilisation = self.loads.utilisation(map);
+        let mut stable = map.placements().filter(|(lane, it)| view.is_stable(*lane, it));
+        stable.find_map(|(lane, placement)| {
+            placement.nodes().skip(1).find_map(|from| {
+                let others = placement.without(from);
+                let outsiders = view.fit.iter().copied().filter(|it| !placement.has_node(*it));
+                let to = outsiders
+                    .min_by_key(|it| (map.zone_clashes(*it, &others), utilisation.of(*it) as u64))?;
+                let nodes = placement.nodes().map(|node| if node == from { to } else { node });
+                (map.zone_clashes(to, &others) < map.zone_clashes(from, &others))
+                    .then(|| (lane, nodes.collect()))
+            })
+        })
+    }
+
+    fn move_for_load(&mut self, view: &ClusterView, map: &ClusterMap) -> Option<(Lane, Vec<NodeId>)> {
+        let mut search = MoveSearch::new(view, map, &self.loads);
+        for (lane, placement) in map.placements() {
+            if view.is_stable(lane, placement) && self.is_rested(view, lane) {
+                search.try_lane(lane, placement);
+            }
+        }
+        let (best, now) = (search.best, view.ctx.now);
+        self.uneven_since = best.as_ref().map(|_| self.uneven_since.unwrap_or(now));
+        best.filter(|_| self.uneven_since.is_some_and(|since| now - since >= MIN_IMBALANCE_AGE))
+    }
+}

@@ -1,0 +1,199 @@
+//! Forming a controller where there is none: in a new region, after a power cut, or after most of
+//! the members have been lost.
+//!
+//! It takes a promise from *every* node. Any one of them might be the last to remember a generation
+//! that committed something, or be the last member of the old controller. So nothing that the old
+//! controller decided and anyone acted on is forgotten, and nothing more that it decides is followed.
+//!
+//! Nodes whose disks are all empty cannot tell a new region from one whose disks are not mounted.
+//! They form a controller only once an operator has told them to found the region. A disk that
+//! knows of no record in any lane counts as empty, even if it has a map.
+//!
+//! A node that an operator has excluded is not asked. Nor, if `exclude_after` is set, is one that has
+//! been silent for that long. Both rest on an assumption, which docs/PROMISES.md states.
+//!
+//! A promise is on disk before it is given. So whichever one disk survives, the next controller epoch is
+//! higher than any that a client, another region or an old copy of a disk has heard of.
+//!
+//! A node that loses its disk may still follow the old controller again. Promises are therefore
+//! gathered until two rounds in a row are answered by the same boot ids. Between those rounds there was
+//! a moment when all had promised, and the later round tells all that came before.
+
+use std::collections::BTreeSet;
+
+use sennit_wire::{AdminCommand, NodeId};
+
+use super::consensus::Consensus;
+use super::map::{ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState};
+use super::{ControlMessage, Controller, send};
+use crate::Tuning;
+use crate::context::NodeContext;
+
+pub(super) struct Bootstrap {
+    promised_by: BTreeSet<Member>,
+    /// Those who promised in the round before.
+    promised_before: BTreeSet<Member>,
+    newest: ClusterMap,
+}
+
+impl Bootstrap {
+    fn nodes(&self) -> BTreeSet<NodeId> {
+        self.promised_by.iter().map(|member| member.node).collect()
+    }
+}
+
+/// Commands that an operator has given while there is no controller to take them.
+#[derive(Default)]
+pub(super) struct PendingCommands {
+    found: bool,
+    forgotten: BTreeSet<NodeId>,
+    excluded: BTreeSet<NodeId>,
+}
+
+impl PendingCommands {
+    pub fn add(&mut self, command: AdminCommand) {
+        match command {
+            AdminCommand::Found => self.found = true,
+            AdminCommand::Forget(node) => _ = self.forgotten.insert(node),
+            AdminCommand::Exclude(node) => _ = self.excluded.insert(node),
+            AdminCommand::Enlist(node) => _ = self.excluded.remove(&node),
+            AdminCommand::Drain(_)
+            | AdminCommand::Overrule(_)
+            | AdminCommand::Retire(_)
+            | AdminCommand::Finalize(_) => {}
+        }
+    }
+
+    /// The node is running after all.
+    pub fn cancel(&mut self, node: NodeId) {
+        self.forgotten.remove(&node);
+        self.excluded.remove(&node);
+    }
+}
+
+/// Whether a controller may be formed without so many of a region's nodes, with no operator to say
+/// that they are down. They may only be cut off, so they must be too few to commit a record or to
+/// form a controller by themselves.
+pub(crate) fn may_exclude_automatically(tuning: &Tuning, missing: usize, nodes: usize) -> bool {
+    missing < usize::from(tuning.min_replicas) && 2 * missing < nodes
+}
+
+impl Controller {
+    /// The nodes that must promise before there can be a new controller.
+    pub(super) fn required(&self, ctx: &NodeContext, map: &ClusterMap) -> BTreeSet<NodeId> {
+        let mut nodes = Self::everyone(ctx, map);
+        nodes.retain(|node| !self.pending.forgotten.contains(node));
+        let count = nodes.len();
+        // An excluded node that has come back may know more than the others.
+        nodes.retain(|node| {
+            (map.is_required(*node) && !self.pending.excluded.contains(node))
+                || self.detector.alive(ctx, *node).is_some()
+        });
+        let mut answering = nodes.clone();
+        answering.retain(|node| !self.detector.is_overdue(ctx, *node, self.detector.began));
+        if may_exclude_automatically(&ctx.tuning, count - answering.len(), count) { answering } else { nodes }
+    }
+
+    /// The node with the lowest id asks, once every node has said that it knows of no leader.
+    pub(super) fn try_bootstrap(&mut self, ctx: &mut NodeContext) {
+        if self.leader(ctx).is_some() || self.consensus.as_ref().is_some_and(Consensus::is_leader) {
+            self.bootstrap = None;
+            return;
+        }
+        let is_founded = self.detector.all_alive(ctx).any(|(_, heartbeat)| heartbeat.founded);
+        if !is_founded && !self.pending.found {
+            return;
+        }
+        let everyone =
+            self.required(ctx, self.bootstrap.as_ref().map_or(&ctx.map, |bootstrap| &bootstrap.newest));
+        let is_leaderless =
+            |node: &NodeId| self.detector.alive(ctx, *node).is_some_and(|heartbeat| heartbeat.leaderless);
+        if everyone.first() != Some(&ctx.me.node)
+            || (self.bootstrap.is_none() && !everyone.iter().all(is_leaderless))
+        {
+            return;
+        }
+        if self.bootstrap.is_none() {
+            self.begin_round(ctx, BTreeSet::new(), ClusterMap::clone(&ctx.map));
+        }
+        // This node is asked each time, so that an answer comes even if the rest were forgotten.
+        let promised_by = self.bootstrap.as_ref().map(Bootstrap::nodes).unwrap_or_default();
+        let me = ctx.me.node;
+        for node in everyone.into_iter().filter(|node| !promised_by.contains(node) || *node == me) {
+            send(ctx, node, ControlMessage::Prepare(self.promised));
+        }
+    }
+
+    fn begin_round(&mut self, ctx: &mut NodeContext, promised_before: BTreeSet<Member>, newest: ClusterMap) {
+        let controller_epoch = self.promised.next(ctx.random.u16(..));
+        self.promise(ctx, controller_epoch);
+        self.bootstrap = Some(Bootstrap { promised_by: BTreeSet::new(), promised_before, newest });
+    }
+
+    pub(super) fn handle_promise(
+        &mut self,
+        ctx: &mut NodeContext,
+        from: Member,
+        controller_epoch: ControllerEpoch,
+        mut map: ClusterMap,
+    ) {
+        let Some(mut bootstrap) = self.bootstrap.take_if(|_| controller_epoch == self.promised) else {
+            return;
+        };
+        bootstrap.promised_by.insert(from);
+        if map.version > bootstrap.newest.version {
+            std::mem::swap(&mut bootstrap.newest, &mut map);
+        }
+        bootstrap.newest.region_uuids.fill_from(&map.region_uuids);
+        if !self.required(ctx, &bootstrap.newest).is_subset(&bootstrap.nodes()) {
+            self.bootstrap = Some(bootstrap);
+        } else if bootstrap.promised_by.is_subset(&bootstrap.promised_before) {
+            let nodes = bootstrap.nodes();
+            self.finish_bootstrap(ctx, bootstrap.newest, &nodes);
+        } else {
+            self.begin_round(ctx, bootstrap.promised_by, bootstrap.newest);
+        }
+    }
+
+    fn finish_bootstrap(
+        &mut self,
+        ctx: &mut NodeContext,
+        mut map: ClusterMap,
+        promised_by: &BTreeSet<NodeId>,
+    ) {
+        if !map.region_uuids.is_known(ctx.origin) {
+            // The one node that knew the region may have lost its disk since its heartbeat.
+            if !self.pending.found {
+                return;
+            }
+            tracing::info!("founding the region");
+            map.region_uuids.0[ctx.origin] = ctx.random.u64(1..);
+        }
+        tracing::info!(incarnation = ?self.promised, "forming the controller");
+        if map.has_history() {
+            reached!("the controller was formed again");
+        }
+        map.version = MapVersion { controller_epoch: self.promised, number: 1 };
+        map.controllers = vec![ctx.me];
+        for (_, info) in ctx.cluster.nodes().filter(|(origin, _)| *origin == ctx.origin) {
+            map.nodes.entry(info.id).or_insert_with(|| (info.clone(), NodeState::Serving));
+        }
+        for (node, (info, service)) in map.nodes.iter_mut().filter(|(node, _)| !promised_by.contains(node)) {
+            if self.pending.forgotten.contains(node) {
+                *service = NodeState::Forgotten;
+            } else if *service != NodeState::Forgotten {
+                reached!("a controller was formed without a node");
+                tracing::warn!(node = info.name, "going on without a node");
+                let exclusion = map.excluded.entry(*node).or_insert(Exclusion::Automatic);
+                if self.pending.excluded.contains(node) {
+                    *exclusion = Exclusion::Manual;
+                }
+            }
+        }
+        // The disks may have been restored from a backup, which only the other regions can tell.
+        map.verified_regions.clear();
+        self.consensus =
+            Some(Consensus::found(ctx.me.boot_id, ctx.tuning.failure_timeout, map, ctx.version()));
+        self.detector.mark_dirty();
+    }
+}

@@ -1,0 +1,401 @@
+//! The controller: which processes hold which lane.
+//!
+//! Every node sends heartbeats and follows the map. Up to five are also members of the Raft group
+//! that agrees on the map, and the one that leads it plans the next.
+
+mod balance;
+mod bootstrap;
+mod consensus;
+mod failure_detector;
+mod hard_state;
+mod load;
+mod map;
+mod moves;
+mod planner;
+mod slow;
+mod view;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sennit_storage::Lsn;
+use sennit_wire::{
+    AdminCommand, BootId, ControllerReport, Lane, NodeId, NodeInfo, Origin, Position, Time, Wire,
+};
+
+#[cfg(test)]
+pub(crate) use self::bootstrap::may_exclude_automatically;
+use self::bootstrap::{Bootstrap, PendingCommands};
+use self::consensus::{Consensus, RaftMessage};
+use self::failure_detector::FailureDetector;
+pub(crate) use self::hard_state::{HardState, RecentBoots};
+pub(crate) use self::map::{
+    ClusterMap, ControllerEpoch, Exclusion, Member, Placement, RegionUuids, ReplicaSet,
+};
+use self::map::{MapVersion, NodeState};
+use self::planner::Planner;
+pub(crate) use self::slow::CommitDelays;
+use self::slow::{MemberDelay, Probe, Prober, RecentWork};
+
+use crate::config::TICK;
+use crate::context::NodeContext;
+use crate::message::Message;
+use crate::rollback::Comparison;
+
+const HEARTBEAT_EVERY: Duration = Duration::from_millis(100);
+
+const SEEK_SILENT_NODES_EVERY: Duration = Duration::from_secs(1);
+
+/// How many failure timeouts without a leader make a node leaderless.
+const LEADERLESS_AFTER: u32 = 3;
+
+#[derive(Clone, Debug, Wire)]
+pub enum ControlMessage {
+    Heartbeat(Box<Heartbeat>),
+    /// An agreed map, from anyone who has it.
+    Map(Box<ClusterMap>),
+    /// The leader's answer to a heartbeat.
+    Leading(ControllerEpoch),
+    Raft(ControllerEpoch, Box<RaftMessage>),
+    /// Asks for a promise to have done with all earlier controller epoches.
+    Prepare(ControllerEpoch),
+    Promise(ControllerEpoch, BootId, Box<ClusterMap>),
+    /// To a node that is set aside: write something, and send this back once it is durable.
+    Probe(Probe),
+    ProbeAck {
+        probe: Probe,
+        sync_us: u64,
+    },
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Heartbeat {
+    boot_id: BootId,
+    info: NodeInfo,
+    version: MapVersion,
+    promised: ControllerEpoch,
+    leaderless: bool,
+    /// It [knows of records](NodeContext::knows_of_records), so the region has been founded.
+    founded: bool,
+    health: NodeHealth,
+    work_bytes_per_s: u64,
+    region_uuids: RegionUuids,
+}
+
+/// What a node says of its own condition.
+#[derive(Clone, Debug, Default, Wire)]
+pub(crate) struct NodeHealth {
+    pub leaving: bool,
+    /// How long its present write to disk has taken.
+    pub disk_busy_ms: u64,
+    pub disk_full: bool,
+    /// For each member of the lanes that it leads, how long that one has lately kept taking to sync records.
+    pub delays_us: Vec<MemberDelay>,
+    /// From the prober: for how long each node that is set aside has passed its probes.
+    pub passing_ms: Vec<(NodeId, u64)>,
+    /// Every lane of which it has any records, in order.
+    pub lanes: Vec<ReplicaStatus>,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct ReplicaStatus {
+    pub lane: Lane,
+    /// The newest local record that the node knows to be committed.
+    pub tip: Position,
+    /// The lane's live traffic at this node, since its process started.
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
+    /// It is no learner.
+    pub whole: bool,
+    /// From a head: the members that are holding the lane up.
+    pub laggards: Vec<NodeId>,
+    /// From a head: appends have lately had to wait for room.
+    pub is_crowded: bool,
+    /// From a serving member: how each other region's copy of the lane compares with its log.
+    pub remote_copies: Vec<(Origin, Comparison)>,
+}
+
+pub(crate) struct Controller {
+    info: NodeInfo,
+    /// Maps of earlier controller epoches are no longer followed.
+    pub promised: ControllerEpoch,
+    /// When that will be on disk.
+    promise_lsn: Lsn,
+    leader: Option<(NodeId, Time)>,
+    heartbeat_at: Time,
+    detector: FailureDetector,
+    consensus: Option<Consensus>,
+    planner: Option<Planner>,
+    bootstrap: Option<Bootstrap>,
+    pending: PendingCommands,
+    prober: Prober,
+    recent_work: RecentWork,
+}
+
+impl Controller {
+    pub fn new(ctx: &NodeContext, info: NodeInfo, promised: ControllerEpoch) -> Self {
+        let logged = ctx.layout.all_lanes().map(|lane| ControllerEpoch::of(ctx.store.last(lane).generation));
+        Self {
+            info,
+            promised: logged.fold(promised, ControllerEpoch::max),
+            promise_lsn: Lsn::default(),
+            leader: None,
+            heartbeat_at: ctx.now,
+            detector: FailureDetector::new(ctx.now),
+            consensus: None,
+            planner: None,
+            bootstrap: None,
+            pending: PendingCommands::default(),
+            prober: Prober::default(),
+            recent_work: RecentWork::default(),
+        }
+    }
+
+    fn leader(&self, ctx: &NodeContext) -> Option<NodeId> {
+        let recent =
+            |(_, heard): &(NodeId, Time)| ctx.now - *heard < LEADERLESS_AFTER * ctx.tuning.failure_timeout;
+        self.leader.filter(recent).map(|(node, _)| node)
+    }
+
+    /// Whether the region needs no `sennit admin found`, as far as this node knows.
+    pub fn is_founded(&self, ctx: &NodeContext) -> bool {
+        ctx.knows_of_records() || self.leader(ctx).is_some()
+    }
+
+    /// Every node of the region that the cluster file or the map knows of, less the forgotten.
+    fn everyone(ctx: &NodeContext, map: &ClusterMap) -> BTreeSet<NodeId> {
+        let listed = ctx.cluster.nodes().filter(|(origin, _)| *origin == ctx.origin).map(|(_, node)| node.id);
+        let known = listed.chain(map.nodes.keys().copied());
+        known.filter(|node| !map.is_forgotten(*node)).collect()
+    }
+
+    pub fn is_heartbeat_due(&self, now: Time) -> bool {
+        now >= self.heartbeat_at
+    }
+
+    pub fn heartbeat_at(&self) -> Time {
+        self.heartbeat_at
+    }
+
+    /// Has the next heartbeat sent no later than this.
+    pub fn send_heartbeat_by(&mut self, by: Time) {
+        self.heartbeat_at = self.heartbeat_at.min(by);
+    }
+
+    /// Heartbeats go to every member, so that a new leader already knows who is alive.
+    pub fn send_heartbeat(&mut self, ctx: &mut NodeContext, health: NodeHealth) {
+        // The beat usually comes first.
+        let quarter = ctx.tuning.failure_timeout / 4;
+        self.heartbeat_at =
+            ctx.now + if quarter < HEARTBEAT_EVERY { quarter } else { HEARTBEAT_EVERY + TICK };
+        let leader = self.leader(ctx);
+        let heartbeat = Heartbeat {
+            boot_id: ctx.me.boot_id,
+            info: self.info.clone(),
+            version: ctx.map.version,
+            promised: self.promised,
+            leaderless: leader.is_none(),
+            founded: ctx.knows_of_records(),
+            work_bytes_per_s: self.recent_work.bytes_per_s(ctx.now, &health.lanes),
+            health: NodeHealth { passing_ms: self.prober.passing_ms(), ..health },
+            region_uuids: ctx.regions.region_uuids,
+        };
+        let members = ctx.map.controllers.iter().map(|member| member.node).chain(leader);
+        for node in if leader.is_some() { members.collect() } else { Self::everyone(ctx, &ctx.map) } {
+            send(ctx, node, ControlMessage::Heartbeat(Box::new(heartbeat.clone())));
+        }
+    }
+
+    pub fn handle(&mut self, ctx: &mut NodeContext, from: NodeId, message: ControlMessage) {
+        match message {
+            ControlMessage::Heartbeat(heartbeat) => self.handle_heartbeat(ctx, from, *heartbeat),
+            ControlMessage::Map(map) => self.adopt(ctx, *map),
+            ControlMessage::Leading(controller_epoch) if controller_epoch >= self.promised => {
+                self.leader = Some((from, ctx.now));
+                self.pending = PendingCommands::default();
+            }
+            ControlMessage::Raft(controller_epoch, message)
+                if controller_epoch >= self.promised && message.is_for(ctx.me.boot_id) =>
+            {
+                self.promise(ctx, controller_epoch);
+                let join = || Consensus::join(ctx.me.boot_id, ctx.tuning.failure_timeout);
+                self.consensus.get_or_insert_with(join).handle(from, *message);
+            }
+            ControlMessage::Prepare(controller_epoch) if controller_epoch >= self.promised => {
+                self.promise(ctx, controller_epoch);
+                // Otherwise it will be asked again.
+                if ctx.store.durable() >= self.promise_lsn {
+                    let map = Box::new(ClusterMap::clone(&ctx.map));
+                    send(ctx, from, ControlMessage::Promise(controller_epoch, ctx.me.boot_id, map));
+                }
+            }
+            ControlMessage::Promise(controller_epoch, boot_id, map) => {
+                self.handle_promise(ctx, Member { node: from, boot_id }, controller_epoch, *map)
+            }
+            ControlMessage::Probe(probe) => {
+                HardState::save(ctx, self.promised, ClusterMap::clone(&ctx.map));
+                self.prober.handle_probe(ctx, from, probe);
+            }
+            ControlMessage::ProbeAck { probe, sync_us } => {
+                self.prober.handle_ack(ctx.now, from, &probe, Duration::from_micros(sync_us))
+            }
+            ControlMessage::Leading(_) | ControlMessage::Raft(..) | ControlMessage::Prepare(_) => {}
+        }
+    }
+
+    fn promise(&mut self, ctx: &mut NodeContext, controller_epoch: ControllerEpoch) {
+        if controller_epoch > self.promised {
+            HardState::save(ctx, controller_epoch, ClusterMap::clone(&ctx.map));
+            (self.promised, self.promise_lsn) = (controller_epoch, ctx.store.written());
+            (self.consensus, self.planner, self.leader, self.bootstrap) = (None, None, None, None);
+        }
+    }
+
+    fn handle_heartbeat(&mut self, ctx: &mut NodeContext, from: NodeId, heartbeat: Heartbeat) {
+        if ctx.map.is_forgotten(from) {
+            return;
+        }
+        self.pending.cancel(from);
+        ctx.learn_address(ctx.origin, &heartbeat.info);
+        // A node that has promised can follow no older controller, so all must move on with it.
+        self.promise(ctx, heartbeat.promised);
+        let leads = self.consensus.as_ref().is_some_and(Consensus::is_leader);
+        if heartbeat.version < ctx.map.version
+            && (leads || heartbeat.leaderless)
+            && ctx.map.version.controller_epoch >= heartbeat.promised
+        {
+            send(ctx, from, ControlMessage::Map(Box::new(ClusterMap::clone(&ctx.map))));
+        }
+        if leads {
+            send(ctx, from, ControlMessage::Leading(self.promised));
+        }
+        self.detector.handle_heartbeat(ctx.now, from, heartbeat);
+    }
+
+    /// The map goes into the store first, so it is on disk before any record written on its word.
+    fn adopt(&mut self, ctx: &mut NodeContext, map: ClusterMap) {
+        if map.version > ctx.map.version && map.version.controller_epoch >= self.promised {
+            self.promise(ctx, map.version.controller_epoch);
+            HardState::save(ctx, self.promised, map.clone());
+            if map.controllers != ctx.map.controllers {
+                self.send_heartbeat_by(ctx.now);
+            }
+            let is_aside = |node| map.set_aside.contains(&node) || ctx.map.set_aside.contains(&node);
+            ctx.commit_delays.forget(|node| is_aside(node) || is_aside(ctx.me.node));
+            ctx.map = Arc::new(map);
+        }
+    }
+
+    pub fn handle_down(&mut self, node: NodeId) {
+        self.detector.handle_down(node);
+        if let Some(consensus) = &mut self.consensus {
+            consensus.handle_down(node);
+        }
+    }
+
+    pub fn handle_command(&mut self, ctx: &mut NodeContext, command: AdminCommand) {
+        if let AdminCommand::Finalize(version) = command {
+            return ctx.follow_version(version);
+        }
+        if let AdminCommand::Forget(node) | AdminCommand::Exclude(node) = command
+            && (node == ctx.me.node || self.detector.alive(ctx, node).is_some())
+        {
+            return;
+        }
+        if self.leader(ctx).is_none() {
+            self.pending.add(command);
+        }
+        if let Some(planner) = &mut self.planner {
+            planner.add_command(command);
+            self.detector.mark_dirty();
+        }
+    }
+
+    pub fn tick(&mut self, ctx: &mut NodeContext) {
+        if ctx.is_period_start(HEARTBEAT_EVERY) {
+            self.send_heartbeat_by(ctx.now);
+        }
+        self.detector.tick(ctx.now);
+        if let Some(consensus) = &mut self.consensus {
+            consensus.tick();
+        }
+        self.try_bootstrap(ctx);
+        self.prober.tick(ctx);
+        if ctx.addresses.is_unsaved {
+            HardState::save(ctx, self.promised, ClusterMap::clone(&ctx.map));
+        }
+        if ctx.is_period_start(SEEK_SILENT_NODES_EVERY) {
+            self.send_map_to_silent_nodes(ctx);
+        }
+    }
+
+    /// A node with an empty disk and an old cluster file may know of no living node to send a heartbeat to.
+    fn send_map_to_silent_nodes(&self, ctx: &mut NodeContext) {
+        if self.leader(ctx).is_none_or(|leader| leader == ctx.me.node) {
+            let is_silent = |node: &NodeId| *node != ctx.me.node && self.detector.alive(ctx, *node).is_none();
+            for node in ctx.map.present_nodes().filter(is_silent).collect::<Vec<_>>() {
+                send(ctx, node, ControlMessage::Map(Box::new(ClusterMap::clone(&ctx.map))));
+            }
+        }
+    }
+
+    pub fn advance(&mut self, ctx: &mut NodeContext) {
+        self.prober.advance(ctx);
+        self.agree(ctx);
+        let Some(consensus) = self.consensus.as_mut().filter(|consensus| consensus.is_leader()) else {
+            self.planner = None;
+            return;
+        };
+        let planner = self.planner.get_or_insert_with(|| {
+            tracing::info!("leading the controller");
+            Planner::new(ctx)
+        });
+        if consensus.can_propose()
+            && self.detector.take_dirty()
+            && let Some(map) = planner.plan(ctx, &self.detector, consensus.map())
+        {
+            consensus.propose(&map, ctx.version());
+            self.detector.mark_dirty();
+            self.agree(ctx);
+        }
+    }
+
+    fn agree(&mut self, ctx: &mut NodeContext) {
+        let Some(consensus) = &mut self.consensus else { return };
+        for (node, message) in consensus.advance() {
+            send(ctx, node, ControlMessage::Raft(self.promised, Box::new(message)));
+        }
+        if consensus.map().version > ctx.map.version {
+            let (map, leads) = (consensus.map().clone(), consensus.is_leader());
+            self.adopt(ctx, map.clone());
+            for node in map.present_nodes().filter(|_| leads) {
+                send(ctx, node, ControlMessage::Map(Box::new(map.clone())));
+                send(ctx, node, ControlMessage::Leading(self.promised));
+            }
+        }
+    }
+
+    pub fn report(&self, ctx: &NodeContext) -> ControllerReport {
+        let leader = self.leader(ctx);
+        let is_awaited = |node: &NodeId| leader.is_none() && self.detector.alive(ctx, *node).is_none();
+        let possible = ctx.map.present_nodes().count().max(view::min_members(ctx, &ctx.map));
+        ControllerReport {
+            leader,
+            members: ctx.map.controllers.iter().map(|member| member.node).collect(),
+            awaited: self.required(ctx, &ctx.map).into_iter().filter(is_awaited).collect(),
+            draining: ctx.map.nodes_in(NodeState::Draining).collect(),
+            set_aside: ctx.map.set_aside.iter().copied().collect(),
+            forgotten: ctx.map.nodes_in(NodeState::Forgotten).collect(),
+            excluded: ctx.map.excluded_by(Exclusion::Manual).collect(),
+            timed_out: ctx.map.excluded_by(Exclusion::Automatic).collect(),
+            founded: self.is_founded(ctx),
+            regions_ahead: ctx.regions_ahead().collect(),
+            replicas_wanted: possible.min(ctx.tuning.replicas.into()) as u8,
+        }
+    }
+}
+
+fn send(ctx: &mut NodeContext, to: NodeId, message: ControlMessage) {
+    ctx.send(to, Message::Control(message));
+}

@@ -1,0 +1,171 @@
+//! The epoch lane's head opens an epoch when there are entries to close or to admit.
+//!
+//! It is not a sequencer. It sees no entry, and hears from each lane about once an epoch whatever
+//! the load.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use sennit_storage::{Answer, Ticket};
+use sennit_wire::{Epoch, EpochVector, Lane, Origin, Time};
+
+use super::copy_spans::agreed;
+use super::cut::{RemoteAdmissions, max_consistent_cut};
+use super::provenance::{Provenance, sources};
+use super::{Admission, KEPT_ADMISSIONS, LaneProgress, Sources, catalogue};
+use crate::context::NodeContext;
+use crate::head::{HeadMessage, RecordBuilder};
+
+/// How many epochs of a backlog a region may admit beyond what its remote regions have copied. Its own
+/// entries depend on all that it admits, so running ahead would freeze them for the remote region.
+const LEAD_EPOCHS: u64 = 200;
+
+/// A remote region whose copy stands still for this long is not waited for.
+const REGION_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A region may trim only what the others have admitted, even if it has no entries. Such epochs are admitted
+/// this often, and only along with local entries, so that idle regions come to rest.
+const EMPTY_ADMISSION_INTERVAL: Duration = Duration::from_millis(500);
+
+const TELL_REGIONS_EVERY: Duration = Duration::from_millis(40);
+
+#[derive(Debug)]
+pub(crate) struct EpochAdvancer {
+    lanes: Vec<LaneProgress>,
+    remotes: Vec<RemoteAdmissions>,
+    provenance: Provenance,
+    /// For each remote region and origin, how far it has copied, and when that last rose.
+    regions: BTreeMap<(Origin, Origin), (Epoch, Time)>,
+    sent_copied: (EpochVector, Time),
+    /// No epoch is opened before this.
+    earliest: Time,
+    admitted_at: Time,
+    /// Something has been heard since it last looked.
+    is_dirty: bool,
+}
+
+impl EpochAdvancer {
+    pub fn new(ctx: &NodeContext) -> Self {
+        Self {
+            lanes: ctx.layout.all_lanes().map(|_| LaneProgress::default()).collect(),
+            remotes: ctx.remote_origins().map(RemoteAdmissions::new).collect(),
+            provenance: Provenance::default(),
+            regions: BTreeMap::new(),
+            sent_copied: (EpochVector::default(), ctx.now),
+            earliest: ctx.now,
+            admitted_at: ctx.now,
+            is_dirty: false,
+        }
+    }
+
+    /// Returns whether the lane has only repeated itself while behind, and so has missed an epoch.
+    pub fn handle_progress(&mut self, ctx: &NodeContext, lane: Lane, progress: &LaneProgress) -> bool {
+        let Some(known) = self.lanes.get_mut(usize::from(lane.0)) else { return false };
+        let stood_still = known.epoch >= progress.epoch;
+        known.merge(progress);
+        self.is_dirty = true;
+        stood_still && progress.epoch < ctx.tip(ctx.layout.epoch_lane()).clock.epoch()
+    }
+
+    pub fn handle_copied(&mut self, ctx: &NodeContext, region: Origin, copied: &EpochVector) {
+        for (origin, epoch) in copied.iter() {
+            let known = self.regions.entry((region, origin)).or_default();
+            if epoch > known.0 {
+                *known = (epoch, ctx.now);
+            }
+        }
+        self.is_dirty = true;
+    }
+
+    pub fn handle_answer(&mut self, ctx: &mut NodeContext, origin: Origin, ticket: Ticket, answer: Answer) {
+        self.provenance.handle_answer(ctx, ticket, &answer);
+        if let Some(remote) = self.remotes.iter_mut().find(|remote| remote.origin() == origin) {
+            remote.handle_answer(ctx, ticket, answer);
+        }
+        self.is_dirty = true;
+    }
+
+    pub fn wake_at(&self) -> Time {
+        if self.is_dirty { self.earliest } else { Time::NEVER }
+    }
+
+    /// Returns whether it opened an epoch.
+    pub fn advance(&mut self, ctx: &mut NodeContext, builder: &mut RecordBuilder) -> bool {
+        if !self.is_dirty || ctx.now < self.earliest {
+            return false;
+        }
+        self.is_dirty = false;
+        let (present, admitted) = (builder.clock.epoch(), *builder.deps());
+        for remote in &mut self.remotes {
+            remote.record_admitted(&admitted);
+            remote.read_on(ctx, &admitted);
+            for definition in std::mem::take(&mut remote.definitions) {
+                catalogue::merge(ctx, builder, remote.origin(), definition);
+            }
+        }
+        catalogue::log_for_new_regions(ctx, builder);
+        let mut newest_entries = EpochVector::default();
+        self.lanes.iter().for_each(|lane| newest_entries.merge(&lane.newest_entries));
+        let copies = (0..).map(Lane).zip(&self.lanes).map(|(lane, it)| it.copied_by_members(ctx, lane));
+        let copied = copies.reduce(|all, copied| all.lowest(&copied)).unwrap_or_default();
+        self.send_copied(ctx, &copied);
+
+        let mut admissible = self.paced(ctx, copied);
+        let mut vouched = EpochVector::default();
+        for remote in &self.remotes {
+            let limit = self.provenance.limit(ctx, remote);
+            admissible[remote.origin()] = admissible[remote.origin()].min(limit);
+            vouched.merge(&remote.deps_through(limit));
+        }
+        for origin in ctx.remote_origins() {
+            admissible[origin] = admissible[origin].min(agreed(&self.lanes, origin, vouched[origin]));
+        }
+        let deps = max_consistent_cut(&self.remotes, ctx.origin, &admitted, &admissible);
+        // Admitting epochs without entries would have two idle regions answer each other for ever.
+        let brings_entries =
+            deps.iter().any(|(origin, epoch)| epoch.min(newest_entries[origin]) > admitted[origin]);
+        let count = builder.state.admissions.count();
+        let has_entries = newest_entries[ctx.origin] >= present;
+        let is_due =
+            has_entries && deps != admitted && ctx.now - self.admitted_at >= EMPTY_ADMISSION_INTERVAL;
+        let admits = (brings_entries || is_due)
+            && !ctx.is_rolled_back()
+            && self.lanes.iter().all(|lane| count < lane.admissions + KEPT_ADMISSIONS);
+        if admits {
+            self.admitted_at = ctx.now;
+            let epoch = Epoch(deps.iter().map(|(_, epoch)| epoch).fold(present, Epoch::max).0 + 1);
+            builder.enter(ctx, epoch, &[Admission { epoch, deps }], sources(ctx, &deps));
+        } else if has_entries {
+            builder.enter(ctx, Epoch(present.0 + 1), &[], Sources::default());
+        } else {
+            return false;
+        }
+        self.earliest = ctx.now + ctx.tuning.epoch;
+        true
+    }
+
+    fn paced(&self, ctx: &NodeContext, mut copied: EpochVector) -> EpochVector {
+        let present = ctx.tip(ctx.layout.epoch_lane()).clock.epoch();
+        for (&(region, origin), &(theirs, rose)) in &self.regions {
+            // One that is far behind this region too, as after a split, would gain nothing by the wait.
+            let is_current = |(ours, _): &(Epoch, Time)| ours.0.saturating_add(LEAD_EPOCHS) >= present.0;
+            if ctx.now - rose < REGION_PATIENCE
+                && self.regions.get(&(region, ctx.origin)).is_none_or(is_current)
+            {
+                copied[origin] = copied[origin].min(Epoch(theirs.0.saturating_add(LEAD_EPOCHS)));
+            }
+        }
+        copied
+    }
+
+    fn send_copied(&mut self, ctx: &mut NodeContext, copied: &EpochVector) {
+        let (told, at) = self.sent_copied;
+        if self.remotes.len() > 1 && told != *copied && ctx.now - at >= TELL_REGIONS_EVERY {
+            self.sent_copied = (*copied, ctx.now);
+            for origin in ctx.remote_origins() {
+                let message = HeadMessage::Copied(ctx.origin, Box::new(*copied));
+                ctx.send_to_remote_head(origin, ctx.layout.epoch_lane(), message);
+            }
+        }
+    }
+}

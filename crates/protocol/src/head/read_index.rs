@@ -1,0 +1,89 @@
+//! Finding the present end of some shards, for a read that must be fresh.
+//!
+//! First a barrier shows that this head still leads. Then the reservations that are open are waited out,
+//! because their entries may already have been delivered on other shards.
+
+use std::time::Duration;
+
+use sennit_wire::{Principal, Response, Selection, Stamp, Time};
+
+use crate::context::NodeContext;
+use crate::lane::Log;
+use crate::{ConnectionId, Shares};
+
+/// It is [shared](Shares) among principals.
+const MAX_WAITING: usize = 1 << 14;
+
+/// After this the request is dropped. The client will have asked again.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Default)]
+pub(super) struct ReadIndex {
+    waiting: Vec<ReadIndexRequest>,
+    shares: Shares,
+}
+
+#[derive(Debug)]
+struct ReadIndexRequest {
+    from: ConnectionId,
+    principal: Principal,
+    id: u64,
+    selection: Selection,
+    arrived: Time,
+    barrier: u64,
+    /// The committed clock when the barrier passed.
+    wait_through: Option<Stamp>,
+}
+
+impl ReadIndex {
+    pub fn add(
+        &mut self,
+        ctx: &NodeContext,
+        from: ConnectionId,
+        principal: Principal,
+        id: u64,
+        selection: Selection,
+        barrier: u64,
+    ) {
+        if self.shares.admits(principal, MAX_WAITING) {
+            self.shares.add(principal, 1);
+            self.waiting.push(ReadIndexRequest {
+                from,
+                principal,
+                id,
+                selection,
+                arrived: ctx.now,
+                barrier,
+                wait_through: None,
+            });
+        }
+    }
+
+    pub fn advance(&mut self, ctx: &mut NodeContext, log: &Log, passed_barrier: u64) {
+        self.waiting.retain_mut(|end| {
+            if end.barrier > passed_barrier {
+                return true;
+            }
+            let tip = *ctx.tip(log.lane);
+            let through = *end.wait_through.get_or_insert(tip.clock);
+            let open_reservations = ctx
+                .store
+                .open_reservations_at_tip(ctx.local(log.lane))
+                .expect("a head wrote its newest record");
+            let held = open_reservations
+                .iter()
+                .any(|reservation| reservation.stamp <= through && end.selection.contains(reservation.shard));
+            if !held {
+                self.shares.remove(end.principal, 1);
+                ctx.respond(end.from, Response::End { id: end.id, stream_state: Box::new(tip) });
+            }
+            held
+        });
+    }
+
+    pub fn tick(&mut self, ctx: &NodeContext) {
+        for end in self.waiting.extract_if(.., |end| ctx.now - end.arrived >= PATIENCE) {
+            self.shares.remove(end.principal, 1);
+        }
+    }
+}

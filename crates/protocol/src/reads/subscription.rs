@@ -1,0 +1,408 @@
+//! One read: how far it has got, and what its next page is.
+//!
+//! A remote stream counts as grown only as far as the region has admitted it. The reader could not
+//! deliver the rest, which would only queue ahead of local entries on its connection (journal/95).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use sennit_storage::{Answer, Query, Store, Ticket, Want};
+use sennit_wire::{
+    Epoch, Index, Page, Principal, Read, ReadAnswer, Seek, Selection, Shard, Stamp, Stream, StreamState,
+    Time, chunks, chunks_with_tombstones,
+};
+
+use super::searches::{SearchKey, Searches};
+use super::turns::Turns;
+use super::{ReadKey, answer};
+use crate::ConnectionId;
+use crate::context::{NodeContext, ReadWaiter};
+use crate::history::RangeMap;
+use crate::read_slots::{QueuePlace, ReadClass};
+use crate::scheduler::Background;
+
+/// A read lasts this long. If it has had no page by then, an empty one says that the server is there.
+const LEASE: Duration = Duration::from_secs(2);
+
+const MAX_PAGE_BYTES: u32 = 4 << 20;
+const MAX_WINDOW_BYTES: u32 = 8 << 20;
+
+/// A replay's page is a few milliseconds' worth at the scheduler's rate: long enough for a disk to fill.
+const REPLAY_PAGE_QUANTA: u64 = 4;
+const MIN_REPLAY_PAGE_BYTES: u64 = 32 << 10;
+
+/// A reader is told before it is sent more than this, which a slow link may take longer to carry than the reader waits.
+const MAX_PROMPT_BYTES: usize = 16 << 10;
+
+/// A read with no more of its stream left than this is as good as a tail, and must not queue behind long replays.
+const MAX_TAIL_BYTES: u64 = 256 << 10;
+
+const MAX_FEW_SHARDS: usize = 64;
+
+/// What a read is waiting for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Wait {
+    /// A renewal, to make room in its window.
+    Window,
+    /// Any change in its stream.
+    Record,
+    /// An entry on one of its shards.
+    Entry,
+    /// Its connection's turn.
+    Turn,
+    /// One of the [read slots](crate::read_slots).
+    Slot(QueuePlace),
+    Disk(Ticket),
+}
+
+pub(super) struct Subscription {
+    from: ConnectionId,
+    pub principal: Principal,
+    pub wait: Wait,
+    /// Its seek moves on as records are sent, or are found to have nothing for it.
+    read: Read,
+    /// What the next page follows on from.
+    next: Index,
+    /// The newest epoch that the records covered so far have closed.
+    closed: Epoch,
+    /// If its last attempt found nothing and it wants only entries: the last record, and its closed epoch.
+    pub quiet_through: Option<(Index, Epoch)>,
+    /// What it began by looking for, for as long as it has found nothing.
+    search: Option<SearchKey>,
+    /// The pages that the reader has yet to confirm: the index after each, and its size.
+    unconfirmed: VecDeque<(Index, usize)>,
+    renewed: Time,
+    pub was_renewed: bool,
+    /// It has been sent a page since then.
+    is_answered: bool,
+    /// It has been told since then that its next page will be late.
+    is_warned: bool,
+    /// Its `need` may be met already, so it is to be tried even if the stream has not grown.
+    is_untried: bool,
+    /// It is no tail, and needs the disk or more than one page, so the scheduler paces it.
+    is_replay: bool,
+    is_crowded: bool,
+    /// How long its connection waited for its present turn.
+    lingered: Duration,
+}
+
+impl Subscription {
+    pub fn new(now: Time, from: ConnectionId, principal: Principal, read: Read) -> Self {
+        let after = read.seek.after;
+        let closed = Epoch(after.epoch().0.saturating_sub((after < Stamp::end_of(after.epoch())).into()));
+        Self {
+            from,
+            principal,
+            wait: Wait::Window,
+            next: read.seek.from,
+            search: Searches::of(&read),
+            read,
+            closed,
+            quiet_through: None,
+            unconfirmed: VecDeque::new(),
+            renewed: now,
+            was_renewed: false,
+            is_answered: false,
+            is_warned: false,
+            is_untried: true,
+            is_replay: false,
+            is_crowded: false,
+            lingered: Duration::ZERO,
+        }
+    }
+
+    /// It resumes at a record that is here. Only a page tells the reader how far it has got, and without one
+    /// it would be sent to the next range's holders, and by them back to this node.
+    pub fn resume_search(&mut self, ctx: &NodeContext, searches: &Searches) {
+        let (stream, mut next) =
+            (self.read.stream, self.search.as_ref().map_or(0, |it| searches.resume_at(it)));
+        if ctx.is_outside(stream.lane) || next <= ctx.store.tip(stream).position.index {
+            let earlier = ctx.store.held(stream).take_while(|range| *range.start() <= next).last();
+            next = earlier.map_or(0, |range| next.min(*range.end()));
+        }
+        self.read.seek.from = self.read.seek.from.max(next);
+    }
+
+    /// A quiet shard's bookmark may be older than all that the disks have. It must not need the bucket for that.
+    pub fn skip_archive(&mut self, ctx: &NodeContext) {
+        let Read { stream, selection, seek, max_bytes, .. } = &mut self.read;
+        let next = ctx.store.skip_archive(*stream, selection, seek.after).filter(|_| *max_bytes > 0);
+        seek.from = seek.from.max(next.unwrap_or(0));
+    }
+
+    pub fn end_search(self, searches: &mut Searches) {
+        self.search.into_iter().for_each(|search| searches.record(search, self.read.seek.from));
+    }
+
+    /// Its shards, unless it has so many that it is best taken for a reader of the whole lane.
+    pub fn few_shards(&self) -> Option<&[Shard]> {
+        match &self.read.selection {
+            Selection::Only(shards) if shards.len() <= MAX_FEW_SHARDS => Some(shards),
+            _ => None,
+        }
+    }
+
+    pub fn is_newer_than(&self, read: &Read) -> bool {
+        self.read.id.serial > read.id.serial
+    }
+
+    pub fn is_renewed_by(&self, read: &Read) -> bool {
+        self.read.id == read.id && read.seek.from <= self.next
+    }
+
+    pub fn renew(&mut self, ctx: &mut NodeContext, renewal: &Read, is_crowded: bool) {
+        self.unconfirmed.retain(|(next, _)| *next > renewal.seek.from);
+        (self.read.need, self.read.window_bytes) = (renewal.need, renewal.window_bytes);
+        self.read.is_tailing = renewal.is_tailing;
+        self.is_replay &= !renewal.is_tailing;
+        (self.renewed, self.is_answered, self.is_crowded) = (ctx.now, false, is_crowded);
+        self.is_warned = false;
+        if self.unconfirmed_bytes() > MAX_PROMPT_BYTES {
+            self.warn(ctx, ReadAnswer::Delayed);
+        } else if matches!(self.wait, Wait::Slot(_)) {
+            self.warn(ctx, ReadAnswer::Queued);
+        }
+        if renewal.need != Stamp::MAX {
+            (self.is_untried, self.quiet_through) = (true, None);
+        }
+    }
+
+    /// Passes over records that are known to have nothing for it.
+    pub fn skip_through(&mut self, (index, closed): (Index, Epoch)) {
+        if index >= self.read.seek.from {
+            (self.read.seek.from, self.closed) = (index + 1, self.closed.max(closed));
+            self.quiet_through = Some((index, closed));
+        }
+    }
+
+    /// A reader that has a `need` asks another replica if it hears nothing for a moment. Any other waits anyway.
+    fn warn(&mut self, ctx: &mut NodeContext, warning: ReadAnswer) {
+        if self.read.need != Stamp::MAX && !self.is_answered && !std::mem::replace(&mut self.is_warned, true)
+        {
+            answer(ctx, self.from, self.read.id, warning);
+        }
+    }
+
+    fn unconfirmed_bytes(&self) -> usize {
+        self.unconfirmed.iter().map(|(_, bytes)| bytes).sum()
+    }
+
+    pub fn has_room(&self) -> bool {
+        let has_room = self.unconfirmed.len() < Read::WINDOW_PAGES
+            && self.unconfirmed_bytes() < self.read.window_bytes.min(MAX_WINDOW_BYTES) as usize;
+        self.unconfirmed.is_empty() || has_room
+    }
+
+    pub fn wants_page(&self, ctx: &NodeContext) -> bool {
+        (self.is_untried || !self.is_at_tip(ctx)) && !self.awaits_admission(ctx)
+    }
+
+    fn is_at_tip(&self, ctx: &NodeContext) -> bool {
+        self.read.seek.from > ctx.store.tip(self.read.stream).position.index
+    }
+
+    /// Whether it has had all that is admitted, and is owed no word of the watermark.
+    fn awaits_admission(&self, ctx: &NodeContext) -> bool {
+        self.read.need == Stamp::MAX && self.last_epoch(ctx).is_some_and(|last| self.closed >= last)
+    }
+
+    /// How far it may read a remote stream. A reader may hear of an admission before this replica does.
+    fn last_epoch(&self, ctx: &NodeContext) -> Option<Epoch> {
+        let needed = if self.read.need == Stamp::MAX { Epoch(0) } else { self.read.need.epoch() };
+        admitted(ctx, self.read.stream).map(|admitted| admitted.max(needed))
+    }
+
+    /// Queues for its next page.
+    pub fn await_page(&mut self, ctx: &mut NodeContext, turns: &mut Turns) {
+        if self.is_replay {
+            self.await_slot(ctx);
+        } else {
+            turns.add(ctx.now, self.from, self.read.stream, self.read.id.cursor);
+            self.wait = Wait::Turn;
+        }
+    }
+
+    fn await_slot(&mut self, ctx: &mut NodeContext) {
+        if ctx.read_slots.has_queue(self.class(ctx)) {
+            self.warn(ctx, ReadAnswer::Queued);
+        }
+        self.wait = Wait::Slot(ctx.read_slots.enqueue(self.class(ctx), self.principal, self.key()));
+    }
+
+    fn class(&self, ctx: &NodeContext) -> ReadClass {
+        match self.is_replay {
+            _ if self.needs_bucket(ctx) => ReadClass::Bucket,
+            true => ReadClass::Replay,
+            false => ReadClass::Tail,
+        }
+    }
+
+    fn needs_bucket(&self, ctx: &NodeContext) -> bool {
+        let Read { stream, seek, .. } = self.read;
+        ctx.store.is_archived(stream, &seek)
+            && RangeMap::is_only_archived(ctx, stream, &RangeMap::narrow(ctx, stream, seek))
+    }
+
+    fn key(&self) -> ReadKey {
+        (self.read.stream, self.from, self.read.id.cursor)
+    }
+
+    /// Whether [`Self::tick`] has anything to do.
+    pub fn is_tick_due(&self, ctx: &NodeContext, is_serving: bool) -> bool {
+        !matches!(self.wait, Wait::Turn | Wait::Slot(_) | Wait::Disk(_))
+            && (!is_serving || ctx.now - self.renewed >= LEASE)
+    }
+
+    /// Returns whether the read goes on.
+    pub fn tick(&mut self, ctx: &mut NodeContext, is_serving: bool) -> bool {
+        // A replica that is not up to date finishes what it has, and then sends the reader on.
+        if !is_serving && (self.is_at_tip(ctx) || self.awaits_admission(ctx)) {
+            let redirect = RangeMap::redirect(ctx, self.read.stream, self.read.seek);
+            answer(ctx, self.from, self.read.id, redirect);
+            return false;
+        }
+        ctx.now - self.renewed < LEASE || !self.is_answered && self.has_room() && self.attempt(ctx)
+    }
+
+    /// Looks for a page, if it wants one. Returns whether the read goes on.
+    pub fn take_turn(&mut self, ctx: &mut NodeContext, lingered: Duration) -> bool {
+        (self.wait, self.lingered) = (Wait::Window, lingered);
+        !(self.has_room() && self.wants_page(ctx)) || self.attempt(ctx)
+    }
+
+    fn attempt(&mut self, ctx: &mut NodeContext) -> bool {
+        let is_tail = self.is_tail(ctx, self.read.seek.from);
+        let may_use_disk = is_tail && ctx.read_slots.is_free_for(self.principal);
+        if !self.needs_bucket(ctx) && (may_use_disk || !ctx.store.needs_disk(&self.query(ctx, 0))) {
+            return self.find(ctx);
+        }
+        self.is_replay = !is_tail;
+        self.await_slot(ctx);
+        true
+    }
+
+    fn is_tail(&self, ctx: &NodeContext, from: Index) -> bool {
+        let Read { stream, seek, is_tailing, .. } = self.read;
+        is_tailing || ctx.store.is_near_end(stream, &Seek { from, ..seek }, MAX_TAIL_BYTES)
+    }
+
+    fn query(&self, ctx: &NodeContext, max_bytes: u32) -> Query {
+        let (Read { stream, seek, .. }, want) = (&self.read, Want::Chunks(self.read.selection.clone()));
+        Query {
+            stream: *stream,
+            seek: RangeMap::narrow(ctx, *stream, *seek),
+            want,
+            max_bytes,
+            last_epoch: self.last_epoch(ctx),
+        }
+    }
+
+    /// Looks for a page, with leave to use the disk. Returns whether the read goes on.
+    pub fn find(&mut self, ctx: &mut NodeContext) -> bool {
+        (self.wait, self.is_untried) = (Wait::Window, false);
+        let paced_bytes = (REPLAY_PAGE_QUANTA * ctx.scheduler.quantum_bytes()).max(MIN_REPLAY_PAGE_BYTES);
+        let max_bytes = self.read.max_bytes.min(MAX_PAGE_BYTES);
+        let max_bytes = if self.is_replay { paced_bytes.min(max_bytes.into()) as u32 } else { max_bytes };
+        let query = self.query(ctx, max_bytes);
+        let found = ctx.find_with(query, if self.is_replay { Store::find_for_replay } else { Store::find });
+        match ctx.await_found(found, ReadWaiter::Reader(self.key())) {
+            Ok(answer) => self.handle_answer(ctx, answer),
+            Err(ticket) => {
+                let reserved_bytes = if self.is_replay { max_bytes.into() } else { 0 };
+                ctx.scheduler.reserve(Background::Replay, reserved_bytes);
+                ctx.read_slots.acquire(self.class(ctx), self.principal, ticket, reserved_bytes);
+                self.wait = Wait::Disk(ticket);
+                true
+            }
+        }
+    }
+
+    /// Returns whether the read goes on.
+    pub fn handle_answer(&mut self, ctx: &mut NodeContext, mut found: Answer) -> bool {
+        let stream = self.read.stream;
+        (self.wait, self.quiet_through) = (Wait::Window, None);
+        if let Answer::Page(page) = &mut found {
+            page.at_end &= !ctx.is_outside(stream.lane);
+            let cutoffs = ctx.store.cutoffs(stream);
+            if cutoffs.is_any_above(&self.read.selection, self.read.seek.after) {
+                reached!("a read began before a cutoff");
+                page.fragments
+                    .iter_mut()
+                    .for_each(|it| *it = chunks_with_tombstones(it, |shard| cutoffs.of(shard)));
+            }
+            if self.is_replay {
+                ctx.scheduler.record_sent(Background::Replay, page.bytes() as u64);
+            }
+            self.search.take_if(|(after, selection)| {
+                let mut chunks = page.fragments.iter().flat_map(|fragment| chunks(fragment)).flatten();
+                chunks.any(|chunk| chunk.newest > *after && selection.contains(chunk.shard))
+            });
+            self.closed = self.closed.max(page.through.closed);
+            self.is_replay = !page.at_end && !self.is_tail(ctx, page.next_after(self.read.seek.from));
+        }
+        let last_word = match found {
+            Answer::Page(page) if self.is_worth_sending(ctx, &page) => {
+                self.send(ctx, page);
+                return self.read.window_bytes > 0;
+            }
+            Answer::Page(page) if !lacks_admitted(ctx, stream) => {
+                self.read.seek.from = page.next_after(self.read.seek.from);
+                let through = (page.through.position.index, page.through.closed);
+                self.quiet_through = (self.read.need == Stamp::MAX).then_some(through);
+                return true;
+            }
+            Answer::Trimmed => {
+                let trim = ctx.store.trim(stream);
+                let clock = trim.newest_dropped(&self.read.selection);
+                ReadAnswer::Trimmed(Box::new(StreamState { clock, ..trim.through }))
+            }
+            Answer::Missing => RangeMap::redirect(ctx, stream, self.read.seek),
+            _ => ReadAnswer::Elsewhere,
+        };
+        answer(ctx, self.from, self.read.id, last_word);
+        false
+    }
+
+    fn is_worth_sending(&self, ctx: &NodeContext, page: &Page) -> bool {
+        !page.fragments.is_empty()
+            || !page.at_end
+            || page.trimmed_deps.is_some()
+            || page.watermark() >= self.read.need
+            || !self.is_answered && ctx.now - self.renewed >= LEASE
+    }
+
+    fn send(&mut self, ctx: &mut NodeContext, mut page: Box<Page>) {
+        if page.bytes() > MAX_PROMPT_BYTES {
+            answer(ctx, self.from, self.read.id, ReadAnswer::Delayed);
+        }
+        let Read { id, stream, seek, need, .. } = &mut self.read;
+        (page.from, self.next) = (self.next, page.next_after(self.next));
+        (seek.from, seek.after) = (seek.from.max(self.next), seek.after.max(page.watermark()));
+        if page.watermark() >= *need {
+            *need = Stamp::MAX;
+        }
+        self.unconfirmed.push_back((self.next, page.bytes()));
+        if self.unconfirmed.len() == Read::WINDOW_PAGES {
+            reached!("a read had as many pages on their way as it may");
+        }
+        (self.is_answered, page.is_crowded) = (true, self.is_crowded);
+        page.lingered_us = std::mem::take(&mut self.lingered).as_micros().try_into().unwrap_or(u32::MAX);
+        ctx.totals.read_bytes += page.bytes() as u64;
+        ctx.record_sent(stream.lane, if self.is_replay { 0 } else { page.bytes() as u64 });
+        answer(ctx, self.from, *id, ReadAnswer::Page(page));
+    }
+}
+
+/// The newest admitted epoch of a remote stream. A lane logs only admissions that the epoch lane has
+/// committed, so a follower need not wait for its own lane's commit. Its pages then reach a reader no later
+/// than the head's word of the admission does.
+pub(super) fn admitted(ctx: &NodeContext, stream: Stream) -> Option<Epoch> {
+    // A node outside the lane holds little that is not admitted, and does not hear of admissions.
+    (stream.origin != ctx.origin && !ctx.is_outside(stream.lane))
+        .then(|| ctx.store.last_deps(stream.lane)[stream.origin])
+}
+
+/// Whether this replica's copy ends before what the region has admitted.
+pub(super) fn lacks_admitted(ctx: &NodeContext, stream: Stream) -> bool {
+    ctx.store.tip(stream).closed < ctx.tip(stream.lane).deps[stream.origin]
+}

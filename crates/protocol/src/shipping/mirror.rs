@@ -1,0 +1,383 @@
+//! One replica's copy of one remote stream, and the choice of where to pull it from.
+//!
+//! One replica of a lane, the stream's gateway, pulls from the origin or else from any region that
+//! answers. The others pass it round, so each byte crosses to a region once.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use sennit_storage::Lsn;
+use sennit_wire::{Epoch, Index, Layout, NodeId, Origin, Position, Record, Stamp, Stream, Time};
+
+use super::damage::damage_at;
+use super::receiver::{MirrorReceiver, Source, SourceFault};
+use super::source_probe::{SourceProbe, pull_nothing};
+use super::tombstones::MissedCutoffs;
+use super::{FeedKey, RemoteRegions};
+use crate::context::NodeContext;
+use crate::controller::Placement;
+use crate::history::RangeMap;
+use crate::lane::{ReplicaMessage, ReplicationMessage};
+use crate::retention::RetentionMessage;
+
+/// How long to stay with a second-best source that has nothing new.
+const STALE_AFTER: Duration = Duration::from_secs(1);
+
+/// Other sources are probed once the best is this silent, or a second-best this unfruitful.
+const DOUBT_AFTER: Duration = Duration::from_millis(350);
+/// How long to stay with a second-best source before looking for a better.
+const RECONSIDER_AFTER: Duration = Duration::from_secs(10);
+
+/// How many records of a hole are asked for at a time.
+const HOLE_STEP: Index = 1024;
+
+#[derive(Default)]
+pub(super) struct Mirror {
+    pub receiver: Option<MirrorReceiver>,
+    /// The best source when the receiver was chosen, and when that was.
+    chosen: (Option<Source>, Time),
+    /// Chooses the source. It rises with each failure.
+    turn: usize,
+    /// The best source answered, and did not have what was wanted.
+    is_best_lacking: bool,
+    pub probe: SourceProbe,
+    /// The newest closed epoch that will be on disk at each LSN.
+    pub unsynced: VecDeque<(Lsn, Epoch)>,
+    /// When a source last sent records that do not follow on from this copy's.
+    diverged: Option<Time>,
+    /// The nodes that a source has named for the next records. They come first until the copy has caught up.
+    holders: VecDeque<Source>,
+    /// The lane's trim at the last tick.
+    trimmed: Index,
+    /// It began with a [hole](end_of_hole), and reports no epoch as copied until that is filled.
+    has_hole: bool,
+    missed: MissedCutoffs,
+}
+
+impl Mirror {
+    pub fn new(ctx: &NodeContext, stream: Stream) -> Self {
+        let mut copy = Self { has_hole: end_of_hole(ctx, stream).is_some(), ..Self::default() };
+        copy.record_stored(ctx, stream);
+        copy
+    }
+
+    /// Stores the next records, and returns their size.
+    pub fn store_next(&mut self, ctx: &mut NodeContext, stream: Stream) -> u64 {
+        let Some(records) = self.receiver.as_mut().and_then(|receiver| receiver.take(ctx)) else { return 0 };
+        let bytes = self.store(ctx, stream, records);
+        self.receiver.iter_mut().for_each(|receiver| receiver.extend_credit(ctx));
+        self.record_stored(ctx, stream);
+        bytes
+    }
+
+    fn store(&mut self, ctx: &mut NodeContext, stream: Stream, records: Vec<Record>) -> u64 {
+        let (mut bytes, is_foreign) = (0, self.receiver.as_ref().is_some_and(|receiver| receiver.is_foreign));
+        for record in records {
+            if contradicts(&record, ctx.store.tip(stream).position) {
+                if self.diverged.replace(ctx.now).is_none() {
+                    tracing::error!(?stream, "the origin has lost records that were copied here; retire it");
+                }
+                self.receiver = None;
+                break;
+            }
+            let screened = if is_foreign { self.missed.screen(ctx, record) } else { Some(record) };
+            let Some(record) = screened else { continue };
+            // The last inventory promised the records that a leap passes over.
+            ctx.ranges.is_stale |= record.first_index() > ctx.store.tip(stream).position.index + 1;
+            bytes += record.bytes().len() as u64;
+            ctx.copy_spans.handle_record(stream, ctx.store.tip(stream), &record);
+            ctx.store.add(record);
+        }
+        bytes
+    }
+
+    fn record_stored(&mut self, ctx: &NodeContext, stream: Stream) {
+        if !self.has_hole {
+            self.unsynced.push_back((ctx.store.written(), ctx.store.tip(stream).closed));
+        }
+    }
+
+    fn fill_hole(&mut self, ctx: &mut NodeContext, stream: Stream) {
+        if let Some(indexes) = end_of_hole(ctx, stream) {
+            reached!("a member filled a hole before it reported its copy");
+            ctx.ranges.request(ctx.now, stream, indexes);
+        } else {
+            self.has_hole = false;
+            self.record_stored(ctx, stream);
+        }
+    }
+
+    /// A trim can pass a copy that is behind, which then goes on from beyond it.
+    fn follow_trim(&mut self, ctx: &NodeContext, stream: Stream) {
+        let trimmed = ctx.store.trim(stream).index();
+        if std::mem::replace(&mut self.trimmed, trimmed) != trimmed {
+            self.record_stored(ctx, stream);
+            if self.receiver.take_if(|receiver| receiver.next <= trimmed).is_some() {
+                reached!("a trim passed a copy that was behind");
+                (self.turn, self.is_best_lacking) = (0, false);
+            }
+        }
+    }
+
+    /// Keeps the receiver while its source serves, and otherwise replaces it.
+    pub fn tick(&mut self, ctx: &mut NodeContext, stream: Stream, placement: &Placement) {
+        self.follow_trim(ctx, stream);
+        self.missed.tick(ctx, stream);
+        if self.has_hole {
+            self.fill_hole(ctx, stream);
+        }
+        if self.diverged.is_some_and(|at| ctx.now - at < RECONSIDER_AFTER) {
+            return;
+        }
+        self.follow_redirect(ctx, stream, placement);
+        let mut sources = sources(ctx, stream, placement);
+        sources.splice(..0, self.holders.front().copied());
+        let best = sources.first().copied();
+        if let Some(receiver) = &mut self.receiver {
+            receiver.tick(ctx);
+            if let Some(SourceFault::Trimmed(point)) = &receiver.fault {
+                let body =
+                    ReplicationMessage::Retention(RetentionMessage::Missed(stream.origin, point.clone()));
+                let message = ReplicaMessage { generation: placement.generation(), body };
+                ctx.send_to_replica(placement.head().node, stream.lane, message);
+            }
+            let is_settled =
+                Some(receiver.source) == best && receiver.source.0 == usual_region(ctx, stream, placement);
+            // On a full link a source that has the records may be slow, and another would only add to the queue.
+            let is_promising = is_settled || receiver.is_offered();
+            let waited = if is_promising { receiver.silence(ctx.now) } else { ctx.now - receiver.advanced };
+            let is_stale = !is_promising && waited >= STALE_AFTER;
+            let in_doubt = waited >= DOUBT_AFTER;
+            let lead = self.probe.take_lead(ctx, stream).filter(|_| in_doubt);
+            if in_doubt {
+                let others = sources.iter().copied().filter(|source| *source != receiver.source);
+                self.probe.ask(ctx, stream, others);
+            } else if let Some(passed_over) = self.probe.passed_over() {
+                self.probe.ask(ctx, stream, [passed_over].into_iter());
+            }
+            if receiver.is_ready() && receiver.is_trusted(ctx) {
+                return;
+            } else if best != self.chosen.0 || (!is_settled && ctx.now - self.chosen.1 >= RECONSIDER_AFTER) {
+                (self.turn, self.is_best_lacking) = (0, false);
+            } else if self.probe.take_return() {
+                reached!("the best source answered after it had been passed over");
+                self.turn = 0;
+            } else if let Some(turn) = sources.iter().position(|(_, node)| Some(*node) == lead) {
+                reached!("a source probe found another node that was ahead");
+                self.turn = turn;
+            } else if receiver.fault.is_some() || is_stale || is_behind(ctx, stream, receiver) {
+                self.is_best_lacking |=
+                    Some(receiver.source) == best && !matches!(receiver.fault, Some(SourceFault::Silent));
+                self.turn = (self.turn + 1) % sources.len().max(1);
+            } else {
+                return;
+            }
+        }
+        self.choose(ctx, stream, &sources);
+    }
+
+    /// Goes to the nodes that hold a backlog, and comes back to the lane's members afterwards.
+    fn follow_redirect(&mut self, ctx: &NodeContext, stream: Stream, placement: &Placement) {
+        let Some(receiver) = self.receiver.as_ref().filter(|receiver| !receiver.is_ready()) else { return };
+        let (region, is_holder) = (receiver.source.0, self.holders.front() == Some(&receiver.source));
+        match &receiver.fault {
+            Some(SourceFault::HeldBy(nodes)) => {
+                let usual = sources(ctx, stream, placement).first().copied();
+                let has_usual = usual.is_some_and(|(_, node)| nodes.contains(&node));
+                let others = nodes.iter().filter(|node| !has_usual && **node != ctx.me.node);
+                self.holders = others.map(|node| (region, *node)).collect();
+                if !self.holders.is_empty() {
+                    reached!("a copy was sent to a node that holds a backlog");
+                }
+            }
+            Some(_) if is_holder => _ = self.holders.pop_front(),
+            None if is_holder && receiver.offered.is_some() && !receiver.is_offered() => self.holders.clear(),
+            _ if !is_holder => self.holders.clear(),
+            _ => {}
+        }
+    }
+
+    /// Begins to pull from the source whose turn it is.
+    fn choose(&mut self, ctx: &mut NodeContext, stream: Stream, sources: &[Source]) {
+        let best = sources.first().copied();
+        self.chosen = (best, ctx.now);
+        let earlier = self.receiver.take();
+        self.receiver = best.filter(|_| ctx.map.region_uuids.is_known(stream.origin)).map(|_| {
+            let source = sources[self.turn % sources.len()];
+            let is_preferred = |best: &Source| best.0 == stream.origin && *best != source;
+            self.probe.watch(best.filter(|best| is_preferred(best) && !self.is_best_lacking));
+            if source.0 != stream.origin && source.0 != ctx.origin {
+                reached!("a stream was pulled through a third region");
+            }
+            // What is admitted is safe on the other replicas, and can be filled in later.
+            let after = Stamp::end_of(ctx.tip(stream.lane).deps[stream.origin]);
+            let range = (ctx.store.tip(stream).position.index + 1, Index::MAX);
+            let mut receiver =
+                MirrorReceiver::new(ctx, FeedKey { stream, is_backfill: false }, source, range, after)
+                    .succeeding(earlier.as_ref());
+            receiver.extend_credit(ctx);
+            if let Some(earlier) = earlier.filter(|earlier| earlier.source != source) {
+                pull_nothing(ctx, stream, earlier.source);
+            }
+            receiver
+        });
+    }
+}
+
+/// H3: the last records of a *hole*, which is a gap that may reach beyond what the region has admitted.
+///
+/// A power cut can keep the end of a write and lose its middle. That looks like a leap over admitted records,
+/// and only the gap's own last record can tell them apart.
+fn end_of_hole(ctx: &NodeContext, stream: Stream) -> Option<RangeInclusive<Index>> {
+    let (first, last) = ctx.store.gaps(stream).last()?.into_inner();
+    let next = ctx.store.pieces(stream, last + 1..=last + 1).next();
+    let bound = next.map_or(ctx.store.tip(stream).clock, |piece| piece.end.clock);
+    let is_admitted = bound <= Stamp::end_of(RemoteRegions::admitted_here(ctx)[stream.origin]);
+    let is_lost = || damage_at(ctx, stream, last).is_some();
+    (!is_admitted && !is_lost()).then(|| first.max(last.saturating_sub(HOLE_STEP))..=last)
+}
+
+/// Whether the record is from a log that has some other record in the place of `tip`.
+fn contradicts(record: &Record, tip: Position) -> bool {
+    record.generation_at(tip.index).is_some_and(|generation| generation != tip.generation)
+}
+
+fn lacks_admitted(ctx: &NodeContext, stream: Stream) -> bool {
+    ctx.store.tip(stream).closed < RangeMap::admitted(ctx, stream)
+}
+
+/// Whether the source has not supplied what some other replica here must have.
+fn is_behind(ctx: &NodeContext, stream: Stream, receiver: &MirrorReceiver) -> bool {
+    lacks_admitted(ctx, stream) && ctx.now - receiver.advanced >= STALE_AFTER / 4
+}
+
+fn gateway(ctx: &NodeContext, stream: Stream, placement: &Placement) -> NodeId {
+    let members = &placement.replica_set.members;
+    members[Layout::gateway(ctx.origin, stream.origin, members.len())].node
+}
+
+/// The member before this one, in a ring that begins at the gateway. So each passes a stream on once.
+fn upstream(ctx: &NodeContext, placement: &Placement, gateway: NodeId) -> NodeId {
+    let ring = &placement.replica_set.members;
+    let place = ring.iter().position(|member| member.node == ctx.me.node);
+    place.map_or(gateway, |place| ring[(place + ring.len() - 1) % ring.len()].node)
+}
+
+/// Where a replica pulls from when all is well.
+fn usual_region(ctx: &NodeContext, stream: Stream, placement: &Placement) -> Origin {
+    if gateway(ctx, stream, placement) == ctx.me.node { stream.origin } else { ctx.origin }
+}
+
+/// Where the stream might be had, the best first.
+fn sources(ctx: &NodeContext, stream: Stream, placement: &Placement) -> Vec<Source> {
+    let gateway = gateway(ctx, stream, placement);
+    let is_gateway = gateway == ctx.me.node;
+    let mut sources: Vec<_> =
+        placement.nodes().filter(|node| *node != ctx.me.node).map(|node| (ctx.origin, node)).collect();
+    let upstream = upstream(ctx, placement, gateway);
+    sources.sort_by_key(|(_, node)| (*node != upstream, *node != gateway));
+    // No local read may wait on a remote link, so what is admitted is fetched from local peers.
+    if is_gateway && !lacks_admitted(ctx, stream) {
+        sources.clear();
+    } else if is_gateway {
+        let former = RangeMap::holders_of_any(ctx, stream).filter(|node| !placement.has_node(*node));
+        sources.extend(former.map(|node| (ctx.origin, node)));
+    }
+    if is_gateway {
+        let living = || ctx.remote_origins().filter(|origin| !ctx.map.retired.contains(origin));
+        // A heal waits a moment for the origin's usual replica. Any other source would only send the same records too.
+        let is_settled = |origin: &Origin| ctx.regions.is_stable(ctx.now, *origin);
+        let is_origin_back =
+            |origin: &Origin| *origin == stream.origin && ctx.regions.is_reachable(ctx.now, *origin);
+        let mut regions: Vec<_> = living().filter(|it| is_settled(it) || is_origin_back(it)).collect();
+        regions.sort_by_key(|origin| *origin != stream.origin);
+        // Each region has its own follower to pull from. A head's link is kept for appends.
+        let replicas = |origin| {
+            let nodes = ctx.regions.replicas(origin, stream.lane);
+            let followers = nodes.len().saturating_sub(1).max(1);
+            let first = 1 + (Layout::gateway(origin, ctx.origin, usize::MAX) - 1) % followers;
+            nodes.iter().cycle().skip(first).take(nodes.len()).map(move |node| (origin, *node))
+        };
+        // Those come first, so that a relay is tried before a cut-off origin's other replicas.
+        sources.extend(regions.iter().flat_map(|origin| replicas(*origin).take(1)));
+        sources
+            .extend(regions.iter().copied().filter(is_settled).flat_map(|origin| replicas(origin).skip(1)));
+        // With no one answering, keep knocking at the origin, to be there the moment that it heals.
+        if regions.is_empty() {
+            sources.extend(living().filter(|origin| *origin == stream.origin).flat_map(replicas).take(1));
+        }
+    }
+    // If every member is new, what is admitted may be left only on a former one.
+    if lacks_admitted(ctx, stream) {
+        let bystanders = ctx.map.present_nodes().filter(|node| !placement.has_node(*node));
+        sources.extend(bystanders.map(|node| (ctx.origin, node)));
+    }
+    sources
+}
+
+#[cfg(test)]
+mod tests {
+    use sennit_storage::MemoryDisk;
+    use sennit_wire::{ChunksBuilder, Generation, Header, Lane, Region, StreamState, bundle};
+
+    use super::*;
+    use crate::tests::process::{Process, cluster, member};
+
+    const STREAM: Stream = Stream { lane: Lane(0), origin: Origin(1) };
+
+    /// A stream of 40 records, whose second generation opens at the given one.
+    fn log(opening: Index) -> Vec<Record> {
+        let generation = |index| Generation(if index < opening { 1 } else { 2 });
+        let record = |index| {
+            let position = Position { generation: generation(index), index };
+            let clock = Stamp::new(Epoch(index), 0, STREAM.lane, STREAM.origin);
+            let stream_state =
+                StreamState { position, clock, closed: Epoch(index - 1), ..StreamState::default() };
+            let header =
+                Header { stream: STREAM, stream_state, previous: generation(index - 1), ..Header::default() };
+            Record::build(header, &[], &mut ChunksBuilder::default())
+        };
+        (1..=40).map(record).collect()
+    }
+
+    fn start() -> Process {
+        let mut cluster = cluster(1, 1);
+        cluster.regions.push(Region { name: "far".into(), nodes: Vec::new() });
+        Process::start(&cluster, member(0, 0), MemoryDisk::new()).0
+    }
+
+    /// How far a copy of the first 20 records of generation 1 gets, when it is sent these.
+    fn tip_after(records: &[Record]) -> Index {
+        let mut process = start();
+        let (ctx, mut copy) = (process.server.parts().0, Mirror::default());
+        log(Index::MAX).into_iter().take(20).for_each(|record| ctx.store.add(record));
+        copy.store(ctx, STREAM, records.iter().filter(|record| record.index() > 20).cloned().collect());
+        ctx.store.tip(STREAM).position.index
+    }
+
+    #[test]
+    fn a_copy_with_a_hole_reports_no_epoch_until_that_is_filled() {
+        let mut process = start();
+        let (ctx, mut records) = (process.server.parts().0, log(Index::MAX));
+        let torn: Vec<_> = records.drain(10..15).collect();
+        records.into_iter().for_each(|record| ctx.store.add(record));
+        let mut copy = Mirror::new(ctx, STREAM);
+        for record in torn.into_iter().rev() {
+            copy.fill_hole(ctx, STREAM);
+            assert!(copy.unsynced.is_empty());
+            ctx.store.add(record);
+        }
+        copy.fill_hole(ctx, STREAM);
+        assert_eq!(copy.unsynced, [(ctx.store.written(), Epoch(39))]);
+    }
+
+    #[test]
+    fn a_copy_goes_on_only_if_its_origin_still_has_its_tip_however_the_records_are_bundled() {
+        for opening in 2..=41 {
+            let (records, expected) = (log(opening), if opening > 20 { 40 } else { 20 });
+            assert_eq!(tip_after(&records), expected, "opened at {opening}");
+            assert_eq!(tip_after(&bundle(&records)), expected, "opened at {opening}, and bundled");
+        }
+    }
+}

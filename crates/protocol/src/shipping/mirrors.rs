@@ -1,0 +1,267 @@
+//! All that a node copies: each lane's remote streams, and its gaps. They share one disk with the
+//! local appends, so this decides whose records are stored next.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use sennit_storage::{Answer, Lsn, Space, Ticket};
+use sennit_wire::{CopyReport, EpochVector, Index, Lane, NodeId, Origin, Record, Stream};
+
+use super::backfill::Backfill;
+use super::bundler::Bundler;
+use super::mirror::Mirror;
+use super::receiver::{MirrorReceiver, SourceFault};
+use super::sender::size;
+use super::{FeedKey, FeedStatus, Pacing, RemoteRegions};
+use crate::context::NodeContext;
+use crate::controller::RegionUuids;
+use crate::history::{RangeMap, Repair};
+use crate::lane::{Log, Replica};
+
+/// Each write is padded to a whole block, so a disk that is short of space copies in bulk.
+const THRIFTY_COPY_BYTES: u64 = 64 << 10;
+
+#[derive(Default)]
+pub(crate) struct Mirrors {
+    /// The lanes that this node is a member of.
+    lanes: BTreeMap<Lane, LaneMirrors>,
+    /// The lanes that it has history to copy of.
+    backfills: BTreeMap<Lane, Backfill>,
+    /// What has been stored and is not yet on disk. Local appends queue behind it, so it is capped.
+    unsynced: VecDeque<(Lsn, u64)>,
+    unsynced_bytes: u64,
+}
+
+struct LaneMirrors {
+    mirrors: BTreeMap<Origin, Mirror>,
+    bundler: Bundler,
+    /// The newest epoch of each origin that is wholly on disk.
+    closed: EpochVector,
+}
+
+impl Mirrors {
+    pub fn follow_map(&mut self, ctx: &mut NodeContext) {
+        for lane in ctx.layout.all_lanes() {
+            if ctx.map.placement(lane).is_some_and(|placement| placement.includes(ctx.me)) {
+                self.lanes.entry(lane).or_insert_with(|| LaneMirrors::new(ctx, lane));
+            } else {
+                self.lanes.remove(&lane);
+            }
+        }
+    }
+
+    pub fn closed(&self, lane: Lane) -> Option<&EpochVector> {
+        self.lanes.get(&lane).map(|mirrors| &mirrors.closed)
+    }
+
+    pub fn is_whole(ctx: &NodeContext, log: &Log) -> bool {
+        let mut streams = ctx.remote_origins().map(|origin| Stream { lane: log.lane, origin });
+        streams.all(|stream| ctx.store.tip(stream).closed >= RangeMap::admitted(ctx, stream))
+            && log.has_all_keys()
+    }
+
+    fn receiver(&mut self, FeedKey { stream, is_backfill: history }: FeedKey) -> Option<&mut MirrorReceiver> {
+        match history {
+            true => self.backfills.get_mut(&stream.lane)?.receiver.as_mut(),
+            false => self.lanes.get_mut(&stream.lane)?.mirrors.get_mut(&stream.origin)?.receiver.as_mut(),
+        }
+    }
+
+    pub fn handle_records(
+        &mut self,
+        ctx: &mut NodeContext,
+        region: Option<Origin>,
+        batch: (FeedKey, u64, Index),
+        region_uuids: &RegionUuids,
+        records: Vec<Record>,
+        pacing: Pacing,
+    ) {
+        let (feed, feed_id, index) = batch;
+        // Records name other origins' epochs, so they mean something only if the origins are the same.
+        let origins = records.last().map(|last| last.stream_state().deps).unwrap_or_default();
+        let is_pinned = |origin| ctx.map.region_uuids.is_same(region_uuids, origin);
+        if is_pinned(feed.stream.origin)
+            && origins.iter().all(|(origin, _)| is_pinned(origin))
+            && records.iter().all(|record| record.header().stream == feed.stream)
+            && let Some(receiver) = self.receiver(feed)
+            // Those of an earlier source cannot be held back, since the receiver knows only its present one.
+            && region.is_some_and(|region| region == receiver.source.0 || ctx.may_exchange_with(region))
+        {
+            receiver.handle_pacing(ctx, pacing, size(&records));
+            receiver.handle_records(ctx, feed_id, index, records);
+        }
+    }
+
+    pub fn handle_sent(&mut self, ctx: &NodeContext, end: (FeedKey, u64, Index), bytes: u64, serial: u64) {
+        let (feed, feed_id, next) = end;
+        if let Some(receiver) = self.receiver(feed) {
+            receiver.handle_sent(ctx.now, feed_id, next, bytes, serial);
+        }
+    }
+
+    pub fn handle_status(
+        &mut self,
+        ctx: &mut NodeContext,
+        from: NodeId,
+        feed: FeedKey,
+        feed_id: u64,
+        status: FeedStatus,
+    ) {
+        let stream = feed.stream;
+        let mirror = self.lanes.get_mut(&stream.lane).and_then(|lane| lane.mirrors.get_mut(&stream.origin));
+        if let Some(mirror) = mirror.filter(|_| !feed.is_backfill) {
+            mirror.probe.handle_status(ctx, stream, (from, feed_id), &status);
+        }
+        if let Some(receiver) = self.receiver(feed).filter(|receiver| receiver.source.1 == from) {
+            receiver.handle_status(ctx, feed_id, status);
+        }
+    }
+
+    pub fn handle_bundled(&mut self, ctx: &mut NodeContext, lane: Lane, ticket: Ticket, answer: Answer) {
+        if let Some(lane) = self.lanes.get_mut(&lane) {
+            lane.bundler.handle_answer(ctx, ticket, answer);
+        }
+    }
+
+    /// Stops waiting for a node whose process is known to be gone.
+    pub fn handle_down(&mut self, node: NodeId) {
+        self.receivers_of(node).for_each(|receiver| _ = receiver.fault.get_or_insert(SourceFault::Missing));
+    }
+
+    pub fn handle_traffic(&mut self, ctx: &NodeContext, from: NodeId, serial: u64) {
+        self.receivers_of(from).for_each(|receiver| receiver.loss.handle_traffic(ctx.now, serial));
+    }
+
+    fn receivers_of(&mut self, node: NodeId) -> impl Iterator<Item = &mut MirrorReceiver> {
+        self.receivers().filter(move |receiver| receiver.source.1 == node)
+    }
+
+    fn receivers(&mut self) -> impl Iterator<Item = &mut MirrorReceiver> {
+        let mirrors = self
+            .lanes
+            .values_mut()
+            .flat_map(|lane| lane.mirrors.values_mut())
+            .map(|mirror| &mut mirror.receiver);
+        mirrors.chain(self.backfills.values_mut().map(|backfill| &mut backfill.receiver)).flatten()
+    }
+
+    /// Stores what has arrived as far as the disk can take it: the oldest epochs first, so that the
+    /// region's view advances during a catch-up, and history last, but for what this node has requested.
+    pub fn advance(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {
+        self.record_synced(ctx);
+        let cap = match ctx.store.space() {
+            Space::Exhausted => 0,
+            _ if ctx.is_disk_full() => ctx.tuning.unsynced_copy_bytes.max(THRIFTY_COPY_BYTES),
+            _ => ctx.tuning.unsynced_copy_bytes + self.fair_share_bytes(ctx),
+        };
+        let before = self.unsynced_bytes;
+        for (lane, backfill) in &mut self.backfills {
+            if self.unsynced_bytes < cap && backfill.has_requested_records() {
+                self.unsynced_bytes += backfill.store_next(ctx, replicas[usize::from(lane.0)].log());
+            }
+        }
+        while self.unsynced_bytes < cap
+            && let Some((stream, mirror)) = oldest_ready(&mut self.lanes, ctx)
+        {
+            self.unsynced_bytes += mirror.store_next(ctx, stream);
+        }
+        for (lane, backfill) in &mut self.backfills {
+            if self.unsynced_bytes <= cap / 4
+                && cap > 0
+                && backfill.receiver.as_ref().is_some_and(MirrorReceiver::is_ready)
+            {
+                self.unsynced_bytes += backfill.store_next(ctx, replicas[usize::from(lane.0)].log());
+            }
+        }
+        if self.unsynced_bytes > before {
+            self.unsynced.push_back((ctx.store.written(), self.unsynced_bytes - before));
+        }
+    }
+
+    /// When local records queue for the disk, each other region's may too. An overloaded disk then holds
+    /// appends back, where otherwise remote entries would fall ever further behind.
+    fn fair_share_bytes(&self, ctx: &NodeContext) -> u64 {
+        let local_bytes = ctx.store.unsynced_bytes().saturating_sub(self.unsynced_bytes);
+        local_bytes * ctx.remote_origins().count() as u64
+    }
+
+    fn record_synced(&mut self, ctx: &NodeContext) {
+        let durable = ctx.store.durable();
+        while let Some((_, bytes)) = self.unsynced.pop_front_if(|(lsn, _)| *lsn <= durable) {
+            self.unsynced_bytes -= bytes;
+        }
+        for LaneMirrors { mirrors, closed, .. } in self.lanes.values_mut() {
+            for (origin, mirror) in mirrors {
+                while let Some((_, epoch)) = mirror.unsynced.pop_front_if(|(lsn, _)| *lsn <= durable) {
+                    closed[*origin] = epoch;
+                }
+            }
+        }
+    }
+
+    pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &[Replica], repairs: &[Repair]) {
+        let map = ctx.map.clone();
+        ctx.scheduler.inbound_backlog_bytes =
+            self.receivers().map(|it| it.backlog_bytes).fold(0, u64::saturating_add);
+        let is_split = RemoteRegions::is_split(ctx);
+
+        for (&lane, LaneMirrors { mirrors, bundler, .. }) in &mut self.lanes {
+            bundler.tick(ctx, is_split);
+            let replica = &replicas[usize::from(lane.0)];
+            // Before it has caught up, a replica does not know what its region has admitted.
+            if let Some(placement) = map.placement(lane).filter(|_| replica.serves_reads()) {
+                mirrors
+                    .iter_mut()
+                    .for_each(|(&origin, mirror)| mirror.tick(ctx, Stream { lane, origin }, placement));
+            }
+        }
+        for (lane, _) in
+            self.backfills.extract_if(.., |lane, _| repairs.iter().all(|it| it.stream.lane != *lane))
+        {
+            ctx.damaged.remove(&lane);
+        }
+        repairs.iter().for_each(|repair| _ = self.backfills.entry(repair.stream.lane).or_default());
+        for (lane, backfill) in &mut self.backfills {
+            let repairs: Vec<_> = repairs.iter().filter(|it| it.stream.lane == *lane).copied().collect();
+            backfill.tick(ctx, &replicas[usize::from(lane.0)], &repairs);
+        }
+    }
+
+    pub fn reports(&self, ctx: &NodeContext, lane: Lane) -> Vec<CopyReport> {
+        let report = |(&origin, mirror): (&Origin, &Mirror)| {
+            let receiver = mirror.receiver.as_ref().filter(|receiver| receiver.is_answered());
+            CopyReport {
+                origin,
+                tip: *ctx.store.tip(Stream { lane, origin }),
+                offered: receiver.and_then(|receiver| receiver.offered).unwrap_or_default(),
+                source: receiver.map(|receiver| receiver.source.0),
+            }
+        };
+        self.lanes.get(&lane).map_or_else(Vec::new, |lane| lane.mirrors.iter().map(report).collect())
+    }
+}
+
+fn oldest_ready<'a>(
+    lanes: &'a mut BTreeMap<Lane, LaneMirrors>,
+    ctx: &NodeContext,
+) -> Option<(Stream, &'a mut Mirror)> {
+    let mirrors = lanes.iter_mut().flat_map(|(&lane, it)| {
+        it.mirrors.iter_mut().map(move |(&origin, mirror)| (Stream { lane, origin }, mirror))
+    });
+    let ready = mirrors
+        .filter(|(_, mirror)| mirror.receiver.as_ref().is_some_and(|it| it.is_ready() && it.is_trusted(ctx)));
+    // A stream that is level with what is admitted comes before any that is ahead of it.
+    ready.min_by_key(|(stream, _)| {
+        ctx.store.tip(*stream).closed.0.saturating_sub(ctx.tip(stream.lane).deps[stream.origin].0)
+    })
+}
+
+impl LaneMirrors {
+    fn new(ctx: &mut NodeContext, lane: Lane) -> Self {
+        let mirror = |origin| (origin, Mirror::new(ctx, Stream { lane, origin }));
+        Self {
+            mirrors: ctx.remote_origins().map(mirror).collect(),
+            bundler: Bundler::new(ctx, lane),
+            closed: EpochVector::default(),
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! The receiving side of one feed: it grants credit, puts messages back in order, and notices loss.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use sennit_wire::{Index, NodeId, Origin, Record, Stamp, StreamState, Time};
+
+use super::credit_window::{self, CreditWindow};
+use super::loss::LossDetector;
+use super::sender::weight;
+use super::{FeedKey, FeedStatus, Pacing, Pull, ShippingMessage};
+use crate::context::NodeContext;
+use crate::lane::GenerationHistory;
+use crate::message::Message;
+use crate::retention::TrimPoint;
+
+const BUSY_KEEP_ALIVE: Duration = Duration::from_millis(100);
+/// Only the answer to a pull shows that records were lost, so this is part of the time to heal.
+const IDLE_KEEP_ALIVE: Duration = Duration::from_millis(250);
+const SILENT_AFTER: Duration = Duration::from_millis(1200);
+
+/// A node to pull from, and its region.
+pub(super) type Source = (Origin, NodeId);
+
+/// Why a source is of no further use.
+pub(super) enum SourceFault {
+    Silent,
+    Missing,
+    HeldBy(Vec<NodeId>),
+    Trimmed(Box<TrimPoint>),
+}
+
+pub(super) struct MirrorReceiver {
+    pub feed: FeedKey,
+    pub source: Source,
+    /// Whether it may be given records from another region, by its source or by one that it succeeded.
+    pub is_foreign: bool,
+    /// The next index wanted, and the last.
+    pub next: Index,
+    pub until: Index,
+    /// The source's newest record, when it last said.
+    pub offered: Option<StreamState>,
+    /// When records were last taken, or else when the pull began.
+    pub advanced: Time,
+    pub fault: Option<SourceFault>,
+    /// The records that the source has said that it does not have.
+    pub lacks: Option<RangeInclusive<Index>>,
+    after: Stamp,
+    committed: Option<(GenerationHistory, Index)>,
+    /// Messages that have arrived and not been taken, by the index that they follow on from.
+    arrived: BTreeMap<Index, Vec<Record>>,
+    arrived_bytes: u64,
+    /// Its first token and its newest. It takes the next each time that it starts the feed afresh.
+    first_feed_id: u64,
+    feed_id: u64,
+    /// Bytes that are off the feed's account: taken, or found to be repeats.
+    taken: u64,
+    allowed: u64,
+    window: CreditWindow,
+    pulled: Time,
+    /// What a source in another region has yet to send, and the rate that it was last granted for that.
+    pub backlog_bytes: u64,
+    granted_bytes_per_s: u64,
+    heard: Option<Time>,
+    pub loss: LossDetector,
+}
+
+impl MirrorReceiver {
+    pub fn new(
+        ctx: &mut NodeContext,
+        feed: FeedKey,
+        source: Source,
+        range: (Index, Index),
+        after: Stamp,
+    ) -> Self {
+        let feed_id = ctx.random.u64(1..u64::MAX / 2);
+        Self {
+            feed,
+            source,
+            is_foreign: source.0 != ctx.origin,
+            next: range.0,
+            until: range.1,
+            offered: None,
+            advanced: ctx.now,
+            fault: None,
+            lacks: None,
+            after,
+            committed: None,
+            arrived: BTreeMap::new(),
+            arrived_bytes: 0,
+            first_feed_id: feed_id,
+            feed_id,
+            taken: 0,
+            allowed: 0,
+            window: CreditWindow::new(ctx, feed, source.0),
+            pulled: ctx.now,
+            backlog_bytes: 0,
+            granted_bytes_per_s: 0,
+            heard: None,
+            loss: LossDetector::default(),
+        }
+    }
+
+    /// Tells the source what is committed along with each pull.
+    pub fn vouching(self, committed: Option<(GenerationHistory, Index)>) -> Self {
+        Self { committed, ..self }
+    }
+
+    /// Also takes the records that are still on their way to the receiver that this one replaces.
+    /// Sources change most just after a heal, when to ask again would cost another round trip.
+    pub fn succeeding(mut self, earlier: Option<&Self>) -> Self {
+        let Some(earlier) = earlier else { return self };
+        self.window.carry_from(&earlier.window);
+        self.is_foreign |= earlier.is_foreign;
+        Self { first_feed_id: earlier.first_feed_id, feed_id: earlier.feed_id + 1, ..self }
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.heard.is_some()
+    }
+
+    /// How long the source has said nothing.
+    pub fn silence(&self, now: Time) -> Duration {
+        now - self.heard.unwrap_or(self.advanced)
+    }
+
+    /// Sends a pull if there is enough new credit to be worth a message.
+    pub fn extend_credit(&mut self, ctx: &mut NodeContext) {
+        if self.window.is_worth_granting((self.taken + self.window.bytes()).saturating_sub(self.allowed)) {
+            self.pull(ctx);
+        }
+    }
+
+    fn grant(&self, ctx: &NodeContext) -> u64 {
+        if self.source.0 == ctx.origin { u64::MAX } else { ctx.scheduler.grant(self.backlog_bytes) }
+    }
+
+    pub fn handle_pacing(
+        &mut self,
+        ctx: &mut NodeContext,
+        Pacing { is_live, backlog_bytes }: Pacing,
+        bytes: u64,
+    ) {
+        if self.source.0 != ctx.origin {
+            ctx.scheduler.record_received_backlog(if is_live { 0 } else { bytes });
+            self.backlog_bytes = backlog_bytes;
+        }
+    }
+
+    fn pull(&mut self, ctx: &mut NodeContext) {
+        (self.allowed, self.pulled) = (self.allowed.max(self.taken + self.window.bytes()), ctx.now);
+        self.granted_bytes_per_s = self.grant(ctx);
+        let pull = Pull {
+            feed: self.feed,
+            feed_id: self.feed_id,
+            from: self.next,
+            after: self.after,
+            until: self.until,
+            received: self.taken,
+            allowed: self.allowed,
+            backlog_bytes_per_s: self.granted_bytes_per_s,
+            region: ctx.origin,
+            region_uuids: ctx.map.region_uuids,
+            copy_end: ctx.copy_end(self.feed.stream.lane, self.source.0),
+            committed: self.committed.clone(),
+        };
+        ctx.send(self.source.1, Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
+    }
+
+    /// Records that were given up for lost are as good as any, so a wrong guess costs only a repeat.
+    pub fn handle_records(&mut self, ctx: &NodeContext, feed_id: u64, from: Index, records: Vec<Record>) {
+        if !(self.first_feed_id..=self.feed_id).contains(&feed_id)
+            || self.arrived_bytes >= 2 * credit_window::MAX_BYTES
+        {
+            return;
+        }
+        // Records beyond a hole are no sign of a useful source: it may not be hearing the pulls.
+        if (from <= self.next || self.is_ready()) && self.is_trusted(ctx) {
+            self.heard = Some(ctx.now);
+        }
+        let end = |records: &[Record]| records.last().map_or(0, Record::index);
+        let known = self.arrived.get(&from).map_or(0, |known| end(known)).max(self.next - 1);
+        if end(&records) <= known {
+            self.taken += weight(&records);
+            return;
+        }
+        if from <= self.next {
+            self.loss.handle_next(feed_id != self.feed_id);
+        }
+        self.arrived_bytes += weight(&records);
+        let repeated = self.arrived.insert(from, records).map_or(0, |repeat| weight(&repeat));
+        self.arrived_bytes -= repeated;
+        self.taken += repeated;
+    }
+
+    pub fn handle_status(&mut self, ctx: &mut NodeContext, feed_id: u64, status: FeedStatus) {
+        if feed_id != self.feed_id {
+            return;
+        }
+        self.loss.record_silence(self.silence(ctx.now));
+        self.heard = Some(ctx.now);
+        match status {
+            FeedStatus::Feeding { tip } => self.offered = Some(tip),
+            FeedStatus::Missing => self.fault = Some(SourceFault::Missing),
+            FeedStatus::HeldBy(nodes) => self.fault = Some(SourceFault::HeldBy(nodes)),
+            FeedStatus::Lacks { first, last } => {
+                (self.fault, self.lacks) = (Some(SourceFault::Missing), Some(first..=last))
+            }
+            FeedStatus::Trimmed(trim) => self.fault = Some(SourceFault::Trimmed(Box::new(trim))),
+        }
+    }
+
+    pub fn handle_sent(&mut self, now: Time, feed_id: u64, next: Index, bytes: u64, serial: u64) {
+        if feed_id == self.feed_id && next > self.next {
+            self.loss.record_silence(self.silence(now));
+            self.loss.expect(now, serial, bytes.saturating_sub(self.taken));
+        }
+    }
+
+    /// Whether the source has said that it has the next record.
+    pub fn is_offered(&self) -> bool {
+        self.offered.is_some_and(|tip| tip.position.index >= self.next)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.arrived.first_key_value().is_some_and(|(from, _)| *from <= self.next)
+    }
+
+    /// Whether its records may be stored yet: see [`crate::rollback`]. History lies behind what is here
+    /// already, and so depends on nothing that this region has lost.
+    pub fn is_trusted(&self, ctx: &NodeContext) -> bool {
+        self.feed.is_backfill || ctx.may_exchange_with(self.source.0)
+    }
+
+    /// The next records in order.
+    pub fn take(&mut self, ctx: &NodeContext) -> Option<Vec<Record>> {
+        let (_, records) = self.is_ready().then(|| self.arrived.pop_first())??;
+        let bytes = weight(&records);
+        self.arrived_bytes -= bytes;
+        self.taken += bytes;
+        self.window.record_taken(ctx.now, bytes);
+        self.next = records.last().map_or(self.next, |last| self.next.max(last.index().saturating_add(1)));
+        self.advanced = ctx.now;
+        self.loss.handle_progress();
+        Some(records)
+    }
+
+    pub fn tick(&mut self, ctx: &mut NodeContext) {
+        if self.silence(ctx.now) >= SILENT_AFTER {
+            self.fault.get_or_insert(SourceFault::Silent);
+        }
+        if !self.is_ready() && self.loss.take_due(ctx.now) {
+            reached!("shipped records were lost and pulled again");
+            // What lies beyond the hole is kept, in case that was only late.
+            if self.arrived_bytes > credit_window::MAX_BYTES {
+                (self.arrived, self.arrived_bytes) = Default::default();
+            }
+            (self.feed_id, self.taken, self.allowed) = (self.feed_id + 1, 0, 0);
+            self.window.record_loss();
+            self.pull(ctx);
+        }
+        let is_idle = self.is_answered() && ctx.now - self.advanced >= SILENT_AFTER;
+        let is_due = if is_idle {
+            ctx.is_period_start(IDLE_KEEP_ALIVE)
+        } else {
+            ctx.now - self.pulled >= BUSY_KEEP_ALIVE
+        };
+        let has_new_rate = self.grant(ctx).abs_diff(self.granted_bytes_per_s) > self.granted_bytes_per_s / 16;
+        if is_due || (!is_idle && self.backlog_bytes > 0 && has_new_rate) {
+            self.pull(ctx);
+        }
+    }
+}

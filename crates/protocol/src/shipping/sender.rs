@@ -1,0 +1,451 @@
+//! The sending side: a feed pushes committed records, as far as its receiver's credit allows.
+//!
+//! Records are live traffic, and go at once, up to a quarter faster than they were written. Anything beyond that
+//! is backlog, which goes as bundles, oldest first, at the pace that the [scheduler](crate::scheduler) allows.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use sennit_storage::{Answer, Query, Ticket, Want};
+use sennit_wire::{Epoch, Index, NodeId, Origin, Record, Seek, Shard, Stream, Time};
+
+use super::{FeedKey, FeedStatus, Pacing, Pull, ShippingMessage, credit_window};
+use crate::context::{NodeContext, ReadWaiter};
+use crate::history::{RangeMap, doubtful_end};
+use crate::lane::Replica;
+use crate::message::Message;
+use crate::scheduler::{Background, TokenBucket};
+
+/// Larger ones would need sizes of memory that the node has no other use for, and fresh pages are slow.
+const MESSAGE_BYTES: u64 = 60 << 10;
+const MIN_MESSAGE_BYTES: u64 = 16 << 10;
+
+/// A feed has one read under way, of half this, so that sets the speed of a catch-up from a busy node.
+const READ_BYTES: u64 = 8 << 20;
+
+/// Records are of no use to the receiver until their epoch is closed, so they wait for that and share
+/// one message, one write and one sync. They wait no longer than this, and no more of them than this.
+const GATHER_FOR: Duration = Duration::from_millis(20);
+const GATHER_BYTES: u64 = 128 << 10;
+
+/// Each bundle costs its holders some memory for as long as they keep it, so only a backlog gets them.
+const BACKLOG_RECORDS: Index = 256;
+
+const RECORD_OVERHEAD_BYTES: u64 = 256;
+/// A feed that is not pulled for this long is dropped.
+const FORGET_AFTER: Duration = Duration::from_secs(2);
+
+pub(crate) type SenderKey = (NodeId, FeedKey);
+
+#[derive(Default)]
+pub(crate) struct MirrorSenders(BTreeMap<SenderKey, MirrorSender>);
+
+struct MirrorSender {
+    /// The receiver's.
+    region: Origin,
+    feed_id: u64,
+    /// The next record to send, and the next to read.
+    next: Index,
+    seek: Seek,
+    /// The next record that the receiver wanted when it was last heard from.
+    received: Index,
+    /// It has come to a record that is not here, and will say so once the receiver has all before it.
+    is_blocked: bool,
+    /// Whether this node will get the stream's later records.
+    is_member: bool,
+    /// The records between those two.
+    fetched: VecDeque<Record>,
+    fetched_bytes: u64,
+    /// The mean size of the records that were last read, to judge the rest by.
+    record_bytes: u64,
+    until: Index,
+    sent: u64,
+    allowed: u64,
+    first_epoch: FirstEpoch,
+    live: LiveBudget,
+    /// Holds the backlog to the rate that the receiver has granted.
+    granted: TokenBucket,
+    granted_bytes_per_s: u64,
+    heard: Time,
+    reading: Option<Ticket>,
+    drained: Option<Drained>,
+}
+
+/// How far a feed to another region has got with the first epoch that has entries for it.
+///
+/// The receiver can admit nothing until that epoch is whole, so it is sent without waiting for credit, up to
+/// the largest window. Credit starts small and grows once a round trip, which a heal has no time for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FirstEpoch {
+    /// No entry has been sent yet.
+    Unknown,
+    Open(Epoch),
+    Closed,
+}
+
+impl FirstEpoch {
+    fn after_sending(self, record: &Record) -> Self {
+        let stream_state = record.stream_state();
+        let epoch = match self {
+            Self::Open(epoch) => epoch,
+            Self::Unknown if record.chunks().any(|chunk| chunk.shard != Shard::ADMISSIONS) => {
+                stream_state.newest_entry
+            }
+            Self::Unknown | Self::Closed => return self,
+        };
+        if stream_state.closed >= epoch { Self::Closed } else { Self::Open(epoch) }
+    }
+}
+
+/// How far a feed may advance as live traffic. It counts the time that records took to write, and not their bytes.
+/// So every catch-up ends and keeps its lanes level, even from a node that no longer sees the stream grow.
+struct LiveBudget {
+    balance_us: i64,
+    topped_up: Time,
+    /// When the last record that was sent was written.
+    written_ms: Option<u64>,
+}
+
+impl LiveBudget {
+    /// A feed that has had nothing to send may save up this much, for the burst that follows a stall.
+    const MAX_BALANCE_US: i64 = 500_000;
+    /// No message costs more, since the heads' clocks may jump.
+    const MAX_STEP_MS: u64 = 250;
+
+    fn top_up(&mut self, now: Time) {
+        let elapsed_us = (now - std::mem::replace(&mut self.topped_up, now)).as_micros() as i64;
+        self.balance_us = Self::MAX_BALANCE_US.min(self.balance_us + elapsed_us + elapsed_us / 4);
+    }
+
+    fn record_sent(&mut self, written_ms: u64, is_live: bool) {
+        let before_ms = self.written_ms.replace(written_ms).unwrap_or(written_ms);
+        if is_live {
+            let step_ms = written_ms.saturating_sub(before_ms).min(Self::MAX_STEP_MS);
+            self.balance_us = (self.balance_us - 1000 * step_ms as i64).max(-1000 * Self::MAX_STEP_MS as i64);
+        }
+    }
+}
+
+/// The stream as it was when there was last nothing to send.
+#[derive(Clone, Copy)]
+struct Drained {
+    index: Index,
+    closed: Epoch,
+    grown_bytes: u64,
+    at: Time,
+}
+
+impl Drained {
+    fn new(ctx: &NodeContext, stream: Stream) -> Self {
+        let (tip, grown_bytes) = (ctx.store.tip(stream), ctx.store.grown_bytes(stream));
+        Self { index: tip.position.index, closed: tip.closed, grown_bytes, at: ctx.now }
+    }
+
+    fn is_outgrown_by(&self, present: &Self) -> bool {
+        present.index != self.index
+            && (present.closed > self.closed
+                || present.at - self.at >= GATHER_FOR
+                || present.grown_bytes - self.grown_bytes >= GATHER_BYTES)
+    }
+}
+
+impl MirrorSenders {
+    pub fn handle_pull(&mut self, ctx: &mut NodeContext, from: NodeId, pull: &Pull, replica: &Replica) {
+        let (key, feed_id) = ((from, pull.feed), pull.feed_id);
+        if pull.region_uuids.conflicts_with(&ctx.map.region_uuids) || ctx.map.retired.contains(&pull.region) {
+            return;
+        }
+        let missed =
+            replica.log().state.retention.0.missed_by(pull.region, pull.feed.stream.origin, pull.from);
+        if let Some(point) = missed.filter(|_| pull.region != ctx.origin && !pull.feed.is_backfill) {
+            self.0.remove(&key);
+            return send_status(ctx, key, pull.region, feed_id, FeedStatus::Trimmed(point.clone()));
+        }
+        // This region's members may take doubtful history as a last resort. They check local records for themselves.
+        let is_last_resort = pull.feed.is_backfill && pull.region == ctx.origin;
+        if !is_last_resort && (!replica.is_verified(ctx) || doubtful_end(ctx, pull.feed.stream).is_some()) {
+            self.0.remove(&key);
+            return send_status(ctx, key, pull.region, feed_id, FeedStatus::Missing);
+        }
+        if self.0.get(&key).is_none_or(|sender| sender.feed_id != feed_id) {
+            self.0.insert(key, MirrorSender::new(ctx, pull));
+        }
+        if let Some(sender) = self.0.get_mut(&key) {
+            (sender.allowed, sender.heard) = (sender.allowed.max(pull.allowed), ctx.now);
+            sender.granted_bytes_per_s = pull.backlog_bytes_per_s;
+            (sender.received, sender.is_blocked, sender.is_member) =
+                (pull.from, false, replica.serves_reads());
+            // Records that were given up for lost have arrived after all.
+            if pull.from > sender.next {
+                sender.skip_to(pull.from);
+                sender.sent = sender.sent.max(pull.received);
+            }
+            // Silence has the receiver try other sources, and keeps it ready for this one.
+            if !ctx.may_exchange_with(pull.region) {
+                return;
+            }
+            let tip = *ctx.store.tip(pull.feed.stream);
+            send_status(ctx, key, pull.region, feed_id, FeedStatus::Feeding { tip });
+            if pull.from < sender.next {
+                let (next, bytes, serial) = (sender.next, sender.sent, ctx.totals.shipped_bytes);
+                let sent = ShippingMessage::Sent { feed: pull.feed, feed_id, next, bytes, serial };
+                ctx.send(from, Message::Shipping(sent));
+            }
+        }
+    }
+
+    pub fn advance(&mut self, ctx: &mut NodeContext) {
+        self.0.retain(|key, sender| ctx.now - sender.heard < FORGET_AFTER && sender.pump(ctx, *key));
+        while self.send_oldest(ctx, Background::CatchUp) {}
+        while self.send_oldest(ctx, Background::Repair) {}
+    }
+
+    /// Sends a message of the backlog that is furthest behind, since an epoch can be admitted only when
+    /// every lane has it. Returns whether there was one that could go.
+    fn send_oldest(&mut self, ctx: &mut NodeContext, kind: Background) -> bool {
+        let mut oldest = None;
+        for (key, sender) in &mut self.0 {
+            if key.1.is_backfill == (kind == Background::Repair) && sender.is_ready(ctx) {
+                let ready_at = sender.granted.ready_at(ctx.now, sender.granted_bytes_per_s);
+                let age = (sender.fetched[0].stream_state().wall_ms, *key);
+                if ctx.scheduler.has_come(ctx.now, ready_at) && oldest.is_none_or(|oldest| age < oldest) {
+                    oldest = Some(age);
+                }
+            }
+        }
+        let Some((_, key)) = oldest.filter(|_| ctx.scheduler.may_send(ctx.now, kind)) else { return false };
+        let sender = self.0.get_mut(&key).expect("the key was just found");
+        let max_bytes = ctx.scheduler.quantum_bytes().clamp(MIN_MESSAGE_BYTES, MESSAGE_BYTES);
+        let bytes = sender.send_message(ctx, key, max_bytes, false);
+        sender.granted.spend(bytes);
+        ctx.scheduler.record_sent(kind, bytes);
+        if !sender.fetch(ctx, key) {
+            self.0.remove(&key);
+        }
+        true
+    }
+
+    /// A feed that was held up may not make up for it later, except as a backlog.
+    pub fn tick(&mut self) {
+        for sender in
+            self.0.values_mut().filter(|sender| sender.drained.is_none() || !sender.fetched.is_empty())
+        {
+            sender.live.balance_us -= sender.live.balance_us.max(0) / 8;
+        }
+    }
+
+    pub fn handle_answer(&mut self, ctx: &mut NodeContext, key: SenderKey, ticket: Ticket, answer: Answer) {
+        if let Some(sender) = self.0.get_mut(&key)
+            && sender.reading.take_if(|reading| *reading == ticket).is_some()
+            && !sender.take(ctx, key, answer)
+        {
+            self.0.remove(&key);
+        }
+    }
+}
+
+impl MirrorSender {
+    fn new(ctx: &NodeContext, pull: &Pull) -> Self {
+        Self {
+            region: pull.region,
+            feed_id: pull.feed_id,
+            seek: Seek { from: pull.from, after: pull.after, ..Seek::default() },
+            received: pull.from,
+            is_blocked: false,
+            is_member: false,
+            until: pull.until,
+            sent: pull.received,
+            allowed: 0,
+            first_epoch: if pull.region == ctx.origin { FirstEpoch::Closed } else { FirstEpoch::Unknown },
+            next: pull.from,
+            fetched: VecDeque::new(),
+            fetched_bytes: 0,
+            record_bytes: 0,
+            live: LiveBudget { balance_us: 0, topped_up: ctx.now, written_ms: None },
+            granted: TokenBucket::default(),
+            granted_bytes_per_s: 0,
+            heard: ctx.now,
+            reading: None,
+            drained: None,
+        }
+    }
+
+    fn is_finishing_first_epoch(&self) -> bool {
+        matches!(self.first_epoch, FirstEpoch::Open(_)) && self.sent < credit_window::MAX_BYTES
+    }
+
+    /// Reads ahead, and sends what is live. Returns whether the feed can go on.
+    fn pump(&mut self, ctx: &mut NodeContext, key: SenderKey) -> bool {
+        self.live.top_up(ctx.now);
+        while self.fetch(ctx, key) {
+            let is_live = (self.live.balance_us > 0 && !key.1.is_backfill) || self.is_finishing_first_epoch();
+            if !(is_live && self.is_ready(ctx)) {
+                return true;
+            }
+            self.send_message(ctx, key, MESSAGE_BYTES, true);
+        }
+        false
+    }
+
+    fn has_credit(&self) -> bool {
+        self.sent < self.allowed || self.is_finishing_first_epoch()
+    }
+
+    fn is_ready(&self, ctx: &NodeContext) -> bool {
+        !self.fetched.is_empty() && self.has_credit() && ctx.may_exchange_with(self.region)
+    }
+
+    /// Reads the next records while the last are being sent. Returns whether the feed can go on.
+    fn fetch(&mut self, ctx: &mut NodeContext, key: SenderKey) -> bool {
+        let (_, FeedKey { stream, is_backfill: history }) = key;
+        let present = Drained::new(ctx, stream);
+        let wanted_bytes = self.allowed.saturating_sub(self.sent).clamp(MESSAGE_BYTES, READ_BYTES);
+        if self.reading.is_some()
+            || self.is_blocked
+            || self
+                .drained
+                .as_ref()
+                .is_some_and(|drained| self.is_member && !drained.is_outgrown_by(&present))
+            || self.fetched_bytes >= wanted_bytes / 2
+            || self.seek.from > self.until
+            || !self.has_credit()
+            || !ctx.may_exchange_with(self.region)
+        {
+            return true;
+        }
+        if !self.is_member && !history && !self.seek.is_reached_by(ctx.store.tip(stream)) {
+            return self.take(ctx, key, Answer::Missing);
+        }
+        let is_far_behind = !history && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
+        let want = if is_far_behind { Want::Bundles } else { Want::Records { until: self.until } };
+        let query =
+            Query { stream, seek: self.seek, want, max_bytes: (wanted_bytes / 2) as u32, last_epoch: None };
+        let (is_empty, goes_on) = match ctx.find(query, ReadWaiter::Sender(key)) {
+            Ok(Answer::Records(records)) if records.is_empty() && !history => (true, true),
+            Ok(answer) => (false, self.take(ctx, key, answer)),
+            Err(ticket) => {
+                self.reading = Some(ticket);
+                (false, true)
+            }
+        };
+        self.drained = (is_empty || (self.seek.from > present.index && !history)).then_some(present);
+        goes_on
+    }
+
+    /// Returns whether the feed can go on.
+    fn take(&mut self, ctx: &mut NodeContext, key: SenderKey, answer: Answer) -> bool {
+        let (_, feed) = key;
+        match answer {
+            // A copy that leaps begins one record early. That proves to later seeks that they are not in its gap.
+            Answer::Records(records)
+                if records.first().is_some_and(|it| self.would_leap_to(ctx, key, it)) =>
+            {
+                self.seek = Seek { from: records[0].first_index() - 1, ..Seek::default() };
+                true
+            }
+            Answer::Records(records) if !records.is_empty() => {
+                let (first, last) = (records[0].first_index(), records[records.len() - 1].index());
+                self.record_bytes = size(&records) / (last + 1 - first);
+                (self.seek.from, self.fetched_bytes) = (last + 1, self.fetched_bytes + size(&records));
+                self.fetched.extend(records);
+                true
+            }
+            // What was read before the fault is sent first, and the next read meets it again.
+            _ if !self.fetched.is_empty() => true,
+            _ if !feed.is_backfill && self.received < self.next => {
+                self.is_blocked = true;
+                true
+            }
+            // What is trimmed here may be kept elsewhere, and the receiver's own lane says whether it is still wanted.
+            _ => {
+                let (first, trimmed) = (self.seek.from, ctx.store.trim(feed.stream).index());
+                let status = match feed.is_backfill {
+                    true if first <= trimmed => FeedStatus::Lacks { first, last: trimmed },
+                    true => describe_missing(ctx, feed.stream, first),
+                    false if answer == Answer::Trimmed => FeedStatus::Missing,
+                    false => {
+                        let index = RangeMap::first_lacking(ctx, feed.stream, self.seek);
+                        FeedStatus::HeldBy(RangeMap::holders(ctx, feed.stream, index))
+                    }
+                };
+                send_status(ctx, key, self.region, self.feed_id, status);
+                false
+            }
+        }
+    }
+
+    fn would_leap_to(&self, ctx: &NodeContext, (_, feed): SenderKey, record: &Record) -> bool {
+        let before = record.first_index() - 1;
+        !feed.is_backfill && before >= self.seek.from && ctx.store.holds(feed.stream, before..=before)
+    }
+
+    fn skip_to(&mut self, index: Index) {
+        (self.next, self.seek.from, self.reading, self.drained) = (index, index, None, None);
+        (self.fetched, self.fetched_bytes) = Default::default();
+    }
+
+    /// Sends one record, or as many as fit in `max_bytes`. Returns their size.
+    fn send_message(
+        &mut self,
+        ctx: &mut NodeContext,
+        (node, feed): SenderKey,
+        max_bytes: u64,
+        is_live: bool,
+    ) -> u64 {
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        while let Some(record) =
+            self.fetched.pop_front_if(|next| bytes == 0 || bytes + next.bytes().len() as u64 <= max_bytes)
+        {
+            bytes += record.bytes().len() as u64;
+            records.push(record);
+        }
+        self.fetched_bytes -= bytes;
+        ctx.record_sent(feed.stream.lane, if is_live { bytes } else { 0 });
+        let last = records.last().expect("the caller has seen a record");
+        let next = last.index() + 1;
+        self.live.record_sent(last.stream_state().wall_ms, is_live);
+        let from = std::mem::replace(&mut self.next, next);
+        let end = self.until.min(ctx.store.tip(feed.stream).position.index);
+        let pacing = Pacing {
+            is_live,
+            backlog_bytes: (end + 1).saturating_sub(next).saturating_mul(self.record_bytes),
+        };
+
+        self.sent += weight(&records);
+        self.first_epoch = records.iter().fold(self.first_epoch, FirstEpoch::after_sending);
+        let serial = ctx.totals.shipped_bytes;
+        ctx.totals.shipped_bytes += weight(&records);
+        let (feed_id, region_uuids) = (self.feed_id, Box::new(ctx.map.region_uuids));
+        let message = ShippingMessage::Records { feed, feed_id, from, serial, region_uuids, records, pacing };
+        ctx.send(node, Message::Shipping(message));
+        bytes
+    }
+}
+
+fn describe_missing(ctx: &NodeContext, stream: Stream, first: Index) -> FeedStatus {
+    let beyond_tip = ctx.store.tip(stream).position.index + 1..=Index::MAX;
+    let gap = ctx.store.gaps(stream).chain([beyond_tip]).find(|gap| gap.contains(&first));
+    // O4: a bucket that does not answer has lost nothing.
+    gap.filter(|_| first > ctx.store.archived(stream))
+        .map_or(FeedStatus::Missing, |gap| FeedStatus::Lacks { first, last: *gap.end() })
+}
+
+pub(super) fn size(records: &[Record]) -> u64 {
+    records.iter().map(|record| record.bytes().len() as u64).sum()
+}
+
+/// What records cost in credit. Tiny ones are charged for their keep in memory.
+pub(super) fn weight(records: &[Record]) -> u64 {
+    size(records) + RECORD_OVERHEAD_BYTES * records.len() as u64
+}
+
+fn send_status(
+    ctx: &mut NodeContext,
+    (node, feed): SenderKey,
+    region: Origin,
+    feed_id: u64,
+    status: FeedStatus,
+) {
+    let (status, holds) = (Box::new(status), ctx.copy_end(feed.stream.lane, region));
+    ctx.send(node, Message::Shipping(ShippingMessage::FeedStatus { feed, feed_id, status, copy_end: holds }));
+}

@@ -1,0 +1,91 @@
+//! Finding a way round a cut. A replica whose source has nothing for it asks all the others at once
+//! what they have, because trying them in turn would cost a timeout for each.
+
+use std::time::Duration;
+
+use sennit_wire::{NodeId, Stamp, Stream, Time};
+
+use super::receiver::Source;
+use super::{FeedKey, FeedStatus, Pull, ShippingMessage};
+use crate::context::NodeContext;
+use crate::message::Message;
+
+/// No receiver has this token.
+const FEED_ID: u64 = 0;
+const ASK_EVERY: Duration = Duration::from_millis(150);
+
+#[derive(Default)]
+pub(super) struct SourceProbe {
+    ask_at: Time,
+    /// The first node to answer with more than is here, and its newest index.
+    lead: Option<(NodeId, u64)>,
+    /// A better source than the one in use, and whether it has answered with more than is here. A relay's
+    /// links carry two origins, and only the origin has packed the backlog, so it is left as soon as can be.
+    passed_over: Option<(Source, bool)>,
+}
+
+impl SourceProbe {
+    pub fn ask(&mut self, ctx: &mut NodeContext, stream: Stream, sources: impl Iterator<Item = Source>) {
+        if ctx.now < self.ask_at {
+            return;
+        }
+        self.ask_at = ctx.now + ASK_EVERY;
+        sources.for_each(|source| pull_nothing(ctx, stream, source));
+    }
+
+    pub fn handle_status(
+        &mut self,
+        ctx: &NodeContext,
+        stream: Stream,
+        (from, feed_id): (NodeId, u64),
+        status: &FeedStatus,
+    ) {
+        let FeedStatus::Feeding { tip } = status else { return };
+        let here = ctx.store.tip(stream).position.index;
+        if feed_id == FEED_ID && self.lead.is_none_or(|(_, newest)| newest <= here) {
+            self.lead = Some((from, tip.position.index));
+        }
+        if let Some((_, has_answered)) = self.passed_over.as_mut().filter(|((_, node), _)| *node == from) {
+            *has_answered |= tip.position.index > here;
+        }
+    }
+
+    pub fn watch(&mut self, passed_over: Option<Source>) {
+        self.passed_over = passed_over.map(|source| (source, false));
+    }
+
+    pub fn passed_over(&self) -> Option<Source> {
+        self.passed_over.map(|(source, _)| source)
+    }
+
+    pub fn take_return(&mut self) -> bool {
+        self.passed_over.take_if(|(_, has_answered)| *has_answered).is_some()
+    }
+
+    /// A node that has records which are not here.
+    pub fn take_lead(&mut self, ctx: &NodeContext, stream: Stream) -> Option<NodeId> {
+        self.lead
+            .take()
+            .filter(|(_, newest)| *newest > ctx.store.tip(stream).position.index)
+            .map(|(node, _)| node)
+    }
+}
+
+/// A pull without credit is answered with a status and no records. It ends any feed that the node had for this one.
+pub(super) fn pull_nothing(ctx: &mut NodeContext, stream: Stream, (region, node): Source) {
+    let pull = Pull {
+        feed: FeedKey { stream, is_backfill: false },
+        feed_id: FEED_ID,
+        from: ctx.store.tip(stream).position.index + 1,
+        after: Stamp::ZERO,
+        until: 0,
+        received: 0,
+        allowed: 0,
+        backlog_bytes_per_s: 0,
+        region: ctx.origin,
+        region_uuids: ctx.map.region_uuids,
+        copy_end: ctx.copy_end(stream.lane, region),
+        committed: None,
+    };
+    ctx.send(node, Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
+}

@@ -1,0 +1,81 @@
+//! A section: some bytes of a pack, compressed with zstd if that makes them smaller.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+use std::ops::Range;
+
+use sennit_wire::{Wire, checksum};
+use zstd::bulk::{Compressor, Decompressor};
+
+/// Higher levels gain little on sections this small. See journal/102.
+const ZSTD_LEVEL: i32 = 1;
+
+/// A block ends with the record that fills it, and no record is larger than a frame on the wire.
+const MAX_PLAIN_BYTES: usize = 2 * sennit_wire::frame::MAX_FRAME_BYTES;
+
+thread_local! {
+    // Making a context takes longer than using it on a section.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// Where a section is, and what it must hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub struct Section {
+    pub offset: u64,
+    pub stored_bytes: u32,
+    /// The same as `stored_bytes` if it is not compressed.
+    plain_bytes: u32,
+    /// Of the stored bytes.
+    sum: u32,
+}
+
+/// The bytes of a pack from `offset` on.
+#[derive(Debug, Default)]
+pub struct PackOutput {
+    pub offset: u64,
+    pub bytes: Vec<u8>,
+}
+
+impl PackOutput {
+    pub fn end(&self) -> u64 {
+        self.offset + self.bytes.len() as u64
+    }
+
+    pub fn put(&mut self, plain: &[u8]) -> Section {
+        assert!(plain.len() <= MAX_PLAIN_BYTES, "a chunk of {} bytes could not be read back", plain.len());
+        let compressed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain));
+        let stored = compressed.as_deref().ok().filter(|it| it.len() < plain.len()).unwrap_or(plain);
+        let (stored_bytes, plain_bytes) = (stored.len() as u32, plain.len() as u32);
+        let fragment = Section { offset: self.end(), stored_bytes, plain_bytes, sum: checksum(stored) };
+        self.bytes.extend_from_slice(stored);
+        fragment
+    }
+}
+
+impl Section {
+    pub fn range(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.stored_bytes.into())
+    }
+
+    /// Its plain bytes, if it is intact within `bytes`, which were read at `offset`.
+    pub fn open<'a>(&self, offset: u64, bytes: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        let start = usize::try_from(self.offset.checked_sub(offset)?).ok()?;
+        let stored = bytes.get(start..)?.get(..self.stored_bytes as usize)?;
+        let plain_bytes = self.plain_bytes as usize;
+        if checksum(stored) != self.sum || plain_bytes > MAX_PLAIN_BYTES {
+            None
+        } else if plain_bytes == stored.len() {
+            Some(stored.into())
+        } else {
+            let plain = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(stored, plain_bytes)).ok();
+            plain.filter(|plain| plain.len() == plain_bytes).map(Cow::Owned)
+        }
+    }
+
+    /// Like [`Self::open`], for a section that holds one value.
+    pub fn value<T: Wire>(&self, offset: u64, bytes: &[u8]) -> Option<T> {
+        T::from_bytes(self.open(offset, bytes)?.into_owned().into()).ok()
+    }
+}

@@ -1,0 +1,214 @@
+//! Background work, which no append ever waits for.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sennit_wire::{Encoder, Index, Origin, Stream, Wire};
+
+use super::compact::{Compaction, CompactionLimits, CompactionStep, CompressionSample, sample};
+use super::trim_scan::TrimScan;
+use crate::catalog::Segment;
+use crate::disk::is_full;
+use crate::format::index::{Extent, IndexDirectory};
+use crate::format::names::{self, AttachmentId, SegmentId};
+use crate::format::{BLOCK_BYTES, blob};
+use crate::packed::PackedSpan;
+use crate::rescan::{CommitProof, rescan};
+use crate::span::{ReadFault, Span};
+use crate::store::DropRules;
+use crate::{Disk, Failure, Scratch, Trim};
+
+/// How much one step of the scrubber reads.
+const SCRUB_BYTES: u64 = 400 << 10;
+
+pub enum BackgroundJob {
+    /// Only learns the free space, as every background job does.
+    Measure,
+    Ballast(Ballast),
+    Index {
+        id: SegmentId,
+        rolled_ms: u64,
+        extents: Vec<Extent>,
+    },
+    Rescan(Origin, Segment, Vec<CommitProof>),
+    TrimScan(Box<TrimScan>),
+    Delete(Deletion),
+    /// Learns how well a segment would compress.
+    Sample(u64, Vec<Span>, CompactionLimits, DropRules),
+    Compact(Box<Compaction>),
+    Scrub(Span),
+    WriteAttachment(AttachmentId, Bytes),
+    DeleteAttachments(Vec<AttachmentId>),
+}
+
+pub enum BackgroundOutcome {
+    Nothing,
+    /// It could not be done now, and may be tried again later.
+    Postponed,
+    Ballasted,
+    /// With the size of its file.
+    AttachmentWritten(AttachmentId, u64),
+    Indexed {
+        number: u64,
+        extents: Vec<Extent>,
+        index_bytes: u64,
+    },
+    Rescanned(Box<Segment>),
+    TrimScanned(Stream, Result<Box<Trim>, ReadFault>),
+    Deleted,
+    Sampled(u64, Result<CompressionSample, ReadFault>),
+    Compacted(CompactionStep),
+    Scrubbed {
+        through: Index,
+        bytes: u64,
+        fault: Option<ReadFault>,
+    },
+}
+
+/// The trims go to a file of their own, and not to the log, so that a log which is stuck for want
+/// of space cannot stop space from being freed.
+pub struct Deletion {
+    pub id: SegmentId,
+    /// Whether the next segment should have this one's blocks.
+    pub recycle: bool,
+    pub trims: Vec<(Stream, Arc<Trim>)>,
+    pub new_trims_file: u64,
+    pub old_trims_files: Vec<u64>,
+}
+
+/// Files that hold space in reserve: one to let the log finish its writes, and one for retention.
+#[derive(Clone, Copy, Debug)]
+pub struct Ballast {
+    log_bytes: u64,
+    trims_bytes: u64,
+}
+
+impl BackgroundJob {
+    pub fn run(self, disk: &dyn Disk, scratch: &mut Scratch) -> Result<BackgroundOutcome, Failure> {
+        Ok(match self {
+            Self::Measure => BackgroundOutcome::Nothing,
+            Self::Ballast(ballast) => match ballast.create_missing(disk) {
+                Ok(true) => BackgroundOutcome::Ballasted,
+                Ok(false) => BackgroundOutcome::Nothing,
+                Err(error) => return Err(Failure::new("setting space aside", &error)),
+            },
+            Self::Index { id, rolled_ms, extents } => {
+                let written = IndexDirectory::write(disk, id, rolled_ms, &extents);
+                let written = written.map_err(|error| Failure::new("writing an index", &error))?;
+                written.map_or(BackgroundOutcome::Postponed, |(directory, index_bytes)| {
+                    BackgroundOutcome::Indexed {
+                        number: id.number,
+                        extents: directory.extents(),
+                        index_bytes,
+                    }
+                })
+            }
+            Self::Rescan(origin, segment, known) => rescan(disk, origin, segment, &known)
+                .map(Box::new)
+                .map_or(BackgroundOutcome::Postponed, BackgroundOutcome::Rescanned),
+            Self::TrimScan(trim_scan) => {
+                BackgroundOutcome::TrimScanned(trim_scan.stream, trim_scan.run(disk).map(Box::new))
+            }
+            Self::Delete(deletion) => {
+                deletion.run(disk).map_err(|error| Failure::new("deleting a segment", &error))?
+            }
+            Self::Sample(number, spans, limits, sweep) => {
+                BackgroundOutcome::Sampled(number, sample(spans, limits, &sweep, disk, scratch))
+            }
+            Self::Compact(compaction) => BackgroundOutcome::Compacted(
+                compaction.step(disk, scratch).map_err(|error| Failure::new("compacting", &error))?,
+            ),
+            Self::Scrub(span) => scrub(&span, disk, scratch),
+            Self::WriteAttachment(id, body) => match blob::write_file(disk, &id.file_name(), &body) {
+                Ok(true) => {
+                    BackgroundOutcome::AttachmentWritten(id, (blob::PREFIX_BYTES + body.len()) as u64)
+                }
+                Ok(false) => BackgroundOutcome::Postponed,
+                Err(error) => return Err(Failure::new("writing an attachment", &error)),
+            },
+            Self::DeleteAttachments(ids) => {
+                let removed = ids.into_iter().try_for_each(|id| disk.remove(&id.file_name()));
+                removed.map_err(|error| Failure::new("deleting an attachment", &error))?;
+                BackgroundOutcome::Nothing
+            }
+        })
+    }
+}
+
+impl Deletion {
+    fn run(&self, disk: &dyn Disk) -> io::Result<BackgroundOutcome> {
+        let mut encoder = Encoder::default();
+        encoder.varint(self.trims.len() as u64);
+        for (stream, trim) in &self.trims {
+            stream.encode(&mut encoder);
+            trim.encode(&mut encoder);
+        }
+        let (name, trims) = (names::trims_name(self.new_trims_file), encoder.into_bytes());
+        if !blob::write_file(disk, &name, &trims)? {
+            disk.remove(names::TRIMS_BALLAST)?;
+            disk.remove(&self.id.index_name())?;
+            if !blob::write_file(disk, &name, &trims)? {
+                return Ok(BackgroundOutcome::Postponed);
+            }
+        }
+        if self.id.is_pack {
+            disk.remove(&self.id.file_name())?;
+        } else if self.recycle {
+            disk.recycle(&self.id.file_name())?;
+        } else {
+            disk.remove(&self.id.file_name())?;
+            disk.remove(names::SPARE)?;
+        }
+        disk.remove(&self.id.index_name())?;
+        self.old_trims_files.iter().try_for_each(|number| disk.remove(&names::trims_name(*number)))?;
+        Ok(BackgroundOutcome::Deleted)
+    }
+}
+
+impl Ballast {
+    pub fn for_segments_of(segment_bytes: u64) -> Self {
+        let log_bytes = (segment_bytes / 4).clamp(2 * BLOCK_BYTES, 16 << 20);
+        Self { log_bytes, trims_bytes: log_bytes / 4 }
+    }
+
+    /// Makes whichever files are missing, if there is room to spare. Returns whether both exist.
+    pub fn create_missing(self, disk: &dyn Disk) -> io::Result<bool> {
+        for (name, bytes) in [(names::TRIMS_BALLAST, self.trims_bytes), (names::LOG_BALLAST, self.log_bytes)]
+        {
+            if disk.read_at(name, 0, &mut [0]).is_ok_and(|length| length > 0) {
+                continue;
+            }
+            if disk.capacity()?.free_bytes < 2 * bytes {
+                return Ok(false);
+            }
+            match disk.allocate(name, bytes) {
+                Err(error) if is_full(&error) => return disk.remove(name).map(|()| false),
+                allocated => allocated?,
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Verifies the first records of a span, and after its last ones the extent's whole index.
+fn scrub(span: &Span, disk: &dyn Disk, scratch: &mut Scratch) -> BackgroundOutcome {
+    let (mut through, mut bytes) = (span.last, 0);
+    let mut verify = || {
+        let records = span.read_front(disk, scratch, SCRUB_BYTES, BLOCK_BYTES)?;
+        bytes = records.iter().map(|record| BLOCK_BYTES.max(record.bytes().len() as u64)).sum();
+        through = records.last().map_or(through, |last| last.index().min(through));
+        match (through == span.last, span.segment.is_pack) {
+            (false, _) => Ok(()),
+            (true, false) => span.postings(disk, through..=through, |_| true).map(drop),
+            (true, true) => PackedSpan::open(span, disk)?.shards(None).map(drop),
+        }
+    };
+    let fault = verify().err();
+    match fault {
+        Some(ReadFault::Record(_, index, _)) if !span.extent.is_bundle => through = index,
+        Some(ReadFault::Records(_, (_, last), _)) => through = last.min(span.last),
+        _ => {}
+    }
+    BackgroundOutcome::Scrubbed { through, bytes, fault }
+}

@@ -1,0 +1,369 @@
+//! A chunk: one shard's entries from one record, under a checksum of their own.
+//!
+//! A chunk can be read from disk and sent to a reader without the rest of its record, which is what
+//! makes replaying a cold shard cheap.
+//!
+//! ```text
+//! chunk  checksum:u32  length | TIMED:u32  shard  newest stamp  time  entry…
+//! entry  data length << 2 | flags    stamp, or ticks    [more flags  [time]  [shards, reservation]]    data
+//! ```
+//!
+//! A record's entries share one time, so only those in a bundle need their own. The first entry's ticks count
+//! back from the newest stamp, and the others' count on from the entry before.
+//!
+//! Version 0.2 wrote chunks without `TIMED`. They have no times, and their second flag always means "atomic".
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::{
+    MAX_ATOMIC_SHARDS, Malformed, Shard, Shards, Stamp, checksum, put_varint, take_number, take_slice,
+    take_u32, take_varint,
+};
+
+const FULL_STAMP: u64 = 1;
+const MORE_FLAGS: u64 = 2;
+const ATOMIC: u8 = 1;
+const OWN_TIME: u8 = 2;
+const TOMBSTONE: u8 = 4;
+const TIMED: u32 = 1 << 31;
+const PREFIX_BYTES: usize = 8;
+
+/// One chunk, borrowed from a record or a page.
+#[derive(Clone, Copy, Debug)]
+pub struct ShardChunk<'a> {
+    pub shard: Shard,
+    /// The highest stamp in the chunk.
+    pub newest: Stamp,
+    /// The whole encoded chunk.
+    pub bytes: &'a [u8],
+    /// The first entry's time. None in a chunk of version 0.2.
+    time_ms: Option<u64>,
+    entries: &'a [u8],
+}
+
+/// A chunk without its checksum, as compaction keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChunkParts<'a> {
+    pub shard: Shard,
+    pub newest: Stamp,
+    /// The first entry's time. None in a chunk of version 0.2.
+    pub time_ms: Option<u64>,
+    /// Encoded.
+    pub entries: &'a [u8],
+}
+
+/// One entry, borrowed from a chunk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChunkEntry<'a> {
+    pub stamp: Stamp,
+    /// The head's wall clock as it logged the entry. Zero if version 0.2 did.
+    pub time_ms: u64,
+    pub atomic: Option<Box<AtomicHeader>>,
+    /// It stands for entries that were [trimmed](crate::Cutoffs), and is no application's.
+    pub is_tombstone: bool,
+    pub data: &'a [u8],
+}
+
+/// What an entry carries besides its data if it is on several shards, or was decided by another lane.
+/// It is stored once in each shard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AtomicHeader {
+    /// All of the entry's shards, ascending.
+    pub shards: Shards,
+    /// The [`OpenReservation`](crate::OpenReservation) that this entry ends, or zero in the lane that decided it.
+    pub reservation: Stamp,
+}
+
+/// Splits chunks that lie end to end. It stops after the first error.
+pub fn chunks(mut bytes: &[u8]) -> impl Iterator<Item = Result<ShardChunk<'_>, Malformed>> {
+    std::iter::from_fn(move || {
+        (!bytes.is_empty()).then(|| ShardChunk::take(&mut bytes).inspect_err(|_| bytes = &[]))
+    })
+}
+
+impl<'a> ShardChunk<'a> {
+    #[inline]
+    fn take(input: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let whole = *input;
+        take_u32(input)?;
+        let word = take_u32(input)?;
+        let length = (word & !TIMED) as usize;
+        let mut entries = take_slice(input, length)?;
+        let (shard, newest) = (Shard(take_number(&mut entries)?), Stamp::take(&mut entries)?);
+        let time_ms = (word & TIMED != 0).then(|| take_varint(&mut entries)).transpose()?;
+        Ok(Self { shard, newest, bytes: &whole[..PREFIX_BYTES + length], time_ms, entries })
+    }
+
+    pub fn parts(&self) -> ChunkParts<'a> {
+        ChunkParts { shard: self.shard, newest: self.newest, time_ms: self.time_ms, entries: self.entries }
+    }
+
+    /// The checksum that it carries.
+    pub fn sum(&self) -> u32 {
+        u32::from_le_bytes(*self.bytes.first_chunk().expect("a run has a prefix"))
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.sum() == checksum(&self.bytes[4..])
+    }
+
+    /// The entries in the order that they were logged, which is stamp order except for those that
+    /// end a reservation. It stops after the first error.
+    pub fn entries(&self) -> impl Iterator<Item = Result<ChunkEntry<'a>, Malformed>> + use<'a> {
+        let (mut input, mut last) = (self.entries, DeltaBase::at_start(self.newest, self.time_ms));
+        std::iter::from_fn(move || {
+            (!input.is_empty()).then(|| take_entry(&mut input, &mut last).inspect_err(|_| input = &[]))
+        })
+    }
+}
+
+impl ChunkParts<'_> {
+    /// No chunk has more than this before its entries.
+    pub(crate) const MAX_HEADER_BYTES: usize = PREFIX_BYTES + 40;
+
+    /// Encodes the chunk. It ends with whatever `put_entries` writes.
+    #[inline]
+    pub(crate) fn put(&self, out: &mut Vec<u8>, put_entries: impl FnOnce(&mut Vec<u8>)) {
+        let start = out.len();
+        out.extend_from_slice(&[0; PREFIX_BYTES]);
+        put_varint(out, self.shard.0);
+        self.newest.put(out);
+        self.time_ms.into_iter().for_each(|time_ms| put_varint(out, time_ms));
+        put_entries(out);
+        let word = (out.len() - start - PREFIX_BYTES) as u32 | self.time_ms.map_or(0, |_| TIMED);
+        out[start + 4..start + 8].copy_from_slice(&word.to_le_bytes());
+        let sum = checksum(&out[start + 4..]);
+        out[start..start + 4].copy_from_slice(&sum.to_le_bytes());
+    }
+}
+
+/// What an entry is encoded against: the entry before it, or the chunk's header.
+struct DeltaBase {
+    stamp: Stamp,
+    time_ms: Option<u64>,
+    counts_back: bool,
+}
+
+impl DeltaBase {
+    fn at_start(newest: Stamp, time_ms: Option<u64>) -> Self {
+        Self { stamp: newest, time_ms, counts_back: time_ms.is_some() }
+    }
+}
+
+#[inline(always)]
+fn take_entry<'a>(input: &mut &'a [u8], last: &mut DeltaBase) -> Result<ChunkEntry<'a>, Malformed> {
+    let tag = take_varint(input)?;
+    last.stamp = match (tag & FULL_STAMP != 0, std::mem::take(&mut last.counts_back)) {
+        (true, _) => Stamp::take(input)?,
+        (false, true) => last.stamp.plus(take_varint(input)?.wrapping_neg()),
+        (false, false) => last.stamp.plus(take_varint(input)?),
+    };
+    let flags = match (tag & MORE_FLAGS != 0, last.time_ms) {
+        (false, _) => 0,
+        (true, None) => ATOMIC,
+        (true, Some(_)) => take_slice(input, 1)?[0],
+    };
+    let mut time_ms = last.time_ms.unwrap_or(0);
+    if flags & OWN_TIME != 0 {
+        time_ms = time_ms.wrapping_add(take_varint(input)?);
+        last.time_ms = Some(time_ms);
+    }
+    let atomic = (flags & ATOMIC != 0).then(|| take_atomic_header(input)).transpose()?;
+    let (is_tombstone, data) = (flags & TOMBSTONE != 0, take_slice(input, (tag >> 2) as usize)?);
+    Ok(ChunkEntry { stamp: last.stamp, time_ms, atomic, is_tombstone, data })
+}
+
+fn take_atomic_header(input: &mut &[u8]) -> Result<Box<AtomicHeader>, Malformed> {
+    let count: usize = take_number(input)?;
+    if count > MAX_ATOMIC_SHARDS {
+        return Err(Malformed("an entry names too many shards"));
+    }
+    let shards = (0..count).map(|_| take_number(input).map(Shard)).collect::<Result<_, _>>()?;
+    Ok(Box::new(AtomicHeader { shards, reservation: Stamp::take(input)? }))
+}
+
+/// Gathers entries as they arrive, and copies each one once, into its shard's chunk.
+#[derive(Debug, Default)]
+pub struct ChunksBuilder {
+    sources: Vec<Payload>,
+    atomic_headers: Vec<AtomicHeader>,
+    entries: Vec<PendingEntry>,
+    /// Each entry's shard and then its number, so that sorting keeps arrival order in a shard.
+    order: Vec<u128>,
+    /// The same in half the space, which sorts faster. It holds the shards that fit in 32 bits.
+    narrow_order: Vec<u64>,
+    data_bytes: usize,
+}
+
+#[derive(Debug)]
+struct Payload {
+    bytes: Bytes,
+    /// None for new entries, which take the time of their record.
+    time_ms: Option<u64>,
+    is_tombstone: bool,
+}
+
+#[derive(Debug)]
+struct PendingEntry {
+    stamp: Stamp,
+    source: u32,
+    range: Range<u32>,
+    atomic_header: Option<u32>,
+}
+
+impl ChunksBuilder {
+    pub fn data_bytes(&self) -> usize {
+        self.data_bytes
+    }
+
+    /// Adds a checked batch's entries, with consecutive stamps from `first`.
+    pub fn add_batch(&mut self, first: Stamp, batch: &Bytes) {
+        for (entry, offset) in crate::batch_entries(batch).map_while(Result::ok).zip(0..) {
+            let (shard, data) = entry;
+            let start = (data.as_ptr().addr() - batch.as_ptr().addr()) as u32;
+            self.gather(shard, first.plus(offset), start..start + data.len() as u32, None);
+        }
+        self.sources.push(Payload { bytes: batch.clone(), time_ms: None, is_tombstone: false });
+    }
+
+    /// Adds a new entry to one shard. To write an old one again, use [`Self::copy`], which keeps its time.
+    pub fn add(&mut self, shard: Shard, stamp: Stamp, atomic_header: Option<AtomicHeader>, data: Bytes) {
+        // Admissions are most of a quiet lane's entries, and nobody asks for their times.
+        let time_ms = (shard == Shard::ADMISSIONS).then_some(0);
+        self.add_source(shard, stamp, atomic_header, Payload { bytes: data, time_ms, is_tombstone: false });
+    }
+
+    pub(crate) fn add_tombstone(&mut self, shard: Shard, stamp: Stamp, time_ms: u64, data: Bytes) {
+        self.add_source(
+            shard,
+            stamp,
+            None,
+            Payload { bytes: data, time_ms: Some(time_ms), is_tombstone: true },
+        );
+    }
+
+    /// Adds an entry that was read from `within`.
+    pub fn copy(&mut self, shard: Shard, entry: ChunkEntry, within: &Bytes) {
+        let ChunkEntry { stamp, time_ms, atomic, is_tombstone, data } = entry;
+        let source = Payload { bytes: within.slice_ref(data), time_ms: Some(time_ms), is_tombstone };
+        self.add_source(shard, stamp, atomic.map(|atomic_header| *atomic_header), source);
+    }
+
+    fn add_source(
+        &mut self,
+        shard: Shard,
+        stamp: Stamp,
+        atomic_header: Option<AtomicHeader>,
+        source: Payload,
+    ) {
+        let number = atomic_header.is_some().then_some(self.atomic_headers.len() as u32);
+        self.atomic_headers.extend(atomic_header);
+        self.gather(shard, stamp, 0..source.bytes.len() as u32, number);
+        self.sources.push(source);
+    }
+
+    #[inline]
+    fn gather(&mut self, shard: Shard, stamp: Stamp, range: Range<u32>, atomic_header: Option<u32>) {
+        self.data_bytes += range.len();
+        let key = u128::from(shard.0) << 32 | self.entries.len() as u128;
+        match u64::try_from(key) {
+            Ok(narrow) => self.narrow_order.push(narrow),
+            Err(_) => self.order.push(key),
+        }
+        self.entries.push(PendingEntry { stamp, source: self.sources.len() as u32, range, atomic_header });
+    }
+
+    /// About what [`Self::finish`] will write, and rarely less.
+    pub(crate) fn size_hint(&self) -> usize {
+        let chunks_bytes = self.narrow_order.len().min(256) * 28 + self.order.len().min(256) * 36;
+        self.data_bytes + self.entries.len() * 6 + chunks_bytes + self.atomic_headers.len() * 48
+    }
+
+    /// Writes the chunks in shard order, and leaves the builder empty. New entries get the time `now_ms`.
+    /// Returns where in `out` the chunks of topics begin.
+    pub(crate) fn finish(&mut self, now_ms: u64, out: &mut Vec<u8>) -> usize {
+        self.narrow_order.sort_unstable();
+        self.order.sort_unstable();
+        self.put_chunks(&self.narrow_order, now_ms, out);
+        let topics_at = out.len();
+        self.put_chunks(&self.order, now_ms, out);
+        self.sources.clear();
+        self.atomic_headers.clear();
+        self.entries.clear();
+        self.narrow_order.clear();
+        self.order.clear();
+        self.data_bytes = 0;
+        topics_at
+    }
+
+    fn put_chunks<K: Copy + Into<u128>>(&self, order: &[K], now_ms: u64, out: &mut Vec<u8>) {
+        let shard_of = |key: &K| ((*key).into() >> 32) as u64;
+        let entry_of = |key: &K| &self.entries[(*key).into() as u32 as usize];
+        let time_of = |entry: &PendingEntry| self.sources[entry.source as usize].time_ms.unwrap_or(now_ms);
+        for chunk in order.chunk_by(|left, right| shard_of(left) == shard_of(right)) {
+            let newest = chunk.iter().map(|key| entry_of(key).stamp).max().unwrap_or_default();
+            let (shard, time_ms) = (Shard(shard_of(&chunk[0])), Some(time_of(entry_of(&chunk[0]))));
+            let mut last = DeltaBase::at_start(newest, time_ms);
+            ChunkParts { shard, newest, time_ms, entries: &[] }.put(out, |out| {
+                chunk
+                    .iter()
+                    .map(entry_of)
+                    .for_each(|entry| self.put_entry(entry, time_of(entry), &mut last, out));
+            });
+        }
+    }
+
+    #[inline]
+    fn put_entry(&self, entry: &PendingEntry, time_ms: u64, last: &mut DeltaBase, out: &mut Vec<u8>) {
+        let follows = entry.stamp.is_sibling(last.stamp) && (last.counts_back || entry.stamp >= last.stamp);
+        let elapsed_ms = time_ms.wrapping_sub(last.time_ms.unwrap_or(0));
+        let source = &self.sources[entry.source as usize];
+        let flag = |is_set: bool, flag: u8| if is_set { flag } else { 0 };
+        let more = flag(entry.atomic_header.is_some(), ATOMIC)
+            | flag(elapsed_ms != 0, OWN_TIME)
+            | flag(source.is_tombstone, TOMBSTONE);
+        let flags = if follows { 0 } else { FULL_STAMP } | if more != 0 { MORE_FLAGS } else { 0 };
+        put_varint(out, (entry.range.len() as u64) << 2 | flags);
+        if follows {
+            put_varint(out, entry.stamp.tick().abs_diff(last.stamp.tick()));
+        } else {
+            entry.stamp.put(out);
+        }
+        if more != 0 {
+            out.push(more);
+        }
+        if elapsed_ms != 0 {
+            put_varint(out, elapsed_ms);
+        }
+        if let Some(atomic_header) = entry.atomic_header.map(|number| &self.atomic_headers[number as usize]) {
+            put_varint(out, atomic_header.shards.len() as u64);
+            atomic_header.shards.iter().for_each(|shard| put_varint(out, shard.0));
+            atomic_header.reservation.put(out);
+        }
+        out.extend_from_slice(&source.bytes[entry.range.start as usize..entry.range.end as usize]);
+        *last = DeltaBase { stamp: entry.stamp, time_ms: Some(time_ms), counts_back: false };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Epoch, Lane, Origin};
+
+    /// Version 0.2 took 221, 432 and 2,056 bytes for the same entries.
+    #[test]
+    fn times_make_only_a_run_of_one_entry_larger() {
+        let size = |count| {
+            let (mut chunks, mut out) = (ChunksBuilder::default(), Vec::new());
+            for tick in 0..count {
+                let stamp = Stamp::new(Epoch(8_640_000), 5000 + tick, Lane(3), Origin(0));
+                chunks.add(Shard(3), stamp, None, vec![0; 200].into());
+            }
+            chunks.finish(1_800_000_000_000, &mut out);
+            out.len()
+        };
+        assert_eq!([1, 2, 10].map(size), [227, 430, 2054]);
+    }
+}
