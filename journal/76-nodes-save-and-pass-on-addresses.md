@@ -1,6 +1,6 @@
 # Nodes save and pass on the addresses that they learn
 
-2027-01-01. Status: adopted. Code: `crates/protocol/src/addresses.rs`, `crates/protocol/src/shipping/regions.rs`.
+2027-01-01. Status: adopted. Code: `crates/protocol/src/context/addresses.rs`, `crates/protocol/src/context/regions.rs`.
 Repeat with `cargo test -p sennit-sim --test addresses` and `cargo test -p sennit-cli --test processes keep_in_touch -- --ignored`.
 
 ## The problem

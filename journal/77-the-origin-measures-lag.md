@@ -1,6 +1,6 @@
 # The origin measures lag, from times in its lanes' state
 
-2027-01-01. Status: adopted. Code: `crates/protocol/src/lane/entry_times.rs`, `crates/client/src/status/lag.rs`.
+2027-01-01. Status: adopted. Code: `crates/protocol/src/state/entry_times.rs`, `crates/client/src/status/lag.rs`.
 Repeat with `cargo test -p sennit-sim --test status` and `cargo test -p sennit-protocol entry_times`.
 
 ## The problem

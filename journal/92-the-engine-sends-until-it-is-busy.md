@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | In use. It succeeds the fixed threads of [11](11-rounds.md). |
-| Code | `crates/node/src/engine/offload.rs`, `crates/node/src/net/io_threads.rs` |
+| Code | `crates/node/src/engine/offload.rs`, `crates/node/src/shared/io_threads.rs` |
 | Repeat | `sennit bench testing/workloads/targets/cost-1m.toml`, also with `node.threads = 1`, and `cost-3m` |
 
 ## The problem

@@ -94,7 +94,7 @@ pub struct StorageConfig {
 }
 
 /// A config that has been checked against its cluster file, with its paths resolved.
-pub(crate) struct Settings {
+pub struct Settings {
     pub config: NodeConfig,
     pub cluster: Cluster,
     pub origin: Origin,
@@ -192,7 +192,7 @@ impl Settings {
     }
 }
 
-pub(crate) fn read_cluster(path: &Path) -> Result<Cluster, NodeError> {
+pub fn read_cluster(path: &Path) -> Result<Cluster, NodeError> {
     Cluster::parse(&read_text(path)?).map_err(|error| NodeError::mistake(path, error))
 }
 

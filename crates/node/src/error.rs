@@ -44,6 +44,6 @@ impl NodeError {
     }
 }
 
-pub(crate) fn read_text(path: &Path) -> Result<String, NodeError> {
+pub fn read_text(path: &Path) -> Result<String, NodeError> {
     std::fs::read_to_string(path).map_err(|cause| NodeError::Unreadable { path: path.into(), cause })
 }

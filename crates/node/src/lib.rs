@@ -9,12 +9,28 @@
 //!
 //! Each name is a thread. Waking one costs more than anything else here, so every hand-over carries
 //! all that is ready: a whole read on the way in, and a whole round on the way out.
+//!
+//! Each module imports only those above it.
+//!
+//! | Module | What it holds |
+//! |---|---|
+//! | `timeouts`, `clock`, `error`, `resources`, `files`, `bucket` | Time, and what the operating system and the object store give |
+//! | `config` | The node's settings |
+//! | `security`, `metrics` | TLS, tokens and grants; every metric |
+//! | `transport` | Frames on one connection |
+//! | `shared` | What all threads share, and the queues between them |
+//! | `net`, `peer` | Accepting connections and serving clients; links to other nodes |
+//! | `dispatch`, `engine`, `http` | The threads' loops |
+//! | `node`, `process` | Starting and stopping |
+//! | `provision`, `restore` | Making a cluster's files, anew or from a backup |
 
 mod bucket;
 mod clock;
 mod config;
+mod dispatch;
 mod engine;
 mod error;
+mod files;
 mod http;
 mod metrics;
 mod net;
@@ -22,15 +38,19 @@ mod node;
 mod peer;
 mod process;
 pub mod provision;
+mod resources;
 pub mod restore;
-mod rounds;
 mod security;
 mod shared;
+mod timeouts;
+mod transport;
 
 pub use config::{LogFormat, NodeConfig, StorageConfig, TlsConfig};
 pub use error::NodeError;
 pub use node::{Node, WrapDisk};
 #[doc(hidden)]
-pub use peer::{LinkHeader, frame::Compressor, frame::PeerFrame};
-pub use process::{cpu_time, peak_rss_bytes, run, run_with_disk};
+pub use peer::frame::{Compressor, PeerFrame};
+pub use process::{run, run_with_disk};
+pub use resources::{cpu_time, peak_rss_bytes};
 pub use security::tokens::{TokenEntry, TokensFile};
+pub use shared::io_threads::LinkHeader;

@@ -19,10 +19,8 @@ use sennit::{GroupError, GroupStatus};
 use sennit_protocol::Channel;
 use sennit_wire::{AppendId, Cluster, CopyReport, Lane, Origin, Receipt, Report, Request, Response};
 
-use crate::net::pool::PoolMetrics;
+use crate::timeouts::LATENCY_SAMPLE_INTERVAL;
 
-/// A connection times an append at most this often, and times at most so many at once.
-const TIMING_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_STOPWATCHES: usize = 16;
 
 type PoolLabel = [(&'static str, &'static str); 1];
@@ -449,7 +447,7 @@ impl LatencySamples {
     pub fn start(&mut self, request: &Request) {
         if let Request::Append(append) = request
             && let now = Instant::now()
-            && self.last_started.is_none_or(|last| now - last >= TIMING_INTERVAL)
+            && self.last_started.is_none_or(|last| now - last >= LATENCY_SAMPLE_INTERVAL)
         {
             // The oldest are kept, so that a stall is measured, unless they will never be answered.
             self.running.retain(|(_, _, started)| now - *started < Duration::from_secs(60));
@@ -472,4 +470,10 @@ impl LatencySamples {
             _ => true,
         });
     }
+}
+
+#[derive(Clone, Default)]
+pub struct PoolMetrics {
+    pub used: Gauge,
+    pub evictions: Counter,
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use sennit_protocol::{Config, Input, Server};
 use sennit_storage::{Disk, Failure, FileDisk, Identity, Store};
@@ -15,25 +15,24 @@ use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::{oneshot, watch};
 use tracing::{info, warn};
 
-use crate::bucket::BucketThreads;
 use crate::config::Settings;
-use crate::engine::{Engine, disks::Disks};
+use crate::dispatch::serve;
+use crate::engine::Engine;
+use crate::engine::disks::{BucketThreads, Disks};
+use crate::error::NodeError;
 use crate::metrics::Metrics;
+use crate::net::acceptor;
 use crate::net::client::MAX_PARTIAL_REQUEST_BYTES;
-use crate::net::io_threads::{IoThreads, ThreadSpec};
-use crate::net::pool::Pool;
-use crate::net::{acceptor, dispatch};
-use crate::peer::directory::NodeDirectory;
-use crate::rounds::Rounds;
-use crate::security::{random, tls::Tls, tokens::Tokens};
+use crate::resources::{random, room_for_clients};
+use crate::security::tls::Tls;
+use crate::security::tokens::Tokens;
 use crate::shared::Shared;
-use crate::{NodeError, clock, http, process};
-
-/// How long a node waits for its lanes to be taken over before it stops anyway.
-const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Time for the network threads to send what the engine said last.
-const FINAL_FLUSH_DELAY: Duration = Duration::from_millis(30);
+use crate::shared::directory::NodeDirectory;
+use crate::shared::io_threads::{IoThreads, ThreadSpec};
+use crate::shared::pool::Pool;
+use crate::shared::rounds::Rounds;
+use crate::timeouts::{FINAL_FLUSH_DELAY, LEAVE_TIMEOUT};
+use crate::{clock, http};
 
 /// Room for thousands of clients that all connect at once. The kernel may allow less.
 const LISTEN_BACKLOG: i32 = 8192;
@@ -125,10 +124,10 @@ impl Node {
             let engine = engine.take();
             node.spawn_async(name, is_paced, move |shared| async move {
                 engine.map(|engine| tokio::task::spawn_local(engine(shared.clone())));
-                dispatch::serve(shared, number, commands).await;
+                serve(shared, number, commands).await;
             })?;
         }
-        let max_clients = config.max_clients.unwrap_or_else(process::room_for_clients);
+        let max_clients = config.max_clients.unwrap_or_else(room_for_clients);
         node.spawn_async("door", false, move |shared| acceptor::serve(shared, listener, max_clients))?;
         if let Some(listener) = http_listener {
             node.spawn_async("http", false, move |shared| http::serve(shared, listener, config.http_hosts))?;

@@ -8,9 +8,6 @@
 //! ```
 
 use std::error::Error;
-use std::fs::{self, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::str::FromStr;
 
@@ -22,16 +19,18 @@ use rustls::pki_types::DnsName;
 use sennit::{AdminCommand, Client, ClientOptions};
 use sennit_wire::{Cluster, ClusterId, DEFAULT_PORT, Grants, NodeId, NodeInfo, Region};
 
-use crate::config::read_cluster;
-use crate::error::read_text;
-use crate::security::{random, tls};
-use crate::{NodeConfig, NodeError, StorageConfig, TlsConfig, TokensFile};
+use crate::config::{NodeConfig, StorageConfig, TlsConfig, read_cluster};
+use crate::error::{NodeError, read_text};
+use crate::files::{Secrecy, write_file};
+use crate::resources::random;
+use crate::security::tls;
+use crate::security::tokens::TokensFile;
 
 pub const CLUSTER_FILE: &str = "cluster.toml";
 pub const TOKENS_FILE: &str = "tokens.toml";
 pub const ADMIN_TOKEN_FILE: &str = "admin.token";
 const CONFIG_FILE: &str = "node.toml";
-pub(crate) const DATA_FOLDER: &str = "data";
+pub const DATA_FOLDER: &str = "data";
 const AUTHORITY_FILE: &str = "authority.pem";
 const AUTHORITY_KEY_FILE: &str = "authority.key";
 
@@ -92,25 +91,21 @@ pub fn init(
     write_cluster(folder, &mut cluster, bucket).map(|()| cluster)
 }
 
-pub(crate) fn expect_no_cluster(folder: &Path) -> Result<(), NodeError> {
+pub fn expect_no_cluster(folder: &Path) -> Result<(), NodeError> {
     if folder.join(CLUSTER_FILE).exists() || folder.join(AUTHORITY_KEY_FILE).exists() {
         return Err(NodeError::mistake(folder, "there is already a cluster here; choose another folder"));
     }
     Ok(())
 }
 
-pub(crate) fn enlist_all(cluster: &mut Cluster, regions: &[(String, Vec<Site>)]) -> Result<(), String> {
+pub fn enlist_all(cluster: &mut Cluster, regions: &[(String, Vec<Site>)]) -> Result<(), String> {
     for (region, sites) in regions {
         sites.iter().try_for_each(|site| enlist(cluster, region, site).map(drop))?;
     }
     cluster.check().map_err(|mistake| mistake.0)
 }
 
-pub(crate) fn write_cluster(
-    folder: &Path,
-    cluster: &mut Cluster,
-    bucket: Option<&str>,
-) -> Result<(), NodeError> {
+pub fn write_cluster(folder: &Path, cluster: &mut Cluster, bucket: Option<&str>) -> Result<(), NodeError> {
     let location = |region: &Region| bucket.map(|bucket| bucket_of(bucket, &region.name)).transpose();
     let buckets = cluster.regions.iter().map(location).collect::<Result<Vec<_>, _>>()?;
     secure(folder, cluster)?;
@@ -236,25 +231,6 @@ fn write_node_files_with(
 /// What [`write_node_files`] calls a node's certificate and key.
 pub fn tls_files() -> TlsConfig {
     TlsConfig { certificate: "node.pem".into(), key: "node.key".into() }
-}
-
-#[derive(Clone, Copy)]
-pub(crate) enum Secrecy {
-    Public = 0o644,
-    Secret = 0o600,
-}
-
-/// Replaces a file all at once, since a running node may be reading it.
-pub(crate) fn write_file(path: &Path, text: &str, secrecy: Secrecy) -> Result<(), NodeError> {
-    let draft = path.with_extension(format!("{:08x}.draft", u32::from_le_bytes(random())));
-    let write = || {
-        path.parent().map(fs::create_dir_all).transpose()?;
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(secrecy as u32).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&draft, path)
-    };
-    write().map_err(|cause| NodeError::Unwritable { path: path.into(), cause })
 }
 
 /// Founds a region whose nodes are all running, as `sennit admin found` does, and blocks until that is

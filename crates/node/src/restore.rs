@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 use std::{io, thread};
 
 use parking_lot::Mutex;
@@ -12,9 +11,11 @@ use sennit_protocol::restore::{Backup, Restore, RestoredStream};
 use sennit_storage::{Bucket, FileDisk, Identity, read_manifest};
 use sennit_wire::{Cluster, Epoch, Layout, Origin, Region, Shard, Stream};
 
+use crate::error::NodeError;
 use crate::provision::{self, DATA_FOLDER, Site};
-use crate::security::random;
-use crate::{NodeError, bucket, clock};
+use crate::resources::random;
+use crate::timeouts::RESTORE_PROGRESS_INTERVAL;
+use crate::{bucket, clock};
 
 /// How many streams are copied at once. Each holds an object in memory.
 const THREADS: usize = 8;
@@ -22,14 +23,12 @@ const THREADS: usize = 8;
 /// A stream whose copy fails is begun again, so that a passing error does not cost all the others.
 const ATTEMPTS: u32 = 3;
 
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
-
 pub struct RestoreOptions<'a> {
     /// The old cluster's bucket, which is only read.
     pub from: &'a str,
     /// Whose uploads to use, as a region's name or its folder's. By default, those with the newest record.
     pub source: Option<&'a str>,
-    /// The new cluster's bucket, as for [`provision::init`].
+    /// The new cluster's bucket, as for [`crate::provision::init`].
     pub bucket: &'a str,
     pub folder: &'a Path,
     /// Each region that was not retired, with its new nodes.
@@ -199,7 +198,7 @@ fn copy(
         }
         let mut streams = BTreeMap::new();
         loop {
-            match results.recv_timeout(PROGRESS_INTERVAL) {
+            match results.recv_timeout(RESTORE_PROGRESS_INTERVAL) {
                 Ok((stream, result)) => drop(streams.insert(stream, result?)),
                 Err(mpsc::RecvTimeoutError::Timeout) => {}
                 Err(mpsc::RecvTimeoutError::Disconnected) => return Ok(streams),

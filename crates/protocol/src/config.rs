@@ -5,9 +5,6 @@ use std::time::Duration;
 use sennit_wire::{Cluster, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// Every timeout is checked this often.
-pub(crate) const TICK: Duration = Duration::from_millis(20);
-
 #[derive(Clone, Debug)]
 pub struct Config {
     pub cluster: Cluster,

@@ -3,21 +3,30 @@
 //! [`Server`] has no sockets, clocks or threads. A driver feeds it [`Input`]s, tells it the time,
 //! and carries out its [`Output`]s. The real node and the simulator are both such drivers.
 //!
+//! Each module imports only those above it.
+//!
 //! | Module | Its question |
 //! |---|---|
-//! | `control` | Which processes hold which lane? |
-//! | `lane` | What does a replica remember, and how does a new generation take over? |
-//! | `head` | How does an append become a committed record? |
+//! | `config`, `timeouts` | What can be set, and how long does anything wait? |
+//! | `shares` | How is a bounded resource divided among tokens? |
+//! | `state` | What do a region and a lane remember? |
+//! | `messages` | What do servers say to each other? |
+//! | `scheduler` | Who goes first when the network or the disk is short? |
+//! | `context` | What do all of a node's roles share? |
+//! | `log` | How is a record built, committed, and handed to another replica? |
 //! | `atomic` | How do several lanes agree on one stamp? |
 //! | `epoch` | When does a region admit another's entries? |
-//! | `shipping` | How do committed records reach those who lack them? |
+//! | `retention` | What may a lane drop? |
+//! | `head` | How does an append become a committed record? |
+//! | `replica` | Which role does this node have in a lane, and how does a new generation take over? |
+//! | `controller` | Which processes hold which lane? |
 //! | `history` | Which nodes hold a lane's old records, and are there enough copies? |
+//! | `shipping` | How do committed records reach those who lack them? |
 //! | `archive` | What goes to the bucket, and how is a cluster restored from it? |
 //! | `rollback` | Has this region lost records that another holds? |
-//! | `replay` | When is a reader answered? |
-//! | `retention` | What may a lane drop? |
-//! | `scheduler` | Who goes first when the network or the disk is short? |
+//! | `reads` | When is a reader answered? |
 //! | `server` | Which of these gets each input, and in what order do they take their turns? |
+//! | `stored` | Can the fuzzer and the format tests decode what a server stores? |
 
 #![allow(private_interfaces, reason = "`messages` exports the kinds of message, but not all that they carry")]
 
@@ -28,7 +37,6 @@ macro_rules! reached {
     };
 }
 
-mod addresses;
 mod archive;
 mod atomic;
 mod config;
@@ -37,39 +45,30 @@ mod controller;
 mod epoch;
 mod head;
 mod history;
-mod lane;
-mod message;
-mod read_slots;
+mod log;
+/// Public so that the simulator's scripts can select messages by type.
+#[doc(hidden)]
+pub mod messages;
 mod reads;
+mod replica;
 mod retention;
 mod rollback;
 mod scheduler;
 mod server;
 mod shares;
 mod shipping;
+mod state;
 #[doc(hidden)]
 pub mod stored;
 #[cfg(test)]
 mod tests;
+mod timeouts;
 
 pub use archive::restore;
 /// So that a script can exceed it.
 #[doc(hidden)]
 pub use atomic::MAX_UNDER_WAY as MAX_ATOMICS_UNDER_WAY;
 pub use config::{Config, Tuning};
-pub use message::{Channel, ConnectionId, Input, Now, Output, PeerMessage};
+pub use messages::{Channel, ConnectionId, Input, Now, Output, PeerMessage};
 pub use server::Server;
 pub use shares::Shares;
-
-/// The messages between servers, so that the simulator's scripts can select them by type.
-#[doc(hidden)]
-pub mod messages {
-    pub use crate::archive::ArchiveMessage;
-    pub use crate::atomic::{AtomicMessage, AtomicMessages, ToCoordinator, ToParticipant};
-    pub use crate::controller::ControlMessage;
-    pub use crate::head::HeadMessage;
-    pub use crate::history::HistoryMessage;
-    pub use crate::lane::{ReplicaMessage, ReplicationMessage};
-    pub use crate::message::Message;
-    pub use crate::shipping::{FeedKey, Pull, ShippingMessage};
-}

@@ -16,59 +16,14 @@
 //! Entries that come by way of a third region are checked as they are admitted: see
 //! [`crate::epoch`]. The reasons are in journal/87.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-
 use sennit_storage::{Answer, Query, Want};
-use sennit_wire::{
-    Anchor, Generation, Lane, Origin, Position, Principal, ReadAnswer, ReadId, Response, Seek, Stamp, Stream,
-    Wire,
-};
+use sennit_wire::{Anchor, Position, ReadAnswer, ReadId, Response, Seek, Stamp, Stream};
 
-use crate::ConnectionId;
-use crate::context::{NodeContext, ReadWaiter};
-use crate::lane::{GenerationHistory, Replica};
-
-/// After a cold start, appends wait this long at most for the other regions to be verified.
-pub(crate) const VERIFICATION_TIMEOUT: Duration = Duration::from_millis(1500);
+use crate::context::{NodeContext, ReadWaiter, Verification};
+use crate::replica::Replica;
 
 /// How many disk reads for clients' verifications a node [shares](crate::Shares) among principals.
 const MAX_LOOKUPS: usize = 16;
-
-/// How the end of another region's copy relates to a replica's committed log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
-pub(crate) enum Comparison {
-    Prefix,
-    /// It was written in a later generation than the replica knows of. Only the controller can say
-    /// whether the replica is out of date, or the whole region is.
-    Newer(Generation),
-    Diverged,
-}
-
-impl Comparison {
-    /// Compares a copy that ends at `theirs` with a log that is committed up to `tip`.
-    pub fn of(theirs: Position, generation_history: &GenerationHistory, tip: Position) -> Self {
-        if theirs.generation == tip.generation {
-            Self::Prefix
-        } else if theirs.index <= tip.index {
-            if generation_history.contradicts(theirs) { Self::Diverged } else { Self::Prefix }
-        } else if theirs.generation > tip.generation {
-            Self::Newer(theirs.generation)
-        } else {
-            Self::Diverged
-        }
-    }
-}
-
-/// A client's question: does this region have the history that a stamp is from?
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Verification {
-    pub from: ConnectionId,
-    pub principal: Principal,
-    pub id: u64,
-    pub origin: Origin,
-    pub anchor: Anchor,
-}
 
 impl Verification {
     pub fn begin(self, ctx: &mut NodeContext, replicas: &[Replica], stamp: Stamp) {
@@ -143,39 +98,12 @@ impl Verification {
     }
 }
 
-/// What this process has heard of the other regions' copies of its region's streams.
-#[derive(Default)]
-pub(crate) struct RemoteCopies {
-    /// The furthest that any replica in each region has said it holds of each lane.
-    ends: BTreeMap<(Lane, Origin), Position>,
-    /// A lane has heard from a region for the first time since [`Self::take_has_new_region`].
-    has_new_region: bool,
-    /// The regions that this node's own replicas contradict. They stop it before the map can.
-    pub regions_ahead: BTreeSet<Origin>,
-}
-
-impl RemoteCopies {
-    pub fn record(&mut self, lane: Lane, region: Origin, end: Position) {
-        self.has_new_region |= !self.ends.contains_key(&(lane, region));
-        let known = self.ends.entry((lane, region)).or_insert(end);
-        if end.index > known.index {
-            *known = end;
-        }
-    }
-
-    pub fn take_has_new_region(&mut self) -> bool {
-        std::mem::take(&mut self.has_new_region)
-    }
-
-    pub fn of_lane(&self, lane: Lane) -> impl Iterator<Item = (Origin, Position)> {
-        let ends = self.ends.range((lane, Origin(0))..=(lane, Origin(u8::MAX)));
-        ends.map(|((_, region), end)| (*region, *end))
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use sennit_wire::Generation;
+
     use super::*;
+    use crate::state::{Comparison, GenerationHistory};
 
     fn at(generation: u64, index: u64) -> Position {
         Position { generation: Generation(generation), index }

@@ -7,11 +7,10 @@ use bytes::Bytes;
 use sennit_storage::RecoveredLane;
 use sennit_wire::{Cluster, Decoder, PROTOCOL_VERSION, Schema, Wire};
 
-use crate::Tuning;
 use crate::archive::LaneManifest;
-use crate::atomic::AtomicMessage;
-use crate::controller::HardState;
-use crate::lane::{Change, LaneState};
+use crate::config::Tuning;
+use crate::messages::AtomicMessage;
+use crate::state::{Change, HardState, LaneState};
 
 pub fn state(bytes: &Bytes) -> bool {
     LaneState::from_versioned_bytes(bytes.clone())

@@ -11,6 +11,7 @@
 
 mod generated;
 mod guides;
+mod layers;
 mod links;
 mod openapi;
 mod operations;

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{TryStreamExt, future};
@@ -13,9 +12,10 @@ use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use sennit_storage::Bucket;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::timeouts::BUCKET_RETRY_TIMEOUT;
+
 /// The protocol tries everything again, so these only ride out a lost connection or a throttled request.
 const RETRIES: usize = 2;
-const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct S3Bucket {
     store: PrefixStore<AmazonS3>,
@@ -33,8 +33,11 @@ impl S3Bucket {
         if name.is_empty() {
             return Err(io::Error::other("the URL names no bucket"));
         }
-        let retry =
-            RetryConfig { max_retries: RETRIES, retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
+        let retry = RetryConfig {
+            max_retries: RETRIES,
+            retry_timeout: BUCKET_RETRY_TIMEOUT,
+            ..RetryConfig::default()
+        };
         let mut builder = AmazonS3Builder::from_env().with_bucket_name(name).with_retry(retry);
         for option in query.split('&').filter(|option| !option.is_empty()) {
             builder = match option.split_once('=') {

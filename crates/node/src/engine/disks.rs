@@ -1,16 +1,18 @@
-//! The threads that wait for the disk, so that the engine never does.
+//! The threads that wait for the disk and the bucket, so that the engine never does.
 //!
 //! The store bounds these queues: it has two log jobs, one background job and a limited number of
 //! reads out at a time.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::{io, thread};
 
 use parking_lot::{Condvar, Mutex};
 use sennit_protocol::Input;
-use sennit_storage::{Disk, Job, JobQueue, Scratch};
+use sennit_storage::{Bucket, BucketJob, Disk, Job, JobQueue, Scratch};
 
-use super::inbox::Inbox;
+use crate::shared::Shared;
+use crate::shared::inbox::Inbox;
 
 const READ_THREADS: usize = 6;
 
@@ -78,3 +80,37 @@ impl Jobs {
         if waiting.closed { None } else { waiting.jobs.pop_front() }
     }
 }
+
+/// The store bounds these queues. Dropping this ends the threads, each once it has finished its request.
+pub struct BucketThreads {
+    reads: mpsc::Sender<BucketJob>,
+    others: mpsc::Sender<BucketJob>,
+}
+
+impl BucketThreads {
+    /// Nobody joins them, since a node must be able to stop while its bucket hangs.
+    pub fn spawn(host: &Arc<Shared>, bucket: &Arc<dyn Bucket>) -> io::Result<Self> {
+        let pool = |name: &str| {
+            let (sender, jobs) = mpsc::channel::<BucketJob>();
+            let jobs = Arc::new(Mutex::new(jobs));
+            for number in 0..BUCKET_THREADS {
+                let (host, bucket, jobs) = (host.clone(), bucket.clone(), jobs.clone());
+                let next = move || jobs.lock().recv().ok();
+                let work = move || {
+                    std::iter::from_fn(next).for_each(|job| host.inbox.send(Input::Bucket(job.run(&*bucket))))
+                };
+                thread::Builder::new().name(format!("{name}-{number}")).spawn(work)?;
+            }
+            io::Result::Ok(sender)
+        };
+        Ok(Self { reads: pool("bucket-read")?, others: pool("bucket-write")? })
+    }
+
+    pub fn submit(&self, job: BucketJob) {
+        let queue = if job.is_read() { &self.reads } else { &self.others };
+        queue.send(job).expect("the threads run for as long as their queue exists");
+    }
+}
+
+/// For readers, and as many again for everything else.
+const BUCKET_THREADS: usize = 8;

@@ -4,7 +4,6 @@
 //! It lives on the first network thread, so that most messages reach it without a wake-up.
 
 pub mod disks;
-pub mod inbox;
 mod offload;
 
 use std::pin::pin;
@@ -16,13 +15,12 @@ use sennit_protocol::{Output, Server};
 use sennit_storage::Failure;
 use sennit_wire::Time;
 
-use self::disks::Disks;
-use self::inbox::Delivery;
+use self::disks::{BucketThreads, Disks};
 use self::offload::Offload;
-use crate::bucket::BucketThreads;
 use crate::clock::now;
-use crate::net::io_threads::Round;
 use crate::shared::Shared;
+use crate::shared::inbox::Delivery;
+use crate::shared::io_threads::Round;
 
 pub struct Engine {
     shared: Arc<Shared>,

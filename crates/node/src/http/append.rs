@@ -14,10 +14,10 @@ use serde::{Deserialize, Deserializer, de};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::CALLER_TIMEOUT;
 use super::caller::HttpCaller;
 use super::problem::Problem;
-use crate::net::pool::Permit;
+use crate::shared::pool::Permit;
+use crate::timeouts::HTTP_CALLER_TIMEOUT;
 
 const MAX_KEY_BYTES: usize = 1024;
 
@@ -106,11 +106,11 @@ async fn reserve(caller: &HttpCaller, declared_bytes: Option<u64>) -> Result<Opt
         return Ok(None);
     }
     let permit = caller.state.bodies.acquire(&caller.holder, bytes as usize);
-    timeout(CALLER_TIMEOUT, permit).await.map(Some).map_err(|_| Problem::crowded())
+    timeout(HTTP_CALLER_TIMEOUT, permit).await.map(Some).map_err(|_| Problem::crowded())
 }
 
 async fn read_entry(body: Body, limit_bytes: u32) -> Result<Bytes, Problem> {
-    match timeout(CALLER_TIMEOUT, to_bytes(body, limit_bytes as usize)).await {
+    match timeout(HTTP_CALLER_TIMEOUT, to_bytes(body, limit_bytes as usize)).await {
         Ok(Ok(data)) => Ok(data),
         Ok(Err(error)) if error.source().is_some_and(|cause| cause.is::<LengthLimitError>()) => {
             Err(Refusal::TooLarge { limit_bytes: limit_bytes.into() }.into())

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::HeaderMap;
@@ -16,12 +15,10 @@ use tokio::sync::OnceCell;
 
 use super::HttpState;
 use super::problem::Problem;
-use crate::net::pool::Holder;
 use crate::security::authorization::{Authorization, Fingerprint};
 use crate::shared::Shared;
-
-/// Shorter than the patience of most proxies, so that the caller hears our answer and not theirs.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::shared::pool::Holder;
+use crate::timeouts::HTTP_REQUEST_TIMEOUT;
 
 /// How far each reader fetches ahead.
 const READER_BYTES: usize = 2 << 20;
@@ -107,7 +104,8 @@ impl HttpCaller {
     pub fn options(&self, origin: Origin) -> ClientOptions {
         let shared = &self.state.shared;
         let region = &shared.cluster.region(origin).expect("the region is in the cluster file").name;
-        let mut options = ClientOptions::new(shared.cluster.clone()).region(region).timeout(REQUEST_TIMEOUT);
+        let mut options =
+            ClientOptions::new(shared.cluster.clone()).region(region).timeout(HTTP_REQUEST_TIMEOUT);
         if let Some(token) = &self.token {
             options = options.token(token);
         }

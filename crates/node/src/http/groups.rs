@@ -18,19 +18,18 @@ use serde_json::{Value, json};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::{sleep, timeout};
 
+use super::append;
 use super::caller::HttpCaller;
 use super::problem::Problem;
-use super::{append, read};
-use crate::net::pool::Permit;
+use super::read;
 use crate::security::authorization::Fingerprint;
+use crate::shared::pool::Permit;
+use crate::timeouts::{GROUP_IDLE_CHECK_INTERVAL, GROUP_READ_TIMEOUT};
 
 /// A member that has had no request for this long leaves, so a dead caller is replaced within 5 s.
 const DEFAULT_MAX_IDLE_MS: u64 = 4000;
 const MAX_MAX_IDLE_MS: u64 = 300_000;
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// How long a read waits for an entry.
-const READ_WAIT: Duration = Duration::from_millis(500);
 const DEFAULT_BATCH_ENTRIES: usize = 100;
 const MAX_BATCH_ENTRIES: usize = 10_000;
 
@@ -134,7 +133,7 @@ pub async fn join(
         let is_in_use =
             |hosted: Arc<Mutex<Hosted>>| hosted.try_lock().map_or(true, |it| it.used_at.elapsed() < max_idle);
         while hosted.upgrade().is_some_and(is_in_use) {
-            sleep(IDLE_CHECK_INTERVAL).await;
+            sleep(GROUP_IDLE_CHECK_INTERVAL).await;
         }
         state.members.0.lock().remove(&key);
     });
@@ -154,7 +153,7 @@ pub async fn read(
     let (mut hosted, client) = (find(&caller, name).await?, caller.client().await?);
     (hosted.batch, hosted.committed) = (hosted.batch + 1, None);
     hosted.member.rewind();
-    let entries = match timeout(READ_WAIT, hosted.member.next_batch(limit)).await {
+    let entries = match timeout(GROUP_READ_TIMEOUT, hosted.member.next_batch(limit)).await {
         Ok(Some(Err(error))) if !error.is_retryable() => return Err(error.into()),
         Ok(Some(Ok(entries))) => entries,
         _ => Vec::new(),

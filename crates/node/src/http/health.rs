@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
@@ -14,12 +14,8 @@ use tokio::time::timeout;
 use super::HttpState;
 use super::caller::HttpCaller;
 use super::problem::Problem;
-use crate::process;
-
-/// Anyone may ask for health, so the engine is troubled at most this often.
-const FRESH_FOR: Duration = Duration::from_millis(100);
-
-const ENGINE_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::resources::describe;
+use crate::timeouts::{HEALTH_CACHE_AGE, REPORT_TIMEOUT};
 
 /// A write that takes this long means that the disk has hung.
 const HUNG_MS: u64 = 30_000;
@@ -34,14 +30,14 @@ pub struct HealthCache {
 async fn report(state: &HttpState) -> Result<Arc<Report>, Problem> {
     let ask = async {
         let mut newest = state.health.newest.lock().await;
-        if newest.as_ref().is_none_or(|(at, _)| at.elapsed() > FRESH_FOR) {
+        if newest.as_ref().is_none_or(|(at, _)| at.elapsed() > HEALTH_CACHE_AGE) {
             let mut report = state.shared.inbox.ask_for_report().await?;
-            process::describe(&mut report);
+            describe(&mut report);
             *newest = Some((Instant::now(), Arc::new(report)));
         }
         newest.as_ref().map(|(_, report)| report.clone())
     };
-    timeout(ENGINE_TIMEOUT, ask)
+    timeout(REPORT_TIMEOUT, ask)
         .await
         .ok()
         .flatten()

@@ -17,7 +17,6 @@ mod topics;
 use std::cell::RefCell;
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use axum::http::header::{CONNECTION, CONTENT_TYPE};
@@ -40,13 +39,10 @@ use self::group_metrics::GroupMetrics;
 use self::health::HealthCache;
 use self::problem::Problem;
 use crate::net::handshakes::{self, HandshakeSlot};
-use crate::net::pool::{Permit, Pool};
-use crate::process;
-use crate::security::tokens::RELOAD_INTERVAL;
+use crate::resources::file_limit;
 use crate::shared::Shared;
-
-/// For the TLS handshake, for a request's headers and for its body. Also how long a connection may idle.
-const CALLER_TIMEOUT: Duration = Duration::from_secs(15);
+use crate::shared::pool::{Permit, Pool};
+use crate::timeouts::{HTTP_CALLER_TIMEOUT, TOKENS_RELOAD_INTERVAL};
 
 const MAX_HEAD_BYTES: usize = 64 << 10;
 const MAX_CONNECTIONS: u64 = 2048;
@@ -74,7 +70,7 @@ struct HttpState {
 /// `aliases` are the names that the node is reached by, besides those in the cluster file.
 pub async fn serve(shared: Arc<Shared>, listener: TcpListener, aliases: Vec<String>) {
     let names = aliases.iter().chain(&shared.me.http).chain([&shared.me.address]);
-    let max_connections = MAX_CONNECTIONS.min(process::file_limit() / 16) as usize;
+    let max_connections = MAX_CONNECTIONS.min(file_limit() / 16) as usize;
     let state = Arc::new(HttpState {
         cross_site: (!shared.tokens.are_required()).then(|| CrossSiteFilter::new(names)),
         sdk: Sdk::default(),
@@ -93,7 +89,7 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener, aliases: Vec<Stri
     });
     let upkeep = async {
         while state.shared.tokens.are_required() {
-            sleep(RELOAD_INTERVAL).await;
+            sleep(TOKENS_RELOAD_INTERVAL).await;
             state.sdk.forget_revoked(&state.shared);
             state.group_metrics.forget_revoked(&state.shared);
         }
@@ -138,7 +134,7 @@ fn routes() -> Router<Arc<HttpState>> {
 /// single answer, or it could have megabytes of them pile up in the kernel by asking and never reading.
 async fn serve_connection(state: Arc<HttpState>, router: Router, tcp: TcpStream, place: HandshakeSlot) {
     let acceptor = state.shared.tls.as_ref().map(|tls| &tls.http_acceptor);
-    let Ok(Ok(socket)) = timeout(CALLER_TIMEOUT, Socket::accept(tcp, acceptor)).await else { return };
+    let Ok(Ok(socket)) = timeout(HTTP_CALLER_TIMEOUT, Socket::accept(tcp, acceptor)).await else { return };
     let (router, place) = (TowerToHyperService::new(router), RefCell::new(Some(place)));
     let (abort, eviction) = AbortHandle::new_pair();
     // A proxy may send several tokens' requests on one connection. It counts against the first.
@@ -169,7 +165,7 @@ async fn serve_connection(state: Arc<HttpState>, router: Router, tcp: TcpStream,
         })
     });
     let mut server = http1::Builder::new();
-    server.timer(TokioTimer::new()).header_read_timeout(CALLER_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
+    server.timer(TokioTimer::new()).header_read_timeout(HTTP_CALLER_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
     // A page must not be copied out of the buffer that holds its permits.
     server.writev(true);
     Abortable::new(server.serve_connection(TokioIo::new(socket), service), eviction).await.ok();

@@ -14,11 +14,10 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::CALLER_TIMEOUT;
 use super::caller::HttpCaller;
 use super::problem::Problem;
-use crate::net::pool::Permit;
-use crate::security::tokens::RELOAD_INTERVAL;
+use crate::shared::pool::Permit;
+use crate::timeouts::{HTTP_CALLER_TIMEOUT, TOKENS_RELOAD_INTERVAL};
 
 const USUAL_PAGE_ENTRIES: usize = 1000;
 const MAX_PAGE_ENTRIES: usize = 10_000;
@@ -144,7 +143,7 @@ pub async fn reserve_json(caller: &HttpCaller, bytes: usize) -> Result<Option<Pe
         return Ok(None);
     }
     let permit = caller.state.bodies.acquire(&caller.holder, bytes * MAX_JSON_EXPANSION);
-    timeout(CALLER_TIMEOUT, permit).await.map(Some).map_err(|_| Problem::crowded())
+    timeout(HTTP_CALLER_TIMEOUT, permit).await.map(Some).map_err(|_| Problem::crowded())
 }
 
 impl Reading {
@@ -166,7 +165,7 @@ impl Reading {
     async fn next_event(&mut self) -> Result<Option<Event>, Problem> {
         self.event_memory = None;
         let next = loop {
-            let next = timeout(RELOAD_INTERVAL, self.reader.next()).await;
+            let next = timeout(TOKENS_RELOAD_INTERVAL, self.reader.next()).await;
             if !self.caller.state.shared.tokens.is_valid(&self.caller.authorization.fingerprint) {
                 return Err(Problem::unauthenticated());
             }

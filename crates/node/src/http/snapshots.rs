@@ -13,10 +13,10 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::CALLER_TIMEOUT;
 use super::caller::HttpCaller;
 use super::problem::Problem;
-use crate::net::pool::Permit;
+use crate::shared::pool::Permit;
+use crate::timeouts::HTTP_CALLER_TIMEOUT;
 
 type SnapshotPath = Result<Path<String>, PathRejection>;
 type SnapshotQuery<T> = Result<Query<T>, QueryRejection>;
@@ -48,7 +48,9 @@ pub async fn save(
     let bookmark = parameters?.bookmark.parse()?;
     let (name, session, _permit) = open(&caller, name, None).await?;
     let (mut writer, mut body) = (session.begin_snapshot(&name, &bookmark).await?, body.into_data_stream());
-    while let Some(piece) = timeout(CALLER_TIMEOUT, body.next()).await.map_err(|_| Problem::slow_body())? {
+    while let Some(piece) =
+        timeout(HTTP_CALLER_TIMEOUT, body.next()).await.map_err(|_| Problem::slow_body())?
+    {
         writer.write(&piece.map_err(Problem::short_body)?).await?;
     }
     Ok(answer(&session, &writer.finish().await?))

@@ -5,7 +5,6 @@ use std::cell::Cell;
 use std::net::{SocketAddr, TcpListener};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{AbortHandle, AbortRegistration};
@@ -19,26 +18,19 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
-use super::connection::{Connection, ConnectionError};
 use super::handshakes;
-use super::invitations::{AddedConnection, Invitation, Invitee};
-use super::io_threads::{AcceptedClient, AcceptedPeer};
-use super::outbox::send_one;
-use super::pool::{Holder, Permit, Pool};
-use crate::peer::LinkHeader;
 use crate::security::authorization::Authorization;
-use crate::security::{tls, tokens};
+use crate::security::tls;
 use crate::shared::Shared;
+use crate::shared::invitations::{AddedConnection, Invitation, Invitee};
+use crate::shared::io_threads::{AcceptedClient, AcceptedPeer, LinkHeader};
+use crate::shared::pool::{Holder, Permit, Pool};
+use crate::timeouts::{CLOSE_TIMEOUT, HANDSHAKE_TIMEOUT, REJECTION_WARNING_INTERVAL, TOKENS_RELOAD_INTERVAL};
+use crate::transport::connection::{Connection, ConnectionError};
+use crate::transport::outbox::send_one;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// How long a rejected caller has to read the reason and hang up.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Peers have permits of their own, so that clients cannot crowd them out.
 const MAX_PEER_CONNECTIONS: usize = 8192;
-
-/// Unauthenticated callers get a warning in the log at most this often.
-const WARNING_INTERVAL: Duration = Duration::from_millis(250);
 
 struct Acceptor {
     shared: Arc<Shared>,
@@ -93,7 +85,7 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener, max_clients: usiz
 
 async fn watch_tokens(shared: &Shared) {
     while shared.tokens.are_required() {
-        sleep(tokens::RELOAD_INTERVAL).await;
+        sleep(TOKENS_RELOAD_INTERVAL).await;
         if shared.tokens.reload() {
             shared.io_threads.check_authorizations().await;
         }
@@ -109,7 +101,7 @@ impl Acceptor {
             Err(reason) => {
                 self.shared.metrics.rejected.inc();
                 if Instant::now() >= self.next_warning.get() {
-                    self.next_warning.set(Instant::now() + WARNING_INTERVAL);
+                    self.next_warning.set(Instant::now() + REJECTION_WARNING_INTERVAL);
                     warn!(%address, %reason, "turned a caller away");
                 }
             }

@@ -9,7 +9,6 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{AbortRegistration, Abortable};
@@ -22,17 +21,18 @@ use tokio::task::{spawn_local, yield_now};
 use tokio::time::timeout;
 use tracing::{debug, warn};
 
-use super::connection::{Connection, ConnectionError};
-use super::invitations::Invitee;
-use super::io_threads::AcceptedClient;
-use super::outbox::Outbox;
-use super::pool::{Holder, Permit};
-use super::receiver::FrameReceiver;
-use super::worker::{Frame, Worker};
-use crate::engine::inbox::ByteLimit;
+use super::worker::Worker;
 use crate::metrics::LatencySamples;
-use crate::process;
+use crate::resources::describe;
 use crate::security::authorization::Authorization;
+use crate::shared::inbox::ByteLimit;
+use crate::shared::invitations::Invitee;
+use crate::shared::io_threads::AcceptedClient;
+use crate::shared::pool::{Holder, Permit};
+use crate::timeouts::CLIENT_STUCK_TIMEOUT;
+use crate::transport::connection::{Connection, ConnectionError};
+use crate::transport::outbox::{Frame, Outbox};
+use crate::transport::receiver::FrameReceiver;
 
 /// Room in a frame for all that surrounds the entries.
 const FRAME_SLACK_BYTES: usize = 64 << 10;
@@ -68,8 +68,6 @@ const THREAD_UNSENT_BYTES: usize = 256 << 20;
 
 /// Enough are closed to get down to this, so that the search for them is rare.
 const SHED_TO_BYTES: usize = THREAD_UNSENT_BYTES / 8 * 7;
-/// A client that takes nothing for this long is closed.
-const STUCK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The clients of one network thread.
 pub struct Clients {
@@ -134,7 +132,7 @@ impl Clients {
         let open = self.open.borrow();
         let Some(client) = open.get(&to) else { return };
         if let Response::Report { report, .. } = &mut response {
-            process::describe(report);
+            describe(report);
         }
         client.latency_samples.borrow_mut().stop(&response, &self.worker.shared.metrics);
         if client.outbox.bytes() == 0 {
@@ -306,7 +304,7 @@ impl ClientConnection {
     async fn send(&self) -> Result<Infallible, ConnectionError> {
         loop {
             self.outbox.filled().await;
-            timeout(STUCK_TIMEOUT, self.outbox.write_to(&self.connection)).await??;
+            timeout(CLIENT_STUCK_TIMEOUT, self.outbox.write_to(&self.connection)).await??;
         }
     }
 }

@@ -7,7 +7,6 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::rc::Rc;
-use std::time::Duration;
 
 use sennit_protocol::Shares;
 use tokio::net::{TcpListener, TcpStream};
@@ -15,24 +14,14 @@ use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
-use crate::process;
+use crate::resources::file_limit;
+use crate::timeouts::{
+    ACCEPT_RETRY_DELAY, HANDSHAKE_CONTENTION_WINDOW, HANDSHAKE_GRACE, HANDSHAKE_SLOT_RETRY_INTERVAL,
+};
 
 const MAX_HANDSHAKES: u64 = 1024;
 /// Unauthenticated callers may hold one in this many of the files that the process may open.
 const FILES_PER_HANDSHAKE: u64 = 16;
-
-/// No one is put out sooner than this, except for an address that has fewer. It is time for a handshake
-/// from another continent, and yet lets a caller through a full backlog of idlers before it gives up.
-const GRACE: Duration = Duration::from_millis(400);
-
-/// Waiting for room holds up the whole listen queue. So if another address has called within this
-/// time, a newcomer from the address that has the most slots is closed instead.
-const CONTENDED_FOR: Duration = Duration::from_secs(60);
-
-/// How often a full table is looked at again.
-const RETRY: Duration = Duration::from_millis(5);
-/// The rest after `accept` has failed, as it does when the process is out of files.
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct PendingHandshakes {
@@ -64,7 +53,7 @@ pub async fn run<F: Future<Output = ()> + 'static>(
     mut receive: impl FnMut(TcpStream, SocketAddr, HandshakeSlot) -> F,
 ) {
     let listener = TcpListener::from_std(listener).expect("a starting node can watch its listener");
-    let capacity = MAX_HANDSHAKES.min(process::file_limit() / FILES_PER_HANDSHAKE) as usize;
+    let capacity = MAX_HANDSHAKES.min(file_limit() / FILES_PER_HANDSHAKE) as usize;
     let handshakes = Rc::<RefCell<PendingHandshakes>>::default();
     let (mut last_source, mut contended_until) = (None, Instant::now());
     'accept: for number in 0.. {
@@ -72,20 +61,20 @@ pub async fn run<F: Future<Output = ()> + 'static>(
             Ok(accepted) => accepted,
             Err(error) => {
                 warn!(%error, "cannot accept a connection");
-                sleep(ACCEPT_RETRY).await;
+                sleep(ACCEPT_RETRY_DELAY).await;
                 continue;
             }
         };
         let source = source_of(address);
         if last_source.replace(source).is_some_and(|last| last != source) {
-            contended_until = Instant::now() + CONTENDED_FOR;
+            contended_until = Instant::now() + HANDSHAKE_CONTENTION_WINDOW;
         }
         while !handshakes.borrow_mut().make_room(source, capacity) {
             // If the slots are spread over many addresses, this is a crowd and not one flood.
             if Instant::now() < contended_until && handshakes.borrow().shares.held(source) > capacity / 16 {
                 continue 'accept;
             }
-            sleep(RETRY).await;
+            sleep(HANDSHAKE_SLOT_RETRY_INTERVAL).await;
         }
         let key = (source, number);
         let task = spawn_local(receive(tcp, address, HandshakeSlot { key, handshakes: handshakes.clone() }));
@@ -108,7 +97,7 @@ impl PendingHandshakes {
         if self.shares.total() >= capacity
             && let Some(largest) = self.shares.largest()
             && let Some((&key, oldest)) = self.waiting.range((largest, 0)..).next()
-            && (self.shares.victim(source, 1).is_some() || oldest.arrived.elapsed() >= GRACE)
+            && (self.shares.victim(source, 1).is_some() || oldest.arrived.elapsed() >= HANDSHAKE_GRACE)
         {
             oldest.task.abort();
             self.remove(key);

@@ -2,12 +2,5 @@
 
 pub mod acceptor;
 pub mod client;
-pub mod connection;
-pub mod dispatch;
 pub mod handshakes;
-pub mod invitations;
-pub mod io_threads;
-pub mod outbox;
-pub mod pool;
-pub mod receiver;
 pub mod worker;

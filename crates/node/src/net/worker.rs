@@ -5,18 +5,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use sennit_wire::frame::Framer;
 use sennit_wire::{TooNew, Wire};
-use smallvec::SmallVec;
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 
-use crate::engine::inbox::InputBatch;
 use crate::shared::Shared;
-
-/// One encoded message, whose larger payloads are still shared with their owners.
-pub type Frame = SmallVec<[Bytes; 3]>;
+use crate::shared::inbox::InputBatch;
+use crate::transport::outbox::Frame;
 
 pub struct Worker {
     pub shared: Arc<Shared>,

@@ -21,34 +21,20 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
 
+use super::LinkAck;
 use super::link::{Link, LinkConnection};
-use super::{ACK_INTERVAL, LinkAck};
-use crate::net::connection::{Connection, ConnectionError};
-use crate::net::outbox::send_one;
-use crate::net::receiver::FrameReceiver;
 use crate::security::tls;
 use crate::shared::Shared;
-
-const ATTEMPT_INTERVAL: Duration = Duration::from_millis(125);
-
-/// However often the dialler is stirred, it rests this long between attempts.
-const REST: Duration = Duration::from_millis(10);
-
-/// For connecting, and again for the greeting.
-const STEP_TIMEOUT: Duration = Duration::from_secs(2);
+use crate::timeouts::{
+    DIAL_INTERVAL, DIAL_TIMEOUT, LINK_ACK_INTERVAL, LINK_SILENCE_TIMEOUT, LINK_STALL_DELAY,
+    MIN_DIAL_INTERVAL, REJECTED_DIAL_INTERVAL,
+};
+use crate::transport::connection::{Connection, ConnectionError};
+use crate::transport::outbox::send_one;
+use crate::transport::receiver::FrameReceiver;
 
 /// Enough for every attempt to run its course.
 const MAX_ATTEMPTS: usize = 48;
-
-/// A node that answers and says no is asked again only this often.
-const REJECTED_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A connection that brings no ack, or delivers nothing, for this long is dropped. A cut that
-/// is any shorter leaves TCP's backoff under a second.
-const SILENCE: Duration = Duration::from_secs(1);
-
-/// A connection to another region is marked as stalled once the ack that should show progress is this late.
-const DOUBT_AFTER: Duration = Duration::from_millis(100);
 
 struct Dialler {
     link: Rc<Link>,
@@ -87,16 +73,16 @@ pub async fn keep_up(link: Rc<Link>) {
             link.dial_wanted.notified().await;
             continue;
         }
-        if dialled.elapsed() > SILENCE {
+        if dialled.elapsed() > LINK_SILENCE_TIMEOUT {
             dialled = Instant::now();
             dialler.dial_other_channels();
         }
         if dialler.rejected.get() || dialler.resumes.get() <= Instant::now() {
             dialler.spawn_attempt();
         }
-        let pause = if dialler.rejected.get() { REJECTED_INTERVAL } else { ATTEMPT_INTERVAL };
-        sleep(REST).await;
-        timeout(pause - REST, link.dial_wanted.notified()).await.ok();
+        let pause = if dialler.rejected.get() { REJECTED_DIAL_INTERVAL } else { DIAL_INTERVAL };
+        sleep(MIN_DIAL_INTERVAL).await;
+        timeout(pause - MIN_DIAL_INTERVAL, link.dial_wanted.notified()).await.ok();
     }
 }
 
@@ -118,9 +104,9 @@ fn hello(shared: &Shared, callee: NodeId, caller: Caller) -> Hello {
 /// Opens one more connection for the stream that was given `ticket`.
 async fn join(shared: Arc<Shared>, to: NodeId, ticket: JoinTicket) -> Option<Socket> {
     let (_, node) = shared.directory.find(to)?;
-    let socket = timeout(STEP_TIMEOUT, open_socket(&shared, to, &node.address)).await.ok()?.ok()?;
+    let socket = timeout(DIAL_TIMEOUT, open_socket(&shared, to, &node.address)).await.ok()?.ok()?;
     let hello = hello(&shared, to, Caller::JoiningNode { node: shared.me.id, ticket });
-    timeout(STEP_TIMEOUT, socket.join(hello)).await.ok()?
+    timeout(DIAL_TIMEOUT, socket.join(hello)).await.ok()?
 }
 
 impl Dialler {
@@ -183,7 +169,7 @@ impl Dialler {
             }
         };
         let greeting = async {
-            match Greeting::from_bytes(timeout(STEP_TIMEOUT, connection.receive_one()).await??)? {
+            match Greeting::from_bytes(timeout(DIAL_TIMEOUT, connection.receive_one()).await??)? {
                 Greeting::Welcome(_) => Ok(()),
                 Greeting::Rejected(rejection) => Err(ConnectionError::Rejected(rejection)),
                 Greeting::Described(_) => Err(ConnectionError::Dropped("it described its cluster unasked")),
@@ -217,7 +203,7 @@ impl Dialler {
                 Connection::new(StripedStream::new(open_socket(shared, to, &node.address).await?));
             send_one(&connection, &hello(shared, to, Caller::Node(shared.me.id))).await.map(|()| connection)
         };
-        timeout(STEP_TIMEOUT, call).await?
+        timeout(DIAL_TIMEOUT, call).await?
     }
 
     async fn send(
@@ -242,7 +228,7 @@ impl Dialler {
         active: &LinkConnection,
         connection: &Connection,
     ) -> Result<Infallible, ConnectionError> {
-        let silence_timeout = SILENCE.max(2 * self.setup.get());
+        let silence_timeout = LINK_SILENCE_TIMEOUT.max(2 * self.setup.get());
         let mut receiver = FrameReceiver::new(MAX_HELLO_BYTES);
         let mut stalled_since = None;
         let mut metrics = self.link.worker.shared.metrics.link(self.peer_name(), self.link.channel);
@@ -265,7 +251,7 @@ impl Dialler {
                 (stalled_since, moved) = (None, Instant::now());
                 self.link.mark_moving(active);
             } else if stalled_since.get_or_insert_with(Instant::now).elapsed()
-                > silence_timeout - ACK_INTERVAL
+                > silence_timeout - LINK_ACK_INTERVAL
             {
                 return Err(ConnectionError::Silent);
             }
@@ -278,7 +264,7 @@ impl Dialler {
     async fn detect_stall(&self, active: &LinkConnection, moved: Instant) -> Infallible {
         if self.is_remote.get() {
             // Setting up takes at least two round trips, and progress shows within one and an ack.
-            sleep_until(moved + self.setup.get() / 2 + ACK_INTERVAL + DOUBT_AFTER).await;
+            sleep_until(moved + self.setup.get() / 2 + LINK_ACK_INTERVAL + LINK_STALL_DELAY).await;
             self.link.mark_stalled(active);
         }
         pending().await

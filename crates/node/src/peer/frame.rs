@@ -84,7 +84,7 @@ impl<Message: Wire> Wire for PeerFrame<Message> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::security::random;
+    use crate::resources::random;
 
     fn is_packed(packer: &mut Compressor, message: &Bytes) -> bool {
         let parcel = packer.compress(message.clone());

@@ -16,23 +16,22 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use super::frame::PeerFrame;
-use super::{ACK_INTERVAL, LinkAck, LinkHeader, LinkProbe};
+use super::{LinkAck, LinkProbe};
 use crate::clock::wall_ms;
-use crate::engine::inbox::ByteLimit;
-use crate::net::connection::{Connection, ConnectionError};
-use crate::net::invitations::Invitee;
-use crate::net::io_threads::AcceptedPeer;
-use crate::net::outbox::send_one;
-use crate::net::receiver::FrameReceiver;
 use crate::net::worker::Worker;
+use crate::shared::inbox::ByteLimit;
+use crate::shared::invitations::Invitee;
+use crate::shared::io_threads::{AcceptedPeer, LinkHeader};
+use crate::timeouts::{LINK_ACK_INTERVAL, LINK_ACK_TIMEOUT};
+use crate::transport::connection::{Connection, ConnectionError};
+use crate::transport::outbox::send_one;
+use crate::transport::receiver::FrameReceiver;
 
 /// The most that one connection may have waiting for the engine.
 const WAITING_BYTES: u32 = 8 << 20;
 
 /// How much is read from one connection before the others get a turn.
 const TURN_BYTES: usize = 512 << 10;
-/// A caller that will not take an ack for this long is dropped.
-const ACK_TIMEOUT: Duration = ACK_INTERVAL.saturating_mul(10);
 
 /// The links that end on one network thread.
 pub struct Inbound {
@@ -85,7 +84,7 @@ impl Inbound {
 
 /// All connections ack together, on one of the server's beats, so that they share a wake-up.
 fn until_next_ack() -> Duration {
-    ACK_INTERVAL - Duration::from_millis(wall_ms() % ACK_INTERVAL.as_millis() as u64)
+    LINK_ACK_INTERVAL - Duration::from_millis(wall_ms() % LINK_ACK_INTERVAL.as_millis() as u64)
 }
 
 async fn receive(
@@ -129,7 +128,7 @@ async fn receive(
         }
         received_bytes += read_bytes as u64;
         if ack_is_due {
-            timeout(ACK_TIMEOUT, send_one(connection, &LinkAck { received_bytes })).await??;
+            timeout(LINK_ACK_TIMEOUT, send_one(connection, &LinkAck { received_bytes })).await??;
         }
         if read_bytes >= TURN_BYTES {
             yield_now().await;

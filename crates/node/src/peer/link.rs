@@ -6,26 +6,21 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::time::Duration;
 
 use sennit_protocol::{Channel, PeerMessage};
 use sennit_wire::NodeId;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::LinkProbe;
 use super::frame::{Compressor, PeerFrame};
-use super::{LinkHeader, LinkProbe};
-use crate::net::outbox::{Outbox, size};
-use crate::net::worker::{Frame, Worker};
+use crate::net::worker::Worker;
+use crate::shared::io_threads::LinkHeader;
+use crate::timeouts::{LINK_IDLE_TIMEOUT, QUEUED_MESSAGE_TIMEOUT};
+use crate::transport::outbox::{Frame, Outbox, size};
 
 /// Messages beyond this are dropped. The protocol sends again what matters.
 const QUEUE_BYTES: usize = 128 << 20;
-
-/// A message that has found no connection in this time is dropped.
-const KEEP_FOR: Duration = Duration::from_secs(1);
-
-/// A link is kept up for this long after it was last needed.
-const WANTED_FOR: Duration = Duration::from_secs(30);
 
 /// A connection is given no more while it has this much still to write.
 const MAX_UNWRITTEN_BYTES: usize = 256 << 10;
@@ -100,13 +95,13 @@ impl Link {
 
     /// Has it dialled now, even if it has had nothing to send.
     pub fn dial_now(&self) {
-        self.state.borrow_mut().wanted_until = Instant::now() + WANTED_FOR;
+        self.state.borrow_mut().wanted_until = Instant::now() + LINK_IDLE_TIMEOUT;
         self.dial_wanted.notify_one();
     }
 
     pub fn send(&self, message: PeerMessage) {
         let (mut state, now) = (self.state.borrow_mut(), Instant::now());
-        if std::mem::replace(&mut state.wanted_until, now + WANTED_FOR) <= now {
+        if std::mem::replace(&mut state.wanted_until, now + LINK_IDLE_TIMEOUT) <= now {
             self.dial_wanted.notify_one();
         }
         if state.queued_bytes >= QUEUE_BYTES {
@@ -148,7 +143,9 @@ impl Link {
 
     pub fn drop_stale_messages(&self) {
         let mut state = self.state.borrow_mut();
-        while state.active.is_none() && state.queue.front().is_some_and(|(at, _)| at.elapsed() > KEEP_FOR) {
+        while state.active.is_none()
+            && state.queue.front().is_some_and(|(at, _)| at.elapsed() > QUEUED_MESSAGE_TIMEOUT)
+        {
             state.pop();
             self.worker.shared.metrics.dropped.inc();
         }

@@ -9,29 +9,19 @@
 //! The caller trusts the acks and not TCP, which can take minutes to notice either a cut or a heal.
 
 mod dial;
-pub mod directory;
 pub mod frame;
 pub mod inbound;
 mod link;
-pub mod outbound;
 
-use std::time::Duration;
+use std::rc::Rc;
 
-use sennit_protocol::Channel;
-use sennit_wire::{BootId, Decoder, Encoder, Malformed, Wire};
+use rustc_hash::FxHashMap;
+use sennit_protocol::{Channel, PeerMessage};
+use sennit_wire::{Decoder, Encoder, Malformed, NodeId, Wire};
+use tokio::task::spawn_local;
 
-/// The callee sends an ack at least this often.
-const ACK_INTERVAL: Duration = Duration::from_millis(300);
-
-/// Sent when the caller has chosen a connection to carry messages.
-pub struct LinkHeader {
-    pub channel: Channel,
-    /// Which of the caller's threads the link is from. Two may each have one for the same channel.
-    thread: u8,
-    boot_id: BootId,
-    /// Counts the link's connections, so that a straggler cannot put old messages after new ones.
-    serial: u64,
-}
+use self::link::Link;
+use crate::net::worker::Worker;
 
 #[derive(Wire)]
 struct LinkAck {
@@ -57,26 +47,39 @@ impl Wire for LinkProbe {
     }
 }
 
-impl Wire for LinkHeader {
-    fn encode(&self, out: &mut Encoder) {
-        out.byte(match self.channel {
-            Channel::Control => 0,
-            Channel::Data => 1,
-            Channel::Bulk => 2,
-        });
-        out.byte(self.thread);
-        (self.boot_id, self.serial).encode(out);
+/// The links that start on one network thread. Each is made when it is first used, along with the
+/// task that dials for it.
+pub struct Outbound {
+    worker: Rc<Worker>,
+    links: FxHashMap<(NodeId, Channel), Rc<Link>>,
+}
+
+impl Outbound {
+    pub fn new(worker: Rc<Worker>) -> Self {
+        Self { worker, links: FxHashMap::default() }
     }
 
-    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
-        let channel = match input.byte()? {
-            0 => Channel::Control,
-            1 => Channel::Data,
-            2 => Channel::Bulk,
-            _ => return Err(Malformed("an unknown channel")),
-        };
-        let thread = input.byte()?;
-        let (boot_id, serial) = Wire::decode(input)?;
-        Ok(Self { channel, thread, boot_id, serial })
+    pub fn send(&mut self, to: NodeId, message: PeerMessage) {
+        self.open(to, message.channel()).send(message);
+    }
+
+    pub fn redial(&mut self, node: NodeId, channel: Channel) {
+        let shared = &self.worker.shared;
+        let is_remote = || shared.directory.find(node).is_some_and(|(origin, _)| origin != shared.origin);
+        // Heads may move during a cut, so any node of another region may want records at the heal.
+        if channel == Channel::Bulk && is_remote() {
+            self.open(node, channel);
+        }
+        if let Some(link) = self.links.get(&(node, channel)).filter(|link| !link.is_up()) {
+            link.dial_now();
+        }
+    }
+
+    fn open(&mut self, to: NodeId, channel: Channel) -> &Link {
+        self.links.entry((to, channel)).or_insert_with(|| {
+            let link = Rc::new(Link::new(self.worker.clone(), to, channel));
+            spawn_local(dial::keep_up(link.clone()));
+            link
+        })
     }
 }

@@ -3,11 +3,3 @@
 pub mod authorization;
 pub mod tls;
 pub mod tokens;
-
-use ring::rand::{SecureRandom, SystemRandom};
-
-pub fn random<const BYTES: usize>() -> [u8; BYTES] {
-    let mut bytes = [0; BYTES];
-    SystemRandom::new().fill(&mut bytes).expect("the system has a source of randomness");
-    bytes
-}

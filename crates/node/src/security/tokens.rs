@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -13,12 +12,9 @@ use serde::{Deserialize, Serialize};
 use tracing::{error, info};
 
 use super::authorization::{Authorization, Fingerprint};
-use super::random;
 use crate::error::{NodeError, read_text};
-use crate::provision::{Secrecy, write_file};
-
-/// How often a node looks for changes to the file.
-pub const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
+use crate::files::{Secrecy, write_file};
+use crate::resources::random;
 
 /// The contents of `tokens.toml`: the tokens that are in force.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -7,24 +7,19 @@ use bytes::Bytes;
 use sennit_storage::{Archive, BucketOutcome, MAX_OBJECT_BYTES, Publication, Ticket, Upload};
 use sennit_wire::{Epoch, Generation, Index, Lane, NodeId, Origin, Stream, StreamState, Time, Wire};
 
-use super::{
-    ArchiveMessage, ExplicitCutoffs, LaneManifest, RETRY_INTERVAL, SILENCE_TIMEOUT, UploadProgress,
-    UploadRequest, send,
-};
-use crate::context::NodeContext;
-use crate::head::RecordBuilder;
-use crate::history::RangeMap;
-use crate::lane::{Change, Log};
-use crate::rollback::Comparison;
+use super::{LaneManifest, send};
+use crate::context::{NodeContext, RangeMap};
+use crate::log::{Log, RecordBuilder};
+use crate::messages::{ArchiveMessage, UploadProgress, UploadRequest};
+use crate::retention::ExplicitCutoffs;
+use crate::state::{Change, Comparison};
+use crate::timeouts::{UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL, UPLOAD_SILENCE_TIMEOUT};
 
 /// A manifest may be written this many times in each `upload_after`.
 const MANIFESTS_PER_INTERVAL: u32 = 4;
 
 /// All that waits for an upload should take no more than this fraction of a disk.
 const WAITING_FRACTION: u64 = 8;
-
-/// An object that the head cannot read is uploaded again after this long. Each attempt leaves an object behind.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How often a head looks for each stream's oldest object: usually, and while the bucket has errors to report.
 const PROBE_INTERVALS: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(5)];
@@ -159,7 +154,7 @@ impl Archivist {
                 uploads.retry_at = ctx.now;
             }
             UploadProgress::Failed => {
-                (uploads.stage, uploads.retry_at) = (ArchiveStage::Idle, ctx.now + RETRY_INTERVAL);
+                (uploads.stage, uploads.retry_at) = (ArchiveStage::Idle, ctx.now + UPLOAD_RETRY_INTERVAL);
                 uploads.has_failed = true;
             }
         }
@@ -174,7 +169,7 @@ impl Archivist {
             {
                 match has_succeeded {
                     true => uploads.stage = ArchiveStage::Checked(upload.clone()),
-                    false => uploads.retry_at = ctx.now + RETRY_INTERVAL,
+                    false => uploads.retry_at = ctx.now + UPLOAD_RETRY_INTERVAL,
                 }
             }
         }
@@ -225,15 +220,15 @@ impl StreamUploads {
             {
                 self.begin(ctx, builder, &covered);
             }
-            ArchiveStage::Uploading { heard, .. } if ctx.now - *heard >= SILENCE_TIMEOUT => {
+            ArchiveStage::Uploading { heard, .. } if ctx.now - *heard >= UPLOAD_SILENCE_TIMEOUT => {
                 self.stage = ArchiveStage::Idle
             }
             ArchiveStage::Uploading { request, node, .. } => {
                 send(ctx, *node, ArchiveMessage::Upload(request.clone()));
-                self.retry_at = ctx.now + RETRY_INTERVAL;
+                self.retry_at = ctx.now + UPLOAD_RETRY_INTERVAL;
             }
             ArchiveStage::Checking { upload, ticket: None, since }
-                if ctx.now - *since >= CHECK_TIMEOUT || upload.object.last() <= trimmed =>
+                if ctx.now - *since >= UPLOAD_CHECK_TIMEOUT || upload.object.last() <= trimmed =>
             {
                 self.stage = ArchiveStage::Idle;
             }
@@ -255,7 +250,7 @@ impl StreamUploads {
             nodes.push(ctx.me.node);
         }
         let Some(node) = ctx.random.choice(nodes) else {
-            self.retry_at = ctx.now + RETRY_INTERVAL;
+            self.retry_at = ctx.now + UPLOAD_RETRY_INTERVAL;
             return;
         };
         // A trim can go as far as the record that closes an epoch, so an object that ends there can be deleted.
@@ -265,7 +260,7 @@ impl StreamUploads {
         let request = Box::new(UploadRequest { id: ctx.random.u64(..), stream, archive, first, through });
         send(ctx, node, ArchiveMessage::Upload(request.clone()));
         (self.stage, self.retry_at) =
-            (ArchiveStage::Uploading { request, node, heard: ctx.now }, ctx.now + RETRY_INTERVAL);
+            (ArchiveStage::Uploading { request, node, heard: ctx.now }, ctx.now + UPLOAD_RETRY_INTERVAL);
     }
 }
 

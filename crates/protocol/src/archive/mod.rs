@@ -15,60 +15,18 @@ pub mod restore;
 mod uploader;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use sennit_storage::{Answer, Archive, BucketOutcome, Ticket, Upload};
-use sennit_wire::{BucketReport, ClusterId, Epoch, Index, Lane, Layout, NodeId, Origin, Stamp, Stream, Wire};
+use sennit_storage::{Answer, BucketOutcome, Ticket};
+use sennit_wire::{BucketReport, ClusterId, Lane, Layout, NodeId, Origin, Stamp, Stream, Wire};
 
 use self::archivist::Archivist;
 use self::uploader::Uploader;
-use crate::context::NodeContext;
-use crate::controller::RegionUuids;
-use crate::epoch::Catalogue;
+use crate::context::{NodeContext, RemoteRegions};
 use crate::history::admitted_clock;
-use crate::lane::{LaneState, Replica};
-use crate::message::Message;
-use crate::retention::{ExplicitCutoffs, RetentionState};
-use crate::shipping::RemoteRegions;
-
-/// A head repeats its request this often while an upload is under way, and waits this long after a failure.
-const RETRY_INTERVAL: Duration = Duration::from_millis(300);
-
-/// Either side gives up an upload once the other has been silent for this long.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
-
-const EVICT_INTERVAL: Duration = Duration::from_millis(40);
-
-/// The backup is behind once its lag is this much more than twice `upload_after`.
-const TOLERATED_LAG: Duration = Duration::from_secs(10);
-
-/// The part of a lane's replicated state that says what is in the bucket.
-pub(crate) type Archives = BTreeMap<Origin, Archive>;
-
-#[derive(Clone, Debug, Wire)]
-pub enum ArchiveMessage {
-    Upload(Box<UploadRequest>),
-    Progress { stream: Stream, id: u64, progress: UploadProgress },
-}
-
-#[derive(Clone, Debug, Wire)]
-pub(crate) struct UploadRequest {
-    /// Random, and repeated for as long as the head waits.
-    id: u64,
-    stream: Stream,
-    /// What the object is to follow.
-    archive: Archive,
-    first: Index,
-    /// The object ends at the latest with the first record that closes this epoch.
-    through: Epoch,
-}
-
-#[derive(Clone, Debug, Wire)]
-pub(crate) enum UploadProgress {
-    Working,
-    Uploaded(Box<Upload>),
-    Failed,
-}
+use crate::messages::{ArchiveMessage, Message};
+use crate::replica::Replica;
+use crate::state::{Archives, Catalogue, LaneState, RegionUuids, RetentionState};
+use crate::timeouts::{EVICT_INTERVAL, MAX_BACKUP_LAG};
 
 /// All that a restore needs to know of one lane, besides its objects.
 #[derive(Clone, Debug, Wire)]
@@ -166,19 +124,8 @@ impl Archiver {
         let lag = oldest.map(|since| ctx.now - since);
         BucketReport {
             lag_ms: lag.map_or(0, |lag| lag.as_millis().max(1) as u64),
-            is_behind: lag.is_some_and(|lag| lag > 2 * ctx.tuning.upload_after + TOLERATED_LAG),
+            is_behind: lag.is_some_and(|lag| lag > 2 * ctx.tuning.upload_after + MAX_BACKUP_LAG),
             ..ctx.store.bucket_report()
-        }
-    }
-}
-
-/// Tells the store what a lane has committed to having in the bucket.
-pub(crate) fn apply_archives(ctx: &mut NodeContext, lane: Lane, archives: &Archives) {
-    for origin in ctx.cluster.origins() {
-        let (stream, none) = (Stream { lane, origin }, Archive::default());
-        let archive = archives.get(&origin).unwrap_or(&none);
-        if ctx.store.archive(stream).and_then(Archive::newest) != archive.newest() {
-            ctx.store.set_archive(ctx.region_uuid(), stream, archive);
         }
     }
 }

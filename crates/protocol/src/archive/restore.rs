@@ -26,10 +26,12 @@ use sennit_wire::{
     Origin, Position, Record, Shard, Stamp, Stream, StreamState, Tombstone, Trailing, Wire,
 };
 
-use super::{ExplicitCutoffs, LaneManifest};
-use crate::controller::{ControllerEpoch, HardState, RegionUuids};
-use crate::epoch::{Admission, Sources};
-use crate::lane::{GenerationHistory, KeyTable, LaneState, TagLog};
+use super::LaneManifest;
+use crate::retention::ExplicitCutoffs;
+use crate::state::{
+    Admission, ControllerEpoch, GenerationHistory, HardState, KeyTable, LaneState, RegionUuids, Sources,
+    TagLog,
+};
 
 /// What one region has uploaded.
 pub struct Backup {

@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use sennit_storage::{Answer, BucketOutcome, MAX_OBJECT_BYTES, Query, Ticket, Want};
 use sennit_wire::{Index, NodeId, Record, Seek, Stream, Time};
 
-use super::{ArchiveMessage, SILENCE_TIMEOUT, UploadProgress, UploadRequest, send};
+use super::send;
 use crate::context::{NodeContext, ReadWaiter};
 use crate::history::doubtful_end;
-use crate::lane::Replica;
+use crate::messages::{ArchiveMessage, UploadProgress, UploadRequest};
+use crate::replica::Replica;
 use crate::scheduler::Background;
+use crate::timeouts::UPLOAD_SILENCE_TIMEOUT;
 
 /// This many objects may be in memory, whether they are being gathered or sent.
 const MAX_OBJECTS: usize = 4;
@@ -77,7 +79,7 @@ impl Uploader {
     }
 
     pub fn tick(&mut self, ctx: &NodeContext) {
-        self.uploads.retain(|_, upload| ctx.now - upload.heard < SILENCE_TIMEOUT);
+        self.uploads.retain(|_, upload| ctx.now - upload.heard < UPLOAD_SILENCE_TIMEOUT);
     }
 
     pub fn advance(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {

@@ -1,31 +1,22 @@
 //! The lane that decides an atomic append. It holds no reservation, so it can always give up.
 
 use std::collections::{BTreeMap, hash_map};
-use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use sennit_wire::{Body, Lane, Layout, Receipt, Refusal, Shard, Shards, Stamp, Time};
 use smallvec::SmallVec;
 
-use super::guards::{Verdict, Waiter};
-use super::{
-    AtomicEntry, AtomicMessage, Attempt, Backoff, Decision, LoggedAt, Outbox, Proposal, TagQueue,
-    ToCoordinator, ToParticipant,
-};
+use super::guards::{TagQueue, Verdict, Waiter};
+use super::{Backoff, Outbox};
 use crate::context::NodeContext;
-use crate::head::{PendingAppend, RecordBuilder, ReplyTo};
-use crate::lane::DedupStatus;
+use crate::log::{PendingAppend, RecordBuilder, ReplyTo};
+use crate::messages::{AtomicMessage, Proposal, ToCoordinator, ToParticipant};
+use crate::state::{AtomicEntry, Attempt, Decision, DedupStatus, LoggedAt};
+use crate::timeouts::{ATTEMPT_TIMEOUT, SLOW_ATTEMPT_TIMEOUT};
 
 /// At 25 ms each, this lets one lane decide 160,000 a second.
 pub const MAX_UNDER_WAY: usize = 4096;
 const MAX_BYTES: usize = 16 << 20;
-
-/// How long an attempt may keep some lanes' readers waiting for another lane's reservation.
-const PATIENCE: Duration = Duration::from_millis(400);
-
-/// A lane that is still answering earlier attempts is only slow, and would be as slow with the next.
-/// It has until the append is this old.
-const PATIENCE_WITH_THE_SLOW: Duration = Duration::from_secs(1);
 
 /// How many retries of one append may wait for its receipt.
 const MAX_WAITING_RETRIES: usize = 64;
@@ -454,9 +445,9 @@ impl Coordinator {
 impl Undecided {
     fn is_overdue(&self, ctx: &NodeContext, heard: &FxHashMap<Lane, Time>) -> bool {
         let now = ctx.now;
-        let is_answering = |lane| heard.get(&lane).is_some_and(|at| now - *at < PATIENCE);
-        now - self.backoff.since >= PATIENCE
-            && (now - self.pending.arrived >= PATIENCE_WITH_THE_SLOW
+        let is_answering = |lane| heard.get(&lane).is_some_and(|at| now - *at < ATTEMPT_TIMEOUT);
+        now - self.backoff.since >= ATTEMPT_TIMEOUT
+            && (now - self.pending.arrived >= SLOW_ATTEMPT_TIMEOUT
                 || !self.asked(ctx.layout).all(is_answering))
     }
 

@@ -10,16 +10,12 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::time::Duration;
 
 use sennit_wire::{Lane, Refusal, Shards, Tagging, Time};
 
-use super::Attempt;
-use crate::head::RecordBuilder;
-use crate::lane::TagLocks;
-
-/// By then a waiter's coordinator has given up on it, or has died.
-const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+use crate::log::RecordBuilder;
+use crate::state::{Attempt, TagLocks};
+use crate::timeouts::TAG_WAIT_TIMEOUT;
 
 pub(crate) enum Verdict {
     Clear,
@@ -76,7 +72,7 @@ impl TagQueue {
     /// Empties the queue if it was woken. The caller judges each waiter again, in this order.
     pub fn take_woken(&mut self, now: Time) -> Vec<Waiter> {
         let mut waiters = if self.is_woken { std::mem::take(self).waiters } else { Vec::new() };
-        waiters.retain(|waiter| now - waiter.since < WAIT_TIMEOUT);
+        waiters.retain(|waiter| now - waiter.since < TAG_WAIT_TIMEOUT);
         waiters
     }
 }

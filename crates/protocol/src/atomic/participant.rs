@@ -5,14 +5,12 @@ use std::collections::hash_map;
 use rustc_hash::FxHashMap;
 use sennit_wire::{Lane, ReservationReport, Shards, Stamp, Tag};
 
-use super::guards::{Verdict, Waiter};
-use super::{
-    AtomicMessage, Attempt, Backoff, LoggedAt, Outbox, Proposal, Reservation, TagQueue, ToCoordinator,
-    ToParticipant,
-};
+use super::guards::{TagQueue, Verdict, Waiter};
+use super::{Backoff, Outbox};
 use crate::context::NodeContext;
-use crate::head::RecordBuilder;
-use crate::lane::{Change, TagChange};
+use crate::log::RecordBuilder;
+use crate::messages::{AtomicMessage, Proposal, ToCoordinator, ToParticipant};
+use crate::state::{Attempt, Change, LoggedAt, Reservation, TagChange};
 
 #[derive(Debug)]
 pub(crate) struct Participant {

@@ -24,10 +24,11 @@ use std::collections::BTreeSet;
 use sennit_wire::{AdminCommand, NodeId};
 
 use super::consensus::Consensus;
-use super::map::{ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState};
-use super::{ControlMessage, Controller, send};
-use crate::Tuning;
+use super::{Controller, send};
+use crate::config::Tuning;
 use crate::context::NodeContext;
+use crate::messages::ControlMessage;
+use crate::state::{ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState};
 
 pub(super) struct Bootstrap {
     promised_by: BTreeSet<Member>,

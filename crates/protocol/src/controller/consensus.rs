@@ -11,8 +11,9 @@ use raft::storage::MemStorage;
 use raft::{GetEntriesContext, RaftState, RawNode, SnapshotStatus, StateRole, Storage};
 use sennit_wire::{BootId, NodeId, Wire};
 
-use super::map::{ClusterMap, Member};
-use crate::config::TICK;
+use crate::messages::{RaftEntry, RaftMessage};
+use crate::state::{ClusterMap, Member};
+use crate::timeouts::TICK;
 
 const HEARTBEAT_TICKS: usize = 5;
 
@@ -33,32 +34,6 @@ const KINDS: [MessageType; 9] = [
     MessageType::MsgHeartbeatResponse,
     MessageType::MsgSnapshot,
 ];
-
-/// A Raft message in Sennit's own encoding, so that no protobuf parser sees bytes from the network.
-#[derive(Clone, Debug, Wire)]
-pub(crate) struct RaftMessage {
-    kind: u8,
-    from: BootId,
-    to: BootId,
-    term: u64,
-    log_term: u64,
-    index: u64,
-    commit: u64,
-    commit_term: u64,
-    reject: bool,
-    reject_hint: u64,
-    entries: Vec<RaftEntry>,
-    snapshot: Option<RaftEntry>,
-}
-
-#[derive(Clone, Debug, Wire)]
-struct RaftEntry {
-    term: u64,
-    index: u64,
-    changes_members: bool,
-    /// An encoded map, or nothing in a new leader's first entry.
-    map: Bytes,
-}
 
 /// The log, and the map that its applied part comes to.
 #[derive(Default)]

@@ -1,19 +1,13 @@
 //! The roll call: each node's last heartbeat, and so who is alive.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use sennit_wire::{Lane, NodeId, Time};
 
-use super::map::Member;
-use super::{Heartbeat, ReplicaStatus};
 use crate::context::NodeContext;
-
-/// Ticks further apart than this mean that it was this process that stood still, not the others.
-const OWN_PAUSE: Duration = Duration::from_millis(150);
-
-/// How often the plan is looked at again when nothing has happened.
-const STIR_EVERY: Duration = Duration::from_millis(40);
+use crate::messages::{Heartbeat, ReplicaStatus};
+use crate::state::Member;
+use crate::timeouts::{OWN_PAUSE_THRESHOLD, REPLAN_INTERVAL};
 
 pub(super) struct FailureDetector {
     nodes: BTreeMap<NodeId, LastHeartbeat>,
@@ -56,11 +50,11 @@ impl FailureDetector {
 
     pub fn tick(&mut self, now: Time) {
         let paused = now - std::mem::replace(&mut self.ticked, now);
-        if paused > OWN_PAUSE {
+        if paused > OWN_PAUSE_THRESHOLD {
             self.nodes.values_mut().for_each(|entry| entry.heard = now.min(entry.heard + paused));
         }
         if now >= self.replan_at {
-            (self.is_dirty, self.replan_at) = (true, now + STIR_EVERY);
+            (self.is_dirty, self.replan_at) = (true, now + REPLAN_INTERVAL);
         }
     }
 

@@ -5,14 +5,12 @@
 //! another node takes it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use sennit_wire::{Lane, NodeId, Time};
 
-use super::map::{ClusterMap, Member};
 use super::view::ClusterView;
-
-pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+use crate::state::{ClusterMap, Member};
+use crate::timeouts::LOAD_SAMPLE_INTERVAL;
 
 /// How much of a seat's figure is its latest sample.
 const RESPONSIVENESS: f64 = 0.3;
@@ -74,7 +72,7 @@ impl Loads {
 
     pub fn sample(&mut self, view: &ClusterView, map: &ClusterMap) {
         let elapsed = view.ctx.now - self.sampled_at;
-        if elapsed < SAMPLE_INTERVAL {
+        if elapsed < LOAD_SAMPLE_INTERVAL {
             return;
         }
         self.sampled_at = view.ctx.now;

@@ -7,10 +7,7 @@ mod balance;
 mod bootstrap;
 mod consensus;
 mod failure_detector;
-mod hard_state;
 mod load;
-mod map;
-mod moves;
 mod planner;
 mod slow;
 mod view;
@@ -20,101 +17,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_storage::Lsn;
-use sennit_wire::{
-    AdminCommand, BootId, ControllerReport, Lane, NodeId, NodeInfo, Origin, Position, Time, Wire,
-};
+use sennit_wire::{AdminCommand, ControllerReport, NodeId, NodeInfo, Time, Wire};
 
 #[cfg(test)]
 pub(crate) use self::bootstrap::may_exclude_automatically;
 use self::bootstrap::{Bootstrap, PendingCommands};
-use self::consensus::{Consensus, RaftMessage};
+use self::consensus::Consensus;
 use self::failure_detector::FailureDetector;
-pub(crate) use self::hard_state::{HardState, RecentBoots};
-pub(crate) use self::map::{
-    ClusterMap, ControllerEpoch, Exclusion, Member, Placement, RegionUuids, ReplicaSet,
-};
-use self::map::{MapVersion, NodeState};
 use self::planner::Planner;
-pub(crate) use self::slow::CommitDelays;
-use self::slow::{MemberDelay, Probe, Prober, RecentWork};
-
-use crate::config::TICK;
+use self::slow::{Prober, RecentWork};
 use crate::context::NodeContext;
-use crate::message::Message;
-use crate::rollback::Comparison;
-
-const HEARTBEAT_EVERY: Duration = Duration::from_millis(100);
-
-const SEEK_SILENT_NODES_EVERY: Duration = Duration::from_secs(1);
+use crate::messages::{ControlMessage, Heartbeat, Message, NodeHealth};
+use crate::state::{ClusterMap, ControllerEpoch, Exclusion, FORMAT, HardState, Member, NodeState};
+use crate::timeouts::{HEARTBEAT_INTERVAL, SILENT_NODE_MAP_INTERVAL, TICK};
 
 /// How many failure timeouts without a leader make a node leaderless.
 const LEADERLESS_AFTER: u32 = 3;
-
-#[derive(Clone, Debug, Wire)]
-pub enum ControlMessage {
-    Heartbeat(Box<Heartbeat>),
-    /// An agreed map, from anyone who has it.
-    Map(Box<ClusterMap>),
-    /// The leader's answer to a heartbeat.
-    Leading(ControllerEpoch),
-    Raft(ControllerEpoch, Box<RaftMessage>),
-    /// Asks for a promise to have done with all earlier controller epoches.
-    Prepare(ControllerEpoch),
-    Promise(ControllerEpoch, BootId, Box<ClusterMap>),
-    /// To a node that is set aside: write something, and send this back once it is durable.
-    Probe(Probe),
-    ProbeAck {
-        probe: Probe,
-        sync_us: u64,
-    },
-}
-
-#[derive(Clone, Debug, Wire)]
-pub(crate) struct Heartbeat {
-    boot_id: BootId,
-    info: NodeInfo,
-    version: MapVersion,
-    promised: ControllerEpoch,
-    leaderless: bool,
-    /// It [knows of records](NodeContext::knows_of_records), so the region has been founded.
-    founded: bool,
-    health: NodeHealth,
-    work_bytes_per_s: u64,
-    region_uuids: RegionUuids,
-}
-
-/// What a node says of its own condition.
-#[derive(Clone, Debug, Default, Wire)]
-pub(crate) struct NodeHealth {
-    pub leaving: bool,
-    /// How long its present write to disk has taken.
-    pub disk_busy_ms: u64,
-    pub disk_full: bool,
-    /// For each member of the lanes that it leads, how long that one has lately kept taking to sync records.
-    pub delays_us: Vec<MemberDelay>,
-    /// From the prober: for how long each node that is set aside has passed its probes.
-    pub passing_ms: Vec<(NodeId, u64)>,
-    /// Every lane of which it has any records, in order.
-    pub lanes: Vec<ReplicaStatus>,
-}
-
-#[derive(Clone, Debug, Wire)]
-pub(crate) struct ReplicaStatus {
-    pub lane: Lane,
-    /// The newest local record that the node knows to be committed.
-    pub tip: Position,
-    /// The lane's live traffic at this node, since its process started.
-    pub received_bytes: u64,
-    pub sent_bytes: u64,
-    /// It is no learner.
-    pub whole: bool,
-    /// From a head: the members that are holding the lane up.
-    pub laggards: Vec<NodeId>,
-    /// From a head: appends have lately had to wait for room.
-    pub is_crowded: bool,
-    /// From a serving member: how each other region's copy of the lane compares with its log.
-    pub remote_copies: Vec<(Origin, Comparison)>,
-}
 
 pub(crate) struct Controller {
     info: NodeInfo,
@@ -188,7 +106,7 @@ impl Controller {
         // The beat usually comes first.
         let quarter = ctx.tuning.failure_timeout / 4;
         self.heartbeat_at =
-            ctx.now + if quarter < HEARTBEAT_EVERY { quarter } else { HEARTBEAT_EVERY + TICK };
+            ctx.now + if quarter < HEARTBEAT_INTERVAL { quarter } else { HEARTBEAT_INTERVAL + TICK };
         let leader = self.leader(ctx);
         let heartbeat = Heartbeat {
             boot_id: ctx.me.boot_id,
@@ -313,7 +231,7 @@ impl Controller {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext) {
-        if ctx.is_period_start(HEARTBEAT_EVERY) {
+        if ctx.is_period_start(HEARTBEAT_INTERVAL) {
             self.send_heartbeat_by(ctx.now);
         }
         self.detector.tick(ctx.now);
@@ -325,7 +243,7 @@ impl Controller {
         if ctx.addresses.is_unsaved {
             HardState::save(ctx, self.promised, ClusterMap::clone(&ctx.map));
         }
-        if ctx.is_period_start(SEEK_SILENT_NODES_EVERY) {
+        if ctx.is_period_start(SILENT_NODE_MAP_INTERVAL) {
             self.send_map_to_silent_nodes(ctx);
         }
     }
@@ -398,4 +316,14 @@ impl Controller {
 
 fn send(ctx: &mut NodeContext, to: NodeId, message: ControlMessage) {
     ctx.send(to, Message::Control(message));
+}
+
+impl HardState {
+    pub(super) fn save(ctx: &mut NodeContext, promised: ControllerEpoch, map: ClusterMap) {
+        let (baseline, addresses) = (ctx.disk_quota.baseline, ctx.addresses.learned.clone());
+        let boots = ctx.boots.clone();
+        let state = Self { promised, map, baseline, addresses, boots }.to_versioned_bytes(ctx.version());
+        ctx.store.set_hard_state([&[FORMAT], &state[..]].concat().into());
+        ctx.addresses.is_unsaved = false;
+    }
 }

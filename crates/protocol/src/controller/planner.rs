@@ -8,46 +8,24 @@ use std::time::Duration;
 
 use sennit_wire::{AdminCommand, Generation, Lane, NodeId, NodeInfo, Position, Time};
 
-use super::Heartbeat;
 use super::balance::Balance;
 use super::failure_detector::FailureDetector;
-use super::map::{ClusterMap, ControllerEpoch, Exclusion, Member, NodeState, Placement};
 use super::slow::{is_overloaded_without, is_usual, slow_nodes};
 use super::view::{ClusterView, min_members};
-use crate::context::NodeContext;
-use crate::rollback::Comparison;
-use crate::shipping::RemoteRegions;
+use crate::context::{NodeContext, RemoteRegions};
+use crate::messages::Heartbeat;
+use crate::state::{ClusterMap, Comparison, ControllerEpoch, Exclusion, Member, NodeState, Placement};
+use crate::timeouts::{
+    CONTROLLER_MEMBER_TIMEOUT, FIRST_PROBATION, FULL_DISK_HOLD_DOWN, GENERATION_OPEN_TIMEOUT,
+    MAX_OPENING_GRACE, PROBATION_RESET_DELAY, REPEATED_COMPLAINT_WINDOW, STANDSTILL_TIMEOUT,
+};
 
 /// The controller has the larger number of seats once the region has that many nodes.
 const MIN_CONTROLLERS: usize = 3;
 const MAX_CONTROLLERS: usize = 5;
 const MAX_COMMANDS: usize = 1024;
 
-/// How long a generation may take to commit its first record before another head is tried.
-const OPEN_WITHIN: Duration = Duration::from_secs(2);
-
-/// A generation cannot open until its members have the last one's uncommitted records, and a new one sends those
-/// again. So each that is replaced for holding up its own opening doubles the time that the next gets, up to this.
-const MAX_OPENING_GRACE: Duration = Duration::from_secs(8);
-
-/// A node that is set aside must pass probes for this long, and for twice as long each time.
-const FIRST_PROBATION: Duration = Duration::from_secs(2);
 const MAX_DOUBLINGS: u32 = 5;
-const FORGIVE_AFTER: Duration = Duration::from_secs(60);
-
-/// A head that complains twice within this time is itself the likelier fault.
-const SECOND_COMPLAINT: Duration = Duration::from_secs(6);
-
-/// While one node is set aside, a second that lags is more likely a sign of overload, which
-/// replacing it would make worse. It is replaced only if its lane commits nothing for this long.
-const STANDSTILL: Duration = Duration::from_secs(2);
-
-/// A node whose disk was full is given no lanes for this long. In a split, nodes hover at their share of the disk,
-/// and lanes would otherwise move dozens of times a second.
-const FULL_DISK_HOLD_DOWN: Duration = Duration::from_secs(3);
-
-/// How long a silent member keeps its seat in the controller.
-const UNSEAT_AFTER: Duration = Duration::from_secs(2);
 
 pub(super) struct Planner {
     began: Time,
@@ -247,7 +225,7 @@ impl Planner {
         let is_deaf = |node| {
             detector
                 .leaderless_since(node)
-                .is_some_and(|since| ctx.now - since.max(self.began) >= UNSEAT_AFTER)
+                .is_some_and(|since| ctx.now - since.max(self.began) >= CONTROLLER_MEMBER_TIMEOUT)
         };
         let alive = detector.all_alive(ctx).filter(|(it, _)| !map.is_forgotten(it.node) && !is_deaf(it.node));
         let mut view = ClusterView {
@@ -303,7 +281,7 @@ impl Planner {
             tracing::warn!(node = map.name_of(node), reason, "setting a node aside");
             let now = view.ctx.now;
             let (seen_at, times) = self.probations.entry(node).or_insert((now, 0));
-            (*seen_at, *times) = (now, if now - *seen_at > FORGIVE_AFTER { 1 } else { *times + 1 });
+            (*seen_at, *times) = (now, if now - *seen_at > PROBATION_RESET_DELAY { 1 } else { *times + 1 });
             view.fit.remove(&node);
         }
     }
@@ -385,7 +363,7 @@ impl Planner {
         }
         if members != *present {
             self.balance.seat(view, map, lane, placement, &mut members);
-        } else if !placement.is_active() && age >= OPEN_WITHIN.max(grace) {
+        } else if !placement.is_active() && age >= GENERATION_OPEN_TIMEOUT.max(grace) {
             reached!("a head that could not open its generation was passed over");
             members.rotate_left(1);
             return Some(members);
@@ -430,11 +408,14 @@ impl Planner {
         let is_busy =
             !map.set_aside.is_empty() || is_usual(view, &map.set_aside, view.ctx.tuning.failure_timeout);
         let is_overloaded = blamed.iter().all(|node| is_overloaded_without(view, *node));
-        if now - standstill.1 < STANDSTILL && (is_overloaded || (is_busy && !blamed.iter().any(is_suspect))) {
+        if now - standstill.1 < STANDSTILL_TIMEOUT
+            && (is_overloaded || (is_busy && !blamed.iter().any(is_suspect)))
+        {
             return Vec::new();
         }
         let previous = self.complaints.insert(lane, (head, now));
-        let has_complained = previous.is_some_and(|(by, at)| by == head && now - at < SECOND_COMPLAINT);
+        let has_complained =
+            previous.is_some_and(|(by, at)| by == head && now - at < REPEATED_COMPLAINT_WINDOW);
         if blamed.iter().any(|node| view.is_disk_slow(*node)) {
             blamed.retain(|node| view.is_disk_slow(*node));
         } else if blamed.len() > 1 || has_complained {
@@ -449,7 +430,8 @@ impl Planner {
         let serving = map.nodes_in(NodeState::Serving).count();
         let seats = if serving >= MAX_CONTROLLERS { MAX_CONTROLLERS } else { MIN_CONTROLLERS };
         let is_lost = |it: &Member| {
-            let silent = ctx.now - view.detector.last_heard(it.node).unwrap_or(self.began) >= UNSEAT_AFTER;
+            let silent = ctx.now - view.detector.last_heard(it.node).unwrap_or(self.began)
+                >= CONTROLLER_MEMBER_TIMEOUT;
             let unwanted = map.node_state(it.node) != Some(NodeState::Serving) || view.is_leaving(it.node);
             *it != ctx.me && (view.detector.has_ended(*it) || silent || unwanted)
         };

@@ -10,81 +10,32 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
 use sennit_storage::Lsn;
 use sennit_wire::{Lane, NodeId, Time};
 
+use super::send;
 use super::view::ClusterView;
-use super::{ControlMessage, Placement, ReplicaStatus, send};
 use crate::context::NodeContext;
+use crate::messages::{ControlMessage, MemberDelay, Probe, ReplicaStatus};
+use crate::state::Placement;
+use crate::timeouts::{
+    DELAY_FLOOR_WINDOW, DELAY_SAMPLE_PERIOD, SLOW_NODE_PROBE_INTERVAL, SLOW_NODE_PROBE_TIMEOUT,
+    SLOW_NODE_SLACK,
+};
 
 /// A node is late if it takes this many times as long as the quicker ones, and this much more.
 const LATE_FACTOR: u32 = 2;
-const LATE_SLACK: Duration = Duration::from_millis(10);
 
 /// Lateness is put down to load if the node has this many times the work of those that are on time.
 const OVERLOAD_FACTOR: f64 = 1.25;
 /// Less work than this overloads no machine.
 const LIGHT_BYTES_PER_S: u64 = 1 << 20;
 
-/// A floor is the delay that was exceeded in two thirds of the moments of this long, and of at least so many. One slow
-/// fsync delays many records, but they all end in one moment.
-const FLOOR_WINDOW: Duration = Duration::from_millis(450);
-const FLOOR_MOMENTS: usize = 3;
-const MOMENT: Duration = Duration::from_millis(50);
-const FLOOR_TIMEOUT: Duration = Duration::from_secs(3);
-
-const PROBE_INTERVAL: Duration = Duration::from_millis(250);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// It goes both ways, and is large enough to show a slow link.
 const PROBE_BYTES: usize = 128 << 10;
 
 fn late_after(usual: Duration) -> Duration {
-    LATE_FACTOR * usual + LATE_SLACK
-}
-
-/// How long this node, and each follower of the lanes that it leads, has lately taken to sync a record.
-#[derive(Default)]
-pub(crate) struct CommitDelays(BTreeMap<NodeId, VecDeque<(Time, Duration)>>);
-
-/// What a head reports of one member, which may be itself.
-#[derive(Clone, Copy, Debug, sennit_wire::Wire)]
-pub(crate) struct MemberDelay {
-    member: NodeId,
-    floor_us: u64,
-    latest_us: u64,
-}
-
-impl CommitDelays {
-    pub fn record(&mut self, now: Time, member: NodeId, took: Duration) {
-        let moments = self.0.entry(member).or_default();
-        match moments.back_mut().filter(|(began, _)| now - *began < MOMENT) {
-            Some((_, highest)) => *highest = took.max(*highest),
-            None => moments.push_back((now, took)),
-        }
-        while moments.len() > FLOOR_MOMENTS && now - moments[0].0 > FLOOR_WINDOW {
-            moments.pop_front();
-        }
-    }
-
-    pub fn report(&self, now: Time) -> Vec<MemberDelay> {
-        let known =
-            self.0.iter().filter(|(_, it)| it.len() >= FLOOR_MOMENTS && now - it[0].0 < FLOOR_TIMEOUT);
-        let floor_us = |moments: &VecDeque<(Time, Duration)>| {
-            let mut delays: Vec<_> = moments.iter().map(|(_, took)| took.as_micros() as u64).collect();
-            *delays.select_nth_unstable(moments.len() / 3).1
-        };
-        let describe = |(member, moments): (&NodeId, &VecDeque<(Time, Duration)>)| {
-            let latest_us = moments.back().map_or(0, |(_, took)| took.as_micros() as u64);
-            MemberDelay { member: *member, floor_us: floor_us(moments), latest_us }
-        };
-        known.map(describe).collect()
-    }
-
-    /// What was measured before a node was set aside says nothing of it afterwards.
-    pub fn forget(&mut self, is_stale: impl Fn(NodeId) -> bool) {
-        self.0.retain(|node, _| !is_stale(*node));
-    }
+    LATE_FACTOR * usual + SLOW_NODE_SLACK
 }
 
 /// How much a node has sent and received over the same time that its floors cover. The balancer's figures are
@@ -95,10 +46,10 @@ pub(super) struct RecentWork(VecDeque<(Time, u64)>);
 impl RecentWork {
     pub fn bytes_per_s(&mut self, now: Time, lanes: &[ReplicaStatus]) -> u64 {
         let total = lanes.iter().map(|lane| lane.received_bytes + lane.sent_bytes).sum();
-        while self.0.pop_front_if(|(at, _)| now - *at > FLOOR_WINDOW).is_some() {}
+        while self.0.pop_front_if(|(at, _)| now - *at > DELAY_FLOOR_WINDOW).is_some() {}
         self.0.push_back((now, total));
         let (since, before) = self.0[0];
-        (total.saturating_sub(before) as f64 / (now - since).max(MOMENT).as_secs_f64()) as u64
+        (total.saturating_sub(before) as f64 / (now - since).max(DELAY_SAMPLE_PERIOD).as_secs_f64()) as u64
     }
 }
 
@@ -228,12 +179,6 @@ struct ProbeRound {
     results: BTreeMap<NodeId, Option<[Duration; 2]>>,
 }
 
-#[derive(Clone, Debug, sennit_wire::Wire)]
-pub(crate) struct Probe {
-    id: u64,
-    padding: Bytes,
-}
-
 impl Prober {
     pub fn passing_ms(&self) -> Vec<(NodeId, u64)> {
         self.passing.iter().map(|(node, passing)| (*node, passing.as_millis() as u64)).collect()
@@ -251,11 +196,12 @@ impl Prober {
         }
         let is_over = |round: &mut ProbeRound| {
             let is_answered = round.results.values().all(Option::is_some);
-            ctx.now - round.began >= if is_answered { PROBE_INTERVAL } else { PROBE_TIMEOUT }
+            ctx.now - round.began
+                >= if is_answered { SLOW_NODE_PROBE_INTERVAL } else { SLOW_NODE_PROBE_TIMEOUT }
         };
         let mut last = None;
         if let Some(round) = self.round.take_if(is_over) {
-            let turn = (ctx.now - round.began).min(PROBE_TIMEOUT) * map.set_aside.len() as u32;
+            let turn = (ctx.now - round.began).min(SLOW_NODE_PROBE_TIMEOUT) * map.set_aside.len() as u32;
             let passing = self.passing.entry(round.suspect).or_default();
             *passing = if round.has_passed(ctx.me.node) {
                 *passing + turn
@@ -282,7 +228,7 @@ impl Prober {
 
     /// The caller has just given the store something to write.
     pub fn handle_probe(&mut self, ctx: &NodeContext, from: NodeId, probe: Probe) {
-        self.unanswered.retain(|(_, _, came, _)| ctx.now - *came < PROBE_TIMEOUT);
+        self.unanswered.retain(|(_, _, came, _)| ctx.now - *came < SLOW_NODE_PROBE_TIMEOUT);
         self.unanswered.push_back((ctx.store.written(), from, ctx.now, probe));
     }
 
@@ -314,6 +260,7 @@ impl ProbeRound {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::context::CommitDelays;
 
     fn late(pairs: &[(u16, u16, u64)]) -> Vec<u16> {
         let delay = |&(head, member, took_ms)| Delay {

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use sennit_wire::{Lane, NodeId};
 
 use super::failure_detector::FailureDetector;
-use super::map::{ClusterMap, Member, Placement, ReplicaSet};
-use super::{Heartbeat, ReplicaStatus};
 use crate::context::NodeContext;
+use crate::messages::{Heartbeat, ReplicaStatus};
+use crate::state::{ClusterMap, Member, Placement, ReplicaSet};
 
 pub(super) struct ClusterView<'a> {
     pub ctx: &'a NodeContext,

@@ -4,30 +4,23 @@
 //! the load.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use sennit_storage::{Answer, Ticket};
 use sennit_wire::{Epoch, EpochVector, Lane, Origin, Time};
 
+use super::catalogue;
 use super::copy_spans::agreed;
 use super::cut::{RemoteAdmissions, max_consistent_cut};
 use super::provenance::{Provenance, sources};
-use super::{Admission, KEPT_ADMISSIONS, LaneProgress, Sources, catalogue};
 use crate::context::NodeContext;
-use crate::head::{HeadMessage, RecordBuilder};
+use crate::log::RecordBuilder;
+use crate::messages::{HeadMessage, LaneProgress};
+use crate::state::{Admission, KEPT_ADMISSIONS, Sources};
+use crate::timeouts::{COPIED_REPORT_INTERVAL, EMPTY_ADMISSION_INTERVAL, REMOTE_COPY_TIMEOUT};
 
 /// How many epochs of a backlog a region may admit beyond what its remote regions have copied. Its own
 /// entries depend on all that it admits, so running ahead would freeze them for the remote region.
 const LEAD_EPOCHS: u64 = 200;
-
-/// A remote region whose copy stands still for this long is not waited for.
-const REGION_PATIENCE: Duration = Duration::from_secs(1);
-
-/// A region may trim only what the others have admitted, even if it has no entries. Such epochs are admitted
-/// this often, and only along with local entries, so that idle regions come to rest.
-const EMPTY_ADMISSION_INTERVAL: Duration = Duration::from_millis(500);
-
-const TELL_REGIONS_EVERY: Duration = Duration::from_millis(40);
 
 #[derive(Debug)]
 pub(crate) struct EpochAdvancer {
@@ -149,7 +142,7 @@ impl EpochAdvancer {
         for (&(region, origin), &(theirs, rose)) in &self.regions {
             // One that is far behind this region too, as after a split, would gain nothing by the wait.
             let is_current = |(ours, _): &(Epoch, Time)| ours.0.saturating_add(LEAD_EPOCHS) >= present.0;
-            if ctx.now - rose < REGION_PATIENCE
+            if ctx.now - rose < REMOTE_COPY_TIMEOUT
                 && self.regions.get(&(region, ctx.origin)).is_none_or(is_current)
             {
                 copied[origin] = copied[origin].min(Epoch(theirs.0.saturating_add(LEAD_EPOCHS)));
@@ -160,7 +153,7 @@ impl EpochAdvancer {
 
     fn send_copied(&mut self, ctx: &mut NodeContext, copied: &EpochVector) {
         let (told, at) = self.sent_copied;
-        if self.remotes.len() > 1 && told != *copied && ctx.now - at >= TELL_REGIONS_EVERY {
+        if self.remotes.len() > 1 && told != *copied && ctx.now - at >= COPIED_REPORT_INTERVAL {
             self.sent_copied = (*copied, ctx.now);
             for origin in ctx.remote_origins() {
                 let message = HeadMessage::Copied(ctx.origin, Box::new(*copied));

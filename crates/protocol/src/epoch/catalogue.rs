@@ -10,83 +10,14 @@
 //!
 //! A region that has logged a topic can no longer create it. So once all have, its count is final. See journal/105.
 
-use std::collections::BTreeMap;
-
 use sennit_wire::{
-    MAX_TOPICS, Origin, Refusal, Response, Retain, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId,
-    TopicListing, TopicRetention, Wire,
+    MAX_TOPICS, Origin, Refusal, Response, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId, TopicListing,
+    TopicRetention,
 };
 
-use crate::context::NodeContext;
-use crate::head::RecordBuilder;
-use crate::lane::Change;
-use crate::shipping::RemoteRegions;
-
-#[derive(Clone, Debug, Default, Wire)]
-pub(crate) struct Catalogue {
-    topics: BTreeMap<TopicId, CatalogueEntry>,
-    /// How many regions the cluster had when this one last logged all of its topics.
-    logged_for: u8,
-}
-
-#[derive(Clone, Debug, Wire)]
-struct CatalogueEntry {
-    definition: TopicDefinition,
-    /// One bit for each origin that has logged it.
-    logged_by: u16,
-}
-
-#[derive(Clone, Debug, Wire)]
-pub(crate) enum CatalogueChange {
-    Logged(Origin, TopicDefinition),
-    LoggedFor(u8),
-}
-
-impl Catalogue {
-    pub fn apply(&mut self, change: CatalogueChange) {
-        match change {
-            CatalogueChange::Logged(origin, definition) => {
-                let id = definition.validate().expect("only valid definitions are committed");
-                let topic = self
-                    .topics
-                    .entry(id)
-                    .or_insert(CatalogueEntry { definition: definition.clone(), logged_by: 0 });
-                topic.definition = topic.definition.merged(&definition);
-                topic.logged_by |= bit(origin);
-            }
-            CatalogueChange::LoggedFor(regions) => self.logged_for = regions,
-        }
-    }
-
-    /// The topics that do not have the cluster's retention, with their counts of shards.
-    pub fn own_retentions(&self) -> impl Iterator<Item = (TopicId, u32, Retain)> {
-        let topics =
-            self.topics.iter().map(|(id, it)| (*id, it.definition.shards, it.definition.retention.retain));
-        topics.filter(|(.., retain)| *retain != Retain::Default)
-    }
-
-    /// For a restored cluster, whose regions all begin with the same topics.
-    pub fn as_logged_by_all(&self, regions: u8) -> Self {
-        let logged_by = (0..regions).map(Origin).fold(0, |bits, origin| bits | bit(origin));
-        let topics =
-            self.topics.iter().map(|(id, topic)| (*id, CatalogueEntry { logged_by, ..topic.clone() }));
-        Self { topics: topics.collect(), logged_for: regions }
-    }
-
-    /// `clock` is the lane's as of this state.
-    pub fn answer(&self, ctx: &NodeContext, id: u64, clock: Stamp, from: TopicId, limit: u32) -> Response {
-        // A region that has only just been retired may have a definition on its way, or in a survivor's copy.
-        let awaited = ctx.cluster.origins().filter(|origin| !RemoteRegions::is_written_off(ctx, *origin));
-        let everyone = awaited.fold(0, |bits, origin| bits | bit(origin));
-        let listing = |(_, topic): (_, &CatalogueEntry)| TopicListing {
-            definition: topic.definition.clone(),
-            settled_among: if topic.logged_by & everyone == everyone { regions(ctx) } else { 0 },
-        };
-        let topics =
-            self.topics.range(from..).take(limit.min(TOPICS_PER_PAGE) as usize).map(listing).collect();
-        Response::Topics { id, clock, topics }
-    }
-}
+use crate::context::{NodeContext, RemoteRegions};
+use crate::log::RecordBuilder;
+use crate::state::{Catalogue, CatalogueChange, CatalogueEntry, Change, bit};
 
 /// Creates the topic unless its id is taken. The answer must wait for the draft's commit.
 pub(crate) fn create_topic(
@@ -179,10 +110,22 @@ fn change(ctx: &NodeContext, builder: &mut RecordBuilder, change: CatalogueChang
     builder.change(ctx, Change::Catalogue(Box::new(change)));
 }
 
-fn bit(origin: Origin) -> u16 {
-    1 << origin.0
-}
-
 fn regions(ctx: &NodeContext) -> u8 {
     ctx.cluster.regions.len() as u8
+}
+
+impl Catalogue {
+    /// `clock` is the lane's as of this state.
+    pub fn answer(&self, ctx: &NodeContext, id: u64, clock: Stamp, from: TopicId, limit: u32) -> Response {
+        // A region that has only just been retired may have a definition on its way, or in a survivor's copy.
+        let awaited = ctx.cluster.origins().filter(|origin| !RemoteRegions::is_written_off(ctx, *origin));
+        let everyone = awaited.fold(0, |bits, origin| bits | bit(origin));
+        let listing = |(_, topic): (_, &CatalogueEntry)| TopicListing {
+            definition: topic.definition.clone(),
+            settled_among: if topic.logged_by & everyone == everyone { regions(ctx) } else { 0 },
+        };
+        let topics =
+            self.topics.range(from..).take(limit.min(TOPICS_PER_PAGE) as usize).map(listing).collect();
+        Response::Topics { id, clock, topics }
+    }
 }

@@ -9,9 +9,8 @@ use sennit_wire::{
     TopicDefinition, Trailing, Wire, chunks,
 };
 
-use super::{Admission, Sources};
-use crate::context::{NodeContext, ReadWaiter};
-use crate::history::RangeMap;
+use crate::context::{NodeContext, RangeMap, ReadWaiter};
+use crate::state::{Admission, Sources};
 
 /// How far ahead to read a remote region's admissions. It also bounds one step of a catch-up.
 const WINDOW: usize = 4096;

@@ -15,91 +15,15 @@ mod cut;
 mod provenance;
 
 use std::cmp::Ordering;
-use std::collections::VecDeque;
 
-use sennit_wire::{Epoch, EpochVector, Generation, Lane, Stamp, Stream, Wire};
+use sennit_wire::{EpochVector, Lane, Stream};
 
 pub(crate) use self::advancer::EpochAdvancer;
-pub(crate) use self::catalogue::{Catalogue, CatalogueChange, create_topic, set_retention};
-use self::copy_spans::CopySpan;
-pub(crate) use self::copy_spans::{CopySpans, Succession, Successions};
+pub(crate) use self::catalogue::{create_topic, set_retention};
 pub(crate) use self::cut::RemoteAdmissions;
-pub(crate) use self::provenance::Sources;
-use crate::context::NodeContext;
-use crate::lane::Log;
-
-/// How many admissions each lane keeps for the others. None is allowed to fall further behind.
-const KEPT_ADMISSIONS: u64 = 64;
-
-/// An epoch whose dependencies differ from those of the one before.
-#[derive(Clone, Copy, Debug, Wire)]
-pub(crate) struct Admission {
-    pub epoch: Epoch,
-    pub deps: EpochVector,
-}
-
-/// The region's most recent admissions.
-#[derive(Clone, Debug, Default, Wire)]
-pub(crate) struct Admissions {
-    count: u64,
-    recent: VecDeque<Admission>,
-}
-
-impl Admissions {
-    pub fn count(&self) -> u64 {
-        self.count
-    }
-
-    pub fn push(&mut self, admission: Admission) {
-        self.count += 1;
-        self.recent.push_back(admission);
-        if self.recent.len() as u64 > KEPT_ADMISSIONS {
-            self.recent.pop_front();
-        }
-    }
-}
-
-/// A lane's committed clock, and the admissions that lead up to its epoch.
-#[derive(Clone, Debug, Wire)]
-pub(crate) struct ClockUpdate {
-    pub clock: Stamp,
-    count: u64,
-    latest: Vec<Admission>,
-}
-
-impl ClockUpdate {
-    /// A clock update for a lane that is thought to have `count` admissions.
-    pub fn since(ctx: &NodeContext, log: &Log, count: u64) -> Self {
-        let Admissions { count: mine, recent } = &log.state.admissions;
-        let known = recent.len().saturating_sub(mine.saturating_sub(count) as usize);
-        Self {
-            clock: ctx.tip(log.lane).clock,
-            count: *mine,
-            latest: recent.range(known..).copied().collect(),
-        }
-    }
-
-    /// All the admissions after the first `count`, unless some are left out.
-    pub fn admissions_after(&self, count: u64) -> Option<&[Admission]> {
-        let missed = usize::try_from(self.count.checked_sub(count)?).ok()?;
-        self.latest.get(self.latest.len().checked_sub(missed)?..)
-    }
-}
-
-/// What a lane's head tells the epoch lane. Within a generation, every number only rises.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
-pub(crate) struct LaneProgress {
-    pub admissions: u64,
-    epoch: Epoch,
-    /// The newest epoch with an entry, for every origin, the local one too.
-    newest_entries: EpochVector,
-    /// The newest epoch of each other origin that all of the lane's replicas have on disk.
-    copied: EpochVector,
-    /// Which controller epoches of each other origin the head's copies have come through.
-    spans: Vec<CopySpan>,
-    /// The generation whose replicas have those copies.
-    generation: Generation,
-}
+use crate::context::{CopySpans, NodeContext};
+use crate::log::Log;
+use crate::messages::LaneProgress;
 
 impl LaneProgress {
     pub fn of(ctx: &NodeContext, log: &Log, copied: EpochVector) -> Self {

@@ -10,15 +10,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_storage::{Answer, Query, Ticket, Want};
-use sennit_wire::{Epoch, EpochVector, Index, Origin, PerOrigin, Position, Seek, Stream};
+use sennit_wire::{Epoch, EpochVector, Index, Origin, Position, Seek, Stream};
 
 use super::cut::RemoteAdmissions;
 use crate::context::{NodeContext, ReadWaiter};
-use crate::controller::ControllerEpoch;
-
-/// For each origin that an admission depends on, where the admitting region's copy of that origin's
-/// epoch lane ended.
-pub(crate) type Sources = PerOrigin<Position>;
+use crate::state::{ControllerEpoch, Sources};
 
 pub(super) fn sources(ctx: &NodeContext, deps: &EpochVector) -> Sources {
     let mut sources = Sources::default();

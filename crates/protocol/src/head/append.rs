@@ -1,109 +1,31 @@
 //! Deciding what to do with an append: answer it from memory, refuse it, write it, or let it wait.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use sennit_wire::{
-    Append, AppendId, Body, Lane, MAX_BATCH_ENTRIES, Position, Principal, Receipt, Refusal, Response,
-    Sequence, Stamp, Tagging, Time, WRITER_WINDOW, batch_entries,
+    Append, Body, MAX_BATCH_ENTRIES, Receipt, Refusal, Response, Sequence, Stamp, Time, WRITER_WINDOW,
+    batch_entries,
 };
 
-use super::wait_queue::{BlockedOn, PATIENCE, QueuedAppend};
-use super::{Head, OnCommit, RecordBuilder};
-use crate::ConnectionId;
+use super::Head;
 use crate::context::NodeContext;
-use crate::lane::{AppendOutcome, Change, DedupStatus, KeyClaim};
+use crate::log::PendingAppend;
+use crate::messages::ConnectionId;
+use crate::shares::Shares;
+use crate::state::DedupStatus;
+use crate::timeouts::{APPEND_QUEUE_TIMEOUT, CONGESTION_SIGNAL_DELAY};
 
-/// An append, and where it came from.
-#[derive(Debug)]
-pub(crate) struct PendingAppend {
-    pub from: ConnectionId,
-    pub principal: Principal,
-    pub append: Append,
-    /// If the append has a key.
-    pub claim: Option<Box<KeyClaim>>,
-    pub arrived: Time,
-}
+/// How far back the wait queue looks to tell which kind of append is crowding it.
+const CONGESTION_MEMORY_BYTES: i64 = 1 << 20;
 
-/// Where an append's receipt goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct ReplyTo {
-    connection: ConnectionId,
-    lane: Lane,
-    id: AppendId,
-}
+/// Both are [shared](Shares) among principals.
+const MAX_WAITING: usize = 1 << 15;
 
-impl ReplyTo {
-    pub fn on_commit(self, receipt: Receipt) -> OnCommit {
-        // The position is filled in when the record commits.
-        let position = Position::default();
-        OnCommit::Respond(
-            self.connection,
-            Response::Receipt { lane: self.lane, id: self.id, receipt, position },
-        )
-    }
+const MAX_WAITING_BYTES: usize = 32 << 20;
 
-    pub fn respond(self, ctx: &mut NodeContext, receipt: Receipt) {
-        let position = ctx.tip(self.lane).position;
-        ctx.respond(self.connection, Response::Receipt { lane: self.lane, id: self.id, receipt, position });
-    }
-}
-
-impl PendingAppend {
-    pub fn reply_to(&self) -> ReplyTo {
-        ReplyTo { connection: self.from, lane: self.append.lane, id: self.append.id }
-    }
-
-    pub(super) fn bytes(&self) -> usize {
-        let body_bytes = match &self.append.body {
-            Body::Batch(batch) => batch.len(),
-            Body::Atomic { shards, data, .. } => size_of_val(&shards[..]) + data.len(),
-        };
-        body_bytes + self.append.body.tagging().map_or(0, Tagging::bytes) + size_of::<Self>()
-    }
-
-    pub fn lookup(&self, builder: &RecordBuilder) -> DedupStatus {
-        builder.state.lookup(self.principal, &self.append, self.claim.as_deref())
-    }
-
-    /// Whether a new append may be written, as far as its writer's fence and the room for its key go.
-    /// Either can change while an atomic append is under way.
-    pub fn check_rights(&self, ctx: &NodeContext, builder: &RecordBuilder) -> Result<(), Refusal> {
-        builder.state.dedup.check_fence((self.principal, self.append.id.writer))?;
-        match &self.claim {
-            Some(claim) if !builder.state.keys.has_room_for(claim, ctx.key_capacity()) => {
-                reached!("a lane had no room for a key");
-                Err(Refusal::TooManyKeys)
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Writes down the append's fate, and returns its receipt.
-    pub fn record_outcome(
-        &self,
-        ctx: &NodeContext,
-        builder: &mut RecordBuilder,
-        stamp: Stamp,
-        refusal: Option<Refusal>,
-    ) -> Receipt {
-        let outcome = AppendOutcome::new(self.principal, &self.append, stamp, refusal);
-        let receipt = outcome.receipt();
-        builder.change(ctx, Change::RecordOutcome(outcome));
-        if let (Some(claim), None) = (&self.claim, refusal) {
-            builder.change(ctx, Change::RememberKey(**claim, stamp));
-        }
-        receipt
-    }
-
-    /// The refusal is committed like any other fate, which bars every resend of this append. It does not
-    /// bar another append under the same key.
-    pub fn refuse(&self, ctx: &mut NodeContext, builder: &mut RecordBuilder, refusal: Refusal) {
-        ctx.totals.refusals += 1;
-        let after = if refusal == Refusal::UnknownContext { Stamp::ZERO } else { self.append.after };
-        let stamp = builder.stamp(ctx, after, 1);
-        let receipt = self.record_outcome(ctx, builder, stamp, Some(refusal));
-        builder.on_commit(self.reply_to().on_commit(receipt));
-    }
-}
+/// So that one connection cannot take the whole wait queue.
+const MAX_WAITING_BYTES_EACH: usize = 4 << 20;
 
 impl Head {
     pub(super) fn submit(&mut self, ctx: &mut NodeContext, pending: PendingAppend) {
@@ -134,7 +56,7 @@ impl Head {
                 else {
                     break;
                 };
-                if ctx.now - pending.arrived >= PATIENCE {
+                if ctx.now - pending.arrived >= APPEND_QUEUE_TIMEOUT {
                     self.drop_overdue(ctx, &pending, is_stamp_unknown);
                     continue;
                 }
@@ -270,5 +192,149 @@ impl Head {
         self.builder.on_commit(pending.reply_to().on_commit(receipt));
         ctx.totals.entries += count;
         ctx.totals.entry_bytes += batch.len() as u64;
+    }
+}
+
+/// What an append is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum BlockedOn {
+    /// For records to commit.
+    Room,
+    /// For other atomic appends to finish.
+    Agreement,
+    /// For an earlier batch, or for another lane's clock. This is rare.
+    Clock,
+    /// For a silent lane to come back, or for this lane's keys to be fetched. Thousands may wait for
+    /// this, so they are left in peace until it happens.
+    Lane,
+}
+
+impl BlockedOn {
+    pub const ALL: [Self; 4] = [Self::Clock, Self::Lane, Self::Agreement, Self::Room];
+
+    /// Whether those with this need are served in order, as space frees.
+    fn is_for_space(self) -> bool {
+        matches!(self, Self::Room | Self::Agreement)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct QueuedAppend {
+    pub pending: PendingAppend,
+    /// The lane that its `after` names has denied that stamp.
+    pub is_stamp_unknown: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct WaitQueue {
+    /// One for each need.
+    queues: [VecDeque<QueuedAppend>; 4],
+    counts: Shares,
+    bytes: Shares,
+    bytes_each: Shares<ConnectionId>,
+    /// Of those that lately waited for room, how many more bytes were batches than atomic appends.
+    batch_lead_bytes: i64,
+    /// When an append that had waited long for room was last taken.
+    crowded_at: Option<Time>,
+    /// For each need, whether something has happened that may meet it.
+    woken: [bool; 4],
+}
+
+impl WaitQueue {
+    pub fn wake(&mut self, blocked_on: BlockedOn) {
+        self.woken[blocked_on as usize] = true;
+    }
+
+    pub fn handle_stamp_unknown(&mut self, stamp: Stamp) {
+        for QueuedAppend { pending, is_stamp_unknown } in &mut self.queues[BlockedOn::Clock as usize] {
+            *is_stamp_unknown |= pending.append.after == stamp;
+        }
+    }
+
+    pub fn has_blocked_on(&self, blocked_on: BlockedOn) -> bool {
+        !self.queues[blocked_on as usize].is_empty()
+    }
+
+    /// Whether the lane has lately been offered more than it can commit.
+    pub fn is_crowded(&self, now: Time) -> bool {
+        self.has_blocked_on(BlockedOn::Room)
+            || self.crowded_at.is_some_and(|at| now - at < APPEND_QUEUE_TIMEOUT)
+    }
+
+    /// Whether the client of an append that has just been taken should be asked to send fewer like it.
+    /// Atomic appends take three times as long as batches, so they would lose every contest for room.
+    pub fn should_signal_congestion(
+        &mut self,
+        now: Time,
+        blocked_on: BlockedOn,
+        pending: &PendingAppend,
+    ) -> bool {
+        if !blocked_on.is_for_space() || now - pending.arrived < CONGESTION_SIGNAL_DELAY {
+            return false;
+        }
+        let (is_batch, weight) = (pending.append.id.sequence == Sequence::Batches, pending.bytes() as i64);
+        if blocked_on == BlockedOn::Room {
+            self.crowded_at = Some(now);
+            let lead = self.batch_lead_bytes + if is_batch { weight } else { -weight };
+            self.batch_lead_bytes = lead.clamp(0, CONGESTION_MEMORY_BYTES);
+        }
+        is_batch || blocked_on == BlockedOn::Agreement || self.batch_lead_bytes == 0
+    }
+
+    /// Lets a newcomer in, or tells it to try again.
+    pub fn admit(&mut self, ctx: &mut NodeContext, blocked_on: BlockedOn, pending: PendingAppend) {
+        let own = self.bytes_each.held(pending.from);
+        // Those that wait for another lane leave half of the wait queue to this one's.
+        let weight = if blocked_on == BlockedOn::Lane { 2 } else { 1 };
+        let is_full = !self.counts.admits(pending.principal, MAX_WAITING / weight)
+            || !self.bytes.admits(pending.principal, MAX_WAITING_BYTES / weight);
+        if is_full || own * weight >= MAX_WAITING_BYTES_EACH {
+            reached!("a head had no room for an append");
+            return ctx.respond(pending.from, Response::Retry { lane: pending.append.lane });
+        }
+        self.put(blocked_on, QueuedAppend { pending, is_stamp_unknown: false });
+    }
+
+    pub fn put(&mut self, blocked_on: BlockedOn, waiting: QueuedAppend) {
+        let PendingAppend { from, principal, .. } = waiting.pending;
+        self.counts.add(principal, 1);
+        self.bytes.add(principal, waiting.pending.bytes());
+        self.bytes_each.add(from, waiting.pending.bytes());
+        // Each queue is in order of arrival, which keeps a writer's batches in order.
+        let queue = &mut self.queues[blocked_on as usize];
+        let arrived = waiting.pending.arrived;
+        if queue.back().is_none_or(|last| last.pending.arrived <= arrived) || !blocked_on.is_for_space() {
+            queue.push_back(waiting);
+        } else {
+            queue.insert(queue.partition_point(|other| other.pending.arrived <= arrived), waiting);
+        }
+    }
+
+    /// How many are worth trying again.
+    pub fn begin_turn(&mut self, blocked_on: BlockedOn) -> usize {
+        if !blocked_on.is_for_space() && !std::mem::take(&mut self.woken[blocked_on as usize]) {
+            0
+        } else {
+            self.queues[blocked_on as usize].len()
+        }
+    }
+
+    /// The first in a queue, if the way is open. If it is not, the turn is kept for later.
+    pub fn take(&mut self, blocked_on: BlockedOn, is_open: bool) -> Option<QueuedAppend> {
+        self.woken[blocked_on as usize] |= !is_open;
+        let waiting = self.queues[blocked_on as usize].pop_front_if(|_| is_open)?;
+        let PendingAppend { from, principal, .. } = waiting.pending;
+        self.counts.remove(principal, 1);
+        self.bytes.remove(principal, waiting.pending.bytes());
+        self.bytes_each.remove(from, waiting.pending.bytes());
+        Some(waiting)
+    }
+
+    pub fn take_overdue(&mut self, now: Time) -> Option<QueuedAppend> {
+        let is_overdue = |first: &QueuedAppend| now - first.pending.arrived >= APPEND_QUEUE_TIMEOUT;
+        let mut reasons = BlockedOn::ALL.into_iter();
+        let blocked_on =
+            reasons.find(|blocked_on| self.queues[*blocked_on as usize].front().is_some_and(is_overdue))?;
+        self.take(blocked_on, true)
     }
 }

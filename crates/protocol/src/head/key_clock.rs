@@ -8,13 +8,10 @@ use std::time::Duration;
 
 use sennit_wire::Time;
 
-use super::RecordBuilder;
-use crate::config::TICK;
 use crate::context::NodeContext;
-use crate::lane::{Aging, Change};
-
-/// The most that one tick counts for, so that a leap of the monotonic clock expires nothing.
-const MAX_STEP: Duration = TICK.saturating_mul(2);
+use crate::log::RecordBuilder;
+use crate::state::{Aging, Change};
+use crate::timeouts::{KEY_CLOCK_LOG_INTERVAL, MAX_KEY_CLOCK_STEP};
 
 /// Keys are kept for this fraction of the window beyond it: 75 s by default. That covers a retry that
 /// begins just inside the window and then takes its whole timeout, and clocks that run fast.
@@ -24,9 +21,6 @@ const GRACE_FRACTION: u64 = 8;
 /// are in every checkpoint and catch-up.
 const RUN_FRACTION: u64 = 32;
 const MAX_RUN_KEYS: u64 = 1 << 16;
-
-/// A reading is logged this often if the lane is writing anyway, so a failover sets the clock back little.
-const LOG_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct KeyClock {
@@ -43,7 +37,7 @@ impl KeyClock {
     /// Freezes and expires runs when that is due, which is all that an idle lane writes for its keys.
     /// `has_room` says whether the record builder may be given a change.
     pub fn tick(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder, has_room: bool) {
-        let step = (ctx.now - std::mem::replace(&mut self.ticked, ctx.now)).min(MAX_STEP);
+        let step = (ctx.now - std::mem::replace(&mut self.ticked, ctx.now)).min(MAX_KEY_CLOCK_STEP);
         let (keys, has_legacy_keys) = (&builder.state.keys, builder.state.dedup.has_legacy_keys());
         if keys.len() == 0 && !has_legacy_keys {
             return;
@@ -61,7 +55,7 @@ impl KeyClock {
 
     /// To be called before a draft becomes a record.
     pub fn log_if_due(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder) {
-        if self.unlogged >= LOG_INTERVAL {
+        if self.unlogged >= KEY_CLOCK_LOG_INTERVAL {
             self.log(ctx, builder, self.aging(ctx, builder));
         }
     }

@@ -7,45 +7,33 @@
 //! Every answer waits for a committed record. A deposed head can commit nothing, so it says nothing.
 
 mod append;
-mod clock;
-mod fence_requests;
 mod key_clock;
 mod pipeline;
 mod read_index;
-mod record_builder;
-mod wait_queue;
 
-use std::time::Duration;
+use std::collections::VecDeque;
 
 use sennit_storage::{Answer, Ticket};
 use sennit_wire::{
     Epoch, EpochVector, Generation, Lane, NodeId, Origin, Position, Principal, Refusal, Request,
-    ReservationReport, Response, Stamp, Time, Wire, WriterId,
+    ReservationReport, Response, Stamp, Time, WriterId,
 };
 
-pub(crate) use self::append::{PendingAppend, ReplyTo};
-use self::fence_requests::FenceRequestCache;
+use self::append::{BlockedOn, WaitQueue};
 use self::key_clock::KeyClock;
 use self::pipeline::Pipeline;
 use self::read_index::ReadIndex;
-pub(crate) use self::record_builder::{OnCommit, RecordBuilder};
-use self::wait_queue::{BlockedOn, WaitQueue};
-use crate::ConnectionId;
-use crate::atomic::{
-    AtomicMessage, AtomicMessages, Coordinator, Outbox, Participant, Proposal, TagQueue, ToCoordinator,
-    ToParticipant,
-};
+use crate::atomic::{Coordinator, Outbox, Participant, TagQueue};
 use crate::context::NodeContext;
-use crate::controller::Placement;
-use crate::epoch::{ClockUpdate, EpochAdvancer, LaneProgress, create_topic, set_retention};
-use crate::lane::{Ack, Change, KeyClaim, Log, LogStatus};
-use crate::retention::{Horizons, RetentionMessage, Trimmer, Usage, trim_shards};
-
-/// How often a head repeats its progress to the epoch lane when nothing has changed.
-const REPORT_EVERY: Duration = Duration::from_millis(500);
-
-/// How soon a head may ask again about a stamp that it cannot place.
-const INQUIRE_EVERY: Duration = Duration::from_millis(2);
+use crate::epoch::{EpochAdvancer, create_topic, set_retention};
+use crate::log::{Log, OnCommit, PendingAppend, RecordBuilder};
+use crate::messages::{
+    Ack, AtomicMessage, AtomicMessages, ClockUpdate, ConnectionId, HeadMessage, LaneProgress, LogStatus,
+    Proposal, RetentionMessage, ToCoordinator, ToParticipant,
+};
+use crate::retention::{Trimmer, trim_shards};
+use crate::state::{Change, KeyClaim, Placement, WriterName};
+use crate::timeouts::{APPEND_QUEUE_TIMEOUT, CLOCK_QUERY_INTERVAL, PROGRESS_REPORT_INTERVAL};
 
 /// A head takes no appends while its disk is this far behind, so that overload queues at the clients
 /// and not in front of the records that other heads are waiting for.
@@ -54,26 +42,7 @@ const MAX_UNSYNCED_BYTES: u64 = 12 << 20;
 /// With this many proposals waiting for the end of the draft, they are taken at once.
 const MAX_PROPOSALS: usize = 4096;
 
-/// From one head to another.
-#[derive(Clone, Debug, Wire)]
-pub enum HeadMessage {
-    /// Asks for a clock update from a lane that has `admissions` so far.
-    ClockQuery { from: Lane, admissions: u64, unknown: Stamp },
-    /// The lane that the stamp names never issued it.
-    StampUnknown(Stamp),
-    /// The sender's clock, and any steps of atomic agreement.
-    ClockUpdate { from: Lane, clock_update: ClockUpdate, steps: AtomicMessages },
-    /// The lane has a new head, which has missed whatever was sent before it opened.
-    Opened(Lane),
-    /// To the epoch lane.
-    Progress(Lane, Box<LaneProgress>),
-    /// To the epoch lane, from another region's: what that region has copied.
-    Copied(Origin, Box<EpochVector>),
-    /// To the epoch lane, if there is retention.
-    Usage(Lane, Box<Usage>),
-    /// From the epoch lane: what retention lets go of.
-    Horizons(Box<Horizons>),
-}
+const REMEMBERED: usize = 256;
 
 #[derive(Debug)]
 pub(crate) struct Head {
@@ -233,7 +202,7 @@ impl Head {
     /// Asks for the clock of the lane that a stamp names, and for the epoch lane's in case that one is down.
     fn query_clock(&mut self, ctx: &mut NodeContext, unknown: Stamp) {
         if ctx.now >= self.clock_query_at {
-            self.clock_query_at = ctx.now + INQUIRE_EVERY;
+            self.clock_query_at = ctx.now + CLOCK_QUERY_INTERVAL;
             let query = HeadMessage::ClockQuery {
                 from: self.lane,
                 admissions: self.builder.state.admissions.count(),
@@ -517,9 +486,9 @@ impl Head {
     pub fn tick(&mut self, ctx: &mut NodeContext, log: &Log) {
         self.pipeline.tick(ctx);
         self.read_index.tick(ctx);
-        self.reported.take_if(|_| ctx.is_period_start(REPORT_EVERY));
+        self.reported.take_if(|_| ctx.is_period_start(PROGRESS_REPORT_INTERVAL));
         self.wait_queue.wake(BlockedOn::Clock);
-        self.wanted_clock.take_if(|(_, asked)| ctx.now - *asked >= wait_queue::PATIENCE);
+        self.wanted_clock.take_if(|(_, asked)| ctx.now - *asked >= APPEND_QUEUE_TIMEOUT);
         self.tag_queue.wake();
         self.tick_keys(ctx, log);
         if self.pipeline.is_active(ctx) {
@@ -574,5 +543,30 @@ impl Head {
 
     pub fn reservation_reports(&self, ctx: &NodeContext) -> Vec<ReservationReport> {
         self.participant.reports(ctx)
+    }
+}
+
+/// Who asked, under which id, and for which name.
+type FenceRequest = (ConnectionId, u64, WriterName);
+
+/// The latest requests for a new incarnation of a named writer.
+///
+/// A client repeats its request if the answer is slow. Were each repeat to make a newer incarnation,
+/// the client would be fenced by itself, begin again, and never get in.
+#[derive(Debug, Default)]
+pub(super) struct FenceRequestCache(VecDeque<(FenceRequest, u64)>);
+
+impl FenceRequestCache {
+    /// The next incarnation after `newest`, unless that one was made for this very request.
+    pub fn incarnation(&mut self, request: FenceRequest, newest: u64) -> u64 {
+        if self.0.contains(&(request, newest)) {
+            return newest;
+        }
+        if self.0.len() == REMEMBERED {
+            self.0.pop_front();
+        }
+        let next = newest.saturating_add(1);
+        self.0.push_back((request, next));
+        next
     }
 }

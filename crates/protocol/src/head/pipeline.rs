@@ -1,17 +1,19 @@
 //! The records between the head's record builder and their commit, and what each follower has of them.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use sennit_storage::Lsn;
-use sennit_wire::{EpochVector, Generation, Index, Lane, Layout, NodeId, Record, StreamState, Time};
+use sennit_wire::{
+    EpochVector, Generation, Index, Lane, Layout, NodeId, RateWindow, Record, StreamState, Time,
+};
 
-use super::{OnCommit, RecordBuilder};
-use crate::context::NodeContext;
-use crate::controller::Placement;
-use crate::history::RangeMap;
-use crate::lane::{Ack, AckProbe, Log, LogStatus, ReplicaMessage, Replicate, ReplicationMessage};
-use crate::scheduler::RateWindow;
+use crate::context::{NodeContext, RangeMap};
+use crate::log::{Log, OnCommit, RecordBuilder};
+use crate::messages::{Ack, AckProbe, LogStatus, ReplicaMessage, Replicate, ReplicationMessage};
+use crate::state::Placement;
+use crate::timeouts::{
+    ACK_PROBE_DELAY, FOLLOWER_KEEP_ALIVE_INTERVAL, FULL_DISK_RECORD_INTERVAL, LANE_STALL_TIMEOUT,
+};
 
 /// With this many records uncommitted, the draft grows instead of becoming another.
 const EAGER_RECORDS: usize = 16;
@@ -28,16 +30,6 @@ const MAX_IN_FLIGHT_BYTES: usize = 6 * MAX_WINDOW_BYTES;
 /// More would add to every commit's wait, and nothing to the rate.
 const MAX_NODE_BYTES: usize = 6 << 20;
 const ASSURED_BYTES: usize = 512 << 10;
-
-/// How long a follower may stand still before the head asks whether it has lost something.
-const PROBE_AFTER: Duration = Duration::from_millis(60);
-const KEEP_ALIVE: Duration = Duration::from_millis(500);
-
-/// A lane is reported as not serving once a record, or a follower's answer to keep-alives, is this late.
-const STALL_TIMEOUT: Duration = KEEP_ALIVE.saturating_mul(3);
-
-/// Refusals are records too. On a full disk they are written seldom, to make the reserve last.
-const FULL_DISK_ROUND: Duration = Duration::from_millis(100);
 
 /// How many failure timeouts a follower may hold up the copying of remote streams. Only staleness
 /// is at stake.
@@ -100,7 +92,7 @@ impl Pipeline {
             ack: Ack::default(),
             heard: ctx.now,
             acked_at_last_tick: 0,
-            probe_at: ctx.now + PROBE_AFTER,
+            probe_at: ctx.now + ACK_PROBE_DELAY,
             catch_ups: 0,
             announced: 0,
             copied: EpochVector::default(),
@@ -133,10 +125,10 @@ impl Pipeline {
     /// Why an append would not be committed now, though the generation is open. It is only for reports: the
     /// controller may have nobody to put in a laggard's place, or may be down.
     pub fn stall(&self, ctx: &NodeContext) -> Option<String> {
-        if let Some(silent) = self.followers.iter().find(|peer| ctx.now - peer.heard >= STALL_TIMEOUT) {
+        if let Some(silent) = self.followers.iter().find(|peer| ctx.now - peer.heard >= LANE_STALL_TIMEOUT) {
             return Some(format!("its head does not hear from {}", ctx.map.name_of(silent.node)));
         }
-        let oldest = self.in_flight.front().filter(|oldest| ctx.now - oldest.began >= STALL_TIMEOUT)?;
+        let oldest = self.in_flight.front().filter(|oldest| ctx.now - oldest.began >= LANE_STALL_TIMEOUT)?;
         let awaited: Vec<_> = self.awaited(ctx, oldest).map(|node| ctx.map.name_of(node)).collect();
         Some(format!("a record has yet to be synced by {}", awaited.join(", ")))
     }
@@ -148,7 +140,7 @@ impl Pipeline {
     /// Whether the draft should become a record now.
     pub fn is_ready(&self, ctx: &NodeContext) -> bool {
         self.in_flight.len() < EAGER_RECORDS
-            && (!self.is_disk_full(ctx) || ctx.now - self.last_record >= FULL_DISK_ROUND)
+            && (!self.is_disk_full(ctx) || ctx.now - self.last_record >= FULL_DISK_RECORD_INTERVAL)
     }
 
     pub fn bytes(&self) -> usize {
@@ -355,19 +347,25 @@ impl Pipeline {
             if std::mem::replace(&mut peer.acked_at_last_tick, peer.ack.index) != peer.ack.index
                 || peer.acked_at_last_tick >= newest
             {
-                peer.probe_at = ctx.now + PROBE_AFTER;
+                peer.probe_at = ctx.now + ACK_PROBE_DELAY;
             } else if ctx.now >= peer.probe_at {
                 reached!("a head probed a follower that stopped acking");
-                peer.probe_at = ctx.now + 3 * PROBE_AFTER;
+                peer.probe_at = ctx.now + 3 * ACK_PROBE_DELAY;
                 let (node, probe) = (peer.node, AckProbe { newest, catch_ups: peer.catch_ups });
                 self.send_to(ctx, node, ReplicationMessage::AckProbe(probe));
             }
         }
         let quiet = ctx.now - self.last_sent;
         let untold = self.is_empty() && self.announced.position.index < ctx.tip(self.lane).position.index;
-        let unanswered = self.passed_barrier() < self.barrier && ctx.now - self.barrier_sent >= PROBE_AFTER;
-        let uncopied = self.followers.iter().any(|peer| ctx.now - peer.copied_at >= KEEP_ALIVE);
-        if (untold && !quiet.is_zero()) || unanswered || uncopied || ctx.is_period_start(KEEP_ALIVE) {
+        let unanswered =
+            self.passed_barrier() < self.barrier && ctx.now - self.barrier_sent >= ACK_PROBE_DELAY;
+        let uncopied =
+            self.followers.iter().any(|peer| ctx.now - peer.copied_at >= FOLLOWER_KEEP_ALIVE_INTERVAL);
+        if (untold && !quiet.is_zero())
+            || unanswered
+            || uncopied
+            || ctx.is_period_start(FOLLOWER_KEEP_ALIVE_INTERVAL)
+        {
             self.replicate(ctx, None);
         }
     }

@@ -3,19 +3,16 @@
 //! First a barrier shows that this head still leads. Then the reservations that are open are waited out,
 //! because their entries may already have been delivered on other shards.
 
-use std::time::Duration;
-
 use sennit_wire::{Principal, Response, Selection, Stamp, Time};
 
 use crate::context::NodeContext;
-use crate::lane::Log;
-use crate::{ConnectionId, Shares};
+use crate::log::Log;
+use crate::messages::ConnectionId;
+use crate::shares::Shares;
+use crate::timeouts::READ_INDEX_TIMEOUT;
 
 /// It is [shared](Shares) among principals.
 const MAX_WAITING: usize = 1 << 14;
-
-/// After this the request is dropped. The client will have asked again.
-const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(super) struct ReadIndex {
@@ -82,7 +79,7 @@ impl ReadIndex {
     }
 
     pub fn tick(&mut self, ctx: &NodeContext) {
-        for end in self.waiting.extract_if(.., |end| ctx.now - end.arrived >= PATIENCE) {
+        for end in self.waiting.extract_if(.., |end| ctx.now - end.arrived >= READ_INDEX_TIMEOUT) {
             self.shares.remove(end.principal, 1);
         }
     }

@@ -1,67 +1,13 @@
-//! What one node says that it holds.
+//! Works out what this node holds, and how far each range can be trusted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_storage::HeldRange;
-use sennit_wire::{Generation, Index, Stamp, Stream, StreamState, Wire};
+use sennit_wire::{Index, Stamp, Stream, StreamState};
 
-use super::RangeMap;
-use crate::context::NodeContext;
-use crate::lane::Replica;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
-pub(crate) struct Inventory {
-    pub streams: BTreeMap<Stream, Holding>,
-}
-
-/// One node's part of one stream.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
-pub(crate) struct Holding {
-    /// The newest generation of the lane that these ranges were verified against.
-    pub verified: Generation,
-    /// The node has records that its lane has lost, so it can hold nothing of the lane until it is wiped.
-    pub has_diverged: bool,
-    /// How far the node knows the lane to have trimmed the stream.
-    pub trimmed: Index,
-    /// The version of the stream's cutoffs that it has.
-    pub cutoffs: u64,
-    /// It lacks records that are admitted, so its growing range may yet leap over some and not get them.
-    pub may_leap: bool,
-    /// How far it knows the stream to be in the bucket.
-    pub archived: Index,
-    /// With a bucket: how each range's first extent ends. No range tells where the evicted records before it do, so a
-    /// seek by clock needs these to see that it is not among those.
-    pub landmarks: Vec<StreamState>,
-    /// Ascending.
-    pub ranges: Vec<(HeldRange, RangeState)>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
-pub(crate) enum RangeState {
-    Complete,
-    /// A member's newest range, which will get all later records too. It may be empty so far.
-    Growing,
-    /// The node has yet to learn whether the lane committed and kept these records.
-    Unverified,
-    /// There is no learning that any more. It counts as no copy, and is released once others have these records.
-    Suspect,
-    /// It is being merged into its neighbours, and counts as no copy.
-    Leaving,
-}
-
-impl RangeState {
-    pub fn is_verified(self) -> bool {
-        !matches!(self, Self::Unverified | Self::Suspect)
-    }
-}
-
-impl Holding {
-    /// The range that has this record, or is going to.
-    pub fn range_at(&self, index: Index) -> Option<&(HeldRange, RangeState)> {
-        let begun = &self.ranges[..self.ranges.partition_point(|(it, _)| it.first <= index)];
-        begun.last().filter(|(it, state)| index <= it.last || *state == RangeState::Growing)
-    }
-}
+use crate::context::{NodeContext, RangeMap};
+use crate::replica::Replica;
+use crate::state::{Holding, Inventory, RangeState};
 
 impl Inventory {
     /// `leaving` has a record of each range that this node is giving up in a merge.

@@ -11,49 +11,24 @@
 //! The reasons, and the invariants H1 to H4, are in journal/98.
 
 mod inventory;
-mod map;
 mod plan;
 mod release;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use sennit_storage::{HeldRange, Lsn};
-use sennit_wire::{HistoryReport, Index, NodeId, Stream, Time, Wire};
+use sennit_wire::{HistoryReport, Index, NodeId, Stream, Time};
 
 pub(crate) use self::inventory::doubtful_end;
-use self::inventory::{Inventory, RangeState};
-pub(crate) use self::map::RangeMap;
-use self::map::{InventoryVersion, NodeInventory, SILENCE_TIMEOUT};
 use self::plan::RepairPlan;
 pub(crate) use self::plan::{Repair, admitted_clock};
-pub(crate) use self::release::{Releaser, Vouch, VouchRequest};
-use crate::context::NodeContext;
-use crate::lane::Replica;
-use crate::message::Message;
-
-const INVENTORY_INTERVAL: Duration = Duration::from_millis(500);
-
-/// How long records that were requested are kept, so that whoever needs them can find them.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Debug, Wire)]
-pub enum HistoryMessage {
-    Inventory(Box<InventoryUpdate>),
-    VouchRequest(VouchRequest),
-    Vouch(Vouch),
-}
-
-#[derive(Clone, Debug, Wire)]
-pub(crate) struct InventoryUpdate {
-    version: InventoryVersion,
-    room_bytes: u64,
-    /// The version of the receiver's inventory that the sender has.
-    acknowledged: Option<InventoryVersion>,
-    /// None if the receiver has acknowledged this version.
-    inventory: Option<Inventory>,
-}
+pub(crate) use self::release::Releaser;
+use crate::context::{NodeContext, NodeInventory, RangeMap};
+use crate::messages::{HistoryMessage, InventoryUpdate, Message, Vouch, VouchRequest};
+use crate::replica::Replica;
+use crate::state::{Inventory, InventoryVersion, RangeState};
+use crate::timeouts::{INVENTORY_INTERVAL, INVENTORY_TIMEOUT, REQUESTED_RANGE_TIMEOUT};
 
 pub(crate) struct HistoryKeeper {
     began: Time,
@@ -129,7 +104,7 @@ impl HistoryKeeper {
             Some(acknowledged) => _ = self.acknowledged.insert(from, acknowledged),
             None => self.is_send_due |= self.acknowledged.remove(&from).is_some(),
         }
-        let (known, down_at) = (ctx.ranges.nodes.get_mut(&from), ctx.now + SILENCE_TIMEOUT);
+        let (known, down_at) = (ctx.ranges.nodes.get_mut(&from), ctx.now + INVENTORY_TIMEOUT);
         match (known.filter(|known| known.version.0 == version.0), inventory) {
             (Some(known), _) if known.version == version => {
                 self.is_plan_stale |= ctx.now >= known.down_at;
@@ -174,7 +149,7 @@ impl HistoryKeeper {
     pub fn tick(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {
         if ctx.is_period_start(INVENTORY_INTERVAL) {
             self.take_inventory(ctx, replicas);
-            ctx.ranges.needed.retain(|_, (_, at)| ctx.now - *at < REQUEST_TIMEOUT);
+            ctx.ranges.needed.retain(|_, (_, at)| ctx.now - *at < REQUESTED_RANGE_TIMEOUT);
             self.earlier_repairs = std::mem::take(&mut self.plan.repairs);
             (self.is_send_due, self.is_plan_stale) = (true, true);
         }
@@ -229,7 +204,7 @@ impl HistoryKeeper {
             .take_if(|version| RangeMap::live(ctx).all(|(node, _)| has_heard(node, *version)));
         self.plan.report.is_complete &= self.damaged_version.is_none();
         // A node that has only just started has yet to hear from the others.
-        if ctx.now - self.began < SILENCE_TIMEOUT && !self.plan.report.unheard.is_empty() {
+        if ctx.now - self.began < INVENTORY_TIMEOUT && !self.plan.report.unheard.is_empty() {
             self.plan.repairs.clear();
         }
         let needed =

@@ -9,10 +9,8 @@ use std::ops::RangeInclusive;
 use sennit_storage::HeldRange;
 use sennit_wire::{HistoryReport, Index, NodeId, Stamp, Stream, Time, Wire, checksum};
 
-use super::inventory::{Holding, RangeState};
-use super::map::{NodeInventory, RangeMap};
-use crate::context::NodeContext;
-use crate::shipping::RemoteRegions;
+use crate::context::{NodeContext, NodeInventory, RangeMap, RemoteRegions};
+use crate::state::{Holding, RangeState};
 
 /// This node's part of the work, and the state of the region's history.
 #[derive(Default)]

@@ -13,30 +13,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
-use sennit_wire::{Generation, Index, NodeId, Stream, Time, Wire};
+use sennit_wire::{Index, NodeId, Time};
 
-/// A voucher's disk may be lost after it has answered, so its word counts only for this long.
-const VOUCH_TIMEOUT: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Wire)]
-pub(crate) struct VouchRequest {
-    /// Random, so that no answer to an earlier request can pass for one to this.
-    pub id: u64,
-    pub stream: Stream,
-    pub first: Index,
-    pub last: Index,
-    /// A voucher must have verified its copy against this generation, or a later one.
-    pub verified: Generation,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Wire)]
-pub(crate) struct Vouch {
-    pub id: u64,
-    /// The first and last index of each part that the voucher has, or knows to be trimmed or in the bucket.
-    pub parts: Vec<(Index, Index)>,
-}
+use crate::messages::{Vouch, VouchRequest};
+use crate::timeouts::VOUCH_TIMEOUT;
 
 /// One node's releases, of which there is one at a time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

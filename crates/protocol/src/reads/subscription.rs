@@ -12,17 +12,13 @@ use sennit_wire::{
     Time, chunks, chunks_with_tombstones,
 };
 
-use super::searches::{SearchKey, Searches};
+use super::answer;
+use super::queue::{SearchKey, Searches};
 use super::turns::Turns;
-use super::{ReadKey, answer};
-use crate::ConnectionId;
-use crate::context::{NodeContext, ReadWaiter};
-use crate::history::RangeMap;
-use crate::read_slots::{QueuePlace, ReadClass};
+use crate::context::{NodeContext, QueuePlace, RangeMap, ReadClass, ReadKey, ReadWaiter};
+use crate::messages::ConnectionId;
 use crate::scheduler::Background;
-
-/// A read lasts this long. If it has had no page by then, an empty one says that the server is there.
-const LEASE: Duration = Duration::from_secs(2);
+use crate::timeouts::READ_LEASE;
 
 const MAX_PAGE_BYTES: u32 = 4 << 20;
 const MAX_WINDOW_BYTES: u32 = 8 << 20;
@@ -50,7 +46,7 @@ pub(super) enum Wait {
     Entry,
     /// Its connection's turn.
     Turn,
-    /// One of the [read slots](crate::read_slots).
+    /// One of the [read slots](crate::context::read_slots).
     Slot(QueuePlace),
     Disk(Ticket),
 }
@@ -250,7 +246,7 @@ impl Subscription {
     /// Whether [`Self::tick`] has anything to do.
     pub fn is_tick_due(&self, ctx: &NodeContext, is_serving: bool) -> bool {
         !matches!(self.wait, Wait::Turn | Wait::Slot(_) | Wait::Disk(_))
-            && (!is_serving || ctx.now - self.renewed >= LEASE)
+            && (!is_serving || ctx.now - self.renewed >= READ_LEASE)
     }
 
     /// Returns whether the read goes on.
@@ -261,7 +257,7 @@ impl Subscription {
             answer(ctx, self.from, self.read.id, redirect);
             return false;
         }
-        ctx.now - self.renewed < LEASE || !self.is_answered && self.has_room() && self.attempt(ctx)
+        ctx.now - self.renewed < READ_LEASE || !self.is_answered && self.has_room() && self.attempt(ctx)
     }
 
     /// Looks for a page, if it wants one. Returns whether the read goes on.
@@ -368,7 +364,7 @@ impl Subscription {
             || !page.at_end
             || page.trimmed_deps.is_some()
             || page.watermark() >= self.read.need
-            || !self.is_answered && ctx.now - self.renewed >= LEASE
+            || !self.is_answered && ctx.now - self.renewed >= READ_LEASE
     }
 
     fn send(&mut self, ctx: &mut NodeContext, mut page: Box<Page>) {

@@ -12,13 +12,11 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use sennit_wire::{Stream, Time};
 
-use crate::ConnectionId;
+use crate::messages::ConnectionId;
+use crate::timeouts::{MAX_LINGER, READ_TURN_INTERVAL};
 
-/// The budget is a token bucket that gains a turn this often, and holds so many.
-const TURN_INTERVAL: Duration = Duration::from_micros(250);
 const BURST_TURNS: u32 = 64;
 
-const MAX_LINGER: Duration = Duration::from_millis(50);
 const FULL_WRITE_BYTES: u64 = 128 << 10;
 
 #[derive(Default)]
@@ -82,7 +80,7 @@ impl Turns {
         while self.has_token(now)
             && let Some((id, _)) = self.queue.pop_front()
         {
-            self.full_at = self.full_at.max(now) + TURN_INTERVAL;
+            self.full_at = self.full_at.max(now) + READ_TURN_INTERVAL;
             due.push(id);
         }
         if !self.queue.is_empty() {
@@ -108,7 +106,7 @@ impl Turns {
     }
 
     fn has_token(&self, now: Time) -> bool {
-        self.full_at < now + BURST_TURNS * TURN_INTERVAL
+        self.full_at < now + BURST_TURNS * READ_TURN_INTERVAL
     }
 
     /// A token alone is not worth waking for until several have gathered.
@@ -116,7 +114,7 @@ impl Turns {
         match self.queue.is_empty() {
             true => Time::NEVER,
             false if self.has_token(now) => now,
-            false => self.next_deadline.min(now + 4 * TURN_INTERVAL),
+            false => self.next_deadline.min(now + 4 * READ_TURN_INTERVAL),
         }
     }
 }

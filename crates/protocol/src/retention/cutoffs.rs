@@ -14,27 +14,13 @@ use std::time::Duration;
 
 use sennit_wire::{
     Cutoffs, Lane, MAX_ORIGINS, Origin, Refusal, Retain, Selection, Shard, SharedCutoff, Stamp, Stream,
-    TopicId, Wire,
 };
 
-use super::size::{OrderPlace, place_at};
-use super::{Ages, RetentionChange};
-use crate::context::NodeContext;
-use crate::head::RecordBuilder;
-use crate::lane::{Change, LaneState};
-use crate::shipping::RemoteRegions;
-
-/// The horizons of the topics that have a retention of their own.
-///
-/// It is made from the same committed state as the region's horizon that it travels with. A topic's definition precedes its
-/// entries, so a topic that it leaves out had the cluster's retention for all that this horizon has passed.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
-pub(super) struct TopicHorizons {
-    /// The lowest of them, whichever lanes their shards are on.
-    pub lowest: OrderPlace,
-    /// Those with shards on the lane that is told.
-    topics: Vec<(TopicId, OrderPlace)>,
-}
+use super::size::place_at;
+use crate::context::{NodeContext, RemoteRegions};
+use crate::log::RecordBuilder;
+use crate::messages::TopicHorizons;
+use crate::state::{Ages, Change, LaneState, OrderPlace, RetentionChange};
 
 impl TopicHorizons {
     /// One for each lane, or none if every topic has the cluster's retention.
@@ -83,12 +69,12 @@ impl TopicHorizons {
 }
 
 /// The ages that topics are kept for.
-pub(super) fn topic_ages(state: &LaneState) -> BTreeSet<Duration> {
+pub(crate) fn topic_ages(state: &LaneState) -> BTreeSet<Duration> {
     let age = |(_, _, retain)| if let Retain::For(age) = retain { Some(age) } else { None };
     state.catalogue.own_retentions().filter_map(age).collect()
 }
 
-pub(super) fn age_ms(age: Duration) -> u64 {
+pub(crate) fn age_ms(age: Duration) -> u64 {
     age.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
@@ -177,24 +163,4 @@ pub(crate) fn cutoffs_of(ctx: &NodeContext, stream: Stream, selection: Selection
         place[stream.origin] = cutoffs.of(shard);
         (shard, place)
     }))
-}
-
-/// Gives the store what a lane has committed, unless it has heard of something newer.
-pub(crate) fn apply_cutoffs(ctx: &mut NodeContext, lane: Lane, all: &BTreeMap<Origin, Cutoffs>) {
-    for (&origin, cutoffs) in all {
-        if cutoffs.version > ctx.store.cutoffs(Stream { lane, origin }).version {
-            ctx.store.set_cutoffs(Stream { lane, origin }, cutoffs);
-        }
-    }
-}
-
-/// Gives the store the lane's newest word. That is lower only if the lane was overruled to go on without a trim.
-pub(crate) fn replace_cutoffs(ctx: &mut NodeContext, lane: Lane, all: &BTreeMap<Origin, Cutoffs>) {
-    let none = Cutoffs::default();
-    for origin in ctx.cluster.origins() {
-        let (stream, cutoffs) = (Stream { lane, origin }, all.get(&origin).unwrap_or(&none));
-        if cutoffs != ctx.store.cutoffs(stream) {
-            ctx.store.set_cutoffs(stream, cutoffs);
-        }
-    }
 }

@@ -8,36 +8,17 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use sennit_storage::{Answer, HeldRange, SizeSample, Ticket};
-use sennit_wire::{Epoch, EpochVector, Generation, Index, Lane, Origin, PerOrigin, Stamp, Stream, Wire};
+use sennit_wire::{Epoch, EpochVector, Generation, Index, Lane, Origin, Stamp, Stream};
 
-use super::RetentionMessage;
-use crate::context::NodeContext;
-use crate::epoch::{Admission, RemoteAdmissions};
-use crate::history::RangeMap;
-use crate::lane::{Log, ReplicationMessage};
+use crate::context::{NodeContext, RangeMap};
+use crate::epoch::RemoteAdmissions;
+use crate::log::Log;
+use crate::messages::{ReplicationMessage, RetentionMessage, SizeAfter, Sizes};
+use crate::state::{Admission, OrderPlace};
 
 const SIZE_PARTS_PER_DOUBLING: u64 = 8;
 /// Each stream reports this many of its oldest samples, where the horizon usually is, and as many of the rest.
 const SAMPLES: usize = 32;
-
-/// A place in the region's order: the last stamp of each origin that comes before it.
-pub(super) type OrderPlace = PerOrigin<Stamp>;
-
-/// How large one lane's streams are.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
-pub(super) struct Sizes {
-    /// Oldest first.
-    streams: BTreeMap<Origin, Vec<SizeAfter>>,
-    /// The clock and dependencies of each local record that was sampled.
-    records: Vec<(Stamp, EpochVector)>,
-}
-
-/// A stream has at least `bytes` in records whose clocks are at or above `stamp`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
-struct SizeAfter {
-    stamp: Stamp,
-    bytes: u64,
-}
 
 impl Sizes {
     pub fn measure(ctx: &NodeContext, lane: Lane, elsewhere: &SizesElsewhere) -> Self {

@@ -11,22 +11,18 @@
 //! on a link, at the disk, or waiting for this thread. docs/FLOW_CONTROL.md has the whole picture.
 
 mod batching;
-mod delay;
 mod pacer;
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-pub(crate) use sennit_wire::RateWindow;
-use sennit_wire::{NodeId, Time, Wire};
+use sennit_wire::{NodeId, Time};
 
 pub(crate) use self::batching::Batching;
-use self::delay::DelayFilter;
-use self::pacer::Pacer;
 pub(crate) use self::pacer::TokenBucket;
-
-/// A peer's word on its queues counts for this long.
-const REPORT_TIMEOUT: Duration = Duration::from_millis(100);
+use self::pacer::{DelayFilter, Pacer};
+use crate::messages::Timing;
+use crate::timeouts::QUEUE_REPORT_TIMEOUT;
 
 /// The kinds of class 4 work. Those that want more get equal shares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,15 +31,6 @@ pub(crate) enum Background {
     Repair,
     Replay,
     Upload,
-}
-
-/// What a message inside a region carries so that queues can be measured.
-#[derive(Clone, Copy, Debug, Default, Wire)]
-pub(crate) struct Timing {
-    /// By the sender's clock, or zero if the message is not on the path of an append.
-    sent_us: u64,
-    /// How long the receiver's class 2 messages queue on their way to the sender's disk.
-    echo_us: u32,
 }
 
 #[derive(Default)]
@@ -119,7 +106,7 @@ impl Scheduler {
         for path in self.paths.values_mut() {
             path.inbound.tick(now);
             inbound = inbound.max(path.inbound.standing(now).unwrap_or_default());
-            if now - path.outbound.1 < REPORT_TIMEOUT {
+            if now - path.outbound.1 < QUEUE_REPORT_TIMEOUT {
                 outbound = outbound.max(path.outbound.0);
             }
         }

@@ -4,15 +4,13 @@ use sennit_storage::{Answer, BucketOutcome, Done, Ticket};
 use sennit_wire::{Append, NodeId, Principal, ReadAnswer, ReadId, Refusal, Request, Response, Routes, Stamp};
 
 use super::{Lifecycle, Server};
-use crate::context::ReadWaiter;
-use crate::controller::ControllerEpoch;
-use crate::history::{RangeMap, doubtful_end};
-use crate::lane::Replica;
-use crate::message::Message;
-use crate::retention::{cutoffs_of, has_uncommitted_trim};
-use crate::rollback::Verification;
-use crate::shipping::{RemoteRegions, ShippingMessage};
-use crate::{ConnectionId, Input, Now, Output};
+use crate::context::{RangeMap, ReadWaiter, RemoteRegions, Verification};
+use crate::history::doubtful_end;
+use crate::log::has_uncommitted_trim;
+use crate::messages::{ConnectionId, Input, Message, Now, Output, ShippingMessage};
+use crate::replica::Replica;
+use crate::retention::cutoffs_of;
+use crate::state::ControllerEpoch;
 
 impl Server {
     pub fn handle(&mut self, now: Now, input: Input) {

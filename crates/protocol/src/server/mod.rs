@@ -11,27 +11,22 @@ use bytes::Bytes;
 use sennit_storage::{OpenError, Recovered, Store};
 use sennit_wire::{BootId, EpochVector, Lane, Outage, Response, Time, Totals, Wire};
 
-use crate::addresses::AddressBook;
 use crate::archive::Archiver;
-use crate::config::TICK;
-use crate::context::NodeContext;
-use crate::controller::{ClusterMap, Controller, HardState, Member, Placement};
+use crate::config::Config;
+use crate::context::{AddressBook, DiskQuota, NodeContext, RangeMap, RemoteCopies, RemoteRegions};
+use crate::controller::Controller;
 use crate::head::Head;
-use crate::history::{HistoryKeeper, RangeMap};
-use crate::lane::Replica;
+use crate::history::HistoryKeeper;
+use crate::messages::{ConnectionId, Now, Output};
 use crate::reads::ReadService;
-use crate::rollback::{Comparison, RemoteCopies, VERIFICATION_TIMEOUT};
+use crate::replica::Replica;
 use crate::scheduler::{Batching, Scheduler};
-use crate::shipping::{DiskQuota, MirrorSenders, Mirrors, RemoteRegions};
-use crate::{Config, ConnectionId, Now, Output};
-
-const MAINTAIN_EVERY: Duration = Duration::from_millis(100);
-const MEASURE_STATES_INTERVAL: Duration = Duration::from_secs(1);
-/// A store that is given nothing for this long writes down what is committed.
-const RECORD_COMMITS_EVERY: Duration = Duration::from_millis(250);
-
-/// The controller hears of an opened generation this soon. Lanes that open together share a heartbeat.
-const GATHER_OPENINGS_FOR: Duration = Duration::from_millis(2);
+use crate::shipping::{MirrorSenders, Mirrors};
+use crate::state::{ClusterMap, Comparison, HardState, Member, Placement};
+use crate::timeouts::{
+    COMMIT_MARK_INTERVAL, MAINTENANCE_INTERVAL, MEASURE_STATES_INTERVAL, OPENING_HEARTBEAT_DELAY, TICK,
+    VERIFICATION_TIMEOUT,
+};
 
 /// One node's whole protocol.
 ///
@@ -294,7 +289,7 @@ impl Server {
     fn advance_parts(&mut self) {
         if self.ctx.remote_copies.take_has_new_region() {
             self.detect_rollback();
-            self.controller.send_heartbeat_by(self.ctx.now + GATHER_OPENINGS_FOR);
+            self.controller.send_heartbeat_by(self.ctx.now + OPENING_HEARTBEAT_DELAY);
         }
         if std::mem::replace(&mut self.was_disk_full, self.ctx.is_disk_full()) != self.was_disk_full {
             self.controller.send_heartbeat_by(self.ctx.now);
@@ -318,7 +313,7 @@ impl Server {
         }
         if has_opened {
             self.detect_rollback();
-            self.controller.send_heartbeat_by(self.ctx.now + GATHER_OPENINGS_FOR);
+            self.controller.send_heartbeat_by(self.ctx.now + OPENING_HEARTBEAT_DELAY);
         }
     }
 
@@ -374,13 +369,13 @@ impl Server {
         self.reads.tick(ctx, |lane| self.replicas[usize::from(lane.0)].serves_reads());
         // Each record says that those before it are committed. After a power cut nothing would say so
         // of the last, and readers could not have it until every node was back.
-        if ctx.is_period_start(RECORD_COMMITS_EVERY)
+        if ctx.is_period_start(COMMIT_MARK_INTERVAL)
             && std::mem::replace(&mut self.given_bytes, ctx.store.given_bytes()) == self.given_bytes
         {
             ctx.store.record_commits();
         }
         if ctx.now >= self.maintain_at {
-            self.maintain_at = ctx.now + MAINTAIN_EVERY;
+            self.maintain_at = ctx.now + MAINTENANCE_INTERVAL;
             let shipped = RemoteRegions::shipped(ctx);
             ctx.store.maintain(ctx.wall_ms, &shipped);
             ctx.update_disk_quota();
@@ -418,7 +413,7 @@ impl Server {
     }
 
     #[cfg(test)]
-    pub(crate) fn promised(&self) -> crate::controller::ControllerEpoch {
+    pub(crate) fn promised(&self) -> crate::state::ControllerEpoch {
         self.controller.promised
     }
 

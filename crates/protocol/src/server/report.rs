@@ -6,9 +6,10 @@ use sennit_storage::Store;
 use sennit_wire::{DiskReport, Epoch, Index, Lane, PROTOCOL_VERSION, ReplicaReport, Report, Stream};
 
 use super::{Lifecycle, Server};
-use crate::controller::NodeHealth;
-use crate::lane::Replica;
-use crate::shipping::{Mirrors, RemoteRegions};
+use crate::context::RemoteRegions;
+use crate::messages::NodeHealth;
+use crate::replica::Replica;
+use crate::shipping::Mirrors;
 
 impl Server {
     fn disk_busy_ms(&self) -> u64 {

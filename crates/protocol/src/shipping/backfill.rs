@@ -1,22 +1,17 @@
 //! Copying the ranges of one lane that the [plan](crate::history) has given to this node.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use sennit_wire::{Index, Record, Stamp, StreamState, Time};
+use sennit_wire::{Damage, Index, Lane, Record, Stamp, Stream, StreamState, Time};
 
-use super::damage::{DamageDetector, Gap, damage_at};
 use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::tombstones::foreign_tombstones;
-use super::{FeedKey, RemoteRegions};
-use crate::context::NodeContext;
-use crate::history::{RangeMap, Repair};
-use crate::lane::{Log, Replica};
-
-/// The rest after a source has failed, so that a gap which no one can fill costs little.
-const PAUSE: Duration = Duration::from_millis(60);
-
-/// A lane's state can be large, so it is asked for no more often than this.
-const STATE_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+use crate::context::{NodeContext, RangeMap, RemoteRegions, damage_at};
+use crate::history::Repair;
+use crate::log::Log;
+use crate::messages::FeedKey;
+use crate::replica::Replica;
+use crate::timeouts::{BACKFILL_RETRY_DELAY, STATE_REQUEST_INTERVAL};
 
 /// Works on one gap at a time.
 #[derive(Default)]
@@ -73,7 +68,7 @@ impl Backfill {
     fn fail(&mut self, ctx: &NodeContext, receiver: &MirrorReceiver) {
         self.damage.handle_failure(receiver);
         self.turn += 1;
-        self.resume_at = ctx.now + PAUSE;
+        self.resume_at = ctx.now + BACKFILL_RETRY_DELAY;
     }
 
     /// A repair can take hours, so it is interrupted for records that something waits for. Those come first
@@ -191,4 +186,57 @@ fn all_sources(ctx: &NodeContext) -> Vec<Source> {
     let reachable = ctx.remote_origins().filter(|origin| ctx.regions.is_reachable(ctx.now, *origin));
     let remote = reachable.flat_map(|origin| ctx.regions.nodes(origin).map(move |node| (origin, node)));
     local.chain(remote).collect()
+}
+
+/// A stream, and the first and last of some records.
+pub(super) type Gap = (Stream, (Index, Index));
+
+/// Telling a gap that nobody can fill from one that is only slow to be filled.
+///
+/// Records count as lost only once every node that might hold them, in every living region, has
+/// said that it lacks them. Silence says nothing, so a node that is down or cut off delays the
+/// verdict and never causes one. Repair goes on trying, and the verdict ends with the gap.
+/// See journal/75.
+#[derive(Default)]
+pub(super) struct DamageDetector {
+    /// By a gap's stream and first record: through which record each source lacks it.
+    lacking: BTreeMap<(Stream, Index), BTreeMap<Source, Index>>,
+}
+
+impl DamageDetector {
+    /// Takes in the end of a pull that failed.
+    pub fn handle_failure(&mut self, receiver: &MirrorReceiver) {
+        let lacking = self.lacking.entry((receiver.feed.stream, receiver.next)).or_default();
+        match receiver.lacks.as_ref().filter(|lacks| lacks.contains(&receiver.next)) {
+            Some(lacks) => lacking.insert(receiver.source, *lacks.end()),
+            None => lacking.remove(&receiver.source),
+        };
+    }
+
+    /// Publishes the lane's verdicts. What follows lost records is added to `gaps` as a gap of its
+    /// own, since a pull stops at the first record that its source lacks.
+    pub fn judge(&mut self, ctx: &mut NodeContext, lane: Lane, sources: &[Source], gaps: &mut Vec<Gap>) {
+        let mut living = ctx.remote_origins().filter(|origin| !ctx.map.retired.contains(origin));
+        let has_all_sources = living.all(|origin| sources.iter().any(|source| source.0 == origin));
+        let (mut damaged, mut earlier) = (Vec::new(), std::mem::take(&mut self.lacking));
+        let mut place = 0;
+        while let Some(&(stream, (first, gap_last))) = gaps.get(place) {
+            place += 1;
+            let lacking = earlier.remove(&(stream, first)).unwrap_or_default();
+            let last =
+                sources.iter().try_fold(gap_last, |last, source| Some(last.min(*lacking.get(source)?)));
+            self.lacking.insert((stream, first), lacking);
+            if let Some(last) = last.filter(|_| has_all_sources) {
+                damaged.push(Damage { stream, first, last });
+                gaps.extend((last < gap_last).then_some((stream, (last + 1, gap_last))));
+            }
+        }
+        let before = ctx.damaged.remove(&lane).unwrap_or_default();
+        for Damage { stream, first, last } in damaged.iter().filter(|damage| !before.contains(damage)) {
+            tracing::error!(%lane, origin = %stream.origin, first, last, "no region has an intact copy of these records");
+        }
+        if !damaged.is_empty() {
+            ctx.damaged.insert(lane, damaged);
+        }
+    }
 }

@@ -4,15 +4,12 @@
 //! back would be most of a catch-up's work. So while some region is out of reach, each replica writes
 //! its lane's small records once more as bundles, while it still has them in memory.
 
-use std::time::Duration;
-
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{Index, LARGE_RECORD_BYTES, Lane, Record, Seek, Time};
 
 use crate::context::{NodeContext, ReadWaiter};
+use crate::timeouts::BUNDLE_INTERVAL;
 
-/// A bundle can only be admitted whole, so this also keeps the steps of a catch-up small.
-const PACK_EVERY: Duration = Duration::from_secs(1);
 const PACK_BYTES: u32 = 1 << 20;
 
 pub(super) struct Bundler {
@@ -29,7 +26,7 @@ impl Bundler {
     pub fn new(ctx: &mut NodeContext, lane: Lane) -> Self {
         let seen = (ctx.tip(lane).position.index, ctx.store.grown_bytes(ctx.local(lane)));
         // Lanes take turns, so that no append waits behind all of their bundles.
-        let look_at = ctx.now + PACK_EVERY * ctx.random.u32(..100) / 100;
+        let look_at = ctx.now + BUNDLE_INTERVAL * ctx.random.u32(..100) / 100;
         Self { lane, next: seen.0 + 1, seen, look_at, reading: None }
     }
 
@@ -37,7 +34,7 @@ impl Bundler {
         if ctx.now < self.look_at || self.reading.is_some() {
             return;
         }
-        self.look_at = ctx.now + PACK_EVERY;
+        self.look_at = ctx.now + BUNDLE_INTERVAL;
         let (tip, bytes) = (ctx.tip(self.lane).position.index, ctx.store.grown_bytes(ctx.local(self.lane)));
         let (earlier_tip, earlier_bytes) = std::mem::replace(&mut self.seen, (tip, bytes));
         let are_small = bytes - earlier_bytes < (tip - earlier_tip) * LARGE_RECORD_BYTES as u64 / 2;

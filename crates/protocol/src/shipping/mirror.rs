@@ -5,29 +5,17 @@
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use sennit_storage::Lsn;
 use sennit_wire::{Epoch, Index, Layout, NodeId, Origin, Position, Record, Stamp, Stream, Time};
 
-use super::damage::damage_at;
 use super::receiver::{MirrorReceiver, Source, SourceFault};
 use super::source_probe::{SourceProbe, pull_nothing};
 use super::tombstones::MissedCutoffs;
-use super::{FeedKey, RemoteRegions};
-use crate::context::NodeContext;
-use crate::controller::Placement;
-use crate::history::RangeMap;
-use crate::lane::{ReplicaMessage, ReplicationMessage};
-use crate::retention::RetentionMessage;
-
-/// How long to stay with a second-best source that has nothing new.
-const STALE_AFTER: Duration = Duration::from_secs(1);
-
-/// Other sources are probed once the best is this silent, or a second-best this unfruitful.
-const DOUBT_AFTER: Duration = Duration::from_millis(350);
-/// How long to stay with a second-best source before looking for a better.
-const RECONSIDER_AFTER: Duration = Duration::from_secs(10);
+use crate::context::{NodeContext, RangeMap, RemoteRegions, damage_at};
+use crate::messages::{FeedKey, ReplicaMessage, ReplicationMessage, RetentionMessage};
+use crate::state::Placement;
+use crate::timeouts::{SOURCE_PROBE_DELAY, SOURCE_RECONSIDER_INTERVAL, SOURCE_STALE_TIMEOUT};
 
 /// How many records of a hole are asked for at a time.
 const HOLE_STEP: Index = 1024;
@@ -127,7 +115,7 @@ impl Mirror {
         if self.has_hole {
             self.fill_hole(ctx, stream);
         }
-        if self.diverged.is_some_and(|at| ctx.now - at < RECONSIDER_AFTER) {
+        if self.diverged.is_some_and(|at| ctx.now - at < SOURCE_RECONSIDER_INTERVAL) {
             return;
         }
         self.follow_redirect(ctx, stream, placement);
@@ -147,8 +135,8 @@ impl Mirror {
             // On a full link a source that has the records may be slow, and another would only add to the queue.
             let is_promising = is_settled || receiver.is_offered();
             let waited = if is_promising { receiver.silence(ctx.now) } else { ctx.now - receiver.advanced };
-            let is_stale = !is_promising && waited >= STALE_AFTER;
-            let in_doubt = waited >= DOUBT_AFTER;
+            let is_stale = !is_promising && waited >= SOURCE_STALE_TIMEOUT;
+            let in_doubt = waited >= SOURCE_PROBE_DELAY;
             let lead = self.probe.take_lead(ctx, stream).filter(|_| in_doubt);
             if in_doubt {
                 let others = sources.iter().copied().filter(|source| *source != receiver.source);
@@ -158,7 +146,9 @@ impl Mirror {
             }
             if receiver.is_ready() && receiver.is_trusted(ctx) {
                 return;
-            } else if best != self.chosen.0 || (!is_settled && ctx.now - self.chosen.1 >= RECONSIDER_AFTER) {
+            } else if best != self.chosen.0
+                || (!is_settled && ctx.now - self.chosen.1 >= SOURCE_RECONSIDER_INTERVAL)
+            {
                 (self.turn, self.is_best_lacking) = (0, false);
             } else if self.probe.take_return() {
                 reached!("the best source answered after it had been passed over");
@@ -249,7 +239,7 @@ fn lacks_admitted(ctx: &NodeContext, stream: Stream) -> bool {
 
 /// Whether the source has not supplied what some other replica here must have.
 fn is_behind(ctx: &NodeContext, stream: Stream, receiver: &MirrorReceiver) -> bool {
-    lacks_admitted(ctx, stream) && ctx.now - receiver.advanced >= STALE_AFTER / 4
+    lacks_admitted(ctx, stream) && ctx.now - receiver.advanced >= SOURCE_STALE_TIMEOUT / 4
 }
 
 fn gateway(ctx: &NodeContext, stream: Stream, placement: &Placement) -> NodeId {
@@ -322,7 +312,7 @@ mod tests {
     use sennit_wire::{ChunksBuilder, Generation, Header, Lane, Region, StreamState, bundle};
 
     use super::*;
-    use crate::tests::process::{Process, cluster, member};
+    use crate::tests::{Process, cluster, member};
 
     const STREAM: Stream = Stream { lane: Lane(0), origin: Origin(1) };
 

@@ -11,11 +11,12 @@ use super::bundler::Bundler;
 use super::mirror::Mirror;
 use super::receiver::{MirrorReceiver, SourceFault};
 use super::sender::size;
-use super::{FeedKey, FeedStatus, Pacing, RemoteRegions};
-use crate::context::NodeContext;
-use crate::controller::RegionUuids;
-use crate::history::{RangeMap, Repair};
-use crate::lane::{Log, Replica};
+use crate::context::{NodeContext, RangeMap, RemoteRegions};
+use crate::history::Repair;
+use crate::log::Log;
+use crate::messages::{FeedKey, FeedStatus, Pacing};
+use crate::replica::Replica;
+use crate::state::RegionUuids;
 
 /// Each write is padded to a whole block, so a disk that is short of space copies in bulk.
 const THRIFTY_COPY_BYTES: u64 = 64 << 10;

@@ -4,21 +4,34 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use sennit_wire::{Index, NodeId, Origin, Record, Stamp, StreamState, Time};
+use sennit_wire::{Index, NodeId, Origin, RateWindow, Record, Stamp, StreamState, Time};
 
-use super::credit_window::{self, CreditWindow};
-use super::loss::LossDetector;
 use super::sender::weight;
-use super::{FeedKey, FeedStatus, Pacing, Pull, ShippingMessage};
 use crate::context::NodeContext;
-use crate::lane::GenerationHistory;
-use crate::message::Message;
-use crate::retention::TrimPoint;
+use crate::messages::{FeedKey, FeedStatus, Message, Pacing, Pull, ShippingMessage};
+use crate::state::{GenerationHistory, TrimPoint};
+use crate::timeouts::{
+    BUSY_PULL_INTERVAL, CREDIT_PERIOD, CUT_SILENCE_THRESHOLD, FIRST_LOSS_TIMEOUT, IDLE_PULL_INTERVAL,
+    LOSS_BACKOFF_STEP, LOSS_TIMEOUT, MAX_LOSS_BACKOFF, MAX_LOSS_TIMEOUT, SOURCE_SILENCE_TIMEOUT,
+};
 
-const BUSY_KEEP_ALIVE: Duration = Duration::from_millis(100);
-/// Only the answer to a pull shows that records were lost, so this is part of the time to heal.
-const IDLE_KEEP_ALIVE: Duration = Duration::from_millis(250);
-const SILENT_AFTER: Duration = Duration::from_millis(1200);
+const MIN_NEARBY_CREDIT_BYTES: u64 = 2 << 20;
+
+/// Lanes share this between regions, so that together they do not swamp a link that may be thin.
+const MIN_CREDIT_BYTES: u64 = 4 << 20;
+
+const MIN_SHARE_CREDIT_BYTES: u64 = 64 << 10;
+
+pub(super) const MAX_CREDIT_BYTES: u64 = 32 << 20;
+
+const MAX_NEARBY_CREDIT_BYTES: u64 = 8 << 20;
+
+const MAX_HISTORY_CREDIT_BYTES: u64 = 4 << 20;
+
+/// The most that is carried over a loss or to another source. The link may have become slow, and not been cut.
+const CARRIED_CREDIT_BYTES: u64 = 8 << 20;
+
+const BYTES_PER_MS: u64 = 1 << 10;
 
 /// A node to pull from, and its region.
 pub(super) type Source = (Origin, NodeId);
@@ -171,7 +184,7 @@ impl MirrorReceiver {
     /// Records that were given up for lost are as good as any, so a wrong guess costs only a repeat.
     pub fn handle_records(&mut self, ctx: &NodeContext, feed_id: u64, from: Index, records: Vec<Record>) {
         if !(self.first_feed_id..=self.feed_id).contains(&feed_id)
-            || self.arrived_bytes >= 2 * credit_window::MAX_BYTES
+            || self.arrived_bytes >= 2 * MAX_CREDIT_BYTES
         {
             return;
         }
@@ -247,28 +260,136 @@ impl MirrorReceiver {
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext) {
-        if self.silence(ctx.now) >= SILENT_AFTER {
+        if self.silence(ctx.now) >= SOURCE_SILENCE_TIMEOUT {
             self.fault.get_or_insert(SourceFault::Silent);
         }
         if !self.is_ready() && self.loss.take_due(ctx.now) {
             reached!("shipped records were lost and pulled again");
             // What lies beyond the hole is kept, in case that was only late.
-            if self.arrived_bytes > credit_window::MAX_BYTES {
+            if self.arrived_bytes > MAX_CREDIT_BYTES {
                 (self.arrived, self.arrived_bytes) = Default::default();
             }
             (self.feed_id, self.taken, self.allowed) = (self.feed_id + 1, 0, 0);
             self.window.record_loss();
             self.pull(ctx);
         }
-        let is_idle = self.is_answered() && ctx.now - self.advanced >= SILENT_AFTER;
+        let is_idle = self.is_answered() && ctx.now - self.advanced >= SOURCE_SILENCE_TIMEOUT;
         let is_due = if is_idle {
-            ctx.is_period_start(IDLE_KEEP_ALIVE)
+            ctx.is_period_start(IDLE_PULL_INTERVAL)
         } else {
-            ctx.now - self.pulled >= BUSY_KEEP_ALIVE
+            ctx.now - self.pulled >= BUSY_PULL_INTERVAL
         };
         let has_new_rate = self.grant(ctx).abs_diff(self.granted_bytes_per_s) > self.granted_bytes_per_s / 16;
         if is_due || (!is_idle && self.backlog_bytes > 0 && has_new_rate) {
             self.pull(ctx);
         }
+    }
+}
+
+/// How much a feed may have on its way.
+///
+/// It is twice what was lately taken in a quarter of a second. So it grows to fill a long link, and when
+/// the link or the disk is the limit, no more than half a second's worth queues for it. That matters most
+/// when a pull begins again: what the last one asked for cannot be recalled, and will arrive first.
+pub(super) struct CreditWindow {
+    taken: RateWindow,
+    min_bytes: u64,
+    max_bytes: u64,
+}
+
+impl CreditWindow {
+    pub fn new(ctx: &NodeContext, feed: FeedKey, region: Origin) -> Self {
+        let share_bytes =
+            (MIN_CREDIT_BYTES / ctx.layout.all_lanes().count() as u64).max(MIN_SHARE_CREDIT_BYTES);
+        let (min_bytes, max_bytes) = if region == ctx.origin {
+            (MIN_NEARBY_CREDIT_BYTES, MAX_NEARBY_CREDIT_BYTES)
+        } else {
+            (share_bytes, MAX_CREDIT_BYTES)
+        };
+        let max_bytes = if feed.is_backfill { MAX_HISTORY_CREDIT_BYTES } else { max_bytes };
+        Self { taken: RateWindow::new(CREDIT_PERIOD), min_bytes, max_bytes }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        (2 * self.taken.bytes()).clamp(self.min_bytes, self.max_bytes)
+    }
+
+    /// Whether so much new credit is worth a message.
+    pub fn is_worth_granting(&self, bytes: u64) -> bool {
+        bytes >= self.bytes().min(MIN_NEARBY_CREDIT_BYTES) / 4
+    }
+
+    pub fn record_taken(&mut self, now: Time, bytes: u64) {
+        self.taken.record(now, bytes);
+    }
+
+    pub fn carry_from(&mut self, earlier: &Self) {
+        self.taken.set(earlier.taken.bytes().min(CARRIED_CREDIT_BYTES / 2));
+    }
+
+    pub fn record_loss(&mut self) {
+        self.taken.set(self.taken.bytes().min(CARRIED_CREDIT_BYTES / 2));
+    }
+}
+
+/// Telling records that were lost from those that are only queued.
+///
+/// After a cut they must be pulled again quickly. But on a full link they are merely late, and pulling
+/// them again would fill it further, for ever. So the word that they were sent queues behind them, and
+/// the wait begins only when that arrives. It is still a wait, since connections overtake each other.
+#[derive(Default)]
+pub(super) struct LossDetector {
+    awaited: Option<Awaited>,
+    caution: Duration,
+    /// Records have come, and the source has not been cut off since.
+    is_flowing: bool,
+    /// Records were given up for lost, and have not arrived after all.
+    is_suspected: bool,
+}
+
+struct Awaited {
+    /// The source's serial when it first said that they were sent.
+    before_serial: u64,
+    since: Time,
+    timeout: Duration,
+}
+
+impl LossDetector {
+    pub fn record_silence(&mut self, silence: Duration) {
+        if silence >= CUT_SILENCE_THRESHOLD {
+            (self.caution, self.is_flowing) = (Duration::ZERO, false);
+        }
+    }
+
+    /// `bytes` is what the source has sent and the receiver has not taken.
+    pub fn expect(&mut self, now: Time, serial: u64, bytes: u64) {
+        let least = if self.is_flowing { LOSS_TIMEOUT } else { FIRST_LOSS_TIMEOUT };
+        let timeout = MAX_LOSS_TIMEOUT.min(least + Duration::from_millis(bytes / BYTES_PER_MS));
+        self.awaited.get_or_insert(Awaited { before_serial: serial, since: now, timeout });
+    }
+
+    /// Any feed's message from the same source shows that the queue is moving, if it is as old.
+    pub fn handle_traffic(&mut self, now: Time, serial: u64) {
+        if let Some(awaited) = self.awaited.as_mut().filter(|awaited| serial < awaited.before_serial) {
+            awaited.since = now;
+        }
+    }
+
+    pub fn handle_progress(&mut self) {
+        (self.awaited, self.is_flowing) = (None, true);
+    }
+
+    /// The records that come next have arrived. They are late if they had been given up for lost.
+    pub fn handle_next(&mut self, is_late: bool) {
+        if std::mem::take(&mut self.is_suspected) {
+            self.caution =
+                if is_late { MAX_LOSS_BACKOFF.min(self.caution + LOSS_BACKOFF_STEP) } else { Duration::ZERO };
+        }
+    }
+
+    pub fn take_due(&mut self, now: Time) -> bool {
+        let is_due = self.awaited.take_if(|it| now - it.since >= it.timeout + self.caution).is_some();
+        self.is_suspected |= is_due;
+        is_due
     }
 }

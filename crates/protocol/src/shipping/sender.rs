@@ -4,17 +4,17 @@
 //! is backlog, which goes as bundles, oldest first, at the pace that the [scheduler](crate::scheduler) allows.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{Epoch, Index, NodeId, Origin, Record, Seek, Shard, Stream, Time};
 
-use super::{FeedKey, FeedStatus, Pacing, Pull, ShippingMessage, credit_window};
-use crate::context::{NodeContext, ReadWaiter};
-use crate::history::{RangeMap, doubtful_end};
-use crate::lane::Replica;
-use crate::message::Message;
+use super::receiver::MAX_CREDIT_BYTES;
+use crate::context::{NodeContext, RangeMap, ReadWaiter, SenderKey};
+use crate::history::doubtful_end;
+use crate::messages::{FeedKey, FeedStatus, Message, Pacing, Pull, ShippingMessage};
+use crate::replica::Replica;
 use crate::scheduler::{Background, TokenBucket};
+use crate::timeouts::{OPEN_EPOCH_SEND_DELAY, SENDER_IDLE_TIMEOUT};
 
 /// Larger ones would need sizes of memory that the node has no other use for, and fresh pages are slow.
 const MESSAGE_BYTES: u64 = 60 << 10;
@@ -23,19 +23,12 @@ const MIN_MESSAGE_BYTES: u64 = 16 << 10;
 /// A feed has one read under way, of half this, so that sets the speed of a catch-up from a busy node.
 const READ_BYTES: u64 = 8 << 20;
 
-/// Records are of no use to the receiver until their epoch is closed, so they wait for that and share
-/// one message, one write and one sync. They wait no longer than this, and no more of them than this.
-const GATHER_FOR: Duration = Duration::from_millis(20);
 const GATHER_BYTES: u64 = 128 << 10;
 
 /// Each bundle costs its holders some memory for as long as they keep it, so only a backlog gets them.
 const BACKLOG_RECORDS: Index = 256;
 
 const RECORD_OVERHEAD_BYTES: u64 = 256;
-/// A feed that is not pulled for this long is dropped.
-const FORGET_AFTER: Duration = Duration::from_secs(2);
-
-pub(crate) type SenderKey = (NodeId, FeedKey);
 
 #[derive(Default)]
 pub(crate) struct MirrorSenders(BTreeMap<SenderKey, MirrorSender>);
@@ -144,7 +137,7 @@ impl Drained {
     fn is_outgrown_by(&self, present: &Self) -> bool {
         present.index != self.index
             && (present.closed > self.closed
-                || present.at - self.at >= GATHER_FOR
+                || present.at - self.at >= OPEN_EPOCH_SEND_DELAY
                 || present.grown_bytes - self.grown_bytes >= GATHER_BYTES)
     }
 }
@@ -195,7 +188,7 @@ impl MirrorSenders {
     }
 
     pub fn advance(&mut self, ctx: &mut NodeContext) {
-        self.0.retain(|key, sender| ctx.now - sender.heard < FORGET_AFTER && sender.pump(ctx, *key));
+        self.0.retain(|key, sender| ctx.now - sender.heard < SENDER_IDLE_TIMEOUT && sender.pump(ctx, *key));
         while self.send_oldest(ctx, Background::CatchUp) {}
         while self.send_oldest(ctx, Background::Repair) {}
     }
@@ -271,7 +264,7 @@ impl MirrorSender {
     }
 
     fn is_finishing_first_epoch(&self) -> bool {
-        matches!(self.first_epoch, FirstEpoch::Open(_)) && self.sent < credit_window::MAX_BYTES
+        matches!(self.first_epoch, FirstEpoch::Open(_)) && self.sent < MAX_CREDIT_BYTES
     }
 
     /// Reads ahead, and sends what is live. Returns whether the feed can go on.

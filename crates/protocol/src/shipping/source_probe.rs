@@ -1,18 +1,15 @@
 //! Finding a way round a cut. A replica whose source has nothing for it asks all the others at once
 //! what they have, because trying them in turn would cost a timeout for each.
 
-use std::time::Duration;
-
 use sennit_wire::{NodeId, Stamp, Stream, Time};
 
 use super::receiver::Source;
-use super::{FeedKey, FeedStatus, Pull, ShippingMessage};
 use crate::context::NodeContext;
-use crate::message::Message;
+use crate::messages::{FeedKey, FeedStatus, Message, Pull, ShippingMessage};
+use crate::timeouts::SOURCE_PROBE_INTERVAL;
 
 /// No receiver has this token.
 const FEED_ID: u64 = 0;
-const ASK_EVERY: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub(super) struct SourceProbe {
@@ -29,7 +26,7 @@ impl SourceProbe {
         if ctx.now < self.ask_at {
             return;
         }
-        self.ask_at = ctx.now + ASK_EVERY;
+        self.ask_at = ctx.now + SOURCE_PROBE_INTERVAL;
         sources.for_each(|source| pull_nothing(ctx, stream, source));
     }
 

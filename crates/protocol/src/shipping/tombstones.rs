@@ -6,10 +6,8 @@
 
 use sennit_wire::{Cutoffs, Index, Record, Stream, Tombstone};
 
-use super::RemoteRegions;
-use crate::context::NodeContext;
-use crate::lane::{ReplicaMessage, ReplicationMessage};
-use crate::retention::RetentionMessage;
+use crate::context::{NodeContext, RemoteRegions};
+use crate::messages::{ReplicaMessage, ReplicationMessage, RetentionMessage};
 
 /// The record's tombstones that stand for entries which this region has not trimmed.
 pub(super) fn foreign_tombstones(

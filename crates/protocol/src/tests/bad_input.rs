@@ -10,8 +10,7 @@ use sennit_wire::{
 use super::process::Event;
 use super::region::Region;
 use super::requests::{WRITER, atomic, batch, read};
-use crate::head::HeadMessage;
-use crate::message::Message;
+use crate::messages::{ClockUpdate, HeadMessage, Message};
 
 fn region() -> Region {
     Region::new(&[&[0, 1], &[2, 3]])
@@ -125,7 +124,7 @@ fn a_retry_below_what_its_client_has_settled_is_too_old() {
 fn a_clock_that_hears_of_a_very_late_tick_lends_no_further_lead() {
     let (mut region, late) = (region(), stamp(1, Stamp::MAX_TICK / 4 * 3, 1));
     let (ctx, replicas) = region.nodes[2].server.parts();
-    let mut news = crate::epoch::ClockUpdate::since(ctx, replicas[1].log(), 0);
+    let mut news = ClockUpdate::since(ctx, replicas[1].log(), 0);
     news.clock = late;
     let message = Message::Head(
         Lane(0),

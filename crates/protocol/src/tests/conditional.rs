@@ -6,7 +6,7 @@ use sennit_wire::{Append, Body, MAX_TAGS, Principal, Receipt, Refusal, Shard, St
 
 use super::region::Region;
 use super::requests::{batch, conditional, since, under_key};
-use crate::lane::KeyClaim;
+use crate::state::KeyClaim;
 
 const A0: (u32, char) = (0, 'a');
 const A1: (u32, char) = (1, 'a');

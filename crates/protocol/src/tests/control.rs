@@ -6,10 +6,9 @@ use sennit_wire::{AdminCommand, Lane, NodeId, Request};
 
 use super::process::{Effect, Event, Process, announcement, cluster, member, place};
 use super::region::Region;
-use crate::config::TICK;
-use crate::controller::{ClusterMap, ControlMessage};
-use crate::lane::{ReplicaMessage, ReplicationMessage};
-use crate::message::Message;
+use crate::messages::{ControlMessage, Message, ReplicaMessage, ReplicationMessage};
+use crate::state::ClusterMap;
+use crate::timeouts::TICK;
 
 /// A map that no disk had yet can be lost with the controller, after its head has sealed the old one.
 #[test]

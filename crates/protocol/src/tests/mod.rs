@@ -12,3 +12,6 @@ mod region;
 mod replay;
 mod requests;
 mod truth;
+
+#[cfg(test)]
+pub use self::process::{Process, cluster, member};

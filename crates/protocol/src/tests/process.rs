@@ -11,9 +11,10 @@ use sennit_wire::{
     Request, Response, Seek, Time, Wire,
 };
 
-use crate::controller::{ClusterMap, ControlMessage, Member, Placement};
-use crate::message::Message;
-use crate::{Config, ConnectionId, Input, Now, Output, PeerMessage, Server, Tuning};
+use crate::config::{Config, Tuning};
+use crate::messages::{ConnectionId, ControlMessage, Input, Message, Now, Output, PeerMessage};
+use crate::server::Server;
+use crate::state::{ClusterMap, Member, Placement};
 
 #[derive(Clone, Debug)]
 pub enum Event {

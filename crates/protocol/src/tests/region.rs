@@ -9,12 +9,9 @@ use sennit_wire::{Append, Cluster, Decoder, Lane, NodeId, Receipt, Request, Resp
 
 use super::process::{Effect, Event, Process, announcement, cluster, member, place};
 use super::truth::Truth;
-use crate::atomic::AtomicMessage;
-use crate::config::TICK;
-use crate::controller::ClusterMap;
-use crate::head::HeadMessage;
-use crate::lane::Change;
-use crate::message::Message;
+use crate::messages::{AtomicMessage, HeadMessage, Message};
+use crate::state::{Change, ClusterMap};
+use crate::timeouts::TICK;
 
 pub struct Region {
     pub nodes: Vec<Process>,

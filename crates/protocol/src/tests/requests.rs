@@ -69,7 +69,7 @@ pub fn conditional(
     let tagging = Box::new(Tagging { tags: tags.iter().map(tag).collect(), guards });
     let id = AppendId { writer: WriterId { key: writer, ..WRITER }, sequence: Sequence::Atomics, serial: 0 };
     let shards: sennit_wire::Shards = shards.iter().map(Shard::from).collect();
-    let layout = super::process::cluster(1, lanes).layout();
+    let layout = crate::tests::process::cluster(1, lanes).layout();
     let lane = layout.coordinator(id.writer, None, Some(&tagging), &shards);
     let body = Body::Atomic { shards, key: None, tagging: Some(tagging), data: payload(id) };
     Append { lane, id, confirmed: 0, after: Stamp::ZERO, number: 0, controller_epoch: 0, body }

@@ -10,9 +10,8 @@ use sennit_wire::{
 
 use super::process::{Commit, Effect};
 use super::requests::{payload, shards_of};
-use crate::Tuning;
-use crate::atomic::OpenAgreements;
-use crate::lane::{Change, LaneState};
+use crate::config::Tuning;
+use crate::state::{Change, LaneState, OpenAgreements};
 
 /// An error says which promise was broken.
 pub type Verdict = Result<(), String>;

@@ -116,7 +116,7 @@ pub async fn sample(
     body: Result<Json<SampleRequest>, JsonRejection>,
 ) -> Result<Json<()>, Problem> {
     let Json(SampleRequest { region, text }) = body.map_err(Problem::bad_request)?;
-    let clients = super::clients(&dev.caller)?;
+    let clients = crate::http::console::clients(&dev.caller)?;
     let client = clients.iter().find(|client| client.region_name(client.origin()) == region);
     let client = client.ok_or_else(|| Problem::bad_request(format!("there is no region {region}")))?;
     // With one shard, a sample follows every other that a reader in this region has been given.

@@ -8,7 +8,7 @@ mod timeline;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::http::HeaderValue;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
@@ -26,6 +26,7 @@ use super::HttpState;
 use super::caller::HttpCaller;
 use super::problem::Problem;
 use crate::security::authorization::Fingerprint;
+use crate::timeouts::{CONSOLE_GROUPS_CACHE_AGE, CONSOLE_IDLE_TIMEOUT};
 
 /// Only our own files run or load, no other site may frame the page, and the browser refuses to turn any
 /// string into markup (Trusted Types, with no policy allowed).
@@ -46,12 +47,6 @@ const FILES: [(&str, &str, &str); 8] = [
     ("/console/status.js", SCRIPT, include_str!("page/status.js")),
     ("/console/timeline.js", SCRIPT, include_str!("page/timeline.js")),
 ];
-
-/// A console's clients connect to every node of every region, so they are closed soon after its page is.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Counting a group's lag reads its backlog, so it is done less often than the page polls.
-const GROUPS_FRESH_FOR: Duration = Duration::from_secs(3);
 
 pub fn routes() -> Router<Arc<HttpState>> {
     let mut router = Router::new()
@@ -87,8 +82,8 @@ struct OpenConsole {
 impl RegionClients {
     pub async fn close_idle(&self) {
         loop {
-            sleep(IDLE_TIMEOUT).await;
-            self.0.lock().retain(|_, console| console.last_used.elapsed() < IDLE_TIMEOUT);
+            sleep(CONSOLE_IDLE_TIMEOUT).await;
+            self.0.lock().retain(|_, console| console.last_used.elapsed() < CONSOLE_IDLE_TIMEOUT);
         }
     }
 }
@@ -137,7 +132,7 @@ struct Counters {
 async fn groups(caller: &HttpCaller, clients: &[Client]) -> Status {
     let (open, token) = (&caller.state.console.0, &caller.authorization.fingerprint);
     let cached = open.lock().get(token).and_then(|console| console.groups.clone());
-    if let Some((_, status)) = cached.filter(|(at, _)| at.elapsed() < GROUPS_FRESH_FOR) {
+    if let Some((_, status)) = cached.filter(|(at, _)| at.elapsed() < CONSOLE_GROUPS_CACHE_AGE) {
         return status;
     }
     let mut status = Status::default();

@@ -5,7 +5,6 @@
 //! causes are found by reading in the region that wrote it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::Query;
@@ -19,12 +18,10 @@ use tokio::time::timeout;
 
 use crate::http::caller::HttpCaller;
 use crate::http::problem::Problem;
+use crate::timeouts::CONSOLE_TAIL_TIMEOUT;
 
 /// How many entries are read in each region. So a busy log is sampled, and not followed.
 const TAIL_ENTRIES: u64 = 48;
-
-/// A region that takes longer is shown as not answering, so that it does not hold up the others.
-const TAIL_TIMEOUT: Duration = Duration::from_secs(3);
 
 const PREVIEW_CHARS: usize = 240;
 const MAX_SHARDS_NAMED: usize = 8;
@@ -76,7 +73,7 @@ pub async fn timeline(
     parameters: Result<Query<TimelineQuery>, QueryRejection>,
 ) -> Result<Json<Timeline>, Problem> {
     let Query(TimelineQuery { shards }) = parameters?;
-    let clients = super::clients(&caller)?;
+    let clients = crate::http::console::clients(&caller)?;
     let shards = match shards {
         Some(list) => caller.shards(Some(list), None, &caller.authorization.grants.read).await?,
         None => readable_shards(&caller, &clients).await,
@@ -87,7 +84,8 @@ pub async fn timeline(
     let readers = caller.state.readers.try_acquire(&caller.holder, clients.len());
     let _permit = readers.ok_or_else(Problem::crowded)?;
     let tails =
-        join_all(clients.iter().map(|client| timeout(TAIL_TIMEOUT, read_tail(client, &shards)))).await;
+        join_all(clients.iter().map(|client| timeout(CONSOLE_TAIL_TIMEOUT, read_tail(client, &shards))))
+            .await;
 
     let (mut entries, mut reached, mut unread) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
     for (client, tail) in clients.iter().zip(tails) {
@@ -118,7 +116,7 @@ pub async fn timeline(
 /// The numbered shards and the topics that the token may read.
 async fn readable_shards(caller: &HttpCaller, clients: &[Client]) -> Vec<ShardSet> {
     let granted = &caller.authorization.grants.read;
-    let lists = join_all(clients.iter().map(|client| timeout(TAIL_TIMEOUT, client.topics()))).await;
+    let lists = join_all(clients.iter().map(|client| timeout(CONSOLE_TAIL_TIMEOUT, client.topics()))).await;
     let topics: BTreeMap<_, _> =
         lists.iter().flatten().flatten().flatten().map(|topic| (topic.name(), topic)).collect();
     let topics = topics.into_values().map(ShardSet::from);

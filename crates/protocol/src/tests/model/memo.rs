@@ -11,9 +11,9 @@ use rustc_hash::FxHashMap;
 use sennit_storage::MemoryDisk;
 use sennit_wire::{Cluster, Generation, Lane, NodeId, Wire};
 
-use crate::Tuning;
-use crate::controller::{ClusterMap, ControlMessage, Member};
-use crate::message::Message;
+use crate::config::Tuning;
+use crate::messages::{ControlMessage, Message};
+use crate::state::{ClusterMap, Member};
 use crate::tests::process::{Effect, Event, Process, open};
 use crate::tests::truth::Truth;
 

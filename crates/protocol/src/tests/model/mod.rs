@@ -1,7 +1,7 @@
 //! A model checker whose model is the server itself: every schedule within some bounds, with real
 //! replicas, heads and stores, under a controller that may issue any replica set at any moment.
 //!
-//! [`Truth`](super::truth::Truth) is checked after each event. Whenever a schedule comes to rest,
+//! [`Truth`](crate::tests::truth::Truth) is checked after each event. Whenever a schedule comes to rest,
 //! the region is healed, and must then finish all that was begun.
 
 mod memo;
@@ -15,8 +15,9 @@ use self::memo::fingerprint;
 use self::world::{Action, Model, World};
 use super::requests::{WRITER, atomic, batch, conditional, keyed, under_key};
 use super::truth::Verdict;
-use crate::Tuning;
-use crate::controller::{Exclusion, may_exclude_automatically};
+use crate::config::Tuning;
+use crate::controller::may_exclude_automatically;
+use crate::state::Exclusion;
 
 #[derive(Clone, Debug)]
 pub struct Bounds {

@@ -10,7 +10,8 @@ use rustc_hash::FxHashSet;
 use sennit_wire::{Generation, Index, Lane, NodeId, Origin, Stream, Time};
 
 use super::memo::fingerprint;
-use crate::history::{Releaser, Vouch, VouchRequest};
+use crate::history::Releaser;
+use crate::messages::{Vouch, VouchRequest};
 
 /// PROMISES.md: a vouch counts for no longer than this.
 const VOUCH_TIMEOUT: Duration = Duration::from_millis(500);

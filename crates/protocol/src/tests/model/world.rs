@@ -9,8 +9,8 @@ use smallvec::SmallVec;
 
 use super::memo::{Id, Memo, Outcome, Table};
 use super::{Bounds, Exclusions, Faults};
-use crate::controller::{ClusterMap, ControlMessage, Member, Placement};
-use crate::message::Message;
+use crate::messages::{ControlMessage, Message};
+use crate::state::{ClusterMap, Member, Placement};
 use crate::tests::process::{Event, announcement, cluster, member, place};
 use crate::tests::truth::{Truth, Verdict};
 

@@ -1,0 +1,34 @@
+//! A network thread's loop. It takes commands from the engine and the acceptor, and hands each to the
+//! clients or the links that live on the thread.
+
+use std::sync::Arc;
+
+use tokio::task::coop::unconstrained;
+
+use crate::net::client::Clients;
+use crate::net::worker::Worker;
+use crate::peer::Outbound;
+use crate::peer::inbound::Inbound;
+use crate::shared::Shared;
+use crate::shared::io_threads::{IoCommand, IoCommands};
+
+pub async fn serve(shared: Arc<Shared>, thread: u8, mut commands: IoCommands) {
+    let worker = Worker::start(shared, thread);
+    let clients = Clients::new(worker.clone());
+    let mut outbound = Outbound::new(worker.clone());
+    let mut inbound = Inbound::new(worker);
+    while let Some(round) = commands.recv().await {
+        for command in round {
+            match command {
+                IoCommand::Respond(to, response) => clients.respond(to, response),
+                IoCommand::Send(to, message) => outbound.send(to, message),
+                IoCommand::ServeClient(id, accepted) => clients.serve(id, *accepted),
+                IoCommand::ServePeer(node, accepted) => inbound.serve(node, *accepted),
+                IoCommand::Redial(node, channel) => outbound.redial(node, channel),
+                IoCommand::CheckAuthorizations => clients.check_authorizations(),
+            }
+        }
+        // The runtime would otherwise refuse all but the first hundred or so writes.
+        unconstrained(async { clients.flush() }).await;
+    }
+}

@@ -1,0 +1,67 @@
+//! What this process takes from the machine: files, CPU time, memory and randomness.
+
+use std::io::stderr;
+use std::time::Duration;
+use std::{fs, process};
+
+use ring::rand::{SecureRandom, SystemRandom};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+use sennit_wire::Report;
+
+const USUAL_MAX_CLIENTS: u64 = 50_000;
+
+const USUAL_MAX_FILES: u64 = 1 << 16;
+
+pub fn raise_file_limit() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    // Some systems report no maximum, and yet refuse all but a modest limit.
+    for wanted in [maximum.unwrap_or(1 << 20), 10_240] {
+        let raised = Rlimit { current: Some(wanted), maximum };
+        if current.is_none_or(|current| current >= wanted) || setrlimit(Resource::Nofile, raised).is_ok() {
+            return;
+        }
+    }
+}
+
+/// Linux doubles a process's table of files on demand. If there are several threads, each time stops all of them from
+/// opening anything for tens of milliseconds (an RCU grace period). So a burst of new clients would stall the log.
+pub fn grow_file_table() {
+    let highest = file_limit().min(USUAL_MAX_FILES).saturating_sub(1);
+    // The table never shrinks. Without this the process is only slower.
+    drop(rustix::io::fcntl_dupfd_cloexec(stderr(), highest as _));
+}
+
+pub fn file_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Clients may not take the files that the disk and the peers need.
+pub fn room_for_clients() -> usize {
+    (file_limit() / 8 * 5).min(USUAL_MAX_CLIENTS) as usize
+}
+
+/// Fills in what the protocol cannot know.
+pub fn describe(report: &mut Report) {
+    report.pid = process::id();
+    report.cpu_ms = cpu_time().as_millis() as u64;
+    report.peak_rss_bytes = peak_rss_bytes();
+}
+
+/// How much all of this process's threads have run.
+pub fn cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default()
+}
+
+/// The most memory that this process has held. It is known only on Linux, and is zero elsewhere.
+pub fn peak_rss_bytes() -> u64 {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    peak.and_then(|kib| kib.trim().parse().ok()).unwrap_or(0) * 1024
+}
+
+pub fn random<const BYTES: usize>() -> [u8; BYTES] {
+    let mut bytes = [0; BYTES];
+    SystemRandom::new().fill(&mut bytes).expect("the system has a source of randomness");
+    bytes
+}

@@ -1,0 +1,207 @@
+//! What waits for the engine.
+//!
+//! Peers and the disk have one queue and clients another, so a flood of requests cannot delay a
+//! commit. Whoever reads a socket holds permits for its bytes until the engine has seen them, so an
+//! engine that falls behind stops the reading, and TCP tells the senders.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sennit_protocol::Input;
+use sennit_wire::{Principal, Report};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
+
+/// The most that all clients together may have waiting.
+const CLIENT_BYTES: u32 = 16 << 20;
+
+/// The most of that which one round takes, so that peers and the disk are heard between rounds.
+const ROUND_BYTES: usize = 2 << 20;
+
+/// An input batch is small enough for a round to stop near its limit.
+const BATCH_BYTES: usize = ROUND_BYTES / 8;
+
+/// Some work for the engine. Dropping it gives its room back.
+pub enum Delivery {
+    Clients(InputBatch),
+    Inputs { inputs: Vec<Input>, _permit: Option<OwnedSemaphorePermit> },
+    ReportRequest(oneshot::Sender<Report>),
+}
+
+/// What one thread has heard from its clients in a turn.
+#[derive(Default)]
+pub struct InputBatch {
+    pub inputs: Vec<Input>,
+    permits: Vec<OwnedSemaphorePermit>,
+    permitted_bytes: usize,
+}
+
+/// Room in the inbox, from the byte limits of a connection, of its principal, and of all clients.
+pub struct Permits([OwnedSemaphorePermit; 3]);
+
+impl InputBatch {
+    pub fn add_permits(&mut self, Permits(permits): Permits) {
+        self.permitted_bytes += permits[0].num_permits();
+        self.permits.extend(permits);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.permitted_bytes >= BATCH_BYTES
+    }
+}
+
+/// A limit on bytes waiting. Those who wait for room are served in turn.
+#[derive(Clone)]
+pub struct ByteLimit {
+    bytes: u32,
+    free: Arc<Semaphore>,
+}
+
+impl ByteLimit {
+    pub fn new(bytes: u32) -> Self {
+        Self { bytes, free: Arc::new(Semaphore::new(bytes as usize)) }
+    }
+
+    /// Anything larger than the whole byte limit takes all of it.
+    pub async fn take(&self, bytes: usize) -> OwnedSemaphorePermit {
+        let bytes = bytes.min(self.bytes as usize) as u32;
+        self.free.clone().acquire_many_owned(bytes).await.expect("an allowance is never closed")
+    }
+}
+
+pub struct Inbox {
+    queues: Mutex<Queues>,
+    clients: ByteLimit,
+    principals: Mutex<BTreeMap<Principal, ByteLimit>>,
+    engine: Notify,
+}
+
+#[derive(Default)]
+struct Queues {
+    urgent: Vec<Delivery>,
+    clients: VecDeque<InputBatch>,
+}
+
+impl Default for Inbox {
+    fn default() -> Self {
+        Self {
+            queues: Mutex::default(),
+            clients: ByteLimit::new(CLIENT_BYTES),
+            principals: Mutex::default(),
+            engine: Notify::new(),
+        }
+    }
+}
+
+impl Inbox {
+    /// Delivers one urgent input at once.
+    pub fn send(&self, input: Input) {
+        self.push(Delivery::Inputs { inputs: vec![input], _permit: None });
+        self.wake_engine();
+    }
+
+    /// Returns nothing if the engine has ended.
+    pub async fn ask_for_report(&self) -> Option<Report> {
+        let (request, answer) = oneshot::channel();
+        self.push(Delivery::ReportRequest(request));
+        self.wake_engine();
+        answer.await.ok()
+    }
+
+    /// The caller must see to it that the engine is woken.
+    pub fn push_from_peer(&self, inputs: Vec<Input>, permit: OwnedSemaphorePermit) {
+        self.push(Delivery::Inputs { inputs, _permit: Some(permit) });
+    }
+
+    /// It is as large as the inbox, so a principal that is alone loses nothing. But the rest of its
+    /// connections wait here, and not in front of other principals' in the queue that all share.
+    pub fn limit_of(&self, principal: Principal) -> ByteLimit {
+        self.principals.lock().entry(principal).or_insert_with(|| ByteLimit::new(CLIENT_BYTES)).clone()
+    }
+
+    /// Waits until there is room for so many bytes of the client whose byte limit is `own`.
+    pub async fn acquire(&self, own: &ByteLimit, principal: &ByteLimit, bytes: usize) -> Permits {
+        let own = own.take(bytes).await;
+        let principal = principal.take(own.num_permits()).await;
+        let shared = self.clients.take(own.num_permits()).await;
+        Permits([own, principal, shared])
+    }
+
+    /// Empties the input batch. The caller must see to it that the engine is woken.
+    pub fn push_from_clients(&self, batch: &mut InputBatch) {
+        if !batch.inputs.is_empty() || batch.permitted_bytes > 0 {
+            let next = InputBatch { inputs: Vec::with_capacity(batch.inputs.len()), ..InputBatch::default() };
+            self.queues.lock().clients.push_back(std::mem::replace(batch, next));
+        }
+    }
+
+    /// Whether clients are waiting for room, or soon will be.
+    pub fn is_crowded(&self) -> bool {
+        self.clients.free.available_permits() < CLIENT_BYTES as usize / 4
+    }
+
+    /// Costs a system call only if the engine's thread is waiting for its sockets.
+    pub fn wake_engine(&self) {
+        self.engine.notify_one();
+    }
+
+    /// Waits for work. If some is left over, the sockets still get their turn first.
+    pub async fn ready(&self) {
+        if self.queues.lock().clients.is_empty() {
+            self.engine.notified().await
+        } else {
+            tokio::task::yield_now().await
+        }
+    }
+
+    /// Fills an empty `burst` with the next round's work.
+    pub fn take(&self, burst: &mut Vec<Delivery>) {
+        let mut queues = self.queues.lock();
+        std::mem::swap(burst, &mut queues.urgent);
+        let mut taken_bytes = 0;
+        while taken_bytes < ROUND_BYTES
+            && let Some(batch) = queues.clients.pop_front()
+        {
+            taken_bytes += batch.permitted_bytes;
+            burst.push(Delivery::Clients(batch));
+        }
+    }
+
+    fn push(&self, delivery: Delivery) {
+        self.queues.lock().urgent.push(delivery);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use sennit_protocol::ConnectionId;
+
+    use super::*;
+
+    #[test]
+    fn clients_wait_for_room_and_urgent_inputs_pass_them() {
+        let inbox = Inbox::default();
+        let push = || {
+            let mut batch =
+                InputBatch { inputs: vec![Input::Connected(ConnectionId(1))], ..InputBatch::default() };
+            batch.add_permits(
+                inbox
+                    .acquire(&ByteLimit::new(1 << 20), &inbox.limit_of(Principal(0)), 1 << 20)
+                    .now_or_never()?,
+            );
+            inbox.push_from_clients(&mut batch);
+            Some(())
+        };
+        assert_eq!(std::iter::from_fn(push).count(), 16);
+        assert!(inbox.is_crowded());
+        inbox.send(Input::Leave);
+
+        let mut burst = Vec::new();
+        inbox.take(&mut burst);
+        assert!(matches!(&burst[0], Delivery::Inputs { inputs, .. } if matches!(inputs[..], [Input::Leave])));
+        assert_eq!(burst.len(), 1 + 2);
+        burst.clear();
+        assert_eq!(std::iter::from_fn(push).count(), 2);
+    }
+}

@@ -1,0 +1,219 @@
+//! Which network thread serves which connection, and how work reaches it.
+//!
+//! The engine serves its own sockets while it can, so that nothing on an append's path wakes another
+//! thread. A second takes over sending records once the engine is busy, and waits for no round. Any more
+//! share the clients, once there are many.
+//!
+//! Heartbeats have a thread to themselves, and so does catching up, so neither a busy client nor a
+//! backlog can make a node look dead, and a backlog cannot delay an append.
+
+use std::ops::Range;
+
+use futures::future::AbortRegistration;
+use sennit::transport::Socket;
+use sennit_protocol::{Channel, ConnectionId, PeerMessage};
+use sennit_wire::{BootId, Decoder, Encoder, Malformed, NodeId, Response, Wire};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+
+use super::pool::{Holder, Permit};
+use crate::security::authorization::Authorization;
+
+/// How far the engine may get ahead of a network thread before it waits. That thread never waits
+/// for a socket while it takes commands, so this is reached only if it is starved of a core.
+const QUEUED_ROUNDS: usize = 4096;
+
+pub enum IoCommand {
+    Respond(ConnectionId, Response),
+    Send(NodeId, PeerMessage),
+    ServeClient(ConnectionId, Box<AcceptedClient>),
+    ServePeer(NodeId, Box<AcceptedPeer<LinkHeader>>),
+    /// If the link is down it should dial now, even if it has had nothing to send.
+    Redial(NodeId, Channel),
+    /// The tokens file has changed.
+    CheckAuthorizations,
+}
+
+pub type IoCommands = mpsc::Receiver<Vec<IoCommand>>;
+
+/// A client's connection that the acceptor has let in.
+pub struct AcceptedClient {
+    pub socket: Socket,
+    /// The protocol version that was agreed.
+    pub version: u32,
+    pub authorization: Authorization,
+    pub holder: Holder,
+    /// It fires when a pool evicts `holder`.
+    pub eviction: AbortRegistration,
+    /// Its place among the connections that the node will hold.
+    pub permit: Permit,
+}
+
+/// A peer's connection that the acceptor has let in.
+pub struct AcceptedPeer<Caller> {
+    pub socket: Socket,
+    pub caller: Caller,
+    /// The highest protocol version that both sides speak.
+    pub version: u32,
+    /// Its place among the connections that the node will hold.
+    pub permit: OwnedSemaphorePermit,
+}
+
+/// A network thread, before it is started. The engine lives on the first.
+pub struct ThreadSpec {
+    pub name: String,
+    pub number: u8,
+    /// Whether it lets its sockets gather for a round.
+    pub is_paced: bool,
+    pub commands: IoCommands,
+}
+
+/// Each field but the first is a place, or some places, in `threads`.
+pub struct IoThreads {
+    threads: Vec<mpsc::Sender<Vec<IoCommand>>>,
+    sender: usize,
+    clients: Range<usize>,
+    bulk: usize,
+    control: usize,
+}
+
+const ENGINE: usize = 0;
+
+/// The engine serves this many clients itself, which saves each of their appends two rounds.
+const ENGINE_CLIENTS: usize = 32;
+
+/// Another thread is put to use for every so many clients, since each costs its own wake-ups.
+const CLIENTS_PER_THREAD: usize = 64;
+
+impl IoThreads {
+    /// `count` is the number of threads besides those for bulk and control.
+    pub fn new(count: usize) -> (Self, Vec<ThreadSpec>) {
+        let (mut threads, mut specs) = (Vec::new(), Vec::new());
+        let mut add = |name: &str, is_paced| {
+            let (sender, commands) = mpsc::channel(QUEUED_ROUNDS);
+            threads.push(sender);
+            specs.push(ThreadSpec { name: name.into(), number: specs.len() as u8, is_paced, commands });
+            threads.len() - 1
+        };
+        add("engine", true);
+        let sender = if count > 1 { add("sender", false) } else { ENGINE };
+        (2..count).for_each(|_| _ = add("clients", true));
+        let clients = if count > 2 { 2..count } else { ENGINE..ENGINE + 1 };
+        let (bulk, control) = (add("bulk", true), add("control", false));
+        (Self { threads, sender, clients, bulk, control }, specs)
+    }
+
+    /// Numbers a client's connection so that the number names its thread. `open` is how many the
+    /// node has now.
+    pub fn number_client(&self, serial: u64, open: usize) -> ConnectionId {
+        let in_use = open.saturating_sub(ENGINE_CLIENTS).div_ceil(CLIENTS_PER_THREAD).min(self.clients.len());
+        let thread = (serial as usize).checked_rem(in_use).map_or(ENGINE, |place| self.clients.start + place);
+        ConnectionId(serial * self.threads.len() as u64 + thread as u64)
+    }
+
+    pub async fn hand_over_client(&self, id: ConnectionId, accepted: AcceptedClient) {
+        let thread = &self.threads[self.thread_for_client(id)];
+        thread.send(vec![IoCommand::ServeClient(id, Box::new(accepted))]).await.ok();
+    }
+
+    pub async fn hand_over_peer(&self, node: NodeId, accepted: AcceptedPeer<LinkHeader>) {
+        let thread = &self.threads[self.thread_for(accepted.caller.channel)];
+        thread.send(vec![IoCommand::ServePeer(node, Box::new(accepted))]).await.ok();
+    }
+
+    /// A hint that may be lost, since the links would soon dial anyway.
+    pub fn redial(&self, node: NodeId, channels: &[Channel]) {
+        for &channel in channels {
+            let mut threads = vec![self.thread_to_send(channel, false), self.thread_to_send(channel, true)];
+            threads.dedup();
+            for thread in threads {
+                self.threads[thread].try_send(vec![IoCommand::Redial(node, channel)]).ok();
+            }
+        }
+    }
+
+    pub async fn check_authorizations(&self) {
+        for thread in &self.threads[..self.clients.end] {
+            thread.send(vec![IoCommand::CheckAuthorizations]).await.ok();
+        }
+    }
+
+    fn thread_for_client(&self, id: ConnectionId) -> usize {
+        (id.0 % self.threads.len() as u64) as usize
+    }
+
+    fn thread_to_send(&self, channel: Channel, is_offloading: bool) -> usize {
+        if channel == Channel::Data && is_offloading { self.sender } else { self.thread_for(channel) }
+    }
+
+    fn thread_for(&self, channel: Channel) -> usize {
+        match channel {
+            Channel::Data => ENGINE,
+            Channel::Bulk => self.bulk,
+            Channel::Control => self.control,
+        }
+    }
+}
+
+/// One round of the engine's messages, sorted by thread, so that each thread is woken once.
+pub struct Round {
+    commands: Vec<Vec<IoCommand>>,
+    /// Whether records and their acknowledgements go to the sender's thread.
+    pub is_offloading: bool,
+}
+
+impl Round {
+    pub fn new(io_threads: &IoThreads) -> Self {
+        Self { commands: io_threads.threads.iter().map(|_| Vec::new()).collect(), is_offloading: false }
+    }
+
+    pub fn respond(&mut self, io_threads: &IoThreads, to: ConnectionId, response: Response) {
+        self.commands[io_threads.thread_for_client(to)].push(IoCommand::Respond(to, response));
+    }
+
+    pub fn send(&mut self, io_threads: &IoThreads, to: NodeId, message: PeerMessage) {
+        let thread = io_threads.thread_to_send(message.channel(), self.is_offloading);
+        self.commands[thread].push(IoCommand::Send(to, message));
+    }
+
+    pub async fn finish(&mut self, io_threads: &IoThreads) {
+        for (commands, thread) in self.commands.iter_mut().zip(&io_threads.threads) {
+            if !commands.is_empty() {
+                thread.send(std::mem::replace(commands, Vec::with_capacity(commands.len()))).await.ok();
+            }
+        }
+    }
+}
+
+/// Sent when the caller has chosen a connection to carry messages.
+pub struct LinkHeader {
+    pub channel: Channel,
+    /// Which of the caller's threads the link is from. Two may each have one for the same channel.
+    pub thread: u8,
+    pub boot_id: BootId,
+    /// Counts the link's connections, so that a straggler cannot put old messages after new ones.
+    pub serial: u64,
+}
+
+impl Wire for LinkHeader {
+    fn encode(&self, out: &mut Encoder) {
+        out.byte(match self.channel {
+            Channel::Control => 0,
+            Channel::Data => 1,
+            Channel::Bulk => 2,
+        });
+        out.byte(self.thread);
+        (self.boot_id, self.serial).encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        let channel = match input.byte()? {
+            0 => Channel::Control,
+            1 => Channel::Data,
+            2 => Channel::Bulk,
+            _ => return Err(Malformed("an unknown channel")),
+        };
+        let thread = input.byte()?;
+        let (boot_id, serial) = Wire::decode(input)?;
+        Ok(Self { channel, thread, boot_id, serial })
+    }
+}

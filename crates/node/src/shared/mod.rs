@@ -1,0 +1,63 @@
+//! What all of a node's threads share.
+
+pub mod directory;
+pub mod inbox;
+pub mod invitations;
+pub mod io_threads;
+pub mod pool;
+pub mod rounds;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+
+use sennit_wire::{BootId, Cluster, NodeInfo, Origin, VersionRange};
+use tokio::sync::watch;
+
+use self::directory::NodeDirectory;
+use self::inbox::Inbox;
+use self::invitations::Invitations;
+use self::io_threads::IoThreads;
+use self::pool::Pool;
+use self::rounds::Rounds;
+use crate::metrics::Metrics;
+use crate::security::tls::Tls;
+use crate::security::tokens::Tokens;
+
+pub struct Shared {
+    pub cluster: Cluster,
+    pub origin: Origin,
+    pub me: NodeInfo,
+    pub boot_id: BootId,
+    /// The server's [version](sennit_protocol::Server::version), as of its last round.
+    pub version: AtomicU32,
+    /// The way to the engine.
+    pub inbox: Inbox,
+    /// The bytes of clients' large requests that have only partly arrived.
+    pub partial_requests: Arc<Pool>,
+    pub invitations: Invitations,
+    pub rounds: Rounds,
+    /// The way to the network threads.
+    pub io_threads: IoThreads,
+    pub directory: NodeDirectory,
+    pub tls: Option<Tls>,
+    pub tokens: Tokens,
+    /// See [`NodeConfig::dev_socket`](crate::NodeConfig::dev_socket).
+    pub dev_socket: Option<PathBuf>,
+    pub metrics: Metrics,
+    /// Set once the node has begun to hand over its lanes.
+    pub leaving: AtomicBool,
+    /// Set when every thread should end.
+    pub stopping: watch::Sender<bool>,
+}
+
+impl Shared {
+    /// The versions that another node may speak. It must be able to read what this one sends.
+    pub fn peer_versions(&self) -> VersionRange {
+        VersionRange::at_least(self.version.load(Ordering::Relaxed))
+    }
+
+    pub async fn stopped(&self) {
+        self.stopping.subscribe().wait_for(|stopping| *stopping).await.ok();
+    }
+}

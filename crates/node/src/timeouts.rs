@@ -1,0 +1,94 @@
+//! Every timeout and interval of a node's sockets and threads. `sennit-protocol` has a table of its own.
+
+use std::time::Duration;
+
+// Stopping, and the engine's thread
+
+/// How long a node waits for its lanes to be taken over before it stops anyway.
+pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Time for the network threads to send what the engine said last.
+pub const FINAL_FLUSH_DELAY: Duration = Duration::from_millis(30);
+/// A thread does not sleep out a round with less than this left, since that would cost more than it saved.
+pub const MIN_ROUND_SLEEP: Duration = Duration::from_micros(40);
+/// The engine's use of its core is measured over this long, to decide whether another thread should send.
+pub const OFFLOAD_WINDOW: Duration = Duration::from_millis(100);
+
+// Accepting connections
+
+/// How long a caller has for TLS and its hello.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a rejected caller has to read the reason and hang up.
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Rejected callers are logged at most this often.
+pub const REJECTION_WARNING_INTERVAL: Duration = Duration::from_millis(250);
+/// A pending handshake is not evicted sooner than this, except for an address that has fewer. It is time for a
+/// handshake from another continent, and yet lets a caller through a full backlog of idle ones before it gives up.
+pub const HANDSHAKE_GRACE: Duration = Duration::from_millis(400);
+/// Waiting for room holds up the whole listen queue. So if another address has called within this
+/// time, a newcomer from the address that has the most slots is closed instead.
+pub const HANDSHAKE_CONTENTION_WINDOW: Duration = Duration::from_secs(60);
+/// How often the acceptor looks again for a free slot among the pending handshakes.
+pub const HANDSHAKE_SLOT_RETRY_INTERVAL: Duration = Duration::from_millis(5);
+/// The wait after `accept` has failed, as it does when the process is out of files.
+pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How often a node looks for changes to the tokens file.
+pub const TOKENS_RELOAD_INTERVAL: Duration = Duration::from_millis(500);
+
+// Clients
+
+/// A client that takes nothing for this long is closed.
+pub const CLIENT_STUCK_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection times an append at most this often.
+pub const LATENCY_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+
+// Links to other nodes
+
+/// The callee sends an ack at least this often.
+pub const LINK_ACK_INTERVAL: Duration = Duration::from_millis(300);
+/// While a link is down, a new attempt to connect begins this often.
+pub const DIAL_INTERVAL: Duration = Duration::from_millis(125);
+/// The least time between attempts, however often a dial is asked for.
+pub const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(10);
+/// For connecting, and again for the greeting.
+pub const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node that answers and says no is asked again only this often.
+pub const REJECTED_DIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// A connection that brings no ack, or delivers nothing, for this long is dropped. A cut that
+/// is any shorter leaves TCP's backoff under a second.
+pub const LINK_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A connection to another region is marked as stalled once the ack that should show progress is this late.
+pub const LINK_STALL_DELAY: Duration = Duration::from_millis(100);
+/// A caller that will not take an ack for this long is dropped.
+pub const LINK_ACK_TIMEOUT: Duration = LINK_ACK_INTERVAL.saturating_mul(10);
+/// A message that has found no connection in this time is dropped.
+pub const QUEUED_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A link is kept up for this long after it was last needed.
+pub const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+// HTTP
+
+/// For the TLS handshake, for a request's headers and for its body. Also how long a connection may idle.
+pub const HTTP_CALLER_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a request may take. Most proxies wait longer, so the caller gets our answer and not theirs.
+pub const HTTP_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Anyone may ask for health, so the engine is asked for a report at most this often.
+pub const HEALTH_CACHE_AGE: Duration = Duration::from_millis(100);
+/// How long a health check waits for the engine's report.
+pub const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a group's member is checked for having been abandoned by its caller.
+pub const GROUP_IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a member's read waits for an entry.
+pub const GROUP_READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// A console's clients connect to every node of every region, so they are closed soon after its page is.
+pub const CONSOLE_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Counting a group's lag reads its backlog, so it is done less often than the page polls.
+pub const CONSOLE_GROUPS_CACHE_AGE: Duration = Duration::from_secs(3);
+/// A region that takes longer is shown as not answering, so that it does not hold up the others.
+pub const CONSOLE_TAIL_TIMEOUT: Duration = Duration::from_secs(3);
+
+// Object storage
+
+/// How long a request to the bucket is retried.
+pub const BUCKET_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often a restore reports its progress.
+pub const RESTORE_PROGRESS_INTERVAL: Duration = Duration::from_millis(200);

@@ -1,0 +1,83 @@
+//! Where the other nodes are, when the cluster file does not say or is out of date.
+//!
+//! Addresses come from maps, heartbeats, pings and their answers. They are kept on disk, because after
+//! a restart they may be this node's only way to reach a region whose machines have all been replaced.
+
+use sennit_wire::{Cluster, NodeId, NodeInfo, Origin};
+
+use super::NodeContext;
+use crate::messages::Output;
+use crate::state::{LearnedAddress, LearnedAddresses};
+
+#[derive(Default)]
+pub(crate) struct AddressBook {
+    pub learned: LearnedAddresses,
+    /// `learned` has changed since it was last given to the store.
+    pub is_unsaved: bool,
+}
+
+fn listed(cluster: &Cluster, node: NodeId) -> Option<&NodeInfo> {
+    cluster.nodes().map(|(_, info)| info).find(|info| info.id == node)
+}
+
+impl NodeContext {
+    /// Takes up the addresses that an earlier process saved, and any others that are in its map.
+    pub fn restore_addresses(&mut self, saved: LearnedAddresses) {
+        for LearnedAddress { origin, info, listed: listed_then } in saved.into_values() {
+            if listed(&self.cluster, info.id) == listed_then.as_ref() {
+                self.learn_address(origin, &info);
+            }
+        }
+        let map = self.map.clone();
+        map.nodes.values().for_each(|(info, _)| self.learn_address_if_unknown(self.origin, info));
+        self.addresses.is_unsaved = false;
+    }
+
+    pub fn address_of(&self, node: NodeId) -> Option<&NodeInfo> {
+        self.addresses.learned.get(&node).map(|it| &it.info).or_else(|| listed(&self.cluster, node))
+    }
+
+    /// Every node of the region whose address is known.
+    pub fn known_nodes(&self, origin: Origin) -> impl Iterator<Item = &NodeInfo> {
+        let learned = &self.addresses.learned;
+        let listed = self.cluster.region(origin).into_iter().flat_map(|region| &region.nodes);
+        let of_origin = learned.values().filter(move |it| it.origin == origin).map(|it| &it.info);
+        of_origin.chain(listed.filter(|info| !learned.contains_key(&info.id)))
+    }
+
+    /// Records a node's present address, in place of any other.
+    pub fn learn_address(&mut self, origin: Origin, info: &NodeInfo) {
+        if self.address_of(info.id) == Some(info)
+            || info.id == self.me.node
+            || self.map.is_forgotten(info.id)
+            || self.cluster.region(origin).is_none()
+        {
+            return;
+        }
+        tracing::info!(node = info.name, address = info.address, "learned an address");
+        let listed = listed(&self.cluster, info.id).cloned();
+        if listed.as_ref() == Some(info) {
+            self.addresses.learned.remove(&info.id);
+        } else {
+            self.addresses.learned.insert(info.id, LearnedAddress { origin, info: info.clone(), listed });
+        }
+        self.addresses.is_unsaved = true;
+        self.outputs.push_back(Output::Meet(origin, info.clone()));
+    }
+
+    /// Records an address that may be out of date, unless the node already has one.
+    pub fn learn_address_if_unknown(&mut self, origin: Origin, info: &NodeInfo) {
+        if self.address_of(info.id).is_none() {
+            self.learn_address(origin, info);
+        }
+    }
+
+    /// Records all of a region's nodes, and drops those that it no longer has.
+    pub fn learn_region(&mut self, origin: Origin, nodes: &[NodeInfo]) {
+        let AddressBook { learned, is_unsaved } = &mut self.addresses;
+        let before = learned.len();
+        learned.retain(|id, it| it.origin != origin || nodes.iter().any(|node| node.id == *id));
+        *is_unsaved |= learned.len() < before;
+        nodes.iter().for_each(|info| self.learn_address(origin, info));
+    }
+}

@@ -1,0 +1,271 @@
+//! [`NodeContext`]: what a node's roles share. It has the time, the cluster map, the store and the output queue, and
+//! what this process has learned of other nodes and regions. Nothing in it belongs to one role.
+
+mod addresses;
+mod commit_delays;
+mod disk_quota;
+mod range_map;
+mod read_slots;
+mod regions;
+mod remote_copies;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use sennit_storage::{Answer, Found, Query, Space, Store, Ticket};
+use sennit_wire::{
+    Anchor, Cluster, Damage, Lane, Layout, NodeId, Origin, PROTOCOL_VERSION, Position, Principal, Response,
+    Stream, StreamState, Time, Totals,
+};
+
+pub(crate) use self::addresses::AddressBook;
+pub(crate) use self::commit_delays::CommitDelays;
+pub(crate) use self::disk_quota::DiskQuota;
+pub(crate) use self::range_map::{NodeInventory, RangeMap, damage_at};
+use self::read_slots::ReadSlots;
+pub(crate) use self::read_slots::{QueuePlace, ReadClass};
+pub(crate) use self::regions::RemoteRegions;
+pub(crate) use self::remote_copies::{CopySpans, RemoteCopies};
+use crate::config::Tuning;
+use crate::messages::{
+    Channel, ConnectionId, FeedKey, HeadMessage, Message, Output, PeerMessage, ReplicaMessage, Replicate,
+    ReplicationMessage, Timing,
+};
+use crate::scheduler::Scheduler;
+use crate::shares::Shares;
+use crate::state::{ClusterMap, Member, RecentBoots};
+
+pub(crate) struct NodeContext {
+    pub now: Time,
+    pub wall_ms: u64,
+    /// The tick before this one, and this one, by a steady clock that began with the wall clock.
+    pub ticked_ms: (u64, u64),
+    pub me: Member,
+    pub boots: RecentBoots,
+    pub origin: Origin,
+    pub cluster: Cluster,
+    pub layout: Layout,
+    pub tuning: Tuning,
+    /// The newest map heard of. It reaches the store before anything that is done on its word.
+    pub map: Arc<ClusterMap>,
+    pub regions: RemoteRegions,
+    pub addresses: AddressBook,
+    pub remote_copies: RemoteCopies,
+    pub copy_spans: CopySpans,
+    pub ranges: RangeMap,
+    pub store: Store,
+    /// What this node's heads had in flight at the end of the last round.
+    pub uncommitted_bytes: usize,
+    pub commit_delays: CommitDelays,
+    /// For each lane, how much live traffic this node has sent. The controller balances by it.
+    pub sent_bytes: Vec<u64>,
+    pub disk_quota: DiskQuota,
+    pub scheduler: Scheduler,
+    pub random: fastrand::Rng,
+    pub totals: Totals,
+    pub outputs: VecDeque<Output>,
+    /// Messages from this node to itself.
+    pub loopback: VecDeque<Message>,
+    /// For this node's lanes, the records that no region has.
+    pub damaged: BTreeMap<Lane, Vec<Damage>>,
+    pub read_slots: ReadSlots,
+    /// The disk reads that are under way for clients' [verifications](Verification).
+    pub lookups: Shares,
+    /// The lanes whose local streams had readers here at the last tick.
+    pub tailed_lanes: Vec<Lane>,
+    pub read_waiters: BTreeMap<Ticket, ReadWaiter>,
+}
+
+/// Who is waiting for a read from disk.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ReadWaiter {
+    Reader(ReadKey),
+    Sender(SenderKey),
+    Bundler(Lane),
+    Uploader(Stream),
+    EpochAdvancer(Origin),
+    Verifier(Verification),
+}
+
+impl NodeContext {
+    /// Whether this tick is the first of a period. Keep-alives wait for that, so that those of all
+    /// lanes share one write, and those of nodes whose clocks agree share one wake-up.
+    pub fn is_period_start(&self, period: Duration) -> bool {
+        let (period_ms, (before, now)) = (period.as_millis() as u64, self.ticked_ms);
+        before / period_ms != now / period_ms
+    }
+
+    /// The protocol version that this node writes and sends to other nodes. What a version adds is used only once this
+    /// has reached it.
+    pub fn version(&self) -> u32 {
+        self.store.version()
+    }
+
+    /// Like a Raft term, the version travels in every message and only rises. An operator raises it at one node, once
+    /// all can speak it, and so no node meets anything of a version before it has moved to it.
+    pub fn follow_version(&mut self, version: u32) {
+        if self.version() < version && version <= PROTOCOL_VERSION {
+            tracing::info!(
+                version,
+                "moving to a new protocol version, which older programs cannot open or join"
+            );
+            self.store.raise_version(version);
+        }
+    }
+
+    /// Whether this node's lanes must refuse appends.
+    pub fn is_disk_full(&self) -> bool {
+        self.store.space() != Space::Plenty || self.disk_quota.spare_bytes(&self.store) == 0
+    }
+
+    /// How many idempotency keys each lane has room for.
+    pub fn key_capacity(&self) -> u64 {
+        self.tuning.max_keys.div_ceil(self.layout.lanes.into())
+    }
+
+    pub fn update_disk_quota(&mut self) {
+        let living = self.cluster.origins().filter(|origin| !self.map.retired.contains(origin));
+        self.disk_quota.update(&self.store, living.count());
+    }
+
+    /// The random number that names this life of the region, or zero until a map or a log has given it.
+    pub fn region_uuid(&self) -> u64 {
+        self.map.region_uuids.0[self.origin]
+    }
+
+    /// Whether this node knows that some lane has had a record. A map from before that vouches for nothing:
+    /// beside empty disks, it would begin an empty log as if the region were new.
+    pub fn knows_of_records(&self) -> bool {
+        let has_record = |lane| self.store.last(lane).index > 0;
+        self.region_uuid() != 0 && (self.map.has_history() || self.layout.all_lanes().any(has_record))
+    }
+
+    /// The regions that hold records which this one has lost. One that is retired no longer counts.
+    pub fn regions_ahead(&self) -> impl Iterator<Item = Origin> {
+        let ahead = self.map.regions_ahead.union(&self.remote_copies.regions_ahead).copied();
+        ahead.filter(|region| !self.map.retired.contains(region))
+    }
+
+    pub fn is_rolled_back(&self) -> bool {
+        self.regions_ahead().next().is_some()
+    }
+
+    /// Whether every other living region has been found to hold nothing that this one has lost.
+    pub fn is_verified(&self) -> bool {
+        let ClusterMap { verified_regions, retired, .. } = &*self.map;
+        self.remote_origins().all(|region| verified_regions.contains(&region) || retired.contains(&region))
+    }
+
+    /// Whether records may be sent to the region, and taken from it.
+    pub fn may_exchange_with(&self, region: Origin) -> bool {
+        region == self.origin || (self.map.verified_regions.contains(&region) && !self.is_rolled_back())
+    }
+
+    /// Where this node's copy of a region's stream ends.
+    pub fn copy_end(&self, lane: Lane, origin: Origin) -> Position {
+        self.store.tip(Stream { lane, origin }).position
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        if to == self.me.node {
+            self.loopback.push_back(message);
+        } else {
+            let timing = match self.map.nodes.contains_key(&to) {
+                true => self.scheduler.timing_for(self.now, to, message.channel() == Channel::Data),
+                false => Timing::default(),
+            };
+            let message =
+                PeerMessage { version: self.version(), region_uuid: self.region_uuid(), timing, message };
+            self.outputs.push_back(Output::Peer { to, message });
+        }
+    }
+
+    pub fn record_sent(&mut self, lane: Lane, bytes: u64) {
+        self.sent_bytes[usize::from(lane.0)] += bytes;
+    }
+
+    pub fn send_to_replica(&mut self, to: NodeId, lane: Lane, message: ReplicaMessage) {
+        if let ReplicationMessage::Replicate(Replicate { record: Some(record), .. }) = &message.body {
+            self.record_sent(lane, record.bytes().len() as u64);
+        }
+        self.send(to, Message::Replica(lane, message));
+    }
+
+    pub fn send_to_head(&mut self, lane: Lane, message: HeadMessage) {
+        if let Some(placement) = self.map.placement(lane) {
+            self.send(placement.head().node, Message::Head(lane, message));
+        }
+    }
+
+    pub fn send_to_remote_head(&mut self, origin: Origin, lane: Lane, message: HeadMessage) {
+        if let Some(&head) = self.regions.replicas(origin, lane).first()
+            && self.regions.is_reachable(self.now, origin)
+        {
+            self.send(head, Message::Head(lane, message));
+        }
+    }
+
+    pub fn respond(&mut self, to: ConnectionId, response: Response) {
+        self.outputs.push_back(Output::Response { to, response });
+    }
+
+    /// The answer now, or else the ticket under which `asker` will be given it.
+    pub fn find(&mut self, query: Query, waiter: ReadWaiter) -> Result<Answer, Ticket> {
+        let query = Query { seek: RangeMap::narrow(self, query.stream, query.seek), ..query };
+        let found = self.find_with(query, Store::find);
+        self.await_found(found, waiter)
+    }
+
+    /// Looks on this node's disk, and then in the bucket if no other node has the records.
+    pub fn find_with(&mut self, query: Query, find: fn(&mut Store, Query) -> Found) -> Found {
+        if !RangeMap::is_only_archived(self, query.stream, &query.seek) {
+            return find(&mut self.store, query);
+        }
+        let found = find(&mut self.store, query.clone());
+        self.store.or_from_bucket(found, query)
+    }
+
+    pub fn await_found(&mut self, found: Found, waiter: ReadWaiter) -> Result<Answer, Ticket> {
+        match found {
+            Found::Now(answer) => Ok(answer),
+            Found::Later(ticket) => {
+                self.read_waiters.insert(ticket, waiter);
+                Err(ticket)
+            }
+        }
+    }
+
+    /// Whether the map gives this node no part in the lane. It may still hold some of its history.
+    pub fn is_outside(&self, lane: Lane) -> bool {
+        self.map.placement(lane).is_some_and(|placement| !placement.has_node(self.me.node))
+    }
+
+    pub fn local(&self, lane: Lane) -> Stream {
+        Stream { lane, origin: self.origin }
+    }
+
+    /// The newest record of the lane's local stream that this node knows to be committed.
+    pub fn tip(&self, lane: Lane) -> &StreamState {
+        self.store.tip(self.local(lane))
+    }
+
+    pub fn remote_origins(&self) -> impl Iterator<Item = Origin> + use<> {
+        let local = self.origin;
+        self.cluster.origins().filter(move |origin| *origin != local)
+    }
+}
+
+pub(crate) type ReadKey = (Stream, ConnectionId, u64);
+
+pub(crate) type SenderKey = (NodeId, FeedKey);
+
+/// A client's question: does this region have the history that a stamp is from?
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Verification {
+    pub from: ConnectionId,
+    pub principal: Principal,
+    pub id: u64,
+    pub origin: Origin,
+    pub anchor: Anchor,
+}

@@ -1,0 +1,194 @@
+//! The range map: the inventories of all of a region's nodes, as one node has heard them.
+//!
+//! It may be a second out of date. That can cost a reader a hop, or cause a needless copy, but no
+//! deletion rests on it.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use sennit_storage::{Archive, HeldRange};
+use sennit_wire::{
+    Damage, Epoch, EpochVector, Index, Lane, NodeId, ReadAnswer, Seek, Stream, StreamState, Time,
+};
+
+use super::NodeContext;
+use crate::state::{Holding, Inventory, InventoryVersion, RangeState};
+
+#[derive(Default)]
+pub(crate) struct RangeMap {
+    /// This node is among them.
+    pub nodes: BTreeMap<NodeId, NodeInventory>,
+    /// What the inventories show the epoch lane to have admitted.
+    admitted: EpochVector,
+    /// What this node holds has changed in a way that should not wait for the next inventory.
+    pub is_stale: bool,
+    /// Records that this node needs for its own work, and when it last did.
+    pub needed: BTreeMap<Stream, (RangeInclusive<Index>, Time)>,
+}
+
+pub(crate) struct NodeInventory {
+    pub version: InventoryVersion,
+    pub inventory: Inventory,
+    /// How much more its disk has room for.
+    pub room_bytes: u64,
+    /// It counts as down from this time, unless it is heard from before.
+    pub down_at: Time,
+}
+
+impl RangeMap {
+    /// The nodes that are up, and not forgotten.
+    pub fn live(ctx: &NodeContext) -> impl Iterator<Item = (NodeId, &NodeInventory)> {
+        let nodes = ctx.ranges.nodes.iter().map(|(node, holder)| (*node, holder));
+        nodes.filter(|(node, holder)| ctx.now < holder.down_at && !ctx.map.is_forgotten(*node))
+    }
+
+    pub fn holdings(ctx: &NodeContext, stream: Stream) -> impl Iterator<Item = (NodeId, &Holding)> {
+        Self::live(ctx).filter_map(move |(node, holder)| Some((node, holder.inventory.streams.get(&stream)?)))
+    }
+
+    /// The other nodes that can serve this record. Their order is random, to spread the work.
+    pub fn holders(ctx: &mut NodeContext, stream: Stream, index: Index) -> Vec<NodeId> {
+        let has_it = |holding: &Holding| holding.range_at(index).is_some_and(|it| it.1.is_verified());
+        let others = Self::holdings(ctx, stream).filter(|(node, it)| *node != ctx.me.node && has_it(it));
+        let mut nodes: Vec<_> = others.map(|(node, _)| node).collect();
+        ctx.random.shuffle(&mut nodes);
+        nodes
+    }
+
+    /// The nodes that can serve any of the stream.
+    pub fn holders_of_any(ctx: &NodeContext, stream: Stream) -> impl Iterator<Item = NodeId> {
+        let has_some = |holding: &Holding| holding.ranges.iter().any(|(_, state)| state.is_verified());
+        Self::holdings(ctx, stream).filter(move |(_, holding)| has_some(holding)).map(|(node, _)| node)
+    }
+
+    /// The other nodes that can serve some of these records.
+    pub fn holders_within(ctx: &NodeContext, stream: Stream, indexes: RangeInclusive<Index>) -> Vec<NodeId> {
+        let overlaps = |(it, state): &(HeldRange, RangeState)| {
+            let reaches = *indexes.start() <= it.last || *state == RangeState::Growing;
+            state.is_verified() && it.first <= *indexes.end() && reaches
+        };
+        let holders = Self::holdings(ctx, stream).filter(|(_, it)| it.ranges.iter().any(overlaps));
+        holders.map(|(node, _)| node).filter(|node| *node != ctx.me.node).collect()
+    }
+
+    /// How far any node knows the stream to be trimmed.
+    pub fn trimmed(ctx: &NodeContext, stream: Stream) -> Index {
+        Self::current_holdings(ctx, stream).map(|holding| holding.trimmed).max().unwrap_or(0)
+    }
+
+    /// Whether some node has newer cutoffs of the stream than this one.
+    pub fn has_newer_cutoffs(ctx: &NodeContext, stream: Stream) -> bool {
+        Self::current_holdings(ctx, stream).any(|holding| holding.cutoffs > ctx.store.cutoffs(stream).version)
+    }
+
+    /// How far any node knows the stream to be in the bucket.
+    pub fn archived(ctx: &NodeContext, stream: Stream) -> Index {
+        Self::current_holdings(ctx, stream).map(|holding| holding.archived).max().unwrap_or(0)
+    }
+
+    fn current_holdings(ctx: &NodeContext, stream: Stream) -> impl Iterator<Item = &Holding> {
+        let active = ctx.map.placement(stream.lane).map(|placement| placement.active).unwrap_or_default();
+        Self::holdings(ctx, stream)
+            .map(|(_, holding)| holding)
+            .filter(move |holding| holding.verified >= active)
+    }
+
+    /// The newest epoch of a remote stream that the region is known to have admitted, though the stream's lane may
+    /// have yet to adopt it. The members that were counted for it may have been replaced since.
+    pub fn admitted(ctx: &NodeContext, Stream { lane, origin }: Stream) -> Epoch {
+        ctx.tip(lane).deps[origin].max(ctx.ranges.admitted[origin])
+    }
+
+    pub fn update_admitted(ctx: &mut NodeContext) {
+        let (stream, mut admitted) = (ctx.local(ctx.layout.epoch_lane()), EpochVector::default());
+        let ranges = Self::holdings(ctx, stream).flat_map(|(_, holding)| &holding.ranges);
+        ranges
+            .filter(|(_, state)| *state == RangeState::Growing)
+            .for_each(|(it, _)| admitted.merge(&it.end.deps));
+        ctx.ranges.admitted = admitted;
+    }
+
+    /// Whether a seek that has been [narrowed](Self::narrow) begins in the bucket, and on no node that is up.
+    /// A disk is the better source: it is faster, and works when the bucket does not. Only members read the
+    /// bucket, since a node that holds nothing of a lane does not hear of its trims.
+    pub fn is_only_archived(ctx: &NodeContext, stream: Stream, seek: &Seek) -> bool {
+        ctx.store.is_archived(stream, seek) && !ctx.is_outside(stream.lane) && {
+            let from = seek.from.max(ctx.store.trim(stream).index() + 1);
+            // A growing range counts only as far as it has got, since its node may be about to leap.
+            let has_it = |(it, state): &(HeldRange, RangeState)| state.is_verified() && from <= it.last;
+            let mut others = Self::holdings(ctx, stream).filter(|(node, _)| *node != ctx.me.node);
+            !ctx.store.holds(stream, from..=from)
+                && !others.any(|(_, it)| it.range_at(from).is_some_and(has_it))
+        }
+    }
+
+    /// Whether the node holds something of the lane that makes it unfit to be given more.
+    pub fn is_tainted(holder: &NodeInventory, lane: Lane) -> bool {
+        let mut holdings = holder.inventory.streams.iter().filter(|(stream, _)| stream.lane == lane);
+        holdings.any(|(_, it)| {
+            it.has_diverged || it.ranges.iter().any(|(_, state)| *state == RangeState::Suspect)
+        })
+    }
+
+    /// Whether some node outside the lane has room to take a seat in it.
+    pub fn has_spare_node(ctx: &NodeContext, lane: Lane) -> bool {
+        let is_outside = |node| ctx.map.placement(lane).is_some_and(|placement| !placement.has_node(node));
+        Self::live(ctx)
+            .any(|(node, holder)| holder.room_bytes > 0 && ctx.map.is_serving(node) && is_outside(node))
+    }
+
+    /// Moves a seek past every range that is known to fall short of it. Without this, a node could not
+    /// tell a seek that begins at its first record from one that begins in the gap before.
+    pub fn narrow(ctx: &NodeContext, stream: Stream, seek: Seek) -> Seek {
+        let has_gap_ahead =
+            ctx.is_outside(stream.lane) || ctx.store.gaps(stream).any(|gap| *gap.end() >= seek.from);
+        let Some(placement) = ctx.map.placement(stream.lane).filter(|_| has_gap_ahead) else { return seek };
+        // A range that the lane has since lost would say nothing of the records that took its place.
+        let holdings = ctx.ranges.nodes.values().filter_map(|holder| holder.inventory.streams.get(&stream));
+        let holdings = holdings.filter(|it| it.verified >= placement.active);
+        let falls_short = |end: &StreamState| !Seek { from: 0, ..seek }.is_reached_by(end);
+        let is_passed = |(range, state): &&(HeldRange, RangeState)| {
+            state.is_verified() && range.first <= range.last && falls_short(&range.end)
+        };
+        let ranges =
+            holdings.clone().flat_map(|it| &it.ranges).filter(is_passed).map(|(range, _)| range.last);
+        let archived = ctx.store.archive(stream).map(Archive::end).filter(|end| end.position.index > 0);
+        let landmarks =
+            holdings.flat_map(|it| it.landmarks.iter().copied()).chain(archived).filter(falls_short);
+        let passed = ranges.chain(landmarks.map(|end| end.position.index));
+        Seek { from: passed.map(|last| last + 1).fold(seek.from, Index::max), ..seek }
+    }
+
+    /// For a seek that this node could not answer: the first record that it would have needed, and lacks.
+    pub fn first_lacking(ctx: &NodeContext, stream: Stream, seek: Seek) -> Index {
+        let from = Self::narrow(ctx, stream, seek).from.max(ctx.store.trim(stream).index() + 1);
+        ctx.store.held(stream).find(|range| range.contains(&from)).map_or(from, |range| range.end() + 1)
+    }
+
+    /// What to tell a reader whose seek this node cannot answer.
+    pub fn redirect(ctx: &mut NodeContext, stream: Stream, seek: Seek) -> ReadAnswer {
+        let index = Self::first_lacking(ctx, stream, seek);
+        match (damage_at(ctx, stream, index), Self::holders(ctx, stream, index)) {
+            (Some(damage), _) => ReadAnswer::Damaged(damage),
+            (None, holders) if holders.is_empty() => ReadAnswer::Elsewhere,
+            (None, holders) => ReadAnswer::HeldBy(holders),
+        }
+    }
+
+    /// Whether some of the stream has been [requested](Self::request) lately.
+    pub fn is_needed(&self, stream: Stream) -> bool {
+        self.needed.contains_key(&stream)
+    }
+
+    /// Has some records copied to this node, whether or not they are short of a copy.
+    pub fn request(&mut self, now: Time, stream: Stream, indexes: RangeInclusive<Index>) {
+        self.is_stale |=
+            self.needed.insert(stream, (indexes.clone(), now)).is_none_or(|(before, _)| before != indexes);
+    }
+}
+
+/// The lost records that this one is among, if it is.
+pub(crate) fn damage_at(ctx: &NodeContext, stream: Stream, index: Index) -> Option<Damage> {
+    let mut damaged = ctx.damaged.get(&stream.lane)?.iter();
+    damaged.find(|it| it.stream == stream && (it.first..=it.last).contains(&index)).copied()
+}

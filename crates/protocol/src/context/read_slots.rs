@@ -1,0 +1,118 @@
+//! The disk reads that clients may have under way, [shared](Shares) among principals.
+//!
+//! The disk serves its jobs in order, so the queue is kept here, where each principal has its own.
+//! The store allows many more reads than this, which leaves the rest to shipping and repair.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use sennit_storage::Ticket;
+use sennit_wire::Principal;
+
+use super::ReadKey;
+use crate::shares::Shares;
+
+/// Enough to keep the disk's threads busy from one round to the next.
+const MAX_RUNNING: usize = 64;
+/// Replays leave some of the disk's threads idle, so that tails and feeds never queue behind them.
+const MAX_RUNNING_REPLAYS: usize = 4;
+
+/// A bucket is slow to answer, and can answer many at once.
+const MAX_RUNNING_IN_BUCKET: usize = 8;
+
+/// A place in a queue. It tells a queued read from a later one of the same cursor.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct QueuePlace(u64);
+
+/// Each has slots and queues of its own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReadClass {
+    Tail,
+    Replay,
+    /// A replay of records that are only in the bucket. If that hangs, other replays go on.
+    Bucket,
+}
+
+#[derive(Default)]
+pub(crate) struct ReadSlots {
+    pools: [SlotPool; 3],
+    /// Whose each read is, and what it has reserved with the scheduler.
+    running: BTreeMap<Ticket, (ReadClass, Principal, u64)>,
+    last_place: QueuePlace,
+}
+
+#[derive(Default)]
+struct SlotPool {
+    shares: Shares,
+    /// No queue is empty.
+    queued: BTreeMap<Principal, VecDeque<(QueuePlace, ReadKey)>>,
+    /// Principals with equally many running take turns.
+    last_served: Option<Principal>,
+}
+
+impl ReadSlots {
+    /// Whether a tail's read may go to the disk now. It may not pass its own principal's queue.
+    pub fn is_free_for(&self, principal: Principal) -> bool {
+        let pool = &self.pools[ReadClass::Tail as usize];
+        pool.shares.admits(principal, MAX_RUNNING) && !pool.queued.contains_key(&principal)
+    }
+
+    pub fn acquire(&mut self, class: ReadClass, principal: Principal, ticket: Ticket, reserved_bytes: u64) {
+        self.running.insert(ticket, (class, principal, reserved_bytes));
+        self.pools[class as usize].shares.add(principal, 1);
+    }
+
+    /// A slot is held until the disk has answered, even if its read was cancelled. Returns what it reserved.
+    pub fn release(&mut self, ticket: Ticket) -> u64 {
+        let (class, principal, reserved_bytes) =
+            self.running.remove(&ticket).expect("every client's disk read holds a slot");
+        self.pools[class as usize].shares.remove(principal, 1);
+        reserved_bytes
+    }
+
+    pub fn enqueue(&mut self, class: ReadClass, principal: Principal, key: ReadKey) -> QueuePlace {
+        self.last_place.0 += 1;
+        self.pools[class as usize].queued.entry(principal).or_default().push_back((self.last_place, key));
+        self.last_place
+    }
+
+    /// The waiting principal with the fewest reads running, if there is a slot for it.
+    fn next_principal(&self, class: ReadClass) -> Option<Principal> {
+        let SlotPool { shares, queued, last_served } = &self.pools[class as usize];
+        let next = queued.keys().min_by_key(|it| (shares.held(**it), Some(**it) <= *last_served))?;
+        let capacity = match class {
+            ReadClass::Tail => MAX_RUNNING,
+            ReadClass::Replay => MAX_RUNNING_REPLAYS,
+            ReadClass::Bucket => MAX_RUNNING_IN_BUCKET,
+        };
+        shares.admits(*next, capacity).then_some(*next)
+    }
+
+    pub fn has_queue(&self, class: ReadClass) -> bool {
+        !self.pools[class as usize].queued.is_empty()
+    }
+
+    pub fn can_dequeue(&self, class: ReadClass) -> bool {
+        self.next_principal(class).is_some()
+    }
+
+    pub fn dequeue(&mut self, class: ReadClass) -> Option<(QueuePlace, ReadKey)> {
+        let principal = self.next_principal(class)?;
+        let pool = &mut self.pools[class as usize];
+        let queue = pool.queued.get_mut(&principal)?;
+        let next = queue.pop_front();
+        if queue.is_empty() {
+            pool.queued.remove(&principal);
+        }
+        pool.last_served = Some(principal);
+        next
+    }
+
+    pub fn retain_queued(&mut self, keep: impl Fn(QueuePlace, ReadKey) -> bool) {
+        for pool in &mut self.pools {
+            pool.queued.retain(|_, queue| {
+                queue.retain(|(place, key)| keep(*place, *key));
+                !queue.is_empty()
+            });
+        }
+    }
+}

@@ -1,0 +1,340 @@
+//! What a node knows of the other regions: whether they answer, who they are, where their lanes are.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sennit_wire::{Epoch, EpochVector, Lane, NodeId, Origin, RegionReport, Routes, Stream, Time};
+
+use super::NodeContext;
+use crate::messages::{Message, Referral, RegionPing, RegionPong, ShippingMessage};
+use crate::state::RegionUuids;
+use crate::timeouts::{
+    REGION_PING_INTERVAL, REGION_PING_TIMEOUT, REGION_STABLE_DELAY, REGION_UNREACHABLE_TIMEOUT,
+    REGION_WRITE_OFF_DELAY,
+};
+
+/// How many pings in a row a region must miss before another is believed that it is retired.
+const MISSED_IF_RETIRED: u32 = 25;
+
+#[derive(Default)]
+pub(crate) struct RemoteRegions {
+    regions: BTreeMap<Origin, RemoteRegion>,
+    /// Region UUIDs that were heard of, for the controller to pin.
+    pub region_uuids: RegionUuids,
+    /// What this region has admitted, as a node with no lanes hears it from one that has.
+    home_deps: EpochVector,
+    /// Chooses which of this region's nodes to ask for referrals.
+    home_turn: usize,
+}
+
+#[derive(Default)]
+struct RemoteRegion {
+    routes: Routes,
+    deps: EpochVector,
+    heard: Option<Time>,
+    /// When it was first heard after being out of reach.
+    returned: Time,
+    missed_pings: u32,
+    is_recreated: bool,
+    /// An origin of which it has admitted another history than this region has.
+    disagrees_about: Option<Origin>,
+    /// If it is retired: the epoch of it that every survivor has admitted, and since when.
+    agreed: Option<(Epoch, Time)>,
+    /// The regions that it has retired.
+    retired: BTreeSet<Origin>,
+    /// Chooses which of its nodes to ping.
+    turn: usize,
+}
+
+impl RemoteRegion {
+    fn is_reachable(&self, now: Time) -> bool {
+        self.heard.is_some_and(|heard| now - heard < REGION_UNREACHABLE_TIMEOUT)
+    }
+
+    fn record_answer(&mut self, now: Time) {
+        if !self.is_reachable(now) {
+            self.returned = now;
+        }
+        self.heard = Some(now);
+    }
+}
+
+impl RemoteRegions {
+    pub fn is_reachable(&self, now: Time, origin: Origin) -> bool {
+        self.regions.get(&origin).is_some_and(|it| it.is_reachable(now))
+    }
+
+    /// Whether it has been reachable for so long that the other links of the same heal would be back too.
+    pub fn is_stable(&self, now: Time, origin: Origin) -> bool {
+        self.regions
+            .get(&origin)
+            .is_some_and(|it| it.is_reachable(now) && now - it.returned >= REGION_STABLE_DELAY)
+    }
+
+    /// Whether some living region is out of reach.
+    pub fn is_split(ctx: &NodeContext) -> bool {
+        Self::unreachable(ctx).next().is_some()
+    }
+
+    fn unreachable(ctx: &NodeContext) -> impl Iterator<Item = Origin> {
+        ctx.remote_origins()
+            .filter(|origin| !ctx.map.retired.contains(origin) && !ctx.regions.is_reachable(ctx.now, *origin))
+    }
+
+    /// The other region whose routes name the node, if any does.
+    pub fn region_of(&self, node: NodeId) -> Option<Origin> {
+        let has_node = |it: &RemoteRegion| it.routes.nodes.iter().any(|listed| listed.id == node);
+        self.regions.iter().find(|(_, region)| has_node(region)).map(|(origin, _)| *origin)
+    }
+
+    pub fn record_disagreement(&mut self, region: Origin, about: Origin) {
+        self.regions.entry(region).or_default().disagrees_about = Some(about);
+    }
+
+    /// The lane's replicas in that region, the head first.
+    pub fn replicas(&self, origin: Origin, lane: Lane) -> &[NodeId] {
+        let route = self.regions.get(&origin).and_then(|it| it.routes.lanes.get(usize::from(lane.0)));
+        route.map_or(&[], |route| &route.replicas)
+    }
+
+    pub fn nodes(&self, origin: Origin) -> impl Iterator<Item = NodeId> {
+        self.regions.get(&origin).into_iter().flat_map(|it| &it.routes.nodes).map(|node| node.id)
+    }
+
+    pub fn tick(ctx: &mut NodeContext) {
+        if !ctx.is_period_start(REGION_PING_INTERVAL) {
+            return;
+        }
+        Self::ping_home(ctx);
+        for origin in ctx.remote_origins() {
+            let (turn, agreed) = (usize::from(ctx.me.node.0), Self::agreed_on(ctx, origin));
+            let region =
+                ctx.regions.regions.entry(origin).or_insert(RemoteRegion { turn, ..RemoteRegion::default() });
+            region.agreed = agreed
+                .map(|epoch| region.agreed.filter(|(known, _)| *known == epoch).unwrap_or((epoch, ctx.now)));
+            region.turn +=
+                usize::from(region.heard.is_none_or(|heard| ctx.now - heard >= REGION_PING_TIMEOUT));
+            region.missed_pings = region.missed_pings.saturating_add(1);
+            if !ctx.map.retired.contains(&origin) {
+                Self::ping_region(ctx, origin);
+            }
+        }
+    }
+
+    /// Pings one of the nodes that the region last said it had. While it is out of reach, this also pings one
+    /// of the others that it is known to have had or gained, since it may have been replaced meanwhile.
+    fn ping_region(ctx: &mut NodeContext, origin: Origin) {
+        let region = &ctx.regions.regions[&origin];
+        let routed: Vec<_> = region.routes.nodes.iter().map(|node| node.id).collect();
+        let is_sought =
+            |node: &NodeId| routed.is_empty() || (!region.is_reachable(ctx.now) && !routed.contains(node));
+        let others: Vec<_> = ctx.known_nodes(origin).map(|node| node.id).filter(is_sought).collect();
+        let (turn, known_routes) = (region.turn, region.routes.version);
+        for nodes in [routed, others].into_iter().filter(|nodes| !nodes.is_empty()) {
+            Self::send_ping(ctx, nodes[turn % nodes.len()], known_routes);
+        }
+    }
+
+    fn send_ping(ctx: &mut NodeContext, to: NodeId, known_routes: (u64, u64)) {
+        let caller = ctx.address_of(ctx.me.node).expect("a node is in its own cluster file").clone();
+        let unreachable = Self::unreachable(ctx).collect();
+        let ping = RegionPing { origin: ctx.origin, caller, known_routes, unreachable };
+        ctx.send(to, Message::Shipping(ShippingMessage::Ping(Box::new(ping))));
+    }
+
+    /// A node with no lanes sees no admissions, and its retention would wait for them for ever. And one
+    /// that cannot reach a region asks its own region's nodes, in turn, where that is.
+    fn ping_home(ctx: &mut NodeContext) {
+        if ctx.remote_origins().next().is_some()
+            && !ctx.map.lanes.iter().any(|placement| placement.includes(ctx.me))
+            && let Some(placement) = ctx.map.placement(ctx.layout.epoch_lane())
+        {
+            Self::send_ping(ctx, placement.head().node, ctx.map.version.as_pair());
+        }
+        let peers: Vec<_> = ctx.map.present_nodes().filter(|node| *node != ctx.me.node).collect();
+        if Self::is_split(ctx) && !peers.is_empty() {
+            ctx.regions.home_turn += 1;
+            let peer = peers[(ctx.regions.home_turn + usize::from(ctx.me.node.0)) % peers.len()];
+            Self::send_ping(ctx, peer, ctx.map.version.as_pair());
+        }
+    }
+
+    /// A new connection shows a known region to be back, a round trip before it can answer a ping.
+    pub fn handle_up(&mut self, now: Time, node: NodeId) {
+        for region in self.regions.values_mut().filter(|region| !region.is_recreated) {
+            if region.routes.nodes.iter().any(|listed| listed.id == node) {
+                region.record_answer(now);
+            }
+        }
+    }
+
+    pub fn handle_ping(ctx: &mut NodeContext, from: NodeId, ping: RegionPing) {
+        let RegionPing { origin, caller, known_routes, unreachable } = ping;
+        if caller.id == from {
+            ctx.learn_address(origin, &caller);
+        }
+        Self::send_pong(ctx, from, known_routes, &unreachable);
+    }
+
+    /// Tells the other regions that lanes have moved. They may be pinging and pulling from a node that has been cut
+    /// off from this region, which answers them but has nothing new.
+    pub fn announce_routes(ctx: &mut NodeContext) {
+        let reachable = ctx.remote_origins().filter(|origin| ctx.regions.is_reachable(ctx.now, *origin));
+        for node in reachable.flat_map(|origin| ctx.regions.nodes(origin)).collect::<Vec<_>>() {
+            Self::send_pong(ctx, node, (0, 0), &[]);
+        }
+    }
+
+    fn send_pong(ctx: &mut NodeContext, to: NodeId, known_routes: (u64, u64), unreachable: &[Origin]) {
+        // Until a lane has committed something, a power cut could make the region forget its region UUID.
+        if ctx.map.has_history() {
+            let routes =
+                supersedes(ctx.map.version.as_pair(), known_routes).then(|| ctx.map.routes(&ctx.cluster));
+            let answer = RegionPong {
+                origin: ctx.origin,
+                region_uuids: ctx.map.region_uuids,
+                deps: admitted_by(ctx, ctx.origin),
+                routes,
+                retired: ctx.map.retired.clone(),
+                referrals: unreachable.iter().filter_map(|it| Self::referral(ctx, *it)).collect(),
+            };
+            ctx.send(to, Message::Shipping(ShippingMessage::Pong(Box::new(answer))));
+        }
+    }
+
+    fn referral(ctx: &NodeContext, origin: Origin) -> Option<Referral> {
+        let region = ctx.regions.regions.get(&origin)?;
+        let is_current = region.is_reachable(ctx.now) && !region.routes.nodes.is_empty();
+        let nodes =
+            if is_current { region.routes.nodes.clone() } else { ctx.known_nodes(origin).cloned().collect() };
+        Some(Referral { origin, nodes, is_current, deps: Self::known_admitted(ctx, origin) })
+    }
+
+    fn handle_referral(ctx: &mut NodeContext, referral: &Referral, region_uuids: &RegionUuids) {
+        let Referral { origin, nodes, is_current, deps } = referral;
+        let Some(region) = ctx.regions.regions.get_mut(origin) else { return };
+        if region.is_reachable(ctx.now) {
+            return;
+        }
+        if ctx.map.region_uuids.is_same(region_uuids, *origin)
+            && ctx.map.region_uuids.is_same(region_uuids, ctx.origin)
+        {
+            region.deps.merge(deps);
+        }
+        let learn =
+            if *is_current { NodeContext::learn_address } else { NodeContext::learn_address_if_unknown };
+        nodes.iter().for_each(|info| learn(ctx, *origin, info));
+    }
+
+    pub fn handle_pong(ctx: &mut NodeContext, answer: RegionPong) {
+        if !answer.region_uuids.conflicts_with(&ctx.map.region_uuids) {
+            answer.referrals.iter().for_each(|it| Self::handle_referral(ctx, it, &answer.region_uuids));
+        }
+        if answer.origin == ctx.origin && !answer.region_uuids.conflicts_with(&ctx.map.region_uuids) {
+            return ctx.regions.home_deps.merge(&answer.deps);
+        }
+        let Some(region) = ctx.regions.regions.get_mut(&answer.origin) else { return };
+        region.is_recreated = answer.region_uuids.conflicts_with(&ctx.map.region_uuids);
+        if region.is_recreated {
+            reached!("a re-created region was refused");
+            return;
+        }
+        region.record_answer(ctx.now);
+        region.missed_pings = 0;
+        region.retired.extend(answer.retired);
+        region.deps.merge(&answer.deps);
+        if let Some(routes) = answer.routes.filter(|routes| supersedes(routes.version, region.routes.version))
+        {
+            let nodes = routes.nodes.clone();
+            region.routes = routes;
+            ctx.learn_region(answer.origin, &nodes);
+        }
+        ctx.regions.region_uuids.fill_from(&answer.region_uuids);
+    }
+
+    /// The regions that an operator has retired elsewhere. Retiring cannot be undone, so a region
+    /// is not believed if anyone has retired it in turn, nor about one that still answers.
+    pub fn retired_elsewhere(ctx: &NodeContext) -> impl Iterator<Item = Origin> {
+        let regions = &ctx.regions.regions;
+        let is_trusted = move |origin: &Origin| {
+            !ctx.map.retired.contains(origin) && regions.values().all(|it| !it.retired.contains(origin))
+        };
+        let said =
+            regions.iter().filter(move |(origin, _)| is_trusted(origin)).flat_map(|(_, it)| &it.retired);
+        said.copied()
+            .filter(|origin| regions.get(origin).is_some_and(|it| it.missed_pings >= MISSED_IF_RETIRED))
+    }
+
+    /// For each origin, the newest epoch that every living region has admitted. Retention goes no
+    /// further.
+    pub fn shipped(ctx: &NodeContext) -> EpochVector {
+        let mut shipped = EpochVector::default();
+        ctx.cluster.origins().for_each(|origin| shipped[origin] = Epoch(u64::MAX));
+        for (region, mut admitted) in Self::survivors(ctx) {
+            admitted[region] = Epoch(u64::MAX);
+            shipped = shipped.lowest(&admitted);
+        }
+        // A destroyed region's last epochs may be copied only in part. No one will ever admit those.
+        for origin in ctx.remote_origins().filter(|origin| Self::is_written_off(ctx, *origin)) {
+            shipped[origin] = Epoch(u64::MAX);
+        }
+        shipped
+    }
+
+    pub fn admitted_here(ctx: &NodeContext) -> EpochVector {
+        admitted_by(ctx, ctx.origin)
+    }
+
+    /// Whether the origin is retired, and no more of it is expected to turn up.
+    pub fn is_written_off(ctx: &NodeContext, origin: Origin) -> bool {
+        let agreed = ctx.regions.regions.get(&origin).and_then(|region| region.agreed);
+        agreed.is_some_and(|(_, since)| ctx.now - since >= REGION_WRITE_OFF_DELAY)
+    }
+
+    /// Each living region, and what it is known to have admitted.
+    fn survivors(ctx: &NodeContext) -> impl Iterator<Item = (Origin, EpochVector)> {
+        let living = ctx.cluster.origins().filter(|region| !ctx.map.retired.contains(region));
+        living.map(|region| (region, Self::known_admitted(ctx, region)))
+    }
+
+    /// What a region has admitted, by its own word or by its streams on this node.
+    fn known_admitted(ctx: &NodeContext, region: Origin) -> EpochVector {
+        let mut admitted = admitted_by(ctx, region);
+        ctx.regions.regions.get(&region).inspect(|region| admitted.merge(&region.deps));
+        admitted
+    }
+
+    /// The newest admitted epoch of a retired origin, if every survivor answers and has the same.
+    fn agreed_on(ctx: &NodeContext, origin: Origin) -> Option<Epoch> {
+        let own = ctx.map.retired.contains(&origin).then(|| admitted_by(ctx, ctx.origin)[origin])?;
+        let answers = |region| region == ctx.origin || ctx.regions.is_reachable(ctx.now, region);
+        Self::survivors(ctx)
+            .all(|(region, admitted)| answers(region) && admitted[origin] == own)
+            .then_some(own)
+    }
+
+    pub fn reports(ctx: &NodeContext) -> Vec<RegionReport> {
+        let report = |origin| RegionReport {
+            origin,
+            reachable: ctx.regions.is_reachable(ctx.now, origin),
+            admitted: Self::known_admitted(ctx, origin)[ctx.origin],
+            retired: ctx.map.retired.contains(&origin),
+            is_recreated: ctx.regions.regions.get(&origin).is_some_and(|region| region.is_recreated),
+            met: ctx.map.region_uuids.is_known(origin),
+            disagrees_about: ctx.regions.regions.get(&origin).and_then(|it| it.disagrees_about),
+        };
+        ctx.remote_origins().map(report).collect()
+    }
+}
+
+/// Another incarnation is taken even if it is lower, as it can be once every disk that knew of the
+/// last has been lost or rolled back. If it is only stale, a later ping puts that right.
+fn supersedes(offered: (u64, u64), known: (u64, u64)) -> bool {
+    offered.0 != known.0 || offered > known
+}
+
+/// What the streams on this node, or its own region's word, show a region to have admitted.
+fn admitted_by(ctx: &NodeContext, origin: Origin) -> EpochVector {
+    let mut deps = if origin == ctx.origin { ctx.regions.home_deps } else { EpochVector::default() };
+    ctx.layout.all_lanes().for_each(|lane| deps.merge(&ctx.store.tip(Stream { lane, origin }).deps));
+    deps
+}

@@ -1,0 +1,358 @@
+//! A replica's log: the records in the store, and the state that the committed ones add up to.
+//!
+//! A head adds to it through a [`RecordBuilder`], which stamps entries from the lane's [clock](clock).
+
+mod clock;
+mod key_fetch;
+mod pending;
+mod record_builder;
+mod trims;
+
+use bytes::Bytes;
+use sennit_storage::RecoveredLane;
+use sennit_wire::{
+    Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, Stream, Wire,
+};
+
+use self::key_fetch::RunFetcher;
+pub(crate) use self::pending::{PendingAppend, ReplyTo};
+pub(crate) use self::record_builder::{OnCommit, RecordBuilder};
+pub(crate) use self::trims::has_uncommitted_trim;
+use self::trims::{apply_archives, apply_cutoffs, apply_trims, replace_cutoffs};
+use crate::context::NodeContext;
+use crate::messages::{CatchUp, ClockUpdate, CommitInfo, LogStatus, ReplicaMessage, ReplicationMessage};
+use crate::state::{Admissions, Change, Comparison, GenerationHistory, LaneState, Placement, RunName};
+
+#[derive(Debug)]
+pub(crate) struct Log {
+    pub lane: Lane,
+    /// As of the committed tip.
+    pub state: LaneState,
+    /// The highest commit mark that start-up saw, even if damage cut the log short of it.
+    commit_seen: Index,
+    diverged: bool,
+    /// For a node outside the lane: what a member last said of it, if this log was a prefix of that.
+    verified: Option<(GenerationHistory, Position)>,
+    /// The trims that a member has told of, which may be newer than the state's.
+    heard_trims: PerOrigin<Index>,
+    fetcher: RunFetcher,
+}
+
+impl Log {
+    pub fn recover(
+        lane: Lane,
+        recovered: Option<RecoveredLane>,
+        ctx: &NodeContext,
+    ) -> Result<Self, Malformed> {
+        let (state, heard_trims, fetcher) = Default::default();
+        let mut log =
+            Self { lane, state, commit_seen: 0, diverged: false, verified: None, heard_trims, fetcher };
+        if let Some(RecoveredLane { state, records, commit_seen, attachments }) = recovered {
+            log.commit_seen = commit_seen;
+            if let Some(state) = state {
+                log.state = LaneState::from_versioned_bytes(state)?;
+            }
+            records.iter().try_for_each(|record| log.state.apply_record(record, &ctx.tuning))?;
+            log.state.agreements.read_all()?;
+            log.diverged = log.has_lost_copy(ctx, &log.state);
+            for (name, body) in attachments {
+                log.state.keys.supply(RunName(name), body);
+            }
+        }
+        Ok(log)
+    }
+
+    /// The state as it will be if the whole tail is committed.
+    pub fn state_after_tail(&self, ctx: &NodeContext) -> LaneState {
+        let mut state = self.state.clone();
+        for record in ctx.store.tail(self.lane) {
+            state.apply_record(record, &ctx.tuning).expect("a head writes only valid changes");
+        }
+        state
+    }
+
+    /// The region's region UUID, if the state or the tail has it.
+    pub fn region_uuid(&self, ctx: &NodeContext) -> Option<u64> {
+        let changes = ctx.store.tail(self.lane).flat_map(Change::all_in);
+        let born = changes.filter_map(|change| {
+            if let Ok(Change::SetRegionUuid(region_uuid)) = change { Some(region_uuid) } else { None }
+        });
+        std::iter::once(self.state.region_uuid.0).chain(born).find(|region_uuid| *region_uuid != 0)
+    }
+
+    pub fn has_diverged(&self) -> bool {
+        self.diverged
+    }
+
+    fn diverge(&mut self, ctx: &mut NodeContext) {
+        if !std::mem::replace(&mut self.diverged, true) {
+            tracing::error!(lane = %self.lane, "this disk has committed records that the lane has lost");
+            ctx.ranges.is_stale = true;
+        }
+    }
+
+    /// Whether this node's copy of some remote stream is of another history than `state` has admitted.
+    fn has_lost_copy(&self, ctx: &NodeContext, state: &LaneState) -> bool {
+        ctx.remote_origins().any(|origin| {
+            let end = ctx.copy_end(self.lane, origin);
+            end.index > state.retention.0.trimmed_through(origin)
+                && state.successions.0.contradict(origin, end)
+        })
+    }
+
+    /// The newest committed log that this one is known to be a prefix of. It may be this one.
+    pub fn verified_log(&self, ctx: &NodeContext) -> (&GenerationHistory, Position) {
+        let own = ctx.tip(self.lane).position;
+        let heard = self.verified.as_ref().filter(|(_, tip)| *tip > own);
+        heard.map_or((&self.state.generation_history, own), |(generation_history, tip)| {
+            (generation_history, *tip)
+        })
+    }
+
+    pub fn verified_generation(&self, ctx: &NodeContext) -> Generation {
+        self.verified_log(ctx).1.generation
+    }
+
+    /// How far the lane is known to have committed a trim of the origin's stream.
+    pub fn trimmed_through(&self, origin: Origin) -> Index {
+        self.state.retention.0.trimmed_through(origin).max(self.heard_trims[origin])
+    }
+
+    pub fn commit_info(&self, ctx: &NodeContext) -> CommitInfo {
+        let (generation_history, trims) =
+            (self.state.generation_history.clone(), self.state.retention.0.trims.clone());
+        let (cutoffs, archives) = (self.state.retention.cutoffs.clone(), self.state.archives.0.clone());
+        CommitInfo { generation_history, tip: ctx.tip(self.lane).position, trims, cutoffs, archives }
+    }
+
+    /// Commits or drops the tail, verifies the rest of the log, and drops what the lane has trimmed.
+    pub fn handle_commit_info(&mut self, ctx: &mut NodeContext, info: CommitInfo) {
+        let CommitInfo { generation_history, tip, trims, cutoffs, archives } = info;
+        // An older account could be from a log that the lane has since gone on without.
+        if ctx.map.placement(self.lane).is_none_or(|placement| tip.generation < placement.active) {
+            return;
+        }
+        let before = (self.verified_generation(ctx), ctx.store.tail(self.lane).len());
+        self.end_tail(ctx, &generation_history, tip);
+        match Comparison::of(ctx.tip(self.lane).position, &generation_history, tip) {
+            Comparison::Diverged => return self.diverge(ctx),
+            Comparison::Newer(_) => return,
+            Comparison::Prefix if tip > self.verified_log(ctx).1 => {
+                self.verified = Some((generation_history, tip))
+            }
+            Comparison::Prefix => {}
+        }
+        if tip >= self.verified_log(ctx).1 {
+            replace_cutoffs(ctx, self.lane, &cutoffs);
+            apply_archives(ctx, self.lane, &archives);
+            self.heard_trims = PerOrigin::default();
+            trims.iter().for_each(|(origin, point)| self.heard_trims[*origin] = point.trim.index());
+            // Version 0.2 let each disk trim for itself.
+            for (&origin, point) in trims
+                .iter()
+                .filter(|(origin, _)| has_uncommitted_trim(ctx, self, **origin))
+                .collect::<Vec<_>>()
+            {
+                ctx.store.lower_trim(Stream { lane: self.lane, origin }, &point.trim);
+            }
+        }
+        apply_trims(ctx, self.lane, &trims);
+        ctx.ranges.is_stale |= before != (self.verified_generation(ctx), ctx.store.tail(self.lane).len());
+    }
+
+    pub fn send(&self, ctx: &mut NodeContext, to: NodeId, generation: Generation, body: ReplicationMessage) {
+        ctx.send_to_replica(to, self.lane, ReplicaMessage { generation, body });
+    }
+
+    pub fn commit(&mut self, ctx: &mut NodeContext, through: Index) {
+        let (key_clock_ms, succession) = (self.state.keys.clock_ms(), self.state.successions.0.newest());
+        while let Some(record) = ctx.store.commit_next(self.lane, through) {
+            self.state.apply_record(&record, &ctx.tuning).expect("a head writes only valid changes");
+            self.apply_trims(ctx);
+        }
+        if self.state.successions.0.newest() != succession && self.has_lost_copy(ctx, &self.state) {
+            self.diverge(ctx);
+        }
+        // Runs come and go only as the key clock advances.
+        if self.state.keys.clock_ms() != key_clock_ms {
+            self.store_key_runs(ctx);
+        }
+    }
+
+    /// Gives the store the runs of keys that the state now names. A checkpoint relies on that.
+    pub fn store_key_runs(&self, ctx: &mut NodeContext) {
+        let bodies = self.state.keys.bodies().map(|(name, body)| (name.0, body.clone()));
+        ctx.store.set_attachments(self.lane, bodies);
+    }
+
+    /// Whether this replica has every key that the lane remembers.
+    pub fn has_all_keys(&self) -> bool {
+        self.fetcher.is_done(&self.state.keys)
+    }
+
+    /// Fetches the runs of keys that a member lacks, and frees those that a former member has outlived.
+    pub fn tick_keys(&mut self, ctx: &mut NodeContext, generation: Generation) {
+        if self.fetcher.is_obsolete(ctx, self.lane) && self.state.keys.bodies().next().is_some() {
+            reached!("a former member let go of its keys");
+            tracing::info!(lane = %self.lane, "dropped the idempotency keys of a lane that has moved");
+            self.state.keys.drop_bodies();
+            self.store_key_runs(ctx);
+        }
+        if let Some((node, name)) = self.fetcher.tick(ctx, self.lane, &self.state.keys) {
+            self.send(ctx, node, generation, ReplicationMessage::KeyRunRequest(name));
+        }
+    }
+
+    pub fn send_key_run(&self, ctx: &mut NodeContext, to: NodeId, generation: Generation, name: RunName) {
+        let body = self.state.keys.bodies().find(|(held, _)| *held == name).map(|(_, body)| body.clone());
+        self.send(ctx, to, generation, ReplicationMessage::KeyRun { name, body });
+    }
+
+    pub fn handle_key_run(&mut self, ctx: &mut NodeContext, name: RunName, body: Option<Bytes>) {
+        let was_useful = body.is_some_and(|body| self.state.keys.supply(name, body));
+        self.fetcher.handle_answer(was_useful);
+        if was_useful {
+            reached!("a replica fetched a run of keys");
+            self.store_key_runs(ctx);
+            if self.state.keys.missing_runs().next().is_none() {
+                tracing::info!(lane = %self.lane, keys = self.state.keys.len(), "fetched all idempotency keys");
+            }
+        }
+    }
+
+    /// Tells the store what is trimmed, and what is in the bucket unless a member has said more of that.
+    pub fn apply_trims(&self, ctx: &mut NodeContext) {
+        apply_trims(ctx, self.lane, &self.state.retention.0.trims);
+        apply_cutoffs(ctx, self.lane, &self.state.retention.cutoffs);
+        if !self.state.archives.is_empty() && self.verified_log(ctx).1 == ctx.tip(self.lane).position {
+            apply_archives(ctx, self.lane, &self.state.archives);
+        }
+    }
+
+    /// Commits as much of the tail as another replica's committed generation history confirms.
+    pub fn commit_confirmed(
+        &mut self,
+        ctx: &mut NodeContext,
+        generation_history: &GenerationHistory,
+        committed: Index,
+    ) {
+        let confirmed = ctx.store.tail(self.lane).map(Record::position).take_while(|position| {
+            position.index <= committed
+                && generation_history.generation_at(position.index) == Some(position.generation)
+        });
+        if let Some(last) = confirmed.last() {
+            self.commit(ctx, last.index);
+        }
+    }
+
+    /// Whether the tail is from a generation that the lane no longer remembers, so that its fate cannot be learned.
+    pub fn has_forgotten_tail(&self, ctx: &NodeContext) -> bool {
+        let first = ctx.store.tail(self.lane).next();
+        first.zip(self.verified.as_ref()).is_some_and(|(it, (generation_history, _))| {
+            generation_history.generation_at(it.index()).is_none()
+        })
+    }
+
+    /// Commits what it can of the tail, and drops the rest if a later generation has passed it over.
+    fn end_tail(&mut self, ctx: &mut NodeContext, generation_history: &GenerationHistory, tip: Position) {
+        self.commit_confirmed(ctx, generation_history, tip.index);
+        let is_replaced = |first: &Record| generation_history.contradicts(first.position());
+        if ctx.store.last(self.lane).generation < tip.generation
+            && ctx.store.tail(self.lane).next().is_some_and(is_replaced)
+        {
+            reached!("a former member dropped a tail that was never committed");
+            ctx.store.drop_tail(self.lane);
+        }
+    }
+
+    pub fn status(&self, ctx: &NodeContext) -> LogStatus {
+        let committed = ctx.tip(self.lane).position.index;
+        let commit_seen = self.commit_seen.max(committed);
+        LogStatus {
+            boot_id: ctx.me.boot_id,
+            boots: ctx.boots.clone(),
+            last: ctx.store.last(self.lane),
+            committed,
+            commit_seen,
+        }
+    }
+
+    pub fn send_catch_up(
+        &self,
+        ctx: &mut NodeContext,
+        to: NodeId,
+        generation: Generation,
+        theirs: &LogStatus,
+    ) {
+        let tip = *ctx.tip(self.lane);
+        let tail = || ctx.store.tail(self.lane);
+        // Logs that share a record share all before it.
+        let shared = tail().position(|record| record.position() == theirs.last).map(|place| place + 1);
+        let has_tip = shared.is_some()
+            || theirs.committed >= tip.position.index
+            || (theirs.last.generation == tip.position.generation && theirs.last >= tip.position);
+        let catch_up = CatchUp {
+            generation_history: self.state.generation_history.clone(),
+            tip,
+            state: (!has_tip).then(|| self.state.to_versioned_bytes(ctx.version())),
+            tail: tail().skip(shared.unwrap_or(0)).cloned().collect(),
+        };
+        self.send(ctx, to, generation, ReplicationMessage::CatchUp(Box::new(catch_up)));
+    }
+
+    /// Takes the state and nothing uncommitted, so that this node can hold and verify the lane's old records.
+    pub fn accept_for_repair(&mut self, ctx: &mut NodeContext, catch_up: CatchUp) {
+        // H4: a wiped member that took a state of its own generation would pass for one of the lane's own disks.
+        let is_outside = |it: &Placement| {
+            it.is_active() && it.active == catch_up.tip.position.generation && !it.has_node(ctx.me.node)
+        };
+        if ctx.map.placement(self.lane).is_some_and(is_outside) {
+            reached!("a node took a lane's state in order to repair its history");
+            self.accept(ctx, CatchUp { tail: Vec::new(), ..catch_up });
+        }
+    }
+
+    /// Only records that the sender's log replaces are dropped, and those were never committed.
+    pub fn accept(&mut self, ctx: &mut NodeContext, catch_up: CatchUp) {
+        let CatchUp { generation_history, tip, state, tail } = catch_up;
+        let mine = ctx.tip(self.lane).position;
+        let replaced = |record: &Record| record.index() == mine.index && record.position() != mine;
+        if (mine.index <= tip.position.index && generation_history.contradicts(mine))
+            || tail.iter().any(replaced)
+        {
+            return self.diverge(ctx);
+        }
+        self.commit_confirmed(ctx, &generation_history, tip.position.index);
+        if ctx.tip(self.lane).position.index < tip.position.index {
+            let Some(state) = state else { return };
+            let Ok(mut decoded) = LaneState::from_versioned_bytes(state.clone()) else { return };
+            if self.has_lost_copy(ctx, &decoded) {
+                return self.diverge(ctx);
+            }
+            reached!("a replica leapt to another's state");
+            decoded.keys.share_bodies(&self.state.keys);
+            self.state = decoded;
+            self.store_key_runs(ctx);
+            ctx.store.install(self.lane, tip, state);
+            ctx.ranges.is_stale = true;
+            replace_cutoffs(ctx, self.lane, &self.state.retention.cutoffs);
+            self.apply_trims(ctx);
+        }
+        for record in tail {
+            ctx.store.stage(record);
+        }
+    }
+}
+
+impl ClockUpdate {
+    /// A clock update for a lane that is thought to have `count` admissions.
+    pub fn since(ctx: &NodeContext, log: &Log, count: u64) -> Self {
+        let Admissions { count: mine, recent } = &log.state.admissions;
+        let known = recent.len().saturating_sub(mine.saturating_sub(count) as usize);
+        Self {
+            clock: ctx.tip(log.lane).clock,
+            count: *mine,
+            latest: recent.range(known..).copied().collect(),
+        }
+    }
+}

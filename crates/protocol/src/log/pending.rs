@@ -1,0 +1,103 @@
+//! An append that a head has received and has yet to answer, and how its outcome is logged.
+
+use sennit_wire::{
+    Append, AppendId, Body, Lane, Position, Principal, Receipt, Refusal, Response, Stamp, Tagging, Time,
+};
+
+use super::record_builder::{OnCommit, RecordBuilder};
+use crate::context::NodeContext;
+use crate::messages::ConnectionId;
+use crate::state::{AppendOutcome, Change, DedupStatus, KeyClaim};
+
+/// An append, and where it came from.
+#[derive(Debug)]
+pub(crate) struct PendingAppend {
+    pub from: ConnectionId,
+    pub principal: Principal,
+    pub append: Append,
+    /// If the append has a key.
+    pub claim: Option<Box<KeyClaim>>,
+    pub arrived: Time,
+}
+
+impl PendingAppend {
+    pub fn reply_to(&self) -> ReplyTo {
+        ReplyTo { connection: self.from, lane: self.append.lane, id: self.append.id }
+    }
+
+    pub fn bytes(&self) -> usize {
+        let body_bytes = match &self.append.body {
+            Body::Batch(batch) => batch.len(),
+            Body::Atomic { shards, data, .. } => size_of_val(&shards[..]) + data.len(),
+        };
+        body_bytes + self.append.body.tagging().map_or(0, Tagging::bytes) + size_of::<Self>()
+    }
+
+    pub fn lookup(&self, builder: &RecordBuilder) -> DedupStatus {
+        builder.state.lookup(self.principal, &self.append, self.claim.as_deref())
+    }
+
+    /// Whether a new append may be written, as far as its writer's fence and the room for its key go.
+    /// Either can change while an atomic append is under way.
+    pub fn check_rights(&self, ctx: &NodeContext, builder: &RecordBuilder) -> Result<(), Refusal> {
+        builder.state.dedup.check_fence((self.principal, self.append.id.writer))?;
+        match &self.claim {
+            Some(claim) if !builder.state.keys.has_room_for(claim, ctx.key_capacity()) => {
+                reached!("a lane had no room for a key");
+                Err(Refusal::TooManyKeys)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Writes down the append's fate, and returns its receipt.
+    pub fn record_outcome(
+        &self,
+        ctx: &NodeContext,
+        builder: &mut RecordBuilder,
+        stamp: Stamp,
+        refusal: Option<Refusal>,
+    ) -> Receipt {
+        let outcome = AppendOutcome::new(self.principal, &self.append, stamp, refusal);
+        let receipt = outcome.receipt();
+        builder.change(ctx, Change::RecordOutcome(outcome));
+        if let (Some(claim), None) = (&self.claim, refusal) {
+            builder.change(ctx, Change::RememberKey(**claim, stamp));
+        }
+        receipt
+    }
+
+    /// The refusal is committed like any other fate, which bars every resend of this append. It does not
+    /// bar another append under the same key.
+    pub fn refuse(&self, ctx: &mut NodeContext, builder: &mut RecordBuilder, refusal: Refusal) {
+        ctx.totals.refusals += 1;
+        let after = if refusal == Refusal::UnknownContext { Stamp::ZERO } else { self.append.after };
+        let stamp = builder.stamp(ctx, after, 1);
+        let receipt = self.record_outcome(ctx, builder, stamp, Some(refusal));
+        builder.on_commit(self.reply_to().on_commit(receipt));
+    }
+}
+
+/// Where an append's receipt goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct ReplyTo {
+    connection: ConnectionId,
+    lane: Lane,
+    id: AppendId,
+}
+
+impl ReplyTo {
+    pub fn on_commit(self, receipt: Receipt) -> OnCommit {
+        // The position is filled in when the record commits.
+        let position = Position::default();
+        OnCommit::Respond(
+            self.connection,
+            Response::Receipt { lane: self.lane, id: self.id, receipt, position },
+        )
+    }
+
+    pub fn respond(self, ctx: &mut NodeContext, receipt: Receipt) {
+        let position = ctx.tip(self.lane).position;
+        ctx.respond(self.connection, Response::Receipt { lane: self.lane, id: self.id, receipt, position });
+    }
+}

@@ -1,0 +1,298 @@
+//! The head's record builder: everything that is written goes through it, into the draft of the next record.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use sennit_wire::{
+    AtomicHeader, ChunksBuilder, Encoder, Epoch, EpochVector, Generation, Header, Lane, Position, Record,
+    Refusal, Response, Shard, Shards, Stamp, Stream, StreamState, Tag, Tagging, TopicDefinition, Trailing,
+    Wire, watermark,
+};
+
+use super::Log;
+use super::clock::Clock;
+use crate::context::NodeContext;
+use crate::messages::{AtomicEncoder, AtomicMessage, ClockUpdate, ConnectionId, ToParticipant};
+use crate::state::{
+    Admission, AgreementWriter, Change, LaneState, LoggedAt, OpenAgreements, Sources, TagChange, TagIndex,
+    TagLocks,
+};
+
+/// A draft this large becomes a record at once.
+const FULL_DRAFT_BYTES: usize = 512 << 10;
+
+/// About what a change or a reply weighs, so that drafts without payloads are bounded too.
+const BOOKKEEPING_BYTES: usize = 64;
+
+/// Something to do once the record that it waits with is committed.
+#[derive(Debug)]
+pub(crate) enum OnCommit {
+    Respond(ConnectionId, Response),
+    /// Encoded steps for another lane.
+    SendSteps(Lane, Bytes),
+    /// Tell a lane that this one never issued the stamp.
+    SendStampUnknown(Lane, Stamp),
+}
+
+impl OnCommit {
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Respond(_, Response::Fenced { writer_state, .. }) => {
+                BOOKKEEPING_BYTES + size_of_val(&writer_state.atomics[..])
+            }
+            Self::SendSteps(_, steps) => BOOKKEEPING_BYTES + steps.len(),
+            _ => BOOKKEEPING_BYTES,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct RecordBuilder {
+    pub stream: Stream,
+    pub generation: Generation,
+    /// The lane's state as it will be once everything written is committed.
+    pub state: LaneState,
+    pub agreements: AgreementWriter,
+    tags: TagIndex,
+    pub clock: Clock,
+    /// The last record's stream state, with the draft's entries and dependencies added.
+    stream_state: StreamState,
+    changes: Encoder,
+    chunks: ChunksBuilder,
+    actions: Vec<OnCommit>,
+    /// The steps that wait for the draft to be committed.
+    steps: AtomicEncoder,
+    steps_bytes: usize,
+    bookkeeping_bytes: usize,
+    /// Whether the draft has entries that were stamped under the present dependencies.
+    has_entries: bool,
+    /// Records that the pipeline has yet to take.
+    finished: VecDeque<(Record, Vec<OnCommit>)>,
+}
+
+impl RecordBuilder {
+    /// Also returns what earlier heads have left open.
+    pub fn new(ctx: &NodeContext, log: &Log, generation: Generation) -> (Self, OpenAgreements) {
+        let mut state = log.state_after_tail(ctx);
+        let inherited = std::mem::take(&mut state.agreements).into_open();
+        let stream_state =
+            *ctx.store.tail(log.lane).next_back().map_or(ctx.tip(log.lane), Record::stream_state);
+        let stream = ctx.local(log.lane);
+        let mut clock = Clock::new(stream, stream_state.clock, ctx.now);
+        // Epoch 0 means "none" wherever epochs are counted, so a region's history begins with 1.
+        if clock.epoch() == Epoch(0) {
+            clock.enter(ctx.now, Epoch(1));
+        }
+        let builder = Self {
+            stream,
+            generation,
+            agreements: AgreementWriter::new(&inherited, stream_state.position.index + 1),
+            tags: TagIndex::of(&state.tags),
+            state,
+            clock,
+            stream_state,
+            changes: Encoder::default(),
+            chunks: ChunksBuilder::default(),
+            actions: Vec::new(),
+            steps: AtomicEncoder::default(),
+            steps_bytes: 0,
+            bookkeeping_bytes: 0,
+            has_entries: false,
+            finished: VecDeque::new(),
+        };
+        (builder, inherited)
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.bookkeeping_bytes + self.agreements.bytes() + self.steps_bytes == 0
+            && self.clock.newest() == self.stream_state.clock
+    }
+
+    fn draft_bytes(&self) -> usize {
+        self.chunks.data_bytes() + self.bookkeeping_bytes + self.agreements.bytes() + self.steps_bytes
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        self.draft_bytes() + self.finished.iter().map(|(record, _)| record.bytes().len()).sum::<usize>()
+    }
+
+    pub fn deps(&self) -> &EpochVector {
+        &self.stream_state.deps
+    }
+
+    pub fn stamp(&mut self, ctx: &NodeContext, after: Stamp, count: u64) -> Stamp {
+        self.clock.issue(ctx.now, after, count)
+    }
+
+    pub fn change(&mut self, ctx: &NodeContext, change: Change) {
+        if let Change::Tags(change) = &change {
+            self.tags.follow(&self.state.tags, change);
+            self.bookkeeping_bytes += change.bytes();
+        }
+        self.changes.at_version(ctx.version(), |out| change.encode(out));
+        self.bookkeeping_bytes += BOOKKEEPING_BYTES;
+        self.state.apply(change, &ctx.tuning);
+    }
+
+    /// Even with nothing else to write, this makes a record: its commit proves that the head leads.
+    pub fn on_commit(&mut self, action: OnCommit) {
+        self.bookkeeping_bytes += action.weight();
+        self.actions.push(action);
+    }
+
+    /// Like a reply, it makes a record.
+    pub fn send_on_commit(&mut self, to: Lane, step: &AtomicMessage) {
+        if let AtomicMessage::ToParticipant(ToParticipant::Commit { entry, .. }) = step {
+            self.steps_bytes += entry.bytes();
+        }
+        self.steps_bytes += BOOKKEEPING_BYTES;
+        self.steps.add(to, step);
+    }
+
+    /// Whether this head has committed that record. Its first record commits all that it inherited.
+    pub fn has_committed(&self, ctx: &NodeContext, LoggedAt(index): LoggedAt) -> bool {
+        let tip = ctx.tip(self.stream.lane).position;
+        tip.generation == self.generation && index <= tip.index
+    }
+
+    pub fn write_batch(&mut self, first: Stamp, count: u64, batch: &Bytes) {
+        self.chunks.add_batch(first, batch);
+        self.count_entries(first, count);
+    }
+
+    /// Writes an entry to those of its shards that are in this lane, ending `slot` if it had one.
+    pub fn write_atomic(
+        &mut self,
+        ctx: &NodeContext,
+        stamp: Stamp,
+        shards: &Shards,
+        reservation: Stamp,
+        data: &Bytes,
+    ) {
+        self.clock.raise_to(stamp);
+        let lane_of = |shard: &Shard| ctx.layout.lane_of(*shard);
+        for &shard in shards.iter().filter(|shard| lane_of(shard) == self.stream.lane) {
+            // A reader must learn which reservation an entry ends, even if the entry has only one shard.
+            let atomic_header = (shards.len() > 1 || reservation != Stamp::ZERO)
+                .then(|| AtomicHeader { shards: shards.clone(), reservation });
+            self.chunks.add(shard, stamp, atomic_header, data.clone());
+        }
+        // One lane counts the entry: its coordinator, unless that is a key's lane and holds none of it.
+        let counter = shards.iter().map(lane_of).find(|lane| *lane == stamp.lane());
+        let is_counted = counter.or(shards.first().map(lane_of)) == Some(self.stream.lane);
+        self.count_entries(stamp, is_counted.into());
+    }
+
+    /// Records that the entry with this stamp has these tags.
+    pub fn write_tags(&mut self, ctx: &NodeContext, stamp: Stamp, tags: Vec<Tag>) {
+        if !tags.is_empty() {
+            let capacity = ctx.tuning.remembered_tags;
+            self.change(ctx, Change::Tags(TagChange::Write { tags, stamp, capacity }));
+        }
+    }
+
+    pub fn check_guards(&self, tagging: &Tagging) -> Result<(), Refusal> {
+        self.tags.check(&self.state.tags, &tagging.guards)
+    }
+
+    pub fn tag_locks(&self) -> &TagLocks {
+        &self.tags.locks
+    }
+
+    /// Adds to the epoch lane's catalogue. It counts as no application's entry, but its epoch is closed and shipped.
+    pub fn write_definition(&mut self, ctx: &NodeContext, definition: &TopicDefinition) {
+        let stamp = self.stamp(ctx, Stamp::ZERO, 1);
+        self.chunks.add(Shard::CATALOGUE, stamp, None, definition.to_bytes());
+        self.count_entries(stamp, 0);
+    }
+
+    /// Has the present epoch closed and uploaded, as an entry would.
+    pub fn count_as_entry(&mut self) {
+        self.count_entries(self.clock.newest(), 0);
+    }
+
+    /// An entry has been stamped. Its dependencies are this record's, even if only a later one will hold it.
+    pub fn pin_deps(&mut self) {
+        self.has_entries = true;
+    }
+
+    fn count_entries(&mut self, stamp: Stamp, count: u64) {
+        self.has_entries = true;
+        self.stream_state.entries += count;
+        self.stream_state.newest_entry = self.stream_state.newest_entry.max(stamp.epoch());
+    }
+
+    /// Takes on another lane's epoch, if it is newer. Returns false if that takes admissions which
+    /// the update leaves out.
+    pub fn adopt(&mut self, ctx: &NodeContext, update: &ClockUpdate) -> bool {
+        if update.clock.epoch() > self.clock.epoch() {
+            let Some(missed) = update.admissions_after(self.state.admissions.count()) else { return false };
+            self.enter(ctx, update.clock.epoch(), missed, Sources::default());
+        }
+        self.clock.observe(ctx.now, update.clock);
+        true
+    }
+
+    /// Only the epoch lane has `sources`, which it logs after the dependencies of its one admission.
+    pub fn enter(&mut self, ctx: &NodeContext, epoch: Epoch, admissions: &[Admission], sources: Sources) {
+        // A record's dependencies are those of all the entries stamped in it.
+        if self.has_entries && !admissions.is_empty() {
+            self.finish(ctx);
+        }
+        for admission in admissions {
+            self.chunks.add(
+                Shard::ADMISSIONS,
+                self.clock.start_of(admission.epoch),
+                None,
+                (admission.deps, Trailing(sources)).to_bytes(),
+            );
+            self.stream_state.deps = admission.deps;
+            self.change(ctx, Change::Admit(Box::new(*admission)));
+            for succession in self.state.successions.0.unlogged(ctx, self.stream.lane, &admission.deps) {
+                reached!("a lane has admitted records of a region's later controller epoch");
+                self.change(ctx, Change::Succession(succession));
+            }
+        }
+        self.clock.enter(ctx.now, epoch);
+    }
+
+    /// To be called between appends, each of which must be whole within one record.
+    pub fn finish_if_full(&mut self, ctx: &NodeContext) {
+        if self.draft_bytes() >= FULL_DRAFT_BYTES {
+            self.finish(ctx);
+        }
+    }
+
+    pub fn finish(&mut self, ctx: &NodeContext) {
+        if let Some(batch) = self.agreements.take_batch() {
+            Change::Agreements(batch).encode(&mut self.changes);
+        }
+        self.actions.extend(self.steps.drain().map(|(to, steps)| OnCommit::SendSteps(to, steps)));
+        let open_reservations = self.agreements.oldest_reservations();
+        let Position { generation: previous, index } = self.stream_state.position;
+        let open = watermark(self.clock.newest(), open_reservations.first().copied()).epoch();
+        self.stream_state = StreamState {
+            position: Position { generation: self.generation, index: index + 1 },
+            clock: self.clock.newest(),
+            closed: Epoch(open.0 - 1),
+            wall_ms: ctx.wall_ms,
+            ..self.stream_state
+        };
+        let committed = ctx.tip(self.stream.lane).position.index;
+        let header = Header {
+            stream: self.stream,
+            stream_state: self.stream_state,
+            previous,
+            committed,
+            open_reservations,
+            ..Header::default()
+        };
+        let record = Record::build(header, &self.changes.take_bytes(), &mut self.chunks);
+        self.finished.push_back((record, std::mem::take(&mut self.actions)));
+        (self.bookkeeping_bytes, self.steps_bytes, self.has_entries) = (0, 0, false);
+    }
+
+    pub fn take_finished(&mut self) -> Option<(Record, Vec<OnCommit>)> {
+        self.finished.pop_front()
+    }
+}

@@ -1,0 +1,53 @@
+//! Tells the store what a lane has committed to dropping or archiving.
+
+use std::collections::BTreeMap;
+
+use sennit_storage::Archive;
+use sennit_wire::{Cutoffs, Lane, Origin, Stream};
+
+use super::Log;
+use crate::context::NodeContext;
+use crate::state::{Archives, TrimPoint};
+
+/// Lets the store drop what a lane has committed to trimming.
+pub(crate) fn apply_trims(ctx: &mut NodeContext, lane: Lane, trims: &BTreeMap<Origin, TrimPoint>) {
+    for (&origin, point) in trims {
+        ctx.store.apply_trim(Stream { lane, origin }, &point.trim);
+    }
+}
+
+/// Whether the disk lacks records that the lane has not trimmed, and takes them to be trimmed.
+pub(crate) fn has_uncommitted_trim(ctx: &NodeContext, log: &Log, origin: Origin) -> bool {
+    ctx.store.trim(Stream { lane: log.lane, origin }).index() > log.trimmed_through(origin)
+}
+
+/// Gives the store what a lane has committed, unless it has heard of something newer.
+pub(crate) fn apply_cutoffs(ctx: &mut NodeContext, lane: Lane, all: &BTreeMap<Origin, Cutoffs>) {
+    for (&origin, cutoffs) in all {
+        if cutoffs.version > ctx.store.cutoffs(Stream { lane, origin }).version {
+            ctx.store.set_cutoffs(Stream { lane, origin }, cutoffs);
+        }
+    }
+}
+
+/// Gives the store the lane's newest word. That is lower only if the lane was overruled to go on without a trim.
+pub(crate) fn replace_cutoffs(ctx: &mut NodeContext, lane: Lane, all: &BTreeMap<Origin, Cutoffs>) {
+    let none = Cutoffs::default();
+    for origin in ctx.cluster.origins() {
+        let (stream, cutoffs) = (Stream { lane, origin }, all.get(&origin).unwrap_or(&none));
+        if cutoffs != ctx.store.cutoffs(stream) {
+            ctx.store.set_cutoffs(stream, cutoffs);
+        }
+    }
+}
+
+/// Tells the store what a lane has committed to having in the bucket.
+pub(crate) fn apply_archives(ctx: &mut NodeContext, lane: Lane, archives: &Archives) {
+    for origin in ctx.cluster.origins() {
+        let (stream, none) = (Stream { lane, origin }, Archive::default());
+        let archive = archives.get(&origin).unwrap_or(&none);
+        if ctx.store.archive(stream).and_then(Archive::newest) != archive.newest() {
+            ctx.store.set_archive(ctx.region_uuid(), stream, archive);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! Between a head and the node that uploads its records to the bucket.
+
+use sennit_storage::{Archive, Upload};
+use sennit_wire::{Epoch, Index, Stream, Wire};
+
+#[derive(Clone, Debug, Wire)]
+pub enum ArchiveMessage {
+    Upload(Box<UploadRequest>),
+    Progress { stream: Stream, id: u64, progress: UploadProgress },
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct UploadRequest {
+    /// Random, and repeated for as long as the head waits.
+    pub id: u64,
+    pub stream: Stream,
+    /// What the object is to follow.
+    pub archive: Archive,
+    pub first: Index,
+    /// The object ends at the latest with the first record that closes this epoch.
+    pub through: Epoch,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum UploadProgress {
+    Working,
+    Uploaded(Box<Upload>),
+    Failed,
+}

@@ -1,0 +1,143 @@
+//! Between the coordinator of an atomic append and its participants. [`crate::atomic`] has the sequence.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use sennit_wire::{
+    Decoder, Encoder, Generation, Key, Lane, Malformed, Principal, Refusal, Schema, Shards, Stamp, Tagging,
+    Wire,
+};
+use smallvec::SmallVec;
+
+use crate::state::{AtomicEntry, Attempt};
+
+#[derive(Clone, Debug, Wire)]
+pub enum AtomicMessage {
+    ToParticipant(ToParticipant),
+    ToCoordinator(ToCoordinator),
+}
+
+impl AtomicMessage {
+    pub fn aborted_generation(&self) -> Option<Generation> {
+        match self {
+            Self::ToParticipant(ToParticipant::Abort { attempt, .. }) => Some(attempt.generation),
+            _ => None,
+        }
+    }
+}
+
+/// Asks a lane for a reservation on some of its shards.
+#[derive(Clone, Debug, Wire)]
+pub struct Proposal {
+    pub attempt: Attempt,
+    pub shards: Shards,
+    /// Only so that the participant can look among the keys that it has from version 0.2.
+    pub key: Option<Box<(Principal, Key)>>,
+    /// The tags and guards on those shards.
+    pub tagging: Option<Box<Tagging>>,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub enum ToParticipant {
+    Propose(Proposal),
+    Commit {
+        attempt: Attempt,
+        reservation: Stamp,
+        entry: AtomicEntry,
+    },
+    Abort {
+        attempt: Attempt,
+        reservation: Stamp,
+    },
+    /// Asks a lane that seemed to be down whether it can commit again.
+    Probe,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub enum ToCoordinator {
+    /// Sent when the reservation is committed, and again for as long as it stays open.
+    Proposed {
+        attempt: Attempt,
+        reservation: Stamp,
+    },
+    Finished {
+        attempt: Attempt,
+    },
+    /// Answers a probe, or a repeated proposal that is still waiting for a tag.
+    Alive,
+    /// In place of a reservation, from a lane that has no room for the entry.
+    DiskFull {
+        attempt: Attempt,
+    },
+    /// In place of a reservation, from a lane in which version 0.2 may have used the key.
+    LegacyKey {
+        attempt: Attempt,
+    },
+    /// In place of a reservation, from a lane in which a guard has failed.
+    GuardFailed {
+        attempt: Attempt,
+        refusal: Refusal,
+    },
+}
+
+/// Steps for one lane, encoded as they were made. A step is ten times as large in memory, and thousands
+/// may be waiting for a commit.
+#[derive(Clone, Default)]
+pub struct AtomicMessages(pub(crate) SmallVec<[Bytes; 2]>);
+
+impl AtomicMessages {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// A malformed step is lost with those that were made with it, as any step may be.
+    pub fn iter(&self) -> impl Iterator<Item = AtomicMessage> {
+        self.0.iter().flat_map(|piece| Decoder::new(piece.clone()).into_items().map_while(Result::ok))
+    }
+}
+
+impl std::fmt::Debug for AtomicMessages {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_list().entries(self.iter()).finish()
+    }
+}
+
+impl Wire for AtomicMessages {
+    fn describe(schema: &mut Schema) {
+        Vec::<AtomicMessage>::describe(schema);
+    }
+
+    fn encode(&self, out: &mut Encoder) {
+        self.0.encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        Wire::decode(input).map(Self)
+    }
+}
+
+/// Encodes steps into a buffer for each lane. Most messages have only a step or two, so a buffer serves many.
+#[derive(Debug, Default)]
+pub(crate) struct AtomicEncoder {
+    buffers: BTreeMap<Lane, Encoder>,
+    /// The lanes whose buffers have steps.
+    used: Vec<Lane>,
+}
+
+impl AtomicEncoder {
+    const BUFFER_BYTES: usize = 8 << 10;
+
+    pub fn add(&mut self, to: Lane, step: &AtomicMessage) {
+        let buffer = self.buffers.entry(to).or_default();
+        if buffer.is_empty() {
+            buffer.make_room(Self::BUFFER_BYTES);
+            self.used.push(to);
+        }
+        step.encode(buffer);
+    }
+
+    /// Each lane's steps since the last call.
+    pub fn drain(&mut self) -> impl Iterator<Item = (Lane, Bytes)> {
+        self.used.drain(..).map(|to| (to, self.buffers.get_mut(&to).expect("it has steps").split()))
+    }
+}

@@ -1,0 +1,70 @@
+//! Between the heads of different lanes: clocks, epochs, and the messages of atomic appends.
+
+use sennit_wire::{Epoch, EpochVector, Generation, Lane, Origin, Stamp, Wire};
+
+use super::atomic::AtomicMessages;
+use super::retention::{Horizons, Usage};
+use crate::state::{Admission, ControllerEpoch};
+
+/// From one head to another.
+#[derive(Clone, Debug, Wire)]
+pub enum HeadMessage {
+    /// Asks for a clock update from a lane that has `admissions` so far.
+    ClockQuery { from: Lane, admissions: u64, unknown: Stamp },
+    /// The lane that the stamp names never issued it.
+    StampUnknown(Stamp),
+    /// The sender's clock, and any steps of atomic agreement.
+    ClockUpdate { from: Lane, clock_update: ClockUpdate, steps: AtomicMessages },
+    /// The lane has a new head, which has missed whatever was sent before it opened.
+    Opened(Lane),
+    /// To the epoch lane.
+    Progress(Lane, Box<LaneProgress>),
+    /// To the epoch lane, from another region's: what that region has copied.
+    Copied(Origin, Box<EpochVector>),
+    /// To the epoch lane, if there is retention.
+    Usage(Lane, Box<Usage>),
+    /// From the epoch lane: what retention lets go of.
+    Horizons(Box<Horizons>),
+}
+
+/// A lane's committed clock, and the admissions that lead up to its epoch.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct ClockUpdate {
+    pub clock: Stamp,
+    pub count: u64,
+    pub latest: Vec<Admission>,
+}
+
+impl ClockUpdate {
+    /// All the admissions after the first `count`, unless some are left out.
+    pub fn admissions_after(&self, count: u64) -> Option<&[Admission]> {
+        let missed = usize::try_from(self.count.checked_sub(count)?).ok()?;
+        self.latest.get(self.latest.len().checked_sub(missed)?..)
+    }
+}
+
+/// What a lane's head tells the epoch lane. Within a generation, every number only rises.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct LaneProgress {
+    pub admissions: u64,
+    pub epoch: Epoch,
+    /// The newest epoch with an entry, for every origin, the local one too.
+    pub newest_entries: EpochVector,
+    /// The newest epoch of each other origin that all of the lane's replicas have on disk.
+    pub copied: EpochVector,
+    /// Which controller epoches of each other origin the head's copies have come through.
+    pub spans: Vec<CopySpan>,
+    /// The generation whose replicas have those copies.
+    pub generation: Generation,
+}
+
+/// The part of a copy that one controller epoch of its origin's controller wrote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub(crate) struct CopySpan {
+    pub origin: Origin,
+    pub controller_epoch: ControllerEpoch,
+    /// The newest epoch that it is known to have closed.
+    pub closed: Epoch,
+    /// It is known to close no later epoch.
+    pub is_final: bool,
+}

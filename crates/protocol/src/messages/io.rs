@@ -1,0 +1,58 @@
+//! What a driver gives a [`Server`](crate::Server), and what it gets back.
+
+use sennit_storage::{BucketDone, BucketJob, Done, Failure, Job};
+use sennit_wire::{NodeId, NodeInfo, Origin, Principal, Request, Response, Time};
+
+use super::PeerMessage;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub time: Time,
+    /// Used only to time upkeep, for reporting lag, and at the start to phase the ticks. It may jump.
+    pub wall_ms: u64,
+}
+
+/// A client's connection. The driver never reuses a number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+pub enum Input {
+    Peer {
+        from: NodeId,
+        message: PeerMessage,
+    },
+    /// A connection to the node has just been made.
+    PeerUp(NodeId),
+    /// The node closed or refused a connection, so its process is gone. Silence is not reported.
+    PeerDown(NodeId),
+    Connected(ConnectionId),
+    Request {
+        from: ConnectionId,
+        principal: Principal,
+        request: Request,
+    },
+    Disconnected(ConnectionId),
+    Disk(Done),
+    Bucket(BucketDone),
+    /// Hand over every lane, and then say [`Output::Left`].
+    Leave,
+}
+
+pub enum Output {
+    Peer {
+        to: NodeId,
+        message: PeerMessage,
+    },
+    Response {
+        to: ConnectionId,
+        response: Response,
+    },
+    Disk(Job),
+    /// Only if the store was opened with a bucket.
+    Bucket(BucketJob),
+    /// A node that the cluster file does not list, or lists at another address.
+    Meet(Origin, NodeInfo),
+    Left,
+    /// The disk can no longer be trusted, and the process must stop.
+    Halt(Failure),
+}

@@ -1,0 +1,163 @@
+//! Every message between servers, and all else that goes into a server and comes out of it.
+//!
+//! [`Message`] is the root. Each of its variants has a file, and requests from clients are in `sennit-wire`.
+
+mod archive;
+mod atomic;
+mod controller;
+mod head;
+mod history;
+mod io;
+mod replication;
+mod retention;
+mod shipping;
+
+use sennit_wire::{Decoder, Encoder, Generation, Lane, Malformed, Schema, Wire};
+
+pub use self::archive::ArchiveMessage;
+pub(crate) use self::archive::{UploadProgress, UploadRequest};
+pub(crate) use self::atomic::AtomicEncoder;
+pub use self::atomic::{AtomicMessage, AtomicMessages, Proposal, ToCoordinator, ToParticipant};
+pub use self::controller::ControlMessage;
+pub(crate) use self::controller::{
+    Heartbeat, MemberDelay, NodeHealth, Probe, RaftEntry, RaftMessage, ReplicaStatus,
+};
+pub use self::head::HeadMessage;
+pub(crate) use self::head::{ClockUpdate, CopySpan, LaneProgress};
+pub use self::history::HistoryMessage;
+pub(crate) use self::history::{InventoryUpdate, Vouch, VouchRequest};
+pub use self::io::{ConnectionId, Input, Now, Output};
+pub(crate) use self::replication::{Ack, AckProbe, CatchUp, CommitInfo, LogStatus, Replicate};
+pub use self::replication::{ReplicaMessage, ReplicationMessage};
+pub(crate) use self::retention::{
+    DiskTrim, Horizons, RetentionMessage, SizeAfter, Sizes, TopicHorizons, TrimScanRequest, Usage,
+};
+pub use self::shipping::{FeedKey, Pull, RegionPing, ShippingMessage};
+pub(crate) use self::shipping::{FeedStatus, Pacing, Referral, RegionPong};
+
+/// A message between servers. It may be lost, repeated or delayed.
+#[derive(Clone, Debug)]
+pub struct PeerMessage {
+    /// What the sender [runs at](crate::Server::version), and encodes this at.
+    pub(crate) version: u32,
+    /// Of the sender's region. One that is made anew has the same node ids, and counts generations afresh.
+    pub(crate) region_uuid: u64,
+    pub(crate) timing: Timing,
+    pub(crate) message: Message,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub enum Message {
+    Control(ControlMessage),
+    /// Between the replicas of one lane.
+    Replica(Lane, ReplicaMessage),
+    /// To the head of a lane, from another head.
+    Head(Lane, HeadMessage),
+    Shipping(ShippingMessage),
+    History(HistoryMessage),
+    Archive(ArchiveMessage),
+}
+
+/// Messages that should share a connection, so that small urgent ones never queue behind large ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Channel {
+    /// Heartbeats and the like. Best kept in order.
+    Control,
+    /// The path of an append. Best kept in order.
+    Data,
+    /// Copies of committed records. Their order does not matter.
+    Bulk,
+}
+
+impl Wire for PeerMessage {
+    fn describe(schema: &mut Schema) {
+        <(u64, (Timing, Message))>::describe(schema);
+    }
+
+    fn encode(&self, out: &mut Encoder) {
+        out.versioned(self.version, |out| {
+            (self.region_uuid, self.timing).encode(out);
+            self.message.encode(out);
+        });
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        input.versioned(|input| {
+            let (region_uuid, timing) = Wire::decode(input)?;
+            Ok(Self { version: input.version(), region_uuid, timing, message: Message::decode(input)? })
+        })
+    }
+}
+
+impl PeerMessage {
+    /// The message, unless it is about the lanes of another life of the receiver's region.
+    pub(crate) fn open(self, region_uuid: u64) -> Option<Message> {
+        match self.message {
+            Message::Control(_) | Message::Shipping(_) | Message::Head(_, HeadMessage::Copied(..)) => {
+                Some(self.message)
+            }
+            Message::Replica(..) | Message::Head(..) | Message::History(_) | Message::Archive(_)
+                if self.region_uuid == region_uuid =>
+            {
+                Some(self.message)
+            }
+            Message::Replica(..) | Message::Head(..) | Message::History(_) | Message::Archive(_) => {
+                reached!("a message came from another life of the region, or before the first map");
+                None
+            }
+        }
+    }
+
+    /// For a simulator's scripts, which select messages by type.
+    #[doc(hidden)]
+    pub fn body(&self) -> &Message {
+        &self.message
+    }
+
+    /// For a simulator's checks: the generation that a replica says this in.
+    #[doc(hidden)]
+    pub fn generation(&self) -> Option<(Lane, Generation)> {
+        let Message::Replica(lane, message) = &self.message else { return None };
+        Some((*lane, message.generation))
+    }
+
+    /// For a simulator's checks: the deciding lane and generation of each attempt that this aborts.
+    #[doc(hidden)]
+    pub fn aborted_attempts(&self) -> Vec<(Lane, Generation)> {
+        let Message::Head(_, HeadMessage::ClockUpdate { from, steps, .. }) = &self.message else {
+            return Vec::new();
+        };
+        steps.iter().filter_map(|step| Some((*from, step.aborted_generation()?))).collect()
+    }
+
+    pub fn channel(&self) -> Channel {
+        self.message.channel()
+    }
+}
+
+impl Message {
+    pub(crate) fn channel(&self) -> Channel {
+        match self {
+            Message::Replica(_, ReplicaMessage { body: ReplicationMessage::KeyRun { .. }, .. }) => {
+                Channel::Bulk
+            }
+            Message::Replica(..) | Message::Head(..) => Channel::Data,
+            Message::Control(ControlMessage::Probe(_) | ControlMessage::ProbeAck { .. }) => Channel::Bulk,
+            Message::Shipping(ShippingMessage::Records { .. } | ShippingMessage::Sent { .. }) => {
+                Channel::Bulk
+            }
+            Message::Control(_) | Message::Shipping(_) | Message::History(_) | Message::Archive(_) => {
+                Channel::Control
+            }
+        }
+    }
+}
+
+/// What a message inside a region carries so that queues can be measured.
+#[derive(Clone, Copy, Debug, Default, Wire)]
+pub(crate) struct Timing {
+    /// By the sender's clock, or zero if the message is not on the path of an append.
+    pub sent_us: u64,
+    /// How long the receiver's class 2 messages queue on their way to the sender's disk.
+    pub echo_us: u32,
+}

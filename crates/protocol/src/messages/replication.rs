@@ -1,0 +1,110 @@
+//! Between the replicas of one lane: records, acks, sealing and catch-up.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use sennit_wire::{
+    BootId, Cutoffs, EpochVector, Generation, Index, Origin, Position, Record, StreamState, Wire,
+};
+
+use super::retention::RetentionMessage;
+use crate::state::{Archives, GenerationHistory, RecentBoots, RunName, TrimPoint};
+
+/// Between the replicas of one lane. A replica ignores generations older than its own.
+#[derive(Clone, Debug, Wire)]
+pub struct ReplicaMessage {
+    pub generation: Generation,
+    pub body: ReplicationMessage,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub enum ReplicationMessage {
+    /// From a head: take no further part in older generations, and say where your log ends.
+    Seal,
+    LogStatus(LogStatus),
+    /// From a recovering head whose log is not the best, or a node that is to repair history: send me what I lack.
+    Fetch(LogStatus),
+    /// From a head to a follower that stands still: by now you should have all of this.
+    AckProbe(AckProbe),
+    /// From a follower that has just joined, or that was probed and has less: send me what I lack.
+    CatchUpRequest {
+        log: LogStatus,
+        catch_ups: u32,
+    },
+    CatchUp(Box<CatchUp>),
+    Replicate(Replicate),
+    /// From a head with no record to send: the log is committed through this index.
+    Commit(Index),
+    Ack(Ack),
+    /// To the head: the newest epoch of each origin that this follower has wholly on disk.
+    Copied(Box<EpochVector>),
+    /// From a node outside the lane that holds some of its records: what is committed, and what is trimmed?
+    CommitQuery,
+    CommitInfo(Box<CommitInfo>),
+    /// From a member that lacks a run of the lane's idempotency keys, to any node.
+    KeyRunRequest(RunName),
+    KeyRun {
+        name: RunName,
+        /// None if the sender lacks it too.
+        body: Option<Bytes>,
+    },
+    Retention(RetentionMessage),
+}
+
+/// It travels behind what it asks about, so a follower that is only slow lacks nothing by then.
+#[derive(Clone, Copy, Debug, Wire)]
+pub(crate) struct AckProbe {
+    pub newest: Index,
+    /// How many catch-ups the follower has been sent, to be echoed. An answer from before the last
+    /// one is out of date.
+    pub catch_ups: u32,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Replicate {
+    pub record: Option<Record>,
+    pub committed: Index,
+    /// The head's newest barrier, to be echoed.
+    pub barrier: u64,
+    /// How many more followers it is to be passed on to.
+    pub hops: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Ack {
+    pub index: Index,
+    pub barrier: u64,
+    pub disk_full: bool,
+    /// It wants to hear of each commit at once.
+    pub has_readers: bool,
+}
+
+/// A replica's account of its log, given once it has left all older generations.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub(crate) struct LogStatus {
+    pub boot_id: BootId,
+    pub boots: RecentBoots,
+    pub last: Position,
+    pub committed: Index,
+    pub commit_seen: Index,
+}
+
+/// What one replica needs to make its log another's.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct CatchUp {
+    pub generation_history: GenerationHistory,
+    pub tip: StreamState,
+    /// The state at `tip`, unless the receiver can work it out from its own records.
+    pub state: Option<Bytes>,
+    pub tail: Vec<Record>,
+}
+
+/// A member's account of the committed log, for a node outside the lane.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct CommitInfo {
+    pub generation_history: GenerationHistory,
+    pub tip: Position,
+    pub trims: BTreeMap<Origin, TrimPoint>,
+    pub cutoffs: BTreeMap<Origin, Cutoffs>,
+    pub archives: Archives,
+}

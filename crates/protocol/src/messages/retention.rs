@@ -1,0 +1,98 @@
+//! About trims: between the heads and the epoch lane, and between a head and the holders of its records.
+
+use std::collections::BTreeMap;
+
+use sennit_storage::{HeldRange, Trim};
+use sennit_wire::{Cutoffs, Damage, Epoch, EpochVector, Index, Origin, Stamp, TopicId, Wire};
+
+use crate::state::{Horizon, OrderPlace, TrimPoint};
+
+/// Between a lane's head and the nodes that hold its records.
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum RetentionMessage {
+    /// To the head: another region trimmed this before ours joined the cluster.
+    Missed(Origin, Box<TrimPoint>),
+    /// To the head: the same, for single shards.
+    MissedCutoffs(Origin, Box<Cutoffs>),
+    /// From a head that lacks the oldest records, and so cannot work out the next trim itself.
+    TrimScan(Box<TrimScanRequest>),
+    TrimScanned(Origin, Box<Trim>),
+    /// From a head, about records that it lacks.
+    QuerySizes {
+        origin: Origin,
+        first: Index,
+        last: Index,
+    },
+    Sizes(Origin, Vec<HeldRange>),
+    QueryDiskTrims,
+    DiskTrims(Vec<DiskTrim>),
+}
+
+/// Asks for the furthest trim of a stream that is within a limit.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct TrimScanRequest {
+    pub origin: Origin,
+    /// The trim so far.
+    pub trimmed: Index,
+    pub stamp: Stamp,
+    pub deps: Option<EpochVector>,
+    /// The records that no region has.
+    pub lost: Vec<Damage>,
+}
+
+/// Where one member's part of a stream begins, while the lane has committed no trim of it.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct DiskTrim {
+    pub origin: Origin,
+    pub first: Index,
+    /// What version 0.2 trimmed on this disk.
+    pub trim: Trim,
+}
+
+/// What a head tells the epoch lane.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Usage {
+    pub closed: Epoch,
+    pub newest_entry: Epoch,
+    /// Empty without `retain_bytes`.
+    pub sizes: Sizes,
+}
+
+/// What the epoch lane tells each head.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Horizons {
+    /// All before it is older than `retain_age`.
+    pub age: Horizon,
+    /// The region has `retain_bytes` from here on.
+    pub size: OrderPlace,
+    /// None if every topic has the cluster's retention.
+    pub topics: Option<TopicHorizons>,
+}
+
+/// How large one lane's streams are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Sizes {
+    /// Oldest first.
+    pub streams: BTreeMap<Origin, Vec<SizeAfter>>,
+    /// The clock and dependencies of each local record that was sampled.
+    pub records: Vec<(Stamp, EpochVector)>,
+}
+
+/// A stream has at least `bytes` in records whose clocks are at or above `stamp`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub(crate) struct SizeAfter {
+    pub stamp: Stamp,
+    pub bytes: u64,
+}
+
+/// The horizons of the topics that have a retention of their own.
+///
+/// It is made from the same committed state as the region's horizon that it travels with. A topic's definition precedes its
+/// entries, so a topic that it leaves out had the cluster's retention for all that this horizon has passed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct TopicHorizons {
+    /// The lowest of them, whichever lanes their shards are on.
+    pub lowest: OrderPlace,
+    /// Those with shards on the lane that is told.
+    pub topics: Vec<(TopicId, OrderPlace)>,
+}

@@ -1,0 +1,353 @@
+//! How a lane logs its reservations and decisions: one batch in each record, which replicas do not decode.
+//!
+//! Only a head uses them, and nearly all are over within a few records. So each batch also names the
+//! oldest record that began something still open, and a replica just keeps the records from there on.
+//! It reads them if it becomes the head, writes a checkpoint, or has kept too many.
+//!
+//! ```text
+//! record   7: open a, b   8: open c, close a   9: close b, open d   10: close c
+//! oldest   7              7                    8                    9
+//! ```
+//!
+//! See journal/94.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use sennit_wire::{
+    Decoder, Encoder, Generation, Index, Lane, Malformed, OpenReservation, Record, Schema, Shard, Shards,
+    Stamp, Wire,
+};
+use smallvec::SmallVec;
+
+/// While something stays open, a replica decodes the oldest records beyond these bounds.
+const MAX_UNREAD_RECORDS: usize = 64;
+const MAX_UNREAD_BYTES: usize = 8 << 20;
+
+/// About what a change weighs without a payload.
+const CHANGE_BYTES: usize = 64;
+
+/// The part of a lane's state that a new head must carry through.
+#[derive(Clone, Debug, Default, Wire)]
+pub(crate) struct OpenAgreements {
+    /// Room left for atomic appends that other lanes are deciding.
+    pub reservations: FxHashMap<(Lane, Attempt), Reservation>,
+    /// This lane's decisions that some reservation has yet to hear, kept whatever the retention.
+    pub decisions: FxHashMap<Attempt, Decision>,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum AgreementChange {
+    OpenReservation {
+        coordinator: Lane,
+        attempt: Attempt,
+        reservation: Reservation,
+    },
+    CloseReservation {
+        coordinator: Lane,
+        attempt: Attempt,
+    },
+    Decide(Attempt, Decision),
+    Finish(Attempt),
+    /// A decision whose entry is in the same record, and is not written a second time.
+    DecideInPlace {
+        attempt: Attempt,
+        stamp: Stamp,
+        reservations: SmallVec<[(Lane, Stamp); 2]>,
+    },
+}
+
+/// One record's changes to the open agreements.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct AgreementBatch {
+    /// Everything that was begun in an earlier record than this is over.
+    oldest_open: Index,
+    changes: Bytes,
+}
+
+impl AgreementBatch {
+    /// It stops after the first error.
+    pub fn changes(&self) -> impl Iterator<Item = Result<AgreementChange, Malformed>> + use<> {
+        Decoder::new(self.changes.clone()).into_items()
+    }
+}
+
+impl OpenAgreements {
+    /// The open reservations as readers see them, in no order.
+    pub fn open_reservations(&self) -> impl Iterator<Item = OpenReservation> {
+        self.reservations.values().flat_map(|reservation| {
+            reservation.shards.iter().map(|&shard| OpenReservation { stamp: reservation.stamp, shard })
+        })
+    }
+
+    /// Applies the batch that is in `record`.
+    pub fn apply_batch(&mut self, record: &Record, batch: &AgreementBatch) -> Result<(), Malformed> {
+        let mut entries = None;
+        for change in batch.changes() {
+            match change? {
+                AgreementChange::DecideInPlace { attempt, stamp, reservations } => {
+                    let entry = entries.get_or_insert_with(|| atomic_entries(record)).remove(&stamp);
+                    let entry = entry.ok_or(Malformed("a decision's entry is not in its record"))?;
+                    self.decisions.insert(attempt, Decision { entry, reservations });
+                }
+                change => self.apply(change),
+            }
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, change: AgreementChange) {
+        match change {
+            AgreementChange::OpenReservation { coordinator, attempt, reservation } => {
+                drop(self.reservations.insert((coordinator, attempt), reservation))
+            }
+            AgreementChange::CloseReservation { coordinator, attempt } => {
+                drop(self.reservations.remove(&(coordinator, attempt)))
+            }
+            AgreementChange::Decide(attempt, decision) => drop(self.decisions.insert(attempt, decision)),
+            AgreementChange::Finish(attempt) => drop(self.decisions.remove(&attempt)),
+            AgreementChange::DecideInPlace { .. } => unreachable!("it is only ever in a batch"),
+        }
+    }
+}
+
+fn atomic_entries(record: &Record) -> FxHashMap<Stamp, AtomicEntry> {
+    let entries = record.chunks().flat_map(|chunk| chunk.entries().map_while(Result::ok));
+    let atomic = entries.filter_map(|it| {
+        let (stamp, shards) = (it.stamp, it.atomic?.shards);
+        Some((stamp, AtomicEntry { stamp, shards, data: record.bytes().slice_ref(it.data) }))
+    });
+    atomic.collect()
+}
+
+/// A replica's [`OpenAgreements`], which it works out only on demand. It is encoded as they are.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct AgreementLog {
+    /// As of the record before the first that is unread.
+    read: OpenAgreements,
+    unread: VecDeque<(Record, AgreementBatch)>,
+    unread_bytes: usize,
+}
+
+impl AgreementLog {
+    pub fn push(&mut self, record: &Record, batch: AgreementBatch) -> Result<(), Malformed> {
+        let oldest_open = batch.oldest_open;
+        self.unread_bytes += record.bytes().len();
+        self.unread.push_back((record.clone(), batch));
+        if self.unread[0].0.index() <= oldest_open {
+            self.read = OpenAgreements::default();
+        }
+        while let Some((over, _)) = self.unread.pop_front_if(|(record, _)| record.index() < oldest_open) {
+            self.unread_bytes -= over.bytes().len();
+        }
+        while self.unread.len() > MAX_UNREAD_RECORDS || self.unread_bytes > MAX_UNREAD_BYTES {
+            reached!("a replica decoded the batches behind an agreement that stayed open");
+            self.read_oldest()?;
+        }
+        Ok(())
+    }
+
+    /// Takes a change of version 0.2, which wrote no batches.
+    pub fn push_legacy(&mut self, change: AgreementChange) {
+        self.read.apply(change);
+    }
+
+    fn read_oldest(&mut self) -> Result<(), Malformed> {
+        let (record, batch) = self.unread.pop_front().expect("there is an unread record");
+        self.unread_bytes -= record.bytes().len();
+        self.read.apply_batch(&record, &batch)
+    }
+
+    /// Decodes all that is unread, so that a record from a disk fails here if it is going to.
+    pub fn read_all(&mut self) -> Result<(), Malformed> {
+        (0..self.unread.len()).try_for_each(|_| self.read_oldest())
+    }
+
+    pub fn into_open(mut self) -> OpenAgreements {
+        self.read_all().expect("a head writes only valid changes");
+        self.read
+    }
+}
+
+impl Wire for AgreementLog {
+    fn describe(schema: &mut Schema) {
+        OpenAgreements::describe(schema);
+        AgreementChange::describe(schema);
+    }
+
+    fn encode(&self, out: &mut Encoder) {
+        self.clone().into_open().encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Self, Malformed> {
+        Ok(Self { read: Wire::decode(input)?, ..Self::default() })
+    }
+}
+
+/// The index of the record in which a reservation was opened or a decision made. Zero if it was inherited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LoggedAt(pub Index);
+
+impl LoggedAt {
+    pub const INHERITED: Self = Self(0);
+}
+
+/// The head's side: it gathers the next record's batch, and knows what that record's header must say.
+#[derive(Debug)]
+pub(crate) struct AgreementWriter {
+    /// The next record's index.
+    next: LoggedAt,
+    changes: Encoder,
+    bytes: usize,
+    /// How many open reservations and unfinished decisions each record has.
+    open: BTreeMap<LoggedAt, usize>,
+    /// Each shard's open reservations, oldest first.
+    open_reservations: BTreeMap<Shard, VecDeque<Stamp>>,
+}
+
+impl AgreementWriter {
+    pub fn new(inherited: &OpenAgreements, next_index: Index) -> Self {
+        let count = inherited.reservations.len() + inherited.decisions.len();
+        let open = (count > 0).then_some((LoggedAt::INHERITED, count)).into_iter().collect();
+        let (next, changes, open_reservations) = (LoggedAt(next_index), Encoder::default(), BTreeMap::new());
+        let mut writer = Self { next, changes, bytes: 0, open, open_reservations };
+        let mut open_reservations: Vec<_> = inherited.open_reservations().collect();
+        open_reservations.sort_unstable();
+        open_reservations
+            .into_iter()
+            .for_each(|reservation| writer.add_open(reservation.shard, reservation.stamp));
+        writer
+    }
+
+    /// About how much the batch weighs so far.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn open_reservation(
+        &mut self,
+        coordinator: Lane,
+        attempt: Attempt,
+        reservation: &Reservation,
+    ) -> LoggedAt {
+        reservation.shards.iter().for_each(|shard| self.add_open(*shard, reservation.stamp));
+        self.begin(AgreementChange::OpenReservation {
+            coordinator,
+            attempt,
+            reservation: reservation.clone(),
+        })
+    }
+
+    pub fn close_reservation(
+        &mut self,
+        coordinator: Lane,
+        attempt: Attempt,
+        reservation: &Reservation,
+        opened: LoggedAt,
+    ) {
+        for shard in &reservation.shards {
+            let open_reservations =
+                self.open_reservations.get_mut(shard).expect("an open slot holds its shards");
+            open_reservations.remove(
+                open_reservations.binary_search(&reservation.stamp).expect("an open slot holds its shards"),
+            );
+        }
+        self.end(AgreementChange::CloseReservation { coordinator, attempt }, opened);
+    }
+
+    /// `is_in_place` says that the entry has been written to the same record.
+    pub fn decide(&mut self, attempt: Attempt, decision: &Decision, is_in_place: bool) -> LoggedAt {
+        if is_in_place {
+            let (stamp, reservations) = (decision.entry.stamp, decision.reservations.clone());
+            return self.begin(AgreementChange::DecideInPlace { attempt, stamp, reservations });
+        }
+        self.bytes += decision.entry.data.len();
+        self.begin(AgreementChange::Decide(attempt, decision.clone()))
+    }
+
+    pub fn finish(&mut self, attempt: Attempt, decided: LoggedAt) {
+        self.end(AgreementChange::Finish(attempt), decided);
+    }
+
+    fn add_open(&mut self, shard: Shard, reservation: Stamp) {
+        let open_reservations = self.open_reservations.entry(shard).or_default();
+        assert!(open_reservations.back().is_none_or(|last| *last <= reservation), "a lane's slots rise");
+        open_reservations.push_back(reservation);
+    }
+
+    fn begin(&mut self, change: AgreementChange) -> LoggedAt {
+        *self.open.entry(self.next).or_default() += 1;
+        self.write(&change);
+        self.next
+    }
+
+    fn end(&mut self, change: AgreementChange, began: LoggedAt) {
+        let count = self.open.get_mut(&began).expect("what ends was open");
+        *count -= 1;
+        if *count == 0 {
+            self.open.remove(&began);
+        }
+        self.write(&change);
+    }
+
+    fn write(&mut self, change: &AgreementChange) {
+        change.encode(&mut self.changes);
+        self.bytes += CHANGE_BYTES;
+    }
+
+    /// Each shard's oldest reservation, oldest first. Listing every reservation would make records larger the further
+    /// behind the lane was.
+    pub fn oldest_reservations(&mut self) -> Vec<OpenReservation> {
+        self.open_reservations.retain(|_, open_reservations| !open_reservations.is_empty());
+        let mut open_reservations: Vec<_> = self
+            .open_reservations
+            .iter()
+            .map(|(&shard, open_reservations)| OpenReservation { stamp: open_reservations[0], shard })
+            .collect();
+        open_reservations.sort_unstable();
+        open_reservations
+    }
+
+    /// To be called once for each record. None if nothing has changed.
+    pub fn take_batch(&mut self) -> Option<AgreementBatch> {
+        self.next.0 += 1;
+        let LoggedAt(oldest_open) = self.open.keys().next().copied().unwrap_or(self.next);
+        (std::mem::take(&mut self.bytes) > 0)
+            .then(|| AgreementBatch { oldest_open, changes: self.changes.take_bytes() })
+    }
+}
+
+/// One try at one append. Only the head of that generation can decide it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
+pub(crate) struct Attempt {
+    pub generation: Generation,
+    pub number: u64,
+}
+
+/// A participant's promise that readers of these shards will wait at this stamp.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Reservation {
+    pub stamp: Stamp,
+    pub shards: Shards,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Decision {
+    pub entry: AtomicEntry,
+    /// The reservations that the entry fills. Any other reservation of the same attempt is aborted.
+    pub reservations: SmallVec<[(Lane, Stamp); 2]>,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct AtomicEntry {
+    pub stamp: Stamp,
+    pub shards: Shards,
+    pub data: Bytes,
+}
+
+impl AtomicEntry {
+    pub fn bytes(&self) -> usize {
+        self.data.len()
+    }
+}

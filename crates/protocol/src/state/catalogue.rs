@@ -1,0 +1,61 @@
+//! The topics that the epoch lane knows, folded from every region's definitions. [`crate::epoch`] logs them.
+
+use std::collections::BTreeMap;
+
+use sennit_wire::{Origin, Retain, TopicDefinition, TopicId, Wire};
+
+#[derive(Clone, Debug, Default, Wire)]
+pub(crate) struct Catalogue {
+    pub topics: BTreeMap<TopicId, CatalogueEntry>,
+    /// How many regions the cluster had when this one last logged all of its topics.
+    pub logged_for: u8,
+}
+
+impl Catalogue {
+    pub fn apply(&mut self, change: CatalogueChange) {
+        match change {
+            CatalogueChange::Logged(origin, definition) => {
+                let id = definition.validate().expect("only valid definitions are committed");
+                let topic = self
+                    .topics
+                    .entry(id)
+                    .or_insert(CatalogueEntry { definition: definition.clone(), logged_by: 0 });
+                topic.definition = topic.definition.merged(&definition);
+                topic.logged_by |= bit(origin);
+            }
+            CatalogueChange::LoggedFor(regions) => self.logged_for = regions,
+        }
+    }
+
+    /// The topics that do not have the cluster's retention, with their counts of shards.
+    pub fn own_retentions(&self) -> impl Iterator<Item = (TopicId, u32, Retain)> {
+        let topics =
+            self.topics.iter().map(|(id, it)| (*id, it.definition.shards, it.definition.retention.retain));
+        topics.filter(|(.., retain)| *retain != Retain::Default)
+    }
+
+    /// For a restored cluster, whose regions all begin with the same topics.
+    pub fn as_logged_by_all(&self, regions: u8) -> Self {
+        let logged_by = (0..regions).map(Origin).fold(0, |bits, origin| bits | bit(origin));
+        let topics =
+            self.topics.iter().map(|(id, topic)| (*id, CatalogueEntry { logged_by, ..topic.clone() }));
+        Self { topics: topics.collect(), logged_for: regions }
+    }
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct CatalogueEntry {
+    pub definition: TopicDefinition,
+    /// One bit for each origin that has logged it.
+    pub logged_by: u16,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum CatalogueChange {
+    Logged(Origin, TopicDefinition),
+    LoggedFor(u8),
+}
+
+pub(crate) fn bit(origin: Origin) -> u16 {
+    1 << origin.0
+}

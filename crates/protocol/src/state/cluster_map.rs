@@ -1,0 +1,287 @@
+//! The map: all that a region's controller has decided. Every node keeps the newest on its disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sennit_wire::{
+    BootId, Cluster, Generation, Lane, NodeId, NodeInfo, Origin, PerOrigin, Route, Routes, Wire,
+};
+
+/// One life of a region's controller. It is the high bits of every generation that it issues: a
+/// count, and then some random bits so that two lives never share a number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub(crate) struct ControllerEpoch(u64);
+
+impl ControllerEpoch {
+    const RANDOM_BITS: u32 = 16;
+
+    pub fn of(generation: Generation) -> Self {
+        Self(generation.controller_epoch())
+    }
+
+    pub fn next(self, random: u16) -> Self {
+        Self(((self.0 >> Self::RANDOM_BITS) + 1) << Self::RANDOM_BITS | u64::from(random))
+    }
+
+    pub fn generation_after(self, generation: Generation) -> Generation {
+        Generation(generation.0.max(self.0 << Generation::COUNT_BITS) + 1)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub(crate) struct MapVersion {
+    pub controller_epoch: ControllerEpoch,
+    pub number: u64,
+}
+
+impl MapVersion {
+    pub fn as_pair(self) -> (u64, u64) {
+        (self.controller_epoch.0, self.number)
+    }
+}
+
+/// One process of one node: its id, and its boot id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
+pub(crate) struct Member {
+    pub node: NodeId,
+    pub boot_id: BootId,
+}
+
+/// A generation's members, the head first.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub(crate) struct ReplicaSet {
+    pub generation: Generation,
+    pub members: Vec<Member>,
+}
+
+impl ReplicaSet {
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().map(|member| member.node)
+    }
+
+    fn has_same_members(&self, other: &Self) -> bool {
+        self.members.len() == other.members.len()
+            && self.members.iter().all(|member| other.members.contains(member))
+    }
+}
+
+/// Where one lane is.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub(crate) struct Placement {
+    pub replica_set: ReplicaSet,
+    /// The newest generation known to have committed a record.
+    pub active: Generation,
+    /// Every earlier generation from that one on. The head must account for each.
+    pub earlier: Vec<ReplicaSet>,
+    /// An operator has let the lane go on from the best log that can be found.
+    pub overruled: bool,
+}
+
+impl Placement {
+    /// For a lane of which no map knows. In case a disk does, every node must be heard from.
+    pub fn first(
+        controller_epoch: ControllerEpoch,
+        members: Vec<Member>,
+        nodes: impl Iterator<Item = NodeId>,
+    ) -> Self {
+        let generation = controller_epoch.generation_after(Generation(0));
+        let everyone = ReplicaSet {
+            generation,
+            members: nodes.map(|node| Member { node, boot_id: BootId(0) }).collect(),
+        };
+        let replica_set = ReplicaSet { generation, members };
+        Self { replica_set, active: Generation(0), earlier: vec![everyone], overruled: false }
+    }
+
+    /// Moves the lane to its next generation.
+    pub fn reconfigure(&mut self, controller_epoch: ControllerEpoch, members: Vec<Member>) {
+        let generation = controller_epoch.generation_after(self.generation());
+        let replaced = std::mem::replace(&mut self.replica_set, ReplicaSet { generation, members });
+        // Whoever vouches for the later of two like replica sets vouches for the earlier.
+        self.earlier.retain(|replica_set| {
+            replica_set.generation == self.active || !replica_set.has_same_members(&replaced)
+        });
+        self.earlier.push(replaced);
+    }
+
+    /// Notes that a generation has committed a record, which accounts for all before it.
+    pub fn confirm(&mut self, generation: Generation) {
+        if self.active < generation && generation <= self.generation() {
+            (self.active, self.overruled) = (generation, false);
+            let is_present = generation == self.generation();
+            self.earlier.retain(|replica_set| !is_present && replica_set.generation >= generation);
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.active == self.generation()
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.replica_set.generation
+    }
+
+    pub fn head(&self) -> Member {
+        self.replica_set.members[0]
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.replica_set.nodes()
+    }
+
+    pub fn without(&self, node: NodeId) -> Vec<Member> {
+        self.replica_set.members.iter().copied().filter(|member| member.node != node).collect()
+    }
+
+    /// Whether some process of the node is a member.
+    pub fn has_node(&self, node: NodeId) -> bool {
+        self.nodes().any(|member| member == node)
+    }
+
+    pub fn includes(&self, member: Member) -> bool {
+        self.replica_set.members.contains(&member)
+    }
+}
+
+/// For each origin, the random number that its region drew when it was created, once that is known.
+/// A region made anew under the same name draws another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct RegionUuids(pub PerOrigin<u64>);
+
+impl RegionUuids {
+    pub fn is_known(&self, origin: Origin) -> bool {
+        self.0[origin] != 0
+    }
+
+    pub fn is_same(&self, other: &Self, origin: Origin) -> bool {
+        self.is_known(origin) && self.0[origin] == other.0[origin]
+    }
+
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        self.0.iter().any(|(origin, region_uuid)| other.is_known(origin) && other.0[origin] != region_uuid)
+    }
+
+    /// The first region UUID heard of is the one that counts.
+    pub fn fill_from(&mut self, other: &Self) {
+        for (origin, region_uuid) in other.0.iter() {
+            if !self.is_known(origin) {
+                self.0[origin] = region_uuid;
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub(crate) enum NodeState {
+    Serving,
+    Draining,
+    Forgotten,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct ClusterMap {
+    pub version: MapVersion,
+    /// The members of the controller.
+    pub controllers: Vec<Member>,
+    pub nodes: BTreeMap<NodeId, (NodeInfo, NodeState)>,
+    /// Indexed by lane, or empty until the first placing.
+    pub lanes: Vec<Placement>,
+    pub region_uuids: RegionUuids,
+    pub retired: BTreeSet<Origin>,
+    /// Nodes that are down, and are not waited for. A node leaves this list when it returns.
+    pub excluded: BTreeMap<NodeId, Exclusion>,
+    /// Nodes that have slowed their lanes down. They get none until they have passed [probes](crate::controller::slow).
+    pub set_aside: BTreeSet<NodeId>,
+    /// The regions whose copies of our streams have been compared with our logs since this
+    /// controller was formed, and are prefixes of them. See [`crate::rollback`].
+    pub verified_regions: BTreeSet<Origin>,
+    /// The regions that hold records of ours which we have lost.
+    pub regions_ahead: BTreeSet<Origin>,
+}
+
+/// Who decided to go on without a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub(crate) enum Exclusion {
+    /// An operator, with `sennit admin exclude`.
+    Manual,
+    /// The controller, after `exclude_after`.
+    Automatic,
+}
+
+impl Exclusion {
+    /// How many of a lane's own disks must answer before it goes on without the node. With nobody
+    /// to vouch for the disks, there must be a second in case one is an old copy.
+    pub fn min_disks(self) -> usize {
+        match self {
+            Self::Manual => 1,
+            Self::Automatic => 2,
+        }
+    }
+}
+
+impl ClusterMap {
+    pub fn placement(&self, lane: Lane) -> Option<&Placement> {
+        self.lanes.get(usize::from(lane.0))
+    }
+
+    pub fn placements(&self) -> impl Iterator<Item = (Lane, &Placement)> {
+        (0..).map(Lane).zip(&self.lanes)
+    }
+
+    pub fn has_history(&self) -> bool {
+        self.lanes.iter().any(|placement| placement.active > Generation(0))
+    }
+
+    pub fn nodes_in(&self, state: NodeState) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().filter(move |(_, (_, theirs))| *theirs == state).map(|(node, _)| *node)
+    }
+
+    /// All nodes but the forgotten.
+    pub fn present_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.keys().copied().filter(|node| !self.is_forgotten(*node))
+    }
+
+    pub fn node_state(&self, node: NodeId) -> Option<NodeState> {
+        self.nodes.get(&node).map(|(_, state)| *state)
+    }
+
+    pub fn is_serving(&self, node: NodeId) -> bool {
+        self.node_state(node) == Some(NodeState::Serving)
+    }
+
+    pub fn is_forgotten(&self, node: NodeId) -> bool {
+        self.node_state(node) == Some(NodeState::Forgotten)
+    }
+
+    pub fn excluded_by(&self, how: Exclusion) -> impl Iterator<Item = NodeId> {
+        self.excluded.iter().filter(move |(_, theirs)| **theirs == how).map(|(node, _)| *node)
+    }
+
+    /// Whether a new controller must hear from the node, unless it has been silent for `exclude_after`.
+    pub fn is_required(&self, node: NodeId) -> bool {
+        !self.is_forgotten(node) && self.excluded.get(&node) != Some(&Exclusion::Manual)
+    }
+
+    pub fn name_of(&self, node: NodeId) -> String {
+        self.nodes.get(&node).map_or_else(|| format!("node {node}"), |(info, _)| info.name.clone())
+    }
+
+    pub fn share_a_zone(&self, one: NodeId, other: NodeId) -> bool {
+        let zone = |node| self.nodes.get(&node).map(|(info, _)| &info.zone).filter(|zone| !zone.is_empty());
+        zone(one).is_some() && zone(one) == zone(other)
+    }
+
+    pub fn zone_clashes(&self, node: NodeId, others: &[Member]) -> usize {
+        others.iter().filter(|other| self.share_a_zone(node, other.node)).count()
+    }
+
+    pub fn routes(&self, cluster: &Cluster) -> Routes {
+        let route = |it: &Placement| Route { generation: it.generation(), replicas: it.nodes().collect() };
+        Routes {
+            version: self.version.as_pair(),
+            nodes: self.present_nodes().map(|node| self.nodes[&node].0.clone()).collect(),
+            lanes: self.lanes.iter().map(route).collect(),
+            origins: cluster.regions.len() as u8,
+            outage: None,
+        }
+    }
+}

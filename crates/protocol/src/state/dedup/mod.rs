@@ -1,0 +1,338 @@
+//! The memory that makes a retry harmless: each writer's receipts, and fences. Idempotency keys have
+//! [a table of their own](crate::state::keys).
+//!
+//! It is bounded, so it forgets. What keeps that safe is that an append's entries are stamped above
+//! its `after`: if everything forgotten is older than that, no earlier attempt can be among it.
+
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::Hash;
+
+use sennit_wire::{
+    Append, AppendId, Body, Key, Principal, Receipt, Refusal, Sequence, Stamp, WRITER_WINDOW, Wire, WriterId,
+    WriterState,
+};
+
+use super::seeded_map::SeededMap;
+
+/// Names hold fences, so they are never forgotten.
+const MAX_NAMES: usize = 1 << 16;
+
+/// Each principal may have this many even beyond that, so that one cannot use up the names of all.
+const OWN_NAMES: usize = 1 << 10;
+
+/// About how many receipts a lane keeps for all writers together, if they never confirm them.
+const MAX_RECEIPTS: usize = 1 << 20;
+
+/// How many of a named writer's atomic appends it can ask about when it opens again.
+const LISTED_ATOMICS: usize = WRITER_WINDOW as usize;
+
+/// A principal keeps this fraction of the table, 1,024 rows by default, whatever another does.
+const OWN_FRACTION: usize = 64;
+
+/// At most this fraction is spared in all. If more are due, each principal gets fewer.
+const SPARED_FRACTION: usize = 8;
+
+/// A writer, which is always some one principal's.
+type WriterKey = (Principal, WriterId);
+
+/// A named writer, whatever its incarnation.
+pub(crate) type WriterName = (Principal, u64);
+
+type KeyHash = (u64, u64);
+
+/// The outcome of one append, as a record holds it.
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct AppendOutcome {
+    principal: Principal,
+    id: AppendId,
+    /// How far the append's serial is beyond those that its client has confirmed.
+    lead: u64,
+    number: u64,
+    /// Only version 0.2 and earlier wrote one.
+    legacy_key: Option<KeyHash>,
+    /// The first entry's stamp, or for a refusal a stamp spent to date it.
+    stamp: Stamp,
+    refusal: Option<Refusal>,
+}
+
+impl AppendOutcome {
+    pub fn new(principal: Principal, append: &Append, stamp: Stamp, refusal: Option<Refusal>) -> Self {
+        let lead = append.id.serial - append.confirmed;
+        Self { principal, id: append.id, lead, number: append.number, legacy_key: None, stamp, refusal }
+    }
+
+    pub fn receipt(&self) -> Receipt {
+        self.refusal.map_or(Receipt::Stamped(self.stamp), Receipt::Refused)
+    }
+}
+
+/// What a lane knows of an append.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum DedupStatus {
+    Duplicate(Receipt),
+    /// A batch before it has yet to arrive.
+    OutOfOrder,
+    /// Its key was used for the entry with this stamp, which is another.
+    KeyReused(Stamp),
+    /// The head has yet to fetch some of the lane's keys.
+    KeysUnavailable,
+    New,
+}
+
+#[derive(Clone, Debug, Default, Wire)]
+pub(crate) struct DedupTable {
+    writers: SeededMap<WriterKey, WriterReceipts>,
+    /// The newest stamp of any writer that has been forgotten.
+    writers_forgotten: Stamp,
+    /// The keys of version 0.2, which kept no fingerprint, and kept each in the lane of one of its shards.
+    legacy_keys: SeededMap<(Principal, KeyHash), Stamp>,
+    legacy_keys_forgotten: Stamp,
+    names: BTreeMap<WriterName, NamedWriterState>,
+    /// How many appends the lane has recorded.
+    outcomes: u64,
+}
+
+#[derive(Clone, Debug, Default, Wire)]
+struct WriterReceipts {
+    newest: Stamp,
+    /// The writer may have been known and forgotten before, up to this stamp.
+    blind_through: Stamp,
+    batches: Receipts,
+    atomics: Receipts,
+}
+
+#[derive(Clone, Debug, Default, Wire)]
+struct Receipts {
+    /// Serials below this are barred.
+    confirmed: u64,
+    /// By ascending serial.
+    kept: VecDeque<(u64, Receipt)>,
+}
+
+#[derive(Clone, Debug, Default, Wire)]
+struct NamedWriterState {
+    incarnation: u64,
+    /// One of this incarnation's batches was refused. None after it is taken, so that what is
+    /// committed is always a prefix.
+    interrupted: bool,
+    batched_through: u64,
+    atomics: BTreeSet<u64>,
+    forgotten_through: u64,
+}
+
+impl DedupTable {
+    pub fn lookup(&self, principal: Principal, append: &Append) -> DedupStatus {
+        let AppendId { writer, sequence, serial } = append.id;
+        let writer = self.writers.get(&(principal, writer));
+        let receipts = writer.map(|writer| match sequence {
+            Sequence::Batches => &writer.batches,
+            Sequence::Atomics => &writer.atomics,
+        });
+        if let Some(receipt) = receipts.and_then(|receipts| receipts.of(serial)) {
+            return DedupStatus::Duplicate(receipt);
+        }
+        if append.after < writer.map_or(self.writers_forgotten, |writer| writer.blind_through) {
+            reached!("a retry was older than the lane's memory");
+            return DedupStatus::Duplicate(Receipt::TooOld);
+        }
+        match &append.body {
+            // An interrupted writer's batch is refused in any order. It must not wait, because the
+            // refused one before it may have been forgotten, and will not be sent again.
+            Body::Batch(_) if serial > receipts.map_or(0, Receipts::next).max(append.confirmed) => {
+                match self.check_fence((principal, append.id.writer)) {
+                    Err(Refusal::Interrupted) => DedupStatus::New,
+                    _ => DedupStatus::OutOfOrder,
+                }
+            }
+            _ => DedupStatus::New,
+        }
+    }
+
+    /// Whether the writer may have had batches here, of which none is remembered.
+    pub fn may_have_forgotten_batches(&self, author: WriterKey) -> bool {
+        match self.writers.get(&author) {
+            Some(writer) => writer.blind_through > Stamp::ZERO && writer.batches.next() == 0,
+            None => self.writers_forgotten > Stamp::ZERO,
+        }
+    }
+
+    /// Whether version 0.2 may have appended under the key in this lane. Nobody can tell which entry
+    /// that was, so a repeat is neither appended nor acknowledged: it is too old.
+    pub fn may_be_legacy_key(&self, principal: Principal, key: Key) -> bool {
+        key.since < self.legacy_keys_forgotten || self.legacy_keys.contains_key(&(principal, key.hash))
+    }
+
+    pub fn has_legacy_keys(&self) -> bool {
+        !self.legacy_keys.is_empty()
+    }
+
+    pub fn expire_legacy_keys(&mut self) {
+        let expired = std::mem::take(&mut self.legacy_keys);
+        self.legacy_keys_forgotten = expired.values().copied().fold(self.legacy_keys_forgotten, Stamp::max);
+    }
+
+    /// Whether a named writer still has the right to append.
+    pub fn check_fence(&self, (principal, writer): WriterKey) -> Result<(), Refusal> {
+        if writer.incarnation == 0 {
+            return Ok(());
+        }
+        match self.names.get(&(principal, writer.key)) {
+            Some(named) if named.incarnation > writer.incarnation => Err(Refusal::Fenced),
+            Some(named) if named.incarnation == writer.incarnation && named.interrupted => {
+                Err(Refusal::Interrupted)
+            }
+            Some(named) if named.incarnation == writer.incarnation => Ok(()),
+            _ => Err(Refusal::Malformed),
+        }
+    }
+
+    pub fn has_room_for(&self, name: WriterName) -> bool {
+        let mut own = self.names.range((name.0, 0)..=(name.0, u64::MAX));
+        self.names.len() < MAX_NAMES || self.names.contains_key(&name) || own.nth(OWN_NAMES - 1).is_none()
+    }
+
+    pub fn writer_state(&self, name: WriterName, fence: Stamp) -> WriterState {
+        self.names.get(&name).map_or_else(WriterState::default, |named| WriterState {
+            incarnation: named.incarnation,
+            batched_through: named.batched_through,
+            atomics: named.atomics.iter().copied().collect(),
+            forgotten_through: named.forgotten_through,
+            fence,
+        })
+    }
+
+    pub fn fence(&mut self, name: WriterName, incarnation: u64) {
+        let named = self.names.entry(name).or_default();
+        if incarnation > named.incarnation {
+            (named.incarnation, named.interrupted) = (incarnation, false);
+        }
+    }
+
+    pub fn record(&mut self, outcome: &AppendOutcome, remembered: usize) {
+        let AppendOutcome { principal, id, stamp, .. } = *outcome;
+        let blind_through = self.writers_forgotten;
+        let writer = self
+            .writers
+            .entry((principal, id.writer))
+            .or_insert_with(|| WriterReceipts { blind_through, ..WriterReceipts::default() });
+        writer.newest = stamp;
+        let receipts = match id.sequence {
+            Sequence::Batches => &mut writer.batches,
+            Sequence::Atomics => &mut writer.atomics,
+        };
+        receipts.keep(id.serial, id.serial.saturating_sub(outcome.lead), outcome.receipt());
+        forget_oldest(&mut self.writers, |writer| writer.newest, remembered, &mut self.writers_forgotten);
+        self.outcomes = self.outcomes.wrapping_add(1);
+        if self.outcomes.is_multiple_of(MAX_RECEIPTS as u64 / 4) {
+            self.shed_receipts();
+        }
+
+        if let (Some(key), None) = (outcome.legacy_key, outcome.refusal) {
+            self.legacy_keys.insert((principal, key), stamp);
+            forget_oldest(&mut self.legacy_keys, |stamp| *stamp, remembered, &mut self.legacy_keys_forgotten);
+        }
+        if id.writer.incarnation != 0
+            && let Some(named) = self.names.get_mut(&(principal, id.writer.key))
+            && named.incarnation == id.writer.incarnation
+        {
+            named.record(outcome);
+        }
+    }
+
+    /// The writers that have been quiet for longest lose theirs, and their retries become too old.
+    fn shed_receipts(&mut self) {
+        let mut writers: Vec<_> = self.writers.iter_mut().collect();
+        writers.sort_by_key(|(author, writer)| (std::cmp::Reverse(writer.newest), **author));
+        let mut count = 0;
+        for receipts in writers.into_iter().flat_map(|(_, writer)| [&mut writer.batches, &mut writer.atomics])
+        {
+            count += receipts.kept.len();
+            if count > MAX_RECEIPTS {
+                *receipts = Receipts { confirmed: receipts.next(), kept: VecDeque::new() };
+            }
+            receipts.kept.shrink_to(2 * receipts.kept.len());
+        }
+    }
+}
+
+impl Receipts {
+    fn of(&self, serial: u64) -> Option<Receipt> {
+        if serial < self.confirmed {
+            return Some(Receipt::TooOld);
+        }
+        self.kept.binary_search_by_key(&serial, |(kept, _)| *kept).ok().map(|place| self.kept[place].1)
+    }
+
+    fn next(&self) -> u64 {
+        self.kept.back().map_or(self.confirmed, |(serial, _)| serial.saturating_add(1))
+    }
+
+    fn keep(&mut self, serial: u64, confirmed: u64, receipt: Receipt) {
+        self.confirmed = self.confirmed.max(confirmed);
+        while self.kept.front().is_some_and(|(kept, _)| *kept < self.confirmed) {
+            self.kept.pop_front();
+        }
+        if serial >= self.next() {
+            self.kept.push_back((serial, receipt));
+        } else {
+            self.kept.insert(self.kept.partition_point(|(kept, _)| *kept < serial), (serial, receipt));
+        }
+    }
+}
+
+impl NamedWriterState {
+    fn record(&mut self, outcome: &AppendOutcome) {
+        match (outcome.id.sequence, outcome.refusal) {
+            (Sequence::Batches, None) => self.batched_through = outcome.number,
+            (Sequence::Batches, Some(_)) => self.interrupted = true,
+            (Sequence::Atomics, Some(_)) => {}
+            (Sequence::Atomics, None) => {
+                self.atomics.insert(outcome.number);
+                if self.atomics.len() > LISTED_ATOMICS {
+                    self.forgotten_through =
+                        self.forgotten_through.max(self.atomics.pop_first().unwrap_or(0));
+                }
+            }
+        }
+    }
+}
+
+/// Choosing what a full table of writers or keys forgets.
+///
+/// The oldest rows go, but each principal's newest are spared, so that a flood from one does not
+/// cost the others theirs. A row that outlives its turn does no harm, since it is still true.
+///
+/// Lets the table grow by a quarter and then cuts it back, so that the cost is spread thin. No row
+/// that is dropped is newer than `forgotten`.
+pub fn forget_oldest<K: Copy + Ord + Hash, V>(
+    table: &mut SeededMap<(Principal, K), V>,
+    age: impl Fn(&V) -> Stamp,
+    remembered: usize,
+    forgotten: &mut Stamp,
+) {
+    if table.len() <= remembered + remembered / 4 {
+        return;
+    }
+    let mut rows: Vec<_> = table.iter().map(|(key, value)| (Reverse(age(value)), *key)).collect();
+    *forgotten = rows.select_nth_unstable(remembered).1.0.0.max(*forgotten);
+    let (recent, old) = rows.split_at_mut(remembered);
+
+    let mut counts = BTreeMap::<Principal, usize>::new();
+    recent.iter().for_each(|(_, (principal, _))| *counts.entry(*principal).or_default() += 1);
+    old.sort_unstable();
+    // A row's rank is how many newer ones its principal has.
+    let rank = |&(age, key): &(_, (Principal, K))| {
+        let count = counts.entry(key.0).or_default();
+        (std::mem::replace(count, *count + 1), age, key)
+    };
+    let mut ranked: Vec<_> = old.iter().map(rank).collect();
+    ranked.sort_unstable();
+    let due = ranked.partition_point(|(rank, ..)| *rank < remembered / OWN_FRACTION);
+    for (.., key) in &ranked[due.min(remembered / SPARED_FRACTION)..] {
+        table.remove(key);
+    }
+}

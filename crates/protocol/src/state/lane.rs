@@ -1,0 +1,152 @@
+//! What a lane remembers besides its entries, and the changes by which records alter it.
+
+use std::collections::BTreeMap;
+
+use sennit_storage::{Archive, Upload};
+use sennit_wire::{
+    Added, Append, Decoder, Lane, Malformed, Origin, Position, Principal, Receipt, Record, Stamp, Wire,
+};
+
+use super::admissions::{Admission, Admissions, Succession, Successions};
+use super::agreements::{AgreementBatch, AgreementChange, AgreementLog, Attempt, Decision, Reservation};
+use super::catalogue::{Catalogue, CatalogueChange};
+use super::dedup::{AppendOutcome, DedupStatus, DedupTable, WriterName};
+use super::entry_times::EntryTimes;
+use super::generation_history::GenerationHistory;
+use super::keys::{Aging, KeyClaim, KeyStatus, KeyTable};
+use super::retention::{RetentionChange, RetentionState};
+use super::tags::{TagChange, TagLog};
+use crate::config::Tuning;
+
+/// The same on every replica at the same record. Checkpoints and catch-ups carry all of it but the
+/// bodies of the key table's runs.
+#[derive(Clone, Debug, Default, Wire)]
+pub(crate) struct LaneState {
+    pub generation_history: GenerationHistory,
+    pub dedup: DedupTable,
+    /// The record builder's is empty, since a head keeps these in its coordinator and its participant.
+    pub agreements: AgreementLog,
+    pub admissions: Admissions,
+    /// The region's. It is in the map too, but the last disk left may have lost that.
+    pub region_uuid: Added<u64>,
+    pub keys: Added<KeyTable>,
+    pub entry_times: Added<EntryTimes>,
+    pub retention: Added<RetentionState>,
+    pub tags: Added<TagLog>,
+    /// Only the epoch lane's has any topics.
+    pub catalogue: Added<Catalogue>,
+    pub successions: Added<Successions>,
+    pub archives: Added<Archives>,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum Change {
+    RecordOutcome(AppendOutcome),
+    Fence {
+        name: WriterName,
+        incarnation: u64,
+    },
+    /// Only version 0.2 and earlier wrote this and the next three, outside any batch.
+    OpenReservation {
+        coordinator: Lane,
+        attempt: Attempt,
+        reservation: Reservation,
+    },
+    CloseReservation {
+        coordinator: Lane,
+        attempt: Attempt,
+    },
+    Decide(Attempt, Decision),
+    Finish(Attempt),
+    Admit(Box<Admission>),
+    SetRegionUuid(u64),
+    RememberKey(KeyClaim, Stamp),
+    AgeKeys(Aging),
+    Retention(Box<RetentionChange>),
+    Tags(TagChange),
+    Catalogue(Box<CatalogueChange>),
+    Agreements(AgreementBatch),
+    /// The generation that opens here may have gone on without some committed records.
+    Fork(Position),
+    Succession(Succession),
+    /// The next object of this origin's stream is in the bucket.
+    Archive(Origin, Box<Upload>),
+}
+
+impl Change {
+    /// A record's changes, up to the first that is malformed.
+    pub fn all_in(record: &Record) -> impl Iterator<Item = Result<Self, Malformed>> + use<> {
+        Decoder::new(record.changes()).into_items()
+    }
+}
+
+impl LaneState {
+    pub fn apply_record(&mut self, record: &Record, tuning: &Tuning) -> Result<(), Malformed> {
+        self.generation_history.extend(record.position());
+        self.entry_times.0.record(record.stream_state());
+        for change in Change::all_in(record) {
+            match change? {
+                Change::Agreements(batch) => self.agreements.push(record, batch)?,
+                change => self.apply(change, tuning),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn apply(&mut self, change: Change, tuning: &Tuning) {
+        match change {
+            Change::RecordOutcome(outcome) => self.dedup.record(&outcome, tuning.remembered as usize),
+            Change::Fence { name, incarnation } => self.dedup.fence(name, incarnation),
+            Change::OpenReservation { coordinator, attempt, reservation } => self
+                .agreements
+                .push_legacy(AgreementChange::OpenReservation { coordinator, attempt, reservation }),
+            Change::CloseReservation { coordinator, attempt } => {
+                self.agreements.push_legacy(AgreementChange::CloseReservation { coordinator, attempt })
+            }
+            Change::Decide(attempt, decision) => {
+                self.agreements.push_legacy(AgreementChange::Decide(attempt, decision))
+            }
+            Change::Finish(attempt) => self.agreements.push_legacy(AgreementChange::Finish(attempt)),
+            Change::Agreements(_) => unreachable!("a batch is applied with its record"),
+            Change::Admit(admission) => self.admissions.push(*admission),
+            Change::Fork(first) => self.generation_history.add_fork(first),
+            Change::Succession(succession) => self.successions.0.push(succession),
+            Change::Archive(origin, upload) => self.archives.entry(origin).or_default().push(*upload),
+            Change::SetRegionUuid(region_uuid) => self.region_uuid = Added(region_uuid),
+            Change::Retention(change) => self.retention.0.apply(*change),
+            Change::Tags(change) => self.tags.apply(change),
+            Change::Catalogue(change) => self.catalogue.apply(*change),
+            Change::RememberKey(claim, stamp) => self.keys.insert(&claim, stamp),
+            Change::AgeKeys(aging) => {
+                self.keys.age(aging);
+                // Version 0.2's keys are older than the key clock's zero.
+                if aging.expire_before_ms > 0 {
+                    self.dedup.expire_legacy_keys();
+                }
+            }
+        }
+    }
+
+    /// What the lane knows of an append, by its writer and by its key. `claim` is that key's.
+    pub fn lookup(&self, principal: Principal, append: &Append, claim: Option<&KeyClaim>) -> DedupStatus {
+        let by_writer = self.dedup.lookup(principal, append);
+        let (Some(claim), Some(key)) = (claim, append.body.key()) else { return by_writer };
+        let too_old = DedupStatus::Duplicate(Receipt::TooOld);
+        if by_writer != DedupStatus::New && by_writer != too_old {
+            return by_writer;
+        }
+        match self.keys.lookup(claim, key.since) {
+            // The key answers for as long as it is remembered, even if the writer has been forgotten.
+            KeyStatus::Appended(stamp) => DedupStatus::Duplicate(Receipt::Stamped(stamp)),
+            KeyStatus::Unavailable => DedupStatus::KeysUnavailable,
+            _ if by_writer == too_old => too_old,
+            KeyStatus::Reused(stamp) => DedupStatus::KeyReused(stamp),
+            KeyStatus::Expired => too_old,
+            KeyStatus::Unused if self.dedup.may_be_legacy_key(principal, key) => too_old,
+            KeyStatus::Unused => DedupStatus::New,
+        }
+    }
+}
+
+/// The part of a lane's replicated state that says what is in the bucket.
+pub(crate) type Archives = BTreeMap<Origin, Archive>;

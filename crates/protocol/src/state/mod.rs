@@ -1,0 +1,44 @@
+//! The data that a node replicates or keeps on disk, and the changes that alter it. Nothing here sends a message or reads a clock.
+//!
+//! | Module | What it is |
+//! |---|---|
+//! | [`cluster_map`] | Which processes hold which lane. The controller agrees on it. |
+//! | [`hard_state`] | What a node keeps on disk outside any lane's log. |
+//! | [`inventory`] | Which records a node says that it holds. |
+//! | [`lane`] | All that a lane remembers besides its entries. The other modules are its parts. |
+
+mod admissions;
+mod agreements;
+mod catalogue;
+mod cluster_map;
+mod dedup;
+mod entry_times;
+mod generation_history;
+mod hard_state;
+mod inventory;
+mod keys;
+mod lane;
+mod retention;
+mod seeded_map;
+mod tags;
+
+pub(crate) use self::admissions::{Admission, Admissions, KEPT_ADMISSIONS, Sources, Succession, Successions};
+pub(crate) use self::agreements::{
+    AgreementWriter, AtomicEntry, Attempt, Decision, LoggedAt, OpenAgreements, Reservation,
+};
+pub(crate) use self::catalogue::{Catalogue, CatalogueChange, CatalogueEntry, bit};
+pub(crate) use self::cluster_map::{
+    ClusterMap, ControllerEpoch, Exclusion, MapVersion, Member, NodeState, Placement, RegionUuids, ReplicaSet,
+};
+pub(crate) use self::dedup::{AppendOutcome, DedupStatus, WriterName};
+pub(crate) use self::generation_history::{Comparison, GenerationHistory};
+pub(crate) use self::hard_state::{
+    Baseline, FORMAT, HardState, LearnedAddress, LearnedAddresses, RecentBoots,
+};
+pub(crate) use self::inventory::{Holding, Inventory, InventoryVersion, RangeState};
+pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, RunName};
+pub(crate) use self::lane::{Archives, Change, LaneState};
+pub(crate) use self::retention::{
+    AgeSample, Ages, Horizon, OrderPlace, RetentionChange, RetentionState, TrimPoint,
+};
+pub(crate) use self::tags::{TagChange, TagIndex, TagLocks, TagLog};

@@ -1,0 +1,107 @@
+//! What a lane has trimmed, and how old its entries are. [`crate::retention`] decides the trims.
+
+use std::collections::BTreeMap;
+
+use sennit_storage::Trim;
+use sennit_wire::{Cutoffs, EpochVector, Index, Origin, PerOrigin, Stamp, StreamState, Wire};
+
+use crate::retention::ExplicitCutoffs;
+
+/// The part of a lane's replicated state that says what is gone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct RetentionState {
+    /// A stream has none until its first trim is committed.
+    pub trims: BTreeMap<Origin, TrimPoint>,
+    pub ages: Ages,
+    pub cutoffs: BTreeMap<Origin, Cutoffs>,
+    /// In the epoch lane: the same as `ages`, for each age in milliseconds that some topic is kept for.
+    pub topic_ages: BTreeMap<u64, Ages>,
+}
+
+impl RetentionState {
+    pub fn apply(&mut self, change: RetentionChange) {
+        match change {
+            RetentionChange::Trim(origin, point) => drop(self.trims.insert(origin, point)),
+            RetentionChange::Age(ages) => self.ages = ages,
+            RetentionChange::Cutoffs(origin, change) => self.cutoffs.entry(origin).or_default().raise(change),
+            RetentionChange::TopicAge(age_ms, ages) if ages == Ages::default() => {
+                drop(self.topic_ages.remove(&age_ms))
+            }
+            RetentionChange::TopicAge(age_ms, ages) => drop(self.topic_ages.insert(age_ms, ages)),
+        }
+    }
+
+    /// What holds in a restored region, whatever point it is restored to.
+    pub fn for_manifest(&self) -> Self {
+        let mut state = Self { ages: Ages::default(), topic_ages: BTreeMap::new(), ..self.clone() };
+        state.cutoffs.values_mut().for_each(|cutoffs| cutoffs.shards.clear());
+        state
+    }
+
+    pub fn explicit_cutoffs(&self) -> ExplicitCutoffs {
+        let trimmed = self.cutoffs.iter().filter(|(_, cutoffs)| !cutoffs.shards.is_empty());
+        trimmed.map(|(origin, cutoffs)| (*origin, cutoffs.shards.clone())).collect()
+    }
+
+    pub fn raise_explicit_cutoffs(&mut self, cutoffs: ExplicitCutoffs) {
+        for (origin, shards) in cutoffs {
+            self.apply(RetentionChange::Cutoffs(origin, Cutoffs { shards, ..Cutoffs::default() }));
+        }
+    }
+
+    /// For each origin, the last record dropped.
+    pub fn trimmed(&self) -> Vec<(Origin, StreamState)> {
+        self.trims.iter().map(|(origin, point)| (*origin, point.trim.through)).collect()
+    }
+
+    pub fn trimmed_through(&self, origin: Origin) -> Index {
+        self.trims.get(&origin).map_or(0, |point| point.trim.index())
+    }
+
+    /// The trim, if it took the record at `index` without waiting for `region`.
+    pub fn missed_by(&self, region: Origin, origin: Origin, index: Index) -> Option<&TrimPoint> {
+        self.trims.get(&origin).filter(|point| region.0 >= point.regions && index <= point.trim.index())
+    }
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum RetentionChange {
+    Trim(Origin, TrimPoint),
+    Age(Ages),
+    Cutoffs(Origin, Cutoffs),
+    /// The default stops the counting of that age.
+    TopicAge(u64, Ages),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct TrimPoint {
+    pub trim: Trim,
+    /// The first so many regions of the cluster file had all that it drops. A later one joined too late.
+    pub regions: u8,
+}
+
+/// A place in the region's order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Horizon {
+    /// Local entries are before it up to this stamp.
+    pub stamp: Stamp,
+    /// Remote entries are before it if these admit them.
+    pub deps: EpochVector,
+}
+
+/// In the epoch lane: how old the region's entries are at the least. Only time that a head saw pass is counted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub(crate) struct Ages {
+    pub expired: Horizon,
+    /// Oldest first.
+    pub samples: Vec<AgeSample>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub(crate) struct AgeSample {
+    pub horizon: Horizon,
+    pub age_ms: u64,
+}
+
+/// A place in the region's order: the last stamp of each origin that comes before it.
+pub(crate) type OrderPlace = PerOrigin<Stamp>;

@@ -1,0 +1,175 @@
+//! What a lane remembers of tags, so that it can check the guards of conditional appends.
+//!
+//! Every replica keeps a [`TagLog`]: a queue of the newest tags that were written, which costs a
+//! follower no lookup. Only the head builds a [`TagIndex`] over it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+
+use rustc_hash::FxHashMap;
+use sennit_wire::{Guard, Lane, Refusal, Shard, Stamp, Tag, Tagging, Wire};
+
+use super::agreements::Attempt;
+use super::seeded_map::SeededMap;
+
+#[derive(Clone, Debug, Default, Wire)]
+pub(crate) struct TagLog {
+    /// In the order that they were logged, which for atomic entries is not quite stamp order.
+    recent: VecDeque<(Tag, Stamp)>,
+    /// Each shard's newest stamp that has left `recent`. It is an entry of that very shard, so a reader
+    /// can always get past it, however quiet the shard is.
+    evicted: BTreeMap<Shard, Stamp>,
+    /// The tags and guards of the open reservations that have any.
+    reserved: FxHashMap<(Lane, Attempt), Tagging>,
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) enum TagChange {
+    Reserve(Lane, Attempt, Tagging),
+    Release(Lane, Attempt),
+    /// The head gives the log's `capacity`, so that replicas consult no setting.
+    Write {
+        tags: Vec<Tag>,
+        stamp: Stamp,
+        capacity: u32,
+    },
+}
+
+impl TagChange {
+    /// About how much it adds to a record.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Reserve(.., tagging) => tagging.bytes(),
+            Self::Release(..) => 0,
+            Self::Write { tags, .. } => size_of_val(&tags[..]),
+        }
+    }
+}
+
+impl TagLog {
+    /// For a restored lane, which knows each shard's newest entry and none of their tags.
+    pub fn having_forgotten(evicted: BTreeMap<Shard, Stamp>) -> Self {
+        Self { evicted, ..Self::default() }
+    }
+
+    pub fn reserved(&self, coordinator: Lane, attempt: Attempt) -> Option<&Tagging> {
+        self.reserved.get(&(coordinator, attempt))
+    }
+
+    pub fn apply(&mut self, change: TagChange) {
+        match change {
+            TagChange::Reserve(coordinator, attempt, tagging) => {
+                self.reserved.insert((coordinator, attempt), tagging);
+            }
+            TagChange::Release(coordinator, attempt) => drop(self.reserved.remove(&(coordinator, attempt))),
+            TagChange::Write { tags, stamp, capacity } => {
+                let excess = self.excess(&tags, capacity);
+                self.recent.extend(tags.into_iter().map(|tag| (tag, stamp)));
+                for (tag, stamp) in self.recent.drain(..excess) {
+                    let evicted = self.evicted.entry(tag.shard).or_default();
+                    *evicted = stamp.max(*evicted);
+                }
+            }
+        }
+    }
+
+    /// How many of the oldest make way for `tags`. The newest entry's always stay.
+    fn excess(&self, tags: &[Tag], capacity: u32) -> usize {
+        self.recent.len().saturating_sub((capacity as usize).saturating_sub(tags.len()))
+    }
+}
+
+/// The head's means of looking things up in a [`TagLog`].
+#[derive(Default)]
+pub(crate) struct TagIndex {
+    /// Each recent tag's highest stamp.
+    newest: SeededMap<Tag, Stamp>,
+    /// Those of the open reservations.
+    pub locks: TagLocks,
+}
+
+impl TagIndex {
+    pub fn of(log: &TagLog) -> Self {
+        let mut index = Self::default();
+        log.recent.iter().for_each(|(tag, stamp)| index.raise(*tag, *stamp));
+        log.reserved.values().for_each(|tagging| index.locks.add(tagging));
+        index
+    }
+
+    /// To be called just before the log takes the change.
+    pub fn follow(&mut self, log: &TagLog, change: &TagChange) {
+        match change {
+            TagChange::Reserve(.., tagging) => self.locks.add(tagging),
+            TagChange::Release(coordinator, attempt) => {
+                self.locks.remove(&log.reserved[&(*coordinator, *attempt)])
+            }
+            TagChange::Write { tags, stamp, capacity } => {
+                for (tag, evicted) in log.recent.range(..log.excess(tags, *capacity)) {
+                    if self.newest.get(tag) == Some(evicted) {
+                        self.newest.remove(tag);
+                    }
+                }
+                tags.iter().for_each(|tag| self.raise(*tag, *stamp));
+            }
+        }
+    }
+
+    fn raise(&mut self, tag: Tag, stamp: Stamp) {
+        let newest = self.newest.entry(tag).or_default();
+        *newest = stamp.max(*newest);
+    }
+
+    /// Rule 3: checks guards against the entries that are already in the log. Stamps only rise, so a
+    /// guard that fails once fails for good.
+    pub fn check(&self, log: &TagLog, guards: &[Guard]) -> Result<(), Refusal> {
+        let above = |stamp: Option<&Stamp>, guard: &Guard| stamp.copied().filter(|it| *it > guard.since);
+        if let Some(stamp) = guards.iter().filter_map(|it| above(self.newest.get(&it.tag), it)).max() {
+            reached!("a guard met a conflict");
+            return Err(Refusal::Conflict(stamp));
+        }
+        // A tag that is in the index may have been evicted too, under a higher stamp that was logged earlier.
+        let evicted = guards.iter().filter_map(|it| above(log.evicted.get(&it.tag.shard), it)).max();
+        if let Some(stamp) = evicted {
+            reached!("a guard was older than the lane's memory of tags");
+            return Err(Refusal::StaleGuard(stamp));
+        }
+        Ok(())
+    }
+}
+
+/// It holds nothing that the log does not, and its order is random.
+impl fmt::Debug for TagIndex {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("TagIndex").finish_non_exhaustive()
+    }
+}
+
+/// A lock table for appends that have no stamp yet. Writers of a tag share it, and so do its guards, but
+/// the two exclude each other, since nobody can say which will get the lower stamp.
+#[derive(Default)]
+pub(crate) struct TagLocks {
+    writers: SeededMap<Tag, u32>,
+    guards: SeededMap<Tag, u32>,
+}
+
+impl TagLocks {
+    pub fn blocks(&self, tagging: &Tagging) -> bool {
+        let rule_1 = tagging.guards.iter().any(|guard| self.writers.contains_key(&guard.tag));
+        let rule_2 = tagging.tags.iter().any(|tag| self.guards.contains_key(tag));
+        rule_1 || rule_2
+    }
+
+    pub fn add(&mut self, tagging: &Tagging) {
+        tagging.tags.iter().for_each(|tag| *self.writers.entry(*tag).or_default() += 1);
+        tagging.guards.iter().for_each(|guard| *self.guards.entry(guard.tag).or_default() += 1);
+    }
+
+    fn remove(&mut self, tagging: &Tagging) {
+        let unlock = |holders: &mut SeededMap<Tag, u32>, tag: Tag| {
+            let count = holders.remove(&tag).expect("a lock is released only by its holder");
+            holders.extend((count > 1).then_some((tag, count - 1)));
+        };
+        tagging.tags.iter().for_each(|tag| unlock(&mut self.writers, *tag));
+        tagging.guards.iter().for_each(|guard| unlock(&mut self.guards, guard.tag));
+    }
+}

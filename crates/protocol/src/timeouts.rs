@@ -1,0 +1,248 @@
+//! Every timeout and interval of the protocol, but for those that an operator sets in [`Tuning`](crate::Tuning).
+//!
+//! They decide when something is repeated, given up or reported. Where a promise rests on one, docs/PROMISES.md says so.
+
+use std::time::Duration;
+
+/// Timeouts are checked this often, so each can be this much late.
+pub const TICK: Duration = Duration::from_millis(20);
+
+// Appends, at a lane's head
+
+/// How long an append may wait. Then it is dropped, so that a dead client's cannot appear late.
+pub const APPEND_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+/// After waiting this long for room, an append's client is asked to send less. So a queue that lasts
+/// moves to the clients that cause it, and the others pass.
+pub const CONGESTION_SIGNAL_DELAY: Duration = Duration::from_millis(5);
+/// How long a request for the end of a lane may wait. Then it is dropped, and the client asks again.
+pub const READ_INDEX_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a head repeats its progress to the epoch lane when nothing has changed.
+pub const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// How soon a head may ask again about a stamp that is ahead of its clock.
+pub const CLOCK_QUERY_INTERVAL: Duration = Duration::from_millis(2);
+/// The most that one tick adds to the key clock, so that a jump of the monotonic clock expires no key.
+pub const MAX_KEY_CLOCK_STEP: Duration = TICK.saturating_mul(2);
+/// A lane that is writing anyway logs its key clock this often, so that a failover sets it back little.
+pub const KEY_CLOCK_LOG_INTERVAL: Duration = Duration::from_secs(1);
+
+// Replication
+
+/// How long a follower's ack may stand still before the head asks whether it has lost a record.
+pub const ACK_PROBE_DELAY: Duration = Duration::from_millis(60);
+/// A head sends its followers a keep-alive this often.
+pub const FOLLOWER_KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+/// A lane is reported as not serving once a record, or a follower's answer to keep-alives, is this late.
+pub const LANE_STALL_TIMEOUT: Duration = FOLLOWER_KEEP_ALIVE_INTERVAL.saturating_mul(3);
+/// Refusals are records too. On a full disk they are written seldom, to make the reserve last.
+pub const FULL_DISK_RECORD_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a node outside the lane repeats a question about it.
+pub const COMMIT_QUERY_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a node has to send a run of idempotency keys before the next one is asked.
+pub const KEY_RUN_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+
+// Failover
+
+/// A recovering head seals the earlier members again this often.
+pub const SEAL_RESEND_INTERVAL: Duration = Duration::from_millis(50);
+/// A recovering head asks again for a better log this often.
+pub const LOG_FETCH_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a replica's answer to a seal counts. One that has stopped answering cannot hand over its log.
+pub const LOG_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long an overruled lane listens before it takes the best that it has heard of.
+pub const OVERRULE_DELAY: Duration = Duration::from_secs(1);
+/// After a cold start, appends wait this long at most for the other regions to be verified.
+pub const VERIFICATION_TIMEOUT: Duration = Duration::from_millis(1500);
+
+// Atomic appends
+
+/// How long an attempt may keep some lanes' readers waiting for another lane's reservation.
+pub const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(400);
+/// Replaces [`ATTEMPT_TIMEOUT`] for a lane that is still answering earlier attempts, since it would be as slow with
+/// the next. It counts from the append's arrival.
+pub const SLOW_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long an attempt may wait for a tag. By then its coordinator has given up, or has died.
+pub const TAG_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A message of an atomic append is first repeated after this long.
+pub const MIN_ATOMIC_BACKOFF: Duration = Duration::from_millis(200);
+/// The wait grows by half with each repeat, up to this.
+pub const MAX_ATOMIC_BACKOFF: Duration = Duration::from_secs(1);
+
+// Epochs
+
+/// An admission does not wait for another region whose copy has stood still for this long.
+pub const REMOTE_COPY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A region may trim only what the others have admitted, even if it has no entries. Such epochs are admitted
+/// this often, and only along with local entries, so that idle regions come to rest.
+pub const EMPTY_ADMISSION_INTERVAL: Duration = Duration::from_millis(500);
+/// The epoch lane tells other regions how far this one has copied at most this often.
+pub const COPIED_REPORT_INTERVAL: Duration = Duration::from_millis(40);
+
+// The controller
+
+/// Every node sends the controller a heartbeat this often, or four times in `failure_timeout` if that is more.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// Nodes that send no heartbeats are sent the map this often.
+pub const SILENT_NODE_MAP_INTERVAL: Duration = Duration::from_secs(1);
+/// Ticks further apart than this mean that it was this process that stood still, not the others.
+pub const OWN_PAUSE_THRESHOLD: Duration = Duration::from_millis(150);
+/// How often the plan is looked at again when nothing has happened.
+pub const REPLAN_INTERVAL: Duration = Duration::from_millis(40);
+/// How long a generation may take to commit its first record before another head is tried.
+pub const GENERATION_OPEN_TIMEOUT: Duration = Duration::from_secs(2);
+/// A generation cannot open until its members have the last one's uncommitted records, and a new one sends those
+/// again. So each that is replaced for holding up its own opening doubles the time that the next gets, up to this.
+pub const MAX_OPENING_GRACE: Duration = Duration::from_secs(8);
+/// A node that is set aside must pass probes for this long, and for twice as long each time.
+pub const FIRST_PROBATION: Duration = Duration::from_secs(2);
+/// The doubling starts afresh for a node that has not been set aside for this long.
+pub const PROBATION_RESET_DELAY: Duration = Duration::from_secs(60);
+/// A head that complains twice within this time is itself the likelier fault.
+pub const REPEATED_COMPLAINT_WINDOW: Duration = Duration::from_secs(6);
+/// While one node is set aside, a second that lags is more likely a sign of overload, which
+/// replacing it would make worse. It is replaced only if its lane commits nothing for this long.
+pub const STANDSTILL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node whose disk was full is given no lanes for this long. In a split, nodes hover at their share of the disk,
+/// and lanes would otherwise move dozens of times a second.
+pub const FULL_DISK_HOLD_DOWN: Duration = Duration::from_secs(3);
+/// How long a silent member stays in the controller's Raft group.
+pub const CONTROLLER_MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often the leader measures each replica's traffic.
+pub const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// At most one lane is moved for balance in this time.
+pub const LANE_MOVE_INTERVAL: Duration = Duration::from_millis(250);
+/// A move copies nothing, but it pauses its lane. So none is made for an imbalance younger than this.
+pub const MIN_IMBALANCE_AGE: Duration = Duration::from_secs(2);
+/// A lane that has been moved is left alone for this long, until its load has been measured again.
+pub const LANE_MOVE_COOLDOWN: Duration = Duration::from_secs(5);
+/// A node is late only if it exceeds a multiple of the quicker nodes' commit delay by this much.
+pub const SLOW_NODE_SLACK: Duration = Duration::from_millis(10);
+/// A member's floor is the commit delay that was exceeded in two thirds of the samples of this long.
+pub const DELAY_FLOOR_WINDOW: Duration = Duration::from_millis(450);
+/// Commits that end within this time are one sample, because one slow fsync delays many records.
+pub const DELAY_SAMPLE_PERIOD: Duration = Duration::from_millis(50);
+/// A floor with a sample older than this is not reported.
+pub const DELAY_FLOOR_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often one of the nodes that are set aside is probed.
+pub const SLOW_NODE_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A probe with no answer after this long has failed.
+pub const SLOW_NODE_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+// Other regions
+
+/// How often a node pings each other region.
+pub const REGION_PING_INTERVAL: Duration = Duration::from_millis(200);
+/// After this much silence another node of the region is tried.
+pub const REGION_PING_TIMEOUT: Duration = Duration::from_millis(500);
+/// A region that has been silent for this long counts as unreachable.
+pub const REGION_UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(1200);
+/// At a heal, links come back in any order. This is time enough for all of them.
+pub const REGION_STABLE_DELAY: Duration = Duration::from_millis(400);
+/// How long the survivors must agree on what they have of a retired region, before the rest of it is
+/// taken to be lost.
+pub const REGION_WRITE_OFF_DELAY: Duration = Duration::from_secs(3);
+
+// Shipping
+
+/// How long to stay with a second-best source that has nothing new.
+pub const SOURCE_STALE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Other sources are probed once the best has been silent for this long, or a second-best has had nothing new.
+pub const SOURCE_PROBE_DELAY: Duration = Duration::from_millis(350);
+/// How long to stay with a second-best source before looking for a better.
+pub const SOURCE_RECONSIDER_INTERVAL: Duration = Duration::from_secs(10);
+/// How often other sources are asked what they have, while the present one gives nothing.
+pub const SOURCE_PROBE_INTERVAL: Duration = Duration::from_millis(150);
+/// A busy receiver repeats its pull this often.
+pub const BUSY_PULL_INTERVAL: Duration = Duration::from_millis(100);
+/// Only the answer to a pull shows that records were lost, so this is part of the time to heal.
+pub const IDLE_PULL_INTERVAL: Duration = Duration::from_millis(250);
+/// A source that has not answered for this long is replaced.
+pub const SOURCE_SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
+/// A receiver's credit is sized by what it takes in periods of this length.
+pub const CREDIT_PERIOD: Duration = Duration::from_millis(250);
+/// Records that were announced this long ago, with none arriving since, are taken to be lost. It is
+/// longer by a millisecond for each so many bytes of them, up to a limit.
+pub const LOSS_TIMEOUT: Duration = Duration::from_millis(250);
+/// Just after a cut, or as a pull begins, they are likely to be lost, and otherwise to be late.
+pub const FIRST_LOSS_TIMEOUT: Duration = Duration::from_millis(60);
+/// A keep-alive, two round trips and this must fit in the second that a heal may take.
+pub const MAX_LOSS_TIMEOUT: Duration = Duration::from_millis(400);
+/// Each false alarm of loss adds this much to the wait.
+pub const LOSS_BACKOFF_STEP: Duration = Duration::from_millis(400);
+/// The most that false alarms add.
+pub const MAX_LOSS_BACKOFF: Duration = Duration::from_secs(2);
+/// A source that was silent for this long was cut off, and not slow.
+pub const CUT_SILENCE_THRESHOLD: Duration = Duration::from_millis(350);
+/// Records are of no use to the receiver until their epoch is closed, so they wait for that and share
+/// one message, one write and one sync. They wait no longer than this, and no more of them than this.
+pub const OPEN_EPOCH_SEND_DELAY: Duration = Duration::from_millis(20);
+/// A sender that gets no pull for this long is dropped.
+pub const SENDER_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a backlog is bundled during a split. A bundle can only be admitted whole, so this also keeps the steps
+/// of a catch-up small.
+pub const BUNDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The wait after a source has failed, so that a gap which no one can fill costs little.
+pub const BACKFILL_RETRY_DELAY: Duration = Duration::from_millis(60);
+/// A lane's state can be large, so it is asked for no more often than this.
+pub const STATE_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+
+// History
+
+/// How often a node tells the others which ranges it holds.
+pub const INVENTORY_INTERVAL: Duration = Duration::from_millis(500);
+/// How long records that were requested are kept, so that whoever needs them can find them.
+pub const REQUESTED_RANGE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A node whose inventory has not been renewed for this long is taken to be down.
+pub const INVENTORY_TIMEOUT: Duration = Duration::from_millis(1600);
+/// A voucher's disk may be lost after it has answered, so its word counts only for this long.
+pub const VOUCH_TIMEOUT: Duration = Duration::from_millis(500);
+
+// Retention
+
+/// How often a head measures its lane, and looks for something to trim.
+pub const TRIM_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a message of retention that may have been lost is sent again.
+pub const RETENTION_RESEND_INTERVAL: Duration = Duration::from_millis(500);
+/// Age is committed at least this often, so a failover delays expiry by no more.
+pub const MAX_AGE_INTERVAL: Duration = Duration::from_secs(60);
+
+// Object storage
+
+/// A head repeats its request this often while an upload is under way, and waits this long after a failure.
+pub const UPLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// Either side gives up an upload once the other has been silent for this long.
+pub const UPLOAD_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How often a node looks for archived records to drop from its disk.
+pub const EVICT_INTERVAL: Duration = Duration::from_millis(40);
+/// The backup is behind once its lag is this much more than twice `upload_after`.
+pub const MAX_BACKUP_LAG: Duration = Duration::from_secs(10);
+/// An object that the head cannot read is uploaded again after this long. Each attempt leaves an object behind.
+pub const UPLOAD_CHECK_TIMEOUT: Duration = Duration::from_secs(60);
+
+// Reads
+
+/// A read lasts this long. If it has had no page by then, an empty one says that the server is there.
+pub const READ_LEASE: Duration = Duration::from_secs(2);
+/// A node's budget for sending pages is a token bucket that gains a turn this often.
+pub const READ_TURN_INTERVAL: Duration = Duration::from_micros(250);
+/// The longest that a connection's pages are held back for its turn.
+pub const MAX_LINGER: Duration = Duration::from_millis(50);
+
+// The scheduler. The time constants of its rate controller are in `scheduler/pacer.rs`, with the algorithm.
+
+/// How long a peer's report of its queueing delay counts.
+pub const QUEUE_REPORT_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a measurement of a standing queue counts.
+pub const DELAY_READING_TIMEOUT: Duration = Duration::from_millis(200);
+/// The base delay is the lowest of this period and the last. It is short, so that clock drift stays unseen.
+pub const BASE_DELAY_PERIOD: Duration = Duration::from_secs(2);
+
+// The server's periodic work
+
+/// How often the store plans its background jobs.
+pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the lanes' states are sized for the store, if it asks.
+pub const MEASURE_STATES_INTERVAL: Duration = Duration::from_secs(1);
+/// A store that is given nothing for this long writes down what is committed.
+pub const COMMIT_MARK_INTERVAL: Duration = Duration::from_millis(250);
+/// The controller hears of an opened generation this soon. Lanes that open together share a heartbeat.
+pub const OPENING_HEARTBEAT_DELAY: Duration = Duration::from_millis(2);
