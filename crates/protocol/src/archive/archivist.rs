@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sennit_storage::{Archive, BucketOutcome, MAX_OBJECT_BYTES, Publication, Ticket, Upload};
+use sennit_storage::{Archive, BucketOutcome, MAX_OBJECT_BYTES, Publication, Store, Ticket, Upload};
 use sennit_wire::{Epoch, Generation, Index, Lane, NodeId, Origin, Stream, StreamState, Time, Wire};
 
 use super::{LaneManifest, send};
@@ -107,7 +107,7 @@ impl Archivist {
     /// A report must not wait for the next tick to show an entry that has been acknowledged.
     pub fn waiting_since(&self, ctx: &NodeContext) -> Option<Time> {
         let since = |&StreamUploads { stream, waiting_since, .. }: &StreamUploads| {
-            let covered = covered(ctx, stream, ctx.store.archive(stream));
+            let covered = covered(&ctx.store, stream, ctx.store.archive(stream));
             waiting_since.or(is_waiting(ctx, stream, &covered).then_some(ctx.now))
         };
         self.streams.values().map(since).chain(self.publisher.waiting_since).flatten().min()
@@ -143,24 +143,24 @@ impl Archivist {
         }
     }
 
-    pub fn handle_progress(&mut self, ctx: &NodeContext, stream: Stream, id: u64, progress: UploadProgress) {
+    pub fn handle_progress(&mut self, now: Time, stream: Stream, id: u64, progress: UploadProgress) {
         let Some(uploads) = self.streams.get_mut(&stream.origin) else { return };
         let ArchiveStage::Uploading { request, heard, .. } = &mut uploads.stage else { return };
         match progress {
             _ if request.id != id => {}
-            UploadProgress::Working => *heard = ctx.now,
+            UploadProgress::Working => *heard = now,
             UploadProgress::Uploaded(upload) => {
-                uploads.stage = ArchiveStage::Checking { upload, ticket: None, since: ctx.now };
-                uploads.retry_at = ctx.now;
+                uploads.stage = ArchiveStage::Checking { upload, ticket: None, since: now };
+                uploads.retry_at = now;
             }
             UploadProgress::Failed => {
-                (uploads.stage, uploads.retry_at) = (ArchiveStage::Idle, ctx.now + UPLOAD_RETRY_INTERVAL);
+                (uploads.stage, uploads.retry_at) = (ArchiveStage::Idle, now + UPLOAD_RETRY_INTERVAL);
                 uploads.has_failed = true;
             }
         }
     }
 
-    pub fn handle_outcome(&mut self, ctx: &NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
+    pub fn handle_outcome(&mut self, now: Time, ticket: Ticket, outcome: &BucketOutcome) {
         let has_succeeded = matches!(outcome, BucketOutcome::Succeeded);
         self.publisher.handle_outcome(ticket, has_succeeded);
         for uploads in self.streams.values_mut() {
@@ -169,7 +169,7 @@ impl Archivist {
             {
                 match has_succeeded {
                     true => uploads.stage = ArchiveStage::Checked(upload.clone()),
-                    false => uploads.retry_at = ctx.now + UPLOAD_RETRY_INTERVAL,
+                    false => uploads.retry_at = now + UPLOAD_RETRY_INTERVAL,
                 }
             }
         }
@@ -204,7 +204,7 @@ impl StreamUploads {
 
     fn tick(&mut self, ctx: &mut NodeContext, builder: &RecordBuilder) {
         let (stream, trimmed) = (self.stream, ctx.store.trim(self.stream).index());
-        let covered = covered(ctx, stream, builder.state.archives.get(&stream.origin));
+        let covered = covered(&ctx.store, stream, builder.state.archives.get(&stream.origin));
         let is_waiting = is_waiting(ctx, stream, &covered);
         self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(ctx.now));
         if ctx.is_period_start(ctx.tuning.upload_after) {
@@ -265,9 +265,9 @@ impl StreamUploads {
 }
 
 /// The last record that is in the bucket or trimmed.
-fn covered(ctx: &NodeContext, stream: Stream, archive: Option<&Archive>) -> StreamState {
+fn covered(store: &Store, stream: Stream, archive: Option<&Archive>) -> StreamState {
     let archived = archive.map(Archive::end).unwrap_or_default();
-    std::cmp::max_by_key(ctx.store.trim(stream).through, archived, |end| end.position.index)
+    std::cmp::max_by_key(store.trim(stream).through, archived, |end| end.position.index)
 }
 
 /// Whether a backup needs any later record. One that commits an object closes no epoch, so an idle region comes to rest.

@@ -76,7 +76,7 @@ impl Archiver {
             ArchiveMessage::Upload(request) => self.uploader.handle_request(ctx, replicas, from, *request),
             ArchiveMessage::Progress { stream, id, progress } => {
                 if let Some(archivist) = self.archivists.get_mut(&stream.lane) {
-                    archivist.handle_progress(ctx, stream, id, progress);
+                    archivist.handle_progress(ctx.now, stream, id, progress);
                 }
             }
         }
@@ -88,7 +88,7 @@ impl Archiver {
 
     pub fn handle_outcome(&mut self, ctx: &mut NodeContext, ticket: Ticket, outcome: &BucketOutcome) {
         self.uploader.handle_outcome(ctx, ticket, outcome);
-        self.archivists.values_mut().for_each(|archivist| archivist.handle_outcome(ctx, ticket, outcome));
+        self.archivists.values_mut().for_each(|archivist| archivist.handle_outcome(ctx.now, ticket, outcome));
     }
 
     pub fn advance(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {
@@ -99,7 +99,7 @@ impl Archiver {
         if !ctx.store.options().has_bucket {
             return;
         }
-        self.uploader.tick(ctx);
+        self.uploader.tick(ctx.now);
         for (lane, replica) in (0..).map(Lane).zip(replicas.iter_mut()) {
             let is_active = replica.is_active(ctx);
             let Some((head, log)) = replica.head().filter(|_| is_active && !ctx.is_rolled_back()) else {

@@ -78,8 +78,8 @@ impl Uploader {
         upload.send_progress(ctx);
     }
 
-    pub fn tick(&mut self, ctx: &NodeContext) {
-        self.uploads.retain(|_, upload| ctx.now - upload.heard < UPLOAD_SILENCE_TIMEOUT);
+    pub fn tick(&mut self, now: Time) {
+        self.uploads.retain(|_, upload| now - upload.heard < UPLOAD_SILENCE_TIMEOUT);
     }
 
     pub fn advance(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {

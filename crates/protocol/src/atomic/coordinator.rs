@@ -86,15 +86,11 @@ fn parts(pending: &PendingAppend) -> (&Shards, &bytes::Bytes) {
 
 impl Coordinator {
     /// Undecided attempts died with the old head. Its decisions are carried through.
-    pub fn inherit(
-        ctx: &NodeContext,
-        builder: &mut RecordBuilder,
-        decisions: FxHashMap<Attempt, Decision>,
-    ) -> Self {
+    pub fn inherit(now: Time, builder: &mut RecordBuilder, decisions: FxHashMap<Attempt, Decision>) -> Self {
         let mut coordinator = Self::default();
         for (attempt, decision) in decisions {
             reached!("a new head inherited a decision");
-            coordinator.carry_out(ctx, builder, attempt, decision, LoggedAt::INHERITED);
+            coordinator.carry_out(now, builder, attempt, decision, LoggedAt::INHERITED);
         }
         coordinator
     }
@@ -102,7 +98,7 @@ impl Coordinator {
     /// Has the participants told of a decision once the draft is committed, and waits for them.
     fn carry_out(
         &mut self,
-        ctx: &NodeContext,
+        now: Time,
         builder: &mut RecordBuilder,
         attempt: Attempt,
         decision: Decision,
@@ -111,7 +107,7 @@ impl Coordinator {
         self.bytes += decision.entry.data.len();
         self.attempts_by_stamp.insert(decision.entry.stamp, attempt);
         let awaited = decision.reservations.iter().map(|(lane, _)| *lane).collect();
-        let (reply_tos, backoff) = (SmallVec::new(), Backoff::new(ctx.now));
+        let (reply_tos, backoff) = (SmallVec::new(), Backoff::new(now));
         let unfinished = Box::new(Unfinished { decision, logged, awaited, reply_tos, backoff });
         unfinished.outcomes(attempt).for_each(|(lane, step)| builder.send_on_commit(lane, &step));
         self.unfinished.entry(attempt).insert_entry(unfinished).into_mut()
@@ -121,8 +117,8 @@ impl Coordinator {
         self.undecided.len() + self.unfinished.len() < MAX_UNDER_WAY && self.bytes < MAX_BYTES
     }
 
-    pub fn suspects_any(&self, ctx: &NodeContext, shards: &[Shard]) -> bool {
-        !self.suspects.is_empty() && shards.iter().any(|shard| self.suspects(ctx.layout.lane_of(*shard)))
+    pub fn suspects_any(&self, layout: Layout, shards: &[Shard]) -> bool {
+        !self.suspects.is_empty() && shards.iter().any(|shard| self.suspects(layout.lane_of(*shard)))
     }
 
     fn suspects(&self, lane: Lane) -> bool {
@@ -158,7 +154,7 @@ impl Coordinator {
         if undecided.reservations.is_empty() {
             self.decide(ctx, builder, outbox, queue, attempt, undecided);
         } else {
-            undecided.propose(ctx, outbox, attempt);
+            undecided.propose(ctx.layout, outbox, attempt);
             self.undecided.insert(attempt, undecided);
         }
     }
@@ -263,7 +259,7 @@ impl Coordinator {
             .for_each(|(_, known)| *known = Some(reservation));
         if was_next && let Some(lane) = undecided.next_to_lock(ctx.layout) {
             undecided.backoff = Backoff::new(ctx.now);
-            undecided.propose_to(ctx, outbox, attempt, lane);
+            undecided.propose_to(ctx.layout, outbox, attempt, lane);
         }
     }
 
@@ -331,13 +327,13 @@ impl Coordinator {
         }
         let reservations: SmallVec<_> = undecided.proposed().collect();
         let stamp = builder.stamp(
-            ctx,
+            ctx.now,
             reservations.iter().map(|(_, reservation)| *reservation).fold(pending.append.after, Stamp::max),
             1,
         );
         builder.pin_deps();
         if !is_participant {
-            builder.write_atomic(ctx, stamp, shards, Stamp::ZERO, data);
+            builder.write_atomic(ctx.layout, stamp, shards, Stamp::ZERO, data);
             builder.write_tags(ctx, stamp, tags);
         }
         let receipt = pending.record_outcome(ctx, builder, stamp, None);
@@ -353,7 +349,7 @@ impl Coordinator {
         };
         let is_in_place = !is_participant && shards.iter().any(|shard| ctx.layout.lane_of(*shard) == here);
         let logged = builder.agreements.decide(attempt, &decision, is_in_place);
-        let unfinished = self.carry_out(ctx, builder, attempt, decision, logged);
+        let unfinished = self.carry_out(ctx.now, builder, attempt, decision, logged);
         unfinished.reply_tos.push(pending.reply_to());
     }
 
@@ -425,7 +421,7 @@ impl Coordinator {
         given_up.iter().for_each(|pending| self.release(pending));
         for (attempt, undecided) in &mut self.undecided {
             if undecided.backoff.is_due(ctx.now) {
-                undecided.propose(ctx, outbox, *attempt);
+                undecided.propose(ctx.layout, outbox, *attempt);
             }
         }
         for (attempt, unfinished) in &mut self.unfinished {
@@ -473,16 +469,16 @@ impl Undecided {
         self.reservations.iter().filter_map(|(lane, reservation)| Some((*lane, (*reservation)?)))
     }
 
-    fn propose(&self, ctx: &NodeContext, outbox: &mut Outbox, attempt: Attempt) {
-        self.asked(ctx.layout).for_each(|lane| self.propose_to(ctx, outbox, attempt, lane));
+    fn propose(&self, layout: Layout, outbox: &mut Outbox, attempt: Attempt) {
+        self.asked(layout).for_each(|lane| self.propose_to(layout, outbox, attempt, lane));
     }
 
-    fn propose_to(&self, ctx: &NodeContext, outbox: &mut Outbox, attempt: Attempt, lane: Lane) {
+    fn propose_to(&self, layout: Layout, outbox: &mut Outbox, attempt: Attempt, lane: Lane) {
         let PendingAppend { principal, append, .. } = &self.pending;
         let shards = parts(&self.pending).0.iter().copied();
-        let shards = shards.filter(|shard| ctx.layout.lane_of(*shard) == lane).collect();
+        let shards = shards.filter(|shard| layout.lane_of(*shard) == lane).collect();
         let key = append.body.key().map(|key| Box::new((*principal, key)));
-        let tagging = append.body.tagging().and_then(|tagging| tagging.in_lane(ctx.layout, lane));
+        let tagging = append.body.tagging().and_then(|tagging| tagging.in_lane(layout, lane));
         outbox.send_to_participant(lane, ToParticipant::Propose(Proposal { attempt, shards, key, tagging }));
     }
 

@@ -3,7 +3,7 @@
 use std::collections::hash_map;
 
 use rustc_hash::FxHashMap;
-use sennit_wire::{Lane, ReservationReport, Shards, Stamp, Tag};
+use sennit_wire::{Lane, ReservationReport, Shards, Stamp, Tag, Time};
 
 use super::guards::{TagQueue, Verdict, Waiter};
 use super::{Backoff, Outbox};
@@ -26,11 +26,11 @@ struct PendingReservation {
 }
 
 impl Participant {
-    pub fn inherit(ctx: &NodeContext, reservations: FxHashMap<(Lane, Attempt), Reservation>) -> Self {
+    pub fn inherit(now: Time, reservations: FxHashMap<(Lane, Attempt), Reservation>) -> Self {
         if !reservations.is_empty() {
             reached!("a new head took over the open reservations");
         }
-        let (logged, backoff) = (LoggedAt::INHERITED, Backoff::due_now(ctx.now));
+        let (logged, backoff) = (LoggedAt::INHERITED, Backoff::due_now(now));
         let open = reservations
             .into_iter()
             .map(|(key, reservation)| (key, PendingReservation { reservation, logged, backoff }));
@@ -56,7 +56,7 @@ impl Participant {
                     (Some(open), _) => {
                         ToCoordinator::Proposed { attempt, reservation: open.reservation.stamp }
                     }
-                    (None, None) => self.reserve(ctx, builder, coordinator, attempt, shards),
+                    (None, None) => self.reserve(ctx.now, builder, coordinator, attempt, shards),
                     (None, Some(_)) if queue.contains(coordinator, attempt) => ToCoordinator::Alive,
                     (None, Some(tagging)) => {
                         let waiter =
@@ -69,7 +69,7 @@ impl Participant {
             ToParticipant::Commit { entry, .. } if entry.stamp.epoch() > builder.clock.epoch() => return,
             ToParticipant::Commit { attempt, reservation, entry } => {
                 if self.close(builder, coordinator, attempt, reservation) {
-                    builder.write_atomic(ctx, entry.stamp, &entry.shards, reservation, &entry.data);
+                    builder.write_atomic(ctx.layout, entry.stamp, &entry.shards, reservation, &entry.data);
                     let tags = Self::unlock(ctx, builder, queue, coordinator, attempt);
                     builder.write_tags(ctx, entry.stamp, tags);
                 }
@@ -89,16 +89,16 @@ impl Participant {
 
     fn reserve(
         &mut self,
-        ctx: &NodeContext,
+        now: Time,
         builder: &mut RecordBuilder,
         coordinator: Lane,
         attempt: Attempt,
         shards: Shards,
     ) -> ToCoordinator {
-        let stamp = builder.stamp(ctx, Stamp::ZERO, 1);
+        let stamp = builder.stamp(now, Stamp::ZERO, 1);
         let reservation = Reservation { stamp, shards };
         let logged = builder.agreements.open_reservation(coordinator, attempt, &reservation);
-        let pending = PendingReservation { reservation, logged, backoff: Backoff::new(ctx.now) };
+        let pending = PendingReservation { reservation, logged, backoff: Backoff::new(now) };
         assert!(
             self.open.insert((coordinator, attempt), pending).is_none(),
             "an attempt has one open slot in a lane"
@@ -122,7 +122,7 @@ impl Participant {
             Verdict::Clear => {
                 builder.change(ctx, Change::Tags(TagChange::Reserve(coordinator, attempt, *waiter.tagging)));
                 self.reserve(
-                    ctx,
+                    ctx.now,
                     builder,
                     coordinator,
                     attempt,
@@ -166,9 +166,9 @@ impl Participant {
         }
     }
 
-    pub fn handle_new_head(&mut self, ctx: &NodeContext, lane: Lane) {
+    pub fn handle_new_head(&mut self, now: Time, lane: Lane) {
         let theirs = self.open.iter_mut().filter(|((coordinator, _), _)| *coordinator == lane);
-        theirs.for_each(|(_, open)| open.backoff.reset(ctx.now));
+        theirs.for_each(|(_, open)| open.backoff.reset(now));
     }
 
     /// Reminds coordinators of the committed reservations that have waited too long.
@@ -186,10 +186,10 @@ impl Participant {
         }
     }
 
-    pub fn reports(&self, ctx: &NodeContext) -> Vec<ReservationReport> {
+    pub fn reports(&self, now: Time) -> Vec<ReservationReport> {
         let mut reports = Vec::new();
         for ((coordinator, _), open) in &self.open {
-            let age_ms = (ctx.now - open.backoff.since).as_millis() as u64;
+            let age_ms = (now - open.backoff.since).as_millis() as u64;
             reports.extend(open.reservation.shards.iter().map(|&shard| ReservationReport {
                 shard,
                 coordinator: *coordinator,

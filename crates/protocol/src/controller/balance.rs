@@ -41,7 +41,7 @@ impl Balance {
     /// Places every lane for the first time, once all of the region's nodes are there.
     pub fn place_all(&self, view: &ClusterView, map: &mut ClusterMap) {
         let nodes: Vec<_> = view.alive.values().copied().collect();
-        if nodes.len() < map.present_nodes().count().max(min_members(view.ctx, map)) {
+        if nodes.len() < map.present_nodes().count().max(min_members(&view.ctx.tuning, map)) {
             return;
         }
         for lane in view.ctx.layout.all_lanes() {

@@ -267,7 +267,7 @@ impl Controller {
         };
         let planner = self.planner.get_or_insert_with(|| {
             tracing::info!("leading the controller");
-            Planner::new(ctx)
+            Planner::new(ctx.now)
         });
         if consensus.can_propose()
             && self.detector.take_dirty()
@@ -297,7 +297,7 @@ impl Controller {
     pub fn report(&self, ctx: &NodeContext) -> ControllerReport {
         let leader = self.leader(ctx);
         let is_awaited = |node: &NodeId| leader.is_none() && self.detector.alive(ctx, *node).is_none();
-        let possible = ctx.map.present_nodes().count().max(view::min_members(ctx, &ctx.map));
+        let possible = ctx.map.present_nodes().count().max(view::min_members(&ctx.tuning, &ctx.map));
         ControllerReport {
             leader,
             members: ctx.map.controllers.iter().map(|member| member.node).collect(),

@@ -51,11 +51,11 @@ fn max_set_aside(map: &ClusterMap) -> usize {
 }
 
 impl Planner {
-    pub fn new(ctx: &NodeContext) -> Self {
+    pub fn new(now: Time) -> Self {
         let (commands, changed, opening_grace, complaints, standstills, probations) = Default::default();
-        let balance = Balance::new(ctx.now);
+        let balance = Balance::new(now);
         Self {
-            began: ctx.now,
+            began: now,
             full_at: BTreeMap::new(),
             commands,
             changed,
@@ -122,7 +122,7 @@ impl Planner {
             self.balance.improve(&view, &mut map);
         }
         self.reconfigure_controllers(&view, &mut map);
-        self.record_changes(ctx, present, &map);
+        self.record_changes(ctx.now, present, &map);
         (map != *present).then(|| {
             map.version.number += 1;
             map
@@ -310,7 +310,7 @@ impl Planner {
         forced: bool,
     ) -> Option<Vec<Member>> {
         let (ctx, present) = (view.ctx, &placement.replica_set.members);
-        let (wanted, min_members) = (usize::from(ctx.tuning.replicas), min_members(ctx, map));
+        let (wanted, min_members) = (usize::from(ctx.tuning.replicas), min_members(&ctx.tuning, map));
         let mut replica_sets = placement.earlier.iter().chain([&placement.replica_set]);
         if !placement.overruled && !replica_sets.all(|replica_set| view.can_account_for(map, replica_set)) {
             return None;
@@ -449,12 +449,12 @@ impl Planner {
         }
     }
 
-    fn record_changes(&mut self, ctx: &NodeContext, before: &ClusterMap, after: &ClusterMap) {
+    fn record_changes(&mut self, now: Time, before: &ClusterMap, after: &ClusterMap) {
         for (lane, placement) in after.placements() {
             if before.placement(lane).is_none_or(|before| before.generation() != placement.generation()) {
                 let nodes: Vec<_> = placement.nodes().map(|node| after.name_of(node)).collect();
                 tracing::info!(%lane, generation = %placement.generation(), ?nodes, "placing a lane");
-                self.changed.insert(lane, ctx.now);
+                self.changed.insert(lane, now);
             }
         }
     }

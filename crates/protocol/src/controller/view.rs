@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use sennit_wire::{Lane, NodeId};
 
 use super::failure_detector::FailureDetector;
+use crate::config::Tuning;
 use crate::context::NodeContext;
 use crate::messages::{Heartbeat, ReplicaStatus};
 use crate::state::{ClusterMap, Member, Placement, ReplicaSet};
@@ -66,6 +67,6 @@ impl ClusterView<'_> {
 /// The fewest members that a generation may have. A region of one node has nothing to copy to.
 ///
 /// Forgotten nodes count, so that forgetting one never lets a lane acknowledge on fewer disks than before.
-pub(super) fn min_members(ctx: &NodeContext, map: &ClusterMap) -> usize {
-    usize::from(ctx.tuning.min_replicas).min(map.nodes.len().max(1))
+pub(super) fn min_members(tuning: &Tuning, map: &ClusterMap) -> usize {
+    usize::from(tuning.min_replicas).min(map.nodes.len().max(1))
 }

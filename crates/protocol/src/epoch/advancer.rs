@@ -60,11 +60,11 @@ impl EpochAdvancer {
         stood_still && progress.epoch < ctx.tip(ctx.layout.epoch_lane()).clock.epoch()
     }
 
-    pub fn handle_copied(&mut self, ctx: &NodeContext, region: Origin, copied: &EpochVector) {
+    pub fn handle_copied(&mut self, now: Time, region: Origin, copied: &EpochVector) {
         for (origin, epoch) in copied.iter() {
             let known = self.regions.entry((region, origin)).or_default();
             if epoch > known.0 {
-                *known = (epoch, ctx.now);
+                *known = (epoch, now);
             }
         }
         self.is_dirty = true;
@@ -99,7 +99,7 @@ impl EpochAdvancer {
         catalogue::log_for_new_regions(ctx, builder);
         let mut newest_entries = EpochVector::default();
         self.lanes.iter().for_each(|lane| newest_entries.merge(&lane.newest_entries));
-        let copies = (0..).map(Lane).zip(&self.lanes).map(|(lane, it)| it.copied_by_members(ctx, lane));
+        let copies = (0..).map(Lane).zip(&self.lanes).map(|(lane, it)| it.copied_by_members(&ctx.map, lane));
         let copied = copies.reduce(|all, copied| all.lowest(&copied)).unwrap_or_default();
         self.send_copied(ctx, &copied);
 

@@ -11,8 +11,8 @@
 //! A region that has logged a topic can no longer create it. So once all have, its count is final. See journal/105.
 
 use sennit_wire::{
-    MAX_TOPICS, Origin, Refusal, Response, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId, TopicListing,
-    TopicRetention,
+    Cluster, MAX_TOPICS, Origin, Refusal, Response, Stamp, TOPICS_PER_PAGE, TopicDefinition, TopicId,
+    TopicListing, TopicRetention,
 };
 
 use crate::context::{NodeContext, RemoteRegions};
@@ -89,20 +89,20 @@ pub(super) fn merge(
 /// A new region never gets what was trimmed before it joined, so every topic is logged again for it.
 pub(super) fn log_for_new_regions(ctx: &NodeContext, builder: &mut RecordBuilder) {
     let Catalogue { topics, logged_for } = &*builder.state.catalogue;
-    if !topics.is_empty() && *logged_for < regions(ctx) {
+    if !topics.is_empty() && *logged_for < regions(&ctx.cluster) {
         let definitions: Vec<_> = topics.values().map(|topic| topic.definition.clone()).collect();
         for definition in definitions {
-            builder.write_definition(ctx, &definition);
+            builder.write_definition(ctx.now, &definition);
         }
-        change(ctx, builder, CatalogueChange::LoggedFor(regions(ctx)));
+        change(ctx, builder, CatalogueChange::LoggedFor(regions(&ctx.cluster)));
     }
 }
 
 fn log(ctx: &NodeContext, builder: &mut RecordBuilder, definition: TopicDefinition) {
     if builder.state.catalogue.topics.is_empty() {
-        change(ctx, builder, CatalogueChange::LoggedFor(regions(ctx)));
+        change(ctx, builder, CatalogueChange::LoggedFor(regions(&ctx.cluster)));
     }
-    builder.write_definition(ctx, &definition);
+    builder.write_definition(ctx.now, &definition);
     change(ctx, builder, CatalogueChange::Logged(ctx.origin, definition));
 }
 
@@ -110,8 +110,8 @@ fn change(ctx: &NodeContext, builder: &mut RecordBuilder, change: CatalogueChang
     builder.change(ctx, Change::Catalogue(Box::new(change)));
 }
 
-fn regions(ctx: &NodeContext) -> u8 {
-    ctx.cluster.regions.len() as u8
+fn regions(cluster: &Cluster) -> u8 {
+    cluster.regions.len() as u8
 }
 
 impl Catalogue {
@@ -122,7 +122,7 @@ impl Catalogue {
         let everyone = awaited.fold(0, |bits, origin| bits | bit(origin));
         let listing = |(_, topic): (_, &CatalogueEntry)| TopicListing {
             definition: topic.definition.clone(),
-            settled_among: if topic.logged_by & everyone == everyone { regions(ctx) } else { 0 },
+            settled_among: if topic.logged_by & everyone == everyone { regions(&ctx.cluster) } else { 0 },
         };
         let topics =
             self.topics.range(from..).take(limit.min(TOPICS_PER_PAGE) as usize).map(listing).collect();

@@ -24,6 +24,7 @@ pub(crate) use self::cut::RemoteAdmissions;
 use crate::context::{CopySpans, NodeContext};
 use crate::log::Log;
 use crate::messages::LaneProgress;
+use crate::state::ClusterMap;
 
 impl LaneProgress {
     pub fn of(ctx: &NodeContext, log: &Log, copied: EpochVector) -> Self {
@@ -55,8 +56,8 @@ impl LaneProgress {
 
     /// What the lane's present replicas have copied. A replica that has replaced another counts as whole once
     /// it has all that is admitted, so an admission on the word of earlier ones could leave a single copy.
-    fn copied_by_members(&self, ctx: &NodeContext, lane: Lane) -> EpochVector {
-        let is_current = ctx.map.placement(lane).is_none_or(|it| it.generation() <= self.generation);
+    fn copied_by_members(&self, map: &ClusterMap, lane: Lane) -> EpochVector {
+        let is_current = map.placement(lane).is_none_or(|it| it.generation() <= self.generation);
         if is_current { self.copied } else { EpochVector::default() }
     }
 }

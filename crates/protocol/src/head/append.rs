@@ -136,7 +136,7 @@ impl Head {
         match (reused.map_or_else(|| self.validate(ctx, &pending), Err), &append.body) {
             (Err(refusal), _) => pending.refuse(ctx, &mut self.builder, refusal),
             (Ok(count), Body::Batch(batch)) => self.write_batch(ctx, &pending, count, batch),
-            (Ok(_), Body::Atomic { shards, .. }) if self.coordinator.suspects_any(ctx, shards) => {
+            (Ok(_), Body::Atomic { shards, .. }) if self.coordinator.suspects_any(ctx.layout, shards) => {
                 return Err((BlockedOn::Lane, pending));
             }
             (Ok(_), Body::Atomic { .. }) if !self.coordinator.has_room() => {
@@ -186,7 +186,7 @@ impl Head {
     }
 
     fn write_batch(&mut self, ctx: &mut NodeContext, pending: &PendingAppend, count: u64, batch: &Bytes) {
-        let first = self.builder.stamp(ctx, pending.append.after, count);
+        let first = self.builder.stamp(ctx.now, pending.append.after, count);
         self.builder.write_batch(first, count, batch);
         let receipt = pending.record_outcome(ctx, &mut self.builder, first, None);
         self.builder.on_commit(pending.reply_to().on_commit(receipt));

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use sennit_wire::Time;
 
+use crate::config::Tuning;
 use crate::context::NodeContext;
 use crate::log::RecordBuilder;
 use crate::state::{Aging, Change};
@@ -43,8 +44,9 @@ impl KeyClock {
             return;
         }
         self.unlogged += step;
-        let aging = self.aging(ctx, builder);
-        let is_old = aging.clock_ms - keys.newest_run_ms().unwrap_or(0) >= window_ms(ctx) / RUN_FRACTION;
+        let aging = self.aging(&ctx.tuning, builder);
+        let is_old =
+            aging.clock_ms - keys.newest_run_ms().unwrap_or(0) >= window_ms(&ctx.tuning) / RUN_FRACTION;
         let freeze = keys.recent_len() >= MAX_RUN_KEYS || (keys.recent_len() > 0 && is_old);
         let oldest_ms = if has_legacy_keys { Some(0) } else { keys.oldest_run_ms() };
         let expires = oldest_ms.is_some_and(|oldest_ms| oldest_ms < aging.expire_before_ms);
@@ -56,13 +58,13 @@ impl KeyClock {
     /// To be called before a draft becomes a record.
     pub fn log_if_due(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder) {
         if self.unlogged >= KEY_CLOCK_LOG_INTERVAL {
-            self.log(ctx, builder, self.aging(ctx, builder));
+            self.log(ctx, builder, self.aging(&ctx.tuning, builder));
         }
     }
 
-    fn aging(&self, ctx: &NodeContext, builder: &RecordBuilder) -> Aging {
+    fn aging(&self, tuning: &Tuning, builder: &RecordBuilder) -> Aging {
         let clock_ms = builder.state.keys.clock_ms() + self.unlogged.as_millis() as u64;
-        let kept_ms = window_ms(ctx) + window_ms(ctx) / GRACE_FRACTION;
+        let kept_ms = window_ms(tuning) + window_ms(tuning) / GRACE_FRACTION;
         Aging { clock_ms, freeze: false, expire_before_ms: clock_ms.saturating_sub(kept_ms) }
     }
 
@@ -72,6 +74,6 @@ impl KeyClock {
     }
 }
 
-fn window_ms(ctx: &NodeContext) -> u64 {
-    ctx.tuning.key_window.as_millis() as u64
+fn window_ms(tuning: &Tuning) -> u64 {
+    tuning.key_window.as_millis() as u64
 }

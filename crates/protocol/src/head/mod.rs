@@ -92,8 +92,8 @@ impl Head {
         }
         Self {
             lane: log.lane,
-            coordinator: Coordinator::inherit(ctx, &mut builder, inherited.decisions),
-            participant: Participant::inherit(ctx, inherited.reservations),
+            coordinator: Coordinator::inherit(ctx.now, &mut builder, inherited.decisions),
+            participant: Participant::inherit(ctx.now, inherited.reservations),
             proposals: Vec::new(),
             builder,
             pipeline,
@@ -148,7 +148,7 @@ impl Head {
                 ctx.respond(from, Response::Refused { id, refusal: Refusal::Malformed })
             }
             Request::End { id, selection, .. } => {
-                self.read_index.add(ctx, from, principal, id, selection, self.pipeline.next_barrier())
+                self.read_index.add(ctx.now, from, principal, id, selection, self.pipeline.next_barrier())
             }
             _ => {}
         }
@@ -182,7 +182,7 @@ impl Head {
             given => given,
         };
         self.builder.change(ctx, Change::Fence { name, incarnation });
-        let fence = self.builder.stamp(ctx, Stamp::ZERO, 1);
+        let fence = self.builder.stamp(ctx.now, Stamp::ZERO, 1);
         let writer_state = Box::new(self.builder.state.dedup.writer_state(name, fence));
         self.builder.on_commit(OnCommit::Respond(to, Response::Fenced { id, writer_state }));
     }
@@ -192,7 +192,7 @@ impl Head {
             return;
         }
         if self.builder.clock.can_follow(ctx.now, stamp) {
-            self.builder.stamp(ctx, stamp, 1);
+            self.builder.stamp(ctx.now, stamp, 1);
         } else {
             self.wanted_clock = Some((stamp, ctx.now));
             self.query_clock(ctx, stamp);
@@ -237,12 +237,12 @@ impl Head {
                     self.send_clock_update(ctx, log, lane, progress.admissions);
                 }
             }
-            HeadMessage::Usage(lane, usage) => self.trimmer.handle_usage(ctx, lane, *usage),
+            HeadMessage::Usage(lane, usage) => self.trimmer.handle_usage(ctx.layout, lane, *usage),
             HeadMessage::Horizons(horizons) => self.trimmer.handle_horizons(ctx, *horizons),
             HeadMessage::Copied(region, copied) => {
                 self.epoch_advancer
                     .iter_mut()
-                    .for_each(|epoch_advancer| epoch_advancer.handle_copied(ctx, region, &copied));
+                    .for_each(|epoch_advancer| epoch_advancer.handle_copied(ctx.now, region, &copied));
             }
         }
     }
@@ -358,8 +358,8 @@ impl Head {
         self.pipeline.handle_ack(ctx, from, ack);
     }
 
-    pub fn handle_copied(&mut self, ctx: &NodeContext, from: NodeId, closed: &EpochVector) {
-        self.pipeline.handle_copied(ctx, from, closed);
+    pub fn handle_copied(&mut self, now: Time, from: NodeId, closed: &EpochVector) {
+        self.pipeline.handle_copied(now, from, closed);
     }
 
     pub fn handle_answer(&mut self, ctx: &mut NodeContext, origin: Origin, ticket: Ticket, answer: Answer) {
@@ -385,7 +385,7 @@ impl Head {
     /// The map and the head's own word can come in either order, so both have steps sent again.
     fn handle_new_head(&mut self, ctx: &NodeContext, lane: Lane) {
         self.coordinator.handle_new_head(ctx, lane);
-        self.participant.handle_new_head(ctx, lane);
+        self.participant.handle_new_head(ctx.now, lane);
         self.wait_queue.wake(BlockedOn::Clock);
         self.wait_queue.wake(BlockedOn::Lane);
         self.reported = None;
@@ -485,7 +485,7 @@ impl Head {
 
     pub fn tick(&mut self, ctx: &mut NodeContext, log: &Log) {
         self.pipeline.tick(ctx);
-        self.read_index.tick(ctx);
+        self.read_index.tick(ctx.now);
         self.reported.take_if(|_| ctx.is_period_start(PROGRESS_REPORT_INTERVAL));
         self.wait_queue.wake(BlockedOn::Clock);
         self.wanted_clock.take_if(|(_, asked)| ctx.now - *asked >= APPEND_QUEUE_TIMEOUT);
@@ -528,8 +528,8 @@ impl Head {
         }
     }
 
-    pub fn is_crowded(&self, ctx: &NodeContext) -> bool {
-        self.wait_queue.is_crowded(ctx.now)
+    pub fn is_crowded(&self, now: Time) -> bool {
+        self.wait_queue.is_crowded(now)
     }
 
     /// The members, perhaps the head itself, that have kept the lane waiting for too long.
@@ -541,8 +541,8 @@ impl Head {
         self.pipeline.stall(ctx)
     }
 
-    pub fn reservation_reports(&self, ctx: &NodeContext) -> Vec<ReservationReport> {
-        self.participant.reports(ctx)
+    pub fn reservation_reports(&self, now: Time) -> Vec<ReservationReport> {
+        self.participant.reports(now)
     }
 }
 

@@ -273,10 +273,10 @@ impl Pipeline {
         }
     }
 
-    pub fn handle_copied(&mut self, ctx: &NodeContext, from: NodeId, closed: &EpochVector) {
+    pub fn handle_copied(&mut self, now: Time, from: NodeId, closed: &EpochVector) {
         if let Some(peer) = self.peer(from).filter(|peer| !peer.copied.covers(closed)) {
             peer.copied.merge(closed);
-            peer.copied_at = ctx.now;
+            peer.copied_at = now;
         }
     }
 

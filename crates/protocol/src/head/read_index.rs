@@ -35,7 +35,7 @@ struct ReadIndexRequest {
 impl ReadIndex {
     pub fn add(
         &mut self,
-        ctx: &NodeContext,
+        now: Time,
         from: ConnectionId,
         principal: Principal,
         id: u64,
@@ -49,7 +49,7 @@ impl ReadIndex {
                 principal,
                 id,
                 selection,
-                arrived: ctx.now,
+                arrived: now,
                 barrier,
                 wait_through: None,
             });
@@ -78,8 +78,8 @@ impl ReadIndex {
         });
     }
 
-    pub fn tick(&mut self, ctx: &NodeContext) {
-        for end in self.waiting.extract_if(.., |end| ctx.now - end.arrived >= READ_INDEX_TIMEOUT) {
+    pub fn tick(&mut self, now: Time) {
+        for end in self.waiting.extract_if(.., |end| now - end.arrived >= READ_INDEX_TIMEOUT) {
             self.shares.remove(end.principal, 1);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_storage::HeldRange;
+use sennit_storage::{HeldRange, Store};
 use sennit_wire::{Index, Stamp, Stream, StreamState};
 
 use crate::context::{NodeContext, RangeMap};
@@ -52,10 +52,11 @@ fn holding(
             None => ranges.push((beyond_tip(tip.position.index), RangeState::Growing)),
         }
     } else if stream.origin == ctx.origin && ctx.store.tail(stream.lane).len() > 0 {
-        let state = if log.has_forgotten_tail(ctx) { RangeState::Suspect } else { RangeState::Unverified };
+        let state =
+            if log.has_forgotten_tail(&ctx.store) { RangeState::Suspect } else { RangeState::Unverified };
         ranges.push((beyond_tip(ctx.store.last(stream.lane).index), state));
     } else if let Some((first, state)) = doubtful_end(ctx, stream).filter(|_| is_verified) {
-        split_off(ctx, stream, &mut ranges, first, state);
+        split_off(&ctx.store, stream, &mut ranges, first, state);
     }
     let archived = ctx.store.archived(stream);
     let cached = ranges.iter().filter(|(range, state)| range.first <= archived && state.is_verified());
@@ -107,7 +108,7 @@ pub(crate) fn doubtful_end(ctx: &NodeContext, stream: Stream) -> Option<(Index, 
 
 /// Gives this state to all that is held from `first` on, which is where an extent begins.
 fn split_off(
-    ctx: &NodeContext,
+    store: &Store,
     stream: Stream,
     ranges: &mut Vec<(HeldRange, RangeState)>,
     first: Index,
@@ -115,8 +116,7 @@ fn split_off(
 ) {
     if let Some(place) = ranges.iter().position(|(range, _)| range.first < first && first <= range.last) {
         let (whole, earlier_state) = ranges[place];
-        let end =
-            ctx.store.pieces(stream, first - 1..=first - 1).next().expect("the range has this record").end;
+        let end = store.pieces(stream, first - 1..=first - 1).next().expect("the range has this record").end;
         let before = HeldRange { last: first - 1, bytes: whole.bytes_within(0..=first - 1), end, ..whole };
         ranges[place].0 = HeldRange { first, bytes: whole.bytes - before.bytes, ..whole };
         ranges.insert(place, (before, earlier_state));

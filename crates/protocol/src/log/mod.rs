@@ -9,7 +9,7 @@ mod record_builder;
 mod trims;
 
 use bytes::Bytes;
-use sennit_storage::RecoveredLane;
+use sennit_storage::{RecoveredLane, Store};
 use sennit_wire::{
     Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, Stream, Wire,
 };
@@ -72,8 +72,8 @@ impl Log {
     }
 
     /// The region's region UUID, if the state or the tail has it.
-    pub fn region_uuid(&self, ctx: &NodeContext) -> Option<u64> {
-        let changes = ctx.store.tail(self.lane).flat_map(Change::all_in);
+    pub fn region_uuid(&self, store: &Store) -> Option<u64> {
+        let changes = store.tail(self.lane).flat_map(Change::all_in);
         let born = changes.filter_map(|change| {
             if let Ok(Change::SetRegionUuid(region_uuid)) = change { Some(region_uuid) } else { None }
         });
@@ -150,13 +150,13 @@ impl Log {
             // Version 0.2 let each disk trim for itself.
             for (&origin, point) in trims
                 .iter()
-                .filter(|(origin, _)| has_uncommitted_trim(ctx, self, **origin))
+                .filter(|(origin, _)| has_uncommitted_trim(&ctx.store, self, **origin))
                 .collect::<Vec<_>>()
             {
                 ctx.store.lower_trim(Stream { lane: self.lane, origin }, &point.trim);
             }
         }
-        apply_trims(ctx, self.lane, &trims);
+        apply_trims(&mut ctx.store, self.lane, &trims);
         ctx.ranges.is_stale |= before != (self.verified_generation(ctx), ctx.store.tail(self.lane).len());
     }
 
@@ -175,14 +175,14 @@ impl Log {
         }
         // Runs come and go only as the key clock advances.
         if self.state.keys.clock_ms() != key_clock_ms {
-            self.store_key_runs(ctx);
+            self.store_key_runs(&mut ctx.store);
         }
     }
 
     /// Gives the store the runs of keys that the state now names. A checkpoint relies on that.
-    pub fn store_key_runs(&self, ctx: &mut NodeContext) {
+    pub fn store_key_runs(&self, store: &mut Store) {
         let bodies = self.state.keys.bodies().map(|(name, body)| (name.0, body.clone()));
-        ctx.store.set_attachments(self.lane, bodies);
+        store.set_attachments(self.lane, bodies);
     }
 
     /// Whether this replica has every key that the lane remembers.
@@ -196,7 +196,7 @@ impl Log {
             reached!("a former member let go of its keys");
             tracing::info!(lane = %self.lane, "dropped the idempotency keys of a lane that has moved");
             self.state.keys.drop_bodies();
-            self.store_key_runs(ctx);
+            self.store_key_runs(&mut ctx.store);
         }
         if let Some((node, name)) = self.fetcher.tick(ctx, self.lane, &self.state.keys) {
             self.send(ctx, node, generation, ReplicationMessage::KeyRunRequest(name));
@@ -208,12 +208,12 @@ impl Log {
         self.send(ctx, to, generation, ReplicationMessage::KeyRun { name, body });
     }
 
-    pub fn handle_key_run(&mut self, ctx: &mut NodeContext, name: RunName, body: Option<Bytes>) {
+    pub fn handle_key_run(&mut self, store: &mut Store, name: RunName, body: Option<Bytes>) {
         let was_useful = body.is_some_and(|body| self.state.keys.supply(name, body));
         self.fetcher.handle_answer(was_useful);
         if was_useful {
             reached!("a replica fetched a run of keys");
-            self.store_key_runs(ctx);
+            self.store_key_runs(store);
             if self.state.keys.missing_runs().next().is_none() {
                 tracing::info!(lane = %self.lane, keys = self.state.keys.len(), "fetched all idempotency keys");
             }
@@ -222,8 +222,8 @@ impl Log {
 
     /// Tells the store what is trimmed, and what is in the bucket unless a member has said more of that.
     pub fn apply_trims(&self, ctx: &mut NodeContext) {
-        apply_trims(ctx, self.lane, &self.state.retention.0.trims);
-        apply_cutoffs(ctx, self.lane, &self.state.retention.cutoffs);
+        apply_trims(&mut ctx.store, self.lane, &self.state.retention.0.trims);
+        apply_cutoffs(&mut ctx.store, self.lane, &self.state.retention.cutoffs);
         if !self.state.archives.is_empty() && self.verified_log(ctx).1 == ctx.tip(self.lane).position {
             apply_archives(ctx, self.lane, &self.state.archives);
         }
@@ -246,8 +246,8 @@ impl Log {
     }
 
     /// Whether the tail is from a generation that the lane no longer remembers, so that its fate cannot be learned.
-    pub fn has_forgotten_tail(&self, ctx: &NodeContext) -> bool {
-        let first = ctx.store.tail(self.lane).next();
+    pub fn has_forgotten_tail(&self, store: &Store) -> bool {
+        let first = store.tail(self.lane).next();
         first.zip(self.verified.as_ref()).is_some_and(|(it, (generation_history, _))| {
             generation_history.generation_at(it.index()).is_none()
         })
@@ -332,7 +332,7 @@ impl Log {
             reached!("a replica leapt to another's state");
             decoded.keys.share_bodies(&self.state.keys);
             self.state = decoded;
-            self.store_key_runs(ctx);
+            self.store_key_runs(&mut ctx.store);
             ctx.store.install(self.lane, tip, state);
             ctx.ranges.is_stale = true;
             replace_cutoffs(ctx, self.lane, &self.state.retention.cutoffs);

@@ -72,7 +72,7 @@ impl PendingAppend {
     pub fn refuse(&self, ctx: &mut NodeContext, builder: &mut RecordBuilder, refusal: Refusal) {
         ctx.totals.refusals += 1;
         let after = if refusal == Refusal::UnknownContext { Stamp::ZERO } else { self.append.after };
-        let stamp = builder.stamp(ctx, after, 1);
+        let stamp = builder.stamp(ctx.now, after, 1);
         let receipt = self.record_outcome(ctx, builder, stamp, Some(refusal));
         builder.on_commit(self.reply_to().on_commit(receipt));
     }

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use sennit_wire::{
-    AtomicHeader, ChunksBuilder, Encoder, Epoch, EpochVector, Generation, Header, Lane, Position, Record,
-    Refusal, Response, Shard, Shards, Stamp, Stream, StreamState, Tag, Tagging, TopicDefinition, Trailing,
-    Wire, watermark,
+    AtomicHeader, ChunksBuilder, Encoder, Epoch, EpochVector, Generation, Header, Lane, Layout, Position,
+    Record, Refusal, Response, Shard, Shards, Stamp, Stream, StreamState, Tag, Tagging, Time,
+    TopicDefinition, Trailing, Wire, watermark,
 };
 
 use super::Log;
@@ -120,8 +120,8 @@ impl RecordBuilder {
         &self.stream_state.deps
     }
 
-    pub fn stamp(&mut self, ctx: &NodeContext, after: Stamp, count: u64) -> Stamp {
-        self.clock.issue(ctx.now, after, count)
+    pub fn stamp(&mut self, now: Time, after: Stamp, count: u64) -> Stamp {
+        self.clock.issue(now, after, count)
     }
 
     pub fn change(&mut self, ctx: &NodeContext, change: Change) {
@@ -163,14 +163,14 @@ impl RecordBuilder {
     /// Writes an entry to those of its shards that are in this lane, ending `slot` if it had one.
     pub fn write_atomic(
         &mut self,
-        ctx: &NodeContext,
+        layout: Layout,
         stamp: Stamp,
         shards: &Shards,
         reservation: Stamp,
         data: &Bytes,
     ) {
         self.clock.raise_to(stamp);
-        let lane_of = |shard: &Shard| ctx.layout.lane_of(*shard);
+        let lane_of = |shard: &Shard| layout.lane_of(*shard);
         for &shard in shards.iter().filter(|shard| lane_of(shard) == self.stream.lane) {
             // A reader must learn which reservation an entry ends, even if the entry has only one shard.
             let atomic_header = (shards.len() > 1 || reservation != Stamp::ZERO)
@@ -200,8 +200,8 @@ impl RecordBuilder {
     }
 
     /// Adds to the epoch lane's catalogue. It counts as no application's entry, but its epoch is closed and shipped.
-    pub fn write_definition(&mut self, ctx: &NodeContext, definition: &TopicDefinition) {
-        let stamp = self.stamp(ctx, Stamp::ZERO, 1);
+    pub fn write_definition(&mut self, now: Time, definition: &TopicDefinition) {
+        let stamp = self.stamp(now, Stamp::ZERO, 1);
         self.chunks.add(Shard::CATALOGUE, stamp, None, definition.to_bytes());
         self.count_entries(stamp, 0);
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sennit_storage::Archive;
+use sennit_storage::{Archive, Store};
 use sennit_wire::{Cutoffs, Lane, Origin, Stream};
 
 use super::Log;
@@ -10,22 +10,22 @@ use crate::context::NodeContext;
 use crate::state::{Archives, TrimPoint};
 
 /// Lets the store drop what a lane has committed to trimming.
-pub(crate) fn apply_trims(ctx: &mut NodeContext, lane: Lane, trims: &BTreeMap<Origin, TrimPoint>) {
+pub(crate) fn apply_trims(store: &mut Store, lane: Lane, trims: &BTreeMap<Origin, TrimPoint>) {
     for (&origin, point) in trims {
-        ctx.store.apply_trim(Stream { lane, origin }, &point.trim);
+        store.apply_trim(Stream { lane, origin }, &point.trim);
     }
 }
 
 /// Whether the disk lacks records that the lane has not trimmed, and takes them to be trimmed.
-pub(crate) fn has_uncommitted_trim(ctx: &NodeContext, log: &Log, origin: Origin) -> bool {
-    ctx.store.trim(Stream { lane: log.lane, origin }).index() > log.trimmed_through(origin)
+pub(crate) fn has_uncommitted_trim(store: &Store, log: &Log, origin: Origin) -> bool {
+    store.trim(Stream { lane: log.lane, origin }).index() > log.trimmed_through(origin)
 }
 
 /// Gives the store what a lane has committed, unless it has heard of something newer.
-pub(crate) fn apply_cutoffs(ctx: &mut NodeContext, lane: Lane, all: &BTreeMap<Origin, Cutoffs>) {
+pub(crate) fn apply_cutoffs(store: &mut Store, lane: Lane, all: &BTreeMap<Origin, Cutoffs>) {
     for (&origin, cutoffs) in all {
-        if cutoffs.version > ctx.store.cutoffs(Stream { lane, origin }).version {
-            ctx.store.set_cutoffs(Stream { lane, origin }, cutoffs);
+        if cutoffs.version > store.cutoffs(Stream { lane, origin }).version {
+            store.set_cutoffs(Stream { lane, origin }, cutoffs);
         }
     }
 }

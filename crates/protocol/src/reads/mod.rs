@@ -155,7 +155,7 @@ impl ReadService {
         ctx.tailed_lanes.clear();
         for (stream, queue) in &mut self.queues {
             let is_serving = is_serving(stream.lane);
-            for cursor in queue.cursors(|read| read.is_tick_due(ctx, is_serving)) {
+            for cursor in queue.cursors(|read| read.is_tick_due(ctx.now, is_serving)) {
                 queue.update(ctx, &mut self.turns, cursor, |read, ctx| read.tick(ctx, is_serving));
             }
             if stream.origin == ctx.origin && !queue.is_empty() {

@@ -70,7 +70,7 @@ impl SubscriptionIndex {
 
     pub fn insert(&mut self, ctx: &NodeContext, cursor: CursorKey, mut read: Subscription) {
         read.resume_search(ctx, &self.searches);
-        read.skip_archive(ctx);
+        read.skip_archive(&ctx.store);
         self.shares.add(read.principal, 1);
         assert!(self.reads.insert(cursor, read).is_none(), "a cursor has one read of a stream");
     }

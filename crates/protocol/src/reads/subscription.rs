@@ -120,9 +120,9 @@ impl Subscription {
     }
 
     /// A quiet shard's bookmark may be older than all that the disks have. It must not need the bucket for that.
-    pub fn skip_archive(&mut self, ctx: &NodeContext) {
+    pub fn skip_archive(&mut self, store: &Store) {
         let Read { stream, selection, seek, max_bytes, .. } = &mut self.read;
-        let next = ctx.store.skip_archive(*stream, selection, seek.after).filter(|_| *max_bytes > 0);
+        let next = store.skip_archive(*stream, selection, seek.after).filter(|_| *max_bytes > 0);
         seek.from = seek.from.max(next.unwrap_or(0));
     }
 
@@ -190,11 +190,11 @@ impl Subscription {
     }
 
     pub fn wants_page(&self, ctx: &NodeContext) -> bool {
-        (self.is_untried || !self.is_at_tip(ctx)) && !self.awaits_admission(ctx)
+        (self.is_untried || !self.is_at_tip(&ctx.store)) && !self.awaits_admission(ctx)
     }
 
-    fn is_at_tip(&self, ctx: &NodeContext) -> bool {
-        self.read.seek.from > ctx.store.tip(self.read.stream).position.index
+    fn is_at_tip(&self, store: &Store) -> bool {
+        self.read.seek.from > store.tip(self.read.stream).position.index
     }
 
     /// Whether it has had all that is admitted, and is owed no word of the watermark.
@@ -244,15 +244,15 @@ impl Subscription {
     }
 
     /// Whether [`Self::tick`] has anything to do.
-    pub fn is_tick_due(&self, ctx: &NodeContext, is_serving: bool) -> bool {
+    pub fn is_tick_due(&self, now: Time, is_serving: bool) -> bool {
         !matches!(self.wait, Wait::Turn | Wait::Slot(_) | Wait::Disk(_))
-            && (!is_serving || ctx.now - self.renewed >= READ_LEASE)
+            && (!is_serving || now - self.renewed >= READ_LEASE)
     }
 
     /// Returns whether the read goes on.
     pub fn tick(&mut self, ctx: &mut NodeContext, is_serving: bool) -> bool {
         // A replica that is not up to date finishes what it has, and then sends the reader on.
-        if !is_serving && (self.is_at_tip(ctx) || self.awaits_admission(ctx)) {
+        if !is_serving && (self.is_at_tip(&ctx.store) || self.awaits_admission(ctx)) {
             let redirect = RangeMap::redirect(ctx, self.read.stream, self.read.seek);
             answer(ctx, self.from, self.read.id, redirect);
             return false;
@@ -267,7 +267,7 @@ impl Subscription {
     }
 
     fn attempt(&mut self, ctx: &mut NodeContext) -> bool {
-        let is_tail = self.is_tail(ctx, self.read.seek.from);
+        let is_tail = self.is_tail(&ctx.store, self.read.seek.from);
         let may_use_disk = is_tail && ctx.read_slots.is_free_for(self.principal);
         if !self.needs_bucket(ctx) && (may_use_disk || !ctx.store.needs_disk(&self.query(ctx, 0))) {
             return self.find(ctx);
@@ -277,9 +277,9 @@ impl Subscription {
         true
     }
 
-    fn is_tail(&self, ctx: &NodeContext, from: Index) -> bool {
+    fn is_tail(&self, store: &Store, from: Index) -> bool {
         let Read { stream, seek, is_tailing, .. } = self.read;
-        is_tailing || ctx.store.is_near_end(stream, &Seek { from, ..seek }, MAX_TAIL_BYTES)
+        is_tailing || store.is_near_end(stream, &Seek { from, ..seek }, MAX_TAIL_BYTES)
     }
 
     fn query(&self, ctx: &NodeContext, max_bytes: u32) -> Query {
@@ -334,10 +334,10 @@ impl Subscription {
                 chunks.any(|chunk| chunk.newest > *after && selection.contains(chunk.shard))
             });
             self.closed = self.closed.max(page.through.closed);
-            self.is_replay = !page.at_end && !self.is_tail(ctx, page.next_after(self.read.seek.from));
+            self.is_replay = !page.at_end && !self.is_tail(&ctx.store, page.next_after(self.read.seek.from));
         }
         let last_word = match found {
-            Answer::Page(page) if self.is_worth_sending(ctx, &page) => {
+            Answer::Page(page) if self.is_worth_sending(ctx.now, &page) => {
                 self.send(ctx, page);
                 return self.read.window_bytes > 0;
             }
@@ -359,12 +359,12 @@ impl Subscription {
         false
     }
 
-    fn is_worth_sending(&self, ctx: &NodeContext, page: &Page) -> bool {
+    fn is_worth_sending(&self, now: Time, page: &Page) -> bool {
         !page.fragments.is_empty()
             || !page.at_end
             || page.trimmed_deps.is_some()
             || page.watermark() >= self.read.need
-            || !self.is_answered && ctx.now - self.renewed >= READ_LEASE
+            || !self.is_answered && now - self.renewed >= READ_LEASE
     }
 
     fn send(&mut self, ctx: &mut NodeContext, mut page: Box<Page>) {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use sennit_storage::Lsn;
+use sennit_storage::{Lsn, Store};
 use sennit_wire::{EpochVector, Generation, Index, NodeId, Record};
 
 use crate::context::NodeContext;
@@ -56,8 +56,8 @@ impl Follower {
     pub fn accept(&mut self, ctx: &mut NodeContext, log: &mut Log, catch_up: CatchUp) {
         log.accept(ctx, catch_up);
         self.sent_ack = None;
-        self.stage_early(ctx, log);
-        self.record_staged(ctx, log);
+        self.stage_early(&mut ctx.store, log);
+        self.record_staged(&ctx.store, log);
     }
 
     pub fn handle_probe(
@@ -67,7 +67,7 @@ impl Follower {
         AckProbe { newest, catch_ups }: AckProbe,
     ) {
         self.sent_ack = None;
-        if !self.record_staged(ctx, log) || ctx.store.last(log.lane).index < newest {
+        if !self.record_staged(&ctx.store, log) || ctx.store.last(log.lane).index < newest {
             log.send(
                 ctx,
                 self.head,
@@ -91,7 +91,7 @@ impl Follower {
             }
             if record.index() <= ctx.store.last(log.lane).index + 1 {
                 ctx.store.stage(record);
-                self.stage_early(ctx, log);
+                self.stage_early(&mut ctx.store, log);
             } else if self.early.len() < MAX_EARLY_RECORDS {
                 reached!("a record overtook an earlier one");
                 self.early.insert(record.index(), record);
@@ -103,26 +103,26 @@ impl Follower {
     }
 
     pub fn commit(&mut self, ctx: &mut NodeContext, log: &mut Log, through: Index) {
-        if self.record_staged(ctx, log) {
+        if self.record_staged(&ctx.store, log) {
             log.commit(ctx, through);
         }
     }
 
     /// The store takes a record only if it follows on from the log, and so drops any that a catch-up brought too.
-    fn stage_early(&mut self, ctx: &mut NodeContext, log: &Log) {
+    fn stage_early(&mut self, store: &mut Store, log: &Log) {
         while let Some(first) = self.early.first_entry()
-            && *first.key() <= ctx.store.last(log.lane).index + 1
+            && *first.key() <= store.last(log.lane).index + 1
         {
-            ctx.store.stage(first.remove());
+            store.stage(first.remove());
         }
     }
 
     /// Returns whether the log is a prefix of the head's, as it is once it ends in this generation.
-    fn record_staged(&mut self, ctx: &NodeContext, log: &Log) -> bool {
-        let last = ctx.store.last(log.lane);
+    fn record_staged(&mut self, store: &Store, log: &Log) -> bool {
+        let last = store.last(log.lane);
         let joined = last.generation == self.generation;
         if joined && self.unsynced.back().map_or(self.ack.index, |(_, index)| *index) < last.index {
-            self.unsynced.push_back((ctx.store.written(), last.index));
+            self.unsynced.push_back((store.written(), last.index));
         }
         joined
     }

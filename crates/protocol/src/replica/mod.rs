@@ -55,7 +55,7 @@ impl Replica {
         ctx: &mut NodeContext,
     ) -> Result<Self, OpenError> {
         let log = Log::recover(lane, recovered, ctx).map_err(|_| OpenError::State(lane))?;
-        log.store_key_runs(ctx);
+        log.store_key_runs(&mut ctx.store);
         let (generation, commit_query_at) = (Generation(0), ctx.now);
         Ok(Self { log, generation, role: Role::Idle, caught_up: false, deposed: false, commit_query_at })
     }
@@ -158,13 +158,13 @@ impl Replica {
             }
             (ReplicationMessage::Fetch(theirs), _) => log.send_catch_up(ctx, from, generation, &theirs),
             (ReplicationMessage::LogStatus(theirs), Role::Recovering(recovery)) => {
-                recovery.handle_status(ctx, from, theirs)
+                recovery.handle_status(ctx.now, from, theirs)
             }
             (ReplicationMessage::AckProbe(probe), Role::Follower(follower)) => {
                 follower.handle_probe(ctx, log, probe)
             }
             (ReplicationMessage::CatchUpRequest { log: theirs, .. }, Role::Recovering(recovery)) => {
-                recovery.handle_joined(ctx, from, theirs)
+                recovery.handle_joined(ctx.now, from, theirs)
             }
             (ReplicationMessage::CatchUpRequest { log: theirs, catch_ups }, Role::Head(head)) => {
                 head.catch_up(ctx, log, from, &theirs, catch_ups)
@@ -178,7 +178,9 @@ impl Replica {
             }
             (ReplicationMessage::Commit(index), Role::Follower(follower)) => follower.commit(ctx, log, index),
             (ReplicationMessage::Ack(ack), Role::Head(head)) => head.handle_ack(ctx, from, ack),
-            (ReplicationMessage::Copied(closed), Role::Head(head)) => head.handle_copied(ctx, from, &closed),
+            (ReplicationMessage::Copied(closed), Role::Head(head)) => {
+                head.handle_copied(ctx.now, from, &closed)
+            }
             (ReplicationMessage::CatchUp(catch_up), Role::Idle) => log.accept_for_repair(ctx, *catch_up),
             (ReplicationMessage::CommitQuery, _) if is_verified => log.send(
                 ctx,
@@ -188,7 +190,7 @@ impl Replica {
             ),
             (ReplicationMessage::CommitInfo(info), Role::Idle) => log.handle_commit_info(ctx, *info),
             (ReplicationMessage::KeyRunRequest(name), _) => log.send_key_run(ctx, from, generation, name),
-            (ReplicationMessage::KeyRun { name, body }, _) => log.handle_key_run(ctx, name, body),
+            (ReplicationMessage::KeyRun { name, body }, _) => log.handle_key_run(&mut ctx.store, name, body),
             (ReplicationMessage::Retention(message), _) => self.handle_retention(ctx, from, message),
             _ => {}
         }
@@ -207,7 +209,7 @@ impl Replica {
             }
             // The head asks again and again, so each request is answered with the result of the one before.
             (RetentionMessage::TrimScan(request), Role::Idle | Role::Follower(_)) if is_verified => {
-                request.begin(ctx, log);
+                request.begin(&mut ctx.store, log);
                 let Some(trim) = ctx.store.take_trim_scan(Stream { lane: log.lane, origin: request.origin })
                 else {
                     return;
@@ -216,7 +218,10 @@ impl Replica {
                 RetentionMessage::TrimScanned(request.origin, Box::new(trim))
             }
             (RetentionMessage::QuerySizes { origin, first, last }, _) if is_verified => {
-                RetentionMessage::Sizes(origin, measure(ctx, Stream { lane: log.lane, origin }, first..=last))
+                RetentionMessage::Sizes(
+                    origin,
+                    measure(&ctx.store, Stream { lane: log.lane, origin }, first..=last),
+                )
             }
             // A former member may have records that the lane was overruled to go on without.
             (RetentionMessage::TrimScanned(origin, trim), _)
@@ -300,8 +305,12 @@ impl Replica {
             return;
         };
         let streams = || ctx.cluster.origins().map(|origin| Stream { lane, origin });
-        let tail_end =
-            ctx.store.tail(lane).next_back().map(Record::position).filter(|_| !log.has_forgotten_tail(ctx));
+        let tail_end = ctx
+            .store
+            .tail(lane)
+            .next_back()
+            .map(Record::position)
+            .filter(|_| !log.has_forgotten_tail(&ctx.store));
         let is_behind = |stream: Stream| {
             ctx.store.held_bytes(stream) > 0
                 && (log.verified_generation(ctx) < placement.active
@@ -347,7 +356,7 @@ impl Replica {
             ctx.cluster.origins().map(|origin| ctx.store.grown_bytes(Stream { lane, origin })).sum();
         let sent_bytes = ctx.sent_bytes[usize::from(lane.0)];
         let (tip, remote_copies) = (ctx.tip(lane).position, self.compare_remote_copies(ctx).collect());
-        let is_crowded = self.as_head().is_some_and(|head| head.is_crowded(ctx));
+        let is_crowded = self.as_head().is_some_and(|head| head.is_crowded(ctx.now));
         ReplicaStatus { lane, tip, received_bytes, sent_bytes, whole, laggards, is_crowded, remote_copies }
     }
 
@@ -389,7 +398,7 @@ impl Replica {
             tip: *ctx.tip(self.log.lane),
             trimmed: self.log.state.retention.0.trimmed(),
             reservations: if let Role::Head(head) = &self.role {
-                head.reservation_reports(ctx)
+                head.reservation_reports(ctx.now)
             } else {
                 Vec::new()
             },

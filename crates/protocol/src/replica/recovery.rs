@@ -16,7 +16,7 @@ use crate::context::NodeContext;
 use crate::head::Head;
 use crate::log::Log;
 use crate::messages::{LogStatus, ReplicationMessage};
-use crate::state::{Member, Placement, ReplicaSet};
+use crate::state::{ClusterMap, Member, Placement, ReplicaSet};
 use crate::timeouts::{LOG_FETCH_INTERVAL, LOG_STATUS_TIMEOUT, OVERRULE_DELAY, SEAL_RESEND_INTERVAL};
 
 #[derive(Debug)]
@@ -56,13 +56,13 @@ impl Recovery {
         }
     }
 
-    pub fn handle_status(&mut self, ctx: &NodeContext, from: NodeId, status: LogStatus) {
-        self.answers.insert(from, (status, ctx.now));
+    pub fn handle_status(&mut self, now: Time, from: NodeId, status: LogStatus) {
+        self.answers.insert(from, (status, now));
     }
 
-    pub fn handle_joined(&mut self, ctx: &NodeContext, from: NodeId, status: LogStatus) {
+    pub fn handle_joined(&mut self, now: Time, from: NodeId, status: LogStatus) {
         self.joined.insert(from);
-        self.handle_status(ctx, from, status);
+        self.handle_status(now, from, status);
     }
 
     pub fn tick(&mut self, ctx: &mut NodeContext, log: &Log) {
@@ -75,10 +75,10 @@ impl Recovery {
     /// Becomes the head once this replica's own log is known to be complete.
     pub fn advance(&mut self, ctx: &mut NodeContext, log: &Log) -> Option<Head> {
         let mine = log.status(ctx);
-        self.handle_status(ctx, ctx.me.node, mine.clone());
+        self.handle_status(ctx.now, ctx.me.node, mine.clone());
         let (holder, best) = self.best();
         let overruled = self.placement.overruled && ctx.now - self.began >= OVERRULE_DELAY;
-        if self.is_complete(ctx, mine.last) || (overruled && mine.last == best) {
+        if self.is_complete(&ctx.map, mine.last) || (overruled && mine.last == best) {
             let is_fork = mine.last.generation.controller_epoch()
                 != self.placement.generation().controller_epoch()
                 || self.placement.overruled
@@ -91,7 +91,7 @@ impl Recovery {
             }
             return Some(head);
         }
-        if (overruled || self.is_complete(ctx, best)) && ctx.now >= self.fetch_again {
+        if (overruled || self.is_complete(&ctx.map, best)) && ctx.now >= self.fetch_again {
             reached!("a new head fetched a better log than its own");
             self.fetch_again = ctx.now + LOG_FETCH_INTERVAL;
             log.send(ctx, holder, self.placement.generation(), ReplicationMessage::Fetch(mine));
@@ -105,9 +105,9 @@ impl Recovery {
     }
 
     /// Whether a log that ends at `last` is sure to have every committed record.
-    fn is_complete(&self, ctx: &NodeContext, last: Position) -> bool {
+    fn is_complete(&self, map: &ClusterMap, last: Position) -> bool {
         last.generation >= self.placement.active
-            && self.in_doubt(last).all(|replica_set| self.is_accounted_for(ctx, replica_set, last))
+            && self.in_doubt(last).all(|replica_set| self.is_accounted_for(map, replica_set, last))
     }
 
     /// The generations that could have committed something beyond `last`. The head that wrote
@@ -127,11 +127,10 @@ impl Recovery {
             .any(|member| self.no_further(member.node, last).is_some_and(|it| it.boot_id == member.boot_id))
     }
 
-    fn is_accounted_for(&self, ctx: &NodeContext, replica_set: &ReplicaSet, last: Position) -> bool {
+    fn is_accounted_for(&self, map: &ClusterMap, replica_set: &ReplicaSet, last: Position) -> bool {
         let no_further = |node| self.no_further(node, last);
-        let accounted_for = |node| {
-            ctx.map.is_forgotten(node) || no_further(node).is_some_and(|it| it.commit_seen <= last.index)
-        };
+        let accounted_for =
+            |node| map.is_forgotten(node) || no_further(node).is_some_and(|it| it.commit_seen <= last.index);
         // An empty disk, or a copy from before the lane's last known generation, is not the lane's own.
         let holds_lane = |it: &LogStatus| it.last.index > 0 && it.last.generation >= self.placement.active;
         // But a member of a later generation may never have had a record. Its disk is known by having served its boot id.
@@ -143,7 +142,7 @@ impl Recovery {
         let own_disks = replica_set.members.iter().filter(has_own_disk).count();
         let is_excused = |node| {
             !self.answers.contains_key(&node)
-                && ctx.map.excluded.get(&node).is_some_and(|exclusion| own_disks >= exclusion.min_disks())
+                && map.excluded.get(&node).is_some_and(|exclusion| own_disks >= exclusion.min_disks())
         };
         // H4: a state that an outsider took for repair says nothing of what its generation committed later.
         let has_a_disk = own_disks > 0 || replica_set.generation != self.placement.active;
@@ -155,7 +154,7 @@ impl Recovery {
     pub fn why_waiting(&self, ctx: &NodeContext, log: &Log) -> String {
         let best = self.best().1.max(ctx.store.last(log.lane));
         let unaccounted =
-            self.in_doubt(best).filter(|replica_set| !self.is_accounted_for(ctx, replica_set, best));
+            self.in_doubt(best).filter(|replica_set| !self.is_accounted_for(&ctx.map, replica_set, best));
         let silent = unaccounted.flat_map(ReplicaSet::nodes).filter(|node| !self.answers.contains_key(node));
         let silent = silent.filter(|node| !ctx.map.is_forgotten(*node));
         let silent = silent.min_by_key(|node| ctx.map.excluded.contains_key(node));
@@ -166,7 +165,7 @@ impl Recovery {
             Some(node) => {
                 format!("{} may hold committed records that no one else does", ctx.map.name_of(node))
             }
-            None if self.is_complete(ctx, best) => "the head is fetching the best log".into(),
+            None if self.is_complete(&ctx.map, best) => "the head is fetching the best log".into(),
             None => "no replica has every committed record; restore a disk, or overrule the lane".into(),
         }
     }

@@ -13,7 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use sennit_wire::{
-    Cutoffs, Lane, MAX_ORIGINS, Origin, Refusal, Retain, Selection, Shard, SharedCutoff, Stamp, Stream,
+    Cutoffs, Lane, Layout, MAX_ORIGINS, Origin, Refusal, Retain, Selection, Shard, SharedCutoff, Stamp,
+    Stream,
 };
 
 use super::size::place_at;
@@ -93,7 +94,7 @@ pub(crate) fn trim_shards(
     wanted: &[SharedCutoff],
 ) -> Result<(), Refusal> {
     let lane = builder.stream.lane;
-    check_shards(ctx, lane, wanted)?;
+    check_shards(ctx.layout, lane, wanted)?;
     // A cutoff beyond the end would take entries that have yet to be appended.
     let end = place_at(ctx.origin, builder.clock.newest(), builder.deps());
     if !wanted.iter().all(|it| end.covers(&it.place)) {
@@ -133,13 +134,12 @@ fn lanes_of(ctx: &NodeContext, shard: Shard) -> impl Iterator<Item = Lane> {
 }
 
 /// The shards must be those of one stream. That may be of a region which only the client has heard of yet.
-fn check_shards(ctx: &NodeContext, lane: Lane, wanted: &[SharedCutoff]) -> Result<(), Refusal> {
+fn check_shards(layout: Layout, lane: Lane, wanted: &[SharedCutoff]) -> Result<(), Refusal> {
     let mut shards: Vec<_> = wanted.iter().flat_map(|it| it.shards.iter().copied()).collect();
     shards.sort_unstable();
-    shards.iter().try_for_each(|shard| ctx.layout.check_entry(*shard, &[]))?;
-    let is_on_lane = |origin| shards.iter().all(|shard| ctx.layout.of(origin).lane_of(*shard) == lane);
-    let is_sound =
-        (0..MAX_ORIGINS as u8).map(Origin).any(is_on_lane) && Selection::Only(shards).fits(ctx.layout);
+    shards.iter().try_for_each(|shard| layout.check_entry(*shard, &[]))?;
+    let is_on_lane = |origin| shards.iter().all(|shard| layout.of(origin).lane_of(*shard) == lane);
+    let is_sound = (0..MAX_ORIGINS as u8).map(Origin).any(is_on_lane) && Selection::Only(shards).fits(layout);
     if is_sound { Ok(()) } else { Err(Refusal::Malformed) }
 }
 

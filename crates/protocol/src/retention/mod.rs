@@ -17,8 +17,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use sennit_storage::{Answer, Ticket, Trim, TrimLimit};
-use sennit_wire::{Epoch, Generation, Index, Lane, NodeId, Origin, Shard, Stamp, Stream, StreamState, Time};
+use sennit_storage::{Answer, Store, Ticket, Trim, TrimLimit};
+use sennit_wire::{
+    Epoch, Generation, Index, Lane, Layout, NodeId, Origin, Shard, Stamp, Stream, StreamState, Time,
+};
 
 pub(crate) use self::cutoffs::{age_ms, cutoffs_of, topic_ages, trim_shards};
 use self::cutoffs::{drop_unused_ages, raise_shards};
@@ -40,16 +42,15 @@ const SAMPLES_PER_AGE: u32 = 16;
 pub(crate) type ExplicitCutoffs = BTreeMap<Origin, BTreeMap<Shard, Stamp>>;
 
 impl TrimScanRequest {
-    pub fn begin(&self, ctx: &mut NodeContext, log: &Log) {
-        if !has_uncommitted_trim(ctx, log, self.origin) {
+    pub fn begin(&self, store: &mut Store, log: &Log) {
+        if !has_uncommitted_trim(store, log, self.origin) {
             // Only lost records are passed over, so that a trim otherwise says exactly which shards lost entries.
             let stream = Stream { lane: log.lane, origin: self.origin };
             let is_lost = |gap: &RangeInclusive<Index>| {
                 self.lost.iter().any(|lost| lost.first <= *gap.start() && *gap.end() <= lost.last)
             };
-            let gaps_through = ctx.store.gaps(stream).take_while(is_lost).last().map_or(0, |gap| *gap.end());
-            ctx.store
-                .request_trim_scan(stream, TrimLimit { stamp: self.stamp, deps: self.deps, gaps_through });
+            let gaps_through = store.gaps(stream).take_while(is_lost).last().map_or(0, |gap| *gap.end());
+            store.request_trim_scan(stream, TrimLimit { stamp: self.stamp, deps: self.deps, gaps_through });
         }
     }
 }
@@ -59,7 +60,7 @@ impl TrimScanRequest {
 pub(crate) fn undo_uncommitted_trims(ctx: &mut NodeContext, log: &Log) -> bool {
     let mut is_undecided = false;
     for origin in ctx.cluster.origins() {
-        if has_uncommitted_trim(ctx, log, origin) {
+        if has_uncommitted_trim(&ctx.store, log, origin) {
             let Some(point) = log.state.retention.0.trims.get(&origin) else {
                 is_undecided = true;
                 continue;
@@ -117,7 +118,7 @@ impl Trimmer {
             reported: Usage::default(),
             usages: BTreeMap::new(),
             has_new_usage: false,
-            size_horizon: SizeHorizon::new(ctx),
+            size_horizon: SizeHorizon::new(ctx.origin),
             disk_trims: BTreeMap::new(),
             elsewhere: SizesElsewhere::default(),
         }
@@ -185,7 +186,7 @@ impl Trimmer {
             let (trimmed, lost) = (log.trimmed_through(origin), lost.copied().collect::<Vec<_>>());
             let next = lost.iter().find(|it| it.first <= trimmed + 1).map_or(trimmed, |it| it.last) + 1;
             let request = Box::new(TrimScanRequest { origin, trimmed, stamp, deps, lost });
-            request.begin(ctx, log);
+            request.begin(&mut ctx.store, log);
             if !ctx.store.holds(stream, next..=next) {
                 for node in RangeMap::holders(ctx, stream, next) {
                     log.send(
@@ -295,8 +296,8 @@ impl Trimmer {
         }
     }
 
-    pub fn handle_usage(&mut self, ctx: &NodeContext, lane: Lane, mut usage: Usage) {
-        if self.lane == ctx.layout.epoch_lane() && lane <= self.lane {
+    pub fn handle_usage(&mut self, layout: Layout, lane: Lane, mut usage: Usage) {
+        if self.lane == layout.epoch_lane() && lane <= self.lane {
             self.size_horizon.handle_sizes(lane, std::mem::take(&mut usage.sizes));
             self.usages.insert(lane, usage);
             self.has_new_usage = true;
@@ -368,7 +369,7 @@ impl Trimmer {
     fn decide_first_trims(&mut self, ctx: &mut NodeContext, log: &Log, builder: &mut RecordBuilder) {
         let is_undecided =
             |builder: &RecordBuilder, origin| !builder.state.retention.0.trims.contains_key(&origin);
-        let is_open = |origin| is_undecided(builder, origin) && has_uncommitted_trim(ctx, log, origin);
+        let is_open = |origin| is_undecided(builder, origin) && has_uncommitted_trim(&ctx.store, log, origin);
         if self.disk_trims.is_empty() && !ctx.cluster.origins().any(is_open) {
             return;
         }

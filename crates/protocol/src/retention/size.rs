@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use sennit_storage::{Answer, HeldRange, SizeSample, Ticket};
+use sennit_storage::{Answer, HeldRange, SizeSample, Store, Ticket};
 use sennit_wire::{Epoch, EpochVector, Generation, Index, Lane, Origin, Stamp, Stream};
 
 use crate::context::{NodeContext, RangeMap};
@@ -28,7 +28,7 @@ impl Sizes {
             let is_retired = ctx.map.retired.contains(&origin);
             let through = if is_retired { Stamp::end_of(ctx.tip(lane).deps[origin]) } else { Stamp::MAX };
             let stream = Stream { lane, origin };
-            let samples = ctx.store.sample_sizes(stream, through, &elsewhere.parts(ctx, stream));
+            let samples = ctx.store.sample_sizes(stream, through, &elsewhere.parts(&ctx.store, stream));
             let (oldest, rest) = samples.split_at(SAMPLES.min(samples.len()));
             let spacing = rest.len().div_ceil(SAMPLES).max(1);
             let spaced = || oldest.iter().chain(rest.chunks(spacing).flat_map(<[_]>::last));
@@ -55,8 +55,8 @@ impl Sizes {
 pub(super) struct SizesElsewhere(BTreeMap<(Origin, Index), Vec<HeldRange>>);
 
 impl SizesElsewhere {
-    fn parts(&self, ctx: &NodeContext, stream: Stream) -> Vec<HeldRange> {
-        let gaps: Vec<_> = ctx.store.gaps(stream).collect();
+    fn parts(&self, store: &Store, stream: Stream) -> Vec<HeldRange> {
+        let gaps: Vec<_> = store.gaps(stream).collect();
         let parts =
             self.0.range((stream.origin, 0)..=(stream.origin, Index::MAX)).flat_map(|(_, parts)| parts);
         parts
@@ -107,17 +107,17 @@ impl SizesElsewhere {
 
 /// The sizes of the records that this node holds from the start of `range` on. The parts grow with their
 /// distance from it, because a trim needs detail only at the front.
-pub(crate) fn measure(ctx: &NodeContext, stream: Stream, range: RangeInclusive<Index>) -> Vec<HeldRange> {
+pub(crate) fn measure(store: &Store, stream: Stream, range: RangeInclusive<Index>) -> Vec<HeldRange> {
     let (mut parts, mut earlier_bytes) = (Vec::<HeldRange>::new(), 0);
-    let last = ctx.store.held(stream).find(|held| held.contains(range.start())).map_or(0, |held| *held.end());
+    let last = store.held(stream).find(|held| held.contains(range.start())).map_or(0, |held| *held.end());
     let range = *range.start()..=last.min(*range.end());
-    for piece in ctx.store.pieces(stream, range.clone()) {
+    for piece in store.pieces(stream, range.clone()) {
         let (first, last) = (piece.first.max(*range.start()), piece.last.min(*range.end()));
         // Records differ in size, so a part of an extent counts as nothing. That can only make the lane keep more.
         let is_whole = (first, last) == (piece.first, piece.last);
         // Nor does what retention has passed, which some topic may keep here. The detail is wanted after it.
         let bytes =
-            if is_whole && piece.end.clock >= ctx.store.cutoffs(stream).default { piece.bytes } else { 0 };
+            if is_whole && piece.end.clock >= store.cutoffs(stream).default { piece.bytes } else { 0 };
         match parts.last_mut().filter(|part| (part.bytes + bytes) * SIZE_PARTS_PER_DOUBLING <= earlier_bytes)
         {
             Some(part) => (part.last, part.bytes, part.end) = (last, part.bytes + bytes, piece.end),
@@ -140,9 +140,9 @@ pub(super) struct SizeHorizon {
 }
 
 impl SizeHorizon {
-    pub fn new(ctx: &NodeContext) -> Self {
+    pub fn new(origin: Origin) -> Self {
         let (lanes, boundary, place) = Default::default();
-        Self { lanes, admissions: RemoteAdmissions::new(ctx.origin), boundary, place }
+        Self { lanes, admissions: RemoteAdmissions::new(origin), boundary, place }
     }
 
     pub fn handle_sizes(&mut self, lane: Lane, sizes: Sizes) {

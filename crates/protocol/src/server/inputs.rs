@@ -128,7 +128,7 @@ impl Server {
                 records,
                 pacing,
             } => {
-                self.mirrors.handle_traffic(ctx, from, serial);
+                self.mirrors.handle_traffic(ctx.now, from, serial);
                 self.mirrors.handle_records(
                     ctx,
                     region,
@@ -139,7 +139,7 @@ impl Server {
                 );
             }
             ShippingMessage::Sent { feed, feed_id, next, bytes, serial } => {
-                self.mirrors.handle_sent(ctx, (feed, feed_id, next), bytes, serial)
+                self.mirrors.handle_sent(ctx.now, (feed, feed_id, next), bytes, serial)
             }
             ShippingMessage::FeedStatus { feed, feed_id, status, .. } => {
                 self.mirrors.handle_status(ctx, from, feed, feed_id, *status)
@@ -205,7 +205,7 @@ impl Server {
                 let is_serving = replica.is_some_and(|replica| {
                     // Only what the lane has committed may be called trimmed.
                     (replica.serves_reads() || (can_answer_now && replica.is_verified(ctx)))
-                        && !has_uncommitted_trim(ctx, replica.log(), read.stream.origin)
+                        && !has_uncommitted_trim(&ctx.store, replica.log(), read.stream.origin)
                         && doubtful_end(ctx, read.stream).is_none()
                 });
                 self.reads.read(ctx, from, principal, *read, is_serving);

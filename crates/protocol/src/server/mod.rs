@@ -164,7 +164,8 @@ impl Server {
     fn recover_region_uuid(&mut self) {
         let ctx = &mut self.ctx;
         if ctx.region_uuid() == 0
-            && let Some(region_uuid) = self.replicas.iter().find_map(|replica| replica.log().region_uuid(ctx))
+            && let Some(region_uuid) =
+                self.replicas.iter().find_map(|replica| replica.log().region_uuid(&ctx.store))
         {
             reached!("a node learned its region's UUID from a lane's log");
             Arc::make_mut(&mut ctx.map).region_uuids.0[ctx.origin] = region_uuid;

@@ -68,7 +68,7 @@ impl Server {
         let describe = |replica: &Replica| ReplicaReport {
             learner: !Mirrors::is_whole(ctx, replica.log()),
             damaged: ctx.damaged.get(&replica.log().lane).cloned().unwrap_or_default(),
-            copies: self.mirrors.reports(ctx, replica.log().lane),
+            copies: self.mirrors.reports(&ctx.store, replica.log().lane),
             unshipped: replica.log().state.entry_times.0.report(admitted_by_all, ctx.wall_ms),
             ..replica.report(ctx)
         };

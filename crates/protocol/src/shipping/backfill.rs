@@ -39,7 +39,7 @@ impl Backfill {
         if let Some(receiver) =
             self.receiver.take_if(|receiver| receiver.fault.is_some() && !receiver.is_ready())
         {
-            self.fail(ctx, &receiver);
+            self.fail(ctx.now, &receiver);
         }
         if self.receiver.take_if(|receiver| receiver.next > receiver.until).is_some() {
             (self.turn, ctx.ranges.is_stale) = (0, true);
@@ -65,10 +65,10 @@ impl Backfill {
         }
     }
 
-    fn fail(&mut self, ctx: &NodeContext, receiver: &MirrorReceiver) {
+    fn fail(&mut self, now: Time, receiver: &MirrorReceiver) {
         self.damage.handle_failure(receiver);
         self.turn += 1;
-        self.resume_at = ctx.now + BACKFILL_RETRY_DELAY;
+        self.resume_at = now + BACKFILL_RETRY_DELAY;
     }
 
     /// A repair can take hours, so it is interrupted for records that something waits for. Those come first
@@ -123,7 +123,7 @@ impl Backfill {
     pub fn store_next(&mut self, ctx: &mut NodeContext, log: &Log) -> u64 {
         let Some(receiver) = &mut self.receiver else { return 0 };
         let (stream, wanted) = (receiver.feed.stream, receiver.next);
-        let records = receiver.take(ctx).unwrap_or_default();
+        let records = receiver.take(ctx.now).unwrap_or_default();
         let tip = ctx.store.tip(stream).position.index;
         let is_unfit = if stream.origin == ctx.origin {
             // A bundle may go beyond the range that was asked for. It can be stored only behind the tip.
@@ -149,8 +149,9 @@ impl Backfill {
         let bytes = records.iter().map(Record::bytes).map(|bytes| bytes.len() as u64).sum();
         ctx.totals.repaired_bytes += bytes;
         for record in records {
-            let is_incomplete =
-                |record: &Record| receiver.is_foreign && foreign_tombstones(ctx, record).next().is_some();
+            let is_incomplete = |record: &Record| {
+                receiver.is_foreign && foreign_tombstones(&ctx.store, record).next().is_some()
+            };
             let Some(record) = (if is_incomplete(&record) { record.tail_from(wanted) } else { Some(record) })
             else {
                 continue;
@@ -161,7 +162,7 @@ impl Backfill {
                 reached!("a repair passed over records that another region had trimmed");
                 let mut receiver = self.receiver.take().expect("it has just given records");
                 (receiver.next, receiver.lacks) = (first, Some(first..=receiver.until.max(first)));
-                self.fail(ctx, &receiver);
+                self.fail(ctx.now, &receiver);
                 return bytes;
             }
             ctx.store.add(record);

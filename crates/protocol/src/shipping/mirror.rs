@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use sennit_storage::Lsn;
+use sennit_storage::{Lsn, Store};
 use sennit_wire::{Epoch, Index, Layout, NodeId, Origin, Position, Record, Stamp, Stream, Time};
 
 use super::receiver::{MirrorReceiver, Source, SourceFault};
@@ -46,16 +46,18 @@ pub(super) struct Mirror {
 impl Mirror {
     pub fn new(ctx: &NodeContext, stream: Stream) -> Self {
         let mut copy = Self { has_hole: end_of_hole(ctx, stream).is_some(), ..Self::default() };
-        copy.record_stored(ctx, stream);
+        copy.record_stored(&ctx.store, stream);
         copy
     }
 
     /// Stores the next records, and returns their size.
     pub fn store_next(&mut self, ctx: &mut NodeContext, stream: Stream) -> u64 {
-        let Some(records) = self.receiver.as_mut().and_then(|receiver| receiver.take(ctx)) else { return 0 };
+        let Some(records) = self.receiver.as_mut().and_then(|receiver| receiver.take(ctx.now)) else {
+            return 0;
+        };
         let bytes = self.store(ctx, stream, records);
         self.receiver.iter_mut().for_each(|receiver| receiver.extend_credit(ctx));
-        self.record_stored(ctx, stream);
+        self.record_stored(&ctx.store, stream);
         bytes
     }
 
@@ -80,9 +82,9 @@ impl Mirror {
         bytes
     }
 
-    fn record_stored(&mut self, ctx: &NodeContext, stream: Stream) {
+    fn record_stored(&mut self, store: &Store, stream: Stream) {
         if !self.has_hole {
-            self.unsynced.push_back((ctx.store.written(), ctx.store.tip(stream).closed));
+            self.unsynced.push_back((store.written(), store.tip(stream).closed));
         }
     }
 
@@ -92,15 +94,15 @@ impl Mirror {
             ctx.ranges.request(ctx.now, stream, indexes);
         } else {
             self.has_hole = false;
-            self.record_stored(ctx, stream);
+            self.record_stored(&ctx.store, stream);
         }
     }
 
     /// A trim can pass a copy that is behind, which then goes on from beyond it.
-    fn follow_trim(&mut self, ctx: &NodeContext, stream: Stream) {
-        let trimmed = ctx.store.trim(stream).index();
+    fn follow_trim(&mut self, store: &Store, stream: Stream) {
+        let trimmed = store.trim(stream).index();
         if std::mem::replace(&mut self.trimmed, trimmed) != trimmed {
-            self.record_stored(ctx, stream);
+            self.record_stored(store, stream);
             if self.receiver.take_if(|receiver| receiver.next <= trimmed).is_some() {
                 reached!("a trim passed a copy that was behind");
                 (self.turn, self.is_best_lacking) = (0, false);
@@ -110,7 +112,7 @@ impl Mirror {
 
     /// Keeps the receiver while its source serves, and otherwise replaces it.
     pub fn tick(&mut self, ctx: &mut NodeContext, stream: Stream, placement: &Placement) {
-        self.follow_trim(ctx, stream);
+        self.follow_trim(&ctx.store, stream);
         self.missed.tick(ctx, stream);
         if self.has_hole {
             self.fill_hole(ctx, stream);
@@ -137,7 +139,7 @@ impl Mirror {
             let waited = if is_promising { receiver.silence(ctx.now) } else { ctx.now - receiver.advanced };
             let is_stale = !is_promising && waited >= SOURCE_STALE_TIMEOUT;
             let in_doubt = waited >= SOURCE_PROBE_DELAY;
-            let lead = self.probe.take_lead(ctx, stream).filter(|_| in_doubt);
+            let lead = self.probe.take_lead(&ctx.store, stream).filter(|_| in_doubt);
             if in_doubt {
                 let others = sources.iter().copied().filter(|source| *source != receiver.source);
                 self.probe.ask(ctx, stream, others);
@@ -242,9 +244,9 @@ fn is_behind(ctx: &NodeContext, stream: Stream, receiver: &MirrorReceiver) -> bo
     lacks_admitted(ctx, stream) && ctx.now - receiver.advanced >= SOURCE_STALE_TIMEOUT / 4
 }
 
-fn gateway(ctx: &NodeContext, stream: Stream, placement: &Placement) -> NodeId {
+fn gateway(origin: Origin, stream: Stream, placement: &Placement) -> NodeId {
     let members = &placement.replica_set.members;
-    members[Layout::gateway(ctx.origin, stream.origin, members.len())].node
+    members[Layout::gateway(origin, stream.origin, members.len())].node
 }
 
 /// The member before this one, in a ring that begins at the gateway. So each passes a stream on once.
@@ -256,12 +258,12 @@ fn upstream(ctx: &NodeContext, placement: &Placement, gateway: NodeId) -> NodeId
 
 /// Where a replica pulls from when all is well.
 fn usual_region(ctx: &NodeContext, stream: Stream, placement: &Placement) -> Origin {
-    if gateway(ctx, stream, placement) == ctx.me.node { stream.origin } else { ctx.origin }
+    if gateway(ctx.origin, stream, placement) == ctx.me.node { stream.origin } else { ctx.origin }
 }
 
 /// Where the stream might be had, the best first.
 fn sources(ctx: &NodeContext, stream: Stream, placement: &Placement) -> Vec<Source> {
-    let gateway = gateway(ctx, stream, placement);
+    let gateway = gateway(ctx.origin, stream, placement);
     let is_gateway = gateway == ctx.me.node;
     let mut sources: Vec<_> =
         placement.nodes().filter(|node| *node != ctx.me.node).map(|node| (ctx.origin, node)).collect();

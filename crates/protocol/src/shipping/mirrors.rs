@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use sennit_storage::{Answer, Lsn, Space, Ticket};
-use sennit_wire::{CopyReport, EpochVector, Index, Lane, NodeId, Origin, Record, Stream};
+use sennit_storage::{Answer, Lsn, Space, Store, Ticket};
+use sennit_wire::{CopyReport, EpochVector, Index, Lane, NodeId, Origin, Record, Stream, Time};
 
 use super::backfill::Backfill;
 use super::bundler::Bundler;
@@ -92,10 +92,10 @@ impl Mirrors {
         }
     }
 
-    pub fn handle_sent(&mut self, ctx: &NodeContext, end: (FeedKey, u64, Index), bytes: u64, serial: u64) {
+    pub fn handle_sent(&mut self, now: Time, end: (FeedKey, u64, Index), bytes: u64, serial: u64) {
         let (feed, feed_id, next) = end;
         if let Some(receiver) = self.receiver(feed) {
-            receiver.handle_sent(ctx.now, feed_id, next, bytes, serial);
+            receiver.handle_sent(now, feed_id, next, bytes, serial);
         }
     }
 
@@ -110,10 +110,10 @@ impl Mirrors {
         let stream = feed.stream;
         let mirror = self.lanes.get_mut(&stream.lane).and_then(|lane| lane.mirrors.get_mut(&stream.origin));
         if let Some(mirror) = mirror.filter(|_| !feed.is_backfill) {
-            mirror.probe.handle_status(ctx, stream, (from, feed_id), &status);
+            mirror.probe.handle_status(&ctx.store, stream, (from, feed_id), &status);
         }
         if let Some(receiver) = self.receiver(feed).filter(|receiver| receiver.source.1 == from) {
-            receiver.handle_status(ctx, feed_id, status);
+            receiver.handle_status(ctx.now, feed_id, status);
         }
     }
 
@@ -128,8 +128,8 @@ impl Mirrors {
         self.receivers_of(node).for_each(|receiver| _ = receiver.fault.get_or_insert(SourceFault::Missing));
     }
 
-    pub fn handle_traffic(&mut self, ctx: &NodeContext, from: NodeId, serial: u64) {
-        self.receivers_of(from).for_each(|receiver| receiver.loss.handle_traffic(ctx.now, serial));
+    pub fn handle_traffic(&mut self, now: Time, from: NodeId, serial: u64) {
+        self.receivers_of(from).for_each(|receiver| receiver.loss.handle_traffic(now, serial));
     }
 
     fn receivers_of(&mut self, node: NodeId) -> impl Iterator<Item = &mut MirrorReceiver> {
@@ -148,7 +148,7 @@ impl Mirrors {
     /// Stores what has arrived as far as the disk can take it: the oldest epochs first, so that the
     /// region's view advances during a catch-up, and history last, but for what this node has requested.
     pub fn advance(&mut self, ctx: &mut NodeContext, replicas: &[Replica]) {
-        self.record_synced(ctx);
+        self.record_synced(&ctx.store);
         let cap = match ctx.store.space() {
             Space::Exhausted => 0,
             _ if ctx.is_disk_full() => ctx.tuning.unsynced_copy_bytes.max(THRIFTY_COPY_BYTES),
@@ -185,8 +185,8 @@ impl Mirrors {
         local_bytes * ctx.remote_origins().count() as u64
     }
 
-    fn record_synced(&mut self, ctx: &NodeContext) {
-        let durable = ctx.store.durable();
+    fn record_synced(&mut self, store: &Store) {
+        let durable = store.durable();
         while let Some((_, bytes)) = self.unsynced.pop_front_if(|(lsn, _)| *lsn <= durable) {
             self.unsynced_bytes -= bytes;
         }
@@ -227,12 +227,12 @@ impl Mirrors {
         }
     }
 
-    pub fn reports(&self, ctx: &NodeContext, lane: Lane) -> Vec<CopyReport> {
+    pub fn reports(&self, store: &Store, lane: Lane) -> Vec<CopyReport> {
         let report = |(&origin, mirror): (&Origin, &Mirror)| {
             let receiver = mirror.receiver.as_ref().filter(|receiver| receiver.is_answered());
             CopyReport {
                 origin,
-                tip: *ctx.store.tip(Stream { lane, origin }),
+                tip: *store.tip(Stream { lane, origin }),
                 offered: receiver.and_then(|receiver| receiver.offered).unwrap_or_default(),
                 source: receiver.map(|receiver| receiver.source.0),
             }

@@ -207,12 +207,12 @@ impl MirrorReceiver {
         self.taken += repeated;
     }
 
-    pub fn handle_status(&mut self, ctx: &mut NodeContext, feed_id: u64, status: FeedStatus) {
+    pub fn handle_status(&mut self, now: Time, feed_id: u64, status: FeedStatus) {
         if feed_id != self.feed_id {
             return;
         }
-        self.loss.record_silence(self.silence(ctx.now));
-        self.heard = Some(ctx.now);
+        self.loss.record_silence(self.silence(now));
+        self.heard = Some(now);
         match status {
             FeedStatus::Feeding { tip } => self.offered = Some(tip),
             FeedStatus::Missing => self.fault = Some(SourceFault::Missing),
@@ -247,14 +247,14 @@ impl MirrorReceiver {
     }
 
     /// The next records in order.
-    pub fn take(&mut self, ctx: &NodeContext) -> Option<Vec<Record>> {
+    pub fn take(&mut self, now: Time) -> Option<Vec<Record>> {
         let (_, records) = self.is_ready().then(|| self.arrived.pop_first())??;
         let bytes = weight(&records);
         self.arrived_bytes -= bytes;
         self.taken += bytes;
-        self.window.record_taken(ctx.now, bytes);
+        self.window.record_taken(now, bytes);
         self.next = records.last().map_or(self.next, |last| self.next.max(last.index().saturating_add(1)));
-        self.advanced = ctx.now;
+        self.advanced = now;
         self.loss.handle_progress();
         Some(records)
     }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use sennit_storage::{Answer, Query, Ticket, Want};
+use sennit_storage::{Answer, Query, Store, Ticket, Want};
 use sennit_wire::{Epoch, Index, NodeId, Origin, Record, Seek, Shard, Stream, Time};
 
 use super::receiver::MAX_CREDIT_BYTES;
@@ -331,7 +331,7 @@ impl MirrorSender {
         match answer {
             // A copy that leaps begins one record early. That proves to later seeks that they are not in its gap.
             Answer::Records(records)
-                if records.first().is_some_and(|it| self.would_leap_to(ctx, key, it)) =>
+                if records.first().is_some_and(|it| self.would_leap_to(&ctx.store, key, it)) =>
             {
                 self.seek = Seek { from: records[0].first_index() - 1, ..Seek::default() };
                 true
@@ -354,7 +354,7 @@ impl MirrorSender {
                 let (first, trimmed) = (self.seek.from, ctx.store.trim(feed.stream).index());
                 let status = match feed.is_backfill {
                     true if first <= trimmed => FeedStatus::Lacks { first, last: trimmed },
-                    true => describe_missing(ctx, feed.stream, first),
+                    true => describe_missing(&ctx.store, feed.stream, first),
                     false if answer == Answer::Trimmed => FeedStatus::Missing,
                     false => {
                         let index = RangeMap::first_lacking(ctx, feed.stream, self.seek);
@@ -367,9 +367,9 @@ impl MirrorSender {
         }
     }
 
-    fn would_leap_to(&self, ctx: &NodeContext, (_, feed): SenderKey, record: &Record) -> bool {
+    fn would_leap_to(&self, store: &Store, (_, feed): SenderKey, record: &Record) -> bool {
         let before = record.first_index() - 1;
-        !feed.is_backfill && before >= self.seek.from && ctx.store.holds(feed.stream, before..=before)
+        !feed.is_backfill && before >= self.seek.from && store.holds(feed.stream, before..=before)
     }
 
     fn skip_to(&mut self, index: Index) {
@@ -415,11 +415,11 @@ impl MirrorSender {
     }
 }
 
-fn describe_missing(ctx: &NodeContext, stream: Stream, first: Index) -> FeedStatus {
-    let beyond_tip = ctx.store.tip(stream).position.index + 1..=Index::MAX;
-    let gap = ctx.store.gaps(stream).chain([beyond_tip]).find(|gap| gap.contains(&first));
+fn describe_missing(store: &Store, stream: Stream, first: Index) -> FeedStatus {
+    let beyond_tip = store.tip(stream).position.index + 1..=Index::MAX;
+    let gap = store.gaps(stream).chain([beyond_tip]).find(|gap| gap.contains(&first));
     // O4: a bucket that does not answer has lost nothing.
-    gap.filter(|_| first > ctx.store.archived(stream))
+    gap.filter(|_| first > store.archived(stream))
         .map_or(FeedStatus::Missing, |gap| FeedStatus::Lacks { first, last: *gap.end() })
 }
 

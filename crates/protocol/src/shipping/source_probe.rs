@@ -1,6 +1,7 @@
 //! Finding a way round a cut. A replica whose source has nothing for it asks all the others at once
 //! what they have, because trying them in turn would cost a timeout for each.
 
+use sennit_storage::Store;
 use sennit_wire::{NodeId, Stamp, Stream, Time};
 
 use super::receiver::Source;
@@ -32,13 +33,13 @@ impl SourceProbe {
 
     pub fn handle_status(
         &mut self,
-        ctx: &NodeContext,
+        store: &Store,
         stream: Stream,
         (from, feed_id): (NodeId, u64),
         status: &FeedStatus,
     ) {
         let FeedStatus::Feeding { tip } = status else { return };
-        let here = ctx.store.tip(stream).position.index;
+        let here = store.tip(stream).position.index;
         if feed_id == FEED_ID && self.lead.is_none_or(|(_, newest)| newest <= here) {
             self.lead = Some((from, tip.position.index));
         }
@@ -60,10 +61,10 @@ impl SourceProbe {
     }
 
     /// A node that has records which are not here.
-    pub fn take_lead(&mut self, ctx: &NodeContext, stream: Stream) -> Option<NodeId> {
+    pub fn take_lead(&mut self, store: &Store, stream: Stream) -> Option<NodeId> {
         self.lead
             .take()
-            .filter(|(_, newest)| *newest > ctx.store.tip(stream).position.index)
+            .filter(|(_, newest)| *newest > store.tip(stream).position.index)
             .map(|(node, _)| node)
     }
 }

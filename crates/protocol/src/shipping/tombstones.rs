@@ -4,17 +4,15 @@
 //! bundle can begin before the record that was asked for, and a repair takes any copy. Stored here, they would take the
 //! place of entries that this region must keep. See journal/114.
 
+use sennit_storage::Store;
 use sennit_wire::{Cutoffs, Index, Record, Stream, Tombstone};
 
 use crate::context::{NodeContext, RemoteRegions};
 use crate::messages::{ReplicaMessage, ReplicationMessage, RetentionMessage};
 
 /// The record's tombstones that stand for entries which this region has not trimmed.
-pub(super) fn foreign_tombstones(
-    ctx: &NodeContext,
-    record: &Record,
-) -> impl Iterator<Item = (Index, Tombstone)> {
-    let cutoffs = ctx.store.cutoffs(record.header().stream);
+pub(super) fn foreign_tombstones(store: &Store, record: &Record) -> impl Iterator<Item = (Index, Tombstone)> {
+    let cutoffs = store.cutoffs(record.header().stream);
     record.tombstones().filter(|(_, tombstone)| tombstone.newest > cutoffs.of(tombstone.shard))
 }
 
@@ -27,7 +25,7 @@ impl MissedCutoffs {
     /// The part of another region's record that a copy may store. What it leaves out has been admitted here, so
     /// other nodes have it, and it may lie in a gap.
     pub fn screen(&mut self, ctx: &NodeContext, record: Record) -> Option<Record> {
-        let foreign: Vec<_> = foreign_tombstones(ctx, &record).collect();
+        let foreign: Vec<_> = foreign_tombstones(&ctx.store, &record).collect();
         let was_here = |it: &Tombstone| {
             ctx.origin.0 < it.regions
                 || it.newest.epoch() <= RemoteRegions::admitted_here(ctx)[it.newest.origin()]
