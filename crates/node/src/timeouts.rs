@@ -79,6 +79,10 @@ pub const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 pub const GROUP_IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a member's read waits for an entry.
 pub const GROUP_READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a scrape waits for a count of groups' lag that it began.
+pub const GROUP_SCRAPE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long that count has for listing the groups, and again for describing them.
+pub const GROUP_COUNT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A console's clients connect to every node of every region, so they are closed soon after its page is.
 pub const CONSOLE_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Counting a group's lag reads its backlog, so it is done less often than the page polls.

@@ -46,7 +46,7 @@ mod epoch;
 mod head;
 mod history;
 mod log;
-/// Public so that the simulator's scripts can select messages by type.
+// Public so that the simulator's scripts can select messages by type.
 #[doc(hidden)]
 pub mod messages;
 mod reads;

@@ -11,7 +11,7 @@
 //!    that region's copies to be prefixes of their logs.
 //! 4. If some copy is not a prefix, the region stops acknowledging, admitting and shipping.
 //!
-//! After a cold start, appends wait for this comparison, but for no longer than [`VERIFICATION_TIMEOUT`].
+//! After a cold start, appends wait for this comparison, but for no longer than `VERIFICATION_TIMEOUT`.
 //! Clients ask for one of their own, of the records that they have seen: see [`Verification`].
 //! Entries that come by way of a third region are checked as they are admitted: see
 //! [`crate::epoch`]. The reasons are in journal/87.

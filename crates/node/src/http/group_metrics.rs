@@ -15,12 +15,7 @@ use tokio::time::timeout;
 use super::caller::HttpCaller;
 use crate::security::authorization::Fingerprint;
 use crate::shared::Shared;
-
-/// How long a scrape waits for a count that it began.
-const SCRAPE_WAIT: Duration = Duration::from_millis(500);
-
-/// For listing the groups, and again for describing them.
-const COUNT_TIMEOUT: Duration = Duration::from_secs(5);
+use crate::timeouts::{GROUP_COUNT_TIMEOUT, GROUP_SCRAPE_TIMEOUT};
 
 /// A count that outlasted its scrape is followed by a pause of this many times its length.
 const PAUSE_FACTOR: u32 = 10;
@@ -40,7 +35,7 @@ impl GroupMetrics {
     pub async fn get(&self, caller: &HttpCaller) -> Groups {
         let token = caller.authorization.fingerprint;
         if !caller.authorization.grants.read.is_empty() && self.begin(token) {
-            timeout(SCRAPE_WAIT, tokio::spawn(count(caller.clone()))).await.ok();
+            timeout(GROUP_SCRAPE_TIMEOUT, tokio::spawn(count(caller.clone()))).await.ok();
         }
         self.0.lock().get(&token).map(|count| count.groups.clone()).unwrap_or_default()
     }
@@ -61,13 +56,14 @@ async fn count(caller: HttpCaller) {
         let client = caller.client().await.ok()?;
         Some((client.group_names().await.ok()?, client))
     };
-    let listed = timeout(COUNT_TIMEOUT, list).await.ok().flatten();
+    let listed = timeout(GROUP_COUNT_TIMEOUT, list).await.ok().flatten();
     let began = Instant::now();
     let groups = match listed {
-        Some((names, client)) => client.describe_groups(names, COUNT_TIMEOUT).await,
+        Some((names, client)) => client.describe_groups(names, GROUP_COUNT_TIMEOUT).await,
         None => Vec::new(),
     };
-    let pause = if began.elapsed() > SCRAPE_WAIT { began.elapsed() * PAUSE_FACTOR } else { Duration::ZERO };
+    let pause =
+        if began.elapsed() > GROUP_SCRAPE_TIMEOUT { began.elapsed() * PAUSE_FACTOR } else { Duration::ZERO };
     let count = Count { groups: groups.into(), next_at: Some(Instant::now() + pause) };
     caller.state.group_metrics.0.lock().insert(caller.authorization.fingerprint, count);
 }

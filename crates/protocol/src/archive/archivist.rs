@@ -11,8 +11,7 @@ use super::{LaneManifest, send};
 use crate::context::{NodeContext, RangeMap};
 use crate::log::{Log, RecordBuilder};
 use crate::messages::{ArchiveMessage, UploadProgress, UploadRequest};
-use crate::retention::ExplicitCutoffs;
-use crate::state::{Change, Comparison};
+use crate::state::{Change, Comparison, ExplicitCutoffs};
 use crate::timeouts::{UPLOAD_CHECK_TIMEOUT, UPLOAD_RETRY_INTERVAL, UPLOAD_SILENCE_TIMEOUT};
 
 /// A manifest may be written this many times in each `upload_after`.

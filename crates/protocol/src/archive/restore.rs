@@ -27,10 +27,9 @@ use sennit_wire::{
 };
 
 use super::LaneManifest;
-use crate::retention::ExplicitCutoffs;
 use crate::state::{
-    Admission, ControllerEpoch, GenerationHistory, HardState, KeyTable, LaneState, RegionUuids, Sources,
-    TagLog,
+    Admission, ControllerEpoch, ExplicitCutoffs, GenerationHistory, HardState, KeyTable, LaneState,
+    RegionUuids, Sources, TagLog,
 };
 
 /// What one region has uploaded.

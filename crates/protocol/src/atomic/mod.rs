@@ -15,7 +15,7 @@
 //!
 //! A conditional append is an atomic one whose tags and guards are [checked](guards) on the way.
 //!
-//! A record has [one batch](log) of reservations and decisions, and makes one message of [`AtomicMessages`] for each other lane.
+//! A record has [one batch](crate::state::AgreementBatch) of reservations and decisions, and makes one message of [`AtomicMessages`] for each other lane.
 //!
 //! The coordinator's log alone says what happened. Any step may be lost or repeated, and one that names
 //! another attempt or another reservation changes nothing.

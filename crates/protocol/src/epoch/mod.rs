@@ -5,7 +5,7 @@
 //! east's order      east 41 │ central ..17 and far ..9, by stamp │ east 42 │ central 18 │ east 43
 //! ```
 //!
-//! The epoch lane's head opens epochs. Every other lane adopts them from [`ClockUpdate`], which any lane
+//! The epoch lane's head opens epochs. Every other lane adopts them from a [`ClockUpdate`](crate::messages::ClockUpdate), which any lane
 //! can give, so nothing waits for the epoch lane but remote entries.
 
 mod advancer;

@@ -1,6 +1,6 @@
 //! A replica's log: the records in the store, and the state that the committed ones add up to.
 //!
-//! A head adds to it through a [`RecordBuilder`], which stamps entries from the lane's [clock](clock).
+//! A head adds to it through a [`RecordBuilder`], which stamps entries from the lane's [clock].
 
 mod clock;
 mod key_fetch;

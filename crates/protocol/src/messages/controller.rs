@@ -31,7 +31,7 @@ pub(crate) struct Heartbeat {
     pub version: MapVersion,
     pub promised: ControllerEpoch,
     pub leaderless: bool,
-    /// It [knows of records](NodeContext::knows_of_records), so the region has been founded.
+    /// It [knows of records](crate::context::NodeContext::knows_of_records), so the region has been founded.
     pub founded: bool,
     pub health: NodeHealth,
     pub work_bytes_per_s: u64,

@@ -46,7 +46,7 @@ pub(super) enum Wait {
     Entry,
     /// Its connection's turn.
     Turn,
-    /// One of the [read slots](crate::context::read_slots).
+    /// One of the [read slots](crate::context::NodeContext::read_slots).
     Slot(QueuePlace),
     Disk(Ticket),
 }

@@ -70,12 +70,12 @@ impl TopicHorizons {
 }
 
 /// The ages that topics are kept for.
-pub(crate) fn topic_ages(state: &LaneState) -> BTreeSet<Duration> {
+pub(super) fn topic_ages(state: &LaneState) -> BTreeSet<Duration> {
     let age = |(_, _, retain)| if let Retain::For(age) = retain { Some(age) } else { None };
     state.catalogue.own_retentions().filter_map(age).collect()
 }
 
-pub(crate) fn age_ms(age: Duration) -> u64 {
+pub(super) fn age_ms(age: Duration) -> u64 {
     age.as_millis().try_into().unwrap_or(u64::MAX)
 }
 

@@ -18,12 +18,10 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use sennit_storage::{Answer, Store, Ticket, Trim, TrimLimit};
-use sennit_wire::{
-    Epoch, Generation, Index, Lane, Layout, NodeId, Origin, Shard, Stamp, Stream, StreamState, Time,
-};
+use sennit_wire::{Epoch, Generation, Index, Lane, Layout, NodeId, Origin, Stamp, Stream, StreamState, Time};
 
-pub(crate) use self::cutoffs::{age_ms, cutoffs_of, topic_ages, trim_shards};
-use self::cutoffs::{drop_unused_ages, raise_shards};
+use self::cutoffs::{age_ms, drop_unused_ages, raise_shards, topic_ages};
+pub(crate) use self::cutoffs::{cutoffs_of, trim_shards};
 pub(crate) use self::size::measure;
 use self::size::{SizeHorizon, SizesElsewhere, deps_before, place_at};
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
@@ -37,9 +35,6 @@ use crate::timeouts::{MAX_AGE_INTERVAL, RETENTION_RESEND_INTERVAL, TRIM_INTERVAL
 
 /// The region's order is sampled this many times in each `retain_age`, which bounds both the state and the delay.
 const SAMPLES_PER_AGE: u32 = 16;
-
-/// How far applications have trimmed a lane's shards, in each origin's stream.
-pub(crate) type ExplicitCutoffs = BTreeMap<Origin, BTreeMap<Shard, Stamp>>;
 
 impl TrimScanRequest {
     pub fn begin(&self, store: &mut Store, log: &Log) {

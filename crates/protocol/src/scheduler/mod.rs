@@ -3,7 +3,7 @@
 //! | Class | Traffic | What it may take |
 //! |---|---|---|
 //! | 1 | Heartbeats and acknowledgements | Whatever it needs, on a connection and a thread of its own |
-//! | 2 | Local appends and their replication | Whatever it needs, up to each lane's [`RateWindow`] |
+//! | 2 | Local appends and their replication | Whatever it needs, up to each lane's [`RateWindow`](sennit_wire::RateWindow) |
 //! | 3 | Live shipping, and tailing readers | A quarter faster than the stream was written |
 //! | 4 | Backlogs, repair, replays, uploads and compaction | What is left, as the [`Pacer`]s find it |
 //!

@@ -189,7 +189,7 @@ pub(crate) struct ClusterMap {
     pub retired: BTreeSet<Origin>,
     /// Nodes that are down, and are not waited for. A node leaves this list when it returns.
     pub excluded: BTreeMap<NodeId, Exclusion>,
-    /// Nodes that have slowed their lanes down. They get none until they have passed [probes](crate::controller::slow).
+    /// Nodes that have slowed their lanes down. They get none until they have passed probes.
     pub set_aside: BTreeSet<NodeId>,
     /// The regions whose copies of our streams have been compared with our logs since this
     /// controller was formed, and are prefixes of them. See [`crate::rollback`].

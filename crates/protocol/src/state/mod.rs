@@ -39,6 +39,6 @@ pub(crate) use self::inventory::{Holding, Inventory, InventoryVersion, RangeStat
 pub(crate) use self::keys::{Aging, KeyClaim, KeyTable, RunName};
 pub(crate) use self::lane::{Archives, Change, LaneState};
 pub(crate) use self::retention::{
-    AgeSample, Ages, Horizon, OrderPlace, RetentionChange, RetentionState, TrimPoint,
+    AgeSample, Ages, ExplicitCutoffs, Horizon, OrderPlace, RetentionChange, RetentionState, TrimPoint,
 };
 pub(crate) use self::tags::{TagChange, TagIndex, TagLocks, TagLog};

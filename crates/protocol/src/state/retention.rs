@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use sennit_storage::Trim;
-use sennit_wire::{Cutoffs, EpochVector, Index, Origin, PerOrigin, Stamp, StreamState, Wire};
+use sennit_wire::{Cutoffs, EpochVector, Index, Origin, PerOrigin, Shard, Stamp, StreamState, Wire};
 
-use crate::retention::ExplicitCutoffs;
+/// How far applications have trimmed a lane's shards, in each origin's stream.
+pub(crate) type ExplicitCutoffs = BTreeMap<Origin, BTreeMap<Shard, Stamp>>;
 
 /// The part of a lane's replicated state that says what is gone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
