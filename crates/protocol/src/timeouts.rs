@@ -108,12 +108,16 @@ pub const FULL_DISK_HOLD_DOWN: Duration = Duration::from_secs(3);
 pub const CONTROLLER_MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often the leader measures each replica's traffic.
 pub const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// At most one lane is moved for balance in this time.
-pub const LANE_MOVE_INTERVAL: Duration = Duration::from_millis(250);
-/// A move copies nothing, but it pauses its lane. So none is made for an imbalance younger than this.
+/// How often the leader looks for lanes to move.
+pub const MOVE_SEARCH_INTERVAL: Duration = Duration::from_millis(500);
+/// A move copies nothing, but it pauses its lane and holds up other regions. So none is made for an imbalance younger than this.
 pub const MIN_IMBALANCE_AGE: Duration = Duration::from_secs(2);
-/// A lane that has been moved is left alone for this long, until its load has been measured again.
-pub const LANE_MOVE_COOLDOWN: Duration = Duration::from_secs(5);
+/// After lanes have been moved for balance, loads are measured afresh for this long.
+pub const LANE_MOVE_COOLDOWN: Duration = Duration::from_secs(4);
+/// A step in a late node's handicap is given this long to act before the next.
+pub const HANDICAP_STEP_INTERVAL: Duration = Duration::from_secs(8);
+/// A step is taken back after this long.
+pub const HANDICAP_DECAY_INTERVAL: Duration = Duration::from_secs(300);
 /// A node is late only if it exceeds a multiple of the quicker nodes' commit delay by this much.
 pub const SLOW_NODE_SLACK: Duration = Duration::from_millis(10);
 /// A member's floor is the commit delay that was exceeded in two thirds of the samples of this long.
@@ -175,6 +179,8 @@ pub const CUT_SILENCE_THRESHOLD: Duration = Duration::from_millis(350);
 /// Records are of no use to the receiver until their epoch is closed, so they wait for that and share
 /// one message, one write and one sync. They wait no longer than this, and no more of them than this.
 pub const OPEN_EPOCH_SEND_DELAY: Duration = Duration::from_millis(20);
+/// A new member waits this long for its peers to supply the records that another region wants next.
+pub const FETCH_NEARBY_TIMEOUT: Duration = Duration::from_millis(200);
 /// A sender that gets no pull for this long is dropped.
 pub const SENDER_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a backlog is bundled during a split. A bundle can only be admitted whole, so this also keeps the steps

@@ -9,7 +9,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use sennit::{Start, Until};
 use sennit_sim::{AppendId, CpuCost, Limits, ReaderId, Shape, World};
-use sennit_wire::{Lane, Origin, Time};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Time};
 
 const LANES: u32 = 16;
 const REGIONS: [Origin; 3] = [Origin(0), Origin(1), Origin(2)];
@@ -106,4 +106,41 @@ fn the_model_meets_its_latency_targets_with_no_failover() {
     assert_eq!(placements(&world), before);
     world.await_health();
     world.finish();
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn moving_lanes_delays_remote_entries_by_one_round_trip() {
+    let limits = Limits { node_bytes_per_s: Some(60_000_000), ..Limits::default() };
+    let shape = Shape::of(&[8, 8], LANES as u16, LANES);
+    let mut world = World::healthy(Shape { limits, disk_job: Duration::from_micros(200), ..shape });
+    let (mut random, mut pick) = (Rng::with_seed(1), zipf_lanes());
+    let (mut writers, mut tails) = (Vec::new(), Vec::new());
+    for &region in &REGIONS[..2] {
+        writers.push((region, world.new_session(region)));
+        let session = world.new_session(region);
+        let reader = world.read(session, &Vec::from_iter(0..LANES), Start::Oldest, Until::Forever);
+        tails.push(Tail { region, reader, seen: 0 });
+    }
+    let (mut began, mut slowest) = (BTreeMap::<AppendId, (Origin, Time)>::new(), Duration::ZERO);
+    for step in 0..3700 {
+        if step == 2500 {
+            world.order(REGIONS[0], AdminCommand::Drain(NodeId(4)));
+            slowest = Duration::ZERO;
+        }
+        for &(region, session) in &writers {
+            began.insert(world.append_sized(session, &[pick(&mut random)], 30_000), (region, world.now()));
+        }
+        world.run_for(Duration::from_millis(1));
+        for Tail { region, reader, seen } in &mut tails {
+            let delivered = &world.reading(*reader).delivered;
+            let fresh = delivered[std::mem::replace(seen, delivered.len())..].iter().map(|it| began[it]);
+            let waits = fresh.filter(|(origin, _)| origin != region).map(|(_, at)| world.now() - at);
+            slowest = waits.fold(slowest, Duration::max);
+        }
+    }
+    assert!(tails.iter().all(|tail| tail.seen > 7000), "it fell behind");
+    assert!((0..LANES as u16).all(|lane| !world.replicas(REGIONS[0], Lane(lane)).contains(&NodeId(4))));
+    // It takes 125 ms with no move, and a round trip is 150.
+    assert!(slowest < Duration::from_millis(350), "{slowest:?}");
 }

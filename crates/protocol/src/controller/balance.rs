@@ -1,13 +1,12 @@
 //! Spreading lanes over nodes: by zone first, and then by measured load.
 
-use std::collections::BTreeMap;
 
 use sennit_wire::{Lane, NodeId, Time};
 
 use super::load::{Loads, Traffic, Utilisation};
 use super::view::{ClusterView, min_members};
 use crate::state::{ClusterMap, Member, Placement};
-use crate::timeouts::{LANE_MOVE_COOLDOWN, LANE_MOVE_INTERVAL, LOAD_SAMPLE_INTERVAL, MIN_IMBALANCE_AGE};
+use crate::timeouts::{LANE_MOVE_COOLDOWN, MOVE_SEARCH_INTERVAL, LOAD_SAMPLE_INTERVAL, MIN_IMBALANCE_AGE};
 
 /// A move must lower the busier node's load by this much of the mean, or it is not worth a pause.
 /// Where lanes are many, none weighs so much, and half of an average seat is enough.
@@ -21,21 +20,11 @@ pub(super) struct Balance {
     move_at: Time,
     /// Since when some move has been worthwhile.
     uneven_since: Option<Time>,
-    moved: BTreeMap<Lane, Time>,
 }
 
 impl Balance {
     pub fn new(now: Time) -> Self {
-        Self {
-            loads: Loads::new(now),
-            move_at: now + 3 * LOAD_SAMPLE_INTERVAL,
-            uneven_since: None,
-            moved: BTreeMap::new(),
-        }
-    }
-
-    fn is_rested(&self, view: &ClusterView, lane: Lane) -> bool {
-        self.moved.get(&lane).is_none_or(|at| view.ctx.now - *at >= LANE_MOVE_COOLDOWN)
+        Self { loads: Loads::new(now), move_at: now + 3 * LOAD_SAMPLE_INTERVAL, uneven_since: None }
     }
 
     /// Places every lane for the first time, once all of the region's nodes are there.
@@ -121,21 +110,30 @@ impl Balance {
         }
     }
 
-    /// Makes one move, if all is quiet and one is worthwhile.
+    /// Makes every move that is worthwhile, if all is quiet.
     pub fn improve(&mut self, view: &ClusterView, map: &mut ClusterMap) {
         let is_steady =
             |it: &Placement| it.is_active() && it.replica_set.members.iter().all(|it| view.is_running(*it));
         if view.ctx.now < self.move_at || !map.lanes.iter().all(is_steady) {
             return;
         }
-        self.move_at = view.ctx.now + LANE_MOVE_INTERVAL;
-        if let Some((lane, nodes)) = self.move_for_zones(view, map).or_else(|| self.move_for_load(view, map))
+        self.move_at = view.ctx.now + MOVE_SEARCH_INTERVAL;
+        let mut planned = map.clone();
+        // A lane that has been moved is not settled, so each moves at most once.
+        let mut moved = Vec::new();
+        while let Some((lane, nodes)) =
+            self.move_for_zones(view, &planned).or_else(|| self.move_for_load(view, &planned))
         {
-            reached!("a lane was moved for balance");
-            tracing::info!(%lane, "moving a lane for balance");
-            self.moved.insert(lane, view.ctx.now);
             let members = nodes.iter().map(|node| view.alive[node]).collect();
-            map.lanes[usize::from(lane.0)].reconfigure(map.version.controller_epoch, members);
+            planned.lanes[usize::from(lane.0)].reconfigure(map.version.controller_epoch, members);
+            moved.push(lane.0);
+        }
+        let now = view.ctx.now;
+        self.uneven_since = self.uneven_since.or(Some(now)).filter(|_| !moved.is_empty());
+        if self.uneven_since.take_if(|since| now - *since >= MIN_IMBALANCE_AGE).is_some() {
+            reached!("a lane was moved for balance");
+            tracing::info!(lanes = ?moved, "moving lanes for balance");
+            (*map, self.move_at) = (planned, now + LANE_MOVE_COOLDOWN);
         }
     }
 
@@ -156,16 +154,12 @@ impl Balance {
         })
     }
 
-    fn move_for_load(&mut self, view: &ClusterView, map: &ClusterMap) -> Option<(Lane, Vec<NodeId>)> {
+    fn move_for_load(&self, view: &ClusterView, map: &ClusterMap) -> Option<(Lane, Vec<NodeId>)> {
         let mut search = MoveSearch::new(view, map, &self.loads);
-        for (lane, placement) in map.placements() {
-            if view.is_stable(lane, placement) && self.is_rested(view, lane) {
-                search.try_lane(lane, placement);
-            }
+        for (lane, placement) in map.placements().filter(|(lane, it)| view.is_stable(*lane, it)) {
+            search.try_lane(lane, placement);
         }
-        let (best, now) = (search.best, view.ctx.now);
-        self.uneven_since = best.as_ref().map(|_| self.uneven_since.unwrap_or(now));
-        best.filter(|_| self.uneven_since.is_some_and(|since| now - since >= MIN_IMBALANCE_AGE))
+        search.best
     }
 }
 

@@ -10,7 +10,7 @@ use sennit_wire::{Lane, NodeId, Time};
 
 use super::view::ClusterView;
 use crate::state::{ClusterMap, Member};
-use crate::timeouts::LOAD_SAMPLE_INTERVAL;
+use crate::timeouts::{HANDICAP_DECAY_INTERVAL, HANDICAP_STEP_INTERVAL, LOAD_SAMPLE_INTERVAL};
 
 /// How much of a seat's figure is its latest sample.
 const RESPONSIVENESS: f64 = 0.3;
@@ -18,9 +18,19 @@ const RESPONSIVENESS: f64 = 0.3;
 /// What a seat counts as when idle, in bytes a second, so that idle lanes are spread too.
 const IDLE_BYTES_PER_S: f64 = 100_000.0;
 
+/// Each time that a node is found late, its work counts this many times more, so the balancer gives it less.
+const HANDICAP_FACTOR: f64 = 1.4;
+const MAX_HANDICAP_STEPS: i32 = 4;
+
 pub(super) struct Loads {
     seats: BTreeMap<(Lane, usize), Seat>,
     sampled_at: Time,
+    handicaps: BTreeMap<NodeId, Handicap>,
+}
+
+struct Handicap {
+    steps: i32,
+    changed_at: Time,
 }
 
 #[derive(Default)]
@@ -47,8 +57,11 @@ impl Traffic {
     }
 }
 
-/// Each node's work.
-pub(super) struct Utilisation(BTreeMap<NodeId, Traffic>);
+/// Each node's work, and how many times it counts.
+pub(super) struct Utilisation {
+    totals: BTreeMap<NodeId, Traffic>,
+    weights: BTreeMap<NodeId, f64>,
+}
 
 impl Utilisation {
     pub fn of(&self, node: NodeId) -> f64 {
@@ -57,7 +70,8 @@ impl Utilisation {
 
     /// What it would be if the node gave up some work, and took other work.
     pub fn after(&self, node: NodeId, given: Traffic, taken: Traffic) -> f64 {
-        self.0.get(&node).copied().unwrap_or_default().plus(-1.0, given).plus(1.0, taken).size()
+        let work = self.totals.get(&node).copied().unwrap_or_default().plus(-1.0, given).plus(1.0, taken);
+        work.size() * self.weights.get(&node).unwrap_or(&1.0)
     }
 
     pub fn mean(&self, view: &ClusterView) -> f64 {
@@ -67,7 +81,7 @@ impl Utilisation {
 
 impl Loads {
     pub fn new(now: Time) -> Self {
-        Self { seats: BTreeMap::new(), sampled_at: now }
+        Self { seats: BTreeMap::new(), sampled_at: now, handicaps: BTreeMap::new() }
     }
 
     pub fn sample(&mut self, view: &ClusterView, map: &ClusterMap) {
@@ -76,6 +90,12 @@ impl Loads {
             return;
         }
         self.sampled_at = view.ctx.now;
+        self.handicaps.retain(|_, it| {
+            if self.sampled_at - it.changed_at >= HANDICAP_DECAY_INTERVAL {
+                *it = Handicap { steps: it.steps - 1, changed_at: self.sampled_at };
+            }
+            it.steps > 0
+        });
         let mut samples = Vec::new();
         for (lane, placement) in map.placements() {
             for (place, &member) in placement.replica_set.members.iter().enumerate() {
@@ -102,6 +122,19 @@ impl Loads {
         }
     }
 
+    /// Has a late node given less work. Returns false if that has been tried in full, and has not helped.
+    pub fn raise_handicap(&mut self, now: Time, map: &ClusterMap, node: NodeId) -> bool {
+        let steps = match self.handicaps.get(&node) {
+            Some(it) if now - it.changed_at < HANDICAP_STEP_INTERVAL => return true,
+            Some(it) if it.steps == MAX_HANDICAP_STEPS => return false,
+            handicap => handicap.map_or(1, |it| it.steps + 1),
+        };
+        reached!("a late node was given less work");
+        tracing::info!(node = map.name_of(node), steps, "giving a late node less work");
+        self.handicaps.insert(node, Handicap { steps, changed_at: now });
+        true
+    }
+
     /// The head's place is 0.
     pub fn work(&self, lane: Lane, place: usize) -> Traffic {
         let idle = Traffic {
@@ -119,6 +152,7 @@ impl Loads {
                 *total = total.plus(1.0, self.work(lane, place));
             }
         }
-        Utilisation(totals)
+        let weights = self.handicaps.iter().map(|(node, it)| (*node, HANDICAP_FACTOR.powi(it.steps)));
+        Utilisation { totals, weights: weights.collect() }
     }
 }

@@ -10,7 +10,7 @@ use sennit_wire::{AdminCommand, Generation, Lane, NodeId, NodeInfo, Position, Ti
 
 use super::balance::Balance;
 use super::failure_detector::FailureDetector;
-use super::slow::{is_overloaded_without, is_usual, slow_nodes};
+use super::slow::{SlowNode, is_overloaded_without, is_usual, slow_nodes};
 use super::view::{ClusterView, min_members};
 use crate::context::{NodeContext, RemoteRegions};
 use crate::messages::Heartbeat;
@@ -268,11 +268,12 @@ impl Planner {
                 map.set_aside.remove(&node);
             }
         }
-        let room = max_set_aside(map).saturating_sub(map.set_aside.len());
-        let slow = slow_nodes(view, &map.set_aside);
-        for node in slow.into_iter().take(room) {
-            reached!("a slow node was set aside");
-            self.set_aside(view, map, node, "it is slow");
+        for SlowNode { node, is_sick } in slow_nodes(view, &map.set_aside) {
+            let needs_rest = is_sick || !self.balance.loads.raise_handicap(now, map, node);
+            if needs_rest && map.set_aside.len() < max_set_aside(map) {
+                reached!("a slow node was set aside");
+                self.set_aside(view, map, node, "it is slow");
+            }
         }
     }
 

@@ -3,9 +3,10 @@
 //! Signal:   for half a second, its commits keep taking far longer than the other nodes' do.
 //! Unless:   it is much busier than the nodes that are on time, most nodes are late, or appends queue without it.
 //!           That is overload.
-//! Then:     it is set aside and loses its lanes, which costs no copying. As in LogDevice, at most a quarter are.
+//! Then:     it is given less work. If it is very late, or its own disk is late, it is set aside and loses all of its
+//!           lanes, which costs no copying. As in LogDevice, at most a quarter are.
 //! Return:   when it has passed probes for a while. Users' appends are never the test.
-//! See:      journal/99.
+//! See:      journal/99 and 134.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -25,6 +26,9 @@ use crate::timeouts::{
 
 /// A node is late if it takes this many times as long as the quicker ones, and this much more.
 const LATE_FACTOR: u32 = 2;
+
+/// It is very late at this many times that delay.
+const VERY_LATE_FACTOR: u32 = 3;
 
 /// Lateness is put down to load if the node has this many times the work of those that are on time.
 const OVERLOAD_FACTOR: f64 = 1.25;
@@ -67,8 +71,14 @@ enum DelayRole {
     Member(NodeId),
 }
 
+pub(super) struct SlowNode {
+    pub node: NodeId,
+    /// It is too slow for less work to be the cure.
+    pub is_sick: bool,
+}
+
 /// The nodes whose lateness is not explained by their load. Those already `set_aside` are left out.
-pub(super) fn slow_nodes(view: &ClusterView, set_aside: &BTreeSet<NodeId>) -> Vec<NodeId> {
+pub(super) fn slow_nodes(view: &ClusterView, set_aside: &BTreeSet<NodeId>) -> Vec<SlowNode> {
     let counts = |node: &NodeId| view.alive.contains_key(node) && !set_aside.contains(node);
     let delays = reported_delays(view, set_aside);
     let Some(limit) = late_limit(&delays) else { return Vec::new() };
@@ -77,17 +87,22 @@ pub(super) fn slow_nodes(view: &ClusterView, set_aside: &BTreeSet<NodeId>) -> Ve
     let mut on_time: Vec<_> =
         view.alive.keys().filter(|node| counts(node) && !late.contains(node)).map(work).collect();
     on_time.sort_unstable();
+    let has_late_disk = |node| delays.iter().any(|it| [it.head, it.member] == [node; 2] && it.took > limit);
     let is_slow = |node: &NodeId| {
         // A hot lane's followers show that a disk can take its load. They do not show that its head's links can.
-        let has_late_disk = delays.iter().any(|it| [it.head, it.member] == [*node; 2] && it.took > limit);
-        let proven =
-            on_time.get(if has_late_disk { on_time.len().saturating_sub(1) } else { on_time.len() / 2 });
+        let proven = on_time.get(if has_late_disk(*node) {
+            on_time.len().saturating_sub(1)
+        } else {
+            on_time.len() / 2
+        });
         late.len() < on_time.len()
             && !is_overloaded_without(view, *node)
             && proven
                 .is_some_and(|it| work(node) as f64 <= OVERLOAD_FACTOR * LIGHT_BYTES_PER_S.max(*it) as f64)
     };
-    late.iter().copied().filter(is_slow).collect()
+    let very_late = late_nodes(&delays, VERY_LATE_FACTOR * limit);
+    let describe = |node| SlowNode { node, is_sick: has_late_disk(node) || very_late.contains(&node) };
+    late.iter().copied().filter(is_slow).map(describe).collect()
 }
 
 /// Whether half of the other nodes hold lanes in which appends queue, and in which this node has no part. Some node is

@@ -207,7 +207,7 @@ impl Mirror {
             let range = (ctx.store.tip(stream).position.index + 1, Index::MAX);
             let mut receiver =
                 MirrorReceiver::new(ctx, FeedKey { stream, is_backfill: false }, source, range, after)
-                    .succeeding(earlier.as_ref());
+                    .succeeding(ctx, earlier.as_ref());
             receiver.extend_credit(ctx);
             if let Some(earlier) = earlier.filter(|earlier| earlier.source != source) {
                 pull_nothing(ctx, stream, earlier.source);

@@ -122,9 +122,12 @@ impl MirrorReceiver {
 
     /// Also takes the records that are still on their way to the receiver that this one replaces.
     /// Sources change most just after a heal, when to ask again would cost another round trip.
-    pub fn succeeding(mut self, earlier: Option<&Self>) -> Self {
+    pub fn succeeding(mut self, ctx: &NodeContext, earlier: Option<&Self>) -> Self {
+        match earlier.filter(|it| it.source.0 != ctx.origin) {
+            None if ctx.regions.is_stable(ctx.now, self.source.0) => self.window.take_over(),
+            _ => earlier.iter().for_each(|earlier| self.window.carry_from(&earlier.window)),
+        }
         let Some(earlier) = earlier else { return self };
-        self.window.carry_from(&earlier.window);
         self.is_foreign |= earlier.is_foreign;
         Self { first_feed_id: earlier.first_feed_id, feed_id: earlier.feed_id + 1, ..self }
     }
@@ -321,6 +324,11 @@ impl CreditWindow {
 
     pub fn record_taken(&mut self, now: Time, bytes: u64) {
         self.taken.record(now, bytes);
+    }
+
+    /// For a stream that was flowing to another node until its lane moved, and so needs no probing of the link.
+    pub fn take_over(&mut self) {
+        self.taken.set(CARRIED_CREDIT_BYTES / 4);
     }
 
     pub fn carry_from(&mut self, earlier: &Self) {

@@ -14,7 +14,7 @@ use crate::history::doubtful_end;
 use crate::messages::{FeedKey, FeedStatus, Message, Pacing, Pull, ShippingMessage};
 use crate::replica::Replica;
 use crate::scheduler::{Background, TokenBucket};
-use crate::timeouts::{OPEN_EPOCH_SEND_DELAY, SENDER_IDLE_TIMEOUT};
+use crate::timeouts::{FETCH_NEARBY_TIMEOUT, OPEN_EPOCH_SEND_DELAY, SENDER_IDLE_TIMEOUT};
 
 /// Larger ones would need sizes of memory that the node has no other use for, and fresh pages are slow.
 const MESSAGE_BYTES: u64 = 60 << 10;
@@ -27,6 +27,10 @@ const GATHER_BYTES: u64 = 128 << 10;
 
 /// Each bundle costs its holders some memory for as long as they keep it, so only a backlog gets them.
 const BACKLOG_RECORDS: Index = 256;
+
+/// A new member that lacks at most so many of the records that another region wants next gets them from its peers. To
+/// send the receiver there and back would take two long round trips.
+const FETCH_NEARBY_RECORDS: Index = 32;
 
 const RECORD_OVERHEAD_BYTES: u64 = 256;
 
@@ -59,6 +63,7 @@ struct MirrorSender {
     /// Holds the backlog to the rate that the receiver has granted.
     granted: TokenBucket,
     granted_bytes_per_s: u64,
+    began: Time,
     heard: Time,
     reading: Option<Ticket>,
     drained: Option<Drained>,
@@ -257,6 +262,7 @@ impl MirrorSender {
             live: LiveBudget { balance_us: 0, topped_up: ctx.now, written_ms: None },
             granted: TokenBucket::default(),
             granted_bytes_per_s: 0,
+            began: ctx.now,
             heard: ctx.now,
             reading: None,
             drained: None,
@@ -349,6 +355,7 @@ impl MirrorSender {
                 self.is_blocked = true;
                 true
             }
+            Answer::Missing if !feed.is_backfill && self.request_nearby(ctx, feed.stream) => true,
             // What is trimmed here may be kept elsewhere, and the receiver's own lane says whether it is still wanted.
             _ => {
                 let (first, trimmed) = (self.seek.from, ctx.store.trim(feed.stream).index());
@@ -365,6 +372,21 @@ impl MirrorSender {
                 false
             }
         }
+    }
+
+    /// Asks for the few records that were written just before this node joined the lane. Returns whether to wait for them.
+    fn request_nearby(&self, ctx: &mut NodeContext, stream: Stream) -> bool {
+        // A backlog that a split has left is shipped from where it lies.
+        let was_flowing = ctx.regions.is_stable(ctx.now, self.region);
+        if !was_flowing || !self.is_member || ctx.now - self.began >= FETCH_NEARBY_TIMEOUT {
+            return false;
+        }
+        let first = RangeMap::first_lacking(ctx, stream, self.seek);
+        let gap = ctx.store.gaps(stream).find(|gap| gap.contains(&first));
+        let Some(gap) = gap.filter(|gap| gap.end() - first < FETCH_NEARBY_RECORDS) else { return false };
+        reached!("a new member fetched the records that another region wanted next");
+        ctx.ranges.request(ctx.now, stream, first..=*gap.end());
+        true
     }
 
     fn would_leap_to(&self, store: &Store, (_, feed): SenderKey, record: &Record) -> bool {
