@@ -66,3 +66,6 @@ its work. It is then left alone, unless its lane stands still for 2 s. So in an 
 | **Half of the other nodes must hold such a lane** | 0 | 9 to 17 |
 
 A wrong guess came first: giving a member five timeouts while it kept syncing. It did not stop the real runs' set-asides, and it slowed the finding of sick nodes.
+
+The links were still a third idle. A client's window for a lane began at 1.5 MiB and stayed there while it was unused, so a burst queued for seconds in front of each head's
+replication. The window is now also limited to what was lately acknowledged (RFC 7661). On one of those seeds the rate went from 10 MB/s to a steady 15.

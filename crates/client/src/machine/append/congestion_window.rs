@@ -3,6 +3,13 @@
 //!
 //! So a head's queue stays short however many clients press it, and those that send most give way
 //! first. A head must drop what it has no room for, and the repeats would crowd out the work.
+//!
+//! It is also no more than was lately acknowledged, as in RFC 7661. A window that was never used says nothing of what the
+//! path can take, and a burst through it would queue for seconds in front of the head's replication.
+
+use std::time::Duration;
+
+use sennit_wire::{RateWindow, Time};
 
 /// Enough for one client to keep a lane busy.
 const MAX_BYTES: usize = 1536 << 10;
@@ -10,7 +17,12 @@ const MAX_BYTES: usize = 1536 << 10;
 /// The lowest limit, and the least by which it grows in a round trip.
 const STEP_BYTES: usize = 16 << 10;
 
+/// What may be in flight is what was acknowledged in this long, and this much more.
+const VALIDATION_PERIOD: Duration = Duration::from_millis(250);
+const MIN_VALIDATED_BYTES: usize = 64 << 10;
+
 pub struct CongestionWindow {
+    acknowledged: RateWindow,
     limit_bytes: usize,
     /// Earlier serials were sent before the last cut, so they say nothing new.
     heeded_from: u64,
@@ -18,23 +30,24 @@ pub struct CongestionWindow {
 
 impl Default for CongestionWindow {
     fn default() -> Self {
-        Self { limit_bytes: MAX_BYTES, heeded_from: 0 }
+        Self { acknowledged: RateWindow::new(VALIDATION_PERIOD), limit_bytes: MAX_BYTES, heeded_from: 0 }
     }
 }
 
 impl CongestionWindow {
     pub fn limit_bytes(&self) -> usize {
-        self.limit_bytes
+        self.limit_bytes.min(MIN_VALIDATED_BYTES + self.acknowledged.bytes() as usize)
     }
 
     pub fn handle_crowded(&mut self, serial: u64, next_serial: u64) {
         if serial >= self.heeded_from {
-            self.limit_bytes = (self.limit_bytes / 3 * 2).max(STEP_BYTES);
+            self.limit_bytes = (self.limit_bytes() / 3 * 2).max(STEP_BYTES);
             self.heeded_from = next_serial;
         }
     }
 
-    pub fn handle_acknowledged(&mut self, serial: u64, bytes: usize) {
+    pub fn handle_acknowledged(&mut self, now: Time, serial: u64, bytes: usize) {
+        self.acknowledged.record(now, bytes as u64);
         if serial >= self.heeded_from && self.limit_bytes < MAX_BYTES {
             let step_bytes = STEP_BYTES.max(self.limit_bytes / 16);
             let growth = (step_bytes * bytes.min(self.limit_bytes)).div_ceil(self.limit_bytes);

@@ -184,7 +184,7 @@ impl InFlight {
         let SentBatch { batch, once_at, .. } = self.sent.get_mut(place)?.take()?;
         if let Some(sent_at) = once_at.filter(|_| succeeded) {
             self.latency = (now - sent_at).max(self.latency * 7 / 8);
-            self.congestion_window.handle_acknowledged(serial, batch.bytes);
+            self.congestion_window.handle_acknowledged(now, serial, batch.bytes);
         }
         self.in_flight -= 1;
         self.in_flight_bytes -= batch.bytes;
