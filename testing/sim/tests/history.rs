@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use sennit::machine::{Start, Until};
 use sennit_checker as history;
 use sennit_sim::{AppendId, Death, Envelope, Limits, Party, ReaderId, SessionId, Shape, Transcript, World};
-use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Stream, Time};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Record, Stream, Time};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -365,7 +365,12 @@ fn a_backlog_on_former_members_is_shipped_after_a_split() {
     let members = world.replicas(EAST, LANE);
     assert!(!holders(&world, 25).iter().any(|node| members.contains(node)));
 
-    let (copies, reader) = (world.count_messages(Envelope::is_backfill), world.new_session(CENTRAL));
+    // A member may fetch the empty records that opened the generations just before its own.
+    let has_entries = |record: &Record| record.chunks().next().is_some();
+    let copies = world.count_messages(move |it| {
+        it.is_backfill() && it.shipment().is_some_and(|shipment| shipment.records.iter().any(has_entries))
+    });
+    let reader = world.new_session(CENTRAL);
     let reader = world.read(reader, &[0], Start::Beginning, Until::Forever);
     world.mend_all();
     world.run_at_most(2 * SECOND, |world| world.reading(reader).delivered.len() == backlog.len());

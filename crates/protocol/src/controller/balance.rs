@@ -1,12 +1,11 @@
 //! Spreading lanes over nodes: by zone first, and then by measured load.
 
-
 use sennit_wire::{Lane, NodeId, Time};
 
 use super::load::{Loads, Traffic, Utilisation};
 use super::view::{ClusterView, min_members};
 use crate::state::{ClusterMap, Member, Placement};
-use crate::timeouts::{LANE_MOVE_COOLDOWN, MOVE_SEARCH_INTERVAL, LOAD_SAMPLE_INTERVAL, MIN_IMBALANCE_AGE};
+use crate::timeouts::{LANE_MOVE_COOLDOWN, LOAD_SAMPLE_INTERVAL, MIN_IMBALANCE_AGE, MOVE_SEARCH_INTERVAL};
 
 /// A move must lower the busier node's load by this much of the mean, or it is not worth a pause.
 /// Where lanes are many, none weighs so much, and half of an average seat is enough.
