@@ -296,6 +296,8 @@ fn a_crowded_lane_is_sent_less_until_it_stops_saying_so() {
         sent.iter().for_each(|append| script.answer(append, Receipt::Stamped(stamp(10))));
         sent.iter().map(|append| append.to_bytes().len()).sum::<usize>()
     };
+    let first = round_trip(false);
+    assert!((0..5).map(|_| round_trip(false)).max() > Some(4 * first), "an unused window starts small");
     let full = round_trip(true);
     assert!((full / 2..full).contains(&round_trip(true)), "one round trip's complaints count once");
     assert!((0..200).map(|_| round_trip(true)).min() < Some(full / 20));

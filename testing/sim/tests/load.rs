@@ -93,9 +93,12 @@ fn a_crowded_head_asks_for_less_and_loses_nothing() {
     let clients = 3 * MAX_ATOMICS_UNDER_WAY / 1000 - 1;
     let sessions: Vec<_> = (0..clients).map(|_| world.new_session(EAST)).collect();
     world.run_for(Duration::from_millis(100));
-    let appends: Vec<_> =
-        (0..1000 * clients).map(|turn| world.append(sessions[turn % clients], &[0, 1])).collect();
-    appends.into_iter().for_each(|append| _ = world.await_append(append).unwrap());
+    // The first burst opens the clients' windows.
+    for _ in 0..2 {
+        let appends: Vec<_> =
+            (0..1000 * clients).map(|turn| world.append(sessions[turn % clients], &[0, 1])).collect();
+        appends.into_iter().for_each(|append| _ = world.await_append(append).unwrap());
+    }
     assert!(asked.count() > 0);
     world.finish();
 }

@@ -25,7 +25,7 @@ const MIN_CONTROLLERS: usize = 3;
 const MAX_CONTROLLERS: usize = 5;
 const MAX_COMMANDS: usize = 1024;
 
-const MAX_DOUBLINGS: u32 = 5;
+const MAX_DOUBLINGS: u32 = 4;
 
 pub(super) struct Planner {
     began: Time,

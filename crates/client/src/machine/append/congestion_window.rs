@@ -19,7 +19,7 @@ const STEP_BYTES: usize = 16 << 10;
 
 /// What may be in flight is what was acknowledged in this long, and this much more.
 const VALIDATION_PERIOD: Duration = Duration::from_millis(250);
-const MIN_VALIDATED_BYTES: usize = 64 << 10;
+const MIN_VALIDATED_BYTES: usize = 128 << 10;
 
 pub struct CongestionWindow {
     acknowledged: RateWindow,
