@@ -8,6 +8,9 @@ use std::time::{Duration, Instant};
 use clap::{ArgGroup, Parser};
 use sennit_sim::{Transcript, run_seed, run_seeds};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PROGRESS_EVERY: u64 = 5000;
 
 /// Sennit's deterministic simulator. One seed always prints the same output.
@@ -41,10 +44,14 @@ struct Arguments {
     /// Stop once this many have failed.
     #[arg(long, default_value_t = 50, conflicts_with = "seed")]
     max_failures: usize,
+    /// Begin no seed after this many seconds, so that machines of different speeds end together.
+    #[arg(long, default_value_t = u64::MAX, hide_default_value = true, conflicts_with = "seed")]
+    max_seconds: u64,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, trace, since, until, seeds, from, step, jobs, max_failures } = Arguments::parse();
+    let Arguments { seed, trace, since, until, seeds, from, step, jobs, max_failures, max_seconds } =
+        Arguments::parse();
     let passed = if let Some(seed) = seed {
         Transcript::limit_trace(Duration::from_secs_f64(since)..Duration::from_secs_f64(until));
         let outcome = run_seed(seed, trace);
@@ -60,7 +67,7 @@ fn main() -> ExitCode {
             if campaign.seeds % PROGRESS_EVERY == 0 {
                 eprintln!("{} seeds in {:.0?}", campaign.seeds, began.elapsed());
             }
-            campaign.failures.len() < max_failures
+            campaign.failures.len() < max_failures && began.elapsed().as_secs() < max_seconds
         });
         println!("{campaign}");
         eprintln!("took {:.1?} on {jobs} threads", began.elapsed());
