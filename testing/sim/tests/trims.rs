@@ -1,10 +1,11 @@
 //! Explicit trims, and topics with a retention of their own (promise 10).
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use sennit::{Metadata, ReadError, Retain, Start, Until};
+use sennit_protocol::messages::ReplicationMessage;
 use sennit_sim::{AppendId, Fate, Party, SessionId, Shape, Transcript, World};
-use sennit_wire::{Bookmark, Lane, NodeId, Origin, Request, ShardSet, Stream};
+use sennit_wire::{AdminCommand, Bookmark, Lane, NodeId, Origin, Request, ShardSet, Stream};
 
 const EAST: Origin = Origin(0);
 const WEST: Origin = Origin(1);
@@ -139,6 +140,46 @@ fn a_former_member_learns_of_a_trim_and_frees_its_disk() {
     world.run_for(AMPLE);
     assert!(held_bytes(&world, former) < 40_000);
     assert!(matches!(read(&mut world, EAST, 0.into(), Start::Beginning).0, Err(ReadError::Trimmed { .. })));
+    world.finish();
+}
+
+#[test]
+fn a_read_from_a_time_skips_nothing_at_a_node_that_has_yet_to_hear_of_a_trim() {
+    let mut shape = shape(&[6]);
+    (shape.client.batches_in_flight, shape.storage.compact_after) = (1, None);
+    let mut world = World::healthy(shape);
+    let (session, former) = (world.new_session(EAST), world.replicas(EAST, Lane(0)));
+    // The rest wait behind this one, and so share a record.
+    world.append(session, &[1]);
+    let appends = [(); 3].map(|()| world.append(session, &[0]));
+    world.await_append(appends[2]).unwrap();
+    former.iter().for_each(|node| world.order(EAST, AdminCommand::Drain(*node)));
+    world.run_until("new members", |it| !it.replicas(EAST, Lane(0)).iter().any(|it| former.contains(it)));
+    former.iter().for_each(|node| world.order(EAST, AdminCommand::Enlist(*node)));
+    // The balancer must have finished, since a move would stop a deaf node from serving.
+    world.run_for(10 * AMPLE);
+
+    let (members, stream) = (world.replicas(EAST, Lane(0)), Stream { lane: Lane(0), origin: EAST });
+    let has_them = |node: &&NodeId| world.server(**node).unwrap().store().first_held(stream) == Some(1);
+    let holder = *former.iter().filter(has_them).rfind(|node| !members.contains(node)).unwrap();
+    let deaf = Party::Node(holder);
+    world.drop_messages(move |it| {
+        it.to == deaf && matches!(it.replication(), Some((_, ReplicationMessage::CommitInfo(..))))
+    });
+    trim_all(&mut world, session, 0.into());
+    world.run_for(AMPLE);
+    assert_eq!(world.server(holder).unwrap().store().cutoffs(stream).version, 0, "it has heard");
+    for _ in 0..30 {
+        let (session, start) = (world.new_session(EAST), Start::Time(UNIX_EPOCH + ms(1)));
+        let id = world.read_sets(session, vec![0.into()], (start, None), Until::End);
+        world.run_until("the end of a read", |world| world.reading(id).ending.is_some());
+        let entries = world.reading(id).ending.clone().unwrap().map(|()| world.reading(id).delivered.clone());
+        assert!(
+            entries == Ok(appends.into()) || matches!(entries, Err(ReadError::Trimmed { .. })),
+            "{entries:?}"
+        );
+    }
+    world.clear_filter();
     world.finish();
 }
 

@@ -240,9 +240,15 @@ impl Bisection {
                     for entry in chunk.entries().filter(|_| self.selection.contains(chunk.shard)) {
                         let entry = entry?;
                         // An entry of version 0.2 has no time, but its record is late enough.
-                        if entry.time_ms == 0 || entry.time_ms >= time_ms {
-                            *start = entry.stamp.just_before().min(*start);
+                        if entry.time_ms != 0 && entry.time_ms < time_ms {
+                            continue;
                         }
+                        // It has only the highest of its entries' stamps, and a node that has yet to hear of the
+                        // trim would serve the read from there.
+                        if entry.tombstone(chunk.shard).is_some() {
+                            return Err(trimmed(ctx, self.probe.stream.origin));
+                        }
+                        *start = entry.stamp.just_before().min(*start);
                     }
                 }
                 self.low = self.low.max(page.through.position.index);
