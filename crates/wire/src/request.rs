@@ -160,6 +160,13 @@ pub enum Response {
     },
 }
 
+impl Response {
+    /// Whether others may overtake it. A client that replays must not wait behind its own pages for its acknowledgements.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, Self::Read { answer, .. } if !answer.is_warning())
+    }
+}
+
 /// Why a client can get nothing done until an operator acts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, thiserror::Error)]
 pub enum Outage {

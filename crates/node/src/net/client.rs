@@ -138,9 +138,8 @@ impl Clients {
         if client.outbox.bytes() == 0 {
             self.answered.borrow_mut().push(client.clone());
         }
-        // A client that replays must not wait behind its own pages for its acknowledgements.
-        let is_bulk = matches!(&response, Response::Read { answer, .. } if !answer.is_warning());
-        self.queue(client, &response, if is_bulk { Outbox::push_bulk_quietly } else { Outbox::push_quietly });
+        let push = if response.is_bulk() { Outbox::push_bulk_quietly } else { Outbox::push_quietly };
+        self.queue(client, &response, push);
     }
 
     /// Sends a round's responses.

@@ -7,7 +7,8 @@
 //! its links in the same way.
 //!
 //! A flow has one connection until the real [`CongestionDetector`] finds that congested. A few round trips later
-//! it has as many as a real stream would. Its messages stay in order.
+//! it has as many as a real stream would. Its messages stay in order, except that a node's other responses
+//! overtake its pages, as they do in a real node's outbox.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -21,6 +22,9 @@ use super::{Event, Message, Party, World};
 use crate::limits::transfer_time;
 
 const TURN_BYTES: u64 = 16 << 10;
+
+/// A real outbox lets a page take its place in the order only while less than this is ahead of it.
+const MAX_AHEAD_BYTES: u64 = 256 << 10;
 
 /// A turn that fits in one packet arrives whole, so the receiver never waits in the middle of it.
 const PACKET_BYTES: u64 = 1448;
@@ -57,6 +61,21 @@ struct SendQueue {
     detector: CongestionDetector,
     /// When it has its added connections.
     wide: Range<Time>,
+}
+
+impl SendQueue {
+    fn place_for(&self, message: &Message) -> usize {
+        let is_page = |it: &Message| matches!(it, Message::Response(_, response) if response.is_bulk());
+        if !matches!(message, Message::Response(..)) || is_page(message) {
+            return self.messages.len();
+        }
+        let (limit, mut ahead) = (self.turns.iter().sum::<u64>() + MAX_AHEAD_BYTES, 0);
+        let is_overtaken = |queued: &Queued| {
+            ahead += queued.unsent_bytes;
+            is_page(&queued.message) && ahead - queued.unsent_bytes >= limit
+        };
+        self.messages.iter().position(is_overtaken).unwrap_or(self.messages.len())
+    }
 }
 
 struct Queued {
@@ -96,7 +115,7 @@ impl World {
         let channel = if let Message::Peer(message) = &message { Some(message.channel()) } else { None };
         let flow = Flow { from, to, channel };
         let queue = self.bandwidth.queues.entry(flow).or_default();
-        queue.messages.push_back(Queued { message, unsent_bytes: bytes as u64 });
+        queue.messages.insert(queue.place_for(&message), Queued { message, unsent_bytes: bytes as u64 });
         queue.waiting_bytes += bytes as u64;
         self.begin_turns(flow);
     }
