@@ -438,6 +438,12 @@ What was wrong, how it was found, and how it was fixed.
 - **S34 (slow): a read of the last few entries queued for the disk behind long replays,** and searched in steps that were too short (seeds 32305868, 32401436 and 38009964).
   A read with little of its stream left now counts as a tail.
 - **S35 (misleading): `status` was healthy when one node had just found damage and another had just released the same records,** since each knew only of its own (seed 38002896).
+- **S36 (wrong answer): a read from a time skipped trimmed entries in silence** (seed 50702721 and three more). Its search took a tombstone's stamp, which is the highest of several,
+  and a node that had yet to hear of the trim served the read from there. Test: `a_read_from_a_time_skips_nothing_at_a_node_that_has_yet_to_hear_of_a_trim`, and mutant 280.
+- **S37 (leak): a former member never asked about trims if the size of what it had left was estimated at nothing** (seeds 50103437 and 50453553). It has only its seeds for a test.
+- **S38 (late): a fenced writer's batch waited for a refusal that its lane had forgotten,** and ended as unknown (seed 50551168). Test: `nor_does_a_fenced_writer_s`, and mutant 282.
+- **S39 (late): a follower that had the new map before its head waited 60 ms for a nudge.** On a busy link it was then set aside for holding up the lane, each time that
+  it came back (seed 50100086). Test: `a_follower_that_has_the_map_before_its_head_joins_without_a_nudge`, and mutant 281.
 - **A2 (slow): a healthy node that had been set aside stayed out for minutes on a busy machine,** since one slow probe began its probation again. A failed probe now costs twice
   what a passed one gains. Test: `a_cured_node_is_taken_back_though_an_fsync_is_slow_now_and_then`.
 - **A3 (failed to start): `sennit dev --port 0` chose ports that the system also gave to outgoing connections,** where that range began below 32,000.

@@ -3,8 +3,9 @@
 
 use std::time::Duration;
 
+use sennit_protocol::messages::ReplicationMessage;
 use sennit_sim::{Death, Party, Shape, World};
-use sennit_wire::{NodeId, Origin};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin};
 
 const EAST: Origin = Origin(0);
 const PACE: Duration = Duration::from_millis(10);
@@ -44,6 +45,21 @@ fn expect_within(limit_ms: u64, fault: fn(&mut World, NodeId)) {
 #[test]
 fn a_clean_shutdown_costs_at_most_100_ms() {
     expect_within(100, World::leave);
+}
+
+#[test]
+fn a_follower_that_has_the_map_before_its_head_joins_without_a_nudge() {
+    let mut world = World::healthy(Shape::of(&[5], 2, 2));
+    let is_led_apart = |lane: &Lane| Some(world.replicas(EAST, *lane)[0]) != world.leader(EAST);
+    let members = world.replicas(EAST, [Lane(0), Lane(1)].into_iter().find(is_led_apart).unwrap());
+    let head = Party::Node(members[0]);
+    world.delay_messages(2 * PACE, move |it| it.to == head && it.control().is_some());
+    let nudges =
+        world.count_messages(|it| matches!(it.replication(), Some((_, ReplicationMessage::AckProbe(..)))));
+    world.order(EAST, AdminCommand::Drain(members[2]));
+    world.run_for(Duration::from_secs(1));
+    assert!(!world.replicas(EAST, Lane(0)).contains(&members[2]));
+    assert_eq!(nudges.count(), 0);
 }
 
 #[test]

@@ -32,16 +32,10 @@ pub(super) struct Follower {
 impl Follower {
     pub fn join(ctx: &mut NodeContext, log: &Log, placement: &Placement) -> Self {
         let (generation, head) = (placement.generation(), placement.head().node);
-        log.send(
-            ctx,
-            head,
-            generation,
-            ReplicationMessage::CatchUpRequest { log: log.status(ctx), catch_ups: 0 },
-        );
         let followers = || placement.nodes().skip(1);
         let ring = followers().chain(followers());
         let next = ring.skip_while(|node| *node != ctx.me.node).nth(1).expect("a follower is in its ring");
-        Self {
+        let follower = Self {
             generation,
             head,
             next,
@@ -50,7 +44,19 @@ impl Follower {
             ack: Ack::default(),
             sent_ack: None,
             sent_copied: EpochVector::default(),
-        }
+        };
+        follower.announce(ctx, log);
+        follower
+    }
+
+    /// Tells the head that it has joined, and where its log ends. The head sends one transfer however often it hears this.
+    pub fn announce(&self, ctx: &mut NodeContext, log: &Log) {
+        log.send(
+            ctx,
+            self.head,
+            self.generation,
+            ReplicationMessage::CatchUpRequest { log: log.status(ctx), catch_ups: 0 },
+        );
     }
 
     pub fn accept(&mut self, ctx: &mut NodeContext, log: &mut Log, catch_up: CatchUp) {

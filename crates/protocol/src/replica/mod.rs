@@ -153,6 +153,8 @@ impl Replica {
         let is_verified = matches!(body, ReplicationMessage::CommitQuery) && self.is_verified(ctx);
         let log = &mut self.log;
         match (body, &mut self.role) {
+            // The head dropped its first word, if that came before the head had the map.
+            (ReplicationMessage::Seal, Role::Follower(follower)) => follower.announce(ctx, log),
             (ReplicationMessage::Seal, _) => {
                 log.send(ctx, from, generation, ReplicationMessage::LogStatus(log.status(ctx)))
             }
@@ -312,7 +314,7 @@ impl Replica {
             .map(Record::position)
             .filter(|_| !log.has_forgotten_tail(&ctx.store));
         let is_behind = |stream: Stream| {
-            ctx.store.held_bytes(stream) > 0
+            ctx.store.first_held(stream).is_some()
                 && (log.verified_generation(ctx) < placement.active
                     || log.trimmed_through(stream.origin) < RangeMap::trimmed(ctx, stream)
                     || ctx.store.archived(stream) < RangeMap::archived(ctx, stream)

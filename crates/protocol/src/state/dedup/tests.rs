@@ -160,6 +160,16 @@ fn an_interrupted_writer_s_batch_does_not_wait_for_a_forgotten_refusal() {
 }
 
 #[test]
+fn nor_does_a_fenced_writer_s() {
+    let mut writers = DedupTable::default();
+    let second = Append { after: stamp(10), ..named(1, 2, batch(1, 1)) };
+    writers.fence((ME, 1), 2);
+    writers.record(&AppendOutcome::new(ME, &named(1, 1, batch(1, 0)), stamp(10), Some(Refusal::Fenced)), 1);
+    record(&mut writers, &batch(2, 0), 11, 1);
+    assert_eq!(writers.lookup(ME, &second), DedupStatus::New);
+}
+
+#[test]
 fn a_principal_that_takes_every_name_leaves_the_others_their_own() {
     let mut writers = DedupTable::default();
     for (principal, share) in [(ME, MAX_NAMES), (Principal(2), OWN_NAMES)] {
