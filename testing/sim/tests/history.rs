@@ -289,31 +289,38 @@ fn no_node_is_set_aside_when_all_are_overloaded() {
     }
 }
 
+/// Offers four seconds at under half of what the region can take, and six at twice that. Returns how many it answered.
+fn overload_unevenly(limits: Limits, seed: u64) -> usize {
+    const ENTRY_BYTES: usize = 12_000;
+    Transcript::begin(false);
+    let mut shape = Shape { limits, tuning: Default::default(), ..Shape::of(&[6], 16, 16) };
+    shape.storage.segment_bytes = 64 << 20;
+    let (mut world, mut random) = (World::healthy(shape), fastrand::Rng::with_seed(seed));
+    let (sessions, mut sent) = ([(); 4].map(|()| world.new_session(EAST)), Vec::new());
+    for step in 0..5000 {
+        for _ in 0..if step < 2000 { 1 } else { 5 } {
+            let shard = if random.u8(..4) == 0 { random.u32(..2) } else { random.u32(..16) };
+            sent.push(world.append_sized(sessions[step % 4], &[shard], ENTRY_BYTES));
+        }
+        world.run_for(ms(2));
+    }
+    let acknowledged = sent.iter().filter(|append| world.result(**append).is_some()).count();
+    assert!(acknowledged < sent.len() * 2 / 3, "{limits:?}, seed {seed}: it was not overloaded");
+    assert_eq!([SET_ASIDE, BLAMED].map(Transcript::times_reached), [0, 0], "{limits:?}, seed {seed}");
+    acknowledged
+}
+
+/// One run's rate varies by 7% with where the balancer happens to put the hot shards, so the mean is judged.
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn nor_is_the_first_node_that_a_skewed_overload_fills() {
     const CAPACITY_BYTES_PER_S: u64 = 8_000_000;
-    const ENTRY_BYTES: usize = 12_000;
     let links = Limits { node_bytes_per_s: Some(CAPACITY_BYTES_PER_S), ..Limits::default() };
     let disks = Limits { disk_bytes_per_s: Some(CAPACITY_BYTES_PER_S), ..Limits::default() };
     for limits in [links, disks] {
-        Transcript::begin(false);
-        let mut shape = Shape { limits, tuning: Default::default(), ..Shape::of(&[6], 16, 16) };
-        shape.storage.segment_bytes = 64 << 20;
-        let (mut world, mut random) = (World::healthy(shape), fastrand::Rng::with_seed(1));
-        let (sessions, mut sent) = ([(); 4].map(|()| world.new_session(EAST)), Vec::new());
-        // Four seconds at under half of what the region can take, and six at twice that.
-        for step in 0..5000 {
-            for _ in 0..if step < 2000 { 1 } else { 5 } {
-                let shard = if random.u8(..4) == 0 { random.u32(..2) } else { random.u32(..16) };
-                sent.push(world.append_sized(sessions[step % 4], &[shard], ENTRY_BYTES));
-            }
-            world.run_for(ms(2));
-        }
-        let acknowledged = sent.iter().filter(|append| world.result(**append).is_some()).count();
-        assert!(acknowledged < sent.len() * 2 / 3, "{limits:?}: it was not overloaded");
-        assert_eq!([SET_ASIDE, BLAMED].map(Transcript::times_reached), [0, 0], "{limits:?}");
-        assert!(acknowledged > 2000 + 6 * 900, "{limits:?}: only {acknowledged} were acknowledged");
+        let acknowledged: Vec<_> = (1..=10).map(|seed| overload_unevenly(limits, seed)).collect();
+        let mean = acknowledged.iter().sum::<usize>() / acknowledged.len();
+        assert!(mean > 2000 + 6 * 900, "{limits:?}: only {acknowledged:?} were acknowledged");
     }
 }
 
