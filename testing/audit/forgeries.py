@@ -134,6 +134,10 @@ def updates_are_checked(record):
     record.marks["stock"][-1]["bank"][-1][2][0] -= 1
 
 
+def restores_are_consistent(record):
+    del record.marks["restored"][-1]["entries"][100]
+
+
 def members_take_over(record):
     for batch in record.marks["batch"]:
         batch["at"] += 5 if batch["at"] > record.marks["member_death"][0]["at"] else 0

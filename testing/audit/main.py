@@ -10,6 +10,7 @@ from collections import Counter
 from pathlib import Path
 
 import applications
+import backups
 import forgeries
 import interface
 import safety
@@ -21,7 +22,8 @@ from trial import FAULTS, ORDEALS, Trial
 
 
 def checks_of(record):
-    return safety.CHECKS + timing.CHECKS + (applications.CHECKS if record.marks["produced"] else [])
+    optional = (applications.CHECKS if record.marks["produced"] else []) + (backups.CHECKS if record.marks["restored"] else [])
+    return safety.CHECKS + timing.CHECKS + optional
 
 
 def is_timed(check):
@@ -133,7 +135,7 @@ def main():
         def ordeal(folder):
             dev_options, faults = ORDEALS[name]
             Trial(folder, options.ordeal_seed, options.rate, dev_options).run(faults)
-            return report(folder, forge=name == "applications")
+            return report(folder, forge=name in ("applications", "bucket"))
         results.append(in_a_folder(f"The ordeal {name}", ordeal))
     print("Every check passed." if all(results) else "The audit FAILED.")
     return all(results)

@@ -30,11 +30,13 @@ class Recorder:
     def answer(self, name, outcome):
         self.note("answer", name=name, outcome=outcome[0], stamp=outcome[1])
 
+    @staticmethod
+    def summaries(entries):
+        return [(data.split(b" ")[0].decode(errors="replace"), stamp, origin, shards, zlib.crc32(data))
+                for data, stamp, origin, shards in entries]
+
     def deliver(self, reader, entries):
-        self.note("deliver", reader=reader, entries=[
-            (data.split(b" ")[0].decode(errors="replace"), stamp, origin, shards, zlib.crc32(data))
-            for data, stamp, origin, shards in entries
-        ])
+        self.note("deliver", reader=reader, entries=self.summaries(entries))
 
     def read(self, door, luggage, reader, shards, follow_s=None, **traits):
         """One leg of a reader: it goes on from the bookmark that the reader's last leg left in the luggage."""

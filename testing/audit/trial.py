@@ -14,6 +14,7 @@ from itertools import combinations
 from pathlib import Path
 from random import Random
 
+import backups
 from applications import KEEPER, TOPICS
 from clients import EVERY_SHARD, SHARDS
 from cluster import REGIONS, Cluster, Stuck, Unhealthy
@@ -45,6 +46,8 @@ ORDEALS = {
     "isolation": ([], ["isolate_a_node", "cut_a_node_from_its_region", "wipe_all_but_one"] * 2),
     "applications": ([], FAULTS + ["kill_and_freeze_members"] * 2),
     "applications_retained": (["--nodes", "5", "--direct", "--retain-age", f"{RETAIN_AGE_S}s"], UPKEEP + ["kill_and_freeze_members"]),
+    # The disks are small, so that old entries come from the bucket.
+    "bucket": (["--max-bytes", "256MiB", "--bucket"], FAULTS + ["lose_the_bucket", "rehearse_a_restore"]),
 }
 
 
@@ -53,6 +56,9 @@ class Trial:
         self.folder, self.seed, self.rate, self.random = folder, seed, rate, Random(seed)
         (folder / "record").mkdir(parents=True)
         self.recorder = Recorder(folder / "record", "trial")
+        if "--bucket" in options:
+            (folder / "bucket").mkdir()
+            options = [*options, folder / "bucket"]
         self.cluster = Cluster(folder / "cluster", *options)
         self.processes, self.writers, self.over = [], {}, threading.Event()
         self.witnesses, self.forgotten, self.consumers = [], set(), {}
@@ -74,6 +80,8 @@ class Trial:
                     self.recorder.note("unhealthy", what=str(unhealthy))
                 self.stop_load()
                 self.replay_everything()
+                if "--bucket" in self.cluster.options:
+                    self.restore_everything()
             finally:
                 self.over.set()
                 for process in self.processes:
@@ -371,6 +379,25 @@ class Trial:
         self.admin("exclude", missing, "--yes")
         self.pause(2)
         self.cluster.fault("restart", missing)
+
+    # The bucket.
+
+    def lose_the_bucket(self):
+        """As when a shared folder is unmounted, for longer than a stream waits between uploads."""
+        gone = (self.folder / "bucket").rename(self.folder / "bucket.gone")
+        self.pause(12)
+        gone.rename(self.folder / "bucket")
+
+    def rehearse_a_restore(self):
+        backups.restore(self.recorder, self.folder, self.region, is_complete=False)
+
+    def restore_everything(self):
+        deadline = time.monotonic() + 60
+        while not (status := self.cluster.status())["healthy"] or any(region["bucket"]["lag_ms"] for region in status["regions"]):
+            if time.monotonic() > deadline:
+                raise Stuck("uploads are still behind, a minute after the load ended")
+            time.sleep(0.5)
+        backups.restore(self.recorder, self.folder, self.random.choice(REGIONS), is_complete=True)
 
     # Links.
 
