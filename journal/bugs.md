@@ -455,3 +455,7 @@ What was wrong, how it was found, and how it was fixed.
   `testing/sim/tests/buckets.rs`, and the mutants are 200 and 201.
 - **B2 (data loss, never released): a folder that only a lane's head had passed for a bucket,** and the other replicas evicted their copies (mutant 202).
 - **B3 (misleading, never released): `status` showed no upload lag while the manifest lacked a trim that had overtaken the uploads** (seed 91, mutant 203).
+- **A4 (stall): a region admitted nothing for a minute while its lanes kept moving,** on a machine that was short of CPU. A node that rejoined a lane took the gap from its
+  earlier leap for a torn write, and reported no copy until it had fetched up to 1,024 old records, behind every repair. It was blamed for that after 4 s, which moved more lanes.
+  A node now remembers that its copy was whole, a new leap ends the doubt, and records that admission waits for share the link with catch-ups.
+  Found by [the audit](../testing/audit/README.md). Test: `admission_does_not_wait_for_a_repair_when_a_node_rejoins_a_lane`.

@@ -434,3 +434,34 @@ fn a_new_disk_is_not_whole_without_an_epoch_that_its_lane_has_yet_to_adopt() {
     assert_eq!(world.replay(CENTRAL, &[0]), history);
     world.finish();
 }
+
+/// The node's copy has a gap from when it first joined, and the records after that end beyond what is admitted.
+#[test]
+fn admission_does_not_wait_for_a_repair_when_a_node_rejoins_a_lane() {
+    let mut world = World::healthy(Shape::of(&[3, 4], 1, 1));
+    let session = world.new_session(EAST);
+    let mut expected = append(&mut world, session, 10);
+    let swap_out = |world: &mut World, node| {
+        give(world, CENTRAL, AdminCommand::Drain(node));
+        give(world, CENTRAL, AdminCommand::Enlist(node));
+        assert!(!world.replicas(CENTRAL, LANE).contains(&node));
+    };
+    let members = world.replicas(CENTRAL, LANE);
+    let spare = world.nodes_of(CENTRAL).into_iter().find(|node| !members.contains(node)).unwrap();
+    world.run_for(SECOND);
+    world.drop_messages(|it| it.is_backfill());
+    swap_out(&mut world, members[1]);
+
+    world.drop_messages(|it| it.is_backfill() || it.shipment().is_some_and(|it| it.stream.lane != LANE));
+    expected.extend(append(&mut world, session, 10));
+    swap_out(&mut world, spare);
+    give(&mut world, CENTRAL, AdminCommand::Drain(members[1]));
+    assert!(world.replicas(CENTRAL, LANE).contains(&spare));
+    assert!(world.server(spare).unwrap().store().gaps(STREAM).next().is_some());
+
+    let central = world.new_session(CENTRAL);
+    let reader = world.read(central, &[0], Start::Beginning, Until::Forever);
+    world.drop_messages(|it| it.is_backfill());
+    world.run_for(SECOND);
+    assert_eq!(world.reading(reader).delivered, expected);
+}

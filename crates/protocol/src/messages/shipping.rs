@@ -104,6 +104,8 @@ pub struct Pull {
     pub copy_end: Position,
     /// With a pull of local history: what is committed, in case the source does not know.
     pub committed: Option<(GenerationHistory, Index)>,
+    /// With a pull of history: admission waits for these records, so they must not queue behind repairs.
+    pub is_requested: bool,
 }
 
 #[derive(Clone, Debug, Wire)]

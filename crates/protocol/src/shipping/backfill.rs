@@ -115,6 +115,8 @@ impl Backfill {
         let mut receiver =
             MirrorReceiver::new(ctx, FeedKey { stream, is_backfill: true }, source, range, after)
                 .vouching(committed);
+        receiver.is_requested =
+            self.requests.iter().any(|it| it.stream == stream && it.first <= range.0 && range.1 <= it.last);
         receiver.extend_credit(ctx);
         self.receiver = Some(receiver);
     }

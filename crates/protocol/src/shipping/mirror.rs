@@ -39,13 +39,16 @@ pub(super) struct Mirror {
     /// The lane's trim at the last tick.
     trimmed: Index,
     /// It began with a [hole](end_of_hole), and reports no epoch as copied until that is filled.
-    has_hole: bool,
+    pub has_hole: bool,
     missed: MissedCutoffs,
 }
 
 impl Mirror {
-    pub fn new(ctx: &NodeContext, stream: Stream) -> Self {
-        let mut copy = Self { has_hole: end_of_hole(ctx, stream).is_some(), ..Self::default() };
+    /// `was_whole` is whether this process has seen the copy without a hole. Then only damage can have made one.
+    pub fn new(ctx: &NodeContext, stream: Stream, was_whole: bool) -> Self {
+        let is_doubtful = !was_whole || ctx.store.has_damage(stream);
+        let has_hole = is_doubtful && end_of_hole(ctx, stream).is_some();
+        let mut copy = Self { has_hole, ..Self::default() };
         copy.record_stored(&ctx.store, stream);
         copy
     }
@@ -73,8 +76,10 @@ impl Mirror {
             }
             let screened = if is_foreign { self.missed.screen(ctx, record) } else { Some(record) };
             let Some(record) = screened else { continue };
-            // The last inventory promised the records that a leap passes over.
-            ctx.ranges.is_stale |= record.first_index() > ctx.store.tip(stream).position.index + 1;
+            if record.first_index() > ctx.store.tip(stream).position.index + 1 {
+                // The last inventory promised the records that a leap passes over. They are admitted, as are all before.
+                (ctx.ranges.is_stale, self.has_hole) = (true, false);
+            }
             bytes += record.bytes().len() as u64;
             ctx.copy_spans.handle_record(stream, ctx.store.tip(stream), &record);
             ctx.store.add(record);
@@ -354,7 +359,7 @@ mod tests {
         let (ctx, mut records) = (process.server.parts().0, log(Index::MAX));
         let torn: Vec<_> = records.drain(10..15).collect();
         records.into_iter().for_each(|record| ctx.store.add(record));
-        let mut copy = Mirror::new(ctx, STREAM);
+        let mut copy = Mirror::new(ctx, STREAM, false);
         for record in torn.into_iter().rev() {
             copy.fill_hole(ctx, STREAM);
             assert!(copy.unsynced.is_empty());

@@ -1,7 +1,7 @@
 //! All that a node copies: each lane's remote streams, and its gaps. They share one disk with the
 //! local appends, so this decides whose records are stored next.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use sennit_storage::{Answer, Lsn, Space, Store, Ticket};
 use sennit_wire::{CopyReport, EpochVector, Index, Lane, NodeId, Origin, Record, Stream, Time};
@@ -25,6 +25,8 @@ const THRIFTY_COPY_BYTES: u64 = 64 << 10;
 pub(crate) struct Mirrors {
     /// The lanes that this node is a member of.
     lanes: BTreeMap<Lane, LaneMirrors>,
+    /// The streams that had no hole when it last left their lane.
+    whole: BTreeSet<Stream>,
     /// The lanes that it has history to copy of.
     backfills: BTreeMap<Lane, Backfill>,
     /// What has been stored and is not yet on disk. Local appends queue behind it, so it is capped.
@@ -43,9 +45,10 @@ impl Mirrors {
     pub fn follow_map(&mut self, ctx: &mut NodeContext) {
         for lane in ctx.layout.all_lanes() {
             if ctx.map.placement(lane).is_some_and(|placement| placement.includes(ctx.me)) {
-                self.lanes.entry(lane).or_insert_with(|| LaneMirrors::new(ctx, lane));
-            } else {
-                self.lanes.remove(&lane);
+                self.lanes.entry(lane).or_insert_with(|| LaneMirrors::new(ctx, lane, &mut self.whole));
+            } else if let Some(left) = self.lanes.remove(&lane) {
+                let whole = left.mirrors.into_iter().filter(|(_, mirror)| !mirror.has_hole);
+                self.whole.extend(whole.map(|(origin, _)| Stream { lane, origin }));
             }
         }
     }
@@ -257,8 +260,11 @@ fn oldest_ready<'a>(
 }
 
 impl LaneMirrors {
-    fn new(ctx: &mut NodeContext, lane: Lane) -> Self {
-        let mirror = |origin| (origin, Mirror::new(ctx, Stream { lane, origin }));
+    fn new(ctx: &mut NodeContext, lane: Lane, whole: &mut BTreeSet<Stream>) -> Self {
+        let mirror = |origin| {
+            let stream = Stream { lane, origin };
+            (origin, Mirror::new(ctx, stream, whole.remove(&stream)))
+        };
         Self {
             mirrors: ctx.remote_origins().map(mirror).collect(),
             bundler: Bundler::new(ctx, lane),

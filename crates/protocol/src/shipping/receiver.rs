@@ -59,6 +59,7 @@ pub(super) struct MirrorReceiver {
     pub fault: Option<SourceFault>,
     /// The records that the source has said that it does not have.
     pub lacks: Option<RangeInclusive<Index>>,
+    pub is_requested: bool,
     after: Stamp,
     committed: Option<(GenerationHistory, Index)>,
     /// Messages that have arrived and not been taken, by the index that they follow on from.
@@ -98,6 +99,7 @@ impl MirrorReceiver {
             advanced: ctx.now,
             fault: None,
             lacks: None,
+            is_requested: false,
             after,
             committed: None,
             arrived: BTreeMap::new(),
@@ -180,6 +182,7 @@ impl MirrorReceiver {
             region_uuids: ctx.map.region_uuids,
             copy_end: ctx.copy_end(self.feed.stream.lane, self.source.0),
             committed: self.committed.clone(),
+            is_requested: self.is_requested,
         };
         ctx.send(self.source.1, Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
     }

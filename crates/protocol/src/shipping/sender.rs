@@ -41,6 +41,8 @@ struct MirrorSender {
     /// The receiver's.
     region: Origin,
     feed_id: u64,
+    /// Whose share of the link it takes, for what is not live.
+    kind: Background,
     /// The next record to send, and the next to read.
     next: Index,
     seek: Seek,
@@ -203,7 +205,7 @@ impl MirrorSenders {
     fn send_oldest(&mut self, ctx: &mut NodeContext, kind: Background) -> bool {
         let mut oldest = None;
         for (key, sender) in &mut self.0 {
-            if key.1.is_backfill == (kind == Background::Repair) && sender.is_ready(ctx) {
+            if sender.kind == kind && sender.is_ready(ctx) {
                 let ready_at = sender.granted.ready_at(ctx.now, sender.granted_bytes_per_s);
                 let age = (sender.fetched[0].stream_state().wall_ms, *key);
                 if ctx.scheduler.has_come(ctx.now, ready_at) && oldest.is_none_or(|oldest| age < oldest) {
@@ -244,7 +246,9 @@ impl MirrorSenders {
 
 impl MirrorSender {
     fn new(ctx: &NodeContext, pull: &Pull) -> Self {
+        let is_repair = pull.feed.is_backfill && !pull.is_requested;
         Self {
+            kind: if is_repair { Background::Repair } else { Background::CatchUp },
             region: pull.region,
             feed_id: pull.feed_id,
             seek: Seek { from: pull.from, after: pull.after, ..Seek::default() },

@@ -84,6 +84,7 @@ pub(super) fn pull_nothing(ctx: &mut NodeContext, stream: Stream, (region, node)
         region_uuids: ctx.map.region_uuids,
         copy_end: ctx.copy_end(stream.lane, region),
         committed: None,
+        is_requested: false,
     };
     ctx.send(node, Message::Shipping(ShippingMessage::Pull(Box::new(pull))));
 }

@@ -280,6 +280,11 @@ impl Store {
         self.log(stream).gaps()
     }
 
+    /// Whether some of those gaps are from damage that this process found.
+    pub fn has_damage(&self, stream: Stream) -> bool {
+        self.log(stream).unrepaired().next().is_some()
+    }
+
     pub fn trim(&self, stream: Stream) -> &Trim {
         &self.log(stream).trim
     }
