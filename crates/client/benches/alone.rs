@@ -79,7 +79,7 @@ fn find(records: &[Record], read: &Read) -> Option<Box<Page>> {
 
 fn answer(history: &History, request: Request) -> Option<Response> {
     Some(match request {
-        Request::Ping => Response::Pong { clock: Stamp::ZERO, region_uuid: 1 },
+        Request::Ping => Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1) },
         Request::Append(Append { lane, id, .. }) => Response::Receipt {
             lane,
             id,
@@ -102,7 +102,7 @@ async fn serve(mut socket: TcpStream, history: Arc<History>) -> std::io::Result<
         lanes: LAYOUT.all_lanes().map(route).collect(),
         ..Routes::default()
     })));
-    output.push(&Response::Pong { clock: Stamp::ZERO, region_uuid: 1 });
+    output.push(&Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1) });
     loop {
         socket.write_all(&output.drain().collect::<Vec<_>>().concat()).await?;
         input.reserve(64 << 10);

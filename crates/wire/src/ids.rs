@@ -57,6 +57,21 @@ id! {
     BootId(u64)
 }
 id! {
+    /// A random number that a region draws when it is created. It tells the region from one that was made anew in
+    /// the same place of the cluster file.
+    RegionUuid(u64), spelled by hand
+}
+
+impl RegionUuid {
+    /// What a node has until a map or a log has given it its region's.
+    pub const UNKNOWN: Self = Self(0);
+
+    pub fn is_known(self) -> bool {
+        self != Self::UNKNOWN
+    }
+}
+
+id! {
     /// The number of a lane's replica set. It rises at each change, and fences the old set.
     Generation(u64)
 }

@@ -2,8 +2,8 @@
 
 use crate::{
     Anchor, Append, AppendId, Generation, Lane, NodeId, NodeInfo, Origin, Position, Read, ReadAnswer, ReadId,
-    Receipt, Refusal, Report, Selection, SharedCutoff, Stamp, Stream, StreamState, TopicDefinition, TopicId,
-    TopicListing, TopicRetention, Wire, WriterId, WriterState,
+    Receipt, Refusal, RegionUuid, Report, Selection, SharedCutoff, Stamp, Stream, StreamState,
+    TopicDefinition, TopicId, TopicListing, TopicRetention, Wire, WriterId, WriterState,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -94,7 +94,7 @@ pub enum Response {
         clock: Stamp,
         /// The random number that the region drew when it was made, or zero if the node has yet to
         /// hear it. A node says it again as soon as it changes.
-        region_uuid: u64,
+        region_uuid: RegionUuid,
     },
     Receipt {
         lane: Lane,

@@ -204,7 +204,7 @@ fn responses(samples: &mut Samples) {
         Report { replicas: vec![replica], regions: vec![RegionReport::default()], ..Report::default() };
     let others = [
         Response::Routes(routes.into()),
-        Response::Pong { clock: stamp(1), region_uuid: 2 },
+        Response::Pong { clock: stamp(1), region_uuid: RegionUuid(2) },
         Response::Retry { lane: LANE },
         Response::Fenced { id: 1, writer_state: standing.into() },
         Response::End { id: 1, stream_state: summary().into() },

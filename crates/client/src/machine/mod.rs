@@ -29,8 +29,8 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use sennit_wire::{
-    Anchor, Cluster, NodeId, NodeInfo, Origin, ReadAnswer, Request, Response, Routes, ShardRanges, Stamp,
-    Time,
+    Anchor, Cluster, NodeId, NodeInfo, Origin, ReadAnswer, RegionUuid, Request, Response, Routes,
+    ShardRanges, Stamp, Time,
 };
 
 pub use self::admin::{GatherReports, RunAdminCommand};
@@ -139,7 +139,7 @@ impl ClientCore {
         }
     }
 
-    fn handle_pong(&mut self, now: Time, from: NodeId, clock: Stamp, region_uuid: u64) {
+    fn handle_pong(&mut self, now: Time, from: NodeId, clock: Stamp, region_uuid: RegionUuid) {
         let was_stranger = self.view.reach(from) == Reach::Recreated;
         let is_stranger = self.view.handle_region_uuid(region_uuid, clock);
         match (was_stranger, is_stranger) {

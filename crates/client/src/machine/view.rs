@@ -6,8 +6,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use sennit_wire::{
-    Anchor, Cluster, EpochVector, Lane, Layout, MAX_ORIGINS, NodeId, NodeInfo, Origin, Outage, Request,
-    Routes, ShardRanges, Stamp, StreamState, Time, TopicId,
+    Anchor, Cluster, EpochVector, Lane, Layout, MAX_ORIGINS, NodeId, NodeInfo, Origin, Outage, RegionUuid,
+    Request, Routes, ShardRanges, Stamp, StreamState, Time, TopicId,
 };
 
 use super::history::HistoryCheck;
@@ -60,7 +60,7 @@ pub struct View {
     /// Remote epochs that were admitted at or before `after`.
     pub deps: EpochVector,
     /// The region UUID of the region whose history the client has seen, or zero until it has seen some.
-    region_uuid: u64,
+    region_uuid: RegionUuid,
     pub history: HistoryCheck,
     /// Why nothing can be appended, if waiting will not help.
     pub outage: Option<Outage>,
@@ -96,7 +96,7 @@ impl View {
             new_nodes: VecDeque::new(),
             after: Stamp::ZERO,
             deps: EpochVector::default(),
-            region_uuid: 0,
+            region_uuid: RegionUuid(0),
             history: HistoryCheck::default(),
             outage: None,
             topics: BTreeMap::new(),
@@ -153,11 +153,11 @@ impl View {
 
     /// Takes in a pong's region UUID, and returns whether it is not the region's. A region UUID with no history
     /// may yet be forgotten, so the one that counts is the first to come with a clock.
-    pub fn handle_region_uuid(&mut self, region_uuid: u64, clock: Stamp) -> bool {
-        if self.region_uuid == 0 && clock > Stamp::ZERO {
+    pub fn handle_region_uuid(&mut self, region_uuid: RegionUuid, clock: Stamp) -> bool {
+        if !self.region_uuid.is_known() && clock > Stamp::ZERO {
             self.region_uuid = region_uuid;
         }
-        region_uuid != 0 && self.region_uuid != 0 && region_uuid != self.region_uuid
+        region_uuid.is_known() && self.region_uuid.is_known() && region_uuid != self.region_uuid
     }
 
     pub fn count_pong(&mut self, from: NodeId, clock: Stamp) {

@@ -72,7 +72,11 @@ impl Region {
         NODES.iter().for_each(|node| client.handle_connected(now, *node));
         let routes = Routes { version: (1, 1), nodes, lanes, origins: world.sites.len() as u8, outage: None };
         client.handle_response(now, NODES[0], Response::Routes(Box::new(routes)));
-        client.handle_response(now, NODES[0], Response::Pong { clock: Stamp::ZERO, region_uuid: 1 });
+        client.handle_response(
+            now,
+            NODES[0],
+            Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1) },
+        );
         let (loss, furthest, reads) = ([0, 0, 3][world.random.usize(..3)], BTreeMap::new(), BTreeMap::new());
         Self {
             client,

@@ -23,7 +23,7 @@ use sennit_storage::{
 };
 use sennit_wire::{
     Added, ChunkEntry, ChunksBuilder, ClusterId, Epoch, EpochVector, Generation, Header, Lane, Layout,
-    Origin, Position, Record, Shard, Stamp, Stream, StreamState, Tombstone, Trailing, Wire,
+    Origin, Position, Record, RegionUuid, Shard, Stamp, Stream, StreamState, Tombstone, Trailing, Wire,
 };
 
 use super::LaneManifest;
@@ -203,7 +203,7 @@ impl Backup {
         let (mut random, mut region_uuids) = (fastrand::Rng::with_seed(seed), RegionUuids::default());
         self.manifests.iter().for_each(|manifest| region_uuids.fill_from(&manifest.region_uuids));
         for origin in self.origins().filter(|origin| !region_uuids.is_known(*origin)).collect::<Vec<_>>() {
-            region_uuids.0[origin] = random.u64(1..);
+            region_uuids.0[origin] = RegionUuid(random.u64(1..));
         }
         let ends = || self.streams().map(|stream| self.end(stream));
         let newest = ends().map(|end| end.position.generation).max().unwrap_or_default();

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use sennit_storage::{Answer, Found, Query, Space, Store, Ticket};
 use sennit_wire::{
-    Anchor, Cluster, Damage, Lane, Layout, NodeId, Origin, PROTOCOL_VERSION, Position, Principal, Response,
-    Stream, StreamState, Time, Totals,
+    Anchor, Cluster, Damage, Lane, Layout, NodeId, Origin, PROTOCOL_VERSION, Position, Principal, RegionUuid,
+    Response, Stream, StreamState, Time, Totals,
 };
 
 pub(crate) use self::addresses::AddressBook;
@@ -130,7 +130,7 @@ impl NodeContext {
     }
 
     /// The random number that names this life of the region, or zero until a map or a log has given it.
-    pub fn region_uuid(&self) -> u64 {
+    pub fn region_uuid(&self) -> RegionUuid {
         self.map.region_uuids.0[self.origin]
     }
 
@@ -138,7 +138,7 @@ impl NodeContext {
     /// beside empty disks, it would begin an empty log as if the region were new.
     pub fn knows_of_records(&self) -> bool {
         let has_record = |lane| self.store.last(lane).index > 0;
-        self.region_uuid() != 0 && (self.map.has_history() || self.layout.all_lanes().any(has_record))
+        self.region_uuid().is_known() && (self.map.has_history() || self.layout.all_lanes().any(has_record))
     }
 
     /// The regions that hold records which this one has lost. One that is retired no longer counts.

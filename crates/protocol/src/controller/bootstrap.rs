@@ -21,7 +21,7 @@
 
 use std::collections::BTreeSet;
 
-use sennit_wire::{AdminCommand, NodeId};
+use sennit_wire::{AdminCommand, NodeId, RegionUuid};
 
 use super::consensus::Consensus;
 use super::{Controller, send};
@@ -168,7 +168,7 @@ impl Controller {
                 return;
             }
             tracing::info!("founding the region");
-            map.region_uuids.0[ctx.origin] = ctx.random.u64(1..);
+            map.region_uuids.0[ctx.origin] = RegionUuid(ctx.random.u64(1..));
         }
         tracing::info!(incarnation = ?self.promised, "forming the controller");
         if map.has_history() {

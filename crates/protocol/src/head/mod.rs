@@ -78,7 +78,7 @@ impl Head {
         ctx.totals.generations += 1;
         let (mut builder, inherited) = RecordBuilder::new(ctx, log, placement.generation());
         let mut pipeline = Pipeline::new(ctx, log.lane, placement);
-        if builder.state.region_uuid.0 == 0 {
+        if !builder.state.region_uuid.0.is_known() {
             builder.change(ctx, Change::SetRegionUuid(ctx.region_uuid()));
         }
         if is_fork {

@@ -11,7 +11,7 @@ mod trims;
 use bytes::Bytes;
 use sennit_storage::{RecoveredLane, Store};
 use sennit_wire::{
-    Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, Stream, Wire,
+    Generation, Index, Lane, Malformed, NodeId, Origin, PerOrigin, Position, Record, RegionUuid, Stream, Wire,
 };
 
 use self::key_fetch::RunFetcher;
@@ -72,12 +72,12 @@ impl Log {
     }
 
     /// The region's region UUID, if the state or the tail has it.
-    pub fn region_uuid(&self, store: &Store) -> Option<u64> {
+    pub fn region_uuid(&self, store: &Store) -> Option<RegionUuid> {
         let changes = store.tail(self.lane).flat_map(Change::all_in);
         let born = changes.filter_map(|change| {
             if let Ok(Change::SetRegionUuid(region_uuid)) = change { Some(region_uuid) } else { None }
         });
-        std::iter::once(self.state.region_uuid.0).chain(born).find(|region_uuid| *region_uuid != 0)
+        std::iter::once(self.state.region_uuid.0).chain(born).find(|region_uuid| region_uuid.is_known())
     }
 
     pub fn has_diverged(&self) -> bool {

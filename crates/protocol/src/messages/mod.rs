@@ -12,7 +12,7 @@ mod replication;
 mod retention;
 mod shipping;
 
-use sennit_wire::{Decoder, Encoder, Generation, Lane, Malformed, Schema, Wire};
+use sennit_wire::{Decoder, Encoder, Generation, Lane, Malformed, RegionUuid, Schema, Wire};
 
 pub use self::archive::ArchiveMessage;
 pub(crate) use self::archive::{UploadProgress, UploadRequest};
@@ -41,7 +41,7 @@ pub struct PeerMessage {
     /// What the sender [runs at](crate::Server::version), and encodes this at.
     pub(crate) version: u32,
     /// Of the sender's region. One that is made anew has the same node ids, and counts generations afresh.
-    pub(crate) region_uuid: u64,
+    pub(crate) region_uuid: RegionUuid,
     pub(crate) timing: Timing,
     pub(crate) message: Message,
 }
@@ -71,7 +71,7 @@ pub enum Channel {
 
 impl Wire for PeerMessage {
     fn describe(schema: &mut Schema) {
-        <(u64, (Timing, Message))>::describe(schema);
+        <(RegionUuid, (Timing, Message))>::describe(schema);
     }
 
     fn encode(&self, out: &mut Encoder) {
@@ -91,7 +91,7 @@ impl Wire for PeerMessage {
 
 impl PeerMessage {
     /// The message, unless it is about the lanes of another life of the receiver's region.
-    pub(crate) fn open(self, region_uuid: u64) -> Option<Message> {
+    pub(crate) fn open(self, region_uuid: RegionUuid) -> Option<Message> {
         match self.message {
             Message::Control(_) | Message::Shipping(_) | Message::Head(_, HeadMessage::Copied(..)) => {
                 Some(self.message)

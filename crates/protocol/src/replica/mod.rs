@@ -80,7 +80,7 @@ impl Replica {
         let (generation, region_uuid) = (self.log.verified_generation(ctx), self.log.state.region_uuid.0);
         let is_current = |placement: &Placement| generation > Generation(0) && generation >= placement.active;
         !self.log.has_diverged()
-            && (region_uuid == 0 || region_uuid == ctx.region_uuid())
+            && (!region_uuid.is_known() || region_uuid == ctx.region_uuid())
             && (self.caught_up || ctx.map.placement(self.log.lane).is_some_and(is_current))
     }
 

@@ -146,7 +146,7 @@ impl Server {
         };
         server.ctx.restore_addresses(addresses);
         server.recover_region_uuid();
-        if server.ctx.region_uuid() == 0 {
+        if !server.ctx.region_uuid().is_known() {
             tracing::warn!(
                 "the data folder is empty, so this node waits for another that has the region's data, \
                  or for `sennit admin found` if the region is new"
@@ -163,7 +163,7 @@ impl Server {
     /// A history must keep its region UUID, or clients and other regions would take it for another cluster's.
     fn recover_region_uuid(&mut self) {
         let ctx = &mut self.ctx;
-        if ctx.region_uuid() == 0
+        if !ctx.region_uuid().is_known()
             && let Some(region_uuid) =
                 self.replicas.iter().find_map(|replica| replica.log().region_uuid(&ctx.store))
         {

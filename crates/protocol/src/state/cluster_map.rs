@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use sennit_wire::{
-    BootId, Cluster, Generation, Lane, NodeId, NodeInfo, Origin, PerOrigin, Route, Routes, Wire,
+    BootId, Cluster, Generation, Lane, NodeId, NodeInfo, Origin, PerOrigin, RegionUuid, Route, Routes, Wire,
 };
 
 /// One life of a region's controller. It is the high bits of every generation that it issues: a
@@ -145,11 +145,11 @@ impl Placement {
 /// For each origin, the random number that its region drew when it was created, once that is known.
 /// A region made anew under the same name draws another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
-pub(crate) struct RegionUuids(pub PerOrigin<u64>);
+pub(crate) struct RegionUuids(pub PerOrigin<RegionUuid>);
 
 impl RegionUuids {
     pub fn is_known(&self, origin: Origin) -> bool {
-        self.0[origin] != 0
+        self.0[origin].is_known()
     }
 
     pub fn is_same(&self, other: &Self, origin: Origin) -> bool {

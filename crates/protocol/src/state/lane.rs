@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use sennit_storage::{Archive, Upload};
 use sennit_wire::{
-    Added, Append, Decoder, Lane, Malformed, Origin, Position, Principal, Receipt, Record, Stamp, Wire,
+    Added, Append, Decoder, Lane, Malformed, Origin, Position, Principal, Receipt, Record, RegionUuid, Stamp,
+    Wire,
 };
 
 use super::admissions::{Admission, Admissions, Succession, Successions};
@@ -28,7 +29,7 @@ pub(crate) struct LaneState {
     pub agreements: AgreementLog,
     pub admissions: Admissions,
     /// The region's. It is in the map too, but the last disk left may have lost that.
-    pub region_uuid: Added<u64>,
+    pub region_uuid: Added<RegionUuid>,
     pub keys: Added<KeyTable>,
     pub entry_times: Added<EntryTimes>,
     pub retention: Added<RetentionState>,
@@ -59,7 +60,7 @@ pub(crate) enum Change {
     Decide(Attempt, Decision),
     Finish(Attempt),
     Admit(Box<Admission>),
-    SetRegionUuid(u64),
+    SetRegionUuid(RegionUuid),
     RememberKey(KeyClaim, Stamp),
     AgeKeys(Aging),
     Retention(Box<RetentionChange>),

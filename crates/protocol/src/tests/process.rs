@@ -8,7 +8,7 @@ use sennit_storage::{
 };
 use sennit_wire::{
     BootId, Cluster, ClusterId, Index, Lane, NodeId, NodeInfo, Origin, Position, Principal, Record, Region,
-    Request, Response, Seek, Time, Wire,
+    RegionUuid, Request, Response, Seek, Time, Wire,
 };
 
 use crate::config::{Config, Tuning};
@@ -68,7 +68,7 @@ pub fn member(node: u16, restarts: u8) -> Member {
 pub fn place(map: &mut ClusterMap, lane: Lane, members: Vec<Member>) {
     let incarnation = map.version.controller_epoch;
     map.version.number += 1;
-    map.region_uuids.0[Origin(0)] = 1;
+    map.region_uuids.0[Origin(0)] = RegionUuid(1);
     match map.lanes.get_mut(usize::from(lane.0)) {
         Some(placement) => placement.reconfigure(incarnation, members),
         None => {
@@ -126,7 +126,7 @@ impl Process {
                     from,
                     message: PeerMessage {
                         version: sennit_wire::MIN_PROTOCOL_VERSION,
-                        region_uuid: 1,
+                        region_uuid: RegionUuid(1),
                         timing: Default::default(),
                         message,
                     },

@@ -20,7 +20,8 @@ mod writer;
 use std::collections::BTreeMap;
 
 use sennit_wire::{
-    Index, Lane, OpenReservation, Origin, Schema, Selection, Shard, Stamp, Stream, StreamState, Wire,
+    Index, Lane, OpenReservation, Origin, RegionUuid, Schema, Selection, Shard, Stamp, Stream, StreamState,
+    Wire,
 };
 
 pub use self::bucket::{Bucket, MemoryBucket};
@@ -83,7 +84,7 @@ struct ObjectDirectory {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RegionFolder {
     pub region: Origin,
-    pub region_uuid: u64,
+    pub region_uuid: RegionUuid,
 }
 
 impl Archive {
@@ -164,14 +165,14 @@ impl Object {
 
 impl RegionFolder {
     pub fn name(self) -> String {
-        format!("{}-{:016x}", self.region.0, self.region_uuid)
+        format!("{}-{:016x}", self.region.0, self.region_uuid.0)
     }
 
     pub fn parse(name: &str) -> Option<Self> {
         let (region, region_uuid) = name.split_once('-')?;
         let folder = Self {
             region: Origin(region.parse().ok()?),
-            region_uuid: u64::from_str_radix(region_uuid, 16).ok()?,
+            region_uuid: RegionUuid(u64::from_str_radix(region_uuid, 16).ok()?),
         };
         (folder.name() == name).then_some(folder)
     }

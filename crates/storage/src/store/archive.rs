@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use sennit_wire::{BucketReport, Index, Record, Seek, Selection, Shard, Stamp, Stream};
+use sennit_wire::{BucketReport, Index, Record, RegionUuid, Seek, Selection, Shard, Stamp, Stream};
 
 use super::{HeldRange, Store};
 use crate::archive::job::{Product, Task};
@@ -87,7 +87,7 @@ impl ArchiveStore {
 
 impl Store {
     /// Says what the stream's lane has committed to having in the bucket. A store forgets that when it is closed.
-    pub fn set_archive(&mut self, region_uuid: u64, stream: Stream, archive: &Archive) {
+    pub fn set_archive(&mut self, region_uuid: RegionUuid, stream: Stream, archive: &Archive) {
         self.archives.folder = self.folder(region_uuid);
         let known = self.archives.streams.entry(stream).or_default();
         if archive.index() < known.archive.index() {
@@ -101,7 +101,7 @@ impl Store {
         self.archives.folder
     }
 
-    fn folder(&self, region_uuid: u64) -> RegionFolder {
+    fn folder(&self, region_uuid: RegionUuid) -> RegionFolder {
         RegionFolder { region: self.identity.origin, region_uuid }
     }
 
@@ -189,7 +189,7 @@ impl Store {
     /// Uploads consecutive records, of which `first` is the first that the archive lacks. `id` must be random.
     pub fn upload(
         &mut self,
-        region_uuid: u64,
+        region_uuid: RegionUuid,
         archive: Archive,
         id: u64,
         first: Index,
@@ -200,7 +200,7 @@ impl Store {
     }
 
     /// Finds out whether this node can read an object that another has uploaded.
-    pub fn check_upload(&mut self, region_uuid: u64, stream: Stream, object: Object) -> Ticket {
+    pub fn check_upload(&mut self, region_uuid: RegionUuid, stream: Stream, object: Object) -> Ticket {
         let (ticket, reader) = (
             self.new_ticket(),
             ArchiveReader { folder: self.folder(region_uuid), ..self.archive_reader(stream) },
@@ -209,7 +209,7 @@ impl Store {
     }
 
     /// Writes a lane's manifest, and then deletes the objects that are trimmed.
-    pub fn publish(&mut self, region_uuid: u64, publication: Publication) -> Ticket {
+    pub fn publish(&mut self, region_uuid: RegionUuid, publication: Publication) -> Ticket {
         let (ticket, folder) = (self.new_ticket(), self.folder(region_uuid));
         self.submit(ticket, Purpose::Archiving, Task::Publish(folder, publication))
     }
