@@ -29,25 +29,22 @@ type History = BTreeMap<Stream, Vec<Record>>;
 /// Three origins at about a million entries a second each, whose lanes interleave tick by tick.
 fn write_stream(stream: Stream) -> Vec<Record> {
     let (shards, data) = (LAYOUT.shards_of(stream.lane).collect::<Vec<_>>(), Bytes::from(vec![7; 200]));
-    let (mut records, mut runs, mut summary) = (Vec::new(), ChunksBuilder::default(), StreamState::default());
+    let (mut records, mut runs, mut stream_state) =
+        (Vec::new(), ChunksBuilder::default(), StreamState::default());
     for epoch in (1..=EPOCHS + 1).map(Epoch) {
-        summary.clock = Stamp::new(epoch, 0, stream.lane, stream.origin);
+        stream_state.clock = Stamp::new(epoch, 0, stream.lane, stream.origin);
         (0..3)
             .map(Origin)
             .filter(|other| *other != stream.origin)
-            .for_each(|other| summary.deps[other].0 = epoch.0 - 1);
-        runs.add(Shard::ADMISSIONS, summary.clock, None, summary.deps.to_bytes());
+            .for_each(|other| stream_state.deps[other].0 = epoch.0 - 1);
+        runs.add(Shard::ADMISSIONS, stream_state.clock, None, stream_state.deps.to_bytes());
         for _ in 0..RECORDS_PER_EPOCH {
             for _ in (0..ENTRIES_PER_RECORD).filter(|_| epoch.0 <= EPOCHS) {
-                summary.clock = summary.clock.plus(fastrand::u64(1..30));
-                runs.add(shards[fastrand::usize(..shards.len())], summary.clock, None, data.clone());
+                stream_state.clock = stream_state.clock.plus(fastrand::u64(1..30));
+                runs.add(shards[fastrand::usize(..shards.len())], stream_state.clock, None, data.clone());
             }
-            summary.position.index += 1;
-            records.push(Record::build(
-                Header { stream, stream_state: summary, ..Header::default() },
-                &[],
-                &mut runs,
-            ));
+            stream_state.position.index += 1;
+            records.push(Record::build(Header { stream, stream_state, ..Header::default() }, &[], &mut runs));
         }
     }
     records

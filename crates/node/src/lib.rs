@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!            ┌▶ net-N    clients, and records to peers ─┐           ┌▶ disk-log
-//! acceptor ──────┼▶ control  heartbeats and Raft ───────────┼▶ engine ──┼▶ disk-background
+//! acceptor ──┼▶ control  heartbeats and Raft ───────────┼▶ engine ──┼▶ disk-background
 //! TLS, Hello └▶ bulk-N   shipping and repair ───────────┘  Server   ├▶ disk-read-N
 //!                                                                   └▶ bucket-read-N, bucket-write-N
 //! ```

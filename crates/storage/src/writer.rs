@@ -1,7 +1,7 @@
-//! Gives each item its place in the log, and gathers items into batches: one write and one sync.
+//! Assigns each item its offset in the log, and gathers items into batches. A batch is one write and one fsync.
 //!
-//! A large batch may be written while the one before it is still being synced. To a start-up the two
-//! are like one larger write, any part of which may have been lost.
+//! A large batch may be written while the one before it is still being synced. Recovery treats the two as one larger
+//! write, any part of which may have been lost.
 
 use std::collections::VecDeque;
 
@@ -22,7 +22,8 @@ const SMALL_BATCH_BYTES: u64 = 12 << 10;
 /// This many small batches in a row show that the log is quiet.
 const QUIET_BATCHES: u64 = 16;
 
-/// A place in the order of writes.
+/// A log sequence number: a position in the order of writes. An item is on disk once the durable LSN has reached its
+/// own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Lsn(u64);
 

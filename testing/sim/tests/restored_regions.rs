@@ -246,12 +246,12 @@ fn a_region_that_cannot_compare_all_of_its_lanes_with_another_goes_through_a_thi
     // Far hears nothing of what east holds of lane 1, though east answers for the other lanes.
     let [east, far] = [EAST, FAR].map(|it| Vec::from_iter(world.nodes_of(it).into_iter().map(Party::Node)));
     world.drop_messages(move |it| {
-        let subject = match it.shipping() {
+        let feed = match it.shipping() {
             Some(ShippingMessage::Pull(pull)) => Some(pull.feed),
-            Some(ShippingMessage::FeedStatus { feed: subject, .. }) => Some(*subject),
+            Some(ShippingMessage::FeedStatus { feed, .. }) => Some(*feed),
             _ => None,
         };
-        east.contains(&it.from) && far.contains(&it.to) && subject.is_some_and(|it| it.stream.lane == Lane(1))
+        east.contains(&it.from) && far.contains(&it.to) && feed.is_some_and(|it| it.stream.lane == Lane(1))
     });
     world.run_for(Duration::from_millis(200));
     world.nodes_of(FAR).into_iter().for_each(|node| world.crash(node));

@@ -133,7 +133,7 @@ fn requests(samples: &mut Samples) {
     use AdminCommand::*;
     let orders = [Drain(NodeId(9)), Enlist(NodeId(9)), Forget(NodeId(9)), Overrule(LANE), Retire(Origin(2))];
     let orders = orders.into_iter().chain([Found, Exclude(NodeId(9))]);
-    samples.frames("order", orders.map(|order| Request::Admin { id: 1, command: order }));
+    samples.frames("order", orders.map(|command| Request::Admin { id: 1, command }));
 }
 
 fn responses(samples: &mut Samples) {
@@ -152,12 +152,12 @@ fn responses(samples: &mut Samples) {
         for_the_entry.into_iter().chain(for_the_sender).map(Receipt::Refused).map(receipt),
     );
 
-    let chunks = vec![record().bytes().slice(record().chunks_at()..)];
+    let fragments = vec![record().bytes().slice(record().chunks_at()..)];
     let page = Page {
         from: 9,
         through: summary(),
         open_reservations: holds(),
-        fragments: chunks,
+        fragments,
         trimmed_deps: Some(links(1)),
         at_end: true,
         is_crowded: false,

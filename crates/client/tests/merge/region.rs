@@ -153,16 +153,19 @@ impl Region {
             }
             Request::Cancel { cursor, .. } => drop(self.reads.remove(&(node, cursor))),
             Request::End { id, lane, .. } if lane == world.layout.epoch_lane() => {
-                let response = Response::End { id, stream_state: Box::new(world.summary(local(lane))) };
+                let response = Response::End { id, stream_state: Box::new(world.stream_state(local(lane))) };
                 self.post(world, || Message::Response(node, response.clone()));
             }
             Request::End { id, lane, selection } => {
-                self.ends.push((id, local(lane), selection, world.log(local(lane)).summary.clock));
+                self.ends.push((id, local(lane), selection, world.log(local(lane)).stream_state.clock));
             }
             Request::AdvanceClock { lane, stamp } => {
                 assert_eq!(stamp.origin(), self.origin);
-                assert!(world.summary(local(stamp.lane())).clock >= stamp, "no lane vouches for {stamp}");
-                if stamp > world.log(local(lane)).summary.clock {
+                assert!(
+                    world.stream_state(local(stamp.lane())).clock >= stamp,
+                    "no lane vouches for {stamp}"
+                );
+                if stamp > world.log(local(lane)).stream_state.clock {
                     world.commit(local(lane), stamp, ChunksBuilder::default());
                 }
             }
@@ -173,10 +176,11 @@ impl Region {
     fn serve(&mut self, world: &mut World) {
         for (id, stream, selection, clock) in std::mem::take(&mut self.ends) {
             let log = world.log(stream);
-            if log.holds.iter().any(|hold| hold.stamp <= clock && selection.contains(hold.shard)) {
+            if log.open_reservations.iter().any(|hold| hold.stamp <= clock && selection.contains(hold.shard))
+            {
                 self.ends.push((id, stream, selection, clock));
             } else {
-                let response = Response::End { id, stream_state: Box::new(log.summary) };
+                let response = Response::End { id, stream_state: Box::new(log.stream_state) };
                 self.post(world, || Message::Response(NODES[0], response.clone()));
             }
         }

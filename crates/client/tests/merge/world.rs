@@ -9,8 +9,8 @@ use sennit_wire::*;
 #[derive(Clone, Default)]
 pub struct Log {
     pub records: Vec<Record>,
-    pub summary: StreamState,
-    pub holds: Vec<OpenReservation>,
+    pub stream_state: StreamState,
+    pub open_reservations: Vec<OpenReservation>,
 }
 
 pub struct Site {
@@ -101,9 +101,9 @@ impl World {
     }
 
     /// The epoch lane has no log here, only its newest epoch.
-    pub fn summary(&self, stream: Stream) -> StreamState {
+    pub fn stream_state(&self, stream: Stream) -> StreamState {
         if stream.lane != self.layout.epoch_lane() {
-            return self.log(stream).summary;
+            return self.log(stream).stream_state;
         }
         let (epoch, links) = self.site(stream.origin).epochs.last_key_value().unwrap();
         StreamState {
@@ -126,37 +126,38 @@ impl World {
 
     /// Commits a record that lifts the clock to `clock`, and logs the admissions that it passes.
     pub fn commit(&mut self, stream: Stream, clock: Stamp, mut runs: ChunksBuilder) {
-        let mut summary = self.log(stream).summary;
+        let mut stream_state = self.log(stream).stream_state;
         for (epoch, links) in self.site(stream.origin).epochs.range(..=clock.epoch()) {
-            if *epoch > summary.clock.epoch() && *links != summary.deps {
+            if *epoch > stream_state.clock.epoch() && *links != stream_state.deps {
                 runs.add(
                     Shard::ADMISSIONS,
                     Stamp::new(*epoch, 0, stream.lane, stream.origin),
                     None,
                     links.to_bytes(),
                 );
-                summary.deps = *links;
+                stream_state.deps = *links;
             }
         }
-        summary.clock = summary.clock.max(clock);
-        summary.position.index += 1;
+        stream_state.clock = stream_state.clock.max(clock);
+        stream_state.position.index += 1;
         let log = self.log_mut(stream);
-        log.summary = summary;
+        log.stream_state = stream_state;
         let mut listed = std::collections::BTreeSet::new();
-        let holds = log.holds.iter().copied().filter(|hold| listed.insert(hold.shard)).collect();
-        let header = Header { stream, stream_state: summary, open_reservations: holds, ..Header::default() };
+        let open_reservations =
+            log.open_reservations.iter().copied().filter(|hold| listed.insert(hold.shard)).collect();
+        let header = Header { stream, stream_state, open_reservations, ..Header::default() };
         log.records.push(Record::build(header, &[], &mut runs));
     }
 
     fn adopt(&mut self, stream: Stream) {
         let epoch = *self.site(stream.origin).epochs.keys().last().unwrap();
-        if epoch > self.log(stream).summary.clock.epoch() {
+        if epoch > self.log(stream).stream_state.clock.epoch() {
             self.commit(stream, Stamp::new(epoch, 0, stream.lane, stream.origin), ChunksBuilder::default());
         }
     }
 
     fn next_stamp(&mut self, stream: Stream, after: Stamp) -> Stamp {
-        let above = self.log(stream).summary.clock.max(after);
+        let above = self.log(stream).stream_state.clock.max(after);
         Stamp::new(above.epoch(), above.tick() + self.random.u64(1..4), stream.lane, stream.origin)
     }
 
@@ -184,10 +185,10 @@ impl World {
         for stream in self.streams(origin).filter(|stream| stream.lane != layout.lane_of(shards[0])) {
             let slot = self.next_stamp(stream, Stamp::ZERO);
             let here = shards.iter().filter(|shard| layout.lane_of(**shard) == stream.lane);
-            let holds: Vec<OpenReservation> =
+            let open_reservations: Vec<OpenReservation> =
                 here.map(|shard| OpenReservation { stamp: slot, shard: *shard }).collect();
-            if !holds.is_empty() {
-                self.log_mut(stream).holds.extend(holds);
+            if !open_reservations.is_empty() {
+                self.log_mut(stream).open_reservations.extend(open_reservations);
                 self.commit(stream, slot, ChunksBuilder::default());
                 slots.push((stream.lane, slot));
             }
@@ -202,7 +203,7 @@ impl World {
                 (shards.len() > 1).then(|| AtomicHeader { shards: shards.clone(), reservation: slot });
             stamp.inspect(|stamp| runs.add(*shard, *stamp, spread, data_of(*stamp)));
         }
-        self.log_mut(stream).holds.retain(|hold| hold.stamp != slot);
+        self.log_mut(stream).open_reservations.retain(|hold| hold.stamp != slot);
         self.commit(stream, stamp.unwrap_or_default(), runs);
     }
 

@@ -1,7 +1,7 @@
-//! The one task that decides. Each round it takes a burst of inputs, advances the server once, and
-//! hands every thread all of its share of the outputs at once.
+//! The task that runs the protocol. In each round it gives the server a burst of inputs, advances it once, and sends
+//! each thread its share of the outputs in one message.
 //!
-//! It lives on the first network thread, so that most messages reach it without a wake-up.
+//! It runs on the first network thread, so that most messages reach it without waking another thread.
 
 pub mod disks;
 mod offload;

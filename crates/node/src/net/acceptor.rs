@@ -1,5 +1,5 @@
-//! The node's port: TLS, the Hello, and who may come in. Then a connection moves to the thread
-//! that will serve it, so that handshakes delay no one who is already inside.
+//! Accepts connections on the node's port: TLS, the Hello, and authentication. A connection then moves to the thread
+//! that will serve it, so that handshakes do not delay established connections.
 
 use std::cell::Cell;
 use std::net::{SocketAddr, TcpListener};
@@ -51,7 +51,7 @@ enum Identity {
         node: NodeId,
         permit: OwnedSemaphorePermit,
     },
-    /// One more connection for a stream that is already inside.
+    /// One more connection for a stream that is already established.
     Joining {
         arrivals: mpsc::Sender<AddedConnection>,
         permit: Box<dyn Send>,

@@ -1,7 +1,7 @@
-//! Clients' connections: requests in, responses out, and a bound on each.
+//! Clients' connections: reads requests, writes responses, and bounds the memory of both.
 //!
-//! With thousands of them, each brings one small request at a time. So a thread hands the engine all
-//! that it has heard in one input batch, and writes a round's responses without waking their tasks.
+//! With thousands of connections, each brings one small request at a time. So a thread gives the engine all the
+//! requests that it has read as one batch, and writes a round's responses without waking the connections' tasks.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -40,7 +40,7 @@ const FRAME_SLACK_BYTES: usize = 64 << 10;
 /// The most that one client may have waiting for the engine.
 const WAITING_BYTES: u32 = 1 << 20;
 
-/// A client pays for room in the inbox once it owes this much, and not for every small request.
+/// A client acquires permits for the inbox once it has sent this much, so that a small request does not need its own.
 const CREDIT_BYTES: usize = 8 << 10;
 
 /// What a request is charged on top of its size, for the memory that it takes once decoded.
@@ -212,7 +212,8 @@ impl Clients {
         metrics.clients.dec();
         self.open.borrow_mut().remove(&client.id);
         self.announce(Input::Disconnected(client.id));
-        // It keeps its permit until it has paid, so connecting afresh is no way round the bound.
+        // The connection keeps its slot until it has acquired permits for all that it sent, so reconnecting does not
+        // evade the limit.
         self.acquire_owed(&client, 0).await;
     }
 
@@ -232,7 +233,8 @@ impl Clients {
                 if client.outbox.bytes() > UNSENT_BYTES {
                     return Poll::Pending;
                 }
-                // What is read in a turn is held until it has been paid for, so then turns are short.
+                // What is read in a turn stays in memory until there are permits for it, so turns are short while
+                // permits are scarce.
                 let is_crowded = shared.inbox.is_crowded() || shared.partial_requests.is_exhausted();
                 turn_bytes = if is_crowded { CROWDED_TURN_BYTES } else { TURN_BYTES };
                 receiver.poll_receive(cx, &mut *client.connection.socket(), turn_bytes, |message| {
@@ -257,8 +259,9 @@ impl Clients {
         }
     }
 
-    /// Charges for a request, and then puts it on the input batch, or answers it here if the client's token
-    /// does not grant it. The charge comes first, or many connections could each send a turn for free.
+    /// Acquires permits for a request, and adds it to the thread's batch. One that the token does not grant is
+    /// refused here. The permits come first, or many connections could each have a turn's requests in memory without
+    /// any.
     async fn handle_request(&self, client: &ClientConnection, message: Bytes) -> Result<(), Malformed> {
         let (shared, message_bytes) = (&self.worker.shared, message.len());
         let request = Request::from_bytes_at(message, client.version)?;
@@ -281,7 +284,7 @@ impl Clients {
         Ok(())
     }
 
-    /// If the client owes more than `credit_bytes`, waits until the inbox has room for it all.
+    /// Waits for permits for all that the client has sent, unless that is no more than `credit_bytes`.
     async fn acquire_owed(&self, client: &ClientConnection, credit_bytes: usize) {
         if client.owed_bytes.get() > credit_bytes {
             let inbox = &self.worker.shared.inbox;

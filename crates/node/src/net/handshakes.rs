@@ -1,7 +1,7 @@
-//! Where callers wait until they have shown who they are.
+//! Bounds the connections that have been accepted and have yet to authenticate.
 //!
-//! It holds a limited number, so unauthenticated callers cannot use up the node's memory or files. When it is
-//! full, the source address that has the most loses its oldest, so idlers cannot keep others out either.
+//! So unauthenticated callers cannot use up the node's memory or files. When the table is full, the source address
+//! that has the most loses its oldest, so idle connections cannot keep others out either.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

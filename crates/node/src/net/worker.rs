@@ -17,7 +17,7 @@ use crate::transport::outbox::Frame;
 pub struct Worker {
     pub shared: Arc<Shared>,
     pub thread: u8,
-    /// It goes to the engine when the bell is answered.
+    /// The requests read since the engine was last notified.
     pub batch: RefCell<InputBatch>,
     framer: RefCell<Framer>,
     notify: Notify,
@@ -44,7 +44,7 @@ impl Worker {
         Ok(framer.drain().collect())
     }
 
-    /// Wakes the engine once the other connections that are ready have had their turn.
+    /// Has the batch passed to the engine, once the other connections that are ready have been read.
     pub fn notify_engine(&self) {
         self.notify.notify_one();
     }

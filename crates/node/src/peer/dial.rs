@@ -278,10 +278,10 @@ impl Dialler {
     }
 
     fn handle_up(&self) {
-        let Link { channel, dial_wanted: stir, .. } = &*self.link;
+        let Link { channel, dial_wanted, .. } = &*self.link;
         self.may_send_early.set(true);
         self.rejected.set(false);
-        stir.notify_one();
+        dial_wanted.notify_one();
         if !self.last_logged.take().is_empty() {
             info!(peer = self.peer_name(), ?channel, "a link is up");
         }

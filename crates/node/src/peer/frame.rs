@@ -86,28 +86,28 @@ mod tests {
     use super::*;
     use crate::resources::random;
 
-    fn is_packed(packer: &mut Compressor, message: &Bytes) -> bool {
-        let parcel = packer.compress(message.clone());
-        assert_eq!(PeerFrame::<Bytes>::open(parcel.to_bytes()).unwrap().0, message);
-        matches!(parcel, PeerFrame::Compressed { .. })
+    fn is_packed(compressor: &mut Compressor, message: &Bytes) -> bool {
+        let frame = compressor.compress(message.clone());
+        assert_eq!(PeerFrame::<Bytes>::open(frame.to_bytes()).unwrap().0, message);
+        matches!(frame, PeerFrame::Compressed { .. })
     }
 
     #[test]
     fn compression_stops_for_noise_and_starts_again_for_text() {
         let (text, noise) =
             (Bytes::from("sold 1 lamp; ".repeat(500)), Bytes::from(random::<4096>().to_vec()));
-        let mut packer = Compressor::default();
-        assert!(is_packed(&mut packer, &text));
-        assert!(!is_packed(&mut packer, &noise));
-        assert_eq!((0..).find(|_| is_packed(&mut packer, &text)), Some(UNTRIED_MESSAGES));
+        let mut compressor = Compressor::default();
+        assert!(is_packed(&mut compressor, &text));
+        assert!(!is_packed(&mut compressor, &noise));
+        assert_eq!((0..).find(|_| is_packed(&mut compressor, &text)), Some(UNTRIED_MESSAGES));
     }
 
     #[test]
-    fn a_parcel_that_lies_about_its_size_is_refused() {
+    fn a_frame_that_lies_about_its_size_is_refused() {
         let bytes = Bytes::from(lz4_flex::block::compress(&Bytes::from(vec![0; 5000]).to_bytes()));
         for length in [0, 100, 5003, 200 << 20, u32::MAX] {
-            let parcel = PeerFrame::<Bytes>::Compressed { length, bytes: bytes.clone() };
-            assert!(PeerFrame::<Bytes>::open(parcel.to_bytes()).is_err());
+            let frame = PeerFrame::<Bytes>::Compressed { length, bytes: bytes.clone() };
+            assert!(PeerFrame::<Bytes>::open(frame.to_bytes()).is_err());
         }
     }
 }

@@ -1,8 +1,8 @@
-//! What waits for the engine.
+//! The engine's input queues.
 //!
-//! Peers and the disk have one queue and clients another, so a flood of requests cannot delay a
-//! commit. Whoever reads a socket holds permits for its bytes until the engine has seen them, so an
-//! engine that falls behind stops the reading, and TCP tells the senders.
+//! Peers and the disk have one queue and clients another, so a flood of requests cannot delay a commit. A task that
+//! reads a socket holds permits for the bytes until the engine has handled them. So an engine that falls behind stops
+//! the reading, and TCP's flow control slows the senders.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -28,7 +28,7 @@ pub enum Delivery {
     ReportRequest(oneshot::Sender<Report>),
 }
 
-/// What one thread has heard from its clients in a turn.
+/// The requests that one thread has read in a turn, and their permits.
 #[derive(Default)]
 pub struct InputBatch {
     pub inputs: Vec<Input>,
@@ -36,7 +36,8 @@ pub struct InputBatch {
     permitted_bytes: usize,
 }
 
-/// Room in the inbox, from the byte limits of a connection, of its principal, and of all clients.
+/// Permits for some bytes in the inbox, from three limits: the connection's, its principal's, and that of all
+/// clients.
 pub struct Permits([OwnedSemaphorePermit; 3]);
 
 impl InputBatch {
@@ -50,7 +51,7 @@ impl InputBatch {
     }
 }
 
-/// A limit on bytes waiting. Those who wait for room are served in turn.
+/// A semaphore that counts bytes. Waiters are served in order.
 #[derive(Clone)]
 pub struct ByteLimit {
     bytes: u32,
@@ -113,8 +114,8 @@ impl Inbox {
         self.push(Delivery::Inputs { inputs, _permit: Some(permit) });
     }
 
-    /// It is as large as the inbox, so a principal that is alone loses nothing. But the rest of its
-    /// connections wait here, and not in front of other principals' in the queue that all share.
+    /// The limit that a principal's connections share. It is as large as the inbox, so a principal that is alone
+    /// loses nothing. Its excess waits here, and so not in front of other principals in the shared limit's queue.
     pub fn limit_of(&self, principal: Principal) -> ByteLimit {
         self.principals.lock().entry(principal).or_insert_with(|| ByteLimit::new(CLIENT_BYTES)).clone()
     }

@@ -35,7 +35,7 @@ pub enum IoCommand {
 
 pub type IoCommands = mpsc::Receiver<Vec<IoCommand>>;
 
-/// A client's connection that the acceptor has let in.
+/// A client's connection that the acceptor has authenticated.
 pub struct AcceptedClient {
     pub socket: Socket,
     /// The protocol version that was agreed.
@@ -48,7 +48,7 @@ pub struct AcceptedClient {
     pub permit: Permit,
 }
 
-/// A peer's connection that the acceptor has let in.
+/// A peer's connection that the acceptor has authenticated.
 pub struct AcceptedPeer<Caller> {
     pub socket: Socket,
     pub caller: Caller,

@@ -47,7 +47,7 @@ impl From<Elapsed> for ConnectionError {
     }
 }
 
-/// It is a bare [`Socket`] at the acceptor, and a [`StripedStream`] that can widen once it is inside.
+/// It is a bare [`Socket`] during the handshake, and a [`StripedStream`] that can widen afterwards.
 pub struct Connection<S = StripedStream>(RefCell<S>);
 
 impl<S: AsyncRead + Unpin> Connection<S> {

@@ -314,9 +314,9 @@ impl Restore {
                 chunks.copy(chunk.shard, entry, record.bytes());
             }
         }
-        let holds = record.header().open_reservations.clone();
+        let open_reservations = record.header().open_reservations.clone();
         Record::build(
-            Header { open_reservations: holds, ..self.header_after(stream, before, stream_state) },
+            Header { open_reservations, ..self.header_after(stream, before, stream_state) },
             &[],
             &mut chunks,
         )

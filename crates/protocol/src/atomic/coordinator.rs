@@ -404,7 +404,7 @@ impl Coordinator {
         }
     }
 
-    /// Repeats unanswered steps, and returns the appends whose attempts it gave up.
+    /// Repeats unanswered messages, and returns the appends whose attempts it gave up.
     pub fn tick(
         &mut self,
         ctx: &NodeContext,

@@ -15,9 +15,9 @@
 //!
 //! A conditional append is an atomic one whose tags and guards are [checked](guards) on the way.
 //!
-//! A record has [one batch](crate::state::AgreementBatch) of reservations and decisions, and makes one message of [`AtomicMessages`] for each other lane.
+//! A record has [one batch](crate::state::AgreementBatch) of reservations and decisions, and sends one batch of [`AtomicMessages`] for each other lane.
 //!
-//! The coordinator's log alone says what happened. Any step may be lost or repeated, and one that names
+//! The coordinator's log alone says what happened. Any message may be lost or repeated, and one that names
 //! another attempt or another reservation changes nothing.
 
 mod coordinator;
@@ -40,11 +40,11 @@ use crate::messages::{
 };
 use crate::timeouts::{MAX_ATOMIC_BACKOFF, MIN_ATOMIC_BACKOFF};
 
-/// Gathers a round's steps into one message for each lane.
+/// Gathers a round's messages into one `ClockUpdate` for each lane.
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
     encoder: AtomicEncoder,
-    /// The steps that waited for a commit, in the order that they were made.
+    /// The messages that waited for a commit, in the order that they were made.
     encoded: Vec<(Lane, Bytes)>,
 }
 
@@ -61,7 +61,7 @@ impl Outbox {
         self.encoded.push((to, steps));
     }
 
-    /// The clock update that goes along lets the receiver adopt the epoch of any stamp in the steps.
+    /// The clock update that goes along lets the receiver adopt the epoch of any stamp in the messages.
     pub fn send(&mut self, ctx: &mut NodeContext, log: &Log) {
         self.encoded.extend(self.encoder.drain());
         self.encoded.sort_by_key(|(to, _)| *to);
@@ -77,9 +77,9 @@ impl Outbox {
     }
 }
 
-/// When to repeat a step that has had no answer.
+/// When to repeat a message that has had no answer.
 ///
-/// Steps are seldom lost but in a failover, which is announced and has them repeated at once. Any
+/// Messages are seldom lost but in a failover, which is announced and has them repeated at once. Any
 /// other repeat is late, or a lane that was behind would be sent everything several times.
 #[derive(Clone, Copy, Debug)]
 struct Backoff {

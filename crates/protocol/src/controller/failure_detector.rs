@@ -1,4 +1,5 @@
-//! The roll call: each node's last heartbeat, and so who is alive.
+//! The controller's failure detector. A node is alive if its last heartbeat is within `failure_timeout`, and it has
+//! not closed a connection since.
 
 use std::collections::BTreeMap;
 

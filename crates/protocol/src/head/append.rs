@@ -1,4 +1,5 @@
-//! Deciding what to do with an append: answer it from memory, refuse it, write it, or let it wait.
+//! What a head does with an append. It answers a retry from the deduplication table, refuses an invalid append, and
+//! writes any other to the draft. One that cannot be handled yet goes in the [`WaitQueue`].
 
 use std::collections::VecDeque;
 
@@ -24,10 +25,11 @@ const MAX_WAITING: usize = 1 << 15;
 
 const MAX_WAITING_BYTES: usize = 32 << 20;
 
-/// So that one connection cannot take the whole wait queue.
+/// The limit for one connection, so that it cannot take the whole queue.
 const MAX_WAITING_BYTES_EACH: usize = 4 << 20;
 
 impl Head {
+    /// Handles a new append. It queues behind any that are waiting for room, to keep them in order.
     pub(super) fn submit(&mut self, ctx: &mut NodeContext, pending: PendingAppend) {
         let Append { id, confirmed, body, .. } = &pending.append;
         let in_window = id.serial.checked_sub(*confirmed).is_some_and(|lead| lead <= WRITER_WINDOW);
@@ -41,8 +43,8 @@ impl Head {
         }
     }
 
-    /// Those who wait for room are served in turn, and only while there is some, so that a long
-    /// queue costs nothing.
+    /// Tries the queued appends again. Those that wait for room are tried in order, and only while there is some, so
+    /// a long queue costs no CPU.
     pub(super) fn retry_waiting(&mut self, ctx: &mut NodeContext) {
         while let Some(QueuedAppend { pending, is_stamp_unknown }) = self.wait_queue.take_overdue(ctx.now) {
             self.drop_overdue(ctx, &pending, is_stamp_unknown);
@@ -71,6 +73,8 @@ impl Head {
         }
     }
 
+    /// Ends an append that has waited too long. It is refused if its `after` is a stamp that no lane issued.
+    /// Otherwise its client is told to retry.
     fn drop_overdue(&mut self, ctx: &mut NodeContext, pending: &PendingAppend, is_stamp_unknown: bool) {
         let append = &pending.append;
         let forged = is_stamp_unknown || append.after.lane() > ctx.layout.epoch_lane();
@@ -85,7 +89,7 @@ impl Head {
         }
     }
 
-    /// Hands the append back if it must wait.
+    /// Deduplicates, validates and writes an append. Returns it, with the reason, if it must wait.
     #[expect(clippy::result_large_err, reason = "the submission is moved, and boxing would allocate")]
     fn attempt(
         &mut self,
@@ -150,7 +154,8 @@ impl Head {
         Ok(())
     }
 
-    /// Returns how many entries the append has.
+    /// Checks an append against the limits, its writer's fence and the space on disk. Returns how many entries it
+    /// has.
     fn validate(&self, ctx: &NodeContext, pending: &PendingAppend) -> Result<u64, Refusal> {
         let append = &pending.append;
         let (layout, require) =
@@ -185,6 +190,7 @@ impl Head {
         if fits && !self.pipeline.is_disk_full(ctx) { Ok(count as u64) } else { Err(Refusal::DiskFull) }
     }
 
+    /// Stamps a batch into the draft, logs its outcome, and has its receipt sent on commit.
     fn write_batch(&mut self, ctx: &mut NodeContext, pending: &PendingAppend, count: u64, batch: &Bytes) {
         let first = self.builder.stamp(ctx.now, pending.append.after, count);
         self.builder.write_batch(first, count, batch);
@@ -204,8 +210,8 @@ pub(super) enum BlockedOn {
     Agreement,
     /// For an earlier batch, or for another lane's clock. This is rare.
     Clock,
-    /// For a silent lane to come back, or for this lane's keys to be fetched. Thousands may wait for
-    /// this, so they are left in peace until it happens.
+    /// For a silent lane to come back, or for this lane's keys to be fetched. Thousands may wait for this, so they
+    /// are tried again only when it happens.
     Lane,
 }
 
@@ -225,6 +231,7 @@ pub(super) struct QueuedAppend {
     pub is_stamp_unknown: bool,
 }
 
+/// The appends that cannot be written yet, with one queue for each reason.
 #[derive(Debug, Default)]
 pub(super) struct WaitQueue {
     /// One for each need.
@@ -281,7 +288,7 @@ impl WaitQueue {
         is_batch || blocked_on == BlockedOn::Agreement || self.batch_lead_bytes == 0
     }
 
-    /// Lets a newcomer in, or tells it to try again.
+    /// Queues a new append, or tells its client to retry if the queue is full.
     pub fn admit(&mut self, ctx: &mut NodeContext, blocked_on: BlockedOn, pending: PendingAppend) {
         let own = self.bytes_each.held(pending.from);
         // Those that wait for another lane leave half of the wait queue to this one's.
@@ -310,7 +317,7 @@ impl WaitQueue {
         }
     }
 
-    /// How many are worth trying again.
+    /// How many appends of one queue to try now: none if nothing that could unblock them has happened.
     pub fn begin_turn(&mut self, blocked_on: BlockedOn) -> usize {
         if !blocked_on.is_for_space() && !std::mem::take(&mut self.woken[blocked_on as usize]) {
             0
@@ -319,7 +326,8 @@ impl WaitQueue {
         }
     }
 
-    /// The first in a queue, if the way is open. If it is not, the turn is kept for later.
+    /// Removes the first append of a queue if `is_open`. Otherwise the queue stays woken, to be tried in a later
+    /// round.
     pub fn take(&mut self, blocked_on: BlockedOn, is_open: bool) -> Option<QueuedAppend> {
         self.woken[blocked_on as usize] |= !is_open;
         let waiting = self.queues[blocked_on as usize].pop_front_if(|_| is_open)?;

@@ -1,10 +1,13 @@
 //! A lane's head: it turns requests into records, and answers when those are committed.
 //!
 //! ```text
-//! request ─▶ Record builder: stamps it into the draft ─▶ Pipeline: replicates the record ─▶ Reply
+//! request ─▶ append: deduplicates, validates, or queues it
+//!         ─▶ RecordBuilder: stamps it into the draft, which is the next record
+//!         ─▶ Pipeline: writes the record, and replicates it
+//!         ─▶ OnCommit: sends the answer, once every member has fsynced the record
 //! ```
 //!
-//! Every answer waits for a committed record. A deposed head can commit nothing, so it says nothing.
+//! Every answer waits for a committed record. A deposed head can commit nothing, so it acknowledges nothing.
 
 mod append;
 mod key_clock;
@@ -281,7 +284,7 @@ impl Head {
                 {
                     self.proposals.push((from, proposal))
                 }
-                step => self.handle_step(ctx, from, step),
+                step => self.handle_atomic(ctx, from, step),
             }
         }
         if self.proposals.len() >= MAX_PROPOSALS {
@@ -289,16 +292,17 @@ impl Head {
         }
     }
 
-    /// A reservation holds back readers until the record after the next, so reservations are stamped last in their
-    /// record. Then they hold back none of its entries, nor the decisions that were stamped meanwhile.
+    /// Opens the reservations that have been proposed since the last record. A reservation holds back readers until
+    /// the record after the next, so they are stamped last in their record. Then they hold back none of its entries,
+    /// nor the decisions that were stamped meanwhile.
     fn take_proposals(&mut self, ctx: &mut NodeContext) {
         for (from, proposal) in std::mem::take(&mut self.proposals) {
-            self.handle_step(ctx, from, AtomicMessage::ToParticipant(ToParticipant::Propose(proposal)));
+            self.handle_atomic(ctx, from, AtomicMessage::ToParticipant(ToParticipant::Propose(proposal)));
         }
     }
 
-    /// A full disk stops an atomic append for as long as it can be stopped: until it is decided.
-    fn handle_step(&mut self, ctx: &mut NodeContext, from: Lane, step: AtomicMessage) {
+    /// Handles one message of an atomic append. A full disk refuses the append unless it is already decided.
+    fn handle_atomic(&mut self, ctx: &mut NodeContext, from: Lane, step: AtomicMessage) {
         let Self { builder, outbox, coordinator, participant, tag_queue, pipeline, wait_queue, .. } = self;
         match step {
             AtomicMessage::ToParticipant(ToParticipant::Propose(Proposal { attempt, .. }))
@@ -382,7 +386,8 @@ impl Head {
         }
     }
 
-    /// The map and the head's own word can come in either order, so both have steps sent again.
+    /// Has unanswered messages sent again to a lane with a new head. The map and that head's own announcement can
+    /// come in either order, so both call this.
     fn handle_new_head(&mut self, ctx: &NodeContext, lane: Lane) {
         self.coordinator.handle_new_head(ctx, lane);
         self.participant.handle_new_head(ctx.now, lane);
@@ -450,7 +455,8 @@ impl Head {
         }
     }
 
-    /// Makes a record of the draft unless it is to go on growing, and starts all records on their way.
+    /// Finishes the draft if the batch interval is over and the pipeline can take a record, and sends all finished
+    /// records.
     pub fn end_round(&mut self, ctx: &mut NodeContext, is_draft_due: bool) {
         if is_draft_due && self.pipeline.is_ready(ctx) {
             self.take_proposals(ctx);
@@ -466,6 +472,7 @@ impl Head {
         self.pipeline.send_commit(ctx);
     }
 
+    /// Whether another append may be written: the disk is keeping up, and the lane's commit window is open.
     fn has_room(&self, ctx: &NodeContext) -> bool {
         ctx.store.unsynced_bytes() < MAX_UNSYNCED_BYTES
             && self.pipeline.has_room(ctx, self.builder.unsent_bytes())

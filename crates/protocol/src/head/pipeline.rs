@@ -1,4 +1,7 @@
-//! The records between the head's record builder and their commit, and what each follower has of them.
+//! Replication at the head: the records that are written and not yet committed, and how far each follower has
+//! acknowledged them.
+//!
+//! A record commits once every member, the head included, has fsynced it. Records commit in order.
 
 use std::collections::VecDeque;
 
@@ -156,7 +159,8 @@ impl Pipeline {
         counted_bytes + unsent_bytes < window_bytes && !self.is_at_hard_limit()
     }
 
-    /// Whether it is too full even for what other lanes are waiting on.
+    /// Whether so much is uncommitted that the head must ignore even other lanes' messages. Appends stop long before
+    /// this.
     pub fn is_at_hard_limit(&self) -> bool {
         self.in_flight.len() >= MAX_RECORDS || self.bytes >= MAX_IN_FLIGHT_BYTES
     }
@@ -174,7 +178,7 @@ impl Pipeline {
             && RangeMap::has_spare_node(ctx, self.lane)
     }
 
-    /// Stages the builder's finished records, and sends them on.
+    /// Gives each finished record to the store, and sends it to the followers.
     pub fn send(&mut self, ctx: &mut NodeContext, builder: &mut RecordBuilder) {
         while let Some((record, actions)) = builder.take_finished() {
             let index = record.index();
@@ -194,7 +198,8 @@ impl Pipeline {
         }
     }
 
-    /// A busy lane stripes its records: the followers take turns to get one, and pass it round.
+    /// Sends a record to the followers, or with none a keep-alive. A busy lane sends each record to just one
+    /// follower, in rotation, which forwards it to the rest. So the head sends each byte once.
     fn replicate(&mut self, ctx: &mut NodeContext, record: Option<Record>) {
         let (committed, count) = (ctx.tip(self.lane).position, self.followers.len());
         let first =
@@ -215,8 +220,8 @@ impl Pipeline {
             && self.window.bytes() as f64 >= ctx.tuning.relay_above_bytes_per_s as f64 * period.as_secs_f64()
     }
 
-    /// Followers ship the lane's records, so they hear at once when an epoch is closed. One with readers
-    /// hears of every commit that no record has just carried.
+    /// Tells followers the commit index without waiting for the next record. All are told when an epoch closes, since
+    /// they ship it. One that has readers is told of every commit.
     pub fn send_commit(&mut self, ctx: &mut NodeContext) {
         let tip = *ctx.tip(self.lane);
         if tip.closed > self.announced.closed && ctx.remote_origins().next().is_some() {
@@ -297,6 +302,7 @@ impl Pipeline {
         Some(actions)
     }
 
+    /// The members that have yet to fsync the record.
     fn awaited(&self, ctx: &NodeContext, record: &InFlight) -> impl Iterator<Item = NodeId> {
         let followers = self.followers.iter().filter(|peer| peer.ack.index < record.index);
         followers.map(|peer| peer.node).chain((ctx.store.durable() < record.lsn).then_some(ctx.me.node))

@@ -1,7 +1,8 @@
-//! Finding the present end of some shards, for a read that must be fresh.
+//! Finds the present end of some shards, for a linearizable read. It is Raft's ReadIndex (Ongaro's thesis, section
+//! 6.4).
 //!
-//! First a barrier shows that this head still leads. Then the reservations that are open are waited out,
-//! because their entries may already have been delivered on other shards.
+//! First a *barrier*, which is a round trip to every follower, shows that this head still leads. Then the request
+//! waits for the reservations that are open, because their entries may already have been delivered on other shards.
 
 use sennit_wire::{Principal, Response, Selection, Stamp, Time};
 

@@ -79,7 +79,7 @@ fn holding(
 /// For a former member's copy of a remote stream: from where on it may be of another history than the region has.
 ///
 /// What was not admitted when the node left may since have been lost by its origin, and written again. An origin's
-/// history forks only with a new incarnation of its controller, so there is no doubt while the members have the same.
+/// history forks only with a new controller epoch, so there is no doubt while the members have the same.
 pub(crate) fn doubtful_end(ctx: &NodeContext, stream: Stream) -> Option<(Index, RangeState)> {
     let admitted = Stamp::end_of(ctx.tip(stream.lane).deps[stream.origin]);
     if stream.origin == ctx.origin || !ctx.is_outside(stream.lane) {

@@ -1,7 +1,7 @@
 //! A lane's logical clock.
 //!
 //! Ticks follow the time since the head learned of the epoch. No promise rests on that. It only
-//! keeps a quiet lane level with a busy one, so that a reader of both seldom has to ask for a floor.
+//! keeps a quiet lane level with a busy one, so that a reader of both seldom has to ask a head to advance its clock.
 
 use sennit_wire::{Epoch, Stamp, Stream, Time};
 

@@ -50,7 +50,7 @@ impl PendingAppend {
         }
     }
 
-    /// Writes down the append's fate, and returns its receipt.
+    /// Logs the append's outcome, so that every retry gets the same one, and returns its receipt.
     pub fn record_outcome(
         &self,
         ctx: &NodeContext,
@@ -67,8 +67,8 @@ impl PendingAppend {
         receipt
     }
 
-    /// The refusal is committed like any other fate, which bars every resend of this append. It does not
-    /// bar another append under the same key.
+    /// Refuses the append. The refusal is committed like any other outcome, so no resend of this append can succeed.
+    /// Another append under the same key still can.
     pub fn refuse(&self, ctx: &mut NodeContext, builder: &mut RecordBuilder, refusal: Refusal) {
         ctx.totals.refusals += 1;
         let after = if refusal == Refusal::UnknownContext { Stamp::ZERO } else { self.append.after };

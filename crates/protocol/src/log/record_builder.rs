@@ -1,4 +1,5 @@
-//! The head's record builder: everything that is written goes through it, into the draft of the next record.
+//! Builds a head's records. Everything that the head writes goes into the *draft*, which is the next record.
+//! [`RecordBuilder::finish`] encodes the draft, and the pipeline takes it from there.
 
 use std::collections::VecDeque;
 
@@ -134,13 +135,15 @@ impl RecordBuilder {
         self.state.apply(change, &ctx.tuning);
     }
 
-    /// Even with nothing else to write, this makes a record: its commit proves that the head leads.
+    /// Adds an action for when the draft is committed. This makes a record even with nothing else to write, because
+    /// its commit proves that the head still leads.
     pub fn on_commit(&mut self, action: OnCommit) {
         self.bookkeeping_bytes += action.weight();
         self.actions.push(action);
     }
 
-    /// Like a reply, it makes a record.
+    /// Has a message of an atomic append sent once the draft is committed. Like [`Self::on_commit`], it forces a
+    /// record.
     pub fn send_on_commit(&mut self, to: Lane, step: &AtomicMessage) {
         if let AtomicMessage::ToParticipant(ToParticipant::Commit { entry, .. }) = step {
             self.steps_bytes += entry.bytes();
@@ -211,7 +214,8 @@ impl RecordBuilder {
         self.count_entries(self.clock.newest(), 0);
     }
 
-    /// An entry has been stamped. Its dependencies are this record's, even if only a later one will hold it.
+    /// Fixes the draft's dependencies, because an entry has been stamped under them, even if only a later record will
+    /// hold it.
     pub fn pin_deps(&mut self) {
         self.has_entries = true;
     }
@@ -256,13 +260,15 @@ impl RecordBuilder {
         self.clock.enter(ctx.now, epoch);
     }
 
-    /// To be called between appends, each of which must be whole within one record.
+    /// Finishes a draft that has reached its size limit. Call it only between appends, since each must lie within one
+    /// record.
     pub fn finish_if_full(&mut self, ctx: &NodeContext) {
         if self.draft_bytes() >= FULL_DRAFT_BYTES {
             self.finish(ctx);
         }
     }
 
+    /// Encodes the draft as a record, queues that for the pipeline, and begins the next draft.
     pub fn finish(&mut self, ctx: &NodeContext) {
         if let Some(batch) = self.agreements.take_batch() {
             Change::Agreements(batch).encode(&mut self.changes);

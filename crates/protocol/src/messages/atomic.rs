@@ -80,7 +80,7 @@ pub enum ToCoordinator {
     },
 }
 
-/// Steps for one lane, encoded as they were made. A step is ten times as large in memory, and thousands
+/// Messages for one lane, encoded as they were made. A message is ten times as large in memory, and thousands
 /// may be waiting for a commit.
 #[derive(Clone, Default)]
 pub struct AtomicMessages(pub(crate) SmallVec<[Bytes; 2]>);
@@ -90,7 +90,7 @@ impl AtomicMessages {
         self.0.is_empty()
     }
 
-    /// A malformed step is lost with those that were made with it, as any step may be.
+    /// A malformed message is lost with those that were made with it, as any message may be.
     pub fn iter(&self) -> impl Iterator<Item = AtomicMessage> {
         self.0.iter().flat_map(|piece| Decoder::new(piece.clone()).into_items().map_while(Result::ok))
     }
@@ -116,11 +116,11 @@ impl Wire for AtomicMessages {
     }
 }
 
-/// Encodes steps into a buffer for each lane. Most messages have only a step or two, so a buffer serves many.
+/// Encodes messages into a buffer for each lane. A lane usually has only one or two at a time, so a buffer serves many.
 #[derive(Debug, Default)]
 pub(crate) struct AtomicEncoder {
     buffers: BTreeMap<Lane, Encoder>,
-    /// The lanes whose buffers have steps.
+    /// The lanes whose buffers have messages.
     used: Vec<Lane>,
 }
 
@@ -136,7 +136,7 @@ impl AtomicEncoder {
         step.encode(buffer);
     }
 
-    /// Each lane's steps since the last call.
+    /// Each lane's messages since the last call.
     pub fn drain(&mut self) -> impl Iterator<Item = (Lane, Bytes)> {
         self.used.drain(..).map(|to| (to, self.buffers.get_mut(&to).expect("it has steps").split()))
     }

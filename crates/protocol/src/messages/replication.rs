@@ -51,7 +51,8 @@ pub enum ReplicationMessage {
     Retention(RetentionMessage),
 }
 
-/// It travels behind what it asks about, so a follower that is only slow lacks nothing by then.
+/// Asks a follower whose acks have stopped whether it has lost a record. It is sent behind those records on the same
+/// stream, so a follower that is only slow has them all by then.
 #[derive(Clone, Copy, Debug, Wire)]
 pub(crate) struct AckProbe {
     pub newest: Index,
@@ -60,6 +61,7 @@ pub(crate) struct AckProbe {
     pub catch_ups: u32,
 }
 
+/// A record for a follower, and the commit index. Without a record it is a keep-alive.
 #[derive(Clone, Debug, Wire)]
 pub(crate) struct Replicate {
     pub record: Option<Record>,
@@ -70,6 +72,7 @@ pub(crate) struct Replicate {
     pub hops: u8,
 }
 
+/// A follower has fsynced the head's log through `index`. Acks may be repeated or reordered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
 pub(crate) struct Ack {
     pub index: Index,

@@ -1,4 +1,5 @@
-//! A follower stages the head's records, passes them on, and says when they are on disk.
+//! A follower writes the head's records to its store, forwards them if asked to, and acknowledges them once they are
+//! fsynced.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -95,10 +95,10 @@ impl Server {
         let ctx = &mut self.ctx;
         let region =
             if ctx.map.nodes.contains_key(&from) { Some(ctx.origin) } else { ctx.regions.region_of(from) };
-        if let ShippingMessage::FeedStatus { feed, copy_end: holds, .. } = &message
+        if let ShippingMessage::FeedStatus { feed, copy_end, .. } = &message
             && let Some(region) = region.filter(|region| *region != ctx.origin)
         {
-            ctx.remote_copies.record(feed.stream.lane, region, *holds);
+            ctx.remote_copies.record(feed.stream.lane, region, *copy_end);
         }
         match message {
             // A source whose records may not be stored yet counts as silent, so that another is tried.

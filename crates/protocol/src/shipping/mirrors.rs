@@ -63,8 +63,8 @@ impl Mirrors {
             && log.has_all_keys()
     }
 
-    fn receiver(&mut self, FeedKey { stream, is_backfill: history }: FeedKey) -> Option<&mut MirrorReceiver> {
-        match history {
+    fn receiver(&mut self, FeedKey { stream, is_backfill }: FeedKey) -> Option<&mut MirrorReceiver> {
+        match is_backfill {
             true => self.backfills.get_mut(&stream.lane)?.receiver.as_mut(),
             false => self.lanes.get_mut(&stream.lane)?.mirrors.get_mut(&stream.origin)?.receiver.as_mut(),
         }

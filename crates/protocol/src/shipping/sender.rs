@@ -300,7 +300,7 @@ impl MirrorSender {
 
     /// Reads the next records while the last are being sent. Returns whether the feed can go on.
     fn fetch(&mut self, ctx: &mut NodeContext, key: SenderKey) -> bool {
-        let (_, FeedKey { stream, is_backfill: history }) = key;
+        let (_, FeedKey { stream, is_backfill }) = key;
         let present = Drained::new(ctx, stream);
         let wanted_bytes = self.allowed.saturating_sub(self.sent).clamp(MESSAGE_BYTES, READ_BYTES);
         if self.reading.is_some()
@@ -316,22 +316,22 @@ impl MirrorSender {
         {
             return true;
         }
-        if !self.is_member && !history && !self.seek.is_reached_by(ctx.store.tip(stream)) {
+        if !self.is_member && !is_backfill && !self.seek.is_reached_by(ctx.store.tip(stream)) {
             return self.take(ctx, key, Answer::Missing);
         }
-        let is_far_behind = !history && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
+        let is_far_behind = !is_backfill && present.index.saturating_sub(self.seek.from) >= BACKLOG_RECORDS;
         let want = if is_far_behind { Want::Bundles } else { Want::Records { until: self.until } };
         let query =
             Query { stream, seek: self.seek, want, max_bytes: (wanted_bytes / 2) as u32, last_epoch: None };
         let (is_empty, goes_on) = match ctx.find(query, ReadWaiter::Sender(key)) {
-            Ok(Answer::Records(records)) if records.is_empty() && !history => (true, true),
+            Ok(Answer::Records(records)) if records.is_empty() && !is_backfill => (true, true),
             Ok(answer) => (false, self.take(ctx, key, answer)),
             Err(ticket) => {
                 self.reading = Some(ticket);
                 (false, true)
             }
         };
-        self.drained = (is_empty || (self.seek.from > present.index && !history)).then_some(present);
+        self.drained = (is_empty || (self.seek.from > present.index && !is_backfill)).then_some(present);
         goes_on
     }
 
@@ -465,6 +465,6 @@ fn send_status(
     feed_id: u64,
     status: FeedStatus,
 ) {
-    let (status, holds) = (Box::new(status), ctx.copy_end(feed.stream.lane, region));
-    ctx.send(node, Message::Shipping(ShippingMessage::FeedStatus { feed, feed_id, status, copy_end: holds }));
+    let (status, copy_end) = (Box::new(status), ctx.copy_end(feed.stream.lane, region));
+    ctx.send(node, Message::Shipping(ShippingMessage::FeedStatus { feed, feed_id, status, copy_end }));
 }

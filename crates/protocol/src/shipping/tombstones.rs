@@ -44,12 +44,12 @@ impl MissedCutoffs {
     pub fn tick(&mut self, ctx: &mut NodeContext, stream: Stream) {
         self.0.shards.retain(|shard, cutoff| *cutoff > ctx.store.cutoffs(stream).of(*shard));
         if let Some(placement) = ctx.map.placement(stream.lane).filter(|_| !self.0.shards.is_empty()) {
-            let kind = ReplicationMessage::Retention(RetentionMessage::MissedCutoffs(
+            let body = ReplicationMessage::Retention(RetentionMessage::MissedCutoffs(
                 stream.origin,
                 Box::new(self.0.clone()),
             ));
             let (head, generation) = (placement.head().node, placement.generation());
-            ctx.send_to_replica(head, stream.lane, ReplicaMessage { generation, body: kind });
+            ctx.send_to_replica(head, stream.lane, ReplicaMessage { generation, body });
         }
     }
 }

@@ -124,11 +124,11 @@ fn a_retry_below_what_its_client_has_settled_is_too_old() {
 fn a_clock_that_hears_of_a_very_late_tick_lends_no_further_lead() {
     let (mut region, late) = (region(), stamp(1, Stamp::MAX_TICK / 4 * 3, 1));
     let (ctx, replicas) = region.nodes[2].server.parts();
-    let mut news = ClockUpdate::since(ctx, replicas[1].log(), 0);
-    news.clock = late;
+    let mut clock_update = ClockUpdate::since(ctx, replicas[1].log(), 0);
+    clock_update.clock = late;
     let message = Message::Head(
         Lane(0),
-        HeadMessage::ClockUpdate { from: Lane(1), clock_update: news, steps: Default::default() },
+        HeadMessage::ClockUpdate { from: Lane(1), clock_update, steps: Default::default() },
     );
     region.happen(0, Event::Peer(sennit_wire::NodeId(2), message));
     region.ask(0, Request::AdvanceClock { lane: Lane(0), stamp: late.plus(1 << 20) });

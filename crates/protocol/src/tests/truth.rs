@@ -258,11 +258,11 @@ impl Truth {
     /// What must come to hold once faults stop, whether or not any client is left.
     pub fn check_settled(&self) -> Verdict {
         for lane in self.logs.keys() {
-            let OpenAgreements { reservations: slots, decisions } =
+            let OpenAgreements { reservations, decisions } =
                 self.state(*lane, usize::MAX).agreements.into_open();
             require!(
-                slots.is_empty() && decisions.is_empty(),
-                "lane {lane} still has {slots:?} and {decisions:?}"
+                reservations.is_empty() && decisions.is_empty(),
+                "lane {lane} still has {reservations:?} and {decisions:?}"
             );
         }
         for (id, meant) in &self.meant {

@@ -17,14 +17,12 @@ fn rigs() -> [Rig; 2] {
 #[test]
 fn a_seek_lands_on_the_first_record_that_meets_every_condition() {
     for mut rig in rigs() {
-        let mut linking = EpochVector::default();
-        linking[Origin(2)] = Epoch(20);
+        let mut depending_on = EpochVector::default();
+        depending_on[Origin(2)] = Epoch(20);
         let after = clock(LOCAL, 41);
-        for (seek, index) in [
-            (from(17), 17),
-            (Seek { after, ..from(0) }, 42),
-            (Seek { from: 5, after, depending_on: linking }, 60),
-        ] {
+        for (seek, index) in
+            [(from(17), 17), (Seek { after, ..from(0) }, 42), (Seek { from: 5, after, depending_on }, 60)]
+        {
             let page = rig.page(LOCAL, seek, Selection::All, 0);
             assert_eq!((page.through.position.index, stamps(&page)[0]), (index, clock(LOCAL, index)));
         }

@@ -27,13 +27,14 @@ impl Ends {
     }
 
     pub fn judge(&self, commits: &Commits, to: ConnectionId, response: &Response) {
-        let Response::End { id, stream_state: summary } = response else { return };
+        let Response::End { id, stream_state } = response else { return };
         let (stream, selection, truth) = &self.0[&(to, *id)];
         assert!(
-            summary.position >= truth.position,
-            "a head gave an old end: {summary:?} of {stream:?}, after {truth:?}"
+            stream_state.position >= truth.position,
+            "a head gave an old end: {stream_state:?} of {stream:?}, after {truth:?}"
         );
-        let holds = &commits.records(*stream)[summary.position.index as usize - 1].header().open_reservations;
+        let holds =
+            &commits.records(*stream)[stream_state.position.index as usize - 1].header().open_reservations;
         let open = holds.iter().find(|hold| hold.stamp <= truth.clock && selection.contains(hold.shard));
         assert!(
             open.is_none(),

@@ -71,8 +71,8 @@ impl Envelope {
     }
 
     pub fn shipment(&self) -> Option<Shipment<'_>> {
-        let ShippingMessage::Records { feed: subject, records, .. } = self.shipping()? else { return None };
-        Some(Shipment { stream: subject.stream, records })
+        let ShippingMessage::Records { feed, records, .. } = self.shipping()? else { return None };
+        Some(Shipment { stream: feed.stream, records })
     }
 
     /// Whether it is any part of filling a gap in a replica's history.
@@ -80,10 +80,10 @@ impl Envelope {
         match self.shipping() {
             Some(ShippingMessage::Pull(pull)) => pull.feed.is_backfill,
             Some(
-                ShippingMessage::Records { feed: subject, .. }
-                | ShippingMessage::Sent { feed: subject, .. }
-                | ShippingMessage::FeedStatus { feed: subject, .. },
-            ) => subject.is_backfill,
+                ShippingMessage::Records { feed, .. }
+                | ShippingMessage::Sent { feed, .. }
+                | ShippingMessage::FeedStatus { feed, .. },
+            ) => feed.is_backfill,
             _ => false,
         }
     }

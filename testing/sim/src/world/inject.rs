@@ -232,13 +232,13 @@ impl World {
     }
 
     /// Gives the order once to each of the region's nodes. An operator repeats it until it shows.
-    pub fn order(&mut self, region: Origin, order: AdminCommand) {
-        trace!("region {region} is ordered to {order:?}");
-        self.nodes_of(region).into_iter().for_each(|node| self.give_order(node, order));
+    pub fn order(&mut self, region: Origin, command: AdminCommand) {
+        trace!("region {region} is ordered to {command:?}");
+        self.nodes_of(region).into_iter().for_each(|node| self.give_order(node, command));
     }
 
-    pub(super) fn give_order(&mut self, node: NodeId, order: AdminCommand) {
-        let request = Request::Admin { id: 0, command: order };
+    pub(super) fn give_order(&mut self, node: NodeId, command: AdminCommand) {
+        let request = Request::Admin { id: 0, command };
         self.give(node, Input::Request { from: OPERATOR, principal: Principal::default(), request });
     }
 

@@ -1,8 +1,8 @@
-//! Backpressure: how many unacknowledged bytes each lane holds, and who waits for it to hold fewer.
+//! Backpressure: a limit on unacknowledged bytes for each lane, and the tasks that wait for space.
 //!
-//! A slow lane must hold up only the appends that touch it. An atomic append is as slow as the
-//! slowest of its lanes, so it takes room in all of them, and apart from their batches. Otherwise
-//! those that wait for a dead lane would fill the room of every lane that decides them.
+//! A slow lane must hold up only the appends that touch it. An atomic append is as slow as the slowest of its lanes,
+//! so it is charged to all of them, in a budget apart from their batches. Otherwise those that wait for a dead lane
+//! would use up the budget of every lane that coordinates them.
 
 use std::task::Waker;
 
@@ -11,7 +11,7 @@ use sennit_wire::{Body, Lane, Layout, Sequence, Shard, Time};
 use super::in_flight::Batch;
 use crate::machine::Tuning;
 
-/// With this many waiting for one lane, they are woken to weed out those that have gone away.
+/// With this many tasks waiting for one lane, all are woken, which drops the wakers of those that were cancelled.
 const MAX_WAITING: usize = 1 << 17;
 
 /// Atomic appends get this fraction of the room that batches do. It is small enough that those held

@@ -35,7 +35,7 @@ pub struct Batch {
     /// The room that it takes.
     pub bytes: usize,
     pub deadline: Time,
-    /// Whose its entries are: each session, and the place of the last of its consecutive entries.
+    /// The sessions that submitted its entries. Each comes with the index of the last of its consecutive entries.
     pub sessions: Vec<(SessionState, u32)>,
     pub completion: Arc<Completion>,
 }
@@ -65,7 +65,8 @@ pub struct InFlight {
     in_flight_bytes: usize,
     congestion_window: CongestionWindow,
     pub waiting: VecDeque<Batch>,
-    /// A named writer's failed batch. Settling it would let the lane take later ones past the gap.
+    /// The serial of a named writer's failed batch. It is never confirmed, or the lane would take later batches past
+    /// the gap.
     stuck_at: Option<u64>,
     resend_at: Time,
     /// How long recent answers took. Repeating sooner would only add to an overload.
@@ -235,7 +236,7 @@ impl InFlight {
         sent.or(self.waiting.front()).map_or(Time::NEVER, |batch| batch.deadline)
     }
 
-    /// The head is new, or the way to it is.
+    /// Has everything unanswered sent again, because the lane has a new head or the connection to it is new.
     pub fn resend(&mut self, now: Time) {
         self.latency = Duration::ZERO;
         if !self.sent.is_empty() {
@@ -243,7 +244,7 @@ impl InFlight {
         }
     }
 
-    /// The head has said "not now".
+    /// Pauses sending, because the head answered `Retry`.
     pub fn back_off(&mut self, now: Time, view: &mut View) {
         if !self.sent.is_empty() {
             self.resend_at =

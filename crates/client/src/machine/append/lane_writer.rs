@@ -1,8 +1,8 @@
-//! All that one writer has under way to one lane: the batch being filled, and its two windows.
+//! One writer's appends to one lane: the batch being filled, and the batches and atomic appends in flight.
 //!
-//! Batching is natural. An entry to a quiet lane goes at once, and while the lane is busy with
-//! earlier batches the next one grows. Busy lane writers all send on the same beat, so that the batches for
-//! one node share a packet.
+//! An entry to an idle lane is sent at once. While earlier batches are unanswered, the next one grows, as in Nagle's
+//! algorithm. Busy lane writers all send at multiples of one interval, so that the batches for one node share a
+//! packet.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -159,7 +159,8 @@ impl LaneWriter {
 
     /// Sends what can be sent, and returns when to look again.
     pub fn transmit(&mut self, now: Time, view: &mut View) -> Time {
-        // Without a fresh `after`, a lane that has forgotten any writer would call this one too old.
+        // Wait for a recent stamp to send as `after`. With an old one, a lane that has forgotten any writer could
+        // not rule out an earlier attempt, and would answer that the append is too old.
         let head = view.head(self.lane).filter(|_| view.has_pong && view.history.is_verified());
         self.batches.transmit(now, head, view);
         if now >= self.close_at(head.is_some(), &view.tuning) {
@@ -176,7 +177,7 @@ impl LaneWriter {
         self.close_at(head.is_some(), &view.tuning).min(self.batches.wake_at()).min(atomics_at)
     }
 
-    /// The beat that the next atomic append waits for, if the lane is busy with earlier ones.
+    /// When the next atomic append is to be sent, if it must wait because earlier ones are in flight.
     fn atomics_beat(&self, tuning: &Tuning) -> Option<Time> {
         let next = self.atomics.waiting.front().filter(|_| self.atomics.in_flight() > 0)?;
         Some(beat_after(Time::default() + (next.deadline - Time::default() - tuning.timeout), tuning.linger))

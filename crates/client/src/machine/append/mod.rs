@@ -1,4 +1,10 @@
-//! Appending: every writer's lane writers, and what becomes of each batch in them.
+//! Appends in the client: from a submitted entry to its outcome.
+//!
+//! ```text
+//! submit ─▶ BufferBudget ─▶ LaneWriter ──────────▶ InFlight ───────────▶ the lane's head
+//!           backpressure    fills a batch          numbers, sends and retries
+//! Pending ◀── Completion ◀──────────────────────── the head's receipt
+//! ```
 
 mod budget;
 mod conditions;
@@ -33,7 +39,7 @@ const DISK_FULL_PAUSE: Duration = Duration::from_secs(1);
 struct WriterCore {
     /// One for each lane.
     lane_writers: Vec<LaneWriter>,
-    /// The rest is for named writers.
+    /// This and the later fields are used only by named writers.
     last_number: u64,
     /// Why it takes no more appends.
     stopped: Option<Refusal>,
@@ -49,7 +55,7 @@ pub struct Appends {
     granted: ShardRanges,
     /// The lane writers that may have something to send.
     dirty: Vec<(WriterId, Lane)>,
-    /// No other lane writer needs a look before this.
+    /// The earliest time at which a lane writer that is not dirty has something to do.
     next_due: Time,
     keys_made: u64,
 }
@@ -135,8 +141,9 @@ impl Appends {
         else {
             return;
         };
-        // The lane has no record of this batch, so those behind it are waiting at a gap. A named
-        // writer's never closes. Another's does once they are sent again with this one confirmed.
+        // The lane has no record of this batch, so it holds back the later ones, which now follow a gap in the
+        // serials. An ordinary writer closes the gap by confirming this serial and sending them again. A named
+        // writer must not, so its gap never closes.
         let mut stranded = Vec::new();
         match (receipt, id.sequence, id.writer.incarnation) {
             (Receipt::TooOld, Sequence::Batches, 0) => lane_writer.batches.resend(now),

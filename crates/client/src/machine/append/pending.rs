@@ -32,7 +32,7 @@ pub struct Pending {
     completion: Arc<Completion>,
     /// The entry's place in its batch.
     place: u32,
-    /// Where in the ticket's list this one's waker is.
+    /// Where in the completion's list this one's waker is.
     waker: Option<u32>,
 }
 

@@ -1,4 +1,4 @@
-//! The ways in for an append. Each checks it, finds it room and queues it; none sends anything.
+//! The methods that submit an append. Each validates it, reserves buffer space and queues it. None sends anything.
 
 use std::sync::Arc;
 use std::task::Waker;
@@ -14,8 +14,8 @@ use crate::{AppendError, BadEntry, Refused};
 /// The room that an atomic append takes beyond its data.
 const ATOMIC_OVERHEAD_BYTES: usize = 256;
 
-/// One entry in this many takes the way that looks at the time. A driver's timer may count whole
-/// milliseconds, and a busy batch should not wait for it.
+/// One entry in this many takes the slow path, which reads the clock. A driver's timer may count whole milliseconds,
+/// and a busy batch should not wait for it.
 const TIMED_EVERY: u32 = 8;
 
 /// Who an append is from.

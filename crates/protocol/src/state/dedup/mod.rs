@@ -1,8 +1,9 @@
-//! The memory that makes a retry harmless: each writer's receipts, and fences. Idempotency keys have
-//! [a table of their own](crate::state::keys).
+//! The deduplication table, which makes a retry harmless: each writer's receipts, and the fences of named writers.
+//! Idempotency keys have [a table of their own](super::keys).
 //!
-//! It is bounded, so it forgets. What keeps that safe is that an append's entries are stamped above
-//! its `after`: if everything forgotten is older than that, no earlier attempt can be among it.
+//! The table is bounded, so it forgets writers. That is safe because an append's entries are stamped above its
+//! `after`. If everything forgotten is older than `after`, no earlier attempt can be among it. Otherwise the answer
+//! is "too old".
 
 #[cfg(test)]
 mod tests;
