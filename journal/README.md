@@ -90,6 +90,7 @@ Sennit differs from it, the entry says so.
 | 132 | [A connection between regions starts with a large receive window](132-cold-connections.md) |
 | 133 | [Each origin writes a shard in another lane](133-origins-are-staggered.md) |
 | 134 | [A slightly late node gets less work, and moves are made together](134-fewer-and-cheaper-moves.md) |
+| 154 | [The code uses the field's words, and its modules are layered](154-names-and-layers.md) |
 | 120 | [A value is encoded at a version, and the cluster's version travels like a term](120-values-are-encoded-at-a-version.md) |
 | 121 | [A node without tokens refuses web pages by Origin and Host](121-pages-are-refused-by-origin-and-host.md) |
 | 111 | [A lane commits its objects, which form a Fenwick tree](111-a-lane-commits-its-objects.md) |
