@@ -57,7 +57,7 @@ Six nodes on a 32-core VM (AMD EPYC), with default settings and logs on tmpfs, i
 | 100 clients on one tag in two lanes: winners a second | steady | 83, 75, 76 |
 | The same: longest gap between winners (ms) | | 25, 30, 24 |
 
-The p99 misses by a millisecond. It belongs to the tenth of the appends that have tags on three shards, and so take four commits.
+The p99 misses by a millisecond. It belongs to the tenth of the appends that have tags on three shards, and so take four commits. [146](146-atomic-appends-fill-a-batch-interval.md) closes the gap.
 Each winner costs about 65 refusals, since every loser reads and tries again at once.
 
 ## How it is checked

@@ -97,3 +97,4 @@ Sennit differs from it, the entry says so.
 | 112 | [A restore cuts every stream at an epoch, and copies it](112-a-restore-cuts-at-epochs.md) |
 | 145 | [Groups' lag is in every scrape, and no scrape waits long for it](145-group-lag-is-in-every-scrape.md) |
 | 113 | [A backup dates its trims, so that a restore can leave out the later ones](113-a-backup-dates-its-trims.md) |
+| 146 | [Atomic appends fill a batch interval by their count](146-atomic-appends-fill-a-batch-interval.md) |

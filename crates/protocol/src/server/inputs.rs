@@ -1,7 +1,9 @@
 //! Handing each input to the part of the server that it is for.
 
 use sennit_storage::{Answer, BucketOutcome, Done, Ticket};
-use sennit_wire::{Append, NodeId, Principal, ReadAnswer, ReadId, Refusal, Request, Response, Routes, Stamp};
+use sennit_wire::{
+    Append, Body, NodeId, Principal, ReadAnswer, ReadId, Refusal, Request, Response, Routes, Stamp,
+};
 
 use super::{Lifecycle, Server};
 use crate::context::{RangeMap, ReadWaiter, RemoteRegions, Verification};
@@ -43,9 +45,7 @@ impl Server {
                 self.send_routes(client);
                 self.send_pong(client);
             }
-            Input::Request { from, principal, request: handle_request } => {
-                self.handle_request(from, principal, handle_request)
-            }
+            Input::Request { from, principal, request } => self.handle_request(from, principal, request),
             Input::Disconnected(client) => {
                 self.clients.remove(&client);
                 self.reads.disconnect(client);
@@ -147,12 +147,12 @@ impl Server {
         }
     }
 
-    fn handle_request(&mut self, from: ConnectionId, principal: Principal, handle_request: Request) {
+    fn handle_request(&mut self, from: ConnectionId, principal: Principal, request: Request) {
         let ctx = &mut self.ctx;
-        if matches!(handle_request, Request::Append(_)) {
-            self.batching.record_request();
+        if let Request::Append(append) = &request {
+            self.batching.record_request(matches!(append.body, Body::Atomic { .. }));
         }
-        match handle_request {
+        match request {
             Request::Ping => self.send_pong(from),
             Request::Append(Append { lane, .. }) if ctx.now < self.verify_until && !ctx.is_verified() => {
                 reached!("an append waited for the other regions after a cold start");
@@ -181,10 +181,9 @@ impl Server {
                 match self.replicas.get_mut(usize::from(lane.0)).and_then(Replica::head) {
                     // A region that has lost entries can promise nothing, but its readers may finish.
                     Some((head, _))
-                        if !ctx.is_rolled_back()
-                            || matches!(handle_request, Request::AdvanceClock { .. }) =>
+                        if !ctx.is_rolled_back() || matches!(request, Request::AdvanceClock { .. }) =>
                     {
-                        head.handle_request(ctx, from, principal, handle_request)
+                        head.handle_request(ctx, from, principal, request)
                     }
                     _ => ctx.respond(from, Response::Retry { lane }),
                 }
@@ -224,7 +223,7 @@ impl Server {
             Request::CreateTopic { .. } | Request::SetRetention { .. } => {
                 match self.replicas.last_mut().and_then(Replica::head) {
                     Some((head, _)) if !ctx.is_rolled_back() => {
-                        head.handle_request(ctx, from, principal, handle_request)
+                        head.handle_request(ctx, from, principal, request)
                     }
                     _ => ctx.respond(from, Response::Retry { lane: ctx.layout.epoch_lane() }),
                 }
