@@ -14,7 +14,7 @@ from random import Random
 
 import sennit
 from cluster import REGIONS
-from doors import Python, outcome_of
+from adapters import Python, outcome_of
 from timing import limit
 
 TOPICS = {"work": 4, "results": 2, "journal": 3, "bank": 4}

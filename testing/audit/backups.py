@@ -5,7 +5,7 @@ import subprocess
 
 from clients import EVERY_SHARD
 from cluster import BINARY, REGIONS, Cluster, Stuck
-from doors import Luggage, Python
+from adapters import ClientState, Python
 from record import Delivery
 from safety import sessions
 
@@ -24,7 +24,7 @@ def restore(recorder, folder, source, is_complete):
         cluster.await_health()
         for region in REGIONS:
             entries = []
-            if not Python(cluster, region).read(Luggage(), EVERY_SHARD, entries.extend):
+            if not Python(cluster, region).read(ClientState(), EVERY_SHARD, entries.extend):
                 raise Stuck(f"{region} was restored from {source}'s bucket, but cannot be replayed")
             recorder.note("restored", region=region, source=source, is_complete=is_complete, entries=recorder.summaries(entries))
     finally:

@@ -16,7 +16,7 @@ from random import Random
 import sennit
 from applications import Programs
 from cluster import REGIONS, Cluster
-from doors import CommandLine, Http, Luggage, Python, from_python, listed, outcome_of
+from adapters import CommandLine, Http, ClientState, Python, from_python, listed, outcome_of
 from record import Recorder
 
 # Few shards, so that clients meet. They cover every lane, and some share one.
@@ -38,9 +38,9 @@ class Role(Programs):
         time.sleep(self.random.uniform(0, 2 * pause_s))
         return not (self.folder / "stop").exists()
 
-    def doors(self, regions):
+    def adapters(self, regions):
         addresses = lambda region: json.loads((self.folder / "http.json").read_text())[region]
-        return [door for region in regions for door in (
+        return [adapter for region in regions for adapter in (
             Python(self.cluster, region), Http(self.cluster, addresses, region, self.random),
             CommandLine(self.cluster, region),
         )]
@@ -58,15 +58,15 @@ class Role(Programs):
 
     def pipeline(self, rate, atomic_share):
         """Appends through one session at a steady rate, without waiting for answers."""
-        door = Python(self.cluster, self.region)
-        session, waiting, due = door.client.session(), deque(), time.monotonic()
+        adapter = Python(self.cluster, self.region)
+        session, waiting, due = adapter.client.session(), deque(), time.monotonic()
         print("ready", flush=True)
         while (running := self.running(0.002)) or waiting:
             due = max(due, time.monotonic() - 0.2)
             while running and due < time.monotonic():
                 due += 1 / rate
                 (name, data), shards = self.entry(), self.shards(atomic_share)
-                self.recorder.send(name, self.name, door, shards, data, pipelined=len(shards) == 1)
+                self.recorder.send(name, self.name, adapter, shards, data, pipelined=len(shards) == 1)
                 waiting.append((name, session.submit(shards, data)))
             while waiting and waiting[0][1].done():
                 name, pending = waiting.popleft()
@@ -74,107 +74,107 @@ class Role(Programs):
 
     def flood(self, shard, count):
         """Once told to go, sends large entries to one lane as fast as they are taken."""
-        door = Python(self.cluster, self.region)
-        session, waiting = door.client.session(), []
+        adapter = Python(self.cluster, self.region)
+        session, waiting = adapter.client.session(), []
         print("ready", flush=True)
         sys.stdin.readline()
         for _ in range(count):
             name, data = self.entry()
             data += self.random.randbytes(FLOOD_BYTES)
             shards = self.random.choice([[shard]] * 4 + [[shard, shard + 1]])
-            self.recorder.send(name, self.name, door, shards, data, pipelined=len(shards) == 1)
+            self.recorder.send(name, self.name, adapter, shards, data, pipelined=len(shards) == 1)
             waiting.append((name, session.submit(shards, data)))
         for name, pending in waiting:
             self.recorder.answer(name, outcome_of(pending.result))
 
     def pipe_lines(self):
-        door, luggage = CommandLine(self.cluster, self.region), Luggage()
+        adapter, client_state = CommandLine(self.cluster, self.region), ClientState()
         while self.running(0.3):
             entries, shards = [self.entry() for _ in range(30)], self.shards(0.3)
             for name, data in entries:
-                self.recorder.send(name, self.name, door, shards, data, pipelined=len(shards) == 1)
-            for (name, _), outcome in zip(entries, door.append_lines(luggage, shards, [data for _, data in entries])):
+                self.recorder.send(name, self.name, adapter, shards, data, pipelined=len(shards) == 1)
+            for (name, _), outcome in zip(entries, adapter.append_lines(client_state, shards, [data for _, data in entries])):
                 self.recorder.answer(name, outcome)
 
     def trade(self, travels):
-        """Reads A to the end, writes B, then writes A: each step by any door and, if it travels, in any region."""
-        doors, luggage = self.doors(REGIONS if travels else [self.region]), Luggage()
+        """Reads A to the end, writes B, then writes A: each step by any adapter and, if it travels, in any region."""
+        adapters, client_state = self.adapters(REGIONS if travels else [self.region]), ClientState()
         watched = sorted(self.random.sample(SHARDS, 3))
-        pick = lambda: self.random.choices(doors, [6, 3, 1] * (len(doors) // 3))[0]
+        pick = lambda: self.random.choices(adapters, [6, 3, 1] * (len(adapters) // 3))[0]
         while self.running(0.02):
-            self.recorder.read(pick(), luggage, self.name, watched, session=self.name, travels=travels)
+            self.recorder.read(pick(), client_state, self.name, watched, session=self.name, travels=travels)
             for shards in self.shards(0.3), [self.random.choice(watched)]:
-                (name, data), door = self.entry(), pick()
-                self.recorder.send(name, self.name, door, shards, data, travels=travels)
-                self.recorder.answer(name, door.append(luggage, shards, data))
+                (name, data), adapter = self.entry(), pick()
+                self.recorder.send(name, self.name, adapter, shards, data, travels=travels)
+                self.recorder.answer(name, adapter.append(client_state, shards, data))
 
     def reread(self):
         """Reads to the end again and again with no context, so that only promise 5 keeps it fresh."""
-        doors, luggage = self.doors([self.region])[:2], Luggage()
+        adapters, client_state = self.adapters([self.region])[:2], ClientState()
         watched = sorted(self.random.sample(SHARDS, self.random.choice([1, 2])))
         while self.running(0.01):
-            luggage.context = None
-            self.recorder.read(self.random.choice(doors), luggage, self.name, watched)
+            client_state.context = None
+            self.recorder.read(self.random.choice(adapters), client_state, self.name, watched)
 
     def repeat_keys(self):
         """Repeats each key until it is acknowledged, and again long after with a new client. Another body must fail."""
-        doors, done = self.doors([self.region]), []
+        adapters, done = self.adapters([self.region]), []
 
-        def attempt(door, name, shards, key, data, **how):
-            self.recorder.send(name, name, door, shards, data)
-            outcome = door.append(Luggage(), shards, data, key, **how)
+        def attempt(adapter, name, shards, key, data, **how):
+            self.recorder.send(name, name, adapter, shards, data)
+            outcome = adapter.append(ClientState(), shards, data, key, **how)
             self.recorder.answer(name, outcome)
-            assert outcome[0] in ("acknowledged", "unknown"), f"{name} was told {outcome} through {door.name}"
+            assert outcome[0] in ("acknowledged", "unknown"), f"{name} was told {outcome} through {adapter.name}"
             return outcome[1]
 
-        def repeat(door, name, shards, key, data):
-            attempt(door, name, shards, key, data)
-            outcome = door.append(Luggage(), shards, b"a-repeat's-body", key)
+        def repeat(adapter, name, shards, key, data):
+            attempt(adapter, name, shards, key, data)
+            outcome = adapter.append(ClientState(), shards, b"a-repeat's-body", key)
             assert outcome[0] in ("conflict", "unknown"), f"another body under {name}'s key was told {outcome}"
 
         while self.running(0.03):
             (name, data), shards = self.entry(), self.shards(0.4)
-            key = self.random.choice([name, doors[0].client.new_key()])
+            key = self.random.choice([name, adapters[0].client.new_key()])
             if self.random.random() < 0.3:
-                attempt(doors[1], name, shards, key, data, hang_up=True)
+                attempt(adapters[1], name, shards, key, data, hang_up=True)
             while self.running():
-                if attempt(self.random.choice(doors), name, shards, key, data):
+                if attempt(self.random.choice(adapters), name, shards, key, data):
                     done.append((name, shards, key, data))
                     # A key that is only a name expires, so these stay well inside its window.
-                    repeat(self.random.choice(doors), *self.random.choice(done[-1000:]))
+                    repeat(self.random.choice(adapters), *self.random.choice(done[-1000:]))
                     break
                 time.sleep(0.05)
-        door = Python(self.cluster, self.region)
+        adapter = Python(self.cluster, self.region)
         for keyed in self.random.sample(done[-1000:], min(len(done), 100)):
-            repeat(door, *keyed)
+            repeat(adapter, *keyed)
 
     def follow(self):
-        door, luggage = Python(self.cluster, self.region), Luggage()
+        adapter, client_state = Python(self.cluster, self.region), ClientState()
         while self.running(0.01):
-            luggage.context = None
-            self.recorder.read(door, luggage, self.name, EVERY_SHARD, follow_s=3)
+            client_state.context = None
+            self.recorder.read(adapter, client_state, self.name, EVERY_SHARD, follow_s=3)
 
     def witness(self):
         """Retention leaves no whole log to replay at the last, so this reader takes down the region's order as it is made."""
-        door, luggage, reader = Python(self.cluster, self.region), Luggage(), f"last-{self.region}"
+        adapter, client_state, reader = Python(self.cluster, self.region), ClientState(), f"last-{self.region}"
         while not (self.folder / "settled").exists():
-            self.recorder.read(door, luggage, reader, EVERY_SHARD, follow_s=3)
-        assert self.recorder.read(door, luggage, reader, EVERY_SHARD), f"{self.region} is healthy, but cannot be read"
+            self.recorder.read(adapter, client_state, reader, EVERY_SHARD, follow_s=3)
+        assert self.recorder.read(adapter, client_state, reader, EVERY_SHARD), f"{self.region} is healthy, but cannot be read"
 
     def replay(self):
         """Reads history while faults move it: from the beginning, the oldest entry, a stamp, or the last few."""
-        door, stamps = Python(self.cluster, self.region), {}
+        adapter, stamps = Python(self.cluster, self.region), {}
         while self.running(0.2):
             shard, (name, data) = self.random.choice(SHARDS), self.entry()
-            self.recorder.send(name, self.name, door, [shard], data)
-            self.recorder.answer(name, outcome := door.append(Luggage(), [shard], data))
+            self.recorder.send(name, self.name, adapter, [shard], data)
+            self.recorder.answer(name, outcome := adapter.append(ClientState(), [shard], data))
             stamps.setdefault(shard, []).append(outcome[1] or "oldest")
             start = self.random.choice(["beginning", "oldest", self.random.choice(stamps[shard]), self.random.randint(1, 500)])
-            self.recorder.replay(door, name, shard, start)
+            self.recorder.replay(adapter, name, shard, start)
 
     def tell(self):
         """Reads a shard, and appends unless it has changed. Each region's tellers compete for one tag."""
-        door, luggage, newest = Python(self.cluster, self.region), Luggage(), None
+        adapter, client_state, newest = Python(self.cluster, self.region), ClientState(), None
 
         def deliver(entries):
             nonlocal newest
@@ -183,14 +183,14 @@ class Role(Programs):
                     newest = name.decode()
 
         while self.running(0.02):
-            if door.read(luggage, [TELLERS_SHARD], deliver):
+            if adapter.read(client_state, [TELLERS_SHARD], deliver):
                 name, data = self.entry()
                 shards = {TELLERS_SHARD, *self.random.sample(SHARDS, self.random.choice([0, 0, 2]))}
-                self.recorder.send(name, self.name, door, shards, data, guard=("account", newest))
+                self.recorder.send(name, self.name, adapter, shards, data, guard=("account", newest))
 
                 def append():
                     try:
-                        return door.client.session().append(shards, data, tag="account", unless_changed=luggage.bookmark)
+                        return adapter.client.session().append(shards, data, tag="account", unless_changed=client_state.bookmark)
                     except sennit.Conflict as error:
                         self.recorder.note("conflict", name=name, stamp=str(error.conflict))
                         raise
@@ -212,35 +212,35 @@ class Role(Programs):
                 self.recorder.note("topic_append", topic=name, name=entry, outcome=outcome)
 
     def roam(self):
-        """Carries a bookmark, and no context, between doors and regions."""
-        doors, luggage = self.doors(REGIONS), Luggage()
+        """Carries a bookmark, and no context, between adapters and regions."""
+        adapters, client_state = self.adapters(REGIONS), ClientState()
         watched = sorted(self.random.sample(SHARDS, 4))
         while self.running(0.05):
-            luggage.context = None
+            client_state.context = None
             follow_s = self.random.choice([None, 0.5])
-            self.recorder.read(self.random.choice(doors), luggage, self.name, watched, follow_s, travels=True)
+            self.recorder.read(self.random.choice(adapters), client_state, self.name, watched, follow_s, travels=True)
 
     def tail(self):
-        python, _, command_line = self.doors([self.region])
+        python, _, command_line = self.adapters([self.region])
         while self.running(0.3):
             reader, shards = f"{self.name}.{next(self.numbers)}", sorted(self.random.sample(SHARDS, 2))
-            door = self.random.choice([python, command_line])
-            self.recorder.note("read", reader=reader, door=door.name, region=self.region, shards=shards, from_end=True)
-            if door is command_line:
-                door.stream(["tail", "--shard", listed(shards)], lambda got: self.recorder.deliver(reader, got), 0.7)
+            adapter = self.random.choice([python, command_line])
+            self.recorder.note("read", reader=reader, adapter=adapter.name, region=self.region, shards=shards, from_end=True)
+            if adapter is command_line:
+                adapter.stream(["tail", "--shard", listed(shards)], lambda got: self.recorder.deliver(reader, got), 0.7)
                 continue
             with suppress(sennit.ReadError, TimeoutError):
-                with door.client.session().read(shards, start="end", follow=True) as entries:
+                with adapter.client.session().read(shards, start="end", follow=True) as entries:
                     self.recorder.note("opened", reader=reader)
                     for _ in range(20):
                         self.recorder.deliver(reader, map(from_python, entries.batch(2)))
 
     def write_ledger(self, opening):
         """One opening of a named writer. It fills the holes that the last one left, and ends at its first failure."""
-        ledger, door = f"ledger-{self.region}", Python(self.cluster, self.region)
+        ledger, adapter = f"ledger-{self.region}", Python(self.cluster, self.region)
         shards_of = lambda number: Random(number).sample(SHARDS, 1 + number % 3)
         try:
-            writer = door.client.writer(ledger)
+            writer = adapter.client.writer(ledger)
         except sennit.WriterError:
             return
         doubtful = range(max(1, writer.next_number - 4 * WRITER_WINDOW), writer.next_number + WRITER_WINDOW)
@@ -260,7 +260,7 @@ class Role(Programs):
             if failed or not self.running(0.003):
                 break
             name, data = self.entry()
-            self.recorder.send(name, self.name, door, shards_of(number), data, writer=(ledger, opening, number))
+            self.recorder.send(name, self.name, adapter, shards_of(number), data, writer=(ledger, opening, number))
             waiting.append((name, writer.submit(number, shards_of(number), data)))
             while waiting and (waiting[0][1].done() or len(waiting) >= WRITER_WINDOW):
                 failed |= finish_one()

@@ -11,14 +11,14 @@ from pathlib import Path
 
 import applications
 import backups
-import forgeries
+import self_tests
 import interface
 import safety
 import security
 import timing
 from cluster import Cluster, Stuck
 from record import Record
-from trial import FAULTS, ORDEALS, Trial
+from trial import FAULTS, SCENARIOS, Trial
 
 
 def checks_of(record):
@@ -53,7 +53,7 @@ def in_a_copy(record, check, forge):
 
     def work():
         if forge:
-            getattr(forgeries, check.__name__)(record)
+            getattr(self_tests, check.__name__)(record)
         chances, remark, complaints = judge(record, check)
         theirs.send((chances, remark, len(complaints), complaints[:3]))
 
@@ -115,8 +115,8 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="*", default=[1, 2, 3], help="one run for each")
     parser.add_argument("--rate", type=int, default=1000, help="pipelined appends a second in each region")
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS, metavar="FAULT", help=", ".join(FAULTS))
-    parser.add_argument("--ordeals", nargs="*", choices=ORDEALS, default=list(ORDEALS), help="further runs")
-    parser.add_argument("--ordeal-seed", type=int, default=4, metavar="SEED")
+    parser.add_argument("--scenarios", "--ordeals", nargs="*", choices=SCENARIOS, default=list(SCENARIOS), help="further runs")
+    parser.add_argument("--scenario-seed", "--ordeal-seed", type=int, default=4, metavar="SEED")
     parser.add_argument("--no-probes", action="store_true", help="leave out the probes of the interface and of tokens")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge the evidence that a run left")
     parser.add_argument("--excuse-slow-nodes", action="store_true", help="on a busy machine, go on though a node is set aside")
@@ -131,12 +131,12 @@ def main():
             Trial(folder, seed, options.rate).run(options.faults)
             return report(folder, forge=seed == options.seeds[0] and options.faults == FAULTS)
         results.append(in_a_folder(f"Seed {seed}", trial))
-    for name in options.ordeals:
-        def ordeal(folder):
-            dev_options, faults = ORDEALS[name]
-            Trial(folder, options.ordeal_seed, options.rate, dev_options).run(faults)
+    for name in options.scenarios:
+        def scenario(folder):
+            dev_options, faults = SCENARIOS[name]
+            Trial(folder, options.scenario_seed, options.rate, dev_options).run(faults)
             return report(folder, forge=name in ("applications", "bucket"))
-        results.append(in_a_folder(f"The ordeal {name}", ordeal))
+        results.append(in_a_folder(f"The scenario {name}", scenario))
     print("Every check passed." if all(results) else "The audit FAILED.")
     return all(results)
 

@@ -23,8 +23,8 @@ class Recorder:
     def note(self, event, **fields):
         os.write(self.file, json.dumps({"event": event, "at": time.monotonic(), **fields}).encode() + b"\n")
 
-    def send(self, name, session, door, shards, data, **traits):
-        self.note("send", name=name, session=session, process=self.process, door=door.name, region=door.region,
+    def send(self, name, session, adapter, shards, data, **traits):
+        self.note("send", name=name, session=session, process=self.process, adapter=adapter.name, region=adapter.region,
                   shards=sorted(shards), digest=zlib.crc32(data), **traits)
 
     def answer(self, name, outcome):
@@ -38,17 +38,17 @@ class Recorder:
     def deliver(self, reader, entries):
         self.note("deliver", reader=reader, entries=self.summaries(entries))
 
-    def read(self, door, luggage, reader, shards, follow_s=None, **traits):
-        """One leg of a reader: it goes on from the bookmark that the reader's last leg left in the luggage."""
-        self.note("read", reader=reader, door=door.name, region=door.region, shards=shards, **traits)
-        reached_end = door.read(luggage, shards, lambda entries: self.deliver(reader, entries), follow_s)
+    def read(self, adapter, client_state, reader, shards, follow_s=None, **traits):
+        """One leg of a reader: it goes on from the bookmark that the reader's last leg left in the client's state."""
+        self.note("read", reader=reader, adapter=adapter.name, region=adapter.region, shards=shards, **traits)
+        reached_end = adapter.read(client_state, shards, lambda entries: self.deliver(reader, entries), follow_s)
         self.note("stop", reader=reader, reached_end=reached_end)
         return reached_end
 
-    def replay(self, door, reader, shard, start):
-        """Reads one shard to its end through the Python door, with no context and no bookmark."""
-        self.note("read", reader=reader, door=door.name, region=door.region, shards=[shard], start=start)
-        ending = door.replay(shard, start, lambda entries: self.deliver(reader, entries))
+    def replay(self, adapter, reader, shard, start):
+        """Reads one shard to its end through the Python adapter, with no context and no bookmark."""
+        self.note("read", reader=reader, adapter=adapter.name, region=adapter.region, shards=[shard], start=start)
+        ending = adapter.replay(shard, start, lambda entries: self.deliver(reader, entries))
         self.note("stop", reader=reader, reached_end=ending == "end", trimmed=ending == "trimmed")
         return ending
 
@@ -56,7 +56,7 @@ class Recorder:
 @dataclass(slots=True)
 class Attempt:
     at: float
-    door: str
+    adapter: str
     ended: float = inf
     outcome: str = "unknown"
     stamp: str | None = None
@@ -99,7 +99,7 @@ class Delivery:
 class Leg:
     at: float
     reader: str
-    door: str
+    adapter: str
     region: str
     shards: list
     session: str | None = None
@@ -128,7 +128,7 @@ class Record:
 
     def add(self, event, at, **fields):
         if event == "send":
-            attempt = Attempt(at, fields.pop("door"))
+            attempt = Attempt(at, fields.pop("adapter"))
             self.appends.setdefault(fields["name"], Append(**fields)).attempts.append(attempt)
         elif event == "answer":
             attempt = self.appends[fields["name"]].attempts[-1]

@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from itertools import accumulate, chain, repeat
 from math import inf
 
-from doors import TIMEOUT_S
+from adapters import TIMEOUT_S
 
 
 def nothing_is_lost(record):
@@ -91,7 +91,7 @@ def readers_agree(record):
             due = progress.next_in(leg.region)
             if got.name != due:
                 again = " again" if got.name in progress.had else ""
-                yield f"{reader} got {got.name}{again} by {leg.door} in {leg.region} at {got.at:.3f}, when {due} was due"
+                yield f"{reader} got {got.name}{again} by {leg.adapter} in {leg.region} at {got.at:.3f}, when {due} was due"
                 break
             progress.had.add(due)
             yield None
@@ -185,7 +185,7 @@ def ends_are_fresh(record):
             for shard in progress.shards if leg.reached_end else []:
                 lacked = progress.next_on(leg.region, shard)
                 yield lacked and earliest[leg.region, shard][lacked] < leg.at and (
-                    f"{leg.reader} began at {leg.at:.3f} by {leg.door} in {leg.region}, and ended without {lacked}")
+                    f"{leg.reader} began at {leg.at:.3f} by {leg.adapter} in {leg.region}, and ended without {lacked}")
 
 
 def tails_start_at_the_end(record):

@@ -18,21 +18,21 @@ def limit(seconds):
     return mark
 
 
-def local_waits(record, began, ended, doors=("python", "http", "cli")):
+def local_waits(record, began, ended, adapters=("python", "http", "cli")):
     """The appends and reads to the end that began between two times and owed nothing to another region."""
     conflicts = {conflict["name"] for conflict in record.marks["conflict"]}
     for append in record.appends.values():
         # A writer may be fenced, a victim dies, and a key's first attempt may be abandoned on purpose.
         if not append.travels and not append.writer and "-v" not in append.process:
             attempt = append.attempts[-1]
-            if began < attempt.at < ended and attempt.door in doors:
+            if began < attempt.at < ended and attempt.adapter in adapters:
                 # A guard may fail, but must say so in time.
                 is_answered = attempt.stamp or append.name in conflicts
                 yield (attempt.ended - attempt.at if is_answered else inf), attempt.at, f"the append {append.name}"
     for reader, legs in record.readers.items():
         if any(leg.reached_end for leg in legs):
             for leg in legs:
-                if began < leg.at < ended and leg.door in doors and not leg.travels:
+                if began < leg.at < ended and leg.adapter in adapters and not leg.travels:
                     yield (leg.ended - leg.at if leg.reached_end else inf), leg.at, f"a read by {reader}"
 
 

@@ -18,7 +18,7 @@ import backups
 from applications import KEEPER, TOPICS
 from clients import EVERY_SHARD, SHARDS
 from cluster import REGIONS, Cluster, Stuck, Unhealthy
-from doors import TIMEOUT_S, Luggage, Python
+from adapters import TIMEOUT_S, ClientState, Python
 from record import Recorder
 
 FAULTS = [
@@ -37,7 +37,7 @@ RETAIN_AGE_S = 40
 
 # Further runs, each with its own options for `sennit dev`. A thin link makes a catch-up last long enough to be hit.
 THIN_LINKS = [f"--link={a},{b},mbit=30" for a, b in combinations(REGIONS, 2)]
-ORDEALS = {
+SCENARIOS = {
     "tls": (["--tls"], FAULTS + ["isolate_for_long", "restart_in_turn", "drain_a_node"]),
     "catch_up": (THIN_LINKS, ["harm_the_receivers", "harm_the_senders", "split_again", "kill_all_in_a_catch_up"]),
     "overload": ([], ["flood_and_kill", "flood_and_pause", "flood_and_kill_all"]),
@@ -182,10 +182,10 @@ class Trial:
         """A healthy cluster may still have a backlog, and a thin link is not bound by promise 9's five seconds."""
         began = time.monotonic()
         for origin in REGIONS:
-            luggage = Luggage()
-            Python(self.cluster, origin).read(luggage, EVERY_SHARD, lambda entries: None)
+            client_state = ClientState()
+            Python(self.cluster, origin).read(client_state, EVERY_SHARD, lambda entries: None)
             for region in REGIONS:
-                while not Python(self.cluster, region).read(Luggage(luggage.context), [300], lambda entries: None):
+                while not Python(self.cluster, region).read(ClientState(client_state.context), [300], lambda entries: None):
                     if time.monotonic() > began + 60:
                         raise Stuck(f"{region} has not caught up with {origin} in a minute")
         return time.monotonic() - began
@@ -199,23 +199,23 @@ class Trial:
         (self.folder / "settled").touch()
         self.await_exits(self.witnesses)
         for region in REGIONS:
-            door = Python(self.cluster, region)
+            adapter = Python(self.cluster, region)
             if self.witnesses:
-                self.replay_what_is_left(door)
-            elif not self.recorder.read(door, Luggage(), f"last-{region}", EVERY_SHARD):
+                self.replay_what_is_left(adapter)
+            elif not self.recorder.read(adapter, ClientState(), f"last-{region}", EVERY_SHARD):
                 raise Stuck(f"{region} is healthy, but cannot be replayed")
-            topics = [each for each in door.client.topics() if each.name.startswith("topic-")]
-            entries = {each.name: [got.data.decode() for got in door.client.session().read(each, start="oldest")] for each in topics}
+            topics = [each for each in adapter.client.topics() if each.name.startswith("topic-")]
+            entries = {each.name: [got.data.decode() for got in adapter.client.session().read(each, start="oldest")] for each in topics}
             self.recorder.note("catalogue", region=region, counts={each.name: len(each.shards) for each in topics}, entries=entries)
             if self.consumers:
                 self.await_exits([self.start(f"{region}-z", region, ["take_stock"])])
 
-    def replay_what_is_left(self, door):
+    def replay_what_is_left(self, adapter):
         for shard in SHARDS:
             # A trim may overtake a reader that starts at its edge.
-            endings = (self.recorder.replay(door, f"left-{time.monotonic()}", shard, "oldest") for _ in range(5))
+            endings = (self.recorder.replay(adapter, f"left-{time.monotonic()}", shard, "oldest") for _ in range(5))
             if next((ending for ending in endings if ending != "trimmed"), None) != "end":
-                raise Stuck(f"{door.region} is healthy, but what is left of shard {shard} cannot be replayed")
+                raise Stuck(f"{adapter.region} is healthy, but what is left of shard {shard} cannot be replayed")
 
     # Nodes and disks. Each fault begins in a healthy cluster, and leaves every lane at least one whole disk.
 

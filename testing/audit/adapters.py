@@ -1,7 +1,7 @@
 """The three ways in (Python, HTTP and the command line), made to look alike.
 
 `append` gives (outcome, stamp). `read` hands batches of (data, stamp, origin, shards) to `deliver`, and says whether
-it reached the end; with `follow_s` it follows for that long instead. Both keep a `Luggage` up to date.
+it reached the end; with `follow_s` it follows for that long instead. Both keep a `ClientState` up to date.
 """
 
 import base64
@@ -27,8 +27,8 @@ TIMEOUT_S = 4
 
 
 @dataclass
-class Luggage:
-    """All that a client carries from one request to the next, through any door and into any region."""
+class ClientState:
+    """All that a client carries from one request to the next, through any adapter and into any region."""
 
     context: str | None = None
     bookmark: str | None = None
@@ -66,29 +66,29 @@ class Python:
         self.client = sennit.connect(
             cluster.file, region=region, token=cluster.token, timeout=TIMEOUT_S, connect_timeout=60)
 
-    def session(self, luggage):
+    def session(self, client_state):
         session = self.client.session()
-        if luggage.context:
-            session.follow(luggage.context)
+        if client_state.context:
+            session.follow(client_state.context)
         return session
 
-    def append(self, luggage, shards, data, key=None):
+    def append(self, client_state, shards, data, key=None):
         try:
-            session = self.session(luggage)
+            session = self.session(client_state)
         except sennit.ContextError:
             return "unknown" if key else "refused", None
         outcome = outcome_of(lambda: session.append(shards, data, idempotency_key=key))
-        luggage.context = session.context
+        client_state.context = session.context
         return outcome
 
-    def read(self, luggage, shards, deliver, follow_s=None):
+    def read(self, client_state, shards, deliver, follow_s=None):
         with suppress(sennit.ContextError, sennit.ReadError, TimeoutError):
-            session = self.session(luggage)
+            session = self.session(client_state)
             deadline = time.monotonic() + (follow_s or 120)
-            with session.read(shards, start=luggage.bookmark or "beginning", follow=bool(follow_s)) as reader:
+            with session.read(shards, start=client_state.bookmark or "beginning", follow=bool(follow_s)) as reader:
                 while (left := deadline - time.monotonic()) > 0:
                     batch = reader.batch(left)
-                    luggage.context, luggage.bookmark = session.context, reader.bookmark
+                    client_state.context, client_state.bookmark = session.context, reader.bookmark
                     if not batch:
                         return True
                     deliver([from_python(entry) for entry in batch])
@@ -126,8 +126,8 @@ class Http:
         finally:
             connection.close()
 
-    def append(self, luggage, shards, data, key=None, hang_up=False):
-        query = {"shards": listed(shards), "context": luggage.context}
+    def append(self, client_state, shards, data, key=None, hang_up=False):
+        query = {"shards": listed(shards), "context": client_state.context}
         try:
             with self.request("POST", "/v1/append", query, data, {"Idempotency-Key": key}) as connection:
                 if hang_up:
@@ -138,37 +138,37 @@ class Http:
         except (OSError, http.client.HTTPException):
             return "unknown", None
         if response.status == 200:
-            luggage.context = answer["context"]
+            client_state.context = answer["context"]
             return "acknowledged", answer["stamp"]
         is_unknown = key or response.status in (410, 504)
         assert answer["outcome"] == ("conflict" if response.status == 422 else "unknown" if is_unknown else "refused"), answer
         return answer["outcome"], None
 
-    def read(self, luggage, shards, deliver, follow_s=None):
+    def read(self, client_state, shards, deliver, follow_s=None):
         with suppress(OSError, http.client.HTTPException):
             if follow_s:
-                self.follow(luggage, shards, deliver, follow_s)
+                self.follow(client_state, shards, deliver, follow_s)
             else:
-                return self.read_pages(luggage, shards, deliver)
+                return self.read_pages(client_state, shards, deliver)
         return False
 
-    def read_pages(self, luggage, shards, deliver):
+    def read_pages(self, client_state, shards, deliver):
         while True:
-            query = {"shards": listed(shards), "limit": self.random.choice([20, 1000]), **vars(luggage)}
+            query = {"shards": listed(shards), "limit": self.random.choice([20, 1000]), **vars(client_state)}
             with self.request("GET", "/v1/read", query) as connection:
                 response = connection.getresponse()
                 page = json.load(response)
             if response.status != 200:
                 return False
-            luggage.context, luggage.bookmark = page["context"], page["bookmark"]
+            client_state.context, client_state.bookmark = page["context"], page["bookmark"]
             deliver([from_json(entry) for entry in page["entries"]])
             if page["at_end"]:
                 return True
 
-    def follow(self, luggage, shards, deliver, follow_s):
+    def follow(self, client_state, shards, deliver, follow_s):
         deadline = time.monotonic() + follow_s
-        query = {"shards": listed(shards), "context": luggage.context}
-        with self.request("GET", "/v1/follow", query, None, {"Last-Event-ID": luggage.bookmark}, follow_s) as connection:
+        query = {"shards": listed(shards), "context": client_state.context}
+        with self.request("GET", "/v1/follow", query, None, {"Last-Event-ID": client_state.bookmark}, follow_s) as connection:
             event = {}
             for line in connection.getresponse():
                 if line != b"\n":
@@ -177,7 +177,7 @@ class Http:
                     continue
                 if "data" in event and "event" not in event:
                     entry = json.loads(event["data"])
-                    luggage.context, luggage.bookmark = entry["context"], event["id"]
+                    client_state.context, client_state.bookmark = entry["context"], event["id"]
                     deliver([from_json(entry)])
                 if time.monotonic() > deadline:
                     return
@@ -194,23 +194,23 @@ class CommandLine:
         return self.cluster.command("--region", self.region, "--timeout", f"{TIMEOUT_S}s", *arguments, "--json")
 
     @contextmanager
-    def files(self, luggage, *names):
-        """Puts the luggage in files for the length of one command, and gives the options that name them."""
+    def files(self, client_state, *names):
+        """Puts the client's state in files for the length of one command, and gives the options that name them."""
         with tempfile.TemporaryDirectory(dir=self.cluster.folder.parent) as folder:
             paths = {name: Path(folder, name) for name in names}
             for name, path in paths.items():
-                if getattr(luggage, name):
-                    path.write_text(getattr(luggage, name))
+                if getattr(client_state, name):
+                    path.write_text(getattr(client_state, name))
             yield [f"--{name}={path}" for name, path in paths.items()]
             for name, path in paths.items():
                 if path.exists():
-                    setattr(luggage, name, path.read_text().strip())
+                    setattr(client_state, name, path.read_text().strip())
 
-    def append(self, luggage, shards, data, key=None):
-        return self.append_lines(luggage, shards, [data], *(["--idempotency-key", key, os.fsdecode(data)] if key else []))[0]
+    def append(self, client_state, shards, data, key=None):
+        return self.append_lines(client_state, shards, [data], *(["--idempotency-key", key, os.fsdecode(data)] if key else []))[0]
 
-    def append_lines(self, luggage, shards, lines, *options):
-        with self.files(luggage, "context") as files:
+    def append_lines(self, client_state, shards, lines, *options):
+        with self.files(client_state, "context") as files:
             command = self.command("append", "--shard", listed(shards), *files, *options)
             done = subprocess.run(command, input=b"\n".join(lines) + b"\n", capture_output=True)
         stamps = {each["line"]: each["stamp"] for each in map(json.loads, done.stdout.splitlines())}
@@ -219,8 +219,8 @@ class CommandLine:
         failure = "unknown" if done.returncode == 3 else "conflict" if b"key was used" in done.stderr else "refused"
         return [("acknowledged" if line in stamps else failure, stamps.get(line)) for line in range(1, len(lines) + 1)]
 
-    def read(self, luggage, shards, deliver, follow_s=None):
-        with self.files(luggage, "context", "bookmark") as files:
+    def read(self, client_state, shards, deliver, follow_s=None):
+        with self.files(client_state, "context", "bookmark") as files:
             arguments = ["read", "--shard", listed(shards), *files, *(["--follow"] if follow_s else [])]
             return self.stream(arguments, deliver, follow_s or 120) and not follow_s
 
