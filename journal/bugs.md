@@ -444,6 +444,8 @@ What was wrong, how it was found, and how it was fixed.
 - **S38 (late): a fenced writer's batch waited for a refusal that its lane had forgotten,** and ended as unknown (seed 50551168). Test: `nor_does_a_fenced_writer_s`, and mutant 282.
 - **S39 (late): a follower that had the new map before its head waited 60 ms for a nudge.** On a busy link it was then set aside for holding up the lane, each time that
   it came back (seed 50100086). Test: `a_follower_that_has_the_map_before_its_head_joins_without_a_nudge`, and mutant 281.
+- **S40 (outage): a region with a bucket admitted nothing more, for ever, after a restart** (seeds 61051907 and 61152252). A member took the records that it had evicted for
+  a torn write, and no disk had them any more. Test: `a_member_that_restarts_does_not_take_what_it_evicted_for_a_torn_write`, and mutant 283.
 - **A2 (slow): a healthy node that had been set aside stayed out for minutes on a busy machine,** since one slow probe began its probation again. A failed probe now costs twice
   what a passed one gains. Test: `a_cured_node_is_taken_back_though_an_fsync_is_slow_now_and_then`.
 - **A3 (failed to start): `sennit dev --port 0` chose ports that the system also gave to outgoing connections,** where that range began below 32,000.

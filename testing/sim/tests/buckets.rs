@@ -302,3 +302,32 @@ fn status_says_when_the_bucket_has_lost_old_objects() {
         );
     }
 }
+
+#[test]
+fn a_member_that_restarts_does_not_take_what_it_evicted_for_a_torn_write() {
+    let mut shape = with_bucket(Shape::of(&[1, 1], 1, 1));
+    (shape.tuning.replicas, shape.tuning.min_replicas) = (1, 1);
+    shape.storage.compact_after = Some(Duration::from_secs(1));
+    let mut world = World::healthy(shape);
+    let (mut appends, node) = (append(&mut world, EAST, 200).0, world.nodes_of(CENTRAL)[0]);
+
+    // These are copied, and cannot be admitted without the epoch lane's records.
+    world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane != STREAM.lane));
+    appends.extend(append(&mut world, EAST, 200).0);
+    world.run_until("compaction to join them to the extent after the gap", |world| {
+        let store = world.server(node).unwrap().store();
+        let admitted = store.tip(Stream { lane: Lane(1), origin: CENTRAL }).deps[EAST];
+        store.pieces(STREAM, 0..=u64::MAX).next().is_some_and(|it| it.first > 1 && it.end.closed > admitted)
+    });
+    assert_eq!(holders(&world, 1), 0);
+    // As if the origin had trimmed them.
+    world.set_bucket_fault(EAST, BucketFault::DOWN);
+    world.crash(node);
+    world.start(node);
+    world.run_for(Duration::from_secs(1));
+    world.clear_filter();
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(world.replay(CENTRAL, &[0]).len(), appends.len());
+    world.set_bucket_fault(EAST, BucketFault::default());
+    world.finish();
+}

@@ -228,6 +228,8 @@ impl Mirror {
 /// and only the gap's own last record can tell them apart.
 fn end_of_hole(ctx: &NodeContext, stream: Stream) -> Option<RangeInclusive<Index>> {
     let (first, last) = ctx.store.gaps(stream).last()?.into_inner();
+    // What is in the bucket was admitted, and may be on no disk that could supply it.
+    let first = Some(first.max(ctx.store.archived(stream) + 1)).filter(|first| *first <= last)?;
     let next = ctx.store.pieces(stream, last + 1..=last + 1).next();
     let bound = next.map_or(ctx.store.tip(stream).clock, |piece| piece.end.clock);
     let is_admitted = bound <= Stamp::end_of(RemoteRegions::admitted_here(ctx)[stream.origin]);
