@@ -310,7 +310,7 @@ fn overload_unevenly(limits: Limits, seed: u64) -> usize {
     acknowledged
 }
 
-/// One run's rate varies by 7% with where the balancer happens to put the hot shards, so the mean is judged.
+/// A run's rate varies with where the balancer happens to put the hot shards, so there are ten.
 #[test]
 #[ignore = "long; .ci/run runs it"]
 fn nor_is_the_first_node_that_a_skewed_overload_fills() {
@@ -319,8 +319,10 @@ fn nor_is_the_first_node_that_a_skewed_overload_fills() {
     let disks = Limits { disk_bytes_per_s: Some(CAPACITY_BYTES_PER_S), ..Limits::default() };
     for limits in [links, disks] {
         let acknowledged: Vec<_> = (1..=10).map(|seed| overload_unevenly(limits, seed)).collect();
-        let mean = acknowledged.iter().sum::<usize>() / acknowledged.len();
-        assert!(mean > 2000 + 6 * 900, "{limits:?}: only {acknowledged:?} were acknowledged");
+        assert!(
+            acknowledged.iter().all(|it| *it > 2000 + 6 * 900),
+            "{limits:?}: only {acknowledged:?} were acknowledged"
+        );
     }
 }
 
