@@ -1,6 +1,6 @@
 # Optimise only what runs hot, and move long tests to CI
 
-2027-01-01. Status: adopted; the release build is still slower than we want. Code: the profiles in `Cargo.toml`, `.ci/run`.
+2027-01-01. Status: adopted; [both aims are missed](#at-the-end-of-03). Code: the profiles in `Cargo.toml`, `.ci/run`.
 Repeat in a fresh clone with `time taskset -c 0-3 cargo run --release --timings -- --version` and
 `time taskset -c 0-3 cargo test --workspace`.
 
@@ -53,3 +53,24 @@ two measurements, and any that it names as known to fail. The quick set keeps th
 cut and lost disks. It runs in 115 s.
 
 So build and tests together took 308 s here, against 542 for 0.2. On the machine that took 12.5 minutes, that would be 6 to 7.
+
+## At the end of 0.3
+
+The code has since gained topics, groups, snapshots and object storage. `.ci/time-first-commands` ran once on four cores of a 32-core VM (AMD EPYC). Other
+builds used its other cores for much of that time, so a quiet machine may do better.
+
+| | Aim | Measured |
+|---|--:|--:|
+| `dev` is ready (s) | 150 | 212 |
+| The tests have passed (s) | 360 | 450, of which 273 is the build |
+
+Link-time optimisation is 45% of the release build. These three were built side by side on a busy machine:
+
+| Release profile | CPU s |
+|---|--:|
+| As it is | 1,080 |
+| About twenty cold dependencies optimised for size | 1,057 |
+| No LTO, one unit for each dependency, and the command line and those dependencies not optimised | 824 |
+
+The last would take about 160 s. We have not adopted it, because benchmarks and servers use this profile, and we have not measured what a node would lose.
+Testing without line tables, and with five more crates unoptimised, halved the build folder but saved no time that we could measure.
