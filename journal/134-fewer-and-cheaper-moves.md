@@ -30,7 +30,8 @@ Each row is one run of 25 s. The first two share one set of machines, and the re
 | The same, and catch up 70% faster than real time | 4 | 89 | 379 | 1,303 |
 
 A late node's work now counts 1.4 times more with the balancer, and again every 8 s while it stays late. After four such steps it is set aside. One whose own disk is late, or whose
-delay is three times the limit, is set aside at once, as before. A step is taken back after five minutes. This is the measure of capacity that 0.2 had and that 99 removed.
+delay is three times the limit, is set aside at once, as before. A step is taken back after five minutes. A region has at most half as many steps as nodes. Without that limit, a
+minute of overload left three nodes of eight with a third of a share each, and the other five could no longer take the load. This is the measure of capacity that 0.2 had and that 99 removed.
 
 ## What a move costs other regions
 

@@ -132,6 +132,12 @@ impl Loads {
         reached!("a late node was given less work");
         tracing::info!(node = map.name_of(node), steps, "giving a late node less work");
         self.handicaps.insert(node, Handicap { steps, changed_at: now });
+        // What some nodes shed makes others late. So the steps are limited in all, and the oldest gives way.
+        let max_steps = MAX_HANDICAP_STEPS.max(map.present_nodes().count() as i32 / 2);
+        if self.handicaps.values().map(|it| it.steps).sum::<i32>() > max_steps {
+            let others = self.handicaps.iter_mut().filter(|(other, it)| **other != node && it.steps > 0);
+            others.min_by_key(|(_, it)| it.changed_at).into_iter().for_each(|(_, it)| it.steps -= 1);
+        }
         true
     }
 
