@@ -11,15 +11,17 @@ const CENTRAL: Origin = Origin(1);
 
 #[test]
 fn an_entry_has_its_own_links_though_it_is_written_after_the_record_that_stamped_it() {
+    [80, 100, 120].map(Duration::from_millis).into_iter().for_each(decide_with_slow_replication);
+}
+
+fn decide_with_slow_replication(delay: Duration) {
     let mut shape = Shape::of(&[3, 3], 2, 2);
     (shape.tuning.epoch, shape.reaction) = (Duration::from_millis(2), Duration::from_millis(2));
     let mut world = World::healthy(shape);
     let [local, remote] = [EAST, CENTRAL].map(|region| world.new_session(region));
     // A key's lane that has reserved a slot for a tag only decides at first. With many records uncommitted, its
     // draft lasts until the next admission.
-    world.delay_messages(Duration::from_millis(80), |it| {
-        it.replication().is_some_and(|(lane, _)| lane == Lane(0))
-    });
+    world.delay_messages(delay, |it| it.replication().is_some_and(|(lane, _)| lane == Lane(0)));
     let mut appends = Vec::new();
     for number in 0..16 {
         let conditions = Conditions::new().tag(format!("order-{number}"));
