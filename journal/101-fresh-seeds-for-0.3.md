@@ -16,10 +16,40 @@ To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUN
 | The same, with C5 fixed | from 34,000,000 | 35,000 | 6 | S28 and S31 |
 | a796f6e, with S21 to S30 fixed | from 35,000,000 | 55,000 | 4 | S31 and S32 |
 | 1d566b0 and later, with S21 to S31 fixed | from 32,300,000, 32,400,000 and 38,000,000 | 15,000 | 5 | S33 to S35 |
-
-All but the first were ended by a time limit, and each machine began 20,000 or 50,000 seeds after the last. Their counts are estimates.
-A seed costs about 0.3 core-seconds before the range map, and 0.5 with it. Each new feature brought new failures, so the clean run must
+| e9d52bf | from 40,000,000 | 4,000 | 0 | |
+| e9d52bf | from 50,000,000 | 55,992 | 11 | S36 to S39, and three that are [open](#open) |
+| 3996d69 and later, with S36 to S39 fixed | from 43,000,000 | 4,976 | 1 | Open |
+| 8f15ef4, with S36 to S39 fixed | from 44,000,000 and 60,000,000 | 87,632 | 2 | S40 |
+All but the first were ended by a time limit, and each machine began 20,000 or 50,000 seeds after the last. The round counts are estimates.
+Two short runs from 41,000,000 and 42,000,000 were stopped before they had failed or counted anything.
+A seed costs about 0.3 core-seconds before the range map, and 0.55 to 0.75 with it and the bucket. Each new feature brought new failures, so the clean run must
 come after the last of them.
+
+## Open
+
+No entry was lost or misread in any of these. Later changes have moved their schedules, so each needs the code of its row.
+
+| Seeds | What happens | Cause |
+|---|---|---|
+| 50200210, 43003378 | The first admission after a heal takes over 1 s. | Disks of 1 MiB filled in the split, so a backlog lies on several former members, and each costs a round trip of 150 ms. Lanes then move in the receiving region, and each new gateway begins again. |
+| 50701420 | An idle cluster moves lanes for ever. | With `max_ranges` at 0, each move merges a whole history onto a nearly full disk, which then loses its lanes. |
+| 50102030 | A reader or a writer waits for over 0.5 s in a split. | Its client is reading another region's flood of 1 MiB entries at 4 to 10 MB/s. A flood excuses only its own region, and we have not widened that. |
+
+A script found one more. With nodes of 5 MB/s and a `failure_timeout` of 100 ms, one entry of 1 MiB takes several timeouts to replicate. Members are then blamed in
+turn, and the append times out. To see it, give those figures to `a_lane_opens_though_its_uncommitted_records_take_longer_than_a_failure_timeout_to_send`.
+
+## The mutants
+
+We ran all 173 once, at d758038. `testing/mutants/run` repeats that. Most that the simulator catches fall within 100 seeds.
+
+| Mutants | Outcome |
+|---|---|
+| 40 to 43, 45 | They named no check, and the simulator cannot see them. They now name one. |
+| 54, 214 | A later rule for drains hid each from its script. 54 now removes both rules, and the simulator catches 214. |
+| 38 | It changed another case than the one that it describes and that a test has. |
+| 108 | Its script's timing had drifted. It now tries three delays. |
+| **102, 103, 201, 203** | **They survive** the scripts, and 700 to 1,200 seeds. |
+| **126** | It survived 800 seeds, and a longer run was not finished. |
 
 ## Two histories on one node
 
@@ -35,6 +65,8 @@ A lost history whose controller was *later* than the new one's looks like the fu
 
 ## Checks that were replaced
 
+- **The rate under a skewed overload.** Its floor lay at the median of single runs (6,787 to 7,886, against 7,400), so it now applies to the mean of ten.
+- **A client's link.** Answers now overtake pages in the model, as they do in a real node.
 - **Floods.** A flood that takes over 0.1 s to cross one hop now excuses its region from the timed promises. 14 MiB cannot cross 4 MB/s in a second.
   The excuse at first lasted to the end of the seed. It now lasts only while the flood is crossing a link.
 - **What may be trimmed.** The rest of an entry's own admission now counts as following it: see [100](100-the-size-horizon-enters-admissions.md).
