@@ -103,11 +103,17 @@ impl LogWriter {
     }
 
     pub fn begin_checkpoint(&mut self, segment: SegmentId, may_reuse_a_file: bool) {
+        assert!(!self.in_checkpoint, "W3: a checkpoint began inside another");
+        assert!(
+            self.open_segment().is_none_or(|it| it < segment.number),
+            "W2: a segment's number was reused"
+        );
         self.may_reuse_a_file = may_reuse_a_file;
         (self.segment, self.end, self.gathering, self.in_checkpoint) = (Some(segment), 0, false, true);
     }
 
     pub fn end_checkpoint(&mut self) {
+        assert!(self.in_checkpoint, "W3: a checkpoint ended twice");
         self.put_meta(&MetaRecord::Opened);
         (self.in_checkpoint, self.segment_items) = (false, 0);
     }
@@ -179,6 +185,14 @@ impl LogWriter {
             }
             _ => return self.retry(),
         };
+        let place = (batch.segment.number, batch.offset);
+        assert!(place >= self.durable_place, "W2: a write at {place:?} would overwrite durable items");
+        assert!(batch.offset.is_multiple_of(BLOCK_BYTES), "W2: a write at {place:?} shares a block");
+        assert_eq!(
+            batch.offset == 0,
+            batch.checkpoint_items > 0,
+            "W3: a checkpoint is its segment's first batch"
+        );
         // A segment that gets nothing but its checkpoint should take no more space than that.
         let is_small = batch.offset > 0 && batch.end - batch.offset <= SMALL_BATCH_BYTES;
         self.small_batches = if is_small { self.small_batches + 1 } else { 0 };
@@ -190,6 +204,7 @@ impl LogWriter {
         self.gathering &= !self.waiting.is_empty();
         let is_alone = batch.offset == 0 || batch.clear_bytes > 0;
         self.writes.push_back(WriteState::Writing { lsn: batch.lsn, is_alone });
+        assert!(self.writes.len() <= 2, "W1: more than two writes are in flight");
         Some(batch)
     }
 
@@ -205,9 +220,15 @@ impl LogWriter {
     pub fn handle_synced(&mut self, batch: WriteBatch) {
         self.finish_write(batch, WriteState::Synced);
         while let Some(WriteState::Synced(batch)) = self.writes.front() {
+            assert!(batch.lsn > self.durable, "W1: {:?} became durable out of order", batch.lsn);
+            assert!(batch.lsn <= self.written, "W1: {:?} is durable, and was never written", batch.lsn);
             (self.durable, self.durable_place) = (batch.lsn, (batch.segment.number, batch.end));
             self.unsynced_bytes -= batch.end - batch.offset;
             self.writes.pop_front();
+        }
+        if self.writes.is_empty() && self.waiting.is_empty() {
+            assert_eq!(self.durable, self.written, "W1: an idle log is wholly durable");
+            assert_eq!(self.unsynced_bytes, 0, "B1: an idle log has unsynced bytes");
         }
     }
 

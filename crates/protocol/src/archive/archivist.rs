@@ -304,6 +304,7 @@ impl Publisher {
             return;
         }
         self.next_at = ctx.now + ctx.tuning.upload_after / MANIFESTS_PER_INTERVAL;
+
         let manifest = LaneManifest::new(ctx, &log.state).to_versioned_bytes(ctx.version());
         if manifest == self.published.manifest {
             return;
@@ -327,6 +328,9 @@ impl Publisher {
             expired: ctx.store.trim(ctx.local(lane)).through.closed,
             trimmed: news,
         };
+        let is_committed =
+            |(stream, last): &(Stream, Index)| *last <= log.state.retention.trimmed_through(stream.origin);
+        assert!(publication.trimmed.iter().all(is_committed), "O3: lane {lane} deletes beyond its trim");
         let ticket = ctx.store.publish(ctx.region_uuid(), publication);
         self.running = Some((ticket, Published { manifest, cutoffs, trimmed }));
         self.waiting_since = [None, self.waiting_since[0]];

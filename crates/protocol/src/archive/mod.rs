@@ -8,7 +8,7 @@
 //! ```
 //!
 //! Like a trim, the archive is part of a lane's replicated state. No append waits for any of this.
-//! The reasons, and the invariants O1 to O5, are in journal/111 and 113.
+//! The invariants O1 to O5 are in docs/PROTOCOL.md, and the reasons in journal/111 and 113.
 
 mod archivist;
 pub mod restore;

@@ -185,6 +185,7 @@ impl Backup {
             }
             Ok(true)
         })?;
+        assert!(local <= closed[region], "O5: the cut has an epoch that some lane has not closed");
         cut[region] = local;
         Ok(cut)
     }

@@ -105,7 +105,9 @@ impl Coordinator {
         logged: LoggedAt,
     ) -> &mut Unfinished {
         self.bytes += decision.entry.data.len();
-        self.attempts_by_stamp.insert(decision.entry.stamp, attempt);
+        let earlier = self.attempts_by_stamp.insert(decision.entry.stamp, attempt);
+        assert_eq!(earlier, None, "L1: two decisions have the stamp {}", decision.entry.stamp);
+        assert!(!self.unfinished.contains_key(&attempt), "A1: {attempt:?} was decided twice");
         let awaited = decision.reservations.iter().map(|(lane, _)| *lane).collect();
         let (reply_tos, backoff) = (SmallVec::new(), Backoff::new(now));
         let unfinished = Box::new(Unfinished { decision, logged, awaited, reply_tos, backoff });
@@ -114,7 +116,12 @@ impl Coordinator {
     }
 
     pub fn has_room(&self) -> bool {
-        self.undecided.len() + self.unfinished.len() < MAX_UNDER_WAY && self.bytes < MAX_BYTES
+        self.under_way() < MAX_UNDER_WAY && self.bytes < MAX_BYTES
+    }
+
+    /// How many attempts are undecided, or decided and not yet in every lane.
+    pub fn under_way(&self) -> usize {
+        self.undecided.len() + self.unfinished.len()
     }
 
     pub fn suspects_any(&self, layout: Layout, shards: &[Shard]) -> bool {
@@ -138,6 +145,7 @@ impl Coordinator {
             return;
         }
         let (shards, data) = parts(&pending);
+        assert!(self.has_room(), "B2: a coordinator took more attempts than it has room for");
         // Only a key's lane can have tags below another lane's. It must lock them in their turn, as a participant.
         let tagged = || pending.append.body.tagging().into_iter().flat_map(|it| it.lanes(ctx.layout));
         let here = builder.stream.lane;
@@ -215,6 +223,7 @@ impl Coordinator {
         refusal: Refusal,
     ) {
         let Some(undecided) = self.undecided.remove(&attempt) else { return };
+        assert!(!self.unfinished.contains_key(&attempt), "A4: {attempt:?} was aborted after its decision");
         if refusal == Refusal::DiskFull {
             reached!("an attempt met a full disk");
         }
@@ -291,12 +300,17 @@ impl Coordinator {
         undecided: Box<Undecided>,
     ) {
         let here = builder.stream.lane;
+        assert_eq!(attempt.generation, builder.generation, "A1: the generation that decides an attempt");
+        assert_eq!(undecided.silent().next(), None, "A2: {attempt:?} lacks a reservation");
         let is_participant = undecided.reservations.iter().any(|(lane, _)| *lane == here);
         let tagging = undecided.pending.append.body.tagging().filter(|_| !is_participant);
         let (guards, tags) = match tagging.and_then(|tagging| tagging.in_lane(ctx.layout, here)) {
             None => (Ok(()), Vec::new()),
             Some(tagging) => match queue.judge(builder, &tagging) {
-                Verdict::Clear => (Ok(()), tagging.tags),
+                Verdict::Clear => {
+                    assert!(!builder.tag_locks().blocks(&tagging), "A6: {attempt:?} passed a locked tag");
+                    (Ok(()), tagging.tags)
+                }
                 Verdict::Refused(refusal) => (Err(refusal), Vec::new()),
                 Verdict::Blocked => {
                     queue.push(Waiter { coordinator: here, attempt, tagging, shards: None, since: ctx.now });
@@ -332,6 +346,9 @@ impl Coordinator {
             1,
         );
         builder.pin_deps();
+        let guarded_since = pending.append.body.tagging().map_or(Stamp::ZERO, |it| it.since());
+        assert!(reservations.iter().all(|(_, it)| *it < stamp), "A2: {stamp} is behind a reservation");
+        assert!(guarded_since < stamp, "A6: {stamp} is behind its own guard");
         if !is_participant {
             builder.write_atomic(ctx.layout, stamp, shards, Stamp::ZERO, data);
             builder.write_tags(ctx, stamp, tags);
@@ -356,7 +373,8 @@ impl Coordinator {
     /// To be called as an attempt stops being undecided.
     fn release(&mut self, pending: &PendingAppend) {
         self.bytes -= parts(pending).1.len();
-        self.reply_tos.remove(&pending.reply_to());
+        let was_under_way = self.reply_tos.remove(&pending.reply_to());
+        assert!(was_under_way, "A1: an attempt at {:?} ended twice", pending.append.id);
     }
 
     /// Answers a retry, though not before the entry is in all of its shards.
@@ -386,7 +404,8 @@ impl Coordinator {
                 &*unfinished.remove();
             reply_tos.iter().for_each(|reply_to| reply_to.respond(ctx, Receipt::Stamped(entry.stamp)));
             self.bytes -= entry.data.len();
-            self.attempts_by_stamp.remove(&entry.stamp);
+            let decided = self.attempts_by_stamp.remove(&entry.stamp);
+            assert_eq!(decided, Some(attempt), "A5: the decision that is finished at {}", entry.stamp);
             builder.agreements.finish(attempt, *logged);
         }
     }
@@ -414,11 +433,18 @@ impl Coordinator {
         let mut given_up = Vec::new();
         for (attempt, undecided) in self.undecided.extract_if(|_, it| it.is_overdue(ctx, &self.heard)) {
             reached!("an attempt was given up for a silent participant");
+            assert!(
+                !self.unfinished.contains_key(&attempt),
+                "A4: {attempt:?} was aborted after its decision"
+            );
             undecided.abort(outbox, attempt);
             self.suspects.extend(undecided.asked(ctx.layout).map(|lane| (lane, Backoff::due_now(ctx.now))));
             given_up.push(undecided.pending);
         }
         given_up.iter().for_each(|pending| self.release(pending));
+        assert_eq!(self.reply_tos.len(), self.undecided.len(), "A1: each caller has one undecided attempt");
+        assert_eq!(self.attempts_by_stamp.len(), self.unfinished.len(), "A5: each decision is kept");
+        assert!(self.bytes == 0 || self.under_way() > 0, "B1: a coordinator has bytes, and no attempt");
         for (attempt, undecided) in &mut self.undecided {
             if undecided.backoff.is_due(ctx.now) {
                 undecided.propose(ctx.layout, outbox, *attempt);
@@ -479,6 +505,10 @@ impl Undecided {
         let shards = shards.filter(|shard| layout.lane_of(*shard) == lane).collect();
         let key = append.body.key().map(|key| Box::new((*principal, key)));
         let tagging = append.body.tagging().and_then(|tagging| tagging.in_lane(layout, lane));
+        assert!(
+            tagging.is_none() || self.next_to_lock(layout) == Some(lane),
+            "A7: lane {lane} is out of turn"
+        );
         outbox.send_to_participant(lane, ToParticipant::Propose(Proposal { attempt, shards, key, tagging }));
     }
 

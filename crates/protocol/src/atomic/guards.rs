@@ -59,7 +59,7 @@ impl TagQueue {
 
     pub fn push(&mut self, waiter: Waiter) {
         reached!("an append waited for a tag");
-        assert!(self.attempts.insert((waiter.coordinator, waiter.attempt)), "an attempt waits only once");
+        assert!(self.attempts.insert((waiter.coordinator, waiter.attempt)), "A7: an attempt waits only once");
         self.wanted.add(&waiter.tagging);
         self.waiters.push(waiter);
     }

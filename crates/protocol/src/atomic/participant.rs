@@ -69,6 +69,9 @@ impl Participant {
             ToParticipant::Commit { entry, .. } if entry.stamp.epoch() > builder.clock.epoch() => return,
             ToParticipant::Commit { attempt, reservation, entry } => {
                 if self.close(builder, coordinator, attempt, reservation) {
+                    let stamp = entry.stamp;
+                    assert_eq!(stamp.lane(), coordinator, "A1: the lane that stamped {stamp}");
+                    assert!(stamp > reservation, "A2: {stamp} is not above its reservation, {reservation}");
                     builder.write_atomic(ctx.layout, entry.stamp, &entry.shards, reservation, &entry.data);
                     let tags = Self::unlock(ctx, builder, queue, coordinator, attempt);
                     builder.write_tags(ctx, entry.stamp, tags);
@@ -95,13 +98,14 @@ impl Participant {
         attempt: Attempt,
         shards: Shards,
     ) -> ToCoordinator {
+        assert!(!shards.is_empty(), "A3: {attempt:?} reserves no shard");
         let stamp = builder.stamp(now, Stamp::ZERO, 1);
         let reservation = Reservation { stamp, shards };
         let logged = builder.agreements.open_reservation(coordinator, attempt, &reservation);
         let pending = PendingReservation { reservation, logged, backoff: Backoff::new(now) };
         assert!(
             self.open.insert((coordinator, attempt), pending).is_none(),
-            "an attempt has one open slot in a lane"
+            "A3: an attempt has one open reservation in a lane"
         );
         ToCoordinator::Proposed { attempt, reservation: stamp }
     }
@@ -159,6 +163,11 @@ impl Participant {
         match self.open.entry((coordinator, attempt)) {
             hash_map::Entry::Occupied(open) if open.get().reservation.stamp == reservation => {
                 let open = open.remove();
+                assert_eq!(
+                    reservation.lane(),
+                    builder.stream.lane,
+                    "A3: the lane that reserved {reservation}"
+                );
                 builder.agreements.close_reservation(coordinator, attempt, &open.reservation, open.logged);
                 true
             }

@@ -127,6 +127,7 @@ impl Controller {
 
     fn begin_round(&mut self, ctx: &mut NodeContext, promised_before: BTreeSet<Member>, newest: ClusterMap) {
         let controller_epoch = self.promised.next(ctx.random.u16(..));
+        assert!(controller_epoch > self.promised, "C1: a new controller epoch is above every promise");
         self.promise(ctx, controller_epoch);
         self.bootstrap = Some(Bootstrap { promised_by: BTreeSet::new(), promised_before, newest });
     }
@@ -174,6 +175,11 @@ impl Controller {
         if map.has_history() {
             reached!("the controller was formed again");
         }
+        assert!(self.required(ctx, &map).is_subset(promised_by), "C1: only {promised_by:?} have promised");
+        assert!(
+            map.region_uuids.is_known(ctx.origin),
+            "C8: a controller was formed for a region with no UUID"
+        );
         map.version = MapVersion { controller_epoch: self.promised, number: 1 };
         map.controllers = vec![ctx.me];
         for (_, info) in ctx.cluster.nodes().filter(|(origin, _)| *origin == ctx.origin) {

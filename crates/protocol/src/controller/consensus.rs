@@ -109,6 +109,10 @@ impl Consensus {
 
     /// The new map may add or remove one controller.
     pub fn propose(&mut self, map: &ClusterMap, version: u32) {
+        let (old, new) = (&self.map().controllers, &map.controllers);
+        let changes = old.iter().chain(new).filter(|it| old.contains(it) != new.contains(it)).count();
+        assert!(changes <= 1, "C5: the controller's members went from {old:?} to {new:?} in one step");
+        assert!(self.can_propose(), "C2: a map was planned from one that may not be the last");
         let context = map.to_versioned_bytes(version).to_vec();
         let proposal = match change_of_members(self.map(), map) {
             Some(change) => self.raft.propose_conf_change(context, change),

@@ -144,6 +144,7 @@ impl Controller {
                 self.promise(ctx, controller_epoch);
                 // Otherwise it will be asked again.
                 if ctx.store.durable() >= self.promise_lsn {
+                    assert_eq!(controller_epoch, self.promised, "C1: the promise that a node gives");
                     let map = Box::new(ClusterMap::clone(&ctx.map));
                     send(ctx, from, ControlMessage::Promise(controller_epoch, ctx.me.boot_id, map));
                 }
@@ -195,6 +196,7 @@ impl Controller {
     fn adopt(&mut self, ctx: &mut NodeContext, map: ClusterMap) {
         if map.version > ctx.map.version && map.version.controller_epoch >= self.promised {
             self.promise(ctx, map.version.controller_epoch);
+            assert_eq!(map.version.controller_epoch, self.promised, "C1: the controller that a node follows");
             HardState::save(ctx, self.promised, map.clone());
             if map.controllers != ctx.map.controllers {
                 self.send_heartbeat_by(ctx.now);
@@ -273,6 +275,10 @@ impl Controller {
             && self.detector.take_dirty()
             && let Some(map) = planner.plan(ctx, &self.detector, consensus.map())
         {
+            consensus.map().assert_is_followed_by(
+                &map,
+                view::min_members(&ctx.tuning, &map).min(ctx.tuning.replicas.into()),
+            );
             consensus.propose(&map, ctx.version());
             self.detector.mark_dirty();
             self.agree(ctx);

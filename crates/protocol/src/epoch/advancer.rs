@@ -89,6 +89,7 @@ impl EpochAdvancer {
         }
         self.is_dirty = false;
         let (present, admitted) = (builder.clock.epoch(), *builder.deps());
+        assert_eq!(builder.stream.lane, ctx.layout.epoch_lane(), "E1: the lane that opens epochs");
         for remote in &mut self.remotes {
             remote.record_admitted(&admitted);
             remote.read_on(ctx, &admitted);
@@ -127,7 +128,20 @@ impl EpochAdvancer {
         if admits {
             self.admitted_at = ctx.now;
             let epoch = Epoch(deps.iter().map(|(_, epoch)| epoch).fold(present, Epoch::max).0 + 1);
+            assert!(deps.covers(&admitted), "E1: {deps:?} takes back some of {admitted:?}");
+            assert!(deps.iter().all(|(_, it)| it < epoch), "E1: {epoch:?} is not above {deps:?}");
+            assert!(!ctx.is_rolled_back(), "C7: a region that has lost entries admitted more");
+            for remote in self.remotes.iter().filter(|it| deps[it.origin()] > admitted[it.origin()]) {
+                let (origin, newest) = (remote.origin(), deps[remote.origin()]);
+                let mut causes = remote.deps_through(newest);
+                causes[ctx.origin] = Epoch(0);
+                assert!(newest <= copied[origin], "E2: some replica lacks {newest:?} of {origin}");
+                assert!(deps.covers(&causes), "E3: {newest:?} of {origin} depends on {causes:?}");
+                assert!(newest <= admissible[origin], "E4: {newest:?} of {origin} may be of another history");
+            }
             builder.enter(ctx, epoch, &[Admission { epoch, deps }], sources(ctx, &deps));
+            let oldest_kept = builder.state.admissions.count().saturating_sub(KEPT_ADMISSIONS);
+            assert!(self.lanes.iter().all(|it| it.admissions >= oldest_kept), "E5: a lane was left behind");
         } else if has_entries {
             builder.enter(ctx, Epoch(present.0 + 1), &[], Sources::default());
         } else {

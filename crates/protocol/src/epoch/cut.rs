@@ -166,6 +166,8 @@ pub(super) fn max_consistent_cut(
             }
         }
         if cut == before {
+            assert!(cut.covers(admitted), "E1: {cut:?} takes back some of {admitted:?}");
+            assert_eq!(cut[local], admitted[local], "E1: a region does not admit itself");
             return cut;
         }
     }

@@ -193,6 +193,7 @@ impl Head {
     /// Stamps a batch into the draft, logs its outcome, and has its receipt sent on commit.
     fn write_batch(&mut self, ctx: &mut NodeContext, pending: &PendingAppend, count: u64, batch: &Bytes) {
         let first = self.builder.stamp(ctx.now, pending.append.after, count);
+        assert!(pending.claim.is_none(), "D5: a key went past its coordinator");
         self.builder.write_batch(first, count, batch);
         let receipt = pending.record_outcome(ctx, &mut self.builder, first, None);
         self.builder.on_commit(pending.reply_to().on_commit(receipt));

@@ -69,6 +69,9 @@ impl KeyClock {
     }
 
     fn log(&mut self, ctx: &NodeContext, builder: &mut RecordBuilder, aging: Aging) {
+        let Aging { clock_ms, expire_before_ms, .. } = aging;
+        assert!(clock_ms >= builder.state.keys.clock_ms(), "D5: the key clock went back to {clock_ms}");
+        assert!(expire_before_ms <= clock_ms.saturating_sub(window_ms(&ctx.tuning)), "D5: keys expire early");
         builder.change(ctx, Change::AgeKeys(aging));
         self.unlogged = Duration::ZERO;
     }

@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 
 use sennit_storage::{Answer, Ticket};
 use sennit_wire::{
-    Epoch, EpochVector, Generation, Lane, NodeId, Origin, Position, Principal, Refusal, Request,
+    Epoch, EpochVector, Generation, Lane, NodeId, Origin, Position, Principal, Receipt, Refusal, Request,
     ReservationReport, Response, Stamp, Time, WriterId,
 };
 
@@ -77,6 +77,11 @@ pub(crate) struct Head {
 impl Head {
     /// Opens a generation on top of a log that has every committed record.
     pub fn open(ctx: &mut NodeContext, log: &Log, placement: &Placement, is_fork: bool) -> Self {
+        let (lane, last) = (log.lane, ctx.store.last(log.lane).generation);
+        assert_eq!(placement.head(), ctx.me, "R2: lane {lane}: the process that opens a generation");
+        assert!(placement.overruled || last >= placement.active, "R6: lane {lane} opens on a log of {last}");
+        let is_new_controller = last.controller_epoch() != placement.generation().controller_epoch();
+        assert!(is_fork || !(is_new_controller || placement.overruled), "R8: lane {lane} hides a fork");
         tracing::info!(lane = %log.lane, generation = %placement.generation(), is_fork, "leading");
         ctx.totals.generations += 1;
         let (mut builder, inherited) = RecordBuilder::new(ctx, log, placement.generation());
@@ -124,6 +129,7 @@ impl Head {
     ) {
         match handle_request {
             Request::Append(append) => {
+                assert!(!ctx.is_rolled_back(), "C7: a region that has lost entries took an append");
                 let claim = KeyClaim::of(principal, &append).map(Box::new);
                 self.submit(ctx, PendingAppend { from, principal, append, claim, arrived: ctx.now })
             }
@@ -187,6 +193,7 @@ impl Head {
         self.builder.change(ctx, Change::Fence { name, incarnation });
         let fence = self.builder.stamp(ctx.now, Stamp::ZERO, 1);
         let writer_state = Box::new(self.builder.state.dedup.writer_state(name, fence));
+        assert_eq!(writer_state.incarnation, newest.max(incarnation), "D4: a fence only rises");
         self.builder.on_commit(OnCommit::Respond(to, Response::Fenced { id, writer_state }));
     }
 
@@ -421,8 +428,15 @@ impl Head {
     }
 
     fn run_on_commit(&mut self, ctx: &mut NodeContext, action: OnCommit) {
+        assert!(self.pipeline.is_active(ctx), "R9: lane {}: its head spoke before it committed", self.lane);
         match action {
             OnCommit::Respond(to, mut response) => {
+                if let Response::Receipt { receipt: Receipt::Stamped(stamp), .. } = response {
+                    assert!(
+                        stamp <= ctx.tip(self.lane).clock,
+                        "R9: {stamp} was acknowledged, and not committed"
+                    );
+                }
                 if let Response::Receipt { position, .. } = &mut response {
                     *position = ctx.tip(self.lane).position;
                 }
@@ -437,6 +451,12 @@ impl Head {
 
     fn report_progress(&mut self, ctx: &mut NodeContext, log: &Log, copied: &EpochVector) {
         let progress = LaneProgress::of(ctx, log, self.pipeline.copied_by_all(copied));
+        assert_eq!(
+            progress.generation,
+            self.generation(),
+            "E2: copies are counted among the present members"
+        );
+        assert!(copied.covers(&progress.copied), "E2: lane {} reports more than its head has", self.lane);
         if self.reported.as_ref() != Some(&progress) {
             self.reported = Some(progress.clone());
             ctx.send_to_head(ctx.layout.epoch_lane(), HeadMessage::Progress(self.lane, Box::new(progress)));
@@ -477,6 +497,10 @@ impl Head {
         ctx.store.unsynced_bytes() < MAX_UNSYNCED_BYTES
             && self.pipeline.has_room(ctx, self.builder.unsent_bytes())
             && !self.pipeline.awaits_disk(ctx)
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.builder.generation
     }
 
     pub fn uncommitted_bytes(&self) -> usize {

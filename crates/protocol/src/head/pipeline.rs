@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use sennit_storage::Lsn;
 use sennit_wire::{
-    EpochVector, Generation, Index, Lane, Layout, NodeId, RateWindow, Record, StreamState, Time,
+    EpochVector, Generation, Index, Lane, Layout, NodeId, Position, RateWindow, Record, StreamState, Time,
 };
 
 use crate::context::{NodeContext, RangeMap};
@@ -90,6 +90,10 @@ struct FollowerProgress {
 
 impl Pipeline {
     pub fn new(ctx: &NodeContext, lane: Lane, placement: &Placement) -> Self {
+        assert!(
+            placement.nodes().skip(1).all(|it| it != ctx.me.node),
+            "C3: lane {lane}: a head follows itself"
+        );
         let peer = |node| FollowerProgress {
             node,
             ack: Ack::default(),
@@ -182,8 +186,15 @@ impl Pipeline {
     pub fn send(&mut self, ctx: &mut NodeContext, builder: &mut RecordBuilder) {
         while let Some((record, actions)) = builder.take_finished() {
             let index = record.index();
+            let lane = self.lane;
+            assert_eq!(record.position().generation, self.generation, "R2: lane {lane}: a record's writer");
+            assert!(
+                self.in_flight.back().is_none_or(|it| it.index + 1 == index),
+                "R1: lane {lane} skipped to {index}"
+            );
             let bytes = record.bytes().len() + actions.iter().map(OnCommit::weight).sum::<usize>();
-            assert!(ctx.store.stage(record.clone()), "a head's record follows its own log");
+            assert!(ctx.store.stage(record.clone()), "R1: a head's record follows its own log");
+            assert_eq!(ctx.store.last(lane), record.position(), "R1: lane {lane}: the end of a head's log");
             self.in_flight.push_back(InFlight {
                 index,
                 lsn: ctx.store.written(),
@@ -263,7 +274,11 @@ impl Pipeline {
         }
     }
 
+    /// A follower has fsynced our log through `ack.index`. Acks may be repeated or reordered.
     pub fn handle_ack(&mut self, ctx: &mut NodeContext, from: NodeId, ack: Ack) {
+        let (lane, last) = (self.lane, ctx.store.last(self.lane).index);
+        assert!(ack.index <= last, "R4: lane {lane}: {from} acked {} beyond {last}", ack.index);
+        assert!(ack.barrier <= self.barrier, "Q1: lane {lane}: {from} echoed a barrier that was not sent");
         // The opening record waits for members to join, which says nothing of their disks or links.
         let is_sample = self.is_active(ctx);
         let record = self.in_flight.iter().find(|record| is_sample && record.index == ack.index);
@@ -294,11 +309,20 @@ impl Pipeline {
     /// Commits the oldest record if every member has synced it, and returns what waited for that.
     pub fn commit_next(&mut self, ctx: &mut NodeContext, log: &mut Log) -> Option<Vec<OnCommit>> {
         self.in_flight.front().filter(|oldest| self.awaited(ctx, oldest).next().is_none())?;
-        let InFlight { index, bytes, actions, .. } = self.in_flight.pop_front()?;
+        let InFlight { index, lsn, bytes, actions, .. } = self.in_flight.pop_front()?;
+        let (lane, position) = (self.lane, Position { generation: self.generation, index });
+        assert!(lsn <= ctx.store.durable(), "R5: lane {lane}: the head has yet to fsync {index}");
+        assert!(
+            self.followers.iter().all(|it| it.ack.index >= index),
+            "R5: lane {lane}: {index} lacks an ack"
+        );
+        assert!(ctx.tip(lane).position.index < index, "R5: lane {lane}: {index} was committed early");
         self.window.record(ctx.now, bytes as u64);
         self.bytes -= bytes;
 
         log.commit(ctx, index);
+        assert_eq!(ctx.tip(lane).position, position, "R5: lane {lane} committed another record");
+        assert!(!self.is_empty() || self.bytes == 0, "B1: lane {lane} has bytes in flight, and no record");
         Some(actions)
     }
 
@@ -326,6 +350,10 @@ impl Pipeline {
 
     pub fn send_barrier(&mut self, ctx: &mut NodeContext) {
         if self.wants_barrier() {
+            assert!(
+                self.followers.iter().all(|it| it.ack.barrier == self.barrier),
+                "Q1: two barriers are in flight"
+            );
             (self.barrier, self.barrier_sent, self.barrier_wanted) = (self.barrier + 1, ctx.now, false);
             self.replicate(ctx, None);
         }

@@ -64,14 +64,16 @@ impl ReadIndex {
             }
             let tip = *ctx.tip(log.lane);
             let through = *end.wait_through.get_or_insert(tip.clock);
+            assert!(through <= tip.clock, "L4: lane {}: its committed clock went back", log.lane);
             let open_reservations = ctx
                 .store
                 .open_reservations_at_tip(ctx.local(log.lane))
-                .expect("a head wrote its newest record");
+                .expect("R9: a head wrote its newest record");
             let held = open_reservations
                 .iter()
                 .any(|reservation| reservation.stamp <= through && end.selection.contains(reservation.shard));
             if !held {
+                assert!(end.barrier <= passed_barrier, "Q1: lane {} gave its end before a barrier", log.lane);
                 self.shares.remove(end.principal, 1);
                 ctx.respond(end.from, Response::End { id: end.id, stream_state: Box::new(tip) });
             }

@@ -8,7 +8,7 @@
 //!                                      └──▶ the plan ──▶ copy what is short, release what is surplus
 //! ```
 //!
-//! The reasons, and the invariants H1 to H4, are in journal/98.
+//! The invariants H1 to H4 are in docs/PROTOCOL.md, and the reasons in journal/98.
 
 mod inventory;
 mod plan;
@@ -92,6 +92,7 @@ impl HistoryKeeper {
             }
             HistoryMessage::Vouch(vouch) => {
                 if let Some(range) = self.releaser.handle_vouch(ctx.now, from, vouch, ctx.tuning.replicas) {
+                    assert_ne!(from, ctx.me.node, "H2: a node vouched for its own release");
                     self.release(ctx, range.stream, range.indexes());
                 }
             }
@@ -241,6 +242,7 @@ impl HistoryKeeper {
             }
             let verified = ctx.map.placement(stream.lane).expect("only placed lanes are planned").active;
             let request = VouchRequest { id: ctx.random.u64(..), stream, first, last, verified };
+            assert_eq!(self.releaser.pending(ctx.now), None, "H2: a node releases one range at a time");
             self.releaser.begin(ctx.now, request);
             for node in RangeMap::holders_within(ctx, stream, first..=last) {
                 ctx.send(node, Message::History(HistoryMessage::VouchRequest(request)));
@@ -257,6 +259,11 @@ impl HistoryKeeper {
         if !ctx.map.is_serving(ctx.me.node) || !self.releaser.may_vouch(ctx.now, request) {
             return None;
         }
+        assert!(!replica.log().has_diverged(), "H1: a log that has diverged vouched for {stream:?}");
+        assert!(
+            replica.log().verified_generation(ctx) >= request.verified,
+            "H1: an old log vouched for {stream:?}"
+        );
         let trimmed = (0, replica.log().trimmed_through(stream.origin).max(ctx.store.archived(stream)));
         let end = doubtful_end(ctx, stream).map_or(request.last, |(first, _)| request.last.min(first - 1));
         let held = ctx.store.held(stream).map(|it| (request.first.max(*it.start()), end.min(*it.end())));
@@ -316,5 +323,6 @@ fn releasable(
         .skip_while(|it| it.first < *surplus.start() || (it.first < suspect && follows_a_cut(it)))
         .take_while(is_within);
     let first = whole.next()?;
+    assert!(first.end.clock <= admitted || first.first >= suspect, "H3: {first:?} is not admitted");
     Some(first.first..=whole.last().map_or(first.last, |last| last.last))
 }

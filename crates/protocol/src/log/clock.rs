@@ -61,7 +61,7 @@ impl Clock {
     }
 
     pub fn enter(&mut self, now: Time, epoch: Epoch) {
-        assert!(epoch > self.epoch(), "epochs only rise");
+        assert!(epoch > self.epoch(), "L2: epochs only rise");
         *self = Self::new(self.stream, self.start_of(epoch), now);
     }
 
@@ -70,15 +70,19 @@ impl Clock {
     }
 
     pub fn raise_to(&mut self, stamp: Stamp) {
-        assert!(stamp.epoch() <= self.epoch(), "a lane adopts an epoch before it uses its stamps");
+        assert!(stamp.epoch() <= self.epoch(), "L2: a lane adopts an epoch before it uses its stamps");
         self.newest = self.newest.max(stamp);
     }
 
     /// Issues `count` consecutive stamps above `after` and all before, and returns the first.
     pub fn issue(&mut self, now: Time, after: Stamp, count: u64) -> Stamp {
+        assert!(count > 0, "L1: no stamps were asked for");
         self.raise_to(after);
         let first = self.start_of(self.epoch()).plus(self.timed_tick(now).max(self.newest.tick() + 1));
+        assert!(first > after, "L1: {first} is not above {after}, which its client has seen");
+        assert!(first > self.newest, "L1: {first} is not above the lane's clock, {}", self.newest);
         self.newest = first.plus(count - 1);
+        assert!(first <= self.newest, "L1: the ticks of an epoch ran out at {first}");
         first
     }
 }

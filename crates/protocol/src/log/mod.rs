@@ -167,6 +167,9 @@ impl Log {
     pub fn commit(&mut self, ctx: &mut NodeContext, through: Index) {
         let (key_clock_ms, succession) = (self.state.keys.clock_ms(), self.state.successions.0.newest());
         while let Some(record) = ctx.store.commit_next(self.lane, through) {
+            let (lane, position) = (self.lane, record.position());
+            assert!(position.index <= through, "R5: lane {lane} committed {position:?}, beyond {through}");
+            assert_eq!(ctx.tip(lane).position, position, "R7: lane {lane}: its tip after a commit");
             self.state.apply_record(&record, &ctx.tuning).expect("a head writes only valid changes");
             self.apply_trims(ctx);
         }
@@ -268,6 +271,7 @@ impl Log {
     pub fn status(&self, ctx: &NodeContext) -> LogStatus {
         let committed = ctx.tip(self.lane).position.index;
         let commit_seen = self.commit_seen.max(committed);
+
         LogStatus {
             boot_id: ctx.me.boot_id,
             boots: ctx.boots.clone(),
@@ -308,7 +312,12 @@ impl Log {
         };
         if ctx.map.placement(self.lane).is_some_and(is_outside) {
             reached!("a node took a lane's state in order to repair its history");
+            let uncommitted = ctx.store.tail(self.lane).len();
             self.accept(ctx, CatchUp { tail: Vec::new(), ..catch_up });
+            assert!(
+                ctx.store.tail(self.lane).len() <= uncommitted,
+                "H4: an outsider took uncommitted records"
+            );
         }
     }
 
@@ -341,6 +350,9 @@ impl Log {
         for record in tail {
             ctx.store.stage(record);
         }
+        let committed = ctx.tip(self.lane).position.index;
+        assert!(committed >= mine.index, "R7: lane {}: a catch-up undid a commit", self.lane);
+        assert!(committed >= tip.position.index, "R1: lane {}: a catch-up left a gap", self.lane);
     }
 }
 

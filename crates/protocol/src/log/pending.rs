@@ -58,6 +58,7 @@ impl PendingAppend {
         stamp: Stamp,
         refusal: Option<Refusal>,
     ) -> Receipt {
+        self.assert_is_first_outcome(builder, stamp, refusal);
         let outcome = AppendOutcome::new(self.principal, &self.append, stamp, refusal);
         let receipt = outcome.receipt();
         builder.change(ctx, Change::RecordOutcome(outcome));
@@ -65,6 +66,20 @@ impl PendingAppend {
             builder.change(ctx, Change::RememberKey(**claim, stamp));
         }
         receipt
+    }
+
+    fn assert_is_first_outcome(&self, builder: &RecordBuilder, stamp: Stamp, refusal: Option<Refusal>) {
+        let (Append { id, after, confirmed, .. }, dedup) = (&self.append, &builder.state.dedup);
+        let status = dedup.lookup(self.principal, &self.append);
+        let has_outcome = matches!(status, DedupStatus::Duplicate(Receipt::Stamped(_) | Receipt::Refused(_)));
+        assert!(!has_outcome, "D1: {id:?} already has the outcome {status:?}");
+        assert!(id.serial >= *confirmed, "D1: {id:?} is one that its client has confirmed");
+        assert!(stamp > *after || refusal == Some(Refusal::UnknownContext), "D3: {stamp} precedes {after}");
+        if refusal.is_none() {
+            assert_ne!(status, DedupStatus::OutOfOrder, "D2: {id:?} overtook an earlier batch");
+            assert_eq!(status, DedupStatus::New, "D3: {id:?} may have been forgotten");
+            assert_eq!(dedup.check_fence((self.principal, id.writer)), Ok(()), "D4: {id:?} is fenced");
+        }
     }
 
     /// Refuses the append. The refusal is committed like any other outcome, so no resend of this append can succeed.

@@ -127,6 +127,13 @@ impl RecordBuilder {
 
     pub fn change(&mut self, ctx: &NodeContext, change: Change) {
         if let Change::Tags(change) = &change {
+            if let TagChange::Reserve(coordinator, attempt, tagging) = change {
+                assert!(!self.tags.locks.blocks(tagging), "A6: {attempt:?} took a tag that is locked");
+                assert!(
+                    self.state.tags.reserved(*coordinator, *attempt).is_none(),
+                    "A3: tags were locked twice"
+                );
+            }
             self.tags.follow(&self.state.tags, change);
             self.bookkeeping_bytes += change.bytes();
         }
@@ -159,6 +166,8 @@ impl RecordBuilder {
     }
 
     pub fn write_batch(&mut self, first: Stamp, count: u64, batch: &Bytes) {
+        assert!(first > self.stream_state.clock, "L3: {first} is behind the last record's clock");
+        assert_eq!(first.plus(count - 1), self.clock.newest(), "L1: a batch has the newest stamps");
         self.chunks.add_batch(first, batch);
         self.count_entries(first, count);
     }
@@ -172,6 +181,8 @@ impl RecordBuilder {
         reservation: Stamp,
         data: &Bytes,
     ) {
+        let floor = if reservation == Stamp::ZERO { self.stream_state.clock } else { reservation };
+        assert!(stamp > floor, "L3: {stamp} is behind the watermark {floor}");
         self.clock.raise_to(stamp);
         let lane_of = |shard: &Shard| layout.lane_of(*shard);
         for &shard in shards.iter().filter(|shard| lane_of(shard) == self.stream.lane) {
@@ -221,6 +232,7 @@ impl RecordBuilder {
     }
 
     fn count_entries(&mut self, stamp: Stamp, count: u64) {
+        assert!(stamp.epoch() > self.stream_state.closed, "L3: {stamp} is in a closed epoch");
         self.has_entries = true;
         self.stream_state.entries += count;
         self.stream_state.newest_entry = self.stream_state.newest_entry.max(stamp.epoch());
@@ -250,6 +262,7 @@ impl RecordBuilder {
                 None,
                 (admission.deps, Trailing(sources)).to_bytes(),
             );
+            assert!(!self.has_entries, "L5: a record's entries would have two epoch vectors");
             self.stream_state.deps = admission.deps;
             self.change(ctx, Change::Admit(Box::new(*admission)));
             for succession in self.state.successions.0.unlogged(ctx, self.stream.lane, &admission.deps) {
@@ -277,6 +290,13 @@ impl RecordBuilder {
         let open_reservations = self.agreements.oldest_reservations();
         let Position { generation: previous, index } = self.stream_state.position;
         let open = watermark(self.clock.newest(), open_reservations.first().copied()).epoch();
+        let (lane, clock) = (self.stream.lane, self.clock.newest());
+        assert!(clock >= self.stream_state.clock, "L4: lane {lane}: its clock went back to {clock}");
+        assert!(open > self.stream_state.closed, "L4: lane {lane} opened epoch {} again", open.0);
+        assert!(
+            open_reservations.last().is_none_or(|it| it.stamp <= clock),
+            "A3: a reservation is beyond {clock}"
+        );
         self.stream_state = StreamState {
             position: Position { generation: self.generation, index: index + 1 },
             clock: self.clock.newest(),
@@ -285,6 +305,7 @@ impl RecordBuilder {
             ..self.stream_state
         };
         let committed = ctx.tip(self.stream.lane).position.index;
+        assert!(committed <= index, "R5: lane {lane} committed {committed}, which it has yet to write");
         let header = Header {
             stream: self.stream,
             stream_state: self.stream_state,

@@ -72,7 +72,7 @@ impl SubscriptionIndex {
         read.resume_search(ctx, &self.searches);
         read.skip_archive(&ctx.store);
         self.shares.add(read.principal, 1);
-        assert!(self.reads.insert(cursor, read).is_none(), "a cursor has one read of a stream");
+        assert!(self.reads.insert(cursor, read).is_none(), "Q3: a cursor has one read of a stream");
     }
 
     pub fn remove(&mut self, cursor: CursorKey) {

@@ -378,6 +378,8 @@ impl Subscription {
             *need = Stamp::MAX;
         }
         self.unconfirmed.push_back((self.next, page.bytes()));
+        assert!(self.next >= page.from, "Q3: a page of {stream:?} ends before it begins");
+        assert!(self.unconfirmed.len() <= Read::WINDOW_PAGES, "B2: a read of {stream:?} overran its window");
         if self.unconfirmed.len() == Read::WINDOW_PAGES {
             reached!("a read had as many pages on their way as it may");
         }

@@ -16,7 +16,7 @@ const MAX_EARLY_RECORDS: usize = 256;
 
 #[derive(Debug)]
 pub(super) struct Follower {
-    generation: Generation,
+    pub generation: Generation,
     head: NodeId,
     /// The follower that it passes striped records to. The followers form a ring.
     next: NodeId,
@@ -33,6 +33,8 @@ pub(super) struct Follower {
 impl Follower {
     pub fn join(ctx: &mut NodeContext, log: &Log, placement: &Placement) -> Self {
         let (generation, head) = (placement.generation(), placement.head().node);
+        assert!(placement.includes(ctx.me), "R2: lane {}: {generation} does not name this process", log.lane);
+        assert_ne!(head, ctx.me.node, "R2: lane {}: a follower's head", log.lane);
         let followers = || placement.nodes().skip(1);
         let ring = followers().chain(followers());
         let next = ring.skip_while(|node| *node != ctx.me.node).nth(1).expect("a follower is in its ring");
@@ -88,6 +90,9 @@ impl Follower {
         self.ack.barrier = self.ack.barrier.max(replicate.barrier);
         let committed = replicate.committed;
         if let Some(record) = replicate.record.clone() {
+            let (lane, position) = (log.lane, record.position());
+            assert_eq!(position.generation, self.generation, "R2: lane {lane}: a record's writer");
+            assert!(committed < position.index, "R5: lane {lane}: {position:?} was committed unsent");
             if let Some(hops) = replicate.hops.checked_sub(1) {
                 log.send(
                     ctx,
@@ -111,6 +116,11 @@ impl Follower {
 
     pub fn commit(&mut self, ctx: &mut NodeContext, log: &mut Log, through: Index) {
         if self.record_staged(&ctx.store, log) {
+            assert_eq!(
+                ctx.store.last(log.lane).generation,
+                self.generation,
+                "R4: the log that a follower commits"
+            );
             log.commit(ctx, through);
         }
     }
@@ -138,6 +148,7 @@ impl Follower {
         while let Some(&(lsn, index)) = self.unsynced.front()
             && lsn <= ctx.store.durable()
         {
+            assert!(index > self.ack.index, "R4: lane {}: an ack went back to {index}", log.lane);
             self.ack.index = index;
             self.unsynced.pop_front();
         }

@@ -34,6 +34,17 @@ enum Role {
     Head(Box<Head>),
 }
 
+impl Role {
+    fn generation(&self) -> Option<Generation> {
+        match self {
+            Self::Idle => None,
+            Self::Follower(follower) => Some(follower.generation),
+            Self::Recovering(recovery) => Some(recovery.generation()),
+            Self::Head(head) => Some(head.generation()),
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Replica {
     log: Log,
@@ -151,6 +162,7 @@ impl Replica {
             return;
         }
         let is_verified = matches!(body, ReplicationMessage::CommitQuery) && self.is_verified(ctx);
+        assert!(self.role.generation().is_none_or(|it| it == generation), "R3: a sealed role got a message");
         let log = &mut self.log;
         match (body, &mut self.role) {
             // The head dropped its first word, if that came before the head had the map.
@@ -272,6 +284,11 @@ impl Replica {
     /// Acts on what the last burst of inputs made possible. `copied` is what this replica has on
     /// disk of each remote stream.
     pub fn advance(&mut self, ctx: &mut NodeContext, copied: &EpochVector) {
+        let (lane, generation) = (self.log.lane, self.generation);
+        assert!(
+            self.role.generation().is_none_or(|it| it == generation),
+            "R3: lane {lane} has a sealed role"
+        );
         if let Role::Recovering(recovery) = &mut self.role
             && let Some(head) = recovery.advance(ctx, &self.log)
         {

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sennit_wire::{NodeId, Position, Time};
+use sennit_wire::{Generation, NodeId, Position, Time};
 
 use crate::context::NodeContext;
 use crate::head::Head;
@@ -32,11 +32,16 @@ pub(super) struct Recovery {
 
 impl Recovery {
     pub fn begin(ctx: &mut NodeContext, log: &Log, placement: Placement) -> Self {
+        assert_eq!(placement.head(), ctx.me, "R2: lane {}: the process that recovers it", log.lane);
         let now = ctx.now;
         let (answers, joined) = Default::default();
         let mut recovery = Self { placement, answers, joined, began: now, asked: now, fetch_again: now };
         recovery.send_seals(ctx, log);
         recovery
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.placement.generation()
     }
 
     fn send_seals(&mut self, ctx: &mut NodeContext, log: &Log) {
@@ -85,6 +90,10 @@ impl Recovery {
                 || !self
                     .in_doubt(mine.last)
                     .all(|replica_set| self.has_intact_member(replica_set, mine.last));
+            assert!(
+                overruled || mine.last.generation >= self.placement.active,
+                "R6: a head's log is too old"
+            );
             let mut head = Head::open(ctx, log, &self.placement, is_fork);
             for (node, (theirs, _)) in self.answers.iter().filter(|(node, _)| self.joined.contains(node)) {
                 head.catch_up(ctx, log, *node, theirs, 0);

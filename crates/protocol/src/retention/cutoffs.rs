@@ -106,6 +106,7 @@ pub(crate) fn trim_shards(
         builder.count_as_entry();
     }
     for origin in ctx.cluster.origins() {
+        assert!(wanted.iter().all(|it| it.place[origin] <= end[origin]), "T1: a cutoff is beyond the end");
         let shards = wanted.iter().flat_map(|it| it.shards.iter().map(|shard| (*shard, it.place[origin])));
         let shards = shards.filter(|(shard, _)| ctx.layout.of(origin).lane_of(*shard) == lane);
         raise_shards(ctx, builder, origin, shards);
@@ -144,7 +145,11 @@ fn check_shards(layout: Layout, lane: Lane, wanted: &[SharedCutoff]) -> Result<(
 }
 
 fn raise(ctx: &NodeContext, builder: &mut RecordBuilder, origin: Origin, change: Cutoffs) {
+    let version =
+        |builder: &RecordBuilder| builder.state.retention.cutoffs.get(&origin).map_or(0, |it| it.version);
+    let before = version(builder);
     builder.change(ctx, Change::Retention(Box::new(RetentionChange::Cutoffs(origin, change))));
+    assert!(version(builder) > before, "T1: cutoffs changed, and their version did not");
 }
 
 /// Where a reader of what is left of the selected shards begins, as far as this node knows.

@@ -180,6 +180,7 @@ impl Trimmer {
             let lost = ctx.damaged.get(&self.lane).into_iter().flatten().filter(|it| it.stream == stream);
             let (trimmed, lost) = (log.trimmed_through(origin), lost.copied().collect::<Vec<_>>());
             let next = lost.iter().find(|it| it.first <= trimmed + 1).map_or(trimmed, |it| it.last) + 1;
+            assert!(stamp.epoch() <= shipped[origin], "T7: some region has yet to admit {stamp}");
             let request = Box::new(TrimScanRequest { origin, trimmed, stamp, deps, lost });
             request.begin(&mut ctx.store, log);
             if !ctx.store.holds(stream, next..=next) {
@@ -234,6 +235,10 @@ impl Trimmer {
         if before.is_none_or(|before| before.trim.index() < point.trim.index()) {
             let StreamState { position, clock, entries, .. } = point.trim.through;
             tracing::debug!(lane = %self.lane, %origin, through = position.index, %clock, entries, "trimming");
+            assert!(
+                position.index >= builder.state.retention.trimmed_through(origin),
+                "T6: a trim went back"
+            );
             builder.change(ctx, Change::Retention(Box::new(RetentionChange::Trim(origin, point))));
         }
     }
@@ -332,6 +337,7 @@ impl Trimmer {
         default.merge(&options.retain_bytes.map(|_| size).unwrap_or_default());
         self.horizon.merge(&topics.as_ref().map_or(default, |topics| default.lowest(&topics.lowest)));
         self.by_topic = topics.map(|topics| (topics, default));
+        assert!(self.horizon.covers(&before), "T6: lane {}: its horizon went back", self.lane);
         self.is_trim_scan_due |= self.horizon != before;
     }
 

@@ -168,6 +168,11 @@ impl Backfill {
                 return bytes;
             }
             ctx.store.add(record);
+            let is_unmoved = ctx.store.tip(stream).position.index == tip;
+            assert!(
+                is_unmoved || stream.origin != ctx.origin,
+                "R5: a repair of {stream:?} committed a record"
+            );
         }
         receiver.extend_credit(ctx);
         bytes

@@ -46,6 +46,7 @@ pub(super) struct Mirror {
 impl Mirror {
     /// `was_whole` is whether this process has seen the copy without a hole. Then only damage can have made one.
     pub fn new(ctx: &NodeContext, stream: Stream, was_whole: bool) -> Self {
+        assert_ne!(stream.origin, ctx.origin, "M3: a region does not mirror itself");
         let is_doubtful = !was_whole || ctx.store.has_damage(stream);
         let has_hole = is_doubtful && end_of_hole(ctx, stream).is_some();
         let mut copy = Self { has_hole, ..Self::default() };
@@ -55,6 +56,10 @@ impl Mirror {
 
     /// Stores the next records, and returns their size.
     pub fn store_next(&mut self, ctx: &mut NodeContext, stream: Stream) -> u64 {
+        assert!(
+            self.receiver.as_ref().is_none_or(|it| it.is_trusted(ctx)),
+            "C6: {stream:?} has an unverified source"
+        );
         let Some(records) = self.receiver.as_mut().and_then(|receiver| receiver.take(ctx.now)) else {
             return 0;
         };
@@ -67,6 +72,7 @@ impl Mirror {
     fn store(&mut self, ctx: &mut NodeContext, stream: Stream, records: Vec<Record>) -> u64 {
         let (mut bytes, is_foreign) = (0, self.receiver.as_ref().is_some_and(|receiver| receiver.is_foreign));
         for record in records {
+            assert_eq!(record.header().stream, stream, "M3: the stream of a copied record");
             if contradicts(&record, ctx.store.tip(stream).position) {
                 if self.diverged.replace(ctx.now).is_none() {
                     tracing::error!(?stream, "the origin has lost records that were copied here; retire it");
@@ -81,6 +87,10 @@ impl Mirror {
                 (ctx.ranges.is_stale, self.has_hole) = (true, false);
             }
             bytes += record.bytes().len() as u64;
+            assert!(
+                !contradicts(&record, ctx.store.tip(stream).position),
+                "M3: {stream:?} mixes two histories"
+            );
             ctx.copy_spans.handle_record(stream, ctx.store.tip(stream), &record);
             ctx.store.add(record);
         }

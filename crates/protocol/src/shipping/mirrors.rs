@@ -193,9 +193,18 @@ impl Mirrors {
         while let Some((_, bytes)) = self.unsynced.pop_front_if(|(lsn, _)| *lsn <= durable) {
             self.unsynced_bytes -= bytes;
         }
+        assert!(
+            !self.unsynced.is_empty() || self.unsynced_bytes == 0,
+            "B1: copies are unsynced, with no write"
+        );
         for LaneMirrors { mirrors, closed, .. } in self.lanes.values_mut() {
             for (origin, mirror) in mirrors {
-                while let Some((_, epoch)) = mirror.unsynced.pop_front_if(|(lsn, _)| *lsn <= durable) {
+                while let Some((lsn, epoch)) = mirror.unsynced.pop_front_if(|(lsn, _)| *lsn <= durable) {
+                    assert!(
+                        lsn <= store.durable(),
+                        "M4: {epoch:?} of {origin} was reported before its fsync"
+                    );
+                    assert!(!mirror.has_hole, "H3: a copy of {origin} was reported across a hole");
                     closed[*origin] = epoch;
                 }
             }

@@ -254,9 +254,14 @@ impl MirrorReceiver {
 
     /// The next records in order.
     pub fn take(&mut self, now: Time) -> Option<Vec<Record>> {
-        let (_, records) = self.is_ready().then(|| self.arrived.pop_first())??;
+        let (from, records) = self.is_ready().then(|| self.arrived.pop_first())??;
+        assert!(from <= self.next, "M2: {:?} skipped from {} to {from}", self.feed, self.next);
         let bytes = weight(&records);
         self.arrived_bytes -= bytes;
+        assert!(
+            !self.arrived.is_empty() || self.arrived_bytes == 0,
+            "B1: a receiver has bytes, and no record"
+        );
         self.taken += bytes;
         self.window.record_taken(now, bytes);
         self.next = records.last().map_or(self.next, |last| self.next.max(last.index().saturating_add(1)));

@@ -168,6 +168,10 @@ impl MirrorSenders {
             return send_status(ctx, key, pull.region, feed_id, FeedStatus::Missing);
         }
         if self.0.get(&key).is_none_or(|sender| sender.feed_id != feed_id) {
+            assert!(
+                is_last_resort || !replica.log().has_diverged(),
+                "H1: a log that has diverged is shipped"
+            );
             self.0.insert(key, MirrorSender::new(ctx, pull));
         }
         if let Some(sender) = self.0.get_mut(&key) {
@@ -372,6 +376,11 @@ impl MirrorSender {
                         FeedStatus::HeldBy(RangeMap::holders(ctx, feed.stream, index))
                     }
                 };
+                let is_archived = trimmed < first && first <= ctx.store.archived(feed.stream);
+                assert!(
+                    !(is_archived && matches!(status, FeedStatus::Lacks { .. })),
+                    "O4: {first} was called lost"
+                );
                 send_status(ctx, key, self.region, self.feed_id, status);
                 false
             }
@@ -411,6 +420,8 @@ impl MirrorSender {
         max_bytes: u64,
         is_live: bool,
     ) -> u64 {
+        assert!(ctx.may_exchange_with(self.region), "C6: records went to {}, unverified", self.region);
+        assert!(self.has_credit(), "B2: records went to {node} without credit");
         let (mut records, mut bytes) = (Vec::new(), 0);
         while let Some(record) =
             self.fetched.pop_front_if(|next| bytes == 0 || bytes + next.bytes().len() as u64 <= max_bytes)
@@ -419,11 +430,18 @@ impl MirrorSender {
             records.push(record);
         }
         self.fetched_bytes -= bytes;
+        assert!(!self.fetched.is_empty() || self.fetched_bytes == 0, "B1: a feed has bytes, and no record");
         ctx.record_sent(feed.stream.lane, if is_live { bytes } else { 0 });
         let last = records.last().expect("the caller has seen a record");
         let next = last.index() + 1;
         self.live.record_sent(last.stream_state().wall_ms, is_live);
         let from = std::mem::replace(&mut self.next, next);
+        assert!(from < next, "M2: {feed:?} went back from {from} to {next}");
+        // The bucket may have committed records that this replica has yet to hear of.
+        if feed.stream.origin == ctx.origin && !ctx.store.options().has_bucket {
+            let (first, tip) = (records[0].first_index(), ctx.store.tip(feed.stream).position.index);
+            assert!(first <= tip, "M1: {feed:?} sent {first}, and is committed only through {tip}");
+        }
         let end = self.until.min(ctx.store.tip(feed.stream).position.index);
         let pacing = Pacing {
             is_live,

@@ -248,9 +248,11 @@ impl AgreementWriter {
     ) {
         for shard in &reservation.shards {
             let open_reservations =
-                self.open_reservations.get_mut(shard).expect("an open slot holds its shards");
+                self.open_reservations.get_mut(shard).expect("A3: a reservation holds its shards");
             open_reservations.remove(
-                open_reservations.binary_search(&reservation.stamp).expect("an open slot holds its shards"),
+                open_reservations
+                    .binary_search(&reservation.stamp)
+                    .expect("A3: a reservation holds its shards"),
             );
         }
         self.end(AgreementChange::CloseReservation { coordinator, attempt }, opened);
@@ -272,7 +274,10 @@ impl AgreementWriter {
 
     fn add_open(&mut self, shard: Shard, reservation: Stamp) {
         let open_reservations = self.open_reservations.entry(shard).or_default();
-        assert!(open_reservations.back().is_none_or(|last| *last <= reservation), "a lane's slots rise");
+        assert!(
+            open_reservations.back().is_none_or(|last| *last <= reservation),
+            "A3: a lane's reservations rise"
+        );
         open_reservations.push_back(reservation);
     }
 
@@ -283,7 +288,7 @@ impl AgreementWriter {
     }
 
     fn end(&mut self, change: AgreementChange, began: LoggedAt) {
-        let count = self.open.get_mut(&began).expect("what ends was open");
+        let count = self.open.get_mut(&began).expect("A5: what ends was open");
         *count -= 1;
         if *count == 0 {
             self.open.remove(&began);

@@ -112,6 +112,14 @@ impl Placement {
         }
     }
 
+    fn assert_is_followed_by(&self, lane: Lane, next: &Self) {
+        assert!(next.active >= self.active, "C4: lane {lane}: its active generation went back");
+        if next.replica_set != self.replica_set {
+            assert!(next.generation() > self.generation(), "C2: lane {lane} changed within a generation");
+            assert_eq!(next.earlier.last(), Some(&self.replica_set), "C4: lane {lane} forgot a generation");
+        }
+    }
+
     pub fn is_active(&self) -> bool {
         self.active == self.generation()
     }
@@ -219,6 +227,31 @@ impl Exclusion {
 }
 
 impl ClusterMap {
+    /// Checks a plan before it is proposed. A failure stops only the leader, and nobody has acted on the plan.
+    pub fn assert_is_followed_by(&self, next: &Self, min_members: usize) {
+        let version = MapVersion { number: self.version.number + 1, ..self.version };
+        assert_eq!(next.version, version, "C2: the next map's version");
+        assert!(next.lanes.len() >= self.lanes.len(), "C2: a map dropped a lane");
+        assert!(next.retired.is_superset(&self.retired), "C2: a retired region came back");
+        assert!(
+            self.nodes_in(NodeState::Forgotten).all(|it| next.is_forgotten(it)),
+            "C2: a forgotten node came back"
+        );
+        assert!(next.regions_ahead.is_superset(&self.regions_ahead), "C7: a map forgot a rollback");
+        let is_kept = |(origin, region_uuid)| next.region_uuids.0[origin] == region_uuid;
+        assert!(self.region_uuids.0.iter().all(is_kept), "C8: a region's UUID changed");
+        for (lane, placement) in next.placements() {
+            let before = self.placement(lane);
+            before.inspect(|before| before.assert_is_followed_by(lane, placement));
+            if before.is_none_or(|before| before.generation() != placement.generation()) {
+                let (nodes, members) =
+                    (BTreeSet::from_iter(placement.nodes()), &placement.replica_set.members);
+                assert_eq!(nodes.len(), members.len(), "C3: lane {lane} has a node twice");
+                assert!(members.len() >= min_members, "C3: lane {lane} has only {members:?}");
+            }
+        }
+    }
+
     pub fn placement(&self, lane: Lane) -> Option<&Placement> {
         self.lanes.get(usize::from(lane.0))
     }

@@ -197,6 +197,7 @@ impl Store {
         range: RangeInclusive<Index>,
         after_gap: bool,
     ) -> ReadPlan {
+        assert!(*range.end() <= log.tip.index(), "Q2: a read of {:?} goes beyond its tip", query.stream);
         let mut spans: Vec<Span> = Vec::new();
         for piece in log.extent_map.overlapping(range.clone()).take(MAX_SPANS) {
             let next = self.catalog.span(piece, &range);

@@ -161,7 +161,7 @@ impl Store {
     /// Commits the tail's first record, if its index is at most `through`. This writes nothing, so
     /// after a crash the record may be found in the tail again.
     pub fn commit_next(&mut self, lane: Lane, through: Index) -> Option<Record> {
-        assert!(self.writer.open_segment().is_some(), "a store is checkpointed before anything is committed");
+        assert!(self.writer.open_segment().is_some(), "W3: a store is checkpointed before it commits");
         let placed = self.catalog.streams.get_mut(&self.local(lane))?.tail.pop_through(through)?;
         Some(self.advance(placed))
     }
@@ -176,7 +176,7 @@ impl Store {
     pub fn install(&mut self, lane: Lane, tip: StreamState, state: Bytes) {
         let stream = self.local(lane);
         let from = self.tip(stream).position;
-        assert!(tip.position.index >= from.index, "a tip never goes back");
+        assert!(tip.position.index >= from.index, "R7: a tip never goes back");
         self.writer.put_meta(&MetaRecord::Install { lane, from, tip, state });
         let log = self.catalog.stream(stream);
         log.tip.jump_to(tip, None);

@@ -47,7 +47,7 @@ impl Admissions {
         let opened = commits.tip(Stream { lane: self.layout.epoch_lane(), origin: region }).clock.epoch();
         assert!(
             epoch <= opened.max(Epoch(1)) && deps == self.deps_at(region, epoch),
-            "a lane disagrees with the epoch lane: \
+            "E1: a lane disagrees with the epoch lane: \
              lane {lane} of region {region} has {deps:?} at epoch {epoch}"
         );
     }
@@ -58,14 +58,14 @@ impl Admissions {
             assert!(
                 copies.filter(|(_, closed)| **closed >= admitted).count()
                     >= self.min_replicas[usize::from(region.0)],
-                "an epoch was admitted before it was copied: \
+                "E2: an epoch was admitted before it was copied: \
                  {admitted} of region {origin}, in lane {lane} of region {region}"
             );
         }
         let needed = self.deps_at(origin, admitted);
         assert!(
             needed.iter().all(|(third, epoch)| third == region || deps[third] >= epoch),
-            "an epoch was admitted before what it links to: \
+            "E3: an epoch was admitted before what it links to: \
              region {region} has {deps:?}, but region {origin} had {needed:?}"
         );
     }

@@ -178,8 +178,9 @@ pub fn judge_restore(world: &mut World, backup: &MemoryBucket, source: Origin, w
             reading.ending
         );
         let place = |id| {
-            let entry =
-                inside.get(id).unwrap_or_else(|| panic!("a restore kept an entry beyond its cut: {id:?}"));
+            let entry = inside
+                .get(id)
+                .unwrap_or_else(|| panic!("O5: a restore kept an entry beyond its cut: {id:?}"));
             // What the region had yet to admit at the cut is admitted as one.
             let (admitting, stamp) = world.checks.kept.order(region, entry.stamp);
             (admitting.min(Epoch(cut[region].0 + 2)), stamp)
@@ -192,7 +193,7 @@ pub fn judge_restore(world: &mut World, backup: &MemoryBucket, source: Origin, w
         let delivered = BTreeSet::from_iter(&reading.delivered);
         let is_lost = |it: &&Entry| it.shard.is_numbered() && !delivered.contains(&it.id);
         if let Some(entry) = entries.iter().filter(is_inside).find(is_lost).filter(|_| !may_trim) {
-            panic!("a restore lost an entry inside its cut: region {region} lacks {entry:?}");
+            panic!("O5: a restore lost an entry inside its cut: region {region} lacks {entry:?}");
         }
     }
     judge_new_life(world, &shards);
@@ -204,7 +205,7 @@ fn judge_cut(world: &World, cut: &EpochVector) {
     for origin in world.cluster.origins() {
         let log = world.checks.commits.records(Stream { lane: world.cluster.layout().epoch_lane(), origin });
         let last = log.iter().map(Record::stream_state).rfind(|summary| summary.clock.epoch() <= cut[origin]);
-        assert!(last.is_none_or(|it| cut.covers(&it.deps)), "a cut is not causal: {cut:?} has {last:?}");
+        assert!(last.is_none_or(|it| cut.covers(&it.deps)), "O5: a cut is not causal: {cut:?} has {last:?}");
     }
 }
 

@@ -19,7 +19,7 @@ impl Commits {
         let (stream, position) = (record.header().stream, record.position());
         let known =
             self.0.entry(stream).or_default().written.entry(position).or_insert_with(|| record.clone());
-        assert!(known == record, "two records were written at one position: {stream:?} {position:?}");
+        assert!(known == record, "R2: two records were written at one position: {stream:?} {position:?}");
     }
 
     /// Returns the records that no node had committed before.
@@ -33,10 +33,13 @@ impl Commits {
         let Log { written, committed } = self.0.entry(stream).or_default();
         let (mut fresh, mut position) = (Vec::new(), tip.position);
         while position.index > committed.len() as Index {
-            assert!(is_local, "a copy is ahead of what is committed: n{node} has {stream:?} {position:?}");
+            assert!(
+                is_local,
+                "M1: a copy is ahead of what is committed: n{node} has {stream:?} {position:?}"
+            );
             let record = written.get(&position);
             let record = record.unwrap_or_else(|| {
-                panic!("no head wrote a committed record: n{node} {stream:?} {position:?}")
+                panic!("R2: no head wrote a committed record: n{node} {stream:?} {position:?}")
             });
             position = Position { generation: record.header().previous, index: position.index - 1 };
             fresh.push(record.clone());
@@ -44,7 +47,7 @@ impl Commits {
         if let Some(known) = position.index.checked_sub(1).map(|place| &committed[place as usize]) {
             assert!(
                 known.position() == position && (!fresh.is_empty() || known.stream_state() == tip),
-                "two records were committed at one index: \
+                "R7: two records were committed at one index: \
                  n{node} has {position:?} of {stream:?}, against {known:?}"
             );
         }

@@ -1,4 +1,4 @@
-//! A node's copy of a remote epoch counts towards admission only once its disk can have synced it.
+//! M4: a node's copy of a remote epoch counts towards admission only once its disk can have synced it.
 
 use std::collections::VecDeque;
 

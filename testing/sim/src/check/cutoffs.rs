@@ -50,7 +50,7 @@ pub fn judge_read(world: &World, reader: ReaderId) {
     let left: Vec<_> =
         entries.filter(|entry| !is_trimmed(world, region, entry)).map(|entry| entry.id).collect();
     if let Some(id) = reading.delivered.iter().find(|id| !left.contains(id)) {
-        panic!("a trimmed entry was read: {reader:?} in region {region} got {id:?}");
+        panic!("T3: a trimmed entry was read: {reader:?} in region {region} got {id:?}");
     }
 }
 
@@ -112,11 +112,11 @@ fn judge_record(world: &World, (node, region): (NodeId, Origin), record: &Record
         let mut tombstones = record.tombstones().filter(|(_, it)| it.shard == entry.shard);
         assert!(
             tombstones.any(|(index, it)| index >= entry.index && it.newest >= entry.stamp),
-            "an entry went without a tombstone: n{node} lacks {entry:?}"
+            "T2: an entry went without a tombstone: n{node} lacks {entry:?}"
         );
         assert!(
             kept.may_go(world.now(), region, &entry),
-            "a disk lacks an entry that must be kept: n{node} lacks {entry:?}"
+            "T5: a disk lacks an entry that must be kept: n{node} lacks {entry:?}"
         );
     }
 }

@@ -47,7 +47,7 @@ impl Durability {
         assert!(
             synced_by.len() >= self.min_replicas[usize::from(stream.origin.0)]
                 && members.iter().all(|member| synced_by.contains(member)),
-            "a record was committed before it was durable: n{head} committed {record:?} of {stream:?}, \
+            "R5: a record was committed before it was durable: n{head} committed {record:?} of {stream:?}, \
              which {synced_by:?} had synced, with members {members:?}"
         );
     }

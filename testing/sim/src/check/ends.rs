@@ -31,14 +31,14 @@ impl Ends {
         let (stream, selection, truth) = &self.0[&(to, *id)];
         assert!(
             stream_state.position >= truth.position,
-            "a head gave an old end: {stream_state:?} of {stream:?}, after {truth:?}"
+            "Q1: a head gave an old end: {stream_state:?} of {stream:?}, after {truth:?}"
         );
         let holds =
             &commits.records(*stream)[stream_state.position.index as usize - 1].header().open_reservations;
         let open = holds.iter().find(|hold| hold.stamp <= truth.clock && selection.contains(hold.shard));
         assert!(
             open.is_none(),
-            "a head gave an end with a slot still open before it: {open:?} of {stream:?}"
+            "Q1: a head gave an end with a slot still open before it: {open:?} of {stream:?}"
         );
     }
 }

@@ -19,7 +19,7 @@ impl Entries {
         let (was, is) = (before.map(|header| header.stream_state).unwrap_or_default(), record.stream_state());
         assert!(
             is.clock >= was.clock && is.closed >= was.closed && is.deps.covers(&was.deps),
-            "a stream went backwards: {stream:?} from {was:?} to {is:?}"
+            "L4: a stream went backwards: {stream:?} from {was:?} to {is:?}"
         );
         for run in record.chunks().filter(|run| !run.shard.is_reserved()) {
             let holds = before
@@ -31,14 +31,14 @@ impl Entries {
                 let (id, shard, stamp) = (AppendId::in_run(run.shard, &entry), run.shard, entry.stamp);
                 assert!(
                     watermark < stamp && was.closed < stamp.epoch() && stamp <= is.clock,
-                    "an entry was committed behind the watermark: \
+                    "L3: an entry was committed behind the watermark: \
                      {id:?} at {stamp} on shard {shard}, past {watermark}"
                 );
                 assert!(entry.time_ms == is.wall_ms, "an entry lacks its record's time: {id:?}");
                 let (first, shards) = self.0.entry(id).or_insert((stamp, Vec::new()));
                 assert!(
                     *first == stamp && !shards.contains(&shard),
-                    "an append was committed twice: {id:?} at {first} and at {stamp}"
+                    "D1: an append was committed twice: {id:?} at {first} and at {stamp}"
                 );
                 shards.push(shard);
             }
@@ -54,7 +54,7 @@ impl Entries {
         let committed = self.stamp_of(id);
         assert!(
             committed == Some(stamp),
-            "an entry was {how} but not committed: {id:?} at {stamp}, against {committed:?}"
+            "R9: an entry was {how} but not committed: {id:?} at {stamp}, against {committed:?}"
         );
     }
 
@@ -64,7 +64,7 @@ impl Entries {
         let (_, committed) = &self.0[&id];
         assert!(
             shards.iter().all(|shard| committed.contains(shard)),
-            "an entry was {how} before it was in all its shards: {id:?} is in {committed:?} of {shards:?}"
+            "A5: an entry was {how} before it was in all its shards: {id:?} is in {committed:?} of {shards:?}"
         );
     }
 }

@@ -20,7 +20,7 @@ impl Fencing {
             let newest = self.0.insert((node, lane), generation).unwrap_or(generation);
             assert!(
                 newest <= generation,
-                "a sealed replica went on in an old generation: \
+                "R3: a sealed replica went on in an old generation: \
                  n{node} in {generation} of lane {lane}, after {newest}"
             );
         }
@@ -28,7 +28,7 @@ impl Fencing {
             let own = server.store().last(lane).generation;
             assert!(
                 generation <= own,
-                "a deposed head aborted a later head's attempt: \
+                "A4: a deposed head aborted a later head's attempt: \
                  n{node} leads {own} of lane {lane}, not {generation}"
             );
         }

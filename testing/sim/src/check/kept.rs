@@ -232,7 +232,9 @@ impl Kept {
         if let Some(entry) =
             dropped.iter().flat_map(Committed::entries).find(|it| !self.may_go(now, region, it))
         {
-            panic!("an entry was trimmed that retention must keep: n{node} dropped {entry:?} of {stream:?}");
+            panic!(
+                "T6: an entry was trimmed that retention must keep: n{node} dropped {entry:?} of {stream:?}"
+            );
         }
     }
 
@@ -249,7 +251,7 @@ impl Kept {
         {
             assert!(
                 self.may_go(now, region, &entry),
-                "a cutoff passed an entry that must be kept: n{node} dropped {entry:?}"
+                "T1: a cutoff passed an entry that must be kept: n{node} dropped {entry:?}"
             );
             self.cut.insert((region, entry.shard, entry.stamp));
         }

@@ -25,7 +25,7 @@ pub fn judge(
             (trimmed.newest_entry.min(owed), admissions.admitted_by(region)[stream.origin]);
         assert!(
             dropped <= admitted,
-            "entries were trimmed before they were shipped: n{node} dropped epoch {dropped} of {stream:?}, \
+            "T7: entries were trimmed before they were shipped: n{node} dropped epoch {dropped} of {stream:?}, \
              and region {region} has admitted {admitted}"
         );
     }
