@@ -40,12 +40,7 @@ feeds and admissions needed no new case.
 
 ## Invariants
 
-| | |
-|---|---|
-| O1 | A lane commits an object only if it follows the last, holds the lane's own history or admitted epochs, has been read back whole, and can be read by the head. |
-| O2 | A node deletes an untrimmed record without `replicas` vouchers only if it knows the lane to have committed an object with it. H3 still holds. |
-| O3 | An object is deleted only after a manifest with a committed trim that covers it is in the bucket. |
-| O4 | A record that is in the bucket is never declared lost, however the bucket fails. |
+O1 to O4 were first stated here, and are now in [PROTOCOL.md](../docs/PROTOCOL.md#object-storage).
 
 The head's check in O1 is for a folder that is not really shared. It would otherwise seem to work until its node was lost.
 

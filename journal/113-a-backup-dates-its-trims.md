@@ -13,9 +13,7 @@ A state machine writes a snapshot, and then trims its log behind it. A manifest 
 usually had the trim before it had the snapshot. A cluster restored from that moment had neither the log nor the snapshot. A second reader of the code found this.
 The simulator had not, since its check of a restore excuses any entry of a seed that trims.
 
-| | |
-|---|---|
-| O5 | A restore applies an explicit trim only if its cut has everything that the region had when the trim was asked for. |
+So a restore must keep [O5](../docs/PROTOCOL.md#object-storage).
 
 ## Options
 

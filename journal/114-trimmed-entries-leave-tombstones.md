@@ -14,13 +14,8 @@ could not let go of one shard behind a snapshot.
 A lane commits a **cutoff** for each shard and origin. Entries at or below it are replaced by a **tombstone**: in a page as it is sent, and on disk when
 compaction next rewrites them. One tombstone stands for all that a shard lost in one record or bundle.
 
-| | Invariant | Checked by |
-|---|---|---|
-| T1 | A cutoff changes only by a committed record, only rises, and is never beyond the end that a client could see. | `Kept::judge_cutoffs` |
-| T2 | A tombstone has the highest stamp, time and record of the entries that it stands for. So whoever would have been given one of them is given it. | `cutoffs::judge_disks` |
-| T3 | A reader fails on a tombstone above its watermark, before it delivers anything of that page. | the checker's lineages |
-| T4 | Compaction leaves tombstones only in records that every region has admitted. | the other regions' final reads |
-| T5 | A region stores another's tombstone only if its own cutoff covers it, if it joined too late, or if no region has the entries. | `cutoffs::judge_disks` |
+The invariants T1 to T5 are in [PROTOCOL.md](../docs/PROTOCOL.md#retention). The simulator checks T1 in `Kept::judge_cutoffs`, T2 and T5 in
+`cutoffs::judge_disks`, T3 by the checker's lineages, and T4 by the other regions' final reads.
 
 Promise 3 is about appending: an atomic entry is trimmed from each of its shards separately, as retention has always done across lanes. Promise 4 holds because a reader
 that would miss a cause is told first. A read from the oldest entry has asked to miss it.

@@ -31,8 +31,7 @@ gain variants and never fields, which a test of the schema enforces.
 | In each region's map | Records cross regions, so a region must not move alone. A message could also overtake the map that explains it. |
 | **On an operator's command, and then in every message** | Adopted. A node that hears a higher version moves to it before it handles the message, as with a Raft term. |
 
-- **V1.** Nothing is written or sent that the cluster's version lacks. The encoder leaves out such a field, and panics on such a variant.
-- **V2.** A folder's version only rises, and its log says so before anything of that version. An older program refuses the folder.
+That gives the invariants [V1 and V2](../docs/PROTOCOL.md#the-disk).
 
 A folder starts at the oldest version that its program speaks. Otherwise a new program on an empty disk would take the cluster ahead.
 

@@ -57,12 +57,7 @@ each would put its records in fewer zones.
 
 ## Invariants
 
-| | |
-|---|---|
-| H1 | A node serves or vouches for a range only if its log is a prefix of the newest generation that it knows to have committed. |
-| H2 | A node deletes an untrimmed record only if `replicas` others have it durably, and said so after it stopped vouching for its own. |
-| H3 | A member holds every record of a remote stream from the first that is not admitted to the end of the newest epoch that it reports as copied. The exception is a suspect end that it released as an outsider, under H2. |
-| H4 | A node takes a lane's state for repair only from a committed generation of which it is not a member, and that state never stands in for a member's disk. |
+H1 to H4 were first stated here, and are now in [PROTOCOL.md](../docs/PROTOCOL.md#history).
 
 ## What an independent review found in the first draft
 

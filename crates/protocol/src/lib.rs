@@ -3,6 +3,8 @@
 //! [`Server`] has no sockets, clocks or threads. A driver feeds it [`Input`]s, tells it the time,
 //! and carries out its [`Output`]s. The real node and the simulator are both such drivers.
 //!
+//! docs/PROTOCOL.md specifies what it does, and the invariants that its assertions cite by number.
+//!
 //! Each module imports only those above it.
 //!
 //! | Module | Its question |

@@ -16,4 +16,5 @@ mod links;
 mod openapi;
 mod operations;
 mod pages;
+mod protocol;
 mod terminal;

@@ -5,10 +5,7 @@
 //! shard 1 + origin   the chunks that the region wrote
 //! ```
 //!
-//! S1. A region's manifests form a chain. Each covers the last, and is guarded from before its first chunk. So no
-//!     manifest will ever name a chunk that precedes the last one's, and those can be trimmed.
-//! S2. A region's floors form a chain, each is the bookmark of some snapshot, and a region trims entries only behind
-//!     its floor. With S1, the region always has a snapshot that covers all that it has trimmed.
+//! A region's manifests form a chain, and so do the floors that it trims behind: S1 and S2 in docs/PROTOCOL.md.
 //!
 //! A trim applies only in its own region, so neither rule waits for another. See journal/117.
 

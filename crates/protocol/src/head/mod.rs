@@ -7,7 +7,7 @@
 //!         ─▶ OnCommit: sends the answer, once every member has fsynced the record
 //! ```
 //!
-//! Every answer waits for a committed record. A deposed head can commit nothing, so it acknowledges nothing.
+//! Every outcome waits for a committed record (R9). A deposed head can commit nothing, so it gives none.
 
 mod append;
 mod key_clock;

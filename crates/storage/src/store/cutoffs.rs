@@ -27,7 +27,7 @@ impl DropRules {
     pub fn apply(&self, record: &Record) -> Option<Record> {
         let stream = record.header().stream;
         let (cutoffs, shipped) = (self.cutoffs.get(&stream)?, Stamp::end_of(self.shipped[stream.origin]));
-        // Another region takes only what follows a tombstone, so it must have admitted all of that record.
+        // T4: another region takes only what follows a tombstone, so it must have admitted all of that record.
         let is_shipped = record.stream_state().clock <= shipped;
         is_shipped.then(|| record.with_tombstones(self.regions, |shard| cutoffs.of(shard).min(shipped)))?
     }

@@ -1,10 +1,6 @@
 //! Consumer groups. Servers know nothing of them: members agree through the group's [`log`].
 //!
-//! G1. A commit is appended only if its member has read the region's last plan, and owns the shards in it. The
-//!     guard on the tag `plan` sees to that, so no clock is trusted.
-//! G2. A new owner starts from the places as of the plan that names it. By G1, no commit of an earlier owner follows.
-//! G3. A member whose commit has an unknown outcome takes a new id. It then owns nothing until a new plan, and the
-//!     commit is either before that plan or refused.
+//! Each commit guards the tag `plan`, which fences a replaced member. docs/PROTOCOL.md has the invariants: G1, G2 and G3.
 //!
 //! Timeouts decide only when to write a plan. See journal/109.
 
