@@ -2,10 +2,12 @@
 //!
 //! Most are read from the server's [`Report`] at each scrape, so they cost nothing in between.
 
+use std::cell::Cell;
 use std::fmt;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::MetricType;
@@ -16,7 +18,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use sennit::transport::StripedStream;
 use sennit::{GroupError, GroupStatus};
-use sennit_protocol::Channel;
+use sennit_protocol::{Channel, QueueSize};
 use sennit_wire::{AppendId, Cluster, CopyReport, Lane, Origin, Receipt, Report, Request, Response};
 
 use crate::timeouts::LATENCY_SAMPLE_INTERVAL;
@@ -33,27 +35,31 @@ pub struct Metrics {
     pub rejected: Counter,
     pub forbidden: Counter,
     pub dropped: Counter,
+    pub client_unsent_bytes: Gauge,
+    /// As of the last report that the engine gave.
+    pub queues: Mutex<Vec<QueueSize>>,
     append_seconds: Histogram,
     pool_used: Family<PoolLabel, Gauge>,
     pool_evictions: Family<PoolLabel, Counter>,
     link_connections: Family<LinkLabels, Gauge>,
     link_connection_rate: Family<LinkLabels, Gauge>,
     link_delivered_bytes: Family<LinkLabels, Counter>,
+    link_queue_bytes: Family<LinkLabels, Gauge>,
 }
 
 /// The metrics of a link from this node, for as long as it is up.
 pub struct LinkMetrics {
-    connections: Gauge,
-    /// Its part of `connections`, which its replacement may be adding to already.
-    own_connections: i64,
+    /// Its replacement may be adding to these two already.
+    connections: GaugeShare,
+    queue_bytes: GaugeShare,
     connection_rate: Gauge,
     delivered_bytes: Counter,
 }
 
 impl LinkMetrics {
-    pub fn record(&mut self, stream: &StripedStream, delivered_bytes: u64) {
-        let connections = stream.connections() as i64;
-        self.connections.inc_by(connections - std::mem::replace(&mut self.own_connections, connections));
+    pub fn record(&self, stream: &StripedStream, delivered_bytes: u64, queue_bytes: u64) {
+        self.connections.set(stream.connections() as i64);
+        self.queue_bytes.set(queue_bytes as i64);
         self.delivered_bytes.inc_by(delivered_bytes);
         if let Some(bytes_per_s) = stream.congested_bytes_per_s() {
             self.connection_rate.set(bytes_per_s as i64);
@@ -61,10 +67,44 @@ impl LinkMetrics {
     }
 }
 
-impl Drop for LinkMetrics {
-    fn drop(&mut self) {
-        self.connections.dec_by(self.own_connections);
+/// One holder's part of a gauge that several add to. It is taken off again when this is dropped.
+pub struct GaugeShare {
+    gauge: Gauge,
+    own: Cell<i64>,
+}
+
+impl GaugeShare {
+    pub fn of(gauge: &Gauge) -> Self {
+        Self { gauge: gauge.clone(), own: Cell::new(0) }
     }
+
+    pub fn get(&self) -> i64 {
+        self.own.get()
+    }
+
+    pub fn set(&self, value: i64) {
+        self.gauge.inc_by(value - self.own.replace(value));
+    }
+}
+
+impl Drop for GaugeShare {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+fn register_queues(registry: &mut Registry, queues: &[QueueSize]) {
+    let mut add = |name, help, value: fn(&QueueSize) -> Option<u64>| {
+        let family = Family::<Vec<(&str, String)>, Gauge>::default();
+        for queue in queues {
+            let lane = queue.lane.map(|lane| ("lane", lane.to_string()));
+            let labels = [("queue", queue.name.into())].into_iter().chain(lane).collect();
+            value(queue).inspect(|value| _ = family.get_or_create(&labels).set(*value as i64));
+        }
+        registry.register(name, help, family);
+    };
+    add("queue_items", "How many things wait in the queue", |it| it.items);
+    add("queue_bytes", "The size of what waits in the queue", |it| it.bytes);
 }
 
 /// Every node of a region gives the same.
@@ -101,12 +141,15 @@ impl Default for Metrics {
             rejected: Counter::default(),
             forbidden: Counter::default(),
             dropped: Counter::default(),
+            client_unsent_bytes: Gauge::default(),
+            queues: Mutex::default(),
             append_seconds: Histogram::new(exponential_buckets(0.000_156_25, 2.0, 16)),
             pool_used: Family::default(),
             pool_evictions: Family::default(),
             link_connections: Family::default(),
             link_connection_rate: Family::default(),
             link_delivered_bytes: Family::default(),
+            link_queue_bytes: Family::default(),
         }
     }
 }
@@ -120,10 +163,11 @@ impl Metrics {
 
     pub fn link(&self, peer: String, channel: Channel) -> LinkMetrics {
         let labels = [("peer", peer), ("channel", format!("{channel:?}").to_lowercase())];
-        let connections = self.link_connections.get_or_create(&labels).clone();
+        let connections = GaugeShare::of(&self.link_connections.get_or_create(&labels));
+        let queue_bytes = GaugeShare::of(&self.link_queue_bytes.get_or_create(&labels));
         let connection_rate = self.link_connection_rate.get_or_create(&labels).clone();
         let delivered_bytes = self.link_delivered_bytes.get_or_create(&labels).clone();
-        LinkMetrics { connections, own_connections: 0, connection_rate, delivered_bytes }
+        LinkMetrics { connections, queue_bytes, connection_rate, delivered_bytes }
     }
 
     /// The page that Prometheus scrapes.
@@ -138,6 +182,8 @@ impl Metrics {
         let labels = [("region".into(), scrape.region_name(origin).into())];
         let mut registry = Registry::with_prefix_and_labels("sennit", labels.into_iter());
         register_groups(&mut registry, groups);
+        let unsent = QueueSize::bytes("responses", self.client_unsent_bytes.get() as u64);
+        register_queues(&mut registry, &[&self.queues.lock()[..], &[unsent]].concat());
         registry.register("clients", "Clients connected", self.clients.clone());
         registry.register(
             "sender_thread_in_use",
@@ -181,6 +227,11 @@ impl Metrics {
             "Bytes that the peer has read from this node",
             self.link_delivered_bytes.clone(),
         );
+        registry.register(
+            "link_queue_bytes",
+            "What it has yet to send to the peer, or the peer has yet to read",
+            self.link_queue_bytes.clone(),
+        );
         registry.register_collector(Box::new(scrape));
         let mut page = String::new();
         text::encode(&mut page, &registry).expect("writing to a string cannot fail");
@@ -215,7 +266,11 @@ impl Scrape {
             ("refusals", "Appends refused", totals.refusals as f64),
             ("duplicates", "Retries answered without appending", totals.duplicates as f64),
             ("read_bytes", "Bytes sent to readers", totals.read_bytes as f64),
-            ("shipped_bytes", "Bytes sent to other regions", totals.shipped_bytes as f64),
+            (
+                "shipped_bytes",
+                "Bytes of committed records sent to other nodes, in any region",
+                totals.shipped_bytes as f64,
+            ),
             (
                 "generations",
                 "Times that it has opened a lane as its head, after a failover or a move",

@@ -10,6 +10,7 @@
 //! | Module | Its question |
 //! |---|---|
 //! | `config`, `timeouts` | What can be set, and how long does anything wait? |
+//! | `diagnostics` | What is an operator told of changes, stalls and queues? |
 //! | `shares` | How is a bounded resource divided among tokens? |
 //! | `state` | What do a region and a lane remember? |
 //! | `messages` | What do servers say to each other? |
@@ -44,6 +45,7 @@ mod atomic;
 mod config;
 mod context;
 mod controller;
+mod diagnostics;
 mod epoch;
 mod head;
 mod history;
@@ -71,6 +73,7 @@ pub use archive::restore;
 #[doc(hidden)]
 pub use atomic::MAX_UNDER_WAY as MAX_ATOMICS_UNDER_WAY;
 pub use config::{Config, Tuning};
+pub use diagnostics::{DIAGNOSTICS, QueueSize};
 pub use messages::{Channel, ConnectionId, Input, Now, Output, PeerMessage};
 pub use server::Server;
 pub use shares::Shares;

@@ -252,3 +252,12 @@ pub const MEASURE_STATES_INTERVAL: Duration = Duration::from_secs(1);
 pub const COMMIT_MARK_INTERVAL: Duration = Duration::from_millis(250);
 /// The controller hears of an opened generation this soon. Lanes that open together share a heartbeat.
 pub const OPENING_HEARTBEAT_DELAY: Duration = Duration::from_millis(2);
+
+// The log
+
+/// How often a server looks for stalls. It logs one that two checks in a row have seen.
+pub const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How often it logs the same stall again.
+pub const STALL_REPEAT_INTERVAL: Duration = Duration::from_secs(30);
+/// A feed's changes of source are logged this often at most.
+pub const SOURCE_LOG_INTERVAL: Duration = Duration::from_secs(10);

@@ -89,7 +89,8 @@ pub fn write_line(words: fmt::Arguments) {
 }
 
 /// A bit for each thing said since the last call, chosen by its words. A server
-/// speaks only when it is recovering from something, which is a good moment for another fault.
+/// speaks only when it is recovering from something, which is a good moment for another fault. Its
+/// [diagnostics](sennit_protocol::DIAGNOSTICS) do not count.
 pub fn take_moments() -> u32 {
     MOMENTS.take()
 }
@@ -112,9 +113,10 @@ impl Subscriber for Listener {
     }
 
     fn event(&self, event: &Event) {
-        let mut words = Words(String::new());
+        let is_moment = event.metadata().target() != sennit_protocol::DIAGNOSTICS;
+        let mut words = Words { text: String::new(), is_moment };
         event.record(&mut words);
-        trace!("    {}{}", event.metadata().level(), words.0);
+        trace!("    {}{}", event.metadata().level(), words.text);
     }
 
     fn new_span(&self, _: &span::Attributes) -> span::Id {
@@ -127,7 +129,10 @@ impl Subscriber for Listener {
     fn exit(&self, _: &span::Id) {}
 }
 
-struct Words(String);
+struct Words {
+    text: String,
+    is_moment: bool,
+}
 
 impl Visit for Words {
     fn record_str(&mut self, field: &Field, value: &str) {
@@ -138,11 +143,11 @@ impl Visit for Words {
     }
 
     fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {
-        if matches!(field.name(), "mark" | "message") {
+        if self.is_moment && matches!(field.name(), "mark" | "message") {
             MOMENTS.set(MOMENTS.get() | moment_of(&value));
         }
         if is_tracing() {
-            write!(self.0, " {field}={value:?}").expect("a string takes anything");
+            write!(self.text, " {field}={value:?}").expect("a string takes anything");
         }
     }
 }

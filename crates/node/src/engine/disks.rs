@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use parking_lot::{Condvar, Mutex};
-use sennit_protocol::Input;
+use sennit_protocol::{Input, QueueSize};
 use sennit_storage::{Bucket, BucketJob, Disk, Job, JobQueue, Scratch};
 
 use crate::shared::Shared;
@@ -44,6 +44,13 @@ impl Disks {
         let writers = writers.map(|(name, jobs)| (name.into(), jobs.clone()));
         let readers = (0..READ_THREADS).map(|number| (format!("disk-read-{number}"), self.reads.clone()));
         writers.into_iter().chain(readers).collect()
+    }
+
+    /// The jobs that no thread has taken yet.
+    pub fn queues(&self) -> [QueueSize; 3] {
+        let queues =
+            [("log_jobs", &self.log), ("background_jobs", &self.background), ("read_jobs", &self.reads)];
+        queues.map(|(name, jobs)| QueueSize::items(name, jobs.waiting.lock().jobs.len()))
     }
 
     pub fn submit(&self, job: Job) {

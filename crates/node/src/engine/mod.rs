@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use sennit_protocol::{Output, Server};
+use sennit_protocol::{Input, Output, QueueSize, Server};
 use sennit_storage::Failure;
 use sennit_wire::Time;
 
@@ -27,6 +27,8 @@ pub struct Engine {
     server: Server,
     disks: Disks,
     bucket: Option<BucketThreads>,
+    /// How many jobs the bucket's threads have been given and have not finished.
+    bucket_jobs: usize,
     round: Round,
     offload: Offload,
     started: Instant,
@@ -47,6 +49,7 @@ impl Engine {
             server,
             disks,
             bucket,
+            bucket_jobs: 0,
             started,
         }
     }
@@ -81,14 +84,23 @@ impl Engine {
         for delivery in burst.drain(..) {
             match delivery {
                 Delivery::Inputs { inputs, .. } => {
+                    self.bucket_jobs -= inputs.iter().filter(|it| matches!(it, Input::Bucket(_))).count();
                     inputs.into_iter().for_each(|input| self.server.handle(now, input));
                 }
                 Delivery::Clients(mut batch) => {
                     batch.inputs.drain(..).for_each(|input| self.server.handle(now, input));
                 }
-                Delivery::ReportRequest(answer) => drop(answer.send(self.server.report())),
+                Delivery::ReportRequest(answer) => {
+                    *self.shared.metrics.queues.lock() = self.queues();
+                    drop(answer.send(self.server.report()));
+                }
             }
         }
+    }
+
+    fn queues(&self) -> Vec<QueueSize> {
+        let own = [self.shared.inbox.queue(), QueueSize::items("bucket_jobs", self.bucket_jobs)];
+        [&self.server.queues()[..], &self.disks.queues(), &own].concat()
     }
 
     async fn send_outputs(&mut self) -> Option<Result<(), Failure>> {
@@ -103,6 +115,7 @@ impl Engine {
                 }
                 Output::Disk(job) => self.disks.submit(job),
                 Output::Bucket(job) => {
+                    self.bucket_jobs += 1;
                     self.bucket.as_ref().expect("only a store with a bucket uses one").submit(job)
                 }
                 Output::Meet(origin, node) => self.shared.directory.insert(origin, node),

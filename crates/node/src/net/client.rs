@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use tracing::{debug, warn};
 
 use super::worker::Worker;
-use crate::metrics::LatencySamples;
+use crate::metrics::{GaugeShare, LatencySamples};
 use crate::resources::describe;
 use crate::security::authorization::Authorization;
 use crate::shared::inbox::ByteLimit;
@@ -86,6 +86,8 @@ struct ClientConnection {
     holder: Holder,
     connection: Connection,
     outbox: Outbox,
+    /// What its socket would not take at once. A client that keeps up never touches the shared gauge.
+    unsent_bytes: GaugeShare,
     byte_limit: ByteLimit,
     principal_byte_limit: ByteLimit,
     owed_bytes: Cell<usize>,
@@ -114,6 +116,7 @@ impl Clients {
             authorization,
             connection: Connection::new(StripedStream::new(socket)),
             outbox: Outbox::default(),
+            unsent_bytes: GaugeShare::of(&self.worker.shared.metrics.client_unsent_bytes),
             byte_limit: ByteLimit::new(WAITING_BYTES),
             principal_byte_limit: self.worker.shared.inbox.limit_of(holder.principal),
             holder,
@@ -162,6 +165,9 @@ impl Clients {
             Err(too_new) => {
                 warn!(client = client.id.0, %too_new, "dropped an answer that a client could not read")
             }
+        }
+        if client.unsent_bytes.get() > 0 {
+            client.record_unsent();
         }
         let headroom = self.headroom_bytes.get().checked_sub(client.outbox.bytes() - before);
         self.headroom_bytes.set(headroom.unwrap_or_else(|| self.shed_slowest()));
@@ -306,7 +312,13 @@ impl ClientConnection {
     async fn send(&self) -> Result<Infallible, ConnectionError> {
         loop {
             self.outbox.filled().await;
+            self.record_unsent();
             timeout(CLIENT_STUCK_TIMEOUT, self.outbox.write_to(&self.connection)).await??;
+            self.record_unsent();
         }
+    }
+
+    fn record_unsent(&self) {
+        self.unsent_bytes.set(self.outbox.bytes() as i64);
     }
 }

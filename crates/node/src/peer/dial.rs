@@ -231,7 +231,7 @@ impl Dialler {
         let silence_timeout = LINK_SILENCE_TIMEOUT.max(2 * self.setup.get());
         let mut receiver = FrameReceiver::new(MAX_HELLO_BYTES);
         let mut stalled_since = None;
-        let mut metrics = self.link.worker.shared.metrics.link(self.peer_name(), self.link.channel);
+        let metrics = self.link.worker.shared.metrics.link(self.peer_name(), self.link.channel);
         // The first ack is still a round trip away.
         let mut moved = Instant::now() + self.setup.get() / 2;
         loop {
@@ -245,7 +245,12 @@ impl Dialler {
                 heard = timeout(silence_timeout, ack) => heard??,
                 never = self.detect_stall(active, moved) => match never {},
             };
-            metrics.record(&connection.socket(), active.received_bytes.get().saturating_sub(before));
+            let queue_bytes = self.link.queued_bytes() as u64 + active.backlog_bytes();
+            metrics.record(
+                &connection.socket(),
+                active.received_bytes.get().saturating_sub(before),
+                queue_bytes,
+            );
             // Acks can still come through a link that is cut only in the other direction.
             if active.received_bytes.get() > before || active.backlog_bytes() == 0 {
                 (stalled_since, moved) = (None, Instant::now());

@@ -133,6 +133,10 @@ impl Link {
         }
     }
 
+    pub fn queued_bytes(&self) -> usize {
+        self.state.borrow().queued_bytes
+    }
+
     pub fn is_up(&self) -> bool {
         self.state.borrow().connection_state() == Some(ConnectionState::Greeted)
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sennit_protocol::Input;
+use sennit_protocol::{Input, QueueSize};
 use sennit_wire::{Principal, Report};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -139,6 +139,11 @@ impl Inbox {
     /// Whether clients are waiting for room, or soon will be.
     pub fn is_crowded(&self) -> bool {
         self.clients.free.available_permits() < CLIENT_BYTES as usize / 4
+    }
+
+    /// What is left for later rounds. Peers' deliveries are all taken in each.
+    pub fn queue(&self) -> QueueSize {
+        QueueSize::bytes("requests", (CLIENT_BYTES as usize - self.clients.free.available_permits()) as u64)
     }
 
     /// Costs a system call only if the engine's thread is waiting for its sockets.

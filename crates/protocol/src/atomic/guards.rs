@@ -57,6 +57,10 @@ impl TagQueue {
         self.attempts.contains(&(coordinator, attempt))
     }
 
+    pub fn waiting(&self) -> usize {
+        self.waiters.len()
+    }
+
     pub fn push(&mut self, waiter: Waiter) {
         reached!("an append waited for a tag");
         assert!(self.attempts.insert((waiter.coordinator, waiter.attempt)), "A7: an attempt waits only once");

@@ -195,6 +195,10 @@ impl Participant {
         }
     }
 
+    pub fn open_count(&self) -> usize {
+        self.open.len()
+    }
+
     pub fn reports(&self, now: Time) -> Vec<ReservationReport> {
         let mut reports = Vec::new();
         for ((coordinator, _), open) in &self.open {

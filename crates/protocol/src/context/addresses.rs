@@ -37,6 +37,15 @@ impl NodeContext {
         self.addresses.learned.get(&node).map(|it| &it.info).or_else(|| listed(&self.cluster, node))
     }
 
+    /// For the log. The node may be of any region.
+    pub fn node_name(&self, node: NodeId) -> String {
+        self.address_of(node).map_or_else(|| self.map.name_of(node), |info| info.name.clone())
+    }
+
+    pub fn region_name(&self, origin: Origin) -> String {
+        self.cluster.region(origin).map_or_else(|| format!("region {origin}"), |it| it.name.clone())
+    }
+
     /// Every node of the region whose address is known.
     pub fn known_nodes(&self, origin: Origin) -> impl Iterator<Item = &NodeInfo> {
         let learned = &self.addresses.learned;

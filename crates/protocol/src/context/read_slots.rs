@@ -91,6 +91,10 @@ impl ReadSlots {
         !self.pools[class as usize].queued.is_empty()
     }
 
+    pub fn queued(&self, class: ReadClass) -> usize {
+        self.pools[class as usize].queued.values().map(VecDeque::len).sum()
+    }
+
     pub fn can_dequeue(&self, class: ReadClass) -> bool {
         self.next_principal(class).is_some()
     }

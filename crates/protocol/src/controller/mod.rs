@@ -27,6 +27,7 @@ use self::failure_detector::FailureDetector;
 use self::planner::Planner;
 use self::slow::{Prober, RecentWork};
 use crate::context::NodeContext;
+use crate::diagnostics::DIAGNOSTICS;
 use crate::messages::{ControlMessage, Heartbeat, Message, NodeHealth};
 use crate::state::{ClusterMap, ControllerEpoch, Exclusion, FORMAT, HardState, Member, NodeState};
 use crate::timeouts::{HEARTBEAT_INTERVAL, SILENT_NODE_MAP_INTERVAL, TICK};
@@ -167,7 +168,14 @@ impl Controller {
         if controller_epoch > self.promised {
             HardState::save(ctx, controller_epoch, ClusterMap::clone(&ctx.map));
             (self.promised, self.promise_lsn) = (controller_epoch, ctx.store.written());
-            (self.consensus, self.planner, self.leader, self.bootstrap) = (None, None, None, None);
+            self.stop_leading("a newer controller is being formed");
+            (self.consensus, self.leader, self.bootstrap) = (None, None, None);
+        }
+    }
+
+    fn stop_leading(&mut self, reason: &str) {
+        if self.planner.take().is_some() {
+            tracing::info!(target: DIAGNOSTICS, reason, "no longer leading the controller");
         }
     }
 
@@ -264,7 +272,7 @@ impl Controller {
         self.prober.advance(ctx);
         self.agree(ctx);
         let Some(consensus) = self.consensus.as_mut().filter(|consensus| consensus.is_leader()) else {
-            self.planner = None;
+            self.stop_leading("Raft no longer has it as leader");
             return;
         };
         let planner = self.planner.get_or_insert_with(|| {

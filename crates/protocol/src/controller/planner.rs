@@ -118,11 +118,12 @@ impl Planner {
             }
             map.lanes[usize::from(lane.0)] = placement;
         }
-        if map == *present {
+        let is_for_balance = map == *present;
+        if is_for_balance {
             self.balance.improve(&view, &mut map);
         }
         self.reconfigure_controllers(&view, &mut map);
-        self.record_changes(ctx.now, present, &map);
+        self.record_changes(&view, present, &map, is_for_balance);
         (map != *present).then(|| {
             map.version.number += 1;
             map
@@ -450,13 +451,65 @@ impl Planner {
         }
     }
 
-    fn record_changes(&mut self, now: Time, before: &ClusterMap, after: &ClusterMap) {
+    fn record_changes(
+        &mut self,
+        view: &ClusterView,
+        before: &ClusterMap,
+        after: &ClusterMap,
+        is_for_balance: bool,
+    ) {
         for (lane, placement) in after.placements() {
             if before.placement(lane).is_none_or(|before| before.generation() != placement.generation()) {
                 let nodes: Vec<_> = placement.nodes().map(|node| after.name_of(node)).collect();
-                tracing::info!(%lane, generation = %placement.generation(), ?nodes, "placing a lane");
-                self.changed.insert(lane, now);
+                let earlier = before.placement(lane);
+                let was: Vec<_> =
+                    earlier.iter().flat_map(|it| it.nodes()).map(|node| after.name_of(node)).collect();
+                let reason = match is_for_balance {
+                    true => "the nodes' loads or zones were uneven".into(),
+                    false => self.why_placed(view, after, earlier, placement),
+                };
+                tracing::info!(%lane, generation = %placement.generation(), ?nodes, ?was, reason, "placing a lane");
+                self.changed.insert(lane, view.ctx.now);
             }
+        }
+    }
+
+    /// Why [`Self::repair`] gave a lane a new generation.
+    fn why_placed(
+        &self,
+        view: &ClusterView,
+        map: &ClusterMap,
+        before: Option<&Placement>,
+        after: &Placement,
+    ) -> String {
+        let Some(before) = before else { return "it had never been placed".into() };
+        let (old, new) = (&before.replica_set.members, &after.replica_set.members);
+        let describe = |it: &Member| format!("{} {}", map.name_of(it.node), self.why_unfit(view, map, *it));
+        let dropped: Vec<_> = old.iter().filter(|it| !new.contains(it)).map(describe).collect();
+        if !dropped.is_empty() {
+            dropped.join(", and ")
+        } else if new.len() > old.len() {
+            "it was short of a replica".into()
+        } else if new != old {
+            format!("{} could not open the last generation", map.name_of(before.head().node))
+        } else if after.overruled && !before.overruled {
+            "an operator overruled it".into()
+        } else {
+            "the controller is new".into()
+        }
+    }
+
+    fn why_unfit(&self, view: &ClusterView, map: &ClusterMap, member: Member) -> &'static str {
+        match view.heartbeat(member.node) {
+            _ if map.is_forgotten(member.node) => "is forgotten",
+            None if view.detector.has_ended(member) => "closed its connections",
+            None => "is silent",
+            Some(heartbeat) if heartbeat.boot_id != member.boot_id => "has restarted",
+            Some(_) if !view.is_running(member) => "does not hear the controller",
+            Some(heartbeat) if heartbeat.health.leaving => "is stopping",
+            Some(_) if !map.is_serving(member.node) => "is draining",
+            Some(_) if !self.is_willing(view, map, member.node) => "has a full disk",
+            Some(_) => "is set aside as slow",
         }
     }
 }

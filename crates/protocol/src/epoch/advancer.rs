@@ -151,6 +151,40 @@ impl EpochAdvancer {
         true
     }
 
+    /// What holds up the entries of `origin`, if some lane has any that are not admitted. It is only for the log.
+    pub fn why_not_admitted(
+        &self,
+        ctx: &NodeContext,
+        builder: &RecordBuilder,
+        origin: Origin,
+    ) -> Option<String> {
+        let (deps, lanes) = (builder.deps(), || (0..).map(Lane).zip(&self.lanes));
+        let newest =
+            lanes().map(|(_, it)| it.newest_entries[origin]).max().filter(|it| *it > deps[origin])?;
+        if ctx.is_rolled_back() {
+            return Some("this region has lost entries that another holds".into());
+        }
+        let (slowest, admissions) = lanes().map(|(lane, it)| (lane, it.admissions)).min_by_key(|it| it.1)?;
+        if builder.state.admissions.count() >= admissions + KEPT_ADMISSIONS {
+            return Some(format!("lane {slowest} has yet to log the last {KEPT_ADMISSIONS} admissions"));
+        }
+        let copies = || lanes().map(|(lane, it)| (lane, it.copied_by_members(&ctx.map, lane)[origin]));
+        let (slowest, copied) = copies().min_by_key(|it| it.1)?;
+        if copied < newest {
+            let count = copies().filter(|it| it.1 < newest).count();
+            return Some(format!(
+                "lane {slowest} has copied through epoch {copied}; lanes short of {newest}: {count}"
+            ));
+        }
+        let causes = self.remotes.iter().find(|it| it.origin() == origin)?.deps_through(copied);
+        Some(match causes.iter().find(|(third, epoch)| *third != ctx.origin && *epoch > deps[*third]) {
+            Some((third, epoch)) => format!("it depends on epoch {epoch} of {}", ctx.region_name(third)),
+            None => {
+                "it is copied, but not known to be of one history, or the other regions are behind".into()
+            }
+        })
+    }
+
     fn paced(&self, ctx: &NodeContext, mut copied: EpochVector) -> EpochVector {
         let present = ctx.tip(ctx.layout.epoch_lane()).clock.epoch();
         for (&(region, origin), &(theirs, rose)) in &self.regions {

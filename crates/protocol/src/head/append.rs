@@ -11,6 +11,7 @@ use sennit_wire::{
 
 use super::Head;
 use crate::context::NodeContext;
+use crate::diagnostics::QueueSize;
 use crate::log::PendingAppend;
 use crate::messages::ConnectionId;
 use crate::shares::Shares;
@@ -219,6 +220,15 @@ pub(super) enum BlockedOn {
 impl BlockedOn {
     pub const ALL: [Self; 4] = [Self::Clock, Self::Lane, Self::Agreement, Self::Room];
 
+    fn queue_name(self) -> &'static str {
+        match self {
+            Self::Room => "appends_for_room",
+            Self::Agreement => "appends_for_agreement",
+            Self::Clock => "appends_for_clock",
+            Self::Lane => "appends_for_lane",
+        }
+    }
+
     /// Whether those with this need are served in order, as space frees.
     fn is_for_space(self) -> bool {
         matches!(self, Self::Room | Self::Agreement)
@@ -257,6 +267,15 @@ impl WaitQueue {
         for QueuedAppend { pending, is_stamp_unknown } in &mut self.queues[BlockedOn::Clock as usize] {
             *is_stamp_unknown |= pending.append.after == stamp;
         }
+    }
+
+    pub fn sizes(&self) -> Vec<QueueSize> {
+        let size = |blocked_on: BlockedOn| {
+            let queue = &self.queues[blocked_on as usize];
+            let bytes = queue.iter().map(|it| it.pending.bytes() as u64).sum();
+            QueueSize::items(blocked_on.queue_name(), queue.len()).with_bytes(bytes)
+        };
+        BlockedOn::ALL.map(size).into()
     }
 
     pub fn has_blocked_on(&self, blocked_on: BlockedOn) -> bool {

@@ -28,6 +28,7 @@ use self::pipeline::Pipeline;
 use self::read_index::ReadIndex;
 use crate::atomic::{Coordinator, Outbox, Participant, TagQueue};
 use crate::context::NodeContext;
+use crate::diagnostics::QueueSize;
 use crate::epoch::{EpochAdvancer, create_topic, set_retention};
 use crate::log::{Log, OnCommit, PendingAppend, RecordBuilder};
 use crate::messages::{
@@ -82,7 +83,12 @@ impl Head {
         assert!(placement.overruled || last >= placement.active, "R6: lane {lane} opens on a log of {last}");
         let is_new_controller = last.controller_epoch() != placement.generation().controller_epoch();
         assert!(is_fork || !(is_new_controller || placement.overruled), "R8: lane {lane} hides a fork");
-        tracing::info!(lane = %log.lane, generation = %placement.generation(), is_fork, "leading");
+        let reason = if placement.overruled {
+            "an operator overruled the lane"
+        } else {
+            "its log has every committed record"
+        };
+        tracing::info!(%lane, generation = %placement.generation(), is_fork, reason, "leading");
         ctx.totals.generations += 1;
         let (mut builder, inherited) = RecordBuilder::new(ctx, log, placement.generation());
         let mut pipeline = Pipeline::new(ctx, log.lane, placement);
@@ -570,6 +576,25 @@ impl Head {
 
     pub fn stall(&self, ctx: &NodeContext) -> Option<String> {
         self.pipeline.stall(ctx)
+    }
+
+    /// At the epoch lane: what holds up the entries of `origin`, if any wait to be admitted.
+    pub fn why_not_admitted(&self, ctx: &NodeContext, origin: Origin) -> Option<String> {
+        self.epoch_advancer.as_ref()?.why_not_admitted(ctx, &self.builder, origin)
+    }
+
+    pub fn queues(&self) -> Vec<QueueSize> {
+        let mut queues = self.wait_queue.sizes();
+        queues.extend([
+            QueueSize::bytes("draft", self.builder.unsent_bytes() as u64),
+            QueueSize::items("uncommitted", self.pipeline.records()).with_bytes(self.pipeline.bytes() as u64),
+            QueueSize::items("ends", self.read_index.waiting()),
+            QueueSize::items("atomic_attempts", self.coordinator.under_way()),
+            QueueSize::items("proposals", self.proposals.len()),
+            QueueSize::items("reservations", self.participant.open_count()),
+            QueueSize::items("tag_waiters", self.tag_queue.waiting()),
+        ]);
+        queues
     }
 
     pub fn reservation_reports(&self, now: Time) -> Vec<ReservationReport> {

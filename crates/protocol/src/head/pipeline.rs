@@ -150,6 +150,10 @@ impl Pipeline {
             && (!self.is_disk_full(ctx) || ctx.now - self.last_record >= FULL_DISK_RECORD_INTERVAL)
     }
 
+    pub fn records(&self) -> usize {
+        self.in_flight.len()
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }

@@ -81,6 +81,10 @@ impl ReadIndex {
         });
     }
 
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub fn tick(&mut self, now: Time) {
         for end in self.waiting.extract_if(.., |end| now - end.arrived >= READ_INDEX_TIMEOUT) {
             self.shares.remove(end.principal, 1);

@@ -25,6 +25,7 @@ use self::plan::RepairPlan;
 pub(crate) use self::plan::{Repair, admitted_clock};
 pub(crate) use self::release::Releaser;
 use crate::context::{NodeContext, NodeInventory, RangeMap};
+use crate::diagnostics::QueueSize;
 use crate::messages::{HistoryMessage, InventoryUpdate, Message, Vouch, VouchRequest};
 use crate::replica::Replica;
 use crate::state::{Inventory, InventoryVersion, RangeState};
@@ -77,6 +78,13 @@ impl HistoryKeeper {
     /// The records that this node may be about to delete.
     pub fn releasing(&self, now: Time) -> Option<(Stream, RangeInclusive<Index>)> {
         self.releaser.pending(now).map(|request| (request.stream, request.indexes()))
+    }
+
+    pub fn queues(&self) -> [QueueSize; 2] {
+        [
+            QueueSize::items("repairs", self.repairs.len()),
+            QueueSize::items("vouch_requests", self.vouch_requests.len()),
+        ]
     }
 
     pub fn report(&self, replicas: &[Replica]) -> HistoryReport {

@@ -21,6 +21,7 @@ use self::queue::SubscriptionIndex;
 use self::subscription::{Subscription, Wait};
 use self::turns::{Turn, Turns};
 use crate::context::{NodeContext, ReadClass, ReadKey};
+use crate::diagnostics::QueueSize;
 use crate::messages::ConnectionId;
 use crate::scheduler::Background;
 
@@ -143,6 +144,14 @@ impl ReadService {
         if ctx.outputs.len() > outputs {
             self.turns.record(ctx.now, connection, ctx.totals.read_bytes - bytes);
         }
+    }
+
+    pub fn queues(&self) -> [QueueSize; 2] {
+        let subscriptions = self.queues.values().map(|it| it.shares.total()).sum();
+        [
+            QueueSize::items("subscriptions", subscriptions),
+            QueueSize::items("reader_turns", self.turns.waiting()),
+        ]
     }
 
     pub fn wake_at(&self, now: Time) -> Time {

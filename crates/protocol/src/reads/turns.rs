@@ -105,6 +105,11 @@ impl Turns {
         connection.lingers_until = now + until_full;
     }
 
+    /// How many connections wait for a turn.
+    pub fn waiting(&self) -> usize {
+        self.queue.len()
+    }
+
     fn has_token(&self, now: Time) -> bool {
         self.full_at < now + BURST_TURNS * READ_TURN_INTERVAL
     }

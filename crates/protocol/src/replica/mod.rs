@@ -19,6 +19,7 @@ use sennit_wire::{
 use self::follower::Follower;
 use self::recovery::Recovery;
 use crate::context::{NodeContext, RangeMap};
+use crate::diagnostics::{DIAGNOSTICS, QueueSize};
 use crate::head::Head;
 use crate::log::Log;
 use crate::messages::{ReplicaMessage, ReplicaStatus, ReplicationMessage, RetentionMessage};
@@ -35,6 +36,15 @@ enum Role {
 }
 
 impl Role {
+    fn name(&self) -> &'static str {
+        match self {
+            Self::Idle => "idle",
+            Self::Follower(_) => "follower",
+            Self::Recovering(_) => "recovering",
+            Self::Head(_) => "head",
+        }
+    }
+
     fn generation(&self) -> Option<Generation> {
         match self {
             Self::Idle => None,
@@ -131,7 +141,8 @@ impl Replica {
     /// Takes up the role that the host's new map gives it.
     pub fn follow_map(&mut self, ctx: &mut NodeContext) {
         let Some(placement) = ctx.map.placement(self.log.lane).cloned() else { return };
-        let generation = placement.generation();
+        let (generation, head) = (placement.generation(), placement.head().node);
+        let before = (self.role.name(), self.role.generation());
         self.seal(generation);
         if !placement.includes(ctx.me) {
             self.caught_up = false;
@@ -141,6 +152,19 @@ impl Replica {
             } else {
                 Role::Follower(Follower::join(ctx, &self.log, &placement))
             };
+        }
+        self.log_role_change(before, || match self.role {
+            Role::Idle => "the map has a newer generation, without this process".into(),
+            _ => format!("the map names {} as head", ctx.map.name_of(head)),
+        });
+    }
+
+    /// A head logs its own line as it opens its generation.
+    fn log_role_change(&self, (was, earlier): (&str, Option<Generation>), reason: impl FnOnce() -> String) {
+        if self.role.generation() != earlier {
+            let (lane, generation, role, reason) =
+                (self.log.lane, self.generation, self.role.name(), reason());
+            tracing::info!(target: DIAGNOSTICS, %lane, %generation, role, was, reason, "changing role");
         }
     }
 
@@ -156,7 +180,9 @@ impl Replica {
 
     pub fn handle(&mut self, ctx: &mut NodeContext, from: NodeId, message: ReplicaMessage) {
         let ReplicaMessage { generation, body } = message;
+        let before = (self.role.name(), self.role.generation());
         self.seal(generation);
+        self.log_role_change(before, || format!("{} is in a newer generation", ctx.map.name_of(from)));
         if generation < self.generation {
             reached!("a message from an old generation was refused");
             return;
@@ -399,8 +425,24 @@ impl Replica {
         )
     }
 
-    pub fn report(&self, ctx: &NodeContext) -> ReplicaReport {
-        let waiting = match &self.role {
+    /// Why the lane is not serving, for the log. A follower leaves that to its head.
+    pub fn stall(&self, ctx: &NodeContext) -> Option<String> {
+        let is_placed = ctx.map.placement(self.log.lane).is_some_and(|it| it.has_node(ctx.me.node));
+        let is_spoken_for = matches!(self.role, Role::Follower(_)) && !self.log.has_diverged();
+        if is_placed && !is_spoken_for { self.why_waiting(ctx) } else { None }
+    }
+
+    pub fn queues(&self) -> impl Iterator<Item = QueueSize> {
+        let queues = match &self.role {
+            Role::Idle | Role::Recovering(_) => Vec::new(),
+            Role::Follower(follower) => vec![QueueSize::items("early_records", follower.early.len())],
+            Role::Head(head) => head.queues(),
+        };
+        queues.into_iter().map(|queue| QueueSize { lane: Some(self.log.lane), ..queue })
+    }
+
+    fn why_waiting(&self, ctx: &NodeContext) -> Option<String> {
+        match &self.role {
             _ if self.is_active(ctx) => self.as_head().and_then(|head| head.stall(ctx)),
             _ if self.log.has_diverged() => {
                 Some("its disk holds records that the lane has gone on without; wipe it".into())
@@ -408,12 +450,15 @@ impl Replica {
             Role::Idle => Some(self.why_idle(ctx)),
             Role::Recovering(recovery) => Some(recovery.why_waiting(ctx, &self.log)),
             Role::Follower(_) | Role::Head(_) => Some("not every member has joined yet".into()),
-        };
+        }
+    }
+
+    pub fn report(&self, ctx: &NodeContext) -> ReplicaReport {
         ReplicaReport {
             lane: self.log.lane,
             generation: self.generation,
             head: matches!(self.role, Role::Head(_) | Role::Recovering(_)),
-            waiting,
+            waiting: self.why_waiting(ctx),
             tip: *ctx.tip(self.log.lane),
             trimmed: self.log.state.retention.0.trimmed(),
             reservations: if let Role::Head(head) = &self.role {

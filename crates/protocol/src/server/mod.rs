@@ -2,6 +2,7 @@
 
 mod inputs;
 mod report;
+mod stalls;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use sennit_storage::{OpenError, Recovered, Store};
 use sennit_wire::{BootId, EpochVector, Lane, Outage, Response, Time, Totals, Wire};
 
+use self::stalls::StallLog;
 use crate::archive::Archiver;
 use crate::config::Config;
 use crate::context::{AddressBook, DiskQuota, NodeContext, RangeMap, RemoteCopies, RemoteRegions};
@@ -24,8 +26,8 @@ use crate::scheduler::{Batching, Scheduler};
 use crate::shipping::{MirrorSenders, Mirrors};
 use crate::state::{ClusterMap, Comparison, HardState, Member, Placement};
 use crate::timeouts::{
-    COMMIT_MARK_INTERVAL, MAINTENANCE_INTERVAL, MEASURE_STATES_INTERVAL, OPENING_HEARTBEAT_DELAY, TICK,
-    VERIFICATION_TIMEOUT,
+    COMMIT_MARK_INTERVAL, MAINTENANCE_INTERVAL, MEASURE_STATES_INTERVAL, OPENING_HEARTBEAT_DELAY,
+    STALL_CHECK_INTERVAL, TICK, VERIFICATION_TIMEOUT,
 };
 
 /// One node's whole protocol.
@@ -60,6 +62,7 @@ pub struct Server {
     verify_until: Time,
     was_disk_full: bool,
     lifecycle: Lifecycle,
+    stalls: StallLog,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -143,6 +146,7 @@ impl Server {
             verify_until: now.time,
             was_disk_full: false,
             lifecycle: Lifecycle::Serving,
+            stalls: StallLog::default(),
         };
         server.ctx.restore_addresses(addresses);
         server.recover_region_uuid();
@@ -389,6 +393,9 @@ impl Server {
         if self.lifecycle == Lifecycle::Leaving && !ctx.map.lanes.iter().any(is_needed) {
             self.lifecycle = Lifecycle::Left;
             ctx.outputs.push_back(Output::Left);
+        }
+        if ctx.is_period_start(STALL_CHECK_INTERVAL) {
+            self.log_stalls();
         }
     }
 

@@ -6,7 +6,8 @@ use sennit_storage::Store;
 use sennit_wire::{DiskReport, Epoch, Index, Lane, PROTOCOL_VERSION, ReplicaReport, Report, Stream};
 
 use super::{Lifecycle, Server};
-use crate::context::RemoteRegions;
+use crate::context::{ReadClass, RemoteRegions};
+use crate::diagnostics::QueueSize;
 use crate::messages::NodeHealth;
 use crate::replica::Replica;
 use crate::shipping::Mirrors;
@@ -55,6 +56,25 @@ impl Server {
     /// For a simulator's checks: whether it would give out what it holds of the lane.
     pub fn is_verified(&self, lane: Lane) -> bool {
         self.replicas[usize::from(lane.0)].is_verified(&self.ctx)
+    }
+
+    /// Every queue in the server. docs/OPERATIONS.md says what each waits for.
+    pub fn queues(&self) -> Vec<QueueSize> {
+        let ctx = &self.ctx;
+        let mut queues = vec![
+            QueueSize::bytes("unsynced", ctx.store.unsynced_bytes()),
+            QueueSize::items("running_reads", ctx.read_waiters.len()),
+            QueueSize::items("tail_reads", ctx.read_slots.queued(ReadClass::Tail)),
+            QueueSize::items("replay_reads", ctx.read_slots.queued(ReadClass::Replay)),
+            QueueSize::items("bucket_reads", ctx.read_slots.queued(ReadClass::Bucket)),
+            QueueSize::bytes("inbound_backlog", ctx.scheduler.inbound_backlog_bytes),
+            self.senders.queue(),
+        ];
+        queues.extend(self.mirrors.queues());
+        queues.extend(self.reads.queues());
+        queues.extend(self.history.queues());
+        queues.extend(self.replicas.iter().flat_map(Replica::queues));
+        queues
     }
 
     pub fn report(&self) -> Report {

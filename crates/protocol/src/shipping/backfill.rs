@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use sennit_wire::{Damage, Index, Lane, Record, Stamp, Stream, StreamState, Time};
 
 use super::receiver::{MirrorReceiver, Source, SourceFault};
+use super::source_log::SourceLog;
 use super::tombstones::foreign_tombstones;
 use crate::context::{NodeContext, RangeMap, RemoteRegions, damage_at};
 use crate::history::Repair;
@@ -28,6 +29,7 @@ pub(super) struct Backfill {
     /// Whether it has had its one go at the part that exists in no other region.
     tried_unshipped: bool,
     damage: DamageDetector,
+    source_log: SourceLog,
 }
 
 impl Backfill {
@@ -63,6 +65,7 @@ impl Backfill {
         if self.receiver.is_none() && ctx.now >= self.resume_at {
             self.begin(ctx, replica.log(), repairs);
         }
+        self.receiver.iter().for_each(|receiver| self.source_log.log_if_due(ctx, receiver));
     }
 
     fn fail(&mut self, now: Time, receiver: &MirrorReceiver) {
@@ -104,6 +107,14 @@ impl Backfill {
             Some(holder) if self.turn % everyone.len() < holders.len() => (ctx.origin, *holder),
             _ => everyone[self.turn % everyone.len()],
         };
+        self.source_log.record(
+            source,
+            if self.turn == 0 {
+                "this node is to hold a range"
+            } else {
+                "the last source could not serve the range"
+            },
+        );
         let is_local = stream.origin == ctx.origin;
         let shipped = RemoteRegions::shipped(ctx)[ctx.origin];
         let unshipped_first = is_local

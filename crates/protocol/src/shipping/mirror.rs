@@ -10,6 +10,7 @@ use sennit_storage::{Lsn, Store};
 use sennit_wire::{Epoch, Index, Layout, NodeId, Origin, Position, Record, Stamp, Stream, Time};
 
 use super::receiver::{MirrorReceiver, Source, SourceFault};
+use super::source_log::SourceLog;
 use super::source_probe::{SourceProbe, pull_nothing};
 use super::tombstones::MissedCutoffs;
 use crate::context::{NodeContext, RangeMap, RemoteRegions, damage_at};
@@ -41,6 +42,7 @@ pub(super) struct Mirror {
     /// It began with a [hole](end_of_hole), and reports no epoch as copied until that is filled.
     pub has_hole: bool,
     missed: MissedCutoffs,
+    source_log: SourceLog,
 }
 
 impl Mirror {
@@ -135,10 +137,12 @@ impl Mirror {
         if self.diverged.is_some_and(|at| ctx.now - at < SOURCE_RECONSIDER_INTERVAL) {
             return;
         }
+        self.receiver.iter().for_each(|receiver| self.source_log.log_if_due(ctx, receiver));
         self.follow_redirect(ctx, stream, placement);
         let mut sources = sources(ctx, stream, placement);
         sources.splice(..0, self.holders.front().copied());
         let best = sources.first().copied();
+        let mut reason = "it had no source";
         if let Some(receiver) = &mut self.receiver {
             receiver.tick(ctx);
             if let Some(SourceFault::Trimmed(point)) = &receiver.fault {
@@ -166,14 +170,23 @@ impl Mirror {
             } else if best != self.chosen.0
                 || (!is_settled && ctx.now - self.chosen.1 >= SOURCE_RECONSIDER_INTERVAL)
             {
+                reason = if best == self.chosen.0 {
+                    "it is trying the best source again"
+                } else {
+                    "another source is now the best"
+                };
                 (self.turn, self.is_best_lacking) = (0, false);
             } else if self.probe.take_return() {
                 reached!("the best source answered after it had been passed over");
+                reason = "the best source answers again";
                 self.turn = 0;
             } else if let Some(turn) = sources.iter().position(|(_, node)| Some(*node) == lead) {
                 reached!("a source probe found another node that was ahead");
+                reason = "it is ahead of the last source";
                 self.turn = turn;
             } else if receiver.fault.is_some() || is_stale || is_behind(ctx, stream, receiver) {
+                reason =
+                    receiver.fault.as_ref().map_or("the last source had nothing new", SourceFault::describe);
                 self.is_best_lacking |=
                     Some(receiver.source) == best && !matches!(receiver.fault, Some(SourceFault::Silent));
                 self.turn = (self.turn + 1) % sources.len().max(1);
@@ -182,6 +195,31 @@ impl Mirror {
             }
         }
         self.choose(ctx, stream, &sources);
+        self.receiver.iter().for_each(|receiver| self.source_log.record(receiver.source, reason));
+    }
+
+    /// Why the copy is not growing, if it should be. It is only for the log.
+    pub fn stall(&self, ctx: &NodeContext, stream: Stream) -> Option<String> {
+        let Some(receiver) = &self.receiver else {
+            return self.diverged.map(|_| "its origin has lost records that were copied here".into());
+        };
+        let source = ctx.node_name(receiver.source.1);
+        if !receiver.is_trusted(ctx) {
+            Some(format!("the region of {source} has yet to be compared with this one"))
+        } else if !receiver.is_answered() || receiver.fault.is_some() {
+            Some(format!("{source} does not answer, or cannot serve it"))
+        } else if ctx.now - receiver.advanced < SOURCE_STALE_TIMEOUT {
+            None
+        } else if receiver.is_ready() {
+            Some("the disk has no room for it".into())
+        } else if receiver.is_offered() {
+            Some(format!("{source} has more, and none arrives"))
+        } else if lacks_admitted(ctx, stream) {
+            Some(format!("{source} lacks records that are admitted"))
+        } else {
+            let is_cut_off = !ctx.regions.is_reachable(ctx.now, stream.origin);
+            is_cut_off.then(|| format!("its origin is out of reach, and {source} has nothing new"))
+        }
     }
 
     /// Goes to the nodes that hold a backlog, and comes back to the lane's members afterwards.

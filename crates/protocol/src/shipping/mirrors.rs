@@ -12,6 +12,7 @@ use super::mirror::Mirror;
 use super::receiver::{MirrorReceiver, SourceFault};
 use super::sender::size;
 use crate::context::{NodeContext, RangeMap, RemoteRegions};
+use crate::diagnostics::QueueSize;
 use crate::history::Repair;
 use crate::log::Log;
 use crate::messages::{FeedKey, FeedStatus, Pacing};
@@ -237,6 +238,25 @@ impl Mirrors {
             let repairs: Vec<_> = repairs.iter().filter(|it| it.stream.lane == *lane).copied().collect();
             backfill.tick(ctx, &replicas[usize::from(lane.0)], &repairs);
         }
+    }
+
+    /// Why some of this node's copies of the origin are not growing. It names the first.
+    pub fn stall(&self, ctx: &NodeContext, origin: Origin) -> Option<String> {
+        let stall = |(&lane, it): (&Lane, &LaneMirrors)| {
+            Some((lane, it.mirrors.get(&origin)?.stall(ctx, Stream { lane, origin })?))
+        };
+        let mut stalls = self.lanes.iter().filter_map(stall);
+        let (lane, reason) = stalls.next()?;
+        Some(format!("lane {lane}: {reason}; lanes stalled here: {}", 1 + stalls.count()))
+    }
+
+    pub fn queues(&self) -> [QueueSize; 2] {
+        let mirrors = self.lanes.values().flat_map(|lane| lane.mirrors.values()).map(|it| &it.receiver);
+        let receivers = mirrors.chain(self.backfills.values().map(|it| &it.receiver)).flatten();
+        [
+            QueueSize::bytes("unstored_copies", receivers.map(|it| it.arrived_bytes).sum()),
+            QueueSize::bytes("unsynced_copies", self.unsynced_bytes),
+        ]
     }
 
     pub fn reports(&self, store: &Store, lane: Lane) -> Vec<CopyReport> {

@@ -17,6 +17,7 @@ mod mirror;
 mod mirrors;
 mod receiver;
 mod sender;
+mod source_log;
 mod source_probe;
 mod tombstones;
 

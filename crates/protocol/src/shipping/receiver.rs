@@ -44,6 +44,17 @@ pub(super) enum SourceFault {
     Trimmed(Box<TrimPoint>),
 }
 
+impl SourceFault {
+    pub fn describe(&self) -> &'static str {
+        match self {
+            Self::Silent => "the last source fell silent",
+            Self::Missing => "the last source is down, or lacks the records",
+            Self::HeldBy(_) => "the last source named others that hold the records",
+            Self::Trimmed(_) => "the last source has trimmed the records",
+        }
+    }
+}
+
 pub(super) struct MirrorReceiver {
     pub feed: FeedKey,
     pub source: Source,
@@ -64,7 +75,7 @@ pub(super) struct MirrorReceiver {
     committed: Option<(GenerationHistory, Index)>,
     /// Messages that have arrived and not been taken, by the index that they follow on from.
     arrived: BTreeMap<Index, Vec<Record>>,
-    arrived_bytes: u64,
+    pub arrived_bytes: u64,
     /// Its first token and its newest. It takes the next each time that it starts the feed afresh.
     first_feed_id: u64,
     feed_id: u64,

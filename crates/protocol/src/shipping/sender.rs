@@ -10,6 +10,7 @@ use sennit_wire::{Epoch, Index, NodeId, Origin, Record, Seek, Shard, Stream, Tim
 
 use super::receiver::MAX_CREDIT_BYTES;
 use crate::context::{NodeContext, RangeMap, ReadWaiter, SenderKey};
+use crate::diagnostics::QueueSize;
 use crate::history::doubtful_end;
 use crate::messages::{FeedKey, FeedStatus, Message, Pacing, Pull, ShippingMessage};
 use crate::replica::Replica;
@@ -227,6 +228,11 @@ impl MirrorSenders {
             self.0.remove(&key);
         }
         true
+    }
+
+    /// The records that feeds have read, and may not send yet.
+    pub fn queue(&self) -> QueueSize {
+        QueueSize::bytes("unshipped", self.0.values().map(|it| it.fetched_bytes).sum())
     }
 
     /// A feed that was held up may not make up for it later, except as a backlog.
