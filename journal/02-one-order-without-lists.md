@@ -1,5 +1,8 @@
 # Epoch numbers are Lamport clocks, and stamps name their origin
 
+2027-01-01. Status: in use. Code: `crates/protocol/src/epoch/mod.rs`.
+Nothing was measured.
+
 ## The problem
 
 In the first design each epoch record held an ordered list of the remote epochs that it admitted, because

@@ -1,4 +1,7 @@
-# One log per node
+# All of a node's streams share one log
+
+2027-01-01. Status: in use. [102](102-packs.md) adds compacted files beside it. Code: `crates/storage/src/lib.rs`.
+Repeat with `cargo run --release -p sennit-storage --example throughput -- FOLDER`.
 
 ## The problem
 

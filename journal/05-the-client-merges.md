@@ -1,4 +1,7 @@
-# The client merges
+# The client merges a read's streams
+
+2027-01-01. Status: in use. Code: `crates/client/src/machine/read/merge.rs`.
+Repeat with `cargo bench -p sennit --bench alone read`.
 
 A reader of 400 shards in three regions draws on 48 streams, on every node of its region. Something has to merge them.
 

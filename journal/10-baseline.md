@@ -1,4 +1,7 @@
-# The baseline: v0.1.0
+# Version 0.1.0's speed, as a baseline
+
+2027-01-01. Status: a baseline. [82](82-version-0.2-on-the-model.md) is the next.
+Repeat with `testing/compare/brief`.
 
 `b51cae68fda9d068568ebdd5c1cdb8134737269d` is the first commit on which the main job worked from start to finish. No
 speed work had been done. Later versions are measured against it.

@@ -1,9 +1,9 @@
-# Fresh seeds for 0.3: what each run found
+# What each run of fresh simulator seeds found in 0.3
 
 2027-01-01. Status: open. **No run of 250,000 fresh seeds has been clean yet.** Code: `testing/sim`.
 To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUNT`. Any change to the code changes what a seed does.
 
-| Code | Seeds | About how many | Failed | Causes, in [bugs.md](bugs.md) |
+| Code | Seeds | About how many | Failed | Causes, by their earlier labels in [bugs.md](bugs.md) |
 |---|---|---|---|---|
 | 53be198 | from 20,100,000 | 48,000 | 17 | S1 to S3; floods that no link could carry in time |
 | 0bb49fb | from 21,000,000 | 90,000 | 27 | S4 to S9; two faults of the simulator |

@@ -3,7 +3,7 @@
 2027-01-01. Status: current. Code: `crates/storage/src/format/pack`, `job/compact.rs`, `job/read_packed.rs`.
 To repeat: the commands at the top of `testing/lab/examples/history.rs` and `crates/storage/examples/compaction.rs`.
 
-In 0.2 a region kept 727 times its payload at 10 appends a second, and 232 times at 200 (F17). The target is 1.3 times for each
+In 0.2 a region kept 727 times its payload at 10 appends a second, and 232 times at 200 (BUG-135). The target is 1.3 times for each
 replica, and a third for JSON. With entries of 200 bytes, that leaves 60 bytes for everything else. Four things took the space:
 
 | What | At 10 appends a second | What became of it |

@@ -1,4 +1,4 @@
-# An entry's time is the head's, in its run; its key and headers are the client's, in its payload
+# The head logs an entry's time, and the client puts its key and headers in the payload
 
 2027-01-01. Status: current. Code: `crates/wire/src/chunk.rs`, `crates/client/src/metadata.rs`.
 To repeat: `sennit bench testing/workloads/targets/cost-1m.toml --json`, and `cargo test -p sennit-wire run`.

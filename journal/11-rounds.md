@@ -1,4 +1,7 @@
-# Wake-ups, not work, were the cost
+# Thread wake-ups cost more than the appends did
+
+2027-01-01. Status: succeeded by [91](91-batch-once-at-the-head.md) and [92](92-the-engine-sends-until-it-is-busy.md). Code: `crates/node/src/shared/rounds.rs`.
+Repeat with `testing/compare/brief`.
 
 All figures are from a 32-core virtual machine. Unless it says otherwise each is one short run of `testing/compare/brief`, which
 is enough to see the large effects here and not the small ones.

@@ -1,4 +1,7 @@
-# Four trade-offs, each built both ways
+# Fan-out, three fsyncs, one write and a runtime for each thread: four trade-offs, each built both ways
+
+2027-01-01. Status: partly succeeded: [89](89-replicas-share-the-sending.md) replaces the choice of chain or fan-out, and [103](103-compact-only-where-it-pays.md) writes some logs twice.
+The losing sides have been removed, so the comparisons need the commits of that day.
 
 On a 32-core virtual machine, the two sides alternately, three short runs each. Times are in milliseconds.
 

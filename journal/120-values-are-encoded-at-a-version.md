@@ -1,6 +1,6 @@
 # A value is encoded at a version, and the cluster's version travels like a term
 
-2027-01-01. Status: adopted. Code: `crates/wire/src/version.rs`, `crates/wire-derive`, `Host::follow_version`, `Store::raise_version`.
+2027-01-01. Status: adopted. Code: `crates/wire/src/version.rs`, `crates/wire-derive`, `NodeContext::follow_version`, `Store::raise_version`.
 Repeat with `cargo test -p sennit-cli --profile dev --test upgrade`.
 
 ## The problem

@@ -1,4 +1,7 @@
-# How many lanes, how long an epoch, how long to wait
+# Choosing the number of lanes, the epoch's length and the failure timeout
+
+2027-01-01. Status: in use, but for the number of lanes, which now grows with the region ([133](133-origins-are-staggered.md)). Code: `crates/protocol/src/config.rs`.
+The commands are below.
 
 Commit `0eaa3eb`, on a 32-core virtual machine that was also building other things, with the logs in memory. Each cell
 has three runs of 6 or 7 s, taken in turn with the other settings'. Times are in milliseconds.

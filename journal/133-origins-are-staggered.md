@@ -5,7 +5,7 @@
 | Date | 2027-01-01 |
 | Status | In use, in clusters of more than 16 lanes |
 | Code | `Layout` in `crates/wire/src/cluster.rs` |
-| Repeat | `sennit bench workloads/targets/balance-24.toml` |
+| Repeat | `sennit bench testing/workloads/targets/balance-24.toml` |
 
 ## The problem
 

@@ -1,4 +1,7 @@
-# The tail was fresh memory, and what else we tried for 3 million a second
+# Page faults caused the latency tail at 2 million appends a second
+
+2027-01-01. Status: in use. Code: `crates/storage/src/writer.rs`.
+Repeat with `sennit bench testing/workloads/one-region.toml`.
 
 Two kinds of 32-core virtual machine appear here: an Intel one that was also building other things, and fresh AMD ones
 that ran nothing else. The AMD ones differ from one another more than any two of our versions do, so each comparison

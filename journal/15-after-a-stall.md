@@ -1,4 +1,7 @@
-# After a stall, say nothing twice
+# Repeated messages prolonged the stall after a failover
+
+2027-01-01. Status: in use. Code: `crates/protocol/src/replica/follower.rs`.
+Repeat with `sennit bench testing/workloads/failover.toml`.
 
 **The problem.** With a node frozen at 1.5 M/s, its lanes were led again after 0.5 s, and yet atomic appends and readers
 waited up to 1.2 s. On separate machines a kill had once stalled a lane for 1.2 s, and we had not known why. These are

@@ -1,4 +1,7 @@
-# Checking causality without vector clocks
+# The checker finds causal violations as cycles in a graph
+
+2027-01-01. Status: in use. Code: `testing/checker/src/check/precedence/mod.rs`.
+Repeat with `cargo test -p sennit-checker`.
 
 **The problem.** The checker must say whether any reader got an entry without one of its causes, in histories of tens
 of millions of operations, and may not look inside stamps. A cause can be many steps away, through shards and regions

@@ -1,4 +1,7 @@
-# The model is the server
+# The model checker searches the real server
+
+2027-01-01. Status: in use. Code: `crates/protocol/src/tests/model/mod.rs`.
+Repeat with `cargo test -p sennit-protocol tests::model`.
 
 ## The problem
 

@@ -1,4 +1,7 @@
-# Can the checks fail?
+# Planted bugs show that the checks can fail
+
+2027-01-01. Status: in use. There are now many more than these 22. Code: `testing/mutants`.
+Repeat with `testing/mutants/run`.
 
 A clean run says nothing unless a bug would have spoiled it. So 22 bugs were planted, one at a time, with
 `CHECKS="simulator model scripts" testing/mutants/run`. They are patches to a temporary copy, and not switches in the source,

@@ -1,4 +1,7 @@
-# Room for the others
+# Each region leaves disk space for the other regions' backlogs
+
+2027-01-01. Status: in use. Code: `crates/protocol/src/context/disk_quota.rs`.
+Repeat with `cargo test -p sennit-sim -- --include-ignored in_a_split`.
 
 **The problem.** Retention frees nothing that some region has yet to admit, and a region admits only what it has room to
 copy. Regions that filled their disks during a split waited for each other for ever after the heal. The simulator found

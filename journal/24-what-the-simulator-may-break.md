@@ -1,5 +1,8 @@
 # The simulator asks the disks what it may break, and judges servers by what they hold
 
+2027-01-01. Status: in use. Code: `testing/sim/src/faults/model.rs`.
+Repeat with `cargo run -p sennit-sim -- --seeds 3000`.
+
 ## Which damage is fair
 
 Sennit promises to survive as long as, for every committed record, one replica that synced it keeps an undamaged disk

@@ -1,5 +1,8 @@
 # Emulated links are TCP proxies
 
+2027-01-01. Status: in use. [81](81-limits-on-one-machine.md) adds bandwidth. Code: `testing/lab/src/links/mod.rs`.
+The command is below.
+
 `sennit dev` must put 150 ms between regions and cut cables, on a laptop, without root, and nodes must know nothing
 of it.
 

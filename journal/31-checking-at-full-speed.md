@@ -1,4 +1,7 @@
-# Checking every delivery at full speed
+# The benchmark checks every delivery by sequence numbers
+
+2027-01-01. Status: in use. Code: `testing/lab/src/bench/check/mod.rs`.
+Repeat with `sennit bench testing/workloads/one-region.toml`.
 
 **The problem.** A figure counts only if every answer was right, but a full history of a minute at 3 million a
 second is over 500 million events. And on several machines, a reader cannot know which appends failed.

@@ -1,4 +1,7 @@
-# A runtime for each thread, and links that do not trust TCP
+# Each network thread has its own runtime, and links detect their own failure
+
+2027-01-01. Status: in use, as changed by [92](92-the-engine-sends-until-it-is-busy.md) for threads and [90](90-striped-streams.md) for links. Code: `crates/node/src/peer/mod.rs`.
+Repeat with `sennit bench testing/workloads/split.toml`.
 
 ## Threads
 

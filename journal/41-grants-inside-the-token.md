@@ -1,5 +1,8 @@
 # A token's grants are inside it
 
+2027-01-01. Status: in use. Code: `crates/wire/src/token.rs`.
+Nothing was measured.
+
 Grants are checked at the socket, before the server has looked for a duplicate. That is safe only if the answer never
 changes. Suppose that an append commits, its receipt is lost, and an operator narrows the token. The retry would be
 told "definitely refused" about an entry that is in the log. Two nodes with different copies of the tokens file could

@@ -1,4 +1,7 @@
-# Python polls its own futures
+# The Python SDK polls Rust futures on the calling thread
+
+2027-01-01. Status: in use. Code: `python/src/task.rs`.
+[python/README.md](../python/README.md) has the later figures.
 
 **The problem.** The usual bridge spawns each Rust future on Tokio, and hands its result to Python from another
 thread. Cancelling then races with finishing: a read can take an entry that nobody receives, and a cancelled `submit`

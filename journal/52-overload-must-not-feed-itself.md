@@ -1,4 +1,7 @@
-# Overload must not feed itself
+# Six feedback loops turned overload into an outage
+
+2027-01-01. Status: a record of fixes. [88](88-one-scheduler.md) and [98](98-the-range-map-is-what-disks-report.md) have since replaced the pacing and the moves.
+Repeat with `sennit bench testing/workloads/machines.toml`, on several machines.
 
 **The problem.** With gateways in, the second run at 3 million a second was worse than the first. One region stopped
 altogether for 30 s, with no fault. Its machines were receiving 200 to 380 MB/s and writing nothing. Neither the simulator

@@ -1,4 +1,7 @@
-# How long to wait for a silent node
+# The failure timeout stays at 400 ms
+
+2027-01-01. Status: in use. Code: `crates/protocol/src/controller/failure_detector.rs`.
+Repeat with `sennit bench testing/workloads/failover.toml`, on several machines.
 
 **The problem.** `failure_timeout` is the least that a freeze can cost, so shorter looks better. But a node that is only
 slow gets replaced too, and its replacement must fetch history through the same links.

@@ -1,4 +1,7 @@
-# Catching up
+# A backlog of small records is shipped in bundles
+
+2027-01-01. Status: its bundles are in use, and [88](88-one-scheduler.md) succeeds its pacing. Code: `crates/protocol/src/shipping/bundler.rs`.
+Repeat with `sennit bench testing/workloads/split.toml`.
 
 **The problem.** On 48 machines, 32 million entries took 41 s after a ten-minute split. Local p99 rose fivefold, memory
 nearly trebled, and after short splits under load nothing flowed for up to 4.3 s. Three shortened copies of

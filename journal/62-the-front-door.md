@@ -1,4 +1,7 @@
-# The front door
+# A client keeps a congestion window for each lane
+
+2027-01-01. Status: in use. Code: `crates/client/src/machine/append/congestion_window.rs`.
+Repeat with `sennit bench testing/workloads/overload.toml` and `sennit bench testing/workloads/connections.toml`.
 
 The client's way in for appends, a node's client sockets, and the load generator. The figures are single runs of 3 to
 12 s on a shared 32-core virtual machine, with the logs in memory unless it says otherwise. Its speed drifted by a quarter

@@ -1,4 +1,7 @@
-# What TLS costs
+# TLS costs up to a quarter more CPU
+
+2027-01-01. Status: a measurement. Code: `crates/node/src/security/tls.rs`.
+The command is below.
 
 The aim was under 15% on the main job, and one noisy pair of runs had shown about 30%. A workload can now ask for
 certificates and tokens, so the two are measured alike:

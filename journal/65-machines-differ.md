@@ -1,4 +1,7 @@
-# Machines differ
+# The balancer learned each machine's speed, and moved replicas early
+
+2027-01-01. Status: succeeded by [98](98-the-range-map-is-what-disks-report.md) and [99](99-slow-nodes-are-set-aside-and-probed.md).
+Repeat with `sennit bench testing/workloads/capped.toml`, with `testing/compare/machines/capped`.
 
 **The problem.** On 48 [separate machines](../docs/SCALE.md) at 3 million a second, append p99 was 1.7 s. The three
 replicas of the hottest lane moved 1.8 times the median machine's bytes, and some machines had a third of the others'

@@ -1,4 +1,7 @@
-# Catching up through a full link
+# Retransmissions filled a slow link during a catch-up
+
+2027-01-01. Status: its credit and loss detection are in use, and [88](88-one-scheduler.md) succeeds its throttle. Code: `crates/protocol/src/shipping/receiver.rs`.
+Repeat with `sennit bench testing/workloads/split.toml`.
 
 **The problem.** On separate machines, flow resumed after 1.4 to 3.2 s and a backlog drained at 16 to 30% of the spare
 bandwidth. On links of 30 Mbit/s a catch-up took from 13 to 57 s, and we did not know why.

@@ -1,4 +1,7 @@
-# A slow lane is not a dead one
+# A slow lane was mistaken for a failed one
+
+2027-01-01. Status: its longer wait for slow lanes is in use, and [88](88-one-scheduler.md) succeeds its window. Code: `crates/protocol/src/atomic/coordinator.rs`.
+Repeat with `sennit bench testing/workloads/capped.toml`, with `testing/compare/machines/capped`.
 
 **The problem.** When a node was short of capacity, atomic appends waited 9 to 14 s while single ones waited 2.5, and
 healthy nodes were dropped from their lanes. [Capped links](65-machines-differ.md) showed both on one machine. There were

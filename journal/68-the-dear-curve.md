@@ -1,4 +1,7 @@
-# The late heals were a dear curve
+# P-384 handshakes slowed reconnection
+
+2027-01-01. Status: in use. Code: `crates/node/src/security/tls.rs`.
+Repeat with `testing/audit/run` on a busy machine.
 
 **The problem.** With TLS, on a busy machine, heals kept missing their second, and the audit failed on it. Two rounds of
 [work on dialling](66-full-links.md#late-heals-with-tls) had made that rarer. They traced *when* each handshake ended, and

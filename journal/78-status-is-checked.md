@@ -1,4 +1,4 @@
-# `status` is checked against facts that no report gives
+# The simulator checks `status` against the true state
 
 2027-01-01. Status: adopted. Code: `testing/sim/src/check/status.rs`, `testing/lab/src/bench/status_check.rs`.
 Repeat with `sennit-sim --seeds 3000` and `sennit bench testing/workloads/chaos.toml --rate 600`.

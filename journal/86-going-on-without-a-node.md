@@ -1,6 +1,6 @@
-# Going on without a node, and what cannot be done safely
+# A region can go on without an excluded node
 
-2027-01-01. Current. Concerns `protocol/src/control/forming.rs`, `lane/recovery.rs` and `client/src/machine/read/open.rs`.
+2027-01-01. Status: in use. Code: `protocol/src/controller/bootstrap.rs`, `replica/recovery.rs` and `client/src/machine/read/open.rs`.
 Repeat with `cargo test -p sennit-protocol --lib model -- --nocapture` and `cargo test -p sennit-sim --test missing_nodes`.
 
 ## The problem
@@ -45,7 +45,7 @@ commit by themselves. A controller that is running knows every replica set, and 
 
 When nodes crash one after another, a lane can be left on the last of its old members and a recruit, in a generation that never opened. If that
 old member is then excluded, only the recruit can say that the generation committed nothing. Its disk has no record of the lane, so the first
-rule took it for an empty one, and the lane waited (C4).
+rule took it for an empty one, and the lane waited (BUG-156).
 
 | Option | |
 |---|---|

@@ -4,7 +4,7 @@
 |---|---|
 | Date | 2027-01-01 |
 | Status | In use. It replaces the `topology` setting of [12](12-four-trade-offs.md). |
-| Code | `head/pipeline.rs`, `lane/follower.rs` and `shipping/copy.rs` in `crates/protocol/src` |
+| Code | `head/pipeline.rs`, `replica/follower.rs` and `shipping/mirror.rs` in `crates/protocol/src` |
 | Repeat | `cargo test -p sennit-sim --test limits -- --include-ignored`, and `sennit bench testing/workloads/targets/one-shard.toml` |
 
 ## The problem

@@ -1,463 +1,579 @@
 # Bugs
 
-What was wrong, how it was found, and how it was fixed.
+What was wrong, how it was found, how it was fixed, and what tests it, in the order that they were written down. To add one, take the next number.
 
-- **A waiting lane did not say for whom.** With every member dead and one restarted, `status` said only that the lane
+| Severity | It could |
+|---|---|
+| critical | Lose or duplicate an entry, or give an application a wrong answer |
+| high | Stop a lane, a region or a reader, leave data short of its copies for long, or let in an attacker |
+| medium | Make something late or slow, or mislead an operator |
+| low | Waste a little, or be untidy |
+| test | Make a test fail although Sennit was right |
+
+Some bugs had an earlier label, such as S12, which commit messages and [entry 101](101-fresh-seeds-for-0.3.md) use. Those are not the [invariants](../docs/PROTOCOL.md) with like numbers.
+A seed is a weak test, because [any change to the code changes what it does](24-what-the-simulator-may-break.md#what-did-not-work). "Planted 135" and "mutant 135" mean the patch in
+[testing/mutants/](../testing/mutants) that puts the bug back. The severities and tests of the first 79 were added later, from their descriptions.
+
+- **BUG-1, low**. **A waiting lane did not say for whom.** With every member dead and one restarted, `status` said only that the lane
   needed "every member". Found by the process test of `admin overrule`. It now names the other members.
-- **A port with a full backlog looked free.** The local cluster tested a port by connecting to it, and a listener that
+  Test: `a_lane_that_cannot_be_sure_of_its_log_waits_until_it_is_overruled`.
+- **BUG-2, low**. **A port with a full backlog looked free.** The local cluster tested a port by connecting to it, and a listener that
   never accepts stops answering. Found by the test of `dev --port`. It now binds the port, as a node will.
-- **After a cut in one direction, remote entries took up to 27 s to flow.** An idle connection still got its pulses
+  Test: none of its own.
+- **BUG-3, medium**. **After a cut in one direction, remote entries took up to 27 s to flow.** An idle connection still got its pulses
   and looked healthy, so a link's eight were found dead one at a time, as each was next used. Found by the chaos
   workload's time to catch up. An idle connection now sends a probe for each pulse to count.
-- **A new controller could forget a generation that had committed.** A promise to a forming controller is not on disk.
+  Test: `a_link_that_is_cut_either_way_is_dialled_afresh`.
+- **BUG-4, critical**. **A new controller could forget a generation that had committed.** A promise to a forming controller is not on disk.
   A node that promised, restarted and then served the old controller was not asked again, so if the old leader also lost
   its map, acknowledged entries could be lost. Found by review, and shown by a script. Forming now needs two rounds in a
   row that the same runs answer.
-- **A lane could wait for good behind a sealed head.** A new head seals the old one before its map is on any disk. If
+  Test: `a_new_controller_hears_again_from_a_node_that_restarted_after_its_promise`.
+- **BUG-5, high**. **A lane could wait for good behind a sealed head.** A new head seals the old one before its map is on any disk. If
   that map died with the controller, the old head was idle while the surviving map showed a healthy lane. Found by
   review. A sealed head that the map still names now asks to be replaced.
-- **A client could wind a clock on without limit.** It may push a lane a second ahead, and a lane that heard of this
+  Test: `a_head_that_was_sealed_by_a_generation_which_no_map_names_asks_to_be_replaced`.
+- **BUG-6, high**. **A client could wind a clock on without limit.** It may push a lane a second ahead, and a lane that heard of this
   took it as its own time and lent a further second. In hours of one epoch, ticks would have wrapped. Found by review.
   The lead now ends at half of the range.
-- **A client could fill a head's memory in four ways.** Waiting appends were weighed without their shard lists. Waiting
+  Test: `a_clock_that_hears_of_a_very_late_tick_lends_no_further_lead`.
+- **BUG-7, high**. **A client could fill a head's memory in four ways.** Waiting appends were weighed without their shard lists. Waiting
   reads and ends kept selections of any length. A fence's answer of up to 32 KiB was weighed as 64 bytes. Writers that
   never settled kept 4,096 receipts each, without a total. Found by review, and each has a test. All are now weighed,
   refused or shed.
-- **A reader fell ever further behind an overloaded region.** Each look ahead crossed every slow hold again. Found by
+  Tests: `a_long_shard_list_counts_against_the_room_for_waiting_appends`, `a_selection_that_the_lane_could_not_have_is_refused_instead_of_kept`, `the_answers_to_fences_count_against_a_stalled_lane_s_room`, `writers_that_never_settle_cannot_fill_the_lane_s_memory`.
+- **BUG-8, medium**. **A reader fell ever further behind an overloaded region.** Each look ahead crossed every slow hold again. Found by
   profiling `sennit bench`. [The search now resumes where it stopped](05-the-client-merges.md).
-- **A heal could take over a second.** Records lost in a cut were pulled again only after an idle keep-alive and a
+  Test: `holds_that_are_all_slow_do_not_make_a_reader_fetch_its_stream_over_and_over`.
+- **BUG-9, medium**. **A heal could take over a second.** Records lost in a cut were pulled again only after an idle keep-alive and a
   fixed 700 ms. Found by the simulator's check of promise 9. The wait now follows how much is outstanding, and records
   that were given up for lost are still taken, so a wrong guess costs only a repeat.
-- **A relay with nothing to give was kept for a second.** A head tried its sources one by one, a timeout each, even after
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-10, medium**. **A relay with nothing to give was kept for a second.** A head tried its sources one by one, a timeout each, even after
   the heal. Found by the same check. A head in doubt now asks them all at once what they have.
-- **A trimmed copy could not be read during a split.** A trim kept its last record's holds only if that was the tip, so
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-11, high**. **A trimmed copy could not be read during a split.** A trim kept its last record's holds only if that was the tip, so
   a region that adopted it had a tip without a watermark, and sent its readers elsewhere until the link healed. Found
   by the simulator's check of promise 8. Retention now reads those holds before it deletes them.
-- **A controller could be formed under a lower incarnation than the last.** Promises were kept only in memory. After a
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-12, critical**. **A controller could be formed under a lower incarnation than the last.** Promises were kept only in memory. After a
   power cut with the founder's disk lost, clients ignored the new routes for ever, and an old copy of that disk could
   have outranked the true map. Found by the simulator's liveness phase. A promise is now on disk before it is given.
-- **A keyed append could happen twice.** A client that was behind a key's date lowered the date for its own attempt, and
+  Test: `a_client_follows_a_controller_that_is_formed_after_its_founder_lost_its_disk`.
+- **BUG-13, critical**. **A keyed append could happen twice.** A client that was behind a key's date lowered the date for its own attempt, and
   so had it stamped below. Once the lane forgot the key, a repeat with the true date looked new. Found by the simulator's
   check that an append is committed once. Every attempt is now stamped above the key's date.
-- **Batches behind a "too old" one waited for their timeout.** That answer is in no record, so the lane still saw a gap.
+  Test: `a_key_is_appended_once_even_by_a_client_that_is_behind_its_date`.
+- **BUG-14, medium**. **Batches behind a "too old" one waited for their timeout.** That answer is in no record, so the lane still saw a gap.
   Found by the simulator's check of promise 8. The client now resends them at once, or fails them for a named writer.
-- **A trimmed entry could be given false links.** A page said that its seek fell among trimmed records by naming their
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-15, critical**. **A trimmed entry could be given false links.** A page said that its seek fell among trimmed records by naming their
   links, which says nothing if they had none. Found by the simulator, which compares links with the true log. It is now
   an `Option`.
-- **The checker saw a cycle that was none.** It took an atomic entry delivered on one shard to precede later appends on
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-16, test**. **The checker saw a cycle that was none.** It took an atomic entry delivered on one shard to precede later appends on
   all of its shards, which is promised only once it is acknowledged. Found by the simulator. It now goes shard by shard.
-- **A region made anew did not know that the old one was retired,** so its retention would have waited for ever. Found
+  Test: `a_delivery_on_one_shard_does_not_place_an_atomic_entry_on_another`.
+- **BUG-17, high**. **A region made anew did not know that the old one was retired,** so its retention would have waited for ever. Found
   in `status` after running the recipe for a lost region. The recipe now ends by retiring the old region again.
-- **A read to the end could miss a remote atomic entry** that had been delivered on another of its shards, if its own
+  Test: `a_region_that_was_not_told_of_a_retirement_learns_of_it`.
+- **BUG-18, critical**. **A read to the end could miss a remote atomic entry** that had been delivered on another of its shards, if its own
   lane had not yet heard of the admission. Found by the simulator's check of promise 5. The read now asks the epoch lane
   too, or every lane if that one is down.
-- **Two forged numbers overflowed:** a receipt's lead in a record, and a page's index in the client. Found by the fuzzer,
+  Test: `a_read_to_the_end_has_a_remote_atomic_entry_that_was_delivered_on_its_other_shard`.
+- **BUG-19, low**. **Two forged numbers overflowed:** a receipt's lead in a record, and a page's index in the client. Found by the fuzzer,
   and a panic only with overflow checks on. Both now saturate.
-- **A controller could lead for ever and decide nothing.** A member won an election while its own removal was under way,
+  Test: `no_hostile_input_causes_a_panic_or_a_large_allocation`.
+- **BUG-20, high**. **A controller could lead for ever and decide nothing.** A member won an election while its own removal was under way,
   and `raft-rs` let it go on leading but dropped its proposals. Found by the simulator, with two nodes draining. Such a
   leader now steps down.
-- **On a full disk, a reader could stop a lane.** Records are then spaced out, and the wait was counted from the last
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-21, high**. **On a full disk, a reader could stop a lane.** Records are then spaced out, and the wait was counted from the last
   message of any kind, so a stream of barriers put it off for ever. Found by the simulator's check of promise 8. It now
   counts from the last record.
-- **Admitted entries could be stranded on a former member.** New members looked for remote streams only among themselves
+  Test: `readers_asking_for_the_end_do_not_starve_a_lane_whose_disks_are_full`.
+- **BUG-22, high**. **Admitted entries could be stranded on a former member.** New members looked for remote streams only among themselves
   and abroad. Found by the simulator, with the origin destroyed. They now ask the region's other nodes too.
-- **Retention could stop for ever after a region was retired.** Its last epochs were copied only in part, so no one could
+  Test: `new_members_copy_admitted_entries_from_a_former_one_when_the_origin_is_gone`.
+- **BUG-23, high**. **Retention could stop for ever after a region was retired.** Its last epochs were copied only in part, so no one could
   admit them, and the oldest segment waited for that. Found by the simulator's liveness phase, with a quota. They are now
   written off once the survivors have agreed for three seconds on what they have.
-- **A full disk could stay full.** A segment that began with long tails stayed open until it was twice their size, which
+  Test: `retention_goes_on_past_what_a_retired_region_shipped_only_in_part`.
+- **BUG-24, high**. **A full disk could stay full.** A segment that began with long tails stayed open until it was twice their size, which
   with appends refused it never became. Found the same way. Only the present tails count now.
-- **A reader gave up on a lane that was answering,** if it had far to go to the end of a hold. Found by the simulator's
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-25, medium**. **A reader gave up on a lane that was answering,** if it had far to go to the end of a hold. Found by the simulator's
   last read, with a tiny buffer. A page with more behind it now counts as progress.
-- **A new region could learn of a retirement only from the operator,** and `status` did not say that it had not. Hails
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-26, medium**. **A new region could learn of a retirement only from the operator,** and `status` did not say that it had not. Hails
   now carry retirements. A region adopts one unless the retired region has answered it in the last five seconds, or
   someone has retired the teller. Until it has, `status` is not healthy.
-- **Atomic appends overshot a full disk.** A participant never looked at its own disk, nor a decider once it had begun.
+  Tests: `a_region_that_was_not_told_of_a_retirement_learns_of_it`, `no_one_is_retired_by_hearsay_while_it_answers_nor_on_the_word_of_the_retired`.
+- **BUG-27, high**. **Atomic appends overshot a full disk.** A participant never looked at its own disk, nor a decider once it had begun.
   Found by running the recipes. Either now ends the attempt with a refusal. `status` called all this healthy, and no
   longer does.
-- **The last 26 atomic appends into a full region ended as unknown.** The likely cause is that of the reader who could
+  Test: `an_atomic_append_is_refused_if_any_of_its_lanes_has_a_full_disk`.
+- **BUG-28, medium**. **The last 26 atomic appends into a full region ended as unknown.** The likely cause is that of the reader who could
   stop a lane, above. A follower too full to copy is prodded at every tick, so only a draft of 512 KiB, which is 26 entries of
   20 KB, still became a record. A script now has this case.
-- **A node that had lost its lanes never got them back,** whether it had been passed over, restarted or wiped. A move had
+  Test: `a_lane_still_answers_while_a_full_follower_copies_nothing`.
+- **BUG-29, medium**. **A node that had lost its lanes never got them back,** whether it had been passed over, restarted or wiped. A move had
   to be worth 6% of a node's load, and with 17 even lanes on 4 nodes each is 5.9%. Found by running the recipes. Half of
   an average lane is now enough.
-- **A segment that a burst had stretched was recycled for ever,** so a disk held twice what retention allowed. Found by a
+  Test: `a_node_that_lost_its_lanes_gets_its_share_back`.
+- **BUG-30, medium**. **A segment that a burst had stretched was recycled for ever,** so a disk held twice what retention allowed. Found by a
   process test. Such a segment is now deleted.
-- **An idle node woke 437 times a second,** since every lane, pull and connection kept its own time. Keep-alives now
+  Test: `a_segment_that_a_burst_stretched_gives_its_space_back`.
+- **BUG-31, low**. **An idle node woke 437 times a second,** since every lane, pull and connection kept its own time. Keep-alives now
   share a beat, and none is rarer. Over 15 s of a default `sennit dev` on a busy 32-core machine, three times each, a
   node went from 416-437 wake-ups a second and 2.8-2.9% of a core to 252-267 and 1.6-2.0%, and the link proxies from
   10% to 3-5%.
-- **On real sockets, a heal could still take over a second.** Dialling costs two round trips, which the simulator leaves
+  Test: none of its own.
+- **BUG-32, medium**. **On real sockets, a heal could still take over a second.** Dialling costs two round trips, which the simulator leaves
   out. A head then waited for the answer to a hail, threw away the records on their way from its last source, and, if a
   head had moved during the cut, waited for one more link to be dialled. Found by [the audit](../testing/audit/README.md). A new
   connection now counts as an answer, those records are taken, and the links are dialled during the cut. A plain heal
   fell from about 0.8 s to 0.65 s. On a machine with twice the work that it has cores for, some still miss.
-- **A node that died in a region's first moments stopped some lanes until it returned.** A lane's first head had to hear
+  Test: the audit.
+- **BUG-33, high**. **A node that died in a region's first moments stopped some lanes until it returned.** A lane's first head had to hear
   from every node. Found by a node test that failed once in 150 runs. The controller now waives that when every node's
   heartbeat shows nothing of the lane.
-- **A node with no lanes could stay full for ever.** A former member never learned what became of its tail, so each
+  Test: none of its own.
+- **BUG-34, high**. **A node with no lanes could stay full for ever.** A former member never learned what became of its tail, so each
   checkpoint wrote it again, out of retention's reach. Found by the simulator's liveness phase, with a quota. It now asks
   the head, commits what was committed, and drops the rest.
-- **A node panicked at a lane state that passed its checksum and did not decode,** as another release's might. Found by
+  Test: `a_former_member_gives_up_a_tail_that_was_never_committed`.
+- **BUG-35, medium**. **A node panicked at a lane state that passed its checksum and did not decode,** as another release's might. Found by
   review. It now refuses to start, says why, and writes nothing to its log.
-- **Regions that filled their disks in a split waited for each other for ever.** Found by the simulator.
+  Test: `a_state_that_passes_its_checksum_and_does_not_decode_is_a_start_up_error`.
+- **BUG-36, high**. **Regions that filled their disks in a split waited for each other for ever.** Found by the simulator.
   [Each now stops at its share](23-room-for-the-others.md).
-- **A writer could fail to open by fencing itself.** Each repeat of its first request made a newer incarnation, so with
+  Test: `regions_that_append_all_they_can_in_a_split_heal_without_more_space`.
+- **BUG-37, medium**. **A writer could fail to open by fencing itself.** Each repeat of its first request made a newer incarnation, so with
   answers slower than resends it began again until its timeout, writing records all the while. Found by the simulator,
   where that filled a disk. A head now gives a repeat the same incarnation.
-- **Rivals for one name could fence each other until their timeouts,** if answers were slow. Each had repeated a request,
+  Test: `a_writer_opens_though_every_answer_is_slower_than_its_resends`.
+- **BUG-38, medium**. **Rivals for one name could fence each other until their timeouts,** if answers were slow. Each had repeated a request,
   so took the other's incarnation for its own doing and began again. Found the same way. Each now does so only twice.
-- **A reader with a tiny buffer took minutes over a few hundred atomic appends.** Its look ahead had room for one ending,
+  Test: the simulator check that found it.
+- **BUG-39, medium**. **A reader with a tiny buffer took minutes over a few hundred atomic appends.** Its look ahead had room for one ending,
   so it crossed the stream again for each hold. Found by the simulator's last reads. It now has at least 2 KiB.
-- **A reader that outlived its region spliced two histories.** On 48 machines, a tail failed once with "an entry is
+  Test: the simulator check that found it.
+- **BUG-40, critical**. **A reader that outlived its region spliced two histories.** On 48 machines, a tail failed once with "an entry is
   behind its stream's watermark". The logs showed that it was a straggler: 24 s before, a script had wiped every disk
   and started the next run under the same cluster id, and the new streams had just overtaken the old cursors. Done on
   purpose with three nodes, that gave the same error in two runs of four, and in the others the tail went on in
   silence. A pong now carries the region's birth, a client does not listen to a node with another, and its readers end
   with an error that says so. Saved bookmarks and contexts carry only the cluster's id, so a new cluster still needs a
   new one, as `sennit init` gives it.
-- **An old run in a recycled segment could pass for a new one,** if a disk lost a write and the two had the same place
+  Test: `a_reader_that_outlives_every_disk_is_told_and_gets_nothing_of_the_next_history`.
+- **BUG-41, critical**. **An old run in a recycled segment could pass for a new one,** if a disk lost a write and the two had the same place
   and length. Found by review while looking for the bug above, and never seen. The index now repeats each run's
   checksum, at four bytes a run, and older indexes are rebuilt at start-up.
-- **A node could halt for want of its spare file,** if the log's writer took it just as retention deleted it. Found by
+  Test: `an_old_run_that_shows_through_a_lost_write_is_not_served`.
+- **BUG-42, high**. **A node could halt for want of its spare file,** if the log's writer took it just as retention deleted it. Found by
   the same review, and never seen.
-- **Overload fed itself in six ways, and a planned move stalled appends for a second.** Found on 48 machines:
+  Test: none of its own.
+- **BUG-43, high**. **Overload fed itself in six ways, and a planned move stalled appends for a second.** Found on 48 machines:
   see [its own entry](52-overload-must-not-feed-itself.md).
-- **The benchmark reported a lost entry that was not lost.** With `--start-at`, a part sent the append that was due at
+  Test: `a_client_that_hears_of_a_move_before_the_head_does_waits_for_no_timeout`.
+- **BUG-44, test**. **The benchmark reported a lost entry that was not lost.** With `--start-at`, a part sent the append that was due at
   zero as soon as it was ready, before another machine's tail had opened. The trace showed it delivered before the start.
-- **A sound append could be refused as forged.** A deposed head denied its context, the link then failed, and the denial
+  Test: none of its own.
+- **BUG-45, medium**. **A sound append could be refused as forged.** A deposed head denied its context, the link then failed, and the denial
   was still believed a second later. Found by the simulator's check that refusals are deserved. It must now be recent.
-- **A node with no lanes kept its copies for ever.** It saw no more admissions, so its retention took its own region to
+  Test: the simulator check that found it.
+- **BUG-46, high**. **A node with no lanes kept its copies for ever.** It saw no more admissions, so its retention took its own region to
   be lagging. Found by the simulator's liveness phase, once a backlog showed as full. It now hails the epoch lane's head.
-- **A client could ignore the true routes for ever.** With every disk that knew of a controller lost or rolled back, the
+  Test: the simulator check that found it.
+- **BUG-47, high**. **A client could ignore the true routes for ever.** With every disk that knew of a controller lost or rolled back, the
   next had a lower incarnation. Found by the simulator's liveness phase. Clients now follow the best that a connected
   node offers, and other regions take any other incarnation.
-- **A source that could not hear its puller was kept for two seconds.** Records from beyond a hole went on arriving, and
+  Test: the simulator check that found it.
+- **BUG-48, medium**. **A source that could not hear its puller was kept for two seconds.** Records from beyond a hole went on arriving, and
   each ended the doubt. Found by the simulator's check of promise 8, with a one-way cut. Those no longer count.
-- **The simulator destroyed the last good copy of a record.** It took a disk with flipped bits for whole because every
+  Test: the simulator check that found it.
+- **BUG-49, test**. **The simulator destroyed the last good copy of a record.** It took a disk with flipped bits for whole because every
   record could be read. The scrubber then found its index damaged, and the rebuild could not prove one commit, whose mark
   was damaged too. Such a disk is now scrubbed before it is counted on.
-- **A heal took over a second if the cut had lost megabytes.** So much was given 700 ms to arrive, which with two round
+  Test: none of its own.
+- **BUG-50, medium**. **A heal took over a second if the cut had lost megabytes.** So much was given 700 ms to arrive, which with two round
   trips was too long. Found by the simulator's check of promise 9. It is now 400 ms.
-- **A sound context could still be refused as forged.** A cut-off head that had been deposed went on denying its
+  Test: the simulator check that found it.
+- **BUG-51, medium**. **A sound context could still be refused as forged.** A cut-off head that had been deposed went on denying its
   successor's stamps. Found by the simulator (seed 535828). A denial now waits for a committed record, like every other
   answer.
-- **The simulator destroyed a lane's last good copy.** It judged a damaged disk as it would be after a power cut, which
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-52, test**. **The simulator destroyed a lane's last good copy.** It judged a damaged disk as it would be after a power cut, which
   brought back a deleted segment. Sennit rightly waited for an operator (seed 43766). A damaged disk now counts only if
   it would serve with a cut and without one.
-- **A named writer's batch could wait for one that would never come.** The batch before it was refused, the lane then
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-53, high**. **A named writer's batch could wait for one that would never come.** The batch before it was refused, the lane then
   forgot the writer, and the client never settles past a refusal. Found by the simulator (seed 50401). An interrupted
   writer's batches are now refused without waiting for their turn.
-- **A heal could still take over a second if the cut had lost megabytes.** Credit shrank to its least during the wait
+  Test: `an_interrupted_writer_s_batch_does_not_wait_for_a_forgotten_refusal`.
+- **BUG-54, medium**. **A heal could still take over a second if the cut had lost megabytes.** Credit shrank to its least during the wait
   for the lost records, so fetching 7 MB took three round trips. Found by the simulator (seed 61851). A feed that starts
   afresh now gets the credit that it had earned, once, up to 8 MiB.
-- **A burst overshot a region's share of the disk, and the regions then waited for each other for ever.** What retention
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-55, high**. **A burst overshot a region's share of the disk, and the regions then waited for each other for ever.** What retention
   holds back was weighed every 100 ms, in which a small disk takes a whole share. Found by the simulator (seed 46278). It
   is now also weighed as each segment begins.
-- **A slow follower could be sent a record twice, and a new one could wait a second for its first.** The head guessed
+  Test: `a_burst_in_a_split_is_cut_off_at_what_the_other_regions_can_hold`.
+- **BUG-56, medium**. **A slow follower could be sent a record twice, and a new one could wait a second for its first.** The head guessed
   from a follower's progress whether a message was lost, and held back repeats for a time that grew with their size. So
   a transfer that came before its follower had the new map was ignored, and not repeated for a second. Now a follower
   asks for what it lacks, and a nudge travels behind the records that it asks about. No timer is left.
-- **Equal states had different bytes.** A hash map was written in its own order, so a replica that took over two open slots
+  Test: `a_follower_that_is_only_slow_is_sent_nothing_twice`.
+- **BUG-57, low**. **Equal states had different bytes.** A hash map was written in its own order, so a replica that took over two open slots
   seemed to the model checker to have drifted. No answer was wrong. Maps are now written in the order of their keys.
-- **A region kept its history and lost its birth.** Two disks were wiped, and a flipped bit took the map from the third.
+  Test: the model checker.
+- **BUG-58, high**. **A region kept its history and lost its birth.** Two disks were wiped, and a flipped bit took the map from the third.
   The region went on under a new birth, and old clients shunned it for ever. Each lane's first record now has the birth
   too. Found by the simulator.
-- **A region made anew acted on a late message from its former life.** Node ids are the same and generations begin
+  Test: the simulator check that found it.
+- **BUG-59, critical**. **A region made anew acted on a late message from its former life.** Node ids are the same and generations begin
   again, so a proposal from the dead region passed for a later head's. Messages about lanes now carry the region's birth.
   Found by the simulator.
-- **Rebuilding a damaged index lost a readable record if its commit mark was damaged too.** Found by the simulator. Any
+  Test: `a_node_from_another_life_of_the_region_is_not_heard_until_it_returns`.
+- **BUG-60, high**. **Rebuilding a damaged index lost a readable record if its commit mark was damaged too.** Found by the simulator. Any
   committed record now vouches for the earlier ones of its generation, and a rebuild takes such witnesses from the rest
   of the segment, and from memory or the next checkpoint. A record with no witness left cannot be told from one that was
   superseded, so it is still a gap to be filled from a peer, and never a guess.
-- **A catch-up over a full link never ended.** Records that had queued for 400 ms were taken for lost and pulled again,
+  Test: `a_rebuilt_index_keeps_a_record_whose_commit_mark_is_damaged`.
+- **BUG-61, high**. **A catch-up over a full link never ended.** Records that had queued for 400 ms were taken for lost and pulled again,
   which lengthened the queue. Found by healing a split over 400 Mbit/s. [Older traffic from the same node now counts as
   progress](61-catching-up.md), and each false alarm lengthens the wait.
-- **A page could skip entries.** After a crash a packed bundle can go beyond its stream's tip. If the replica then took
+  Test: `records_that_are_only_slow_are_taken_when_they_come`.
+- **BUG-62, critical**. **A page could skip entries.** After a crash a packed bundle can go beyond its stream's tip. If the replica then took
   another's state at a record inside it, a reader at the tip got the bundle's header without its entries. Found by review,
   and shown by putting bundles in the store's model, which had none. The page now has the rest of the bundle.
-- **A segment could be deleted before the bundle that replaced its records was durable.** A power cut then left a gap
+  Test: `pages_are_exact_however_bundles_overlap`.
+- **BUG-63, critical**. **A segment could be deleted before the bundle that replaced its records was durable.** A power cut then left a gap
   where there had been synced records. Found the same way. What a bundle replaces now counts as held until it is durable.
-- **A trim could go beyond a local tip, and was then ignored at start-up,** which left expired records as a gap. Found by
+  Test: the store's model.
+- **BUG-64, low**. **A trim could go beyond a local tip, and was then ignored at start-up,** which left expired records as a gap. Found by
   that model (seed 140714). Such a trim now stops at the tip.
-- **A replica could say that it lacked records that it had.** With a bundle first in its cache, it asked its disk only as
+  Test: the store's model.
+- **BUG-65, medium**. **A replica could say that it lacked records that it had.** With a bundle first in its cache, it asked its disk only as
   far as the bundle's first record. Found by that model.
-- **Regions could still fill their disks and wait for each other for ever.** The simulator's surges found it (seed 4701), and
+  Test: the store's model.
+- **BUG-66, high**. **Regions could still fill their disks and wait for each other for ever.** The simulator's surges found it (seed 4701), and
   for a while were wrongly kept off disks with a quota. There were three causes: a burst was taken before the backlog was
   weighed, each restart lent a node another share, and records without entries took a block each.
   [All three are fixed](23-room-for-the-others.md), the surges are back, and the simulator no longer adds space to any disk.
-- **A failover during a split had healthy nodes thrown out of their lanes.** The head had copies beyond what was admitted,
+  Test: `restarts_in_a_split_lend_a_region_no_further_share_of_its_disks`.
+- **BUG-67, high**. **A failover during a split had healthy nodes thrown out of their lanes.** The head had copies beyond what was admitted,
   a new gateway could fetch those only from the origin, and after four seconds it was blamed for lagging. Lanes were left
   with two replicas. Found by the audit, whose next fault then destroyed both disks of one. A follower is now expected to
   have only what is admitted or what its gateway has.
-- **With TLS, a heal took a round trip longer, which promise 9 could not spare.** After a cut a link waited for its
+  Test: `a_gateway_that_joins_in_a_split_is_not_blamed_for_what_it_cannot_fetch`.
+- **BUG-68, medium**. **With TLS, a heal took a round trip longer, which promise 9 could not spare.** After a cut a link waited for its
   greeting before it sent anything, in case the callee was not really there. Found by the audit. A TLS handshake shows as
   much, so the link now sends straight after it.
-- **A copy could go on from a log that had lost its tip.** After an `overrule` that loses shipped records, a copy must
+  Test: the audit.
+- **BUG-69, critical**. **A copy could go on from a log that had lost its tip.** After an `overrule` that loses shipped records, a copy must
   stop. It compared generations only with a record that began just after its tip, and a bundle may begin before. Found by
   review, and shown by a test. A bundle now says where each generation in it opened. The error is also logged once, where
   it was logged at every tick.
-- **A heal could take over a second while the origin's retention was at work.** Records without entries are dropped whether
+  Test: `a_copy_goes_on_only_if_its_origin_still_has_its_tip_however_the_records_are_bundled`.
+- **BUG-70, medium**. **A heal could take over a second while the origin's retention was at work.** Records without entries are dropped whether
   or not they were copied. A copy that was told of such a trim pulled again from beyond it, and a round trip later it had
   moved on. Found by the simulator once small disks had surges (seed 7348765). The feed now goes on beyond the trim unasked.
-- **A thin link still filled with repeats,** because every pull that began again was granted megabytes. Found by the audit,
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-71, high**. **A thin link still filled with repeats,** because every pull that began again was granted megabytes. Found by the audit,
   and explained by counting. [Word that records were sent now queues behind them](66-full-links.md).
-- **After a heal, a gateway could stay on a relay for ten seconds.** Found by listing each feed's progress. It now keeps
+  Test: `a_thin_link_is_not_filled_with_repeats`.
+- **BUG-72, medium**. **After a heal, a gateway could stay on a relay for ten seconds.** Found by listing each feed's progress. It now keeps
   asking the origin, and returns when that answers.
-- **A drain could wait for ever.** When a member died during a move, the lane stayed marked as moving, and four such marks
+  Test: `a_relay_is_left_as_soon_as_the_origin_answers`.
+- **BUG-73, high**. **A drain could wait for ever.** When a member died during a move, the lane stayed marked as moving, and four such marks
   kept any other move from beginning. Found by review, and shown by a script. The mark now goes with the surplus member.
-- **A slow head had its healthy followers dropped, and atomic appends starved behind it.** Found on separate machines, and
+  Test: `a_drain_goes_on_after_the_node_that_was_taking_over_has_restarted`.
+- **BUG-74, high**. **A slow head had its healthy followers dropped, and atomic appends starved behind it.** Found on separate machines, and
   [explained behind capped links](67-slow-is-not-dead.md).
-- **A catch-up never sped up if its reads took over 10 ms.** Found by reading the code after a lag grew on separate
+  Test: `an_attempt_is_not_given_up_for_a_lane_that_is_only_slow`.
+- **BUG-75, medium**. **A catch-up never sped up if its reads took over 10 ms.** Found by reading the code after a lag grew on separate
   machines, and [shown by a test](66-full-links.md).
-- **With TLS, a heal on a busy machine took over a second.** Found by the audit, and explained by a profile: the libraries had
+  Test: none now, since that pacing has been [replaced](88-one-scheduler.md).
+- **BUG-76, medium**. **With TLS, a heal on a busy machine took over a second.** Found by the audit, and explained by a profile: the libraries had
   [chosen a dear curve](68-the-dear-curve.md).
-- **Lanes could share a full link unevenly.** Found in review, [in a model](67-slow-is-not-dead.md).
-- **The balancer gave a lane to the first node that would do,** and then moved it again. Found by
+  Test: `peers_shake_hands_in_one_round_trip_on_cheap_curves`.
+- **BUG-77, medium**. **Lanes could share a full link unevenly.** Found in review, [in a model](67-slow-is-not-dead.md).
+  Test: none now, since that window has been [replaced](88-one-scheduler.md).
+- **BUG-78, low**. **The balancer gave a lane to the first node that would do,** and then moved it again. Found by
   [timing old and new in turn](65-machines-differ.md#a-move-that-was-made-twice).
-- **A replay could stop for good at one epoch.** Where two bundles had overwritten part of an extent, a seek by clock could begin
+  Test: `a_replica_that_leaves_a_busy_node_goes_to_the_least_busy`.
+- **BUG-79, high**. **A replay could stop for good at one epoch.** Where two bundles had overwritten part of an extent, a seek by clock could begin
   too early and end before its target. A reader of admissions got an empty page, and asked the same replica the same thing
   until its timeout. Nothing was lost or wrong. Found by chaos, once, and not by 700 replays of the disks that it kept; seeking
   every epoch on those disks then failed at just the one where the reader had stopped. The store now reads on. Its random
   tests had asked only that a page reach the seek's *index*, and found this at once when they asked for the whole seek.
-- **F4 (loses data): a region that started on empty folders served as a new, empty log.** A region is now
+  Test: `a_seek_by_clock_goes_on_past_what_is_left_of_an_overwritten_extent`.
+- **BUG-80, critical** (loses data, was F4). **A region that started on empty folders served as a new, empty log.** A region is now
   [founded by a command](87-restored-regions.md). Test: `a_region_whose_disks_are_all_empty_waits_for_them`.
-- **F5 (wrong answer): a region that was restored from snapshots delivered an effect without its cause.** It now
+- **BUG-81, critical** (wrong answer, was F5). **A region that was restored from snapshots delivered an effect without its cause.** It now
   [finds out, and stops](87-restored-regions.md). Tests: `sim/tests/restored_regions.rs`.
-- **F10 (outage): one missing node stopped a whole region, reads included.** History stays readable, and the node
+- **BUG-82, high** (outage, was F10). **One missing node stopped a whole region, reads included.** History stays readable, and the node
   [can be excluded](86-going-on-without-a-node.md). Tests: `sim/tests/missing_nodes.rs`, and the model checker.
-- **F10a (could lose data): `admin forget` took a node that was serving, and `admin enlist` claimed to undo it.** Both are now
+- **BUG-83, critical** (could lose data, was F10a). **`admin forget` took a node that was serving, and `admin enlist` claimed to undo it.** Both are now
   refused, the first by the controller too. Test: `enlisting_undoes_an_exclusion_and_a_running_node_is_never_struck_out`.
-- **F6, lost data: an idempotency key vouched for any entry.** With other shards or another body it was acknowledged and dropped, or
+- **BUG-84, critical** (lost data, was F6). **An idempotency key vouched for any entry.** With other shards or another body it was acknowledged and dropped, or
   appended again in another lane. [A key now has one lane and a fingerprint](72-keys-in-immutable-runs.md). Tests:
   `a_key_is_refused_to_other_shards_and_to_other_data`, `testing/sim/tests/keys.rs`, and the model checker.
-- **F6, duplicate: a key was forgotten after 65,536 others,** which took seconds. It now lasts ten minutes, and a full table pushes back.
+- **BUG-85, critical** (duplicate, was F6). **A key was forgotten after 65,536 others,** which took seconds. It now lasts ten minutes, and a full table pushes back.
   Tests: `a_key_lasts_ten_minutes_while_clocks_leap_and_every_disk_is_replaced_and_then_expires`, and one simulator seed in eight.
-- **F6, wrong answer: a retry of a committed keyed append was told "not appended".** [It never is now](73-a-keyed-append-is-never-refused.md).
+- **BUG-86, critical** (wrong answer, was F6). **A retry of a committed keyed append was told "not appended".** [It never is now](73-a-keyed-append-is-never-refused.md).
   Tests: `a_keyed_append_that_is_refused_or_never_sent_is_unknown_and_holds_up_no_other` and `no_failure_of_a_keyed_request_is_called_refused`.
-- **F7, wrong answer: lag was wrong on quiet lanes.** It was the difference of two records' times, so a 3 s split showed 26 s,
+- **BUG-87, medium** (wrong answer, was F7). **Lag was wrong on quiet lanes.** It was the difference of two records' times, so a 3 s split showed 26 s,
   and the metric stayed 0 while an entry was stuck. [The origin now measures it](77-the-origin-measures-lag.md). Tests:
   `testing/sim/tests/status.rs`, every simulator seed, and `every_alert_fires_when_its_trouble_is_real`.
-- **F8, outage: regions lost each other once one's nodes had all been replaced** and the other restarted.
+- **BUG-88, high** (outage, was F8). **Regions lost each other once one's nodes had all been replaced** and the other restarted.
   [Addresses are now saved and passed on](76-nodes-save-and-pass-on-addresses.md). Tests: `testing/sim/tests/addresses.rs`, and
   `regions_keep_in_touch_when_every_node_is_replaced_and_old_cluster_files_stay` on real processes.
-- **F9, outage: a region that was replaced before another had heard from it was never found** (seeds 5022816 and 5042821 of
+- **BUG-89, high** (outage, was F9). **A region that was replaced before another had heard from it was never found** (seeds 5022816 and 5042821 of
   0.2). It looked like F8, but no restart was needed, and saving addresses would not have helped. The new node's hails arrived,
   and the callee had no address to answer them at. A hail now carries one. Test:
   `a_region_that_was_replaced_before_it_was_ever_heard_from_is_found`.
-- **F9, late heal: a burst that was lost in a short cut flowed 1.2 s after the heal** (seed 5047101). Noticing the loss took
+- **BUG-90, medium** (late heal, was F9). **A burst that was lost in a short cut flowed 1.2 s after the heal** (seed 5047101). Noticing the loss took
   0.6 s. The new pull had 1 MiB of credit, which grows once a round trip, and the first epoch held 10 MB. Nothing is admitted
   until an epoch is whole, so that cost two more round trips. A feed to another region now finishes its first epoch without
   waiting for credit, up to 32 MiB. A larger first window for every lane was rejected, since [thin links](66-full-links.md) need
   it small. Test: `a_burst_that_was_lost_in_a_short_split_flows_within_a_second_of_the_heal`, which took 1.11 s before.
-- **F9, slow read: a reader with a small buffer crossed its stream again for each open reservation** (seed 5064525). The first
+- **BUG-91, medium** (slow read, was F9). **A reader with a small buffer crossed its stream again for each open reservation** (seed 5064525). The first
   guess was that the test's two minutes were unfair to a one-byte buffer. But the reader had asked 8,800 times for 730 records.
   A look ahead's least room was 2 KiB, which one entry can fill, and entries that earlier ones had found counted against it.
   Each now adds at least 16 entries. In `a_reader_with_a_small_buffer_does_not_cross_a_stream_again_for_each_large_atomic_entry`,
   11,215 reads became 5,039 with room for 16 in all, and 740 with 16 more each time. No test's limit was changed.
-- **Wrong answer: `status` was healthy while a lane could commit nothing,** if the controller had no better replicas to give it.
+  Test: the one named above.
+- **BUG-92, medium** (wrong answer). **`status` was healthy while a lane could commit nothing,** if the controller had no better replicas to give it.
   Found by [the check of `status`](78-status-is-checked.md). A head now reports a stall of 1.5 s, which also fires
   `SennitLaneWaiting`. Test: `a_lane_that_cannot_commit_and_cannot_fail_over_is_not_healthy`.
-- **Wrong answer: `status` was healthy while a new node answered but had not joined,** and lanes were short of the replica that it
+- **BUG-93, medium** (wrong answer). **`status` was healthy while a new node answered but had not joined,** and lanes were short of the replica that it
   would hold. Found by the same check. It is now a problem. Test: `each_kind_of_trouble_is_named`.
-- **Minor: a node that died before it joined could not be forgotten,** so `status` called it down for ever. Found by the same
+- **BUG-94, low**. **A node that died before it joined could not be forgotten,** so `status` called it down for ever. Found by the same
   check. The order now gives it a place in the map. Test: `a_node_that_died_before_it_joined_can_be_forgotten`.
-- **F18 (outage): one token could take a node's connections, read slots or memory.** They are now
+- **BUG-95, high** (outage, was F18). **One token could take a node's connections, read slots or memory.** They are now
   [shared fairly](74-fair-shares-not-quotas.md). Tests: `fairness`, in `node/tests` and in `protocol/src/tests`.
-- **F18a (outage): HTTP pages that were never taken were not counted,** and 400 of them took a node to 14 GiB. A page now
+- **BUG-96, high** (outage, was F18a). **HTTP pages that were never taken were not counted,** and 400 of them took a node to 14 GiB. A page now
   holds permits until it is sent. Test: `pages_that_are_never_taken_are_counted_and_give_way`.
-- **D1 (outage): release 0.1 panicked on 0.2's folders,** since the format's version had not risen. It is now 2, and each release
-  keeps its format's schema. Test: `the_version_has_risen_if_the_format_is_not_what_a_release_wrote`.
-- **D2 (misleading): read errors left no log line, and `status` healthy.** Test: `a_failed_read_is_counted_and_reported`.
-- **D3 (outage): a record that was damaged on every replica made all of its lane's replays time out.** Its readers are
+- **BUG-97, high** (outage, was D1). **Release 0.1 panicked on 0.2's folders,** since the format's version had not risen. It is now 2, and each release
+  keeps its format's schema. Test: `what_a_release_spoke_is_still_spoken`.
+- **BUG-98, medium** (misleading, was D2). **Read errors left no log line, and `status` healthy.** Test: `a_failed_read_is_counted_and_reported`.
+- **BUG-99, high** (outage, was D3). **A record that was damaged on every replica made all of its lane's replays time out.** Its readers are
   [now told](75-when-a-record-is-lost.md), and others go on. Tests: `cli/tests/processes/damage.rs`.
-- **D4 (wrong answer): a mistyped `--context` file silently dropped the causal wait.** It is now noted, or refused. Test:
+- **BUG-100, critical** (wrong answer, was D4). **A mistyped `--context` file silently dropped the causal wait.** It is now noted, or refused. Test:
   `a_missing_context_or_bookmark_is_noted_or_refused`.
-- **D5 (minor): commands panicked on a closed pipe, and `dev` overwrote `node.toml`.** Tests: `no_command_panics_on_closed_pipes`
+- **BUG-101, low** (was D5). **Commands panicked on a closed pipe, and `dev` overwrote `node.toml`.** Tests: `no_command_panics_on_closed_pipes`
   and `edits_and_comments_outlive_a_change_of_what_is_generated`.
-- **D1 (could lose data): `admin drain` could return while the node held a lane's only copy.** It believed any map that named
+- **BUG-102, critical** (could lose data, was D1). **`admin drain` could return while the node held a lane's only copy.** It believed any map that named
   other members, even before the lane had opened on them, and the runbook then forgets the node. Found by
   [the recipes](80-recipes-are-faults.md) in the simulator. A drain now ends only once every lane serves without the node, under
   a controller that has a leader. Test: `a_drain_is_complete_only_once_the_lanes_serve_without_the_node`.
-- **F1, critical: replacing disks deleted retained history.** A rebuilt node's oldest segment held the newest entries. Deleting it
+- **BUG-103, critical** (was F1). **Replacing disks deleted retained history.** A rebuilt node's oldest segment held the newest entries. Deleting it
   trimmed all before them, and peers adopted that trim. Now [only a lane's log moves a trim](70-a-lane-commits-its-trim.md).
   Test: `replacing_every_disk_in_turn_keeps_the_retained_history`, and the simulator's `kept` check.
-- **F2, critical: one replica's trim spoke for all.** After a node was added and another drained, the new node trimmed most of the
+- **BUG-104, critical** (was F2). **One replica's trim spoke for all.** After a node was added and another drained, the new node trimmed most of the
   window and told readers so. The same fix; a replica that lacks untrimmed records says "elsewhere".
   Test: `a_new_node_trims_no_more_than_the_others_and_a_drained_one_frees_its_disk`.
-- **F3, high: a replay from the start did not say that the start was gone,** and the error for a trimmed bookmark advised such a replay.
+- **BUG-105, high** (was F3). **A replay from the start did not say that the start was gone,** and the error for a trimmed bookmark advised such a replay.
   Reads now start at the beginning, and fail. Test: `a_read_from_the_beginning_fails_only_if_its_own_shards_lost_entries`.
-- **Related to F2, medium: a read of what is left skipped entries that were still there.** It moved its start in every lane to the clock of
+- **BUG-106, medium** (related to BUG-104). **A read of what is left skipped entries that were still there.** It moved its start in every lane to the clock of
   one lane's last trimmed record. It now moves to the newest entry that its shards lost. Test: the simulator's `kept` check.
-- **F5a (wrong answer): a reader that outlived a restore went on in the new history, and skipped some of it.** The lane now
+- **BUG-107, critical** (wrong answer, was F5a). **A reader that outlived a restore went on in the new history, and skipped some of it.** The lane now
   [checks the last record that it was sent](87-restored-regions.md#what-is-left). Test:
   `a_reader_that_outlives_a_restore_is_told_and_gets_nothing_of_the_new_history`.
-- **F10b (hang): a read to the end that could not find its end followed a busy shard for ever,** because each new entry counted
+- **BUG-108, high** (hang, was F10b). **A read to the end that could not find its end followed a busy shard for ever,** because each new entry counted
   as progress. It now fails with `EndUnknown`. Test: `a_read_that_cannot_find_its_end_does_not_follow_a_busy_shard_for_ever`.
-- **Related to F2, medium: a reader could be told "trimmed" of an entry that it had already had,** when its read was sent again from an
+- **BUG-109, medium** (related to BUG-104). **A reader could be told "trimmed" of an entry that it had already had,** when its read was sent again from an
   earlier place. It now asks again from its watermark. Test: the simulator's `kept` check (seed 101778).
-- **Medium: retention could keep a whole admitted backlog, and a small disk then stayed full.** It dates remote records at the
+- **BUG-110, medium**. **Retention could keep a whole admitted backlog, and a small disk then stayed full.** It dates remote records at the
   ends of local extents, and one extent of tiny records could admit any amount. What a record admits now counts towards its
-  extent's size (seed 3083). The fix of S2 has since replaced that.
-- **F5b (wrong answer): a session, context or bookmark from a restored region's lost history was taken to mean the new one,** so an effect was
+  extent's size (seed 3083). The fix of BUG-120 has since replaced that.
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-111, critical** (wrong answer, was F5b). **A session, context or bookmark from a restored region's lost history was taken to mean the new one,** so an effect was
   delivered without its cause. Stamps now have [anchors](87-restored-regions.md#anchors). Tests:
   `a_session_that_outlives_a_restore_appends_nothing_without_its_cause`, `contexts_and_bookmarks_are_honoured_only_where_their_history_is`.
-- **F5c (wrong answer): a third region admitted some lanes of each history.** It now needs [one history on all lanes](87-restored-regions.md#one-history-on-all-lanes).
+- **BUG-112, critical** (wrong answer, was F5c). **A third region admitted some lanes of each history.** It now needs [one history on all lanes](87-restored-regions.md#one-history-on-all-lanes).
   Test: `a_third_region_never_admits_some_lanes_of_each_history`.
-- **F5d (lost entries): a restored region acknowledged appends in the moment before it heard from the others.** It now waits up to 1.5 s.
+- **BUG-113, critical** (lost entries, was F5d). **A restored region acknowledged appends in the moment before it heard from the others.** It now waits up to 1.5 s.
   Test: `a_restored_region_acknowledges_nothing_if_the_others_are_slow_to_answer`.
-- **F4a (low): clients of an unfounded or stopped region waited out their timeout, and `admin found` went ahead when no other region answered.**
+- **BUG-114, low** (was F4a). **Clients of an unfounded or stopped region waited out their timeout, and `admin found` went ahead when no other region answered.**
   Both now fail, and say why. Test: `a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks`.
-- **F4b (lost entries): one disk with only the region's first map, beside empty ones, began an empty log unasked.** Such a disk now counts as empty.
+- **BUG-115, critical** (lost entries, was F4b). **One disk with only the region's first map, beside empty ones, began an empty log unasked.** Such a disk now counts as empty.
   Test: `a_map_from_before_the_first_record_does_not_found_the_region_again`.
-- **Low: once all nodes but one were forgotten, `status` wanted one replica while lanes needed two.** Lanes were right to wait, and `status` now says why.
+- **BUG-116, low**. **Once all nodes but one were forgotten, `status` wanted one replica while lanes needed two.** Lanes were right to wait, and `status` now says why.
   Test: `forgetting_all_nodes_but_one_does_not_lower_the_replicas_that_an_append_needs`.
-- **F5e (wrong answer): the command line's `--context` files had no anchors,** so a restored region took them. Found by hand on `sennit dev`.
+- **BUG-117, critical** (wrong answer, was F5e). **The command line's `--context` files had no anchors,** so a restored region took them. Found by hand on `sennit dev`.
   Test: `a_region_is_founded_once_and_stops_if_it_comes_back_on_old_disks`.
-- **F5f (misleading error): if the lost history's controller was the later one, its clients, contexts and bookmarks timed out** instead of being refused.
+- **BUG-118, medium** (misleading error, was F5f). **If the lost history's controller was the later one, its clients, contexts and bookmarks timed out** instead of being refused.
   Test: `a_lost_history_is_recognised_though_its_controller_was_newer_than_the_restored_one`.
-- **S1 (could lose data): an epoch was admitted on the word of a disk that had been replaced.** The new disk counted as whole, since
+- **BUG-119, critical** (could lose data, was S1). **An epoch was admitted on the word of a disk that had been replaced.** The new disk counted as whole, since
   nothing was admitted yet, so `status` let the operator replace the other. The origin then trimmed the entries (seed 20119339). Only a
   lane's present generation can now vouch for a copy. Test: `an_epoch_is_not_admitted_on_the_word_of_a_disk_that_has_been_replaced`.
-- **S2 (outage): a backlog that was admitted at once could fill a disk for good** (seeds 20114027 and 20137635). The size horizon now
+- **BUG-120, high** (outage, was S2). **A backlog that was admitted at once could fill a disk for good** (seeds 20114027 and 20137635). The size horizon now
   [enters admissions](100-the-size-horizon-enters-admissions.md). Test: `a_backlog_that_one_admission_brought_is_trimmed_in_part`.
-- **S3 (outage): `admin exclude` could leave a lane waiting for the excluded node.** A new leader kept that node in new generations
+- **BUG-121, high** (outage, was S3). **`admin exclude` could leave a lane waiting for the excluded node.** A new leader kept that node in new generations
   for one failure timeout, and no other disk could account for those (seeds 20107195, 20107283 and 20120131).
   Test: `no_new_generation_names_an_excluded_node`.
-- **C1 (outage): disks stayed full if every member of a lane was a learner with a full disk.** Only a former member had the oldest
+- **BUG-122, high** (outage, was C1). **Disks stayed full if every member of a lane was a learner with a full disk.** Only a former member had the oldest
   records, and the head asked only members to work out a trim. It now asks every node. Test: seed 18813 in `regressions.txt`.
-- **S4 (outage): a lane could fail to open for ever.** Its uncommitted records took longer than the failure timeout to reach a follower,
+- **BUG-123, high** (outage, was S4). **A lane could fail to open for ever.** Its uncommitted records took longer than the failure timeout to reach a follower,
   which was blamed, and the next generation sent them again (seeds 21005574 and 21403366). Each such generation now doubles the next one's time.
   Test: `a_lane_opens_though_its_uncommitted_records_take_longer_than_a_failure_timeout_to_send`.
-- **S5 (late): a burst of 48 MiB in one epoch was paced as a backlog,** and nothing flowed for over a second (seeds 21501501, 21002813 and 21051965).
+- **BUG-124, medium** (late, was S5). **A burst of 48 MiB in one epoch was paced as a backlog,** and nothing flowed for over a second (seeds 21501501, 21002813 and 21051965).
   A feed now advances at least as fast as its stream was written ([131](131-shipping-on-noisy-machines.md)). Test: `an_epoch_with_a_large_burst_is_not_paced_as_a_backlog_for_long`.
-- **S6 (wrong answer): a client with stale routes said that a running region's folders were empty** (seed 21357692 and nine more).
+- **BUG-125, medium** (wrong answer, was S6). **A client with stale routes said that a running region's folders were empty** (seed 21357692 and nine more).
   It timed its wait for `admin found` by the clock, and now counts answered pings. Test: `a_stalled_connection_does_not_count_as_waiting_for_the_region_to_be_founded`.
-- **S7 (low): routes that arrived late replaced a node's newer ones,** and appends were then retried for ever (seed 21156179). Only the simulator
+- **BUG-126, low** (was S7). **Routes that arrived late replaced a node's newer ones,** and appends were then retried for ever (seed 21156179). Only the simulator
   reorders a connection. Test: `routes_that_arrive_late_do_not_replace_newer_ones`.
-- **S8 (slow): a reader with tiny pages made a round trip for each record without entries** (seed 21204781). A page from the disk now reads at least
+- **BUG-127, medium** (slow, was S8). **A reader with tiny pages made a round trip for each record without entries** (seed 21204781). A page from the disk now reads at least
   a block. Test: `a_small_page_passes_over_records_that_have_no_entries`.
-- **S9 (outage): a large checkpoint kept its segment open after the states had shrunk, and a small disk full** (seed 21408046). While space is short,
+- **BUG-128, high** (outage, was S9). **A large checkpoint kept its segment open after the states had shrunk, and a small disk full** (seed 21408046). While space is short,
   the states are measured again. Test: `a_checkpoint_of_states_that_have_shrunk_does_not_keep_the_disk_full`.
-- **F11, high: one slow disk degraded its region for as long as it lasted, and `status` said healthy.** Each move copied a history, so the node kept most of
+- **BUG-129, high** (was F11). **One slow disk degraded its region for as long as it lasted, and `status` said healthy.** Each move copied a history, so the node kept most of
   its lanes. It now loses all of them: see [journal 99](99-slow-nodes-are-set-aside-and-probed.md). Test: `a_node_whose_syncs_take_a_second_is_set_aside_until_it_is_cured`.
-- **F12, high: one full disk stopped most writes, with room on other nodes.** A full node now loses its lanes as a slow one does.
+- **BUG-130, high** (was F12). **One full disk stopped most writes, with room on other nodes.** A full node now loses its lanes as a slow one does.
   Tests: `a_node_with_a_full_disk_has_no_lanes_until_it_has_room` and `no_append_is_refused_while_three_nodes_have_room`.
-- **F13, medium: replays delayed appends by up to a second.** Each got a page in every round, on the protocol thread. They are now
+- **BUG-131, medium** (was F13). **Replays delayed appends by up to a second.** Each got a page in every round, on the protocol thread. They are now
   class 4 work, on the disk's threads. Test: `replays_take_what_appends_leave_of_a_link`.
-- **F14, medium: a poll of a quiet shard got slower with time, and many tails cost many times what a few did.** See
+- **BUG-132, medium** (was F14). **A poll of a quiet shard got slower with time, and many tails cost many times what a few did.** See
   [journal 96](96-tails-share-a-budget-of-writes.md). Tests: `a_poll_of_a_quiet_shard_goes_on_from_where_the_last_one_found_nothing`
   and `many_tails_share_a_budget_of_writes_and_none_waits_long`.
-- **F15, medium: a node that was cut from its region only held up shipping for 2 to 4 s.** It went on answering other regions, which heard of no move. New routes are
+- **BUG-133, medium** (was F15). **A node that was cut from its region only held up shipping for 2 to 4 s.** It went on answering other regions, which heard of no move. New routes are
   now announced. Test: `shipping_goes_on_within_a_second_when_a_node_is_cut_from_its_region_only`, and planted 135.
   The same finding had a pause of 6.6 s after a second split during a catch-up. The pacing of backlogs has since been [replaced](88-one-scheduler.md), and that has no test of its own.
-- **F16, high: a rebuild took 43 s for each GiB under a light load,** since a replica had to copy its lane's whole history. Now a new member owes nothing, and repair is
+- **BUG-134, high** (was F16). **A rebuild took 43 s for each GiB under a light load,** since a replica had to copy its lane's whole history. Now a new member owes nothing, and repair is
   many to many: see [journal 98](98-the-range-map-is-what-disks-report.md). Test: `a_wiped_or_drained_node_is_rebuilt_from_many_nodes_to_many`.
-- **F17, high: a quiet region kept hundreds of times its payload,** nearly all of it padding. See [journal 102](102-packs.md).
+- **BUG-135, high** (was F17). **A quiet region kept hundreds of times its payload,** nearly all of it padding. See [journal 102](102-packs.md).
   Test: `within_a_minute_a_quiet_log_takes_little_more_than_its_entries_and_then_it_rests`.
-- **F19, high: under heavy atomic load, a region took 45 s to be whole after a node came back.** A node that returns no longer copies what it missed before it serves.
+- **BUG-136, high** (was F19). **Under heavy atomic load, a region took 45 s to be whole after a node came back.** A node that returns no longer copies what it missed before it serves.
   Test of that: `a_short_absence_copies_no_history`. The journal has no repeat of the original measurement, on a saturated machine.
-- **Hang, high: a reader with a backlog behind a slow link made almost no progress.** Its pages queued for longer than a read's timeout,
+- **BUG-137, high** (hang). **A reader with a backlog behind a slow link made almost no progress.** Its pages queued for longer than a read's timeout,
   so each arrived after the read had been sent again, and was dropped. A read's window now follows what has lately arrived
   ([journal 90](90-striped-streams.md#what-went-wrong)). Test: `a_reader_on_a_slow_link_is_not_sent_its_backlog_again_and_again`.
-- **S10 (outage): a large record at the front of a stream was never trimmed,** because the sizes that a head reports were thinned past it, and a
+- **BUG-138, high** (outage, was S10). **A large record at the front of a stream was never trimmed,** because the sizes that a head reports were thinned past it, and a
   small disk stayed full (seed 22001523). Test: `a_large_record_is_trimmed_among_many_small_ones`.
-- **S11 (wrong answer): a keyed, conditional append could be given the links of a later epoch.** Its lane stamped it in one record and wrote it in the
+- **BUG-139, critical** (wrong answer, was S11). **A keyed, conditional append could be given the links of a later epoch.** Its lane stamped it in one record and wrote it in the
   next, and admitted more in the first (seed 23105196). Test: `an_entry_has_its_own_links_though_it_is_written_after_the_record_that_stamped_it`.
-- **S12 (wrong answer): a topic's count was called final the moment that a region was retired,** and that region's larger one then arrived (seed 23253988
+- **BUG-140, critical** (wrong answer, was S12). **A topic's count was called final the moment that a region was retired,** and that region's larger one then arrived (seed 23253988
   and three more). It now waits until the region is written off. Test: `a_topic_is_not_settled_while_a_retired_regions_definition_may_be_on_its_way`.
-- **S13 (slow): a read of the last entries counted them with the client's smallest pages,** and took 0.8 s to begin (seed 23306012).
-- **C2 (speed, never released): a busy log under `retain_bytes` compacted the last quarter of every segment** just before its trim took
+- **BUG-141, medium** (slow, was S13). **A read of the last entries counted them with the client's smallest pages,** and took 0.8 s to begin (seed 23306012).
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-142, medium** (speed, never released, was C2). **A busy log under `retain_bytes` compacted the last quarter of every segment** just before its trim took
   it, for 15% of the servers' CPU. Test: `what_a_moving_trim_is_about_to_take_is_not_written_again`.
-- **S15 (short of a copy): a former member could not store a bundle that went beyond its tip,** and asked for the same range for ever (seed 25652442 and
-  about 17 more). It now fetches the lane's state first. S15 to S20 have only their seeds for tests.
-- **S16 (hang): a resumed search began in a gap,** so its reader never heard of the records before that, and two nodes sent it to each other (seed 25351726).
-- **S17 (outage): a feed answered a trimmed seek with a redirect,** and a new replica went round two remote nodes while its own region had the records
+- **BUG-143, medium** (short of a copy, was S15). **A former member could not store a bundle that went beyond its tip,** and asked for the same range for ever (seed 25652442 and
+  about 17 more). It now fetches the lane's state first.
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-144, high** (hang, was S16). **A resumed search began in a gap,** so its reader never heard of the records before that, and two nodes sent it to each other (seed 25351726).
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-145, high** (outage, was S17). **A feed answered a trimmed seek with a redirect,** and a new replica went round two remote nodes while its own region had the records
   (seeds 25251146 and 26352267).
-- **S18 (misleading): `status` was healthy while a range was short of a copy.** An inventory promised records that its member then leapt over (seed 26700761).
-- **S19 (hang): a drain waited for a merge that no node could take** (seed 26451395).
-- **S20 (late): in a split, lanes moved dozens of times a second** among nodes that hovered at their share of the disk (seed 26351223). A node that was full
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-146, medium** (misleading, was S18). **`status` was healthy while a range was short of a copy.** An inventory promised records that its member then leapt over (seed 26700761).
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-147, high** (hang, was S19). **A drain waited for a merge that no node could take** (seed 26451395).
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-148, medium** (late, was S20). **In a split, lanes moved dozens of times a second** among nodes that hovered at their share of the disk (seed 26351223). A node that was full
   is now given no lanes for three seconds.
-- **A1 (outage, never released): after a power cut, a region admitted no remote entry for 70 s,** until an empty disk had been repaired
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-149, high** (outage, never released, was A1). **After a power cut, a region admitted no remote entry for 70 s,** until an empty disk had been repaired
   (the audit's seed 1). That node led the epoch lane, and needed one old record to check an admission's source. Its request waited behind the lane's
   whole repair, which on a large log takes hours. A request now interrupts a repair, and is stored first.
   Test: `admission_does_not_wait_for_the_repair_of_an_empty_disk`.
-- **R1 (high, never released): a merge could stay unfinished for ever, and then none of its stream's other ranges was merged.** Either no neighbour could take the range without
+- **BUG-150, high** (never released, was R1). **A merge could stay unfinished for ever, and then none of its stream's other ranges was merged.** Either no neighbour could take the range without
   losing a zone, or its records had different holders and so no `replicas` nodes could vouch for them all. The second also kept surplus copies for ever. Found by seeds
   whose lanes roam. See [journal 98](98-the-range-map-is-what-disks-report.md#what-stronger-checks-found), and planted 132 and 133.
-- **R2 (medium, never released): a drain could be called complete on the word of a node that had just died,** for records written after it left the lane. Found by holding
+  Test: mutants 132 and 133.
+- **BUG-151, medium** (never released, was R2). **A drain could be called complete on the word of a node that had just died,** for records written after it left the lane. Found by holding
   `is_drained` to the disks. Test: `a_drain_does_not_count_a_dead_node_for_what_was_written_after_it_left`.
-- **R3 (medium, never released): ranges were merged more slowly than a run of failovers made them.** Test: `ten_thousand_failovers_leave_the_range_map_and_start_up_bounded`.
-- **R4 (medium, never released): a healthy node was set aside when all were slow or overloaded,** and one with syncs of 200 ms kept its lanes for over a second. See
+- **BUG-152, medium** (never released, was R3). **Ranges were merged more slowly than a run of failovers made them.** Test: `ten_thousand_failovers_leave_the_range_map_and_start_up_bounded`.
+- **BUG-153, medium** (never released, was R4). **A healthy node was set aside when all were slow or overloaded,** and one with syncs of 200 ms kept its lanes for over a second. See
   [journal 99](99-slow-nodes-are-set-aside-and-probed.md). Tests: `no_node_is_set_aside_when_all_are_slow`, `no_node_is_set_aside_when_all_are_overloaded` and
   `a_node_whose_syncs_take_200_ms_is_set_aside_until_it_is_cured`.
-- **U1 (low, never released): `status` was unhealthy for 0.1 s at each move of a lane,** and said that a range was short of a copy. The member that
+- **BUG-154, low** (never released, was U1). **`status` was unhealthy for 0.1 s at each move of a lane,** and said that a range was short of a copy. The member that
   left had its copy, and had yet to verify it. Test: `a_move_for_balance_leaves_no_range_looking_short`.
-- **C3 (outage, never released): a trim that crossed lost records could end one record beyond the one that closes its epoch,** if that one was among them. It dropped no
+- **BUG-155, high** (outage, never released, was C3). **A trim that crossed lost records could end one record beyond the one that closes its epoch,** if that one was among them. It dropped no
   entry that had to be kept, since the survey checks each extent's newest. But a region that had copied nothing further would have asked for the dropped record for ever.
   A survey that stopped short of a gap could also tell every shard that it had lost entries. Test: `a_trim_does_not_cross_a_gap_that_may_hold_the_record_that_closes_its_epoch`,
   and storage's model now crosses gaps in every stream. Planted 195.
-- **C4 (outage, never released): `admin exclude` left a lane waiting if it had just been placed on the excluded node and one that had never held it.** That node's disk had no
+- **BUG-156, high** (outage, never released, was C4). **`admin exclude` left a lane waiting if it had just been placed on the excluded node and one that had never held it.** That node's disk had no
   record of the lane, and was taken for an empty one. See [journal 86](86-going-on-without-a-node.md#a-member-that-has-no-record-yet), and planted 196 and 197.
-- **C5 (short of a copy): a member reported a remote stream as copied up to its tip, although a power cut had torn a hole behind that.** An epoch could so be admitted
+  Test: mutants 196 and 197.
+- **BUG-157, medium** (short of a copy, was C5). **A member reported a remote stream as copied up to its tip, although a power cut had torn a hole behind that.** An epoch could so be admitted
   without a copy on that member, or on any if all had the same hole. A member that starts with a gap that may not be admitted now fetches the gap's end first. Found by seed 248.
   Test: `a_copy_with_a_hole_reports_no_epoch_until_that_is_filled`, and planted 198.
-- **U2 (medium, never released): in a quiet region, a healthy node was set aside as lanes moved to another.** The time that a new member took to join
-  was counted as a slow commit, and there were no others to outweigh it. The same test.
-- **U3 (high, in 0.2): a web page could append to a node without tokens, or read from it by DNS rebinding.** Only the console's faults checked `Origin` and
+- **BUG-158, medium** (never released, was U2). **In a quiet region, a healthy node was set aside as lanes moved to another.** The time that a new member took to join
+  was counted as a slow commit, and there were no others to outweigh it.
+  Test: `a_move_for_balance_leaves_no_range_looking_short`.
+- **BUG-159, high** (in 0.2, was U3). **A web page could append to a node without tokens, or read from it by DNS rebinding.** Only the console's faults checked `Origin` and
   `Host`. See [journal 121](121-pages-are-refused-by-origin-and-host.md). Test: `without_tokens_another_sites_page_can_neither_append_nor_read`.
-- **G1 (medium, never released): the recipe for a full disk stopped half-way.** No lane takes a full node back after its restart, so the lanes stayed at two replicas,
+- **BUG-160, medium** (never released, was G1). **The recipe for a full disk stopped half-way.** No lane takes a full node back after its restart, so the lanes stayed at two replicas,
   and `status --excuse-full-disks` did not excuse that. Test: `a_rolling_restart_gets_past_a_full_node_that_no_lane_takes_back`, and planted 210.
-- **T1 (data loss, never released): one region's trim could take entries from another.** A bundle that was shipped after a split could begin among records that its
+- **BUG-161, critical** (data loss, never released, was T1). **One region's trim could take entries from another.** A bundle that was shipped after a split could begin among records that its
   source had trimmed, and replaced the receiver's own copies. Found by review. A copy now [leaves out such tombstones](114-trimmed-entries-leave-tombstones.md#a-wrong-guess).
   Tests: the first two in `testing/sim/tests/trims.rs`, and planted 174 and 175.
-- **T2 (low, never released): just after a trim, a read of the last N could give more than N.** Its search counted a tombstone as one entry, and its read went to a node that
+- **BUG-162, low** (never released, was T2). **Just after a trim, a read of the last N could give more than N.** Its search counted a tombstone as one entry, and its read went to a node that
   had yet to hear of the trim. The search now fails by itself. Found by seed 5454.
-- **S21 (loses data): retention dropped entries a few KiB before `retain_bytes` followed them** (seeds 27023547, 27034031 and 27034111). A pack counted all of a bundle
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-163, critical** (loses data, was S21). **Retention dropped entries a few KiB before `retain_bytes` followed them** (seeds 27023547, 27034031 and 27034111). A pack counted all of a bundle
   in each extent that had some of it, and what was left of an extent counted by its share of the records. An estimate now counts as nothing.
   Test: `what_is_left_of_an_extent_or_a_bundle_never_counts_for_more_than_its_size`, and planted 148 and 149.
-- **S22 (leak): a former member kept trimmed records that damage had left beyond its tip** (seeds 27041352 and 30100533).
+- **BUG-164, medium** (leak, was S22). **A former member kept trimmed records that damage had left beyond its tip** (seeds 27041352 and 30100533).
   Test: `a_trim_drops_records_that_damage_left_beyond_the_tip`, and planted 154.
-- **S23 (late): a head held appends for a whole failure timeout for a move that the controller had ruled out,** and only then said that its disks were full
+- **BUG-165, medium** (late, was S23). **A head held appends for a whole failure timeout for a move that the controller had ruled out,** and only then said that its disks were full
   (seeds 27020311 and 31001997). It waits half as long.
-- **S24 (slow): a read that was only queued, for the disk or on a slow link, was sent again to every replica** (seeds 25101880, 20100942 and 33182253).
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-166, medium** (slow, was S24). **A read that was only queued, for the disk or on a slow link, was sent again to every replica** (seeds 25101880, 20100942 and 33182253).
   A replica now says so. Test: `a_page_that_is_slow_to_cross_is_not_asked_for_again`.
-- **S25 (misleading): a new disk was whole without an epoch that was admitted, and that its lane had yet to adopt.** It now goes by the epoch lane's inventories too.
+- **BUG-167, medium** (misleading, was S25). **A new disk was whole without an epoch that was admitted, and that its lane had yet to adopt.** It now goes by the epoch lane's inventories too.
   Test: `a_new_disk_is_not_whole_without_an_epoch_that_its_lane_has_yet_to_adopt`, and planted 152.
-- **S26 (wrong answer): a node that joined a lane again served its copy of a history that the origin had lost.**
+- **BUG-168, critical** (wrong answer, was S26). **A node that joined a lane again served its copy of a history that the origin had lost.**
   Test: `a_node_with_a_copy_of_a_lost_history_does_not_serve_it_by_joining_the_lane_again`, and planted 151.
-- **S27 (wrong answer): a guard passed over a change if its bookmark was from a lost history,** whose stamps can lie above the new one's.
+- **BUG-169, critical** (wrong answer, was S27). **A guard passed over a change if its bookmark was from a lost history,** whose stamps can lie above the new one's.
   Test: `a_guard_counts_only_from_a_bookmark_of_the_regions_history`, and planted 150.
-- **S28 (misleading): `status` counted copies that were only promised.** It was healthy on the word of a node that had left its lane without hearing of it (seed 32000541 and
+- **BUG-170, medium** (misleading, was S28). **`status` counted copies that were only promised.** It was healthy on the word of a node that had left its lane without hearing of it (seed 32000541 and
   seven more; planted 153). It called a node drained on that of two members that were about to leap (seed 33080929), or of a node that had released its copy and died (seed 33220349).
-  S28 to S35 have only their seeds for tests.
-- **S29 (misleading): `status` counted holes in what a retired region had sent in part as short of a copy, for ever** (seed 32000153).
-- **S30 (short of a copy): a repair refused a bundle that ended with the record that closes the last admitted epoch** (seed 33100121).
-- **S31 (untidy): a range was never merged if its near end had copies enough,** since its only heir was then no neighbour of the rest (seed 34040390 and five more).
-- **S32 (late): a batch waited for the one before it, which its lane had answered and then forgotten,** until its client sent it again (seed 35221765).
-- **S33 (untidy): two nodes handed one part of a range to and fro for ever,** since a merge's first heir could not take the rest (seed 32305450).
-- **S34 (slow): a read of the last few entries queued for the disk behind long replays,** and searched in steps that were too short (seeds 32305868, 32401436 and 38009964).
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-171, medium** (misleading, was S29). **`status` counted holes in what a retired region had sent in part as short of a copy, for ever** (seed 32000153).
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-172, medium** (short of a copy, was S30). **A repair refused a bundle that ended with the record that closes the last admitted epoch** (seed 33100121).
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-173, low** (untidy, was S31). **A range was never merged if its near end had copies enough,** since its only heir was then no neighbour of the rest (seed 34040390 and five more).
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-174, medium** (late, was S32). **A batch waited for the one before it, which its lane had answered and then forgotten,** until its client sent it again (seed 35221765).
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-175, low** (untidy, was S33). **Two nodes handed one part of a range to and fro for ever,** since a merge's first heir could not take the rest (seed 32305450).
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-176, medium** (slow, was S34). **A read of the last few entries queued for the disk behind long replays,** and searched in steps that were too short (seeds 32305868, 32401436 and 38009964).
   A read with little of its stream left now counts as a tail.
-- **S35 (misleading): `status` was healthy when one node had just found damage and another had just released the same records,** since each knew only of its own (seed 38002896).
-- **S36 (wrong answer): a read from a time skipped trimmed entries in silence** (seed 50702721 and three more). Its search took a tombstone's stamp, which is the highest of several,
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-177, medium** (misleading, was S35). **`status` was healthy when one node had just found damage and another had just released the same records,** since each knew only of its own (seed 38002896).
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-178, critical** (wrong answer, was S36). **A read from a time skipped trimmed entries in silence** (seed 50702721 and three more). Its search took a tombstone's stamp, which is the highest of several,
   and a node that had yet to hear of the trim served the read from there. Test: `a_read_from_a_time_skips_nothing_at_a_node_that_has_yet_to_hear_of_a_trim`, and mutant 280.
-- **S37 (leak): a former member never asked about trims if the size of what it had left was estimated at nothing** (seeds 50103437 and 50453553). It has only its seeds for a test.
-- **S38 (late): a fenced writer's batch waited for a refusal that its lane had forgotten,** and ended as unknown (seed 50551168). Test: `nor_does_a_fenced_writer_s`, and mutant 282.
-- **S39 (late): a follower that had the new map before its head waited 60 ms for a nudge.** On a busy link it was then set aside for holding up the lane, each time that
+- **BUG-179, medium** (leak, was S37). **A former member never asked about trims if the size of what it had left was estimated at nothing** (seeds 50103437 and 50453553).
+  Test: the simulator, with its seed in `regressions.txt`.
+- **BUG-180, medium** (late, was S38). **A fenced writer's batch waited for a refusal that its lane had forgotten,** and ended as unknown (seed 50551168). Test: `nor_does_a_fenced_writer_s`, and mutant 282.
+- **BUG-181, medium** (late, was S39). **A follower that had the new map before its head waited 60 ms for a nudge.** On a busy link it was then set aside for holding up the lane, each time that
   it came back (seed 50100086). Test: `a_follower_that_has_the_map_before_its_head_joins_without_a_nudge`, and mutant 281.
-- **S40 (outage): a region with a bucket admitted nothing more, for ever, after a restart** (seeds 61051907 and 61152252). A member took the records that it had evicted for
+- **BUG-182, high** (outage, was S40). **A region with a bucket admitted nothing more, for ever, after a restart** (seeds 61051907 and 61152252). A member took the records that it had evicted for
   a torn write, and no disk had them any more. Test: `a_member_that_restarts_does_not_take_what_it_evicted_for_a_torn_write`, and mutant 283.
-- **A2 (slow): a healthy node that had been set aside stayed out for minutes on a busy machine,** since one slow probe began its probation again. A failed probe now costs twice
+- **BUG-183, medium** (slow, was A2). **A healthy node that had been set aside stayed out for minutes on a busy machine,** since one slow probe began its probation again. A failed probe now costs twice
   what a passed one gains. Test: `a_cured_node_is_taken_back_though_an_fsync_is_slow_now_and_then`.
-- **A3 (failed to start): `sennit dev --port 0` chose ports that the system also gave to outgoing connections,** where that range began below 32,000.
-- **V1 (slow): a read of the last few entries of a shard that had gone quiet could fetch its whole history,** and so the console was blank after a large import. Found by
+- **BUG-184, low** (failed to start, was A3). **`sennit dev --port 0` chose ports that the system also gave to outgoing connections,** where that range began below 32,000.
+  Test: none of its own.
+- **BUG-185, medium** (slow, was V1). **A read of the last few entries of a shard that had gone quiet could fetch its whole history,** and so the console was blank after a large import. Found by
   looking at it. Test: `a_read_of_the_last_few_does_not_fetch_a_long_history_that_has_gone_quiet`.
-- **V2 (slow): the console read all of the log, each second, if one shard was trimmed among the last entries.** Test: `the_console_reads_only_the_end_of_the_log_after_a_trim`.
-- **V3 (missing): a group's member over HTTP neither took nor gave a context,** so its caller's other appends could precede their causes. Test: `contexts_carry_causality_into_and_out_of_a_member`.
-- **B1 (data loss, never released): a restore applied a trim and left out the snapshot behind it.** Trims are now [dated](113-a-backup-dates-its-trims.md). The tests are in
+- **BUG-186, medium** (slow, was V2). **The console read all of the log, each second, if one shard was trimmed among the last entries.** Test: `the_console_reads_only_the_end_of_the_log_after_a_trim`.
+- **BUG-187, medium** (missing, was V3). **A group's member over HTTP neither took nor gave a context,** so its caller's other appends could precede their causes. Test: `contexts_carry_causality_into_and_out_of_a_member`.
+- **BUG-188, critical** (data loss, never released, was B1). **A restore applied a trim and left out the snapshot behind it.** Trims are now [dated](113-a-backup-dates-its-trims.md). The tests are in
   `testing/sim/tests/buckets.rs`, and the mutants are 200 and 201.
-- **B2 (data loss, never released): a folder that only a lane's head had passed for a bucket,** and the other replicas evicted their copies (mutant 202).
-- **B3 (misleading, never released): `status` showed no upload lag while the manifest lacked a trim that had overtaken the uploads** (seed 91, mutant 203).
-- **A4 (stall): a region admitted nothing for a minute while its lanes kept moving,** on a machine that was short of CPU. A node that rejoined a lane took the gap from its
+- **BUG-189, critical** (data loss, never released, was B2). **A folder that only a lane's head had passed for a bucket,** and the other replicas evicted their copies (mutant 202).
+  Test: mutant 202.
+- **BUG-190, medium** (misleading, never released, was B3). **`status` showed no upload lag while the manifest lacked a trim that had overtaken the uploads** (seed 91, mutant 203).
+  Test: mutant 203.
+- **BUG-191, high** (stall, was A4). **A region admitted nothing for a minute while its lanes kept moving,** on a machine that was short of CPU. A node that rejoined a lane took the gap from its
   earlier leap for a torn write, and reported no copy until it had fetched up to 1,024 old records, behind every repair. It was blamed for that after 4 s, which moved more lanes.
   A node now remembers that its copy was whole, a new leap ends the doubt, and records that admission waits for share the link with catch-ups.
   Found by [the audit](../testing/audit/README.md). Test: `admission_does_not_wait_for_a_repair_when_a_node_rejoins_a_lane`.

@@ -2,6 +2,8 @@
 //!
 //! A task is polled only by the thread that asked for it. So one that is interrupted or cancelled
 //! does nothing more, and the threads that carry the connections never need the interpreter.
+//!
+//! See journal/42.
 
 use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, RawFd};

@@ -1,4 +1,6 @@
 //! Cluster URLs, and how a client learns the cluster file from the nodes that one names.
+//!
+//! See journal/83.
 
 use std::fmt;
 use std::net::Ipv6Addr;

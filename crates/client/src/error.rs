@@ -1,4 +1,6 @@
 //! What can go wrong, and what to do about it.
+//!
+//! See journal/73.
 
 use std::path::PathBuf;
 

@@ -1,4 +1,6 @@
 //! What a server is told as it starts.
+//!
+//! See journal/13.
 
 use std::time::Duration;
 

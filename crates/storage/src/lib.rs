@@ -10,6 +10,8 @@
 //! Nothing on disk is ever cut or changed. What fails its checksum becomes a gap, and the protocol
 //! fills gaps from peers. Segments that are mostly padding, or that compress well, are rewritten as packs.
 //! With a [`Bucket`], older records are also kept as objects, and the disk caches them.
+//!
+//! See journal/04.
 
 /// Notes that a rare branch was taken, so that the simulator can show that it got here.
 macro_rules! reached {

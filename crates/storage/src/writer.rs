@@ -2,6 +2,8 @@
 //!
 //! A large batch may be written while the one before it is still being synced. Recovery treats the two as one larger
 //! write, any part of which may have been lost.
+//!
+//! See journal/14.
 
 use std::collections::VecDeque;
 

@@ -12,6 +12,8 @@
 //! back from the newest stamp, and the others' count on from the entry before.
 //!
 //! Version 0.2 wrote chunks without `TIMED`. They have no times, and their second flag always means "atomic".
+//!
+//! See journal/106.
 
 use std::ops::Range;
 

@@ -3,6 +3,8 @@
 //! The grants are part of the token, and a node knows a token only by its hash. So they can never
 //! change, every node judges a request the same way on every retry, and a client can tell before
 //! sending an entry that it would be refused.
+//!
+//! See journal/41.
 
 use std::fmt;
 use std::str::FromStr;

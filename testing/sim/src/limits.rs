@@ -1,4 +1,6 @@
 //! How much a world's hardware can do in a second. By default there is no limit.
+//!
+//! See journal/81.
 
 use std::time::Duration;
 

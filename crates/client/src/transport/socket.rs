@@ -1,4 +1,6 @@
 //! A TCP connection, with or without TLS.
+//!
+//! See journal/132.
 
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};

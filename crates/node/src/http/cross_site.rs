@@ -7,6 +7,8 @@
 //!   must be a name that no site can own, or one that the operator has given.
 //!
 //! A node with tokens needs neither check, since a browser never adds a bearer token by itself.
+//!
+//! See journal/121.
 
 use std::net::IpAddr;
 

@@ -7,6 +7,8 @@
 //!
 //! A link is one [`StripedStream`](sennit::transport::StripedStream), which adds connections while one is too slow.
 //! The caller trusts the acks and not TCP, which can take minutes to notice either a cut or a heal.
+//!
+//! See journal/40.
 
 mod dial;
 pub mod frame;

@@ -2,6 +2,8 @@
 //!
 //! A node's certificate holds its name, which clients check, and its id, which peers check. So a
 //! peer proves who it is even to a node that has never heard of it.
+//!
+//! See journal/63 and 68.
 
 use std::fmt::Display;
 use std::path::Path;

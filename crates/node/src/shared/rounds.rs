@@ -2,6 +2,8 @@
 //!
 //! A thread that runs out of work sleeps out its round *before* it waits for its sockets. What arrives
 //! meanwhile wakes nobody, and is then read in one go. A server that is not batching answers at once.
+//!
+//! See journal/11.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};

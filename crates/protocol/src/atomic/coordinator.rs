@@ -1,4 +1,6 @@
 //! The lane that decides an atomic append. It holds no reservation, so it can always give up.
+//!
+//! See journal/67.
 
 use std::collections::{BTreeMap, hash_map};
 

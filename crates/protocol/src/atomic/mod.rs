@@ -19,6 +19,8 @@
 //!
 //! The coordinator's log alone says what happened. Any message may be lost or repeated, and one that names
 //! another attempt or another reservation changes nothing.
+//!
+//! See journal/03.
 
 mod coordinator;
 mod guards;

@@ -2,6 +2,8 @@
 //!
 //! Addresses come from maps, heartbeats, pings and their answers. They are kept on disk, because after
 //! a restart they may be this node's only way to reach a region whose machines have all been replaced.
+//!
+//! See journal/76.
 
 use sennit_wire::{Cluster, NodeId, NodeInfo, Origin};
 

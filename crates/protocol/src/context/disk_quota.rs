@@ -3,6 +3,8 @@
 //! Retention frees nothing that some region has yet to admit, and a region admits only what it has
 //! room to copy. Regions that filled their disks in a split would wait for each other for ever, so
 //! each takes no append that would carry it beyond its share.
+//!
+//! See journal/23.
 
 use sennit_storage::Store;
 

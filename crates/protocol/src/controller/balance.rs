@@ -1,4 +1,6 @@
 //! Spreading lanes over nodes: by zone first, and then by measured load.
+//!
+//! See journal/64.
 
 use sennit_wire::{Lane, NodeId, Time};
 

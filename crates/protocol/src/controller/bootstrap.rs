@@ -18,6 +18,8 @@
 //! A node that loses its disk may still follow the old controller again. Promises are therefore
 //! gathered until two rounds in a row are answered by the same boot ids. Between those rounds there was
 //! a moment when all had promised, and the later round tells all that came before.
+//!
+//! See journal/01.
 
 use std::collections::BTreeSet;
 

@@ -2,6 +2,8 @@
 //!
 //! A member's Raft id is its boot id. A restarted process is a new member that has never voted, so
 //! Raft's rule that a member must not forget holds without a disk.
+//!
+//! See journal/84.
 
 use std::time::Duration;
 

@@ -1,5 +1,7 @@
 //! The controller's failure detector. A node is alive if its last heartbeat is within `failure_timeout`, and it has
 //! not closed a connection since.
+//!
+//! See journal/53.
 
 use std::collections::BTreeMap;
 

@@ -7,6 +7,8 @@
 //!
 //! The epoch lane's head opens epochs. Every other lane adopts them from a [`ClockUpdate`](crate::messages::ClockUpdate), which any lane
 //! can give, so nothing waits for the epoch lane but remote entries.
+//!
+//! See journal/02.
 
 mod advancer;
 mod catalogue;

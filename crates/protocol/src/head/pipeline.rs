@@ -2,6 +2,8 @@
 //! acknowledged them.
 //!
 //! A record commits once every member, the head included, has fsynced it. Records commit in order.
+//!
+//! See journal/89.
 
 use std::collections::VecDeque;
 

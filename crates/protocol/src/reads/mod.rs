@@ -6,6 +6,8 @@
 //! | is new, and finds it in memory | at once |
 //! | has reached the end before, or is near it (class 3) | in its connection's [turn](turns) |
 //! | is further behind, and so a replay (class 4) | when the [scheduler](crate::scheduler) allows |
+//!
+//! See journal/60.
 
 mod queue;
 mod subscription;

@@ -1,5 +1,7 @@
 //! A follower writes the head's records to its store, forwards them if asked to, and acknowledges them once they are
 //! fsynced.
+//!
+//! See journal/15.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -7,6 +7,8 @@
 //!
 //! The one exception is a member that has been *excluded*, by an operator or after `exclude_after`.
 //! The head then trusts the disks of the other members, provided that enough of them are their own.
+//!
+//! See journal/01 and 86.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -7,6 +7,8 @@
 //!           as in CUBIC, so the rate lingers near the last limit and then leaves it quickly.
 //! Why:      a rate that follows what is *used* cannot run away while a distant sender has yet to obey it.
 //! See:      journal/88, and the gauges `sennit_background_*`.
+//!
+//! See journal/131.
 
 use std::time::Duration;
 

@@ -3,6 +3,8 @@
 //! A quiet lane's records lie scattered among other lanes', a disk block for each, and reading them
 //! back would be most of a catch-up's work. So while some region is out of reach, each replica writes
 //! its lane's small records once more as bundles, while it still has them in memory.
+//!
+//! See journal/61.
 
 use sennit_storage::{Answer, Query, Ticket, Want};
 use sennit_wire::{Index, LARGE_RECORD_BYTES, Lane, Record, Seek, Time};

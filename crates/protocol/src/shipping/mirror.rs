@@ -2,6 +2,8 @@
 //!
 //! One replica of a lane, the stream's gateway, pulls from the origin or else from any region that
 //! answers. The others pass it round, so each byte crosses to a region once.
+//!
+//! See journal/51.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;

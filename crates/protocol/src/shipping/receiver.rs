@@ -1,4 +1,6 @@
 //! The receiving side of one feed: it grants credit, puts messages back in order, and notices loss.
+//!
+//! See journal/66.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

@@ -4,6 +4,8 @@
 //! of them share one time. So it stays at a few hundred spans however long a split lasts, and an age that
 //! it gives is never too small, and too large by at most a twentieth. It is part of the lane's state,
 //! because after a restart or a move the records may be elsewhere, or in bundles that keep only one time.
+//!
+//! See journal/77.
 
 use sennit_wire::{Epoch, StreamState, UnshippedReport, Wire};
 

@@ -7,6 +7,8 @@
 //! Each caller has an entrance for each node that it may call. A node finds its own in its `[dial]`
 //! table, and knows nothing else of the emulation. A proxy reads a sender's socket no faster than the
 //! limits allow, so back-pressure reaches the sender as it does on a real link.
+//!
+//! See journal/30.
 
 mod connection;
 mod entrance;

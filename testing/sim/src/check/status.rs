@@ -11,6 +11,8 @@
 //! ```
 //!
 //! That a healed cluster is called healthy is demanded with the rest of [liveness](crate::liveness).
+//!
+//! See journal/78.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

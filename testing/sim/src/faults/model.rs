@@ -7,6 +7,8 @@
 //!
 //! A node deletes its copy once `replicas` others vouch for theirs. So it also assumes that a record never has
 //! that many copies with damage that their nodes have not noticed, and a copy that is being released is no keeper.
+//!
+//! See journal/24.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;

@@ -1,4 +1,6 @@
 //! The recipes of `docs/OPERATIONS.md`, as lists of steps. [`Operator`](super::Operator) follows them.
+//!
+//! See journal/80.
 
 use std::time::Duration;
 

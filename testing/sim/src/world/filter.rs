@@ -3,6 +3,8 @@
 //! Messages are selected by type, so the compiler follows a rename. A filter, a cut, a fuse and a failing
 //! sync do nothing until something runs into them. If nothing has by the time that the world is
 //! dropped, the test panics with the line that set the fault, since it has tested nothing.
+//!
+//! See journal/79.
 
 use std::cell::Cell;
 use std::panic::Location;

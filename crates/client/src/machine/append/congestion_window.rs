@@ -6,6 +6,8 @@
 //!
 //! It is also no more than was lately acknowledged, as in RFC 7661. A window that was never used says nothing of what the
 //! path can take, and a burst through it would queue for seconds in front of the head's replication.
+//!
+//! See journal/62.
 
 use std::time::Duration;
 

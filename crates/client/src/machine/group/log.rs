@@ -10,6 +10,8 @@
 //! Places from all regions are merged, by taking the highest stamp of each origin. Owners count only in
 //! the region whose plan names them. Plans and commits of an earlier generation, which another region can still send,
 //! count for nothing.
+//!
+//! See journal/110 and 119.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -7,6 +7,8 @@
 //! ```
 //!
 //! Each stretch is a plain merge by stamp, up to the lowest watermark among its cursors.
+//!
+//! See journal/05.
 
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;

@@ -2,6 +2,8 @@
 //!
 //! Those two searches begin at the present end, which every lane has reached, and move that start back. A third finds a
 //! start beyond records that are lost.
+//!
+//! See journal/107.
 
 use sennit_wire::{
     Bookmark, Damage, Index, Lane, Origin, Page, PerOrigin, Position, Read, ReadAnswer, Seek, Selection,

@@ -2,6 +2,8 @@
 //!
 //! The files in `page/` are served as they are, to anyone, since they hold no data. All that the page then
 //! asks for is fetched with the caller's token, so the nodes apply its grants as they do to any client.
+//!
+//! See journal/97.
 
 mod dev;
 mod timeline;

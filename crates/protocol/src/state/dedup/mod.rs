@@ -4,6 +4,8 @@
 //! The table is bounded, so it forgets writers. That is safe because an append's entries are stamped above its
 //! `after`. If everything forgotten is older than `after`, no earlier attempt can be among it. Otherwise the answer
 //! is "too old".
+//!
+//! See journal/03.
 
 #[cfg(test)]
 mod tests;

@@ -3,6 +3,8 @@
 //!
 //! [`Truth`](crate::tests::truth::Truth) is checked after each event. Whenever a schedule comes to rest,
 //! the region is healed, and must then finish all that was begun.
+//!
+//! See journal/21.
 
 mod memo;
 mod release;

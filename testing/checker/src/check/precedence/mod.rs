@@ -5,6 +5,8 @@
 //!
 //! The nodes are the entries, and then junctions that keep the edges few: the rest of each chain, each
 //! context, and each state of a session's knowledge.
+//!
+//! See journal/20.
 
 mod sessions;
 mod story;

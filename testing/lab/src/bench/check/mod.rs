@@ -2,6 +2,8 @@
 //!
 //! Each source numbers its entries to each shard, and the payload carries the number. A reader then
 //! needs one counter for each source and shard, and a short list of gaps.
+//!
+//! See journal/31.
 
 mod audit;
 mod numbers;
