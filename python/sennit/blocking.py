@@ -291,7 +291,10 @@ class Member(_base.Member):
     def commit_with(
         self, shards: Shards, data: Data, *, key: Data | None = None, headers: Headers | None = None
     ) -> Stamp:
-        """Appends a result and commits, in one atomic append. So each entry counts in exactly one result."""
+        """Appends a result and commits, in one atomic append. So each entry counts in exactly one result.
+
+        The exception is an atomic entry with several shards of the group's topic, which may come once for each.
+        """
         return self._native.commit_with(shards, data, key, _base.pairs(headers)).wait()
 
     def leave(self) -> None:

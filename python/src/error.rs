@@ -62,6 +62,7 @@ pub fn from_group(error: sennit::GroupError) -> PyErr {
         sennit::GroupError::Append(AppendError::Unknown(_)) => OutcomeUnknown::new_err(arguments),
         sennit::GroupError::Append(error) => from_append(error),
         sennit::GroupError::BadName => PyValueError::new_err(arguments.0),
+        sennit::GroupError::Trimmed { .. } => Trimmed::new_err(arguments.0),
         sennit::GroupError::Replaced => Replaced::new_err(arguments),
         _ => GroupError::new_err(arguments),
     }

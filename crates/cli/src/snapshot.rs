@@ -70,7 +70,11 @@ impl Snapshot {
                 print(&client, &found(&name, session.describe_snapshot(&name).await?)?, json)
             }
             Self::Trim { name, json } => {
-                print(&client, &found(&name, session.trim_behind_snapshot(&name).await?)?, json)
+                let snapshot = found(&name, session.trim_behind_snapshot(&name).await?)?;
+                if !json {
+                    println!("trimmed {} behind this snapshot:", client.region_name(client.origin()));
+                }
+                print(&client, &snapshot, json)
             }
             Self::List { json: false } => {
                 client.snapshots().await?.iter().for_each(|name| println!("{name}"))

@@ -275,7 +275,8 @@ pub enum ReadError {
     Bookmark(ContextError),
     #[error(
         "a trim or retention has dropped entries from {region} that this read asked for; \
-         state built from the entries that are left would be incomplete, so restore it from a snapshot"
+         state built from the entries that are left would be incomplete, so restore it from a snapshot, \
+         or start from `oldest` to take what is left"
     )]
     Trimmed { region: String },
     /// A read from the stamp `resume_at` gets past the damage, and skips all entries before that one, even intact
@@ -467,6 +468,11 @@ pub enum GroupError {
          join it from `oldest`, which may repeat entries, or delete it"
     )]
     Expired,
+    #[error(
+        "a trim or retention has dropped entries from {region} that the group had yet to read; \
+         to go on without them, delete the group and join it from `oldest`, which may repeat entries"
+    )]
+    Trimmed { region: String },
     #[error("the group could not be described in time")]
     TimedOut,
     #[error("the group has a live member; stop it, wait three seconds, and delete the group again")]
@@ -486,6 +492,16 @@ pub enum GroupError {
     /// If a commit's outcome is unknown, its result and its place were both stored or neither was.
     #[error(transparent)]
     Append(#[from] AppendError),
+}
+
+impl From<ReadError> for GroupError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Forbidden => Self::Forbidden,
+            ReadError::Trimmed { region } => Self::Trimmed { region },
+            other => Self::Read(other),
+        }
+    }
 }
 
 impl GroupError {
@@ -550,9 +566,7 @@ macro_rules! wrap_unless_forbidden {
         }
     )+};
 }
-wrap_unless_forbidden!(GroupError:
-    Topic(TopicError) unless TopicError::Refused(Refusal::Forbidden),
-    Read(ReadError) unless ReadError::Forbidden);
+wrap_unless_forbidden!(GroupError: Topic(TopicError) unless TopicError::Refused(Refusal::Forbidden));
 wrap_unless_forbidden!(SnapshotError:
     Topic(TopicError) unless TopicError::Refused(Refusal::Forbidden),
     Read(ReadError) unless ReadError::Forbidden,

@@ -160,7 +160,8 @@ impl Member {
     }
 
     /// Appends a result to up to 15 shards and [commits](Self::commit), in one atomic append. So each entry counts
-    /// in exactly one result, whichever members die.
+    /// in exactly one result, whichever members die. The exception is an atomic entry with several shards of the
+    /// group's topic, which may come once for each of them.
     ///
     /// The result also has the group's own shard, and the header [`COMMIT_HEADER`](crate::COMMIT_HEADER).
     pub async fn commit_with(

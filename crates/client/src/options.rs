@@ -45,7 +45,13 @@ impl ClientOptions {
     pub fn from_file(path: impl AsRef<Path>) -> Result<Self, ConnectError> {
         let path = path.as_ref();
         let unreadable = |reason: String| ConnectError::File { path: path.into(), reason };
-        let text = std::fs::read_to_string(path).map_err(|error| unreadable(error.to_string()))?;
+        let text = std::fs::read_to_string(path).map_err(|error| match error.kind() {
+            std::io::ErrorKind::NotFound => unreadable(
+                "there is no such file; give the path of a cluster file, or a URL that `sennit dev` printed"
+                    .into(),
+            ),
+            _ => unreadable(error.to_string()),
+        })?;
         let mut cluster = Cluster::parse(&text).map_err(|error| unreadable(error.0))?;
         cluster.authority = cluster.authority.map(|authority| path.with_file_name("").join(authority));
         Ok(Self::new(cluster))

@@ -166,3 +166,26 @@ async fn a_follower_takes_over_from_a_paused_process() {
     heir.signal(Signal::INT);
     assert_eq!((heir.status().await, lag(rig.client(EAST)).await), (Some(0), 0));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_warns_of_a_group_that_a_trim_has_overtaken_in_its_own_region() {
+    let rig = Rig::three_regions(|_| {}).await;
+    let run = async |words| rig.shell.run(words).await;
+    run("topic create orders --shards 1").await.succeeds();
+    run("read --topic orders --group billing").await.succeeds();
+    run("append --topic orders order").await.succeeds();
+    run("read --topic orders --bookmark end").await.succeeds();
+    run("trim --topic orders --before end").await.succeeds();
+    until("central to have the group and the order", async || lag(rig.client(CENTRAL)).await == 1).await;
+
+    let advice = "delete the group and join it from `oldest`";
+    until("the trim to apply", async || run("group describe billing").await.stderr.contains(advice)).await;
+    let is_shown = |status: &str| {
+        status.contains("billing reads orders") && status.contains("group billing cannot go on in east")
+    };
+    until("status to warn", async || is_shown(&run("status").await.stdout)).await;
+
+    run("group delete billing").await.succeeds();
+    run("read --topic orders --group billing --from oldest").await.succeeds();
+    assert!(!run("status").await.stdout.contains("cannot go on"));
+}

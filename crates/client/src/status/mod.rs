@@ -14,7 +14,7 @@ use serde::Serialize;
 pub use self::lag::Lag;
 use self::region::RegionReports;
 use crate::json::TopicJson;
-use crate::{Client, GroupStatus};
+use crate::{Client, GroupError, GroupStatus};
 
 /// Status must not wait long for a catalogue whose lane is not serving.
 const TOPICS_TIMEOUT: Duration = Duration::from_millis(250);
@@ -183,24 +183,33 @@ impl Status {
     /// Lists the consumer groups. It reads their backlogs to count them, so it is too expensive to poll.
     ///
     /// A group is listed for each region in which its last record is a local one. One that no region can
-    /// describe gets a warning.
+    /// describe gets a warning, and so does one that a trim has overtaken, unless it is active in another region.
     pub async fn gather_groups(&mut self, clients: &[Client]) {
         let groups = clients.iter().map(async |client| {
             let names =
                 tokio::time::timeout(TOPICS_TIMEOUT, client.group_names()).await.into_iter().flatten();
-            client.describe_groups(names.flatten().collect(), GROUPS_TIMEOUT).await
+            let views = client.describe_groups(names.flatten().collect(), GROUPS_TIMEOUT).await;
+            views.into_iter().map(|(name, view)| (name, view, client.region_name(client.origin())))
         });
         let mut described: Vec<_> = join_all(groups).await.into_iter().flatten().collect();
         described.sort_by(|one, other| one.0.cmp(&other.0));
         for views in described.chunk_by(|one, other| one.0 == other.0) {
-            let found = || views.iter().filter_map(|(_, view)| view.as_ref().ok());
+            let found = || views.iter().filter_map(|(_, view, _)| view.as_ref().ok());
             let is_home = |view: &&GroupStatus| view.active_in.as_ref() == Some(&view.region);
             match (found().next(), &views[0]) {
                 (Some(_), _) if found().any(|view| is_home(&view)) => {
                     self.groups.extend(found().filter(is_home).cloned())
                 }
-                (Some(view), _) => self.groups.push(view.clone()),
-                (None, (name, view)) => self.warnings.extend(
+                (Some(view), _) => {
+                    self.groups.push(view.clone());
+                    // A trim applies in one region, so the others still describe a group that it has stopped.
+                    for (name, view, region) in views {
+                        if let Err(error @ GroupError::Trimmed { .. }) = view {
+                            self.warnings.push(format!("group {name} cannot go on in {region}: {error}"));
+                        }
+                    }
+                }
+                (None, (name, view, _)) => self.warnings.extend(
                     view.as_ref().err().map(|error| format!("the lag of group {name} is unknown: {error}")),
                 ),
             }

@@ -255,6 +255,7 @@ impl From<GroupError> for Problem {
             GroupError::OtherTopic(_) => (StatusCode::CONFLICT, "other_topic"),
             GroupError::TimedOut => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             GroupError::Expired => (StatusCode::GONE, "expired"),
+            GroupError::Trimmed { .. } => (StatusCode::GONE, "trimmed"),
         };
         Self::new(status, code, error)
     }
