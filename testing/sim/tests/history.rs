@@ -1,6 +1,6 @@
 //! What history's leaving the replica set was for: free moves, sick nodes set aside, and repair from many to many.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -76,6 +76,23 @@ impl Load {
         let all = self.latencies.iter().copied().chain(waiting);
         all.filter(|(sent_at, _)| *sent_at >= since).map(|(_, took)| took).max().expect("some were sent")
     }
+
+    fn p99_since(&self, since: Time) -> Duration {
+        let mut times = Vec::from_iter(self.latencies.iter().filter(|it| it.0 >= since).map(|it| it.1));
+        times.sort();
+        times[times.len() * 99 / 100]
+    }
+}
+
+/// Counts the bytes that repair copies from now on.
+fn count_repaired_bytes(world: &mut World) -> Rc<Cell<u64>> {
+    let bytes = Rc::new(Cell::new(0));
+    let counted = bytes.clone();
+    world.watch(move |it| {
+        let records = it.shipment().filter(|_| it.is_backfill()).into_iter().flat_map(|it| it.records);
+        counted.set(counted.get() + records.map(|record| record.bytes().len() as u64).sum::<u64>());
+    });
+    bytes
 }
 
 fn has_a_seat(world: &World, node: NodeId) -> bool {
@@ -360,6 +377,28 @@ fn a_wiped_or_drained_node_is_rebuilt_from_many_nodes_to_many() {
         world.await_health();
         assert_eq!(world.replay(EAST, &Vec::from_iter(0..24)).len(), load.sent.len());
         world.finish();
+    }
+}
+
+#[test]
+#[ignore = "long; .ci/run runs it"]
+fn a_node_that_returns_is_sent_no_history_and_less_than_doubles_p99() {
+    for absence in [SECOND, 60 * SECOND] {
+        let mut world = World::healthy(Shape::of(&[6], 12, 12));
+        let (mut load, repaired) = (Load::new(&mut world, ms(2), 200), count_repaired_bytes(&mut world));
+        load.run_for(&mut world, SECOND);
+        let warm = world.now();
+        load.run_for(&mut world, 3 * SECOND);
+        let (usual, node) = (load.p99_since(warm), world.replicas(EAST, LANE)[0]);
+        world.crash(node);
+        load.run_for(&mut world, absence);
+        let began = world.now();
+        world.start(node);
+        load.run_until(&mut world, "its lanes", 30 * SECOND, |world| has_a_seat(world, node));
+        load.run_for(&mut world, 5 * SECOND);
+        let (p99, bytes) = (load.p99_since(began), repaired.get());
+        assert!(p99 < 2 * usual, "p99 rose from {usual:?} to {p99:?}, after {absence:?}");
+        assert!(bytes == 0 && world.status().healthy, "{bytes} bytes were copied, after {absence:?}");
     }
 }
 
