@@ -579,3 +579,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   Found by [the audit](../testing/audit/README.md). Test: `admission_does_not_wait_for_a_repair_when_a_node_rejoins_a_lane`.
 - **Misleading, never released: `status` showed nothing wrong with a group that a trim had stopped.** A trim applies in one region, and `status` gave another region's view
   in place of the error. Test: `status_warns_of_a_group_that_a_trim_has_overtaken_in_its_own_region`.
+- **B2 (data loss, never released): a folder that only a lane's head had passed for a bucket,** and the other replicas evicted their copies (mutant 202).
+- **B3 (misleading, never released): `status` showed no upload lag while the manifest lacked a trim that had overtaken the uploads** (seed 91, mutant 203).
+- **B4 (outage, never released): one full disk had thousands of appends refused while other nodes had room.** Plain appends waited for the lane to move, but atomic ones
+  were refused at once, and their clients then paused the whole lane. Found with `targets/sick-disks.toml` (mutant 204).

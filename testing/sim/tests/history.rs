@@ -27,6 +27,8 @@ struct Load {
     session: SessionId,
     every: Duration,
     bytes: usize,
+    /// Each append has the next shard too.
+    is_atomic: bool,
     /// The nodes on which something else takes all the room that they make.
     full: Vec<NodeId>,
     sent: Vec<AppendId>,
@@ -38,14 +40,24 @@ struct Load {
 impl Load {
     fn new(world: &mut World, every: Duration, bytes: usize) -> Self {
         let (full, sent, pending, latencies) = Default::default();
-        Self { session: world.new_session(EAST), every, bytes, full, sent, pending, latencies }
+        Self {
+            session: world.new_session(EAST),
+            every,
+            bytes,
+            is_atomic: false,
+            full,
+            sent,
+            pending,
+            latencies,
+        }
     }
 
     fn step(&mut self, world: &mut World) {
         let free_bytes = world.shape().storage.reserve_bytes * 3 / 4;
         self.full.iter().for_each(|node| world.fill_disk(*node, Some(free_bytes)));
         let shard = self.sent.len() as u32 % world.shape().cluster.shards;
-        let append = world.append_sized(self.session, &[shard], self.bytes);
+        let shards = [shard, (shard + 1) % world.shape().cluster.shards];
+        let append = world.append_sized(self.session, &shards[..=self.is_atomic.into()], self.bytes);
         self.sent.push(append);
         self.pending.push((append, world.now()));
         world.run_for(self.every);
@@ -270,6 +282,18 @@ fn no_append_is_refused_while_three_nodes_have_room() {
     load.run_for(&mut world, 4 * SECOND);
     assert!(!full.iter().any(|node| has_a_seat(&world, *node)), "{}", world.status());
     assert_eq!(world.replay(EAST, &[0, 1, 2, 3, 4, 5]).len(), load.sent.len());
+    world.finish();
+}
+
+#[test]
+fn no_atomic_append_is_refused_while_three_nodes_have_room() {
+    let mut world = World::healthy(Shape::of(&[6], 6, 6));
+    let mut load = Load { is_atomic: true, ..Load::new(&mut world, ms(1), 64) };
+    load.run_for(&mut world, SECOND / 2);
+    let full = world.replicas(EAST, LANE)[0];
+    load.full = vec![full];
+    load.run_for(&mut world, 2 * SECOND);
+    assert!(!has_a_seat(&world, full), "{}", world.status());
     world.finish();
 }
 

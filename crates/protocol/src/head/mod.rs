@@ -317,6 +317,15 @@ impl Head {
     /// Handles one message of an atomic append. A full disk refuses the append unless it is already decided.
     fn handle_atomic(&mut self, ctx: &mut NodeContext, from: Lane, step: AtomicMessage) {
         let Self { builder, outbox, coordinator, participant, tag_queue, pipeline, wait_queue, .. } = self;
+        let is_refusable = matches!(
+            step,
+            AtomicMessage::ToParticipant(ToParticipant::Propose(_))
+                | AtomicMessage::ToCoordinator(ToCoordinator::Proposed { .. })
+        );
+        // The full member is about to be replaced, and the coordinator will propose again.
+        if is_refusable && pipeline.awaits_disk(ctx) {
+            return;
+        }
         match step {
             AtomicMessage::ToParticipant(ToParticipant::Propose(Proposal { attempt, .. }))
                 if pipeline.is_disk_full(ctx) =>
@@ -415,7 +424,7 @@ impl Head {
             actions.into_iter().for_each(|action| self.run_on_commit(ctx, action));
             self.wait_queue.wake(BlockedOn::Clock);
         }
-        if !self.pipeline.is_at_hard_limit() {
+        if !self.pipeline.is_at_hard_limit() && !self.pipeline.awaits_disk(ctx) {
             self.retry_tag_waiters(ctx);
         }
         self.retry_waiting(ctx);
