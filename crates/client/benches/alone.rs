@@ -169,7 +169,7 @@ async fn read(cluster: Cluster) {
     let session = Client::connect(ClientOptions::new(cluster)).await.unwrap().session();
     let total = (3 * u64::from(LAYOUT.lanes) * EPOCHS * RECORDS_PER_EPOCH * ENTRIES_PER_RECORD) as usize;
     let (mut seen, began) = (0, Instant::now());
-    let mut reader = session.read(0..LAYOUT.shards, Start::Oldest, Until::Forever).await.unwrap();
+    let mut reader = session.read(0..LAYOUT.shards, Start::Beginning, Until::Forever).await.unwrap();
     while seen < total {
         seen += reader.next_batch().await.unwrap().unwrap().len();
     }
