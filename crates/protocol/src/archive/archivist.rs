@@ -245,7 +245,8 @@ impl StreamUploads {
         // O1: two nodes must see a lane's first object, or a folder that only the head has would pass for a bucket.
         let is_alone = ctx.map.placement(stream.lane).is_some_and(|it| it.nodes().count() == 1);
         let may_upload_here = is_alone || !builder.state.archives.is_empty();
-        if (std::mem::take(&mut self.has_failed) || nodes.is_empty()) && may_upload_here {
+        let has_failed = std::mem::take(&mut self.has_failed);
+        if (has_failed || nodes.is_empty()) && may_upload_here {
             nodes.push(ctx.me.node);
         }
         let Some(node) = ctx.random.choice(nodes) else {
@@ -253,8 +254,10 @@ impl StreamUploads {
             return;
         };
         // A trim can go as far as the record that closes an epoch, so an object that ends there can be deleted.
-        let through =
-            Some(uploadable_epoch(ctx, stream)).filter(|it| *it > covered.closed).unwrap_or(Epoch(u64::MAX));
+        // After a failure it has one epoch, or a bucket that is down would have megabytes compressed for it at each retry.
+        let wanted = if has_failed { Epoch(covered.closed.0 + 1) } else { Epoch(u64::MAX) };
+        let uploadable = Some(uploadable_epoch(ctx, stream)).filter(|it| *it > covered.closed);
+        let through = uploadable.map_or(Epoch(u64::MAX), |it| it.min(wanted));
         let archive = builder.state.archives.get(&stream.origin).cloned().unwrap_or_default();
         let request = Box::new(UploadRequest { id: ctx.random.u64(..), stream, archive, first, through });
         send(ctx, node, ArchiveMessage::Upload(request.clone()));
