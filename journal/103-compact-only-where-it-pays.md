@@ -1,6 +1,6 @@
 # A segment is compacted only where that pays
 
-2027-01-01. Status: current. Code: `crates/storage/src/store/compaction.rs`.
+2027-01-01. Status: current, but [140](140-the-targets-for-history-measured.md) has later figures. Code: `crates/storage/src/store/compaction.rs`.
 To repeat: `sennit bench` with `testing/workloads/replay.toml` and `testing/workloads/fresh-writes.toml`, and `testing/lab/examples/history.rs`.
 
 [Journal 12](12-four-trade-offs.md) found that writing everything twice hurts at full load. That was before there was a scheduler, so we built
