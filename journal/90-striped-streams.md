@@ -21,7 +21,7 @@ Only the last was built.
 - **Stripe the bytes, and widen on demand.** The protocol sees one ordered stream, as before, and clients share the code with nodes.
   A stream with one connection sends plain frames and copies nothing.
 
-[ARCHITECTURE.md](../docs/ARCHITECTURE.md#streams) describes it. The *receiver* detects congestion, because a sender sees a queue only
+[ARCHITECTURE.md](../docs/ARCHITECTURE.md#links) describes it. The *receiver* detects congestion, because a sender sees a queue only
 once every buffer on the path is full, and cannot tell a slow path from a slow reader.
 
 ## On a long link

@@ -4,6 +4,7 @@
 //! and carries out its [`Output`]s. The real node and the simulator are both such drivers.
 //!
 //! docs/PROTOCOL.md specifies what it does, and the invariants that its assertions cite by number.
+//! docs/CODE_PATHS.md follows an append and a remote entry through it.
 //!
 //! Each module imports only those above it.
 //!

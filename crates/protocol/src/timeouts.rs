@@ -177,7 +177,7 @@ pub const MAX_LOSS_BACKOFF: Duration = Duration::from_secs(2);
 /// A source that was silent for this long was cut off, and not slow.
 pub const CUT_SILENCE_THRESHOLD: Duration = Duration::from_millis(350);
 /// Records are of no use to the receiver until their epoch is closed, so they wait for that and share
-/// one message, one write and one sync. They wait no longer than this, and no more of them than this.
+/// one message, one write and one sync. They wait no longer than this.
 pub const OPEN_EPOCH_SEND_DELAY: Duration = Duration::from_millis(20);
 /// A new member waits this long for its peers to supply the records that another region wants next.
 pub const FETCH_NEARBY_TIMEOUT: Duration = Duration::from_millis(200);

@@ -1,4 +1,4 @@
-//! A record: all that a lane's head did in one round. It is encoded once, and then replicated,
+//! A record: what a lane's head wrote in one group commit. It is encoded once, and then replicated,
 //! stored and shipped as the same bytes.
 //!
 //! ```text
@@ -37,7 +37,7 @@ pub struct StreamState {
     pub wall_ms: u64,
 }
 
-/// A tentative slot as a reader sees it: `shard` may yet gain entries stamped above `slot`.
+/// A reservation as a reader sees it: `shard` may yet gain entries above `stamp`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
 pub struct OpenReservation {
     pub stamp: Stamp,
@@ -52,7 +52,7 @@ pub struct Header {
     pub previous: Generation,
     /// What the head knew to be committed when it wrote this.
     pub committed: Index,
-    /// For each shard with slots open after this record, the oldest. Older come first.
+    /// For each shard with reservations open after this record, the oldest. Older come first.
     pub open_reservations: Vec<OpenReservation>,
     /// In a [bundle](crate::bundle()), how many records before this one it also stands for. `previous`
     /// is then the generation before the first of them.
@@ -83,7 +83,7 @@ impl Header {
     }
 }
 
-/// The stamp at or below which the shards that `holds` were chosen for can gain no more entries.
+/// The stamp at or below which some shards can gain no more entries, given their open reservations.
 pub fn watermark(clock: Stamp, open_reservations: impl IntoIterator<Item = OpenReservation>) -> Stamp {
     open_reservations.into_iter().map(|reservation| reservation.stamp).fold(clock, Stamp::min)
 }

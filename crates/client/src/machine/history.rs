@@ -1,11 +1,11 @@
 //! Checking that the region still has the history that this client has seen.
 //!
 //! A region that is restored from a backup forms a new controller. So whenever the routes come from
-//! another incarnation, the client sends no append and opens no reader until a replica has confirmed
+//! another controller epoch, the client sends no append and opens no reader until a replica has confirmed
 //! the newest record that it had seen. That takes one round trip.
 //!
-//! A guard's bookmark from another incarnation is confirmed in the same way, and holds up only conditional appends.
-//! A stamp of a lost history may lie above entries of the new one, which the guard would then pass over.
+//! A guard's bookmark from another controller epoch is confirmed in the same way, and holds up only conditional
+//! appends. A stamp of a lost history may lie above entries of the new one, which the guard would then pass over.
 
 use std::collections::BTreeMap;
 
@@ -52,7 +52,7 @@ pub struct HistoryCheck {
     /// The newest local stamp that has an anchor, and that anchor.
     newest: (Stamp, Anchor),
     state: CheckState,
-    /// The anchors of guards' bookmarks that have been asked about under this incarnation.
+    /// The anchors of guards' bookmarks that have been asked about under this controller epoch.
     guards: BTreeMap<Anchor, CheckState>,
     /// Those that have yet to be.
     unasked: Vec<(Stamp, Anchor)>,
@@ -129,7 +129,7 @@ impl ClientCore {
         if answer == Ok(true) { CheckState::RolledBack } else { CheckState::Verified }
     }
 
-    /// The routes have come from another incarnation of the controller.
+    /// The routes have come from another controller epoch.
     pub(super) fn verify_history(&mut self, now: Time) {
         for state in std::mem::take(&mut self.view.history.guards).into_values() {
             if let CheckState::Verifying(mailbox, _) = state {

@@ -1,4 +1,4 @@
-//! A flow: the answers that come to one cursor, and which of them to believe.
+//! The answers that come to one cursor, and which of them to believe.
 //!
 //! Records never change, so any page will do that begins where the last one ended, whichever replica
 //! or repeat of the read it comes from. Anything else is dropped, and at worst the cursor asks again.

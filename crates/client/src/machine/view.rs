@@ -198,7 +198,7 @@ impl View {
 
     /// Takes on the best routes on offer if they are newer, and returns the lanes that have moved.
     ///
-    /// A controller's incarnation can fall, if every disk that knew of the last has been lost or
+    /// The controller epoch can fall, if every disk that knew of the last has been lost or
     /// rolled back. So one that no connected node offers any more is given up.
     pub fn reroute(&mut self) -> Vec<Lane> {
         let Some(routes) = self.offers.values().max_by_key(|routes| routes.version).cloned() else {

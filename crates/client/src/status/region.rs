@@ -15,7 +15,7 @@ use super::{
 };
 use crate::machine::region_name;
 
-/// A slot younger than this is just an atomic append under way.
+/// A reservation younger than this is just an atomic append under way.
 const OLD_RESERVATION_MS: u64 = 1000;
 
 pub struct RegionReports<'a> {

@@ -229,7 +229,7 @@ impl BlockedOn {
         }
     }
 
-    /// Whether those with this need are served in order, as space frees.
+    /// Whether those that wait for this are served in order, as space frees.
     fn is_for_space(self) -> bool {
         matches!(self, Self::Room | Self::Agreement)
     }
@@ -245,7 +245,7 @@ pub(super) struct QueuedAppend {
 /// The appends that cannot be written yet, with one queue for each reason.
 #[derive(Debug, Default)]
 pub(super) struct WaitQueue {
-    /// One for each need.
+    /// One for each [`BlockedOn`].
     queues: [VecDeque<QueuedAppend>; 4],
     counts: Shares,
     bytes: Shares,
@@ -254,7 +254,7 @@ pub(super) struct WaitQueue {
     batch_lead_bytes: i64,
     /// When an append that had waited long for room was last taken.
     crowded_at: Option<Time>,
-    /// For each need, whether something has happened that may meet it.
+    /// For each queue, whether something has happened that may unblock it.
     woken: [bool; 4],
 }
 

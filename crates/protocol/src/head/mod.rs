@@ -46,6 +46,7 @@ const MAX_UNSYNCED_BYTES: u64 = 12 << 20;
 /// With this many proposals waiting for the end of the draft, they are taken at once.
 const MAX_PROPOSALS: usize = 4096;
 
+/// How many requests a [`FenceRequestCache`] keeps.
 const REMEMBERED: usize = 256;
 
 #[derive(Debug)]
@@ -418,6 +419,8 @@ impl Head {
         self.reported = None;
     }
 
+    /// Commits what every member has fsynced, sends the answers that waited for that, and reports to the epoch lane.
+    /// `copied` is the newest epoch of each origin that this replica has wholly on disk.
     pub fn advance(&mut self, ctx: &mut NodeContext, log: &mut Log, copied: &EpochVector) {
         let epoch = ctx.tip(self.lane).clock.epoch();
         while let Some(actions) = self.pipeline.commit_next(ctx, log) {
@@ -478,6 +481,7 @@ impl Head {
         }
     }
 
+    /// At the epoch lane: opens an epoch if one is due, and tells every lane of one that has just been committed.
     fn advance_epochs(&mut self, ctx: &mut NodeContext, log: &Log, has_new_epoch: bool) {
         let Some(epoch_advancer) = &mut self.epoch_advancer else { return };
         if self.pipeline.is_empty() && epoch_advancer.advance(ctx, &mut self.builder) {

@@ -164,6 +164,7 @@ impl Log {
         ctx.send_to_replica(to, self.lane, ReplicaMessage { generation, body });
     }
 
+    /// Moves the tip along the tail as far as `through`, and applies each record's changes to the lane's state.
     pub fn commit(&mut self, ctx: &mut NodeContext, through: Index) {
         let (key_clock_ms, succession) = (self.state.keys.clock_ms(), self.state.successions.0.newest());
         while let Some(record) = ctx.store.commit_next(self.lane, through) {

@@ -172,7 +172,7 @@ impl RecordBuilder {
         self.count_entries(first, count);
     }
 
-    /// Writes an entry to those of its shards that are in this lane, ending `slot` if it had one.
+    /// Writes an entry to those of its shards that are in this lane, ending `reservation` if it had one.
     pub fn write_atomic(
         &mut self,
         layout: Layout,

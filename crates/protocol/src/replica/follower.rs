@@ -88,6 +88,7 @@ impl Follower {
         }
     }
 
+    /// Passes on and stages the head's record, if there is one. [`Self::advance`] acks it after the fsync.
     pub fn replicate(&mut self, ctx: &mut NodeContext, log: &mut Log, replicate: Replicate) {
         self.ack.barrier = self.ack.barrier.max(replicate.barrier);
         let committed = replicate.committed;
@@ -136,6 +137,8 @@ impl Follower {
         }
     }
 
+    /// Notes the LSN at which the end of the log can be acked.
+    ///
     /// Returns whether the log is a prefix of the head's, as it is once it ends in this generation.
     fn record_staged(&mut self, store: &Store, log: &Log) -> bool {
         let last = store.last(log.lane);
@@ -146,6 +149,7 @@ impl Follower {
         joined
     }
 
+    /// Tells the head what has been fsynced since it was last told: of its log (R4), and of remote streams (M4).
     pub fn advance(&mut self, ctx: &mut NodeContext, log: &Log, copied: &EpochVector) {
         while let Some(&(lsn, index)) = self.unsynced.front()
             && lsn <= ctx.store.durable()

@@ -259,6 +259,7 @@ impl Server {
         self.ctx.respond(to, Response::Routes(routes));
     }
 
+    /// A finished write only raises the store's durable LSN. Heads, followers and mirrors see that as they advance.
     fn handle_disk(&mut self, done: Done) {
         let ctx = &mut self.ctx;
         let durable = ctx.store.durable();

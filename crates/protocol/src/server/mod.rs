@@ -214,6 +214,11 @@ impl Server {
         }
     }
 
+    /// Does all that the last inputs, or the time, have made possible. No part is told of an fsync or a commit:
+    /// each looks at the store when its turn comes here.
+    ///
+    /// First the roles store copies, ack and commit. Then the heads make records, what is committed goes to
+    /// feeds and readers, and the store's writes become jobs for the disk.
     pub fn advance(&mut self, now: Now) {
         if self.lifecycle == Lifecycle::Halted {
             return;
@@ -259,7 +264,8 @@ impl Server {
         }
     }
 
-    /// All heads do so together, so that one write to the disk and one to each peer carry them all.
+    /// Has every head make a record of its draft, unless the node is batching. They do so together, so that one
+    /// write to the disk and one to each peer carry all the records.
     fn make_records(&mut self) {
         let (is_due, ctx) = (!self.is_batching(), &mut self.ctx);
         self.replicas.iter_mut().filter_map(Replica::head).for_each(|(head, _)| head.end_round(ctx, is_due));
@@ -322,6 +328,7 @@ impl Server {
         }
     }
 
+    /// Outputs the store's jobs. This is where all that was staged in the round becomes one write and one fsync.
     fn write(&mut self) {
         if self.ctx.store.wants_checkpoint() {
             self.checkpoint();

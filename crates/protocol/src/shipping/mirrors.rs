@@ -54,6 +54,7 @@ impl Mirrors {
         }
     }
 
+    /// The newest epoch of each origin that this node has wholly on disk. A replica reports it as `copied`.
     pub fn closed(&self, lane: Lane) -> Option<&EpochVector> {
         self.lanes.get(&lane).map(|mirrors| &mirrors.closed)
     }

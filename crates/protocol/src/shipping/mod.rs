@@ -7,7 +7,7 @@
 //! ```text
 //! receiver ── Pull(from here, up to this many bytes) ──▶ feed       repeated, as credit and keep-alive
 //!        ◀─ Records, over any number of connections ──
-//!        ◀─ Status ───────────────────────────────────            one for each Pull
+//!        ◀─ FeedStatus ───────────────────────────────            one for each Pull
 //!        ◀─ Sent, behind the Records ─────────────────            one too, if any have yet to arrive
 //! ```
 

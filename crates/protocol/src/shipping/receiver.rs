@@ -78,7 +78,7 @@ pub(super) struct MirrorReceiver {
     /// Messages that have arrived and not been taken, by the index that they follow on from.
     arrived: BTreeMap<Index, Vec<Record>>,
     pub arrived_bytes: u64,
-    /// Its first token and its newest. It takes the next each time that it starts the feed afresh.
+    /// Its first feed id and its newest. It takes the next each time that it starts the feed afresh.
     first_feed_id: u64,
     feed_id: u64,
     /// Bytes that are off the feed's account: taken, or found to be repeats.

@@ -24,6 +24,8 @@ const MIN_MESSAGE_BYTES: u64 = 16 << 10;
 /// A feed has one read under way, of half this, so that sets the speed of a catch-up from a busy node.
 const READ_BYTES: u64 = 8 << 20;
 
+/// Records of an open epoch wait for it to close, until there are this many bytes of them or
+/// [`OPEN_EPOCH_SEND_DELAY`] has passed.
 const GATHER_BYTES: u64 = 128 << 10;
 
 /// Each bundle costs its holders some memory for as long as they keep it, so only a backlog gets them.
@@ -53,7 +55,7 @@ struct MirrorSender {
     is_blocked: bool,
     /// Whether this node will get the stream's later records.
     is_member: bool,
-    /// The records between those two.
+    /// The records from `next` up to `seek`, which are read and not yet sent.
     fetched: VecDeque<Record>,
     fetched_bytes: u64,
     /// The mean size of the records that were last read, to judge the rest by.
@@ -142,6 +144,7 @@ impl Drained {
         Self { index: tip.position.index, closed: tip.closed, grown_bytes, at: ctx.now }
     }
 
+    /// Whether the stream has gained enough since then to be worth a message.
     fn is_outgrown_by(&self, present: &Self) -> bool {
         present.index != self.index
             && (present.closed > self.closed

@@ -270,7 +270,7 @@ impl Store {
         self.log(stream).grown_bytes
     }
 
-    /// The tip record's holds, if they are known.
+    /// The reservations that are open after the tip, if they are known.
     pub fn open_reservations_at_tip(&self, stream: Stream) -> Option<&[OpenReservation]> {
         self.log(stream).tip.open_reservations.as_deref()
     }

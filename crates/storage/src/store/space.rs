@@ -95,6 +95,7 @@ impl Store {
         self.space_tracker.rolled_bytes = self.catalog.segments.values().map(Segment::disk_bytes).sum();
     }
 
+    /// The log's next write, if one may begin.
     pub(super) fn poll_write(&mut self) -> Option<JobKind> {
         // A retry must not snatch the little space that a deletion frees for its own use.
         if self.writer.is_stuck() && (!self.space_tracker.may_retry || self.retention.deleting) {
@@ -108,6 +109,8 @@ impl Store {
         self.writer.cut(large_bytes, clear_bytes).map(JobKind::Write)
     }
 
+    /// Takes back a write of the log. Unless the disk had no room, it is fsynced, and counts towards
+    /// [`Self::durable`].
     pub(super) fn handle_written(&mut self, batch: WriteBatch, written: Written) {
         if written != Written::Synced {
             (self.space_tracker.capacity.free_bytes, self.space_tracker.has_ballast) = (0, false);

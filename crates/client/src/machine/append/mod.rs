@@ -129,6 +129,7 @@ impl Appends {
         }
     }
 
+    /// Takes a head's receipt, and gives its outcome to every entry of the batch. A repeated receipt does nothing.
     pub fn complete(&mut self, now: Time, anchor: Anchor, id: AppendId, receipt: Receipt, view: &mut View) {
         let lane = anchor.lane;
         let outcome = match receipt {

@@ -18,14 +18,14 @@ pub struct Filter {
     pub start: Stamp,
     /// The watermark before the page, which no wanted entry can be at or below.
     pub watermark: Stamp,
-    /// Entries that end holds at or below this were found by looking ahead.
+    /// Entries that end reservations at or below this were found by looking ahead.
     pub found_through: Stamp,
-    /// While looking ahead, only entries that end holds at or below this are kept.
+    /// While looking ahead, only entries that end reservations at or below this are kept.
     pub finding_through: Option<Stamp>,
 }
 
 impl Filter {
-    /// `slot` is the hold that the entry ends, or zero.
+    /// `slot` is the reservation that the entry ends, or zero.
     #[inline]
     fn keeps(&self, stamp: Stamp, slot: Stamp) -> bool {
         let slot = Some(slot).filter(|slot| *slot != Stamp::ZERO);

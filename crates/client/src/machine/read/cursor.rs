@@ -1,7 +1,7 @@
 //! A cursor: a reader's place in one stream, and the read that keeps its buffer filled.
 //!
 //! A reservation keeps the watermark back while entries pile up behind it. If the buffer fills, the cursor
-//! looks ahead for just the entries that end holds, and then goes back:
+//! looks ahead for just the entries that end reservations, and then goes back:
 //!
 //! ```text
 //!  buffered ──────────▶│ index, clock

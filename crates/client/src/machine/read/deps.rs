@@ -1,5 +1,5 @@
-//! Finding an entry's epoch vector, which are in the header of the record that stamped it. If that
-//! has become part of a bundle, they are in the admission before it.
+//! Finding an entry's epoch vector, which is in the header of the record that stamped it. If that
+//! has become part of a bundle, it is in the admission before it.
 
 use bytes::Bytes;
 use sennit_wire::{

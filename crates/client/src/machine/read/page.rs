@@ -50,7 +50,7 @@ pub(super) struct AtomicEntry {
     pub entry: Entry,
     /// The shard that this copy is on.
     pub shard: Shard,
-    /// The hold that it ends, or zero.
+    /// The reservation that it ends, or zero.
     pub slot: Stamp,
 }
 
