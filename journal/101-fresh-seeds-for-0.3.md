@@ -20,17 +20,20 @@ To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUN
 | e9d52bf | from 50,000,000 | 55,992 | 11 | S36 to S39, and three that are [open](#open) |
 | 3996d69 and later, with S36 to S39 fixed | from 43,000,000 | 4,976 | 1 | Open |
 | 8f15ef4, with S36 to S39 fixed | from 44,000,000 and 60,000,000 | 87,632 | 2 | S40 |
-All but the first were ended by a time limit, and each machine began 20,000 or 50,000 seeds after the last. The round counts are estimates.
-Two short runs from 41,000,000 and 42,000,000 were stopped before they had failed or counted anything.
+| 8c87c14 | from 45,000,000 | 8,082 | 1 | Open |
+
+Nearly all were ended by a time limit, and each machine began 20,000 or 50,000 seeds after the last. The round counts are estimates.
+Two short runs from 41,000,000 and 42,000,000 were stopped without a failure or a count.
 A seed costs about 0.3 core-seconds before the range map, and 0.55 to 0.75 with it and the bucket. Each new feature brought new failures, so the clean run must
 come after the last of them.
 
 ## Open
 
-No entry was lost or misread in any of these. Later changes have moved their schedules, so each needs the code of its row.
+No admitted entry was lost or misread in any of these. Later changes have moved their schedules, so each needs the code of its row.
 
 | Seeds | What happens | Cause |
 |---|---|---|
+| 45003680 | A read fails as damaged, though all that it needs is intact. | One node had more of a retired region's stream than was ever admitted, and that part was damaged. The verdict should stop where `first_unneeded` does, as the count of short ranges has since S29. |
 | 50200210, 43003378 | The first admission after a heal takes over 1 s. | Disks of 1 MiB filled in the split, so a backlog lies on several former members, and each costs a round trip of 150 ms. Lanes then move in the receiving region, and each new gateway begins again. |
 | 50701420 | An idle cluster moves lanes for ever. | With `max_ranges` at 0, each move merges a whole history onto a nearly full disk, which then loses its lanes. |
 | 50102030 | A reader or a writer waits for over 0.5 s in a split. | Its client is reading another region's flood of 1 MiB entries at 4 to 10 MB/s. A flood excuses only its own region, and we have not widened that. |
