@@ -68,7 +68,8 @@ A lost history whose controller was *later* than the new one's looks like the fu
 
 ## Checks that were replaced
 
-- **The rate under a skewed overload.** Its floor lay at the median of single runs (6,787 to 7,886, against 7,400), so it now applies to the mean of ten.
+- **The rate under a skewed overload.** Its floor lay at the median of single runs (6,787 to 7,886, against 7,400), so for a while it applied to the mean of ten.
+  That was weaker. Since 8100647, each of the ten must reach it, and gives over 9,200.
 - **A client's link.** Answers now overtake pages in the model, as they do in a real node.
 - **Floods.** A flood that takes over 0.1 s to cross one hop now excuses its region from the timed promises. 14 MiB cannot cross 4 MB/s in a second.
   The excuse at first lasted to the end of the seed. It now lasts only while the flood is crossing a link.
