@@ -571,7 +571,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   `testing/sim/tests/buckets.rs`, and the mutants are 200 and 201.
 - **BUG-189, critical** (data loss, never released, was B2). **A folder that only a lane's head had passed for a bucket,** and the other replicas evicted their copies (mutant 202).
   Test: mutant 202.
-- **BUG-190, medium** (misleading, never released, was B3). **`status` showed no upload lag while the manifest lacked a trim that had overtaken the uploads** (seed 91, mutant 203).
+- **BUG-190, medium** (misleading, never released, was B3). **`status` showed no upload lag while the manifest lacked a trim that had overtaken the uploads** (seed 91, as it then was). No mutant of it is caught.
   Test: mutant 203.
 - **BUG-191, high** (stall, was A4). **A region admitted nothing for a minute while its lanes kept moving,** on a machine that was short of CPU. A node that rejoined a lane took the gap from its
   earlier leap for a torn write, and reported no copy until it had fetched up to 1,024 old records, behind every repair. It was blamed for that after 4 s, which moved more lanes.

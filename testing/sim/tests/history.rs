@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use sennit::machine::{Start, Until};
 use sennit_checker as history;
+use sennit_protocol::messages::Message;
 use sennit_sim::{AppendId, Death, Envelope, Limits, Party, ReaderId, SessionId, Shape, Transcript, World};
 use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Record, Stream, Time};
 
@@ -290,8 +291,17 @@ fn no_atomic_append_is_refused_while_three_nodes_have_room() {
     let mut world = World::healthy(Shape::of(&[6], 6, 6));
     let mut load = Load { is_atomic: true, ..Load::new(&mut world, ms(1), 64) };
     load.run_for(&mut world, SECOND / 2);
-    let full = world.replicas(EAST, LANE)[0];
+    let full = world.replicas(EAST, LANE).into_iter().find(|it| world.leader(EAST) != Some(*it)).unwrap();
     load.full = vec![full];
+    // The controller hears of it late, so that some appends meet the full node.
+    world.drop_messages(|it| {
+        matches!(it.peer(), Some(Message::Control(message)) if format!("{message:?}").contains("disk_full: true"))
+    });
+    let is_full = |world: &World| world.server(full).unwrap().report().disk.full;
+    load.run_until(&mut world, "the node to notice", 2 * SECOND, is_full);
+    load.run_for(&mut world, ms(60));
+    assert!(has_a_seat(&world, full));
+    world.clear_filter();
     load.run_for(&mut world, 2 * SECOND);
     assert!(!has_a_seat(&world, full), "{}", world.status());
     world.finish();
