@@ -78,6 +78,7 @@ fn answer(history: &History, request: Request) -> Option<Response> {
     Some(match request {
         Request::Ping => Response::Pong { clock: Stamp::ZERO, region_uuid: RegionUuid(1) },
         Request::Append(Append { lane, id, .. }) => Response::Receipt {
+            timing: None,
             lane,
             id,
             receipt: Receipt::Stamped(Stamp::start_of(Epoch(1))),

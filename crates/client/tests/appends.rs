@@ -64,6 +64,7 @@ impl Script {
 
     fn answer(&mut self, append: &Append, receipt: Receipt) {
         self.hear(Response::Receipt {
+            timing: None,
             lane: append.lane,
             id: append.id,
             receipt,

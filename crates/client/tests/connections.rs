@@ -54,6 +54,7 @@ impl Peer {
     async fn acknowledge(&mut self, append: Append) -> Stamp {
         let stamp = Stamp::new(Epoch(1), 1 + (append.id.serial << 16), Lane(0), Origin(0));
         self.say(Response::Receipt {
+            timing: None,
             lane: append.lane,
             id: append.id,
             receipt: Receipt::Stamped(stamp),

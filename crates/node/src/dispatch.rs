@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use sennit_protocol::Channel;
 use tokio::task::coop::unconstrained;
 
 use crate::net::client::Clients;
@@ -20,11 +21,12 @@ pub async fn serve(shared: Arc<Shared>, thread: u8, mut commands: IoCommands) {
     while let Some(round) = commands.recv().await {
         for command in round {
             match command {
-                IoCommand::Respond(to, response) => clients.respond(to, response),
-                IoCommand::Send(to, message) => outbound.send(to, message),
+                IoCommand::Respond(to, responses) => clients.respond(to, responses),
+                IoCommand::Send(to, channel, messages) => outbound.send(to, channel, messages),
                 IoCommand::ServeClient(id, accepted) => clients.serve(id, *accepted),
                 IoCommand::ServePeer(node, accepted) => inbound.serve(node, *accepted),
                 IoCommand::Redial(node, channel) => outbound.redial(node, channel),
+                IoCommand::SuspectBulk(node) => outbound.suspect(node, Channel::Bulk),
                 IoCommand::CheckAuthorizations => clients.check_authorizations(),
             }
         }

@@ -15,7 +15,7 @@
 //!
 //! | Module | What it holds |
 //! |---|---|
-//! | `timeouts`, `clock`, `error`, `resources`, `files`, `bucket` | Time, and what the operating system and the object store give |
+//! | `timeouts`, `clock`, `alarm`, `error`, `resources`, `files`, `bucket` | Time, and what the operating system and the object store give |
 //! | `config` | The node's settings |
 //! | `security`, `metrics` | TLS, tokens and grants; every metric |
 //! | `transport` | Frames on one connection |
@@ -25,6 +25,7 @@
 //! | `node`, `process` | Starting and stopping |
 //! | `provision`, `restore` | Making a cluster's files, anew or from a backup |
 
+mod alarm;
 mod bucket;
 mod clock;
 mod config;
@@ -46,6 +47,8 @@ mod shared;
 mod timeouts;
 mod transport;
 
+#[doc(hidden)]
+pub use alarm::Alarm;
 pub use config::{LogFormat, NodeConfig, StorageConfig, TlsConfig};
 pub use error::NodeError;
 pub use node::{Node, WrapDisk};

@@ -5,7 +5,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
 
 use sennit_protocol::{Config, Input, Server};
 use sennit_storage::{Disk, Failure, FileDisk, Identity, Store};
@@ -28,7 +27,7 @@ use crate::security::tls::Tls;
 use crate::security::tokens::Tokens;
 use crate::shared::Shared;
 use crate::shared::directory::NodeDirectory;
-use crate::shared::io_threads::{IoThreads, ThreadSpec};
+use crate::shared::io_threads::{EngineThread, IoThreads, ThreadSpec};
 use crate::shared::pool::Pool;
 use crate::shared::rounds::Rounds;
 use crate::timeouts::{FINAL_FLUSH_DELAY, LEAVE_TIMEOUT};
@@ -78,9 +77,8 @@ impl Node {
                 .map_err(unusable)?;
         let rounds = Rounds::new(config.tuning.round);
         let protocol = Config { cluster: cluster.clone(), node: info.id, tuning: config.tuning };
-        let (boot_id, started) = (BootId(u64::from_le_bytes(random())), Instant::now());
-        let server =
-            Server::new(protocol, boot_id, store, recovered, clock::now(started)).map_err(unusable)?;
+        let (boot_id, (started, now)) = (BootId(u64::from_le_bytes(random())), clock::start());
+        let server = Server::new(protocol, boot_id, store, recovered, now).map_err(unusable)?;
         let (listener, http_listener) = (listen(address)?, http_address.map(listen).transpose()?);
 
         let (io_threads, specs) = IoThreads::new(config.threads.unwrap_or_else(usual_threads));
@@ -117,16 +115,15 @@ impl Node {
             .map(|it| BucketThreads::spawn(&node.shared, &it))
             .transpose()
             .map_err(NodeError::System)?;
-        let mut engine = Some(move |shared| async move {
-            end.send(Engine::new(shared, server, started, disks, bucket).run().await).ok();
-        });
-        for ThreadSpec { name, number, is_paced, commands } in specs {
-            let engine = engine.take();
+        let mut engine = Box::new(Engine::new(node.shared.clone(), server, started, disks, bucket, end));
+        for ThreadSpec { name, number, is_paced, engine: engine_thread, commands } in specs {
+            let runner = engine_thread.map(|thread| engine.add_thread(thread));
             node.spawn_async(name, is_paced, move |shared| async move {
-                engine.map(|engine| tokio::task::spawn_local(engine(shared.clone())));
+                runner.map(|runner| tokio::task::spawn_local(runner.run()));
                 serve(shared, number, commands).await;
             })?;
         }
+        engine.move_to(EngineThread::Data);
         let max_clients = config.max_clients.unwrap_or_else(room_for_clients);
         node.spawn_async("acceptor", false, move |shared| acceptor::serve(shared, listener, max_clients))?;
         if let Some(listener) = http_listener {

@@ -45,6 +45,9 @@ pub const LATENCY_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The callee sends an ack at least this often.
 pub const LINK_ACK_INTERVAL: Duration = Duration::from_millis(300);
+/// Or this often on a bulk link that has brought nothing since the last. The control link to the same node watches
+/// for cuts meanwhile, so these only keep the connection open, and end it if the caller has gone.
+pub const QUIET_ACK_INTERVAL: Duration = Duration::from_secs(9);
 /// While a link is down, a new attempt to connect begins this often.
 pub const DIAL_INTERVAL: Duration = Duration::from_millis(125);
 /// The least time between attempts, however often a dial is asked for.

@@ -6,6 +6,10 @@ use std::time::Duration;
 
 /// Timeouts are checked this often, so each can be this much late.
 pub const TICK: Duration = Duration::from_millis(20);
+/// Or this often, by a server that has nothing to do.
+pub const IDLE_TICK: Duration = Duration::from_millis(100);
+/// A server is idle this long after its last work. By then, every wait that began with that work has ended.
+pub const IDLE_DELAY: Duration = Duration::from_millis(1500);
 
 // Appends, at a lane's head
 
@@ -21,7 +25,7 @@ pub const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// How soon a head may ask again about a stamp that is ahead of its clock.
 pub const CLOCK_QUERY_INTERVAL: Duration = Duration::from_millis(2);
 /// The most that one tick adds to the key clock, so that a jump of the monotonic clock expires no key.
-pub const MAX_KEY_CLOCK_STEP: Duration = TICK.saturating_mul(2);
+pub const MAX_KEY_CLOCK_STEP: Duration = IDLE_TICK.saturating_add(TICK);
 /// A lane that is writing anyway logs its key clock this often, so that a failover sets it back little.
 pub const KEY_CLOCK_LOG_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -209,17 +209,14 @@ impl Encoder {
         }
     }
 
-    /// Takes a buffer of this size if the present one is nearly used up.
-    pub fn make_room(&mut self, bytes: usize) {
-        if self.open.capacity() - self.open.len() < bytes / 8 {
-            self.open.reserve(bytes);
-        }
-    }
-
     /// Hands over all that has been encoded as one piece, which shares its buffer with those that follow.
     pub fn split(&mut self) -> Bytes {
         self.assert_readable();
         if self.chunks.is_empty() { self.open.split().freeze() } else { std::mem::take(self).into_bytes() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.chunks.iter().map(Bytes::len).sum::<usize>() + self.open.len()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -102,6 +102,8 @@ pub enum Response {
         receipt: Receipt,
         /// The lane's newest committed record, which [anchors](Anchor) the stamp.
         position: Position,
+        /// If the head is batching, when it takes batches.
+        timing: Option<BatchTiming>,
     },
     /// The node is not that lane's head, or has no room. It says nothing about any append's fate.
     /// Send again what is outstanding on the lane, after new routes or a short wait.
@@ -165,6 +167,15 @@ impl Response {
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Read { answer, .. } if !answer.is_warning())
     }
+}
+
+/// How long a batch waited for its head's group commit. Its client could have sent it that much later, and
+/// so learns when to send the next, with no need of a common clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct BatchTiming {
+    pub waited_us: u16,
+    /// The time from one group commit to the next.
+    pub length_us: u16,
 }
 
 /// Why a client can get nothing done until an operator acts.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use sennit_protocol::MAX_ATOMICS_UNDER_WAY;
 use sennit_protocol::messages::{AtomicMessage, HeadMessage, ReplicationMessage, ToParticipant};
 use sennit_sim::{Envelope, Party, Shape, World};
-use sennit_wire::{AdminCommand, Lane, Origin, Response};
+use sennit_wire::{AdminCommand, Lane, Origin, Request, Response};
 
 const EAST: Origin = Origin(0);
 
@@ -119,6 +119,34 @@ fn many_clients_share_a_record_in_each_beat() {
     }
     assert!((beats..beats * 3 / 2).contains(&records.count()), "{} records", records.count());
     world.finish();
+}
+
+#[test]
+fn busy_clients_send_once_in_each_beat_and_just_in_time_for_it() {
+    // However long the way to the head, an append waits for one beat and a margin.
+    for delay in [0, 1, 2, 3].map(Duration::from_millis) {
+        let mut world = World::healthy(Shape::of(&[3], 1, 1));
+        let (beat, sessions) = (world.shape().tuning.round, [(); 10].map(|()| world.new_session(EAST)));
+        world.run_for(Duration::from_millis(100));
+        world.delay_messages(delay, |it| it.request().is_some());
+        let load = |world: &mut World, beats| {
+            for _ in 0..8 * beats {
+                sessions.iter().for_each(|session| _ = world.append(*session, &[0]));
+                world.run_for(beat / 8);
+            }
+        };
+        load(&mut world, 20);
+        let batches = world.count_messages(|it| matches!(it.request(), Some(Request::Append(_))));
+        let early = world.count_messages(move |it| {
+            matches!(it.response(), Some(Response::Receipt { timing: told, .. })
+                if told.is_none_or(|told| Duration::from_micros(told.waited_us.into()) > beat / 2))
+        });
+        load(&mut world, 50);
+        assert!((490..=510).contains(&batches.count()), "{} batches", batches.count());
+        assert!(early.count() <= 10, "{} batches waited for half of a beat", early.count());
+        world.clear_filter();
+        world.finish();
+    }
 }
 
 #[test]

@@ -105,7 +105,12 @@ impl ClientCore {
             Response::Pong { clock, region_uuid } => self.handle_pong(now, from, clock, region_uuid),
             _ if view.reach(from) == Reach::Recreated => {}
             Response::Routes(routes) => self.handle_routes(now, from, *routes),
-            Response::Receipt { lane, id, receipt, position } => {
+            Response::Receipt { lane, id, receipt, position, timing } => {
+                if let Some(timing) = timing.filter(|_| !view.tuning.linger.is_zero())
+                    && let Some(sent) = self.appends.sent_at(lane, id)
+                {
+                    view.cadences.entry(from).or_default().record(now, sent, timing);
+                }
                 self.appends.complete(now, Anchor { lane, position }, id, receipt, view)
             }
             Response::Verified { id, .. } | Response::End { id, .. } => {

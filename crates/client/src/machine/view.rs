@@ -10,6 +10,7 @@ use sennit_wire::{
     Request, Routes, ShardRanges, Stamp, StreamState, Time, TopicId,
 };
 
+use super::append::Cadence;
 use super::history::HistoryCheck;
 use super::{Topic, Tuning};
 
@@ -54,6 +55,8 @@ pub struct View {
     /// The latest routes from each connected node.
     pub offers: BTreeMap<NodeId, Routes>,
     pub nodes: BTreeMap<NodeId, (NodeInfo, Reach)>,
+    /// For the nodes that have said that they are batching.
+    pub cadences: BTreeMap<NodeId, Cadence>,
     pub new_nodes: VecDeque<NodeInfo>,
     /// The highest committed local stamp that a node has shown us. Nothing else ever raises it.
     pub after: Stamp,
@@ -93,6 +96,7 @@ impl View {
             routes: Routes::default(),
             offers: BTreeMap::new(),
             nodes: BTreeMap::new(),
+            cadences: BTreeMap::new(),
             new_nodes: VecDeque::new(),
             after: Stamp::ZERO,
             deps: EpochVector::default(),

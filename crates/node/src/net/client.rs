@@ -131,18 +131,28 @@ impl Clients {
         });
     }
 
-    pub fn respond(&self, to: ConnectionId, mut response: Response) {
+    pub fn respond(&self, to: ConnectionId, responses: Vec<Response>) {
         let open = self.open.borrow();
         let Some(client) = open.get(&to) else { return };
-        if let Response::Report { report, .. } = &mut response {
-            describe(report);
-        }
-        client.latency_samples.borrow_mut().stop(&response, &self.worker.shared.metrics);
         if client.outbox.bytes() == 0 {
             self.answered.borrow_mut().push(client.clone());
         }
-        let push = if response.is_bulk() { Outbox::push_bulk_quietly } else { Outbox::push_quietly };
-        self.queue(client, &response, push);
+        let mut pages = Vec::new();
+        let answers = responses.into_iter().filter_map(|mut response| {
+            client.latency_samples.borrow_mut().stop(&response, &self.worker.shared.metrics);
+            if let Response::Report { report, .. } = &mut response {
+                describe(report);
+            }
+            if response.is_bulk() {
+                pages.push(response);
+                return None;
+            }
+            Some(response)
+        });
+        self.queue(client, self.worker.frames_at(client.version, answers), Outbox::push_quietly);
+        for page in pages {
+            self.queue(client, self.worker.frames_at(client.version, [page]), Outbox::push_bulk_quietly);
+        }
     }
 
     /// Sends a round's responses.
@@ -158,14 +168,9 @@ impl Clients {
         }
     }
 
-    fn queue(&self, client: &ClientConnection, response: &Response, push: fn(&Outbox, Frame)) {
+    fn queue(&self, client: &ClientConnection, frame: Frame, push: fn(&Outbox, Frame)) {
         let before = client.outbox.bytes();
-        match self.worker.frame_at(client.version, response) {
-            Ok(frame) => push(&client.outbox, frame),
-            Err(too_new) => {
-                warn!(client = client.id.0, %too_new, "dropped an answer that a client could not read")
-            }
-        }
+        push(&client.outbox, frame);
         if client.unsent_bytes.get() > 0 {
             client.record_unsent();
         }
@@ -281,7 +286,7 @@ impl Clients {
             client.authorization.refusal(&request, shared.cluster.layout().of(shared.origin))
         {
             shared.metrics.forbidden.inc();
-            self.queue(client, &refusal, Outbox::push);
+            self.queue(client, self.worker.frames_at(client.version, [refusal]), Outbox::push);
             return Ok(());
         }
         client.latency_samples.borrow_mut().start(&request);

@@ -5,10 +5,11 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use sennit_wire::Wire;
 use sennit_wire::frame::Framer;
-use sennit_wire::{TooNew, Wire};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
+use tracing::warn;
 
 use crate::shared::Shared;
 use crate::shared::inbox::InputBatch;
@@ -37,11 +38,22 @@ impl Worker {
         framer.drain().collect()
     }
 
-    /// The same for a client, at its connection's version.
-    pub fn frame_at(&self, version: u32, message: &impl Wire) -> Result<Frame, TooNew> {
+    /// Several in a row, so that small ones share a buffer.
+    pub fn frames(&self, messages: impl Iterator<Item = impl Wire>) -> Frame {
         let mut framer = self.framer.borrow_mut();
-        framer.push_at(version, message)?;
-        Ok(framer.drain().collect())
+        messages.for_each(|message| _ = framer.push(&message));
+        framer.drain().collect()
+    }
+
+    /// The same for a client, at its connection's version.
+    pub fn frames_at(&self, version: u32, messages: impl IntoIterator<Item = impl Wire>) -> Frame {
+        let mut framer = self.framer.borrow_mut();
+        for message in messages {
+            if let Err(too_new) = framer.push_at(version, &message) {
+                warn!(%too_new, "dropped an answer that a client could not read");
+            }
+        }
+        framer.drain().collect()
     }
 
     /// Has the batch passed to the engine, once the other connections that are ready have been read.

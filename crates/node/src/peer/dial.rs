@@ -27,7 +27,7 @@ use crate::security::tls;
 use crate::shared::Shared;
 use crate::timeouts::{
     DIAL_INTERVAL, DIAL_TIMEOUT, LINK_ACK_INTERVAL, LINK_SILENCE_TIMEOUT, LINK_STALL_DELAY,
-    MIN_DIAL_INTERVAL, REJECTED_DIAL_INTERVAL,
+    MIN_DIAL_INTERVAL, QUIET_ACK_INTERVAL, REJECTED_DIAL_INTERVAL,
 };
 use crate::transport::connection::{Connection, ConnectionError};
 use crate::transport::outbox::send_one;
@@ -135,6 +135,9 @@ impl Dialler {
                 ended = self.receive_acks(&active, &connection) => ended,
                 ended = self.maintain(&connection) => ended,
             };
+            if active.outbox.is_open() {
+                self.suspect_bulk();
+            }
             self.link.remove(&active);
             self.handle_loss(&failure);
         }
@@ -234,16 +237,22 @@ impl Dialler {
         let metrics = self.link.worker.shared.metrics.link(self.peer_name(), self.link.channel);
         // The first ack is still a round trip away.
         let mut moved = Instant::now() + self.setup.get() / 2;
+        let may_be_quiet = self.link.channel == Channel::Bulk;
         loop {
             let before = active.received_bytes.get();
+            let is_quiet = may_be_quiet && active.backlog_bytes() == 0;
             let record =
                 |ack| LinkAck::from_bytes(ack).map(|ack| active.received_bytes.set(ack.received_bytes));
             let ack =
                 poll_fn(|cx| receiver.poll_receive(cx, &mut *connection.socket(), MAX_HELLO_BYTES, record));
             tokio::select! {
                 biased;
-                heard = timeout(silence_timeout, ack) => heard??,
-                never = self.detect_stall(active, moved) => match never {},
+                heard = timeout(if is_quiet { QUIET_ACK_INTERVAL + silence_timeout } else { silence_timeout }, ack) => heard??,
+                () = active.await_backlog(), if is_quiet => {
+                    moved = Instant::now();
+                    continue;
+                }
+                never = self.detect_stall(active, moved), if !is_quiet => match never {},
             };
             let queue_bytes = self.link.queued_bytes() as u64 + active.backlog_bytes();
             metrics.record(
@@ -260,7 +269,7 @@ impl Dialler {
             {
                 return Err(ConnectionError::Silent);
             }
-            if active.backlog_bytes() == 0 {
+            if active.backlog_bytes() == 0 && !may_be_quiet {
                 self.link.probe(active);
             }
         }
@@ -270,9 +279,17 @@ impl Dialler {
         if self.is_remote.get() {
             // Setting up takes at least two round trips, and progress shows within one and an ack.
             sleep_until(moved + self.setup.get() / 2 + LINK_ACK_INTERVAL + LINK_STALL_DELAY).await;
+            self.suspect_bulk();
             self.link.mark_stalled(active);
         }
         pending().await
+    }
+
+    /// To be called as the link stops being up. A quiet bulk link relies on this to notice a cut.
+    fn suspect_bulk(&self) {
+        if self.link.channel == Channel::Control && self.link.is_up() {
+            self.link.worker.shared.io_threads.suspect_bulk(self.link.to);
+        }
     }
 
     /// At a heal every link dials at once, and needless handshakes would hold up those that are needed.

@@ -17,12 +17,12 @@ use tracing::{debug, warn};
 
 use super::frame::PeerFrame;
 use super::{LinkAck, LinkProbe};
-use crate::clock::wall_ms;
+use crate::clock::until_wall_multiple;
 use crate::net::worker::Worker;
 use crate::shared::inbox::ByteLimit;
 use crate::shared::invitations::Invitee;
 use crate::shared::io_threads::{AcceptedPeer, LinkHeader};
-use crate::timeouts::{LINK_ACK_INTERVAL, LINK_ACK_TIMEOUT};
+use crate::timeouts::{LINK_ACK_INTERVAL, LINK_ACK_TIMEOUT, QUIET_ACK_INTERVAL};
 use crate::transport::connection::{Connection, ConnectionError};
 use crate::transport::outbox::send_one;
 use crate::transport::receiver::FrameReceiver;
@@ -67,7 +67,7 @@ impl Inbound {
             let connection = Connection::new(stream);
             let Err(failure) = tokio::select! {
                 biased;
-                ended = receive(&worker, from, version, &connection) => ended,
+                ended = receive(&worker, from, version, channel, &connection) => ended,
                 ended = worker.shared.invitations.maintain(&connection, Invitee::Node(from)) => ended,
             };
             match failure {
@@ -82,19 +82,15 @@ impl Inbound {
     }
 }
 
-/// All connections ack together, on one of the server's beats, so that they share a wake-up.
-fn until_next_ack() -> Duration {
-    LINK_ACK_INTERVAL - Duration::from_millis(wall_ms() % LINK_ACK_INTERVAL.as_millis() as u64)
-}
-
 async fn receive(
     worker: &Worker,
     from: NodeId,
     version: u32,
+    channel: Channel,
     connection: &Connection,
 ) -> Result<Infallible, ConnectionError> {
     let (mut receiver, byte_limit) = (FrameReceiver::new(MAX_FRAME_BYTES), ByteLimit::new(WAITING_BYTES));
-    let mut received_bytes = 0;
+    let (mut received_bytes, mut pulsed_bytes, mut is_quiet) = (0, 0, false);
     let mut ack = pin!(sleep(Duration::ZERO));
     loop {
         let (mut inputs, mut held_bytes) = (Vec::new(), 0);
@@ -115,12 +111,21 @@ async fn receive(
             read_bytes = read => (read_bytes?, false),
         };
         if ack_is_due {
-            ack.set(sleep(until_next_ack()));
             // A node that was rolled back just as the cluster moved on must not pass for a live one.
             let ours = worker.shared.peer_versions();
             if !ours.contains(version) {
                 return Err(ConnectionError::Incompatible { theirs: version, ours });
             }
+            // All connections ack together, on one of the server's ticks, so that they share a wake-up.
+            let has_news = std::mem::replace(&mut pulsed_bytes, received_bytes) != received_bytes;
+            is_quiet = channel == Channel::Bulk && !has_news;
+            ack.set(sleep(until_wall_multiple(if is_quiet {
+                QUIET_ACK_INTERVAL
+            } else {
+                LINK_ACK_INTERVAL
+            })));
+        } else if std::mem::take(&mut is_quiet) {
+            ack.set(sleep(until_wall_multiple(LINK_ACK_INTERVAL)));
         }
         if !inputs.is_empty() {
             worker.shared.inbox.push_from_peer(inputs, byte_limit.take(held_bytes).await);

@@ -51,6 +51,8 @@ pub struct LinkConnection {
     /// What the callee's last ack said.
     pub received_bytes: Cell<u64>,
     given_bytes: Cell<u64>,
+    /// Notified when it is given something with nothing outstanding.
+    given: Notify,
     connection_state: Cell<ConnectionState>,
 }
 
@@ -66,12 +68,21 @@ enum ConnectionState {
 
 impl LinkConnection {
     fn push(&self, frame: Frame) {
+        if self.backlog_bytes() == 0 {
+            self.given.notify_waiters();
+        }
         self.given_bytes.set(self.given_bytes.get() + size(&frame) as u64);
         self.outbox.push(frame);
     }
 
     fn is_ready(&self) -> bool {
         self.connection_state.get() != ConnectionState::Stalled && self.outbox.bytes() < MAX_UNWRITTEN_BYTES
+    }
+
+    pub async fn await_backlog(&self) {
+        if self.backlog_bytes() == 0 {
+            self.given.notified().await;
+        }
     }
 
     pub fn backlog_bytes(&self) -> u64 {
@@ -99,19 +110,19 @@ impl Link {
         self.dial_wanted.notify_one();
     }
 
-    pub fn send(&self, message: PeerMessage) {
+    pub fn send(&self, messages: impl IntoIterator<Item = PeerMessage>) {
         let (mut state, now) = (self.state.borrow_mut(), Instant::now());
         if std::mem::replace(&mut state.wanted_until, now + LINK_IDLE_TIMEOUT) <= now {
             self.dial_wanted.notify_one();
         }
         if state.queued_bytes >= QUEUE_BYTES {
-            self.worker.shared.metrics.dropped.inc();
+            self.worker.shared.metrics.dropped.inc_by(messages.into_iter().count() as u64);
             return;
         }
-        let frame = self.worker.frame(&match &mut state.compressor {
+        let frame = self.worker.frames(messages.into_iter().map(|message| match &mut state.compressor {
             Some(compressor) => compressor.compress(message),
             None => PeerFrame::Plain(message),
-        });
+        }));
         state.queued_bytes += size(&frame);
         state.queue.push_back((now, frame));
         drop(state);
@@ -179,6 +190,15 @@ impl Link {
     pub fn mark_stalled(&self, active: &LinkConnection) {
         if active.connection_state.replace(ConnectionState::Stalled) == ConnectionState::Greeted {
             self.dial_wanted.notify_one();
+        }
+    }
+
+    /// Doubts a connection that has nothing outstanding, and so cannot tell for itself that it is cut.
+    pub fn suspect(&self) {
+        let active = self.state.borrow().active.clone();
+        if let Some(active) = active.filter(|active| self.is_up() && active.backlog_bytes() == 0) {
+            self.probe(&active);
+            self.mark_stalled(&active);
         }
     }
 

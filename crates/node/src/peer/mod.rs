@@ -61,8 +61,12 @@ impl Outbound {
         Self { worker, links: FxHashMap::default() }
     }
 
-    pub fn send(&mut self, to: NodeId, message: PeerMessage) {
-        self.open(to, message.channel()).send(message);
+    pub fn send(&mut self, to: NodeId, channel: Channel, messages: Vec<PeerMessage>) {
+        let link = self.open(to, channel);
+        match channel {
+            Channel::Bulk => messages.into_iter().for_each(|message| link.send([message])),
+            _ => link.send(messages),
+        }
     }
 
     pub fn redial(&mut self, node: NodeId, channel: Channel) {
@@ -75,6 +79,10 @@ impl Outbound {
         if let Some(link) = self.links.get(&(node, channel)).filter(|link| !link.is_up()) {
             link.dial_now();
         }
+    }
+
+    pub fn suspect(&self, node: NodeId, channel: Channel) {
+        self.links.get(&(node, channel)).into_iter().for_each(|link| link.suspect());
     }
 
     fn open(&mut self, to: NodeId, channel: Channel) -> &Link {

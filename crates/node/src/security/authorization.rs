@@ -32,6 +32,7 @@ impl Authorization {
                 id: append.id,
                 receipt: Receipt::Refused(Refusal::Forbidden),
                 position: Default::default(),
+                timing: None,
             }),
             Request::Read(read) => {
                 (!self.may_read(read.stream.lane, &read.selection, layout.of(read.stream.origin)))

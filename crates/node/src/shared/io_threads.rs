@@ -1,8 +1,8 @@
 //! Which network thread serves which connection, and how work reaches it.
 //!
 //! The engine serves its own sockets while it can, so that nothing on an append's path wakes another
-//! thread. A second takes over sending records once the engine is busy, and waits for no round. Any more
-//! share the clients, once there are many.
+//! thread. Once it is busy it leaves them for a thread of its own, and another takes over sending records and
+//! reading those of peers that are busy. Those two wait for no round. Any more share the clients, once there are many.
 //!
 //! Heartbeats have a thread to themselves, and so does catching up, so neither a busy client nor a
 //! backlog can make a node look dead, and a backlog cannot delay an append.
@@ -10,6 +10,7 @@
 use std::ops::Range;
 
 use futures::future::AbortRegistration;
+use rustc_hash::FxHashMap;
 use sennit::transport::Socket;
 use sennit_protocol::{Channel, ConnectionId, PeerMessage};
 use sennit_wire::{BootId, Decoder, Encoder, Malformed, NodeId, Response, Wire};
@@ -23,12 +24,15 @@ use crate::security::authorization::Authorization;
 const QUEUED_ROUNDS: usize = 4096;
 
 pub enum IoCommand {
-    Respond(ConnectionId, Response),
-    Send(NodeId, PeerMessage),
+    /// All that a round has for one client, or for one channel to a peer.
+    Respond(ConnectionId, Vec<Response>),
+    Send(NodeId, Channel, Vec<PeerMessage>),
     ServeClient(ConnectionId, Box<AcceptedClient>),
     ServePeer(NodeId, Box<AcceptedPeer<LinkHeader>>),
     /// If the link is down it should dial now, even if it has had nothing to send.
     Redial(NodeId, Channel),
+    /// The control link to the node has stalled, so the bulk link may be cut too.
+    SuspectBulk(NodeId),
     /// The tokens file has changed.
     CheckAuthorizations,
 }
@@ -58,12 +62,24 @@ pub struct AcceptedPeer<Caller> {
     pub permit: OwnedSemaphorePermit,
 }
 
-/// A network thread, before it is started. The engine lives on the first.
+/// The threads that the engine moves among.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum EngineThread {
+    /// The one for heartbeats, which are nearly all that an idle server has.
+    Control,
+    /// The one for clients and records.
+    Data,
+    /// One with no sockets.
+    Own,
+}
+
+/// A network thread, before it is started.
 pub struct ThreadSpec {
     pub name: String,
     pub number: u8,
     /// Whether it lets its sockets gather for a round.
     pub is_paced: bool,
+    pub engine: Option<EngineThread>,
     pub commands: IoCommands,
 }
 
@@ -76,7 +92,7 @@ pub struct IoThreads {
     control: usize,
 }
 
-const ENGINE: usize = 0;
+const DATA: usize = 0;
 
 /// The engine serves this many clients itself, which saves each of their appends two rounds.
 const ENGINE_CLIENTS: usize = 32;
@@ -85,20 +101,29 @@ const ENGINE_CLIENTS: usize = 32;
 const CLIENTS_PER_THREAD: usize = 64;
 
 impl IoThreads {
-    /// `count` is the number of threads besides those for bulk and control.
+    /// `count` is the number of threads besides those for bulk, for control and for the engine alone.
     pub fn new(count: usize) -> (Self, Vec<ThreadSpec>) {
         let (mut threads, mut specs) = (Vec::new(), Vec::new());
-        let mut add = |name: &str, is_paced| {
+        let mut add = |name: &str, is_paced, engine| {
             let (sender, commands) = mpsc::channel(QUEUED_ROUNDS);
             threads.push(sender);
-            specs.push(ThreadSpec { name: name.into(), number: specs.len() as u8, is_paced, commands });
+            specs.push(ThreadSpec {
+                name: name.into(),
+                number: specs.len() as u8,
+                is_paced,
+                engine,
+                commands,
+            });
             threads.len() - 1
         };
-        add("engine", true);
-        let sender = if count > 1 { add("sender", false) } else { ENGINE };
-        (2..count).for_each(|_| _ = add("clients", true));
-        let clients = if count > 2 { 2..count } else { ENGINE..ENGINE + 1 };
-        let (bulk, control) = (add("bulk", true), add("control", false));
+        add("data", true, Some(EngineThread::Data));
+        let sender = if count > 1 { add("sender", false, None) } else { DATA };
+        (2..count).for_each(|_| _ = add("clients", true, None));
+        let clients = if count > 2 { 2..count } else { DATA..DATA + 1 };
+        let (bulk, control) = (add("bulk", true, None), add("control", false, Some(EngineThread::Control)));
+        if count > 1 {
+            add("engine", false, Some(EngineThread::Own));
+        }
         (Self { threads, sender, clients, bulk, control }, specs)
     }
 
@@ -106,7 +131,7 @@ impl IoThreads {
     /// node has now.
     pub fn number_client(&self, serial: u64, open: usize) -> ConnectionId {
         let in_use = open.saturating_sub(ENGINE_CLIENTS).div_ceil(CLIENTS_PER_THREAD).min(self.clients.len());
-        let thread = (serial as usize).checked_rem(in_use).map_or(ENGINE, |place| self.clients.start + place);
+        let thread = (serial as usize).checked_rem(in_use).map_or(DATA, |place| self.clients.start + place);
         ConnectionId(serial * self.threads.len() as u64 + thread as u64)
     }
 
@@ -116,19 +141,25 @@ impl IoThreads {
     }
 
     pub async fn hand_over_peer(&self, node: NodeId, accepted: AcceptedPeer<LinkHeader>) {
-        let thread = &self.threads[self.thread_for(accepted.caller.channel)];
+        // A peer that sends from its second thread is busy, so this node most likely is too.
+        let is_busy = usize::from(accepted.caller.thread) != DATA;
+        let thread = &self.threads[self.thread_for_peer(accepted.caller.channel, is_busy)];
         thread.send(vec![IoCommand::ServePeer(node, Box::new(accepted))]).await.ok();
     }
 
     /// A hint that may be lost, since the links would soon dial anyway.
     pub fn redial(&self, node: NodeId, channels: &[Channel]) {
         for &channel in channels {
-            let mut threads = vec![self.thread_to_send(channel, false), self.thread_to_send(channel, true)];
+            let mut threads = vec![self.thread_for_peer(channel, false), self.thread_for_peer(channel, true)];
             threads.dedup();
             for thread in threads {
                 self.threads[thread].try_send(vec![IoCommand::Redial(node, channel)]).ok();
             }
         }
+    }
+
+    pub fn suspect_bulk(&self, node: NodeId) {
+        self.threads[self.bulk].try_send(vec![IoCommand::SuspectBulk(node)]).ok();
     }
 
     pub async fn check_authorizations(&self) {
@@ -141,41 +172,49 @@ impl IoThreads {
         (id.0 % self.threads.len() as u64) as usize
     }
 
-    fn thread_to_send(&self, channel: Channel, is_offloading: bool) -> usize {
-        if channel == Channel::Data && is_offloading { self.sender } else { self.thread_for(channel) }
-    }
-
-    fn thread_for(&self, channel: Channel) -> usize {
+    fn thread_for_peer(&self, channel: Channel, is_offloading: bool) -> usize {
         match channel {
-            Channel::Data => ENGINE,
+            Channel::Data if is_offloading => self.sender,
+            Channel::Data => DATA,
             Channel::Bulk => self.bulk,
             Channel::Control => self.control,
         }
     }
 }
 
-/// One round of the engine's messages, sorted by thread, so that each thread is woken once.
+/// One round of the engine's messages, sorted by thread and destination. Each thread is woken once, and frames
+/// a destination's small messages into one buffer, however many lanes they are from.
 pub struct Round {
     commands: Vec<Vec<IoCommand>>,
+    responses: FxHashMap<ConnectionId, Vec<Response>>,
+    messages: FxHashMap<(NodeId, Channel), Vec<PeerMessage>>,
     /// Whether records and their acknowledgements go to the sender's thread.
     pub is_offloading: bool,
 }
 
 impl Round {
     pub fn new(io_threads: &IoThreads) -> Self {
-        Self { commands: io_threads.threads.iter().map(|_| Vec::new()).collect(), is_offloading: false }
+        let (responses, messages) = Default::default();
+        let commands = io_threads.threads.iter().map(|_| Vec::new()).collect();
+        Self { commands, responses, messages, is_offloading: false }
     }
 
-    pub fn respond(&mut self, io_threads: &IoThreads, to: ConnectionId, response: Response) {
-        self.commands[io_threads.thread_for_client(to)].push(IoCommand::Respond(to, response));
+    pub fn respond(&mut self, to: ConnectionId, response: Response) {
+        self.responses.entry(to).or_default().push(response);
     }
 
-    pub fn send(&mut self, io_threads: &IoThreads, to: NodeId, message: PeerMessage) {
-        let thread = io_threads.thread_to_send(message.channel(), self.is_offloading);
-        self.commands[thread].push(IoCommand::Send(to, message));
+    pub fn send(&mut self, to: NodeId, message: PeerMessage) {
+        self.messages.entry((to, message.channel())).or_default().push(message);
     }
 
     pub async fn finish(&mut self, io_threads: &IoThreads) {
+        for ((to, channel), messages) in self.messages.drain() {
+            let thread = io_threads.thread_for_peer(channel, self.is_offloading);
+            self.commands[thread].push(IoCommand::Send(to, channel, messages));
+        }
+        for (to, responses) in self.responses.drain() {
+            self.commands[io_threads.thread_for_client(to)].push(IoCommand::Respond(to, responses));
+        }
         for (commands, thread) in self.commands.iter_mut().zip(&io_threads.threads) {
             if !commands.is_empty() {
                 thread.send(std::mem::replace(commands, Vec::with_capacity(commands.len()))).await.ok();

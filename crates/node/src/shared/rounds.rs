@@ -6,13 +6,14 @@
 //! See journal/11.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 
 use crate::timeouts::MIN_ROUND_SLEEP;
 
-/// An append waits for one batch interval and then for about four rounds, which adds half as much again.
-const ROUNDS_PER_BEAT: u32 = 8;
+/// A commit takes about five rounds. It should end well within a batch interval, or an atomic append's next step misses one.
+const ROUNDS_PER_INTERVAL: u32 = 12;
 
 thread_local! {
     static ROUND_BEGAN: Cell<Instant> = Cell::new(Instant::now());
@@ -20,16 +21,17 @@ thread_local! {
 
 pub struct Rounds {
     length: Duration,
-    is_batching: AtomicBool,
+    /// The next batch interval, while the server is batching. No round lasts beyond it.
+    batch_due: Mutex<Option<Instant>>,
 }
 
 impl Rounds {
-    pub fn new(longest_beat: Duration) -> Self {
-        Self { length: longest_beat / ROUNDS_PER_BEAT, is_batching: false.into() }
+    pub fn new(longest_interval: Duration) -> Self {
+        Self { length: longest_interval / ROUNDS_PER_INTERVAL, batch_due: Mutex::default() }
     }
 
-    pub fn set_batching(&self, is_batching: bool) {
-        self.is_batching.store(is_batching, Ordering::Relaxed);
+    pub fn set_batch_due(&self, batch_due: Option<Instant>) {
+        *self.batch_due.lock() = batch_due;
     }
 
     /// To be called when the thread has polled its sockets.
@@ -39,8 +41,9 @@ impl Rounds {
 
     /// To be called when the thread has run out of work.
     pub fn finish(&self) {
-        let rest = self.length.saturating_sub(ROUND_BEGAN.get().elapsed());
-        if rest >= MIN_ROUND_SLEEP && self.is_batching.load(Ordering::Relaxed) {
+        let Some(batch_due) = *self.batch_due.lock() else { return };
+        let rest = batch_due.min(ROUND_BEGAN.get() + self.length).saturating_duration_since(Instant::now());
+        if rest >= MIN_ROUND_SLEEP {
             std::thread::sleep(rest);
         }
     }

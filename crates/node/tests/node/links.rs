@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use sennit::{Client, Start, Until};
 use sennit_wire::NodeId;
@@ -40,6 +41,26 @@ async fn a_link_that_is_cut_either_way_is_dialled_afresh() {
         eventually(async || relay.accepted.load(SeqCst) > accepted + 20).await;
         cut.store(false, SeqCst);
         assert_eq!(patiently(reader.next()).await.unwrap().unwrap().stamp, during);
+    }
+}
+
+#[tokio::test]
+#[ignore = "long; .ci/run runs it"]
+async fn a_quiet_link_is_dialled_afresh_before_it_is_needed() {
+    let (fixture, relay) = relayed_regions().await;
+    let east = fixture.client("east", &fixture.admin).await.session();
+    let far = fixture.client("far", &fixture.admin).await.session();
+    let mut reader = far.read([0], Start::Oldest, Until::Forever).await.unwrap();
+    for cut in [&relay.cut_forth, &relay.cut_back] {
+        let before = east.append(0, b"before").await.unwrap();
+        assert_eq!(patiently(reader.next()).await.unwrap().unwrap().stamp, before);
+        // Time for the bulk link to fall quiet.
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+
+        let accepted = relay.accepted.load(SeqCst);
+        cut.store(true, SeqCst);
+        eventually(async || relay.serials.lock().unwrap().range(..accepted).next().is_none()).await;
+        cut.store(false, SeqCst);
     }
 }
 

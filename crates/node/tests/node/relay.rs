@@ -1,7 +1,8 @@
 //! A stretch of network in front of a node, which counts what crosses it and can be cut or slowed.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -20,6 +21,8 @@ pub struct Relay {
     pub address: String,
     pub accepted: AtomicU64,
     pub open: AtomicU64,
+    /// Those that are open, each by the number that were accepted before it.
+    pub serials: Mutex<BTreeSet<u64>>,
     /// How many connections have ever been busy.
     pub busy: AtomicU64,
     pub busy_closed: AtomicU64,
@@ -39,17 +42,18 @@ impl Relay {
         let shared = relay.clone();
         tokio::spawn(async move {
             while let Ok((caller, _)) = listener.accept().await {
-                shared.accepted.fetch_add(1, SeqCst);
-                tokio::spawn(shared.clone().carry(caller, callee.clone()));
+                let serial = shared.accepted.fetch_add(1, SeqCst);
+                tokio::spawn(shared.clone().carry(serial, caller, callee.clone()));
             }
         });
         relay
     }
 
-    async fn carry(self: Arc<Self>, mut caller: TcpStream, callee: String) {
+    async fn carry(self: Arc<Self>, serial: u64, mut caller: TcpStream, callee: String) {
         let Ok(mut callee) = TcpStream::connect(callee).await else { return };
         let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
         self.open.fetch_add(1, SeqCst);
+        self.serials.lock().unwrap().insert(serial);
         let was_busy = AtomicBool::new(false);
         tokio::select! {
             () = self.one_way(from_caller, to_callee, &self.cut_forth, &was_busy) => {}
@@ -57,6 +61,7 @@ impl Relay {
         }
         self.busy_closed.fetch_add(was_busy.into_inner().into(), SeqCst);
         self.open.fetch_sub(1, SeqCst);
+        self.serials.lock().unwrap().remove(&serial);
     }
 
     async fn one_way(

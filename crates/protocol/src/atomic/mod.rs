@@ -65,7 +65,7 @@ impl Outbox {
 
     /// The clock update that goes along lets the receiver adopt the epoch of any stamp in the messages.
     pub fn send(&mut self, ctx: &mut NodeContext, log: &Log) {
-        self.encoded.extend(self.encoder.drain());
+        self.encoder.drain(|to, steps| self.encoded.push((to, steps)));
         self.encoded.sort_by_key(|(to, _)| *to);
         for pieces in self.encoded.chunk_by_mut(|left, right| left.0 == right.0) {
             let steps = AtomicMessages(pieces.iter_mut().map(|(_, piece)| std::mem::take(piece)).collect());

@@ -32,7 +32,7 @@ use crate::messages::{
     Channel, ConnectionId, FeedKey, HeadMessage, Message, Output, PeerMessage, ReplicaMessage, Replicate,
     ReplicationMessage, Timing,
 };
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Batching, Scheduler};
 use crate::shares::Shares;
 use crate::state::{ClusterMap, Member, RecentBoots};
 
@@ -62,6 +62,7 @@ pub(crate) struct NodeContext {
     pub sent_bytes: Vec<u64>,
     pub disk_quota: DiskQuota,
     pub scheduler: Scheduler,
+    pub batching: Batching,
     pub random: fastrand::Rng,
     pub totals: Totals,
     pub outputs: VecDeque<Output>,

@@ -245,9 +245,7 @@ impl Controller {
             self.send_heartbeat_by(ctx.now);
         }
         self.detector.tick(ctx.now);
-        if let Some(consensus) = &mut self.consensus {
-            consensus.tick();
-        }
+        self.tick_consensus();
         self.try_bootstrap(ctx);
         self.prober.tick(ctx);
         if ctx.addresses.is_unsaved {
@@ -256,6 +254,22 @@ impl Controller {
         if ctx.is_period_start(SILENT_NODE_MAP_INTERVAL) {
             self.send_map_to_silent_nodes(ctx);
         }
+    }
+
+    pub fn tick_consensus(&mut self) {
+        if let Some(consensus) = &mut self.consensus {
+            consensus.tick();
+        }
+    }
+
+    /// Whether no heartbeat, or answer to one, has been missed, so that no timeout can fall within the next few.
+    pub fn hears_all(&self, ctx: &NodeContext) -> bool {
+        let is_recent = |heard: Time| ctx.now - heard < HEARTBEAT_INTERVAL * 3 / 2;
+        let is_heard = |node| self.detector.last_heard(node).is_some_and(is_recent);
+        ctx.tuning.failure_timeout >= 4 * HEARTBEAT_INTERVAL
+            && ctx.map.set_aside.is_empty()
+            && self.leader.is_some_and(|(_, heard)| is_recent(heard))
+            && (self.planner.is_none() || ctx.map.present_nodes().all(is_heard))
     }
 
     /// A node with an empty disk and an old cluster file may know of no living node to send a heartbeat to.

@@ -197,7 +197,10 @@ impl Head {
         assert!(pending.claim.is_none(), "D5: a key went past its coordinator");
         self.builder.write_batch(first, count, batch);
         let receipt = pending.record_outcome(ctx, &mut self.builder, first, None);
-        self.builder.on_commit(pending.reply_to().on_commit(receipt));
+        self.builder.on_commit(
+            pending.reply_to().on_commit_with_timing(receipt, ctx.batching.timing(pending.arrived)),
+        );
+        ctx.batching.record_batch(count);
         ctx.totals.entries += count;
         ctx.totals.entry_bytes += batch.len() as u64;
     }

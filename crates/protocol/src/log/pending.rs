@@ -1,7 +1,8 @@
 //! An append that a head has received and has yet to answer, and how its outcome is logged.
 
 use sennit_wire::{
-    Append, AppendId, Body, Lane, Position, Principal, Receipt, Refusal, Response, Stamp, Tagging, Time,
+    Append, AppendId, BatchTiming, Body, Lane, Position, Principal, Receipt, Refusal, Response, Stamp,
+    Tagging, Time,
 };
 
 use super::record_builder::{OnCommit, RecordBuilder};
@@ -103,16 +104,23 @@ pub(crate) struct ReplyTo {
 
 impl ReplyTo {
     pub fn on_commit(self, receipt: Receipt) -> OnCommit {
+        self.on_commit_with_timing(receipt, None)
+    }
+
+    pub fn on_commit_with_timing(self, receipt: Receipt, timing: Option<BatchTiming>) -> OnCommit {
         // The position is filled in when the record commits.
         let position = Position::default();
         OnCommit::Respond(
             self.connection,
-            Response::Receipt { lane: self.lane, id: self.id, receipt, position },
+            Response::Receipt { lane: self.lane, id: self.id, receipt, position, timing },
         )
     }
 
     pub fn respond(self, ctx: &mut NodeContext, receipt: Receipt) {
         let position = ctx.tip(self.lane).position;
-        ctx.respond(self.connection, Response::Receipt { lane: self.lane, id: self.id, receipt, position });
+        ctx.respond(
+            self.connection,
+            Response::Receipt { lane: self.lane, id: self.id, receipt, position, timing: None },
+        );
     }
 }

@@ -286,7 +286,7 @@ impl RecordBuilder {
         if let Some(batch) = self.agreements.take_batch() {
             Change::Agreements(batch).encode(&mut self.changes);
         }
-        self.actions.extend(self.steps.drain().map(|(to, steps)| OnCommit::SendSteps(to, steps)));
+        self.steps.drain(|to, steps| self.actions.push(OnCommit::SendSteps(to, steps)));
         let open_reservations = self.agreements.oldest_reservations();
         let Position { generation: previous, index } = self.stream_state.position;
         let open = watermark(self.clock.newest(), open_reservations.first().copied()).epoch();

@@ -1,8 +1,8 @@
 //! Between the coordinator of an atomic append and its participants. [`crate::atomic`] has the sequence.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use sennit_wire::{
     Decoder, Encoder, Generation, Key, Lane, Malformed, Principal, Refusal, Schema, Shards, Stamp, Tagging,
     Wire,
@@ -116,28 +116,33 @@ impl Wire for AtomicMessages {
     }
 }
 
-/// Encodes messages into a buffer for each lane. A lane usually has only one or two at a time, so a buffer serves many.
+/// Encodes messages as they are made, and sorts them by lane afterwards. With a buffer for each lane, a head would have
+/// as many as there are lanes, and every one would be cold.
 #[derive(Debug, Default)]
 pub(crate) struct AtomicEncoder {
-    buffers: BTreeMap<Lane, Encoder>,
-    /// The lanes whose buffers have messages.
-    used: Vec<Lane>,
+    buffer: Encoder,
+    steps: Vec<(Lane, Range<usize>)>,
 }
 
 impl AtomicEncoder {
-    const BUFFER_BYTES: usize = 8 << 10;
-
     pub fn add(&mut self, to: Lane, step: &AtomicMessage) {
-        let buffer = self.buffers.entry(to).or_default();
-        if buffer.is_empty() {
-            buffer.make_room(Self::BUFFER_BYTES);
-            self.used.push(to);
-        }
-        step.encode(buffer);
+        let start = self.buffer.len();
+        step.encode(&mut self.buffer);
+        self.steps.push((to, start..self.buffer.len()));
     }
 
-    /// Each lane's messages since the last call.
-    pub fn drain(&mut self) -> impl Iterator<Item = (Lane, Bytes)> {
-        self.used.drain(..).map(|to| (to, self.buffers.get_mut(&to).expect("it has steps").split()))
+    /// Gives `take` each lane's messages since the last call.
+    pub fn drain(&mut self, mut take: impl FnMut(Lane, Bytes)) {
+        if self.steps.is_empty() {
+            return;
+        }
+        let encoded = self.buffer.split();
+        let mut sorted = BytesMut::with_capacity(encoded.len());
+        self.steps.sort_unstable_by_key(|(to, place)| (*to, place.start));
+        for steps in self.steps.chunk_by(|left, right| left.0 == right.0) {
+            steps.iter().for_each(|(_, place)| sorted.extend_from_slice(&encoded[place.clone()]));
+            take(steps[0].0, sorted.split().freeze());
+        }
+        self.steps.clear();
     }
 }

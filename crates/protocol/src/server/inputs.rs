@@ -20,6 +20,7 @@ impl Server {
             return;
         }
         (self.ctx.now, self.ctx.wall_ms) = (now.time, now.wall_ms);
+        self.record_input(&input);
         match input {
             Input::Peer { from, message } => {
                 self.ctx.follow_version(message.version);
@@ -150,7 +151,7 @@ impl Server {
     fn handle_request(&mut self, from: ConnectionId, principal: Principal, request: Request) {
         let ctx = &mut self.ctx;
         if let Request::Append(append) = &request {
-            self.batching.record_request(matches!(append.body, Body::Atomic { .. }));
+            ctx.batching.record_request(matches!(append.body, Body::Atomic { .. }));
         }
         match request {
             Request::Ping => self.send_pong(from),

@@ -1,5 +1,6 @@
 //! The server: it owns the parts, and gives each its turn.
 
+mod idle;
 mod inputs;
 mod report;
 mod stalls;
@@ -12,6 +13,7 @@ use bytes::Bytes;
 use sennit_storage::{OpenError, Recovered, Store};
 use sennit_wire::{BootId, EpochVector, Lane, Outage, Response, Time, Totals, Wire};
 
+use self::idle::IdleState;
 use self::stalls::StallLog;
 use crate::archive::Archiver;
 use crate::config::Config;
@@ -50,8 +52,8 @@ pub struct Server {
     followed: Arc<ClusterMap>,
     began: Now,
     tick_at: Time,
+    idle: IdleState,
     maintain_at: Time,
-    batching: Batching,
     writing_since: Option<Time>,
     /// What the store had been given when commits were last due to be recorded.
     given_bytes: u64,
@@ -100,6 +102,7 @@ impl Server {
             sent_bytes: cluster.layout().all_lanes().map(|_| 0).collect(),
             disk_quota: DiskQuota::new(baseline, cluster.regions.len() as u8),
             cluster,
+            batching: Batching::new(now, tuning.round),
             tuning,
             map: Arc::new(map),
             regions: RemoteRegions::default(),
@@ -137,8 +140,8 @@ impl Server {
             clients: BTreeSet::new(),
             began: now,
             tick_at: now.time,
+            idle: IdleState::default(),
             maintain_at: now.time,
-            batching: Batching::default(),
             writing_since: None,
             given_bytes: 0,
             was_rolled_back: false,
@@ -225,8 +228,10 @@ impl Server {
         }
         (self.ctx.now, self.ctx.wall_ms) = (now.time, now.wall_ms);
         self.ctx.scheduler.begin_round();
+        self.count_skipped_ticks();
         if now.time >= self.tick_at {
             self.tick();
+            self.skip_ticks_if_idle();
         }
         loop {
             self.advance_parts();
@@ -249,6 +254,7 @@ impl Server {
             self.clients.clone().into_iter().for_each(|client| self.send_routes(client));
         }
         self.write();
+        self.detect_work();
     }
 
     /// The protocol version that the cluster runs at, as far as this node has heard.
@@ -270,7 +276,7 @@ impl Server {
         let (is_due, ctx) = (!self.is_batching(), &mut self.ctx);
         self.replicas.iter_mut().filter_map(Replica::head).for_each(|(head, _)| head.end_round(ctx, is_due));
         if is_due {
-            self.batching.record_turn(ctx.now, ctx.store.given_bytes(), ctx.tuning.round);
+            ctx.batching.record_turn(ctx.now);
         }
     }
 
@@ -370,6 +376,7 @@ impl Server {
         self.tick_at = ctx.now + (TICK - Duration::from_nanos((steady.as_nanos() % TICK.as_nanos()) as u64));
         ctx.ticked_ms = (ctx.ticked_ms.1, steady.as_millis() as u64);
         ctx.scheduler.tick(ctx.now);
+        ctx.batching.tick(ctx.now, ctx.store.given_bytes());
         self.senders.tick();
         self.controller.tick(ctx);
         RemoteRegions::tick(ctx);
@@ -413,7 +420,12 @@ impl Server {
     /// Whether the heads are gathering appends for their next batch interval. The driver should then let its
     /// inputs gather a little too.
     pub fn is_batching(&self) -> bool {
-        self.batching.until(self.ctx.now).is_some()
+        self.batch_due_at().is_some()
+    }
+
+    /// When that batch interval is. The driver should be punctual, since clients aim for it.
+    pub fn batch_due_at(&self) -> Option<Time> {
+        self.ctx.batching.until(self.ctx.now)
     }
 
     pub fn wake_at(&self) -> Time {
@@ -422,9 +434,9 @@ impl Server {
         }
         let epoch =
             self.replicas.last().and_then(Replica::as_head).map_or(Time::NEVER, |head| head.wake_at());
-        let beat = self.batching.until(self.ctx.now).unwrap_or(Time::NEVER);
+        let batch_due = self.batch_due_at().unwrap_or(Time::NEVER);
         let paced = self.reads.wake_at(self.ctx.now).min(self.ctx.scheduler.wake_at());
-        self.tick_at.min(beat).min(epoch).min(self.controller.heartbeat_at()).min(paced)
+        self.tick_at.min(batch_due).min(epoch).min(self.controller.heartbeat_at()).min(paced)
     }
 
     #[cfg(test)]

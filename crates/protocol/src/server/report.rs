@@ -104,7 +104,7 @@ impl Server {
             replicas: self.replicas.iter().filter(is_placed).map(describe).collect(),
             regions,
             history: self.history.report(&self.replicas),
-            scheduler: ctx.scheduler.report(&self.batching),
+            scheduler: ctx.scheduler.report(&ctx.batching),
             totals: ctx.totals.clone(),
             ..Report::default()
         }

@@ -59,6 +59,13 @@ impl Mirrors {
         self.lanes.get(&lane).map(|mirrors| &mirrors.closed)
     }
 
+    /// Whether every source has answered its last keep-alive, and has nothing more.
+    pub fn hears_all(&self, now: Time) -> bool {
+        let mut receivers =
+            self.lanes.values().flat_map(|lane| lane.mirrors.values()).flat_map(|mirror| &mirror.receiver);
+        receivers.all(|receiver| receiver.is_up_to_date(now))
+    }
+
     pub fn is_whole(ctx: &NodeContext, log: &Log) -> bool {
         let mut streams = ctx.remote_origins().map(|origin| Stream { lane: log.lane, origin });
         streams.all(|stream| ctx.store.tip(stream).closed >= RangeMap::admitted(ctx, stream))

@@ -14,7 +14,7 @@ use crate::messages::{FeedKey, FeedStatus, Message, Pacing, Pull, ShippingMessag
 use crate::state::{GenerationHistory, TrimPoint};
 use crate::timeouts::{
     BUSY_PULL_INTERVAL, CREDIT_PERIOD, CUT_SILENCE_THRESHOLD, FIRST_LOSS_TIMEOUT, IDLE_PULL_INTERVAL,
-    LOSS_BACKOFF_STEP, LOSS_TIMEOUT, MAX_LOSS_BACKOFF, MAX_LOSS_TIMEOUT, SOURCE_SILENCE_TIMEOUT,
+    LOSS_BACKOFF_STEP, LOSS_TIMEOUT, MAX_LOSS_BACKOFF, MAX_LOSS_TIMEOUT, SOURCE_SILENCE_TIMEOUT, TICK,
 };
 
 const MIN_NEARBY_CREDIT_BYTES: u64 = 2 << 20;
@@ -149,6 +149,18 @@ impl MirrorReceiver {
 
     pub fn is_answered(&self) -> bool {
         self.heard.is_some()
+    }
+
+    /// Whether its source has answered the last pull, and has nothing more.
+    pub fn is_up_to_date(&self, now: Time) -> bool {
+        self.is_idle(now)
+            && !self.is_offered()
+            && self.fault.is_none()
+            && self.silence(now) <= IDLE_PULL_INTERVAL + TICK
+    }
+
+    fn is_idle(&self, now: Time) -> bool {
+        self.is_answered() && now - self.advanced >= SOURCE_SILENCE_TIMEOUT
     }
 
     /// How long the source has said nothing.
@@ -297,7 +309,7 @@ impl MirrorReceiver {
             self.window.record_loss();
             self.pull(ctx);
         }
-        let is_idle = self.is_answered() && ctx.now - self.advanced >= SOURCE_SILENCE_TIMEOUT;
+        let is_idle = self.is_idle(ctx.now);
         let is_due = if is_idle {
             ctx.is_period_start(IDLE_PULL_INTERVAL)
         } else {

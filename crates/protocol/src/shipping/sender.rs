@@ -238,6 +238,13 @@ impl MirrorSenders {
         QueueSize::bytes("unshipped", self.0.values().map(|it| it.fetched_bytes).sum())
     }
 
+    /// Whether every receiver has confirmed all that there is to send it.
+    pub fn is_drained(&self) -> bool {
+        self.0.values().all(|sender| {
+            sender.fetched.is_empty() && sender.reading.is_none() && sender.received >= sender.next
+        })
+    }
+
     /// A feed that was held up may not make up for it later, except as a backlog.
     pub fn tick(&mut self) {
         for sender in

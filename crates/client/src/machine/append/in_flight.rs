@@ -179,6 +179,10 @@ impl InFlight {
         view.outbox.push_back((head, Request::Append(append)));
     }
 
+    pub fn sent_at(&self, serial: u64) -> Option<Time> {
+        self.sent.get(usize::try_from(serial.checked_sub(self.first)?).ok()?)?.as_ref()?.once_at
+    }
+
     /// Stops sending `serial`, and returns its batch unless it was complete before.
     pub fn complete(&mut self, now: Time, serial: u64, succeeded: bool, view: &mut View) -> Option<Batch> {
         let place = usize::try_from(serial.checked_sub(self.first)?).ok()?;

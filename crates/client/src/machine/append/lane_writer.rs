@@ -2,13 +2,13 @@
 //!
 //! An entry to an idle lane is sent at once. While earlier batches are unanswered, the next one grows, as in Nagle's
 //! algorithm. Busy lane writers all send at multiples of one interval, so that the batches for one node share a
-//! packet.
+//! packet. A node that is batching sets [that interval and its phase](super::cadence).
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use sennit_wire::{
-    Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, Sequence, Shard, Time, WriterId, put_batch_entry,
+    Body, Lane, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, NodeId, Sequence, Shard, Time, WriterId, put_batch_entry,
 };
 
 use super::in_flight::{Batch, InFlight};
@@ -145,15 +145,12 @@ impl LaneWriter {
     }
 
     /// When the open batch is to be closed, unless it fills first.
-    fn close_at(&self, has_head: bool, tuning: &Tuning) -> Time {
+    fn close_at(&self, head: Option<NodeId>, view: &mut View) -> Time {
         let Some(open) = &self.open else { return Time::NEVER };
         let in_flight = self.batches.in_flight();
-        if !has_head || !self.batches.is_clear() || in_flight >= tuning.batches_in_flight.max(1) {
-            open.opened + tuning.timeout / OPEN_FRACTION
-        } else if in_flight > 0 {
-            beat_after(open.opened, tuning.linger)
-        } else {
-            open.opened
+        match head.filter(|_| self.batches.is_clear() && in_flight < view.tuning.batches_in_flight.max(1)) {
+            Some(head) => send_at(open.opened, in_flight, head, view),
+            None => open.opened + view.tuning.timeout / OPEN_FRACTION,
         }
     }
 
@@ -163,28 +160,40 @@ impl LaneWriter {
         // not rule out an earlier attempt, and would answer that the append is too old.
         let head = view.head(self.lane).filter(|_| view.has_pong && view.history.is_verified());
         self.batches.transmit(now, head, view);
-        if now >= self.close_at(head.is_some(), &view.tuning) {
+        let mut close_at = self.close_at(head, view);
+        if now >= close_at {
             self.close_batch(&view.tuning);
             self.batches.transmit(now, head, view);
+            close_at = Time::NEVER;
         }
-        let atomics_at = match self.atomics_beat(&view.tuning).filter(|beat| *beat > now) {
-            Some(beat) => beat,
+        let atomics_at = match head.and_then(|head| self.atomics_at(head, view)).filter(|at| *at > now) {
+            Some(at) => at,
             None => {
                 self.atomics.transmit(now, head, view);
                 self.atomics.wake_at()
             }
         };
-        self.close_at(head.is_some(), &view.tuning).min(self.batches.wake_at()).min(atomics_at)
+        close_at.min(self.batches.wake_at()).min(atomics_at)
     }
 
-    /// When the next atomic append is to be sent, if it must wait because earlier ones are in flight.
-    fn atomics_beat(&self, tuning: &Tuning) -> Option<Time> {
-        let next = self.atomics.waiting.front().filter(|_| self.atomics.in_flight() > 0)?;
-        Some(beat_after(Time::default() + (next.deadline - Time::default() - tuning.timeout), tuning.linger))
+    /// When the next atomic append is to be sent.
+    fn atomics_at(&self, head: NodeId, view: &mut View) -> Option<Time> {
+        let submitted = Time::default()
+            + (self.atomics.waiting.front()?.deadline - Time::default() - view.tuning.timeout);
+        Some(send_at(submitted, self.atomics.in_flight(), head, view))
     }
 }
 
-fn beat_after(now: Time, every: Duration) -> Time {
+/// When to send what has been waiting since `since`, behind so many that are unanswered.
+fn send_at(since: Time, in_flight: usize, head: NodeId, view: &mut View) -> Time {
+    match view.cadences.get_mut(&head).and_then(|cadence| cadence.send_at(since)) {
+        Some(at) => at,
+        None if in_flight > 0 => next_multiple(since, view.tuning.linger),
+        None => since,
+    }
+}
+
+fn next_multiple(now: Time, every: Duration) -> Time {
     let past_ns = ((now - Time::default()).as_nanos() as u64).checked_rem(every.as_nanos() as u64);
     now + (every - Duration::from_nanos(past_ns.unwrap_or(0)))
 }

@@ -7,6 +7,7 @@
 //! ```
 
 mod budget;
+mod cadence;
 mod conditions;
 mod congestion_window;
 mod in_flight;
@@ -23,6 +24,7 @@ use sennit_wire::{Anchor, AppendId, Lane, Receipt, Refusal, Sequence, ShardRange
 
 use self::budget::BufferBudget;
 pub use self::budget::NoRoom;
+pub(super) use self::cadence::Cadence;
 pub use self::conditions::Conditions;
 use self::in_flight::Batch;
 pub use self::key::AppendKey;
@@ -127,6 +129,11 @@ impl Appends {
         if let Some(lane_writer) = self.lane_writer(id.writer, lane) {
             lane_writer.window(id.sequence).handle_crowded(id.serial);
         }
+    }
+
+    /// When an append that is still unanswered was sent, unless it has been sent again.
+    pub fn sent_at(&mut self, lane: Lane, id: AppendId) -> Option<Time> {
+        self.lane_writer(id.writer, lane)?.window(id.sequence).sent_at(id.serial)
     }
 
     /// Takes a head's receipt, and gives its outcome to every entry of the batch. A repeated receipt does nothing.

@@ -8,10 +8,10 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use sennit::Client;
+use sennit_node::Alarm;
 use sennit_wire::Origin;
 use tokio::task::yield_now;
 
-use super::alarm::Alarm;
 use super::flow::Flow;
 use super::in_flight::InFlight;
 use crate::bench::BenchError;
@@ -47,7 +47,7 @@ impl<'run> Generator<'run> {
 
     /// Submits all that the flows hold, and returns with the last of it still in flight.
     pub async fn drive(&mut self, mut flows: Vec<Flow>) {
-        let (alarm, workload) = (Alarm::new(), &self.run.workload);
+        let (mut alarm, workload) = (Alarm::new(), &self.run.workload);
         let (step_us, cut_off_us) = (workload.load.step.as_micros() as u64, workload.end_us() + GRACE_US);
         let mut now_us = self.run.now_us();
         while now_us < cut_off_us {

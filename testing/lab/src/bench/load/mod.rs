@@ -1,6 +1,5 @@
 //! Everything that appends, and how a workload's load is shared out among threads.
 
-mod alarm;
 mod author;
 mod backlog;
 mod chooser;
