@@ -83,6 +83,9 @@ Older entries use earlier words:
 | 91 | [A busy node batches once, at the head](91-batch-once-at-the-head.md) | In use |
 | 146 | [Atomic appends fill a batch interval by their count](146-atomic-appends-fill-a-batch-interval.md) | In use |
 | 92 | [The protocol's thread sends for itself until it is busy](92-the-engine-sends-until-it-is-busy.md) | In use |
+| 160 | [An idle server skips ticks, and its bulk links fall quiet](160-an-idle-server-skips-ticks.md) | In use |
+| 161 | [The engine moves between threads, and its sockets stay](161-the-engine-moves-between-threads.md) | In use |
+| 162 | [Clients aim for the group commit, which nodes align by the wall clock](162-clients-aim-for-the-group-commit.md) | In use |
 | 40 | [Each network thread has its own runtime, and links detect their own failure](40-threads-and-links.md) | In part: see [90](90-striped-streams.md), [92](92-the-engine-sends-until-it-is-busy.md) |
 | 14 | [Page faults caused the latency tail at 2 million appends a second](14-the-tail-was-fresh-memory.md) | In use |
 | 90 | [A busy stream is striped over eight connections, below the protocol](90-striped-streams.md) | In use |
