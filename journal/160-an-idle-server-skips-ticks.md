@@ -44,4 +44,5 @@ write to each peer. In the simulator, 20 appends cost a node 80 fsyncs with 4 la
 ## Wrong guesses
 
 - **That fewer wake-ups would always cost less.** The second wake-up of a burst is cheap, because the caches are warm. Waiting to gather a burst saved nothing.
+- **That a bulk link is quiet whenever it has nothing outstanding.** A late acknowledgement on the control link could then close it between two bursts.
 - **That a server which has sent nothing for 1.5 s is idle.** It may have a backlog on a thin link. It now counts as busy until its receivers confirm everything.

@@ -48,6 +48,8 @@ pub const LINK_ACK_INTERVAL: Duration = Duration::from_millis(300);
 /// Or this often on a bulk link that has brought nothing since the last. The control link to the same node watches
 /// for cuts meanwhile, so these only keep the connection open, and end it if the caller has gone.
 pub const QUIET_ACK_INTERVAL: Duration = Duration::from_secs(9);
+/// A bulk link is probed like any other for this long after its last message.
+pub const QUIET_LINK_DELAY: Duration = Duration::from_millis(900);
 /// While a link is down, a new attempt to connect begins this often.
 pub const DIAL_INTERVAL: Duration = Duration::from_millis(125);
 /// The least time between attempts, however often a dial is asked for.

@@ -237,10 +237,9 @@ impl Dialler {
         let metrics = self.link.worker.shared.metrics.link(self.peer_name(), self.link.channel);
         // The first ack is still a round trip away.
         let mut moved = Instant::now() + self.setup.get() / 2;
-        let may_be_quiet = self.link.channel == Channel::Bulk;
         loop {
             let before = active.received_bytes.get();
-            let is_quiet = may_be_quiet && active.backlog_bytes() == 0;
+            let is_quiet = active.is_quiet.get();
             let record =
                 |ack| LinkAck::from_bytes(ack).map(|ack| active.received_bytes.set(ack.received_bytes));
             let ack =
@@ -269,7 +268,9 @@ impl Dialler {
             {
                 return Err(ConnectionError::Silent);
             }
-            if active.backlog_bytes() == 0 && !may_be_quiet {
+            if active.backlog_bytes() == 0 && self.link.may_be_quiet() {
+                active.is_quiet.set(true);
+            } else if active.backlog_bytes() == 0 {
                 self.link.probe(active);
             }
         }

@@ -16,7 +16,7 @@ use super::LinkProbe;
 use super::frame::{Compressor, PeerFrame};
 use crate::net::worker::Worker;
 use crate::shared::io_threads::LinkHeader;
-use crate::timeouts::{LINK_IDLE_TIMEOUT, QUEUED_MESSAGE_TIMEOUT};
+use crate::timeouts::{LINK_IDLE_TIMEOUT, QUEUED_MESSAGE_TIMEOUT, QUIET_LINK_DELAY};
 use crate::transport::outbox::{Frame, Outbox, size};
 
 /// Messages beyond this are dropped. The protocol sends again what matters.
@@ -51,7 +51,9 @@ pub struct LinkConnection {
     /// What the callee's last ack said.
     pub received_bytes: Cell<u64>,
     given_bytes: Cell<u64>,
-    /// Notified when it is given something with nothing outstanding.
+    /// It has nothing outstanding and is sent no probes, so it cannot tell for itself that it is cut.
+    pub is_quiet: Cell<bool>,
+    /// Notified when it stops being quiet.
     given: Notify,
     connection_state: Cell<ConnectionState>,
 }
@@ -68,7 +70,7 @@ enum ConnectionState {
 
 impl LinkConnection {
     fn push(&self, frame: Frame) {
-        if self.backlog_bytes() == 0 {
+        if self.is_quiet.take() {
             self.given.notify_waiters();
         }
         self.given_bytes.set(self.given_bytes.get() + size(&frame) as u64);
@@ -80,7 +82,7 @@ impl LinkConnection {
     }
 
     pub async fn await_backlog(&self) {
-        if self.backlog_bytes() == 0 {
+        if self.is_quiet.get() {
             self.given.notified().await;
         }
     }
@@ -193,10 +195,16 @@ impl Link {
         }
     }
 
-    /// Doubts a connection that has nothing outstanding, and so cannot tell for itself that it is cut.
+    /// Whether it is for bulk, and has lately had nothing to send.
+    pub fn may_be_quiet(&self) -> bool {
+        let wanted_until = self.state.borrow().wanted_until;
+        self.channel == Channel::Bulk && wanted_until + QUIET_LINK_DELAY <= Instant::now() + LINK_IDLE_TIMEOUT
+    }
+
+    /// Treats a quiet connection as stalled, until it answers a probe.
     pub fn suspect(&self) {
         let active = self.state.borrow().active.clone();
-        if let Some(active) = active.filter(|active| self.is_up() && active.backlog_bytes() == 0) {
+        if let Some(active) = active.filter(|active| self.is_up() && active.is_quiet.get()) {
             self.probe(&active);
             self.mark_stalled(&active);
         }
