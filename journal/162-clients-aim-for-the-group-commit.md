@@ -25,7 +25,7 @@ Each row is one 4 s run of six nodes on a 32-core VM (AMD EPYC), with logs on tm
 | 8 rounds, and clients aim with half the margin | 3.40 | 10.6 | 22.0 | 20.7 |
 | 6 rounds, with half the margin | 3.42 | 11.5 | 27.4 | 27.4 |
 
-We chose 12 rounds, between the two that met the p99. The 58.4 ms is not explained.
+We chose 12 rounds, between the two that met the p99. That value has not been measured itself, and nor has the final code of [161](161-the-engine-moves-between-threads.md) at this load. The 58.4 ms is not explained.
 
 ## What is still missed
 
