@@ -20,7 +20,7 @@ To repeat a row: `cargo run --release -p sennit-sim -- --from FIRST --seeds COUN
 | e9d52bf | from 50,000,000 | 55,992 | 11 | S36 to S39, and three that are [open](#open) |
 | 3996d69 and later, with S36 to S39 fixed | from 43,000,000 | 4,976 | 1 | Open |
 | 8f15ef4, with S36 to S39 fixed | from 44,000,000 and 60,000,000 | 87,632 | 2 | S40 |
-| 8c87c14 | from 45,000,000 | 8,082 | 1 | Open |
+| 8c87c14 | from 45,000,000 | 8,082 | 1 | BUG-192 |
 
 Nearly all were ended by a time limit, and each machine began 20,000 or 50,000 seeds after the last. The round counts are estimates.
 Two short runs from 41,000,000 and 42,000,000 were stopped without a failure or a count.
@@ -33,13 +33,20 @@ No admitted entry was lost or misread in any of these. Later changes have moved 
 
 | Seeds | What happens | Cause |
 |---|---|---|
-| 45003680 | A read fails as damaged, though all that it needs is intact. | One node had more of a retired region's stream than was ever admitted, and that part was damaged. The verdict should stop where `first_unneeded` does, as the count of short ranges has since S29. |
 | 50200210, 43003378 | The first admission after a heal takes over 1 s. | Disks of 1 MiB filled in the split, so a backlog lies on several former members, and each costs a round trip of 150 ms. Lanes then move in the receiving region, and each new gateway begins again. |
 | 50701420 | An idle cluster moves lanes for ever. | With `max_ranges` at 0, each move merges a whole history onto a nearly full disk, which then loses its lanes. |
 | 50102030 | A reader or a writer waits for over 0.5 s in a split. | Its client is reading another region's flood of 1 MiB entries at 4 to 10 MB/s. A flood excuses only its own region, and we have not widened that. |
 
 A script found one more. With nodes of 5 MB/s and a `failure_timeout` of 100 ms, one entry of 1 MiB takes several timeouts to replicate. Members are then blamed in
 turn, and the append times out. To see it, give those figures to `a_lane_opens_though_its_uncommitted_records_take_longer_than_a_failure_timeout_to_send`.
+
+## Damage that nobody needs
+
+In seed 45003680 (BUG-192), a reader had all that was admitted of a retired region's stream, and waited at the next record, which was damaged.
+Its replica stopped serving, and answered with the verdict on that record.
+
+Our first thought was to stop the verdict itself where `first_unneeded` does. But the verdict is also what ends a member's wait to fill a hole (H3).
+So the node keeps it, and `RangeMap::is_loss` decides whether readers and `status` hear of it. The node's log still names the records.
 
 ## The mutants
 

@@ -577,6 +577,9 @@ A seed is a weak test, because [any change to the code changes what it does](24-
   earlier leap for a torn write, and reported no copy until it had fetched up to 1,024 old records, behind every repair. It was blamed for that after 4 s, which moved more lanes.
   A node now remembers that its copy was whole, a new leap ends the doubt, and records that admission waits for share the link with catch-ups.
   Found by [the audit](../testing/audit/README.md). Test: `admission_does_not_wait_for_a_repair_when_a_node_rejoins_a_lane`.
+- **BUG-192, high** (stopped a reader, never released). **A read failed as damaged, though all that it needed was intact** (seed 45003680). The damage was to records that a retired region
+  had sent in part, which are never admitted, and `status` called them lost too. Neither is now told of those.
+  Test: `damage_to_what_a_retired_region_shipped_only_in_part_fails_no_read`, and mutant 290.
 - **Misleading, never released: `status` showed nothing wrong with a group that a trim had stopped.** A trim applies in one region, and `status` gave another region's view
   in place of the error. Test: `status_warns_of_a_group_that_a_trim_has_overtaken_in_its_own_region`.
 - **B2 (data loss, never released): a folder that only a lane's head had passed for a bucket,** and the other replicas evicted their copies (mutant 202).

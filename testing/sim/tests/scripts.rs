@@ -6,7 +6,7 @@ use sennit::{Start, Until};
 use sennit_protocol::Channel;
 use sennit_protocol::messages::{ControlMessage, HeadMessage};
 use sennit_sim::{Death, Message, Party, Shape, World};
-use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Request};
+use sennit_wire::{AdminCommand, Lane, NodeId, Origin, Request, Stream};
 
 const EAST: Origin = Origin(0);
 const CENTRAL: Origin = Origin(1);
@@ -187,5 +187,52 @@ fn retention_goes_on_past_what_a_retired_region_shipped_only_in_part() {
     world.outwait(|world| {
         (world.disk(NodeId(0)).used_bytes() > 400_000).then(|| "the disk is as full".into())
     });
+    world.finish();
+}
+
+#[test]
+fn damage_to_what_a_retired_region_shipped_only_in_part_fails_no_read() {
+    let mut world = World::healthy(Shape::plain(2));
+    let (writer, reader) = (world.new_session(CENTRAL), world.new_session(EAST));
+    let admitted = world.append(writer, &[0]);
+    world.await_append(admitted).unwrap();
+    world.await_health();
+
+    // Without lane 1, east admits no more of lane 0.
+    world.drop_messages(|it| it.shipment().is_some_and(|it| it.stream.lane == Lane(1)));
+    for bytes in [500_000, 100, 100] {
+        let append = world.append_sized(writer, &[0], bytes);
+        world.await_append(append).unwrap();
+        world.run_for(Duration::from_millis(300));
+    }
+    world.destroy_region(CENTRAL);
+    world.clear_filter();
+    world.order(EAST, AdminCommand::Retire(CENTRAL));
+    world.run_for(Duration::from_secs(2));
+
+    // The large entry is most of each log.
+    let east = world.nodes_of(EAST);
+    for node in &east {
+        world.crash(*node);
+        world.damage_middle_of_log(*node);
+    }
+    east.iter().for_each(|node| world.start(*node));
+
+    let tail = world.read(reader, &[0], Start::Oldest, Until::Forever);
+    world.run_until("the delivery", |world| world.reading(tail).delivered == [admitted]);
+    world.run_for(Duration::from_millis(500));
+    let problems = world.status().problems;
+
+    // The reader waits at the gap. A replica that stops serving sends it on, by what it knows of the next record.
+    east.iter().for_each(|node| world.pause(*node, Duration::from_secs(1)));
+    world.run_for(Duration::from_secs(3));
+    let stream = Stream { lane: Lane(0), origin: CENTRAL };
+    for node in &east {
+        assert_eq!(world.server(*node).unwrap().store().gaps(stream).count(), 1);
+    }
+    let local = world.append(reader, &[0]);
+    world.run_until("the delivery", |world| world.reading(tail).delivered == [admitted, local]);
+    assert_eq!(world.replay(EAST, &[0]), [admitted, local]);
+    assert_eq!(problems, [""; 0]);
     world.finish();
 }

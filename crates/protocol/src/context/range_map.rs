@@ -11,7 +11,7 @@ use sennit_wire::{
     Damage, Epoch, EpochVector, Index, Lane, NodeId, ReadAnswer, Seek, Stream, StreamState, Time,
 };
 
-use super::NodeContext;
+use super::{NodeContext, RemoteRegions};
 use crate::state::{Holding, Inventory, InventoryVersion, RangeState};
 
 #[derive(Default)]
@@ -99,6 +99,24 @@ impl RangeMap {
         ctx.tip(lane).deps[origin].max(ctx.ranges.admitted[origin])
     }
 
+    /// What a retired region had sent in part is never admitted, so it is no loss if nobody has some of that.
+    pub fn first_unneeded(ctx: &NodeContext, stream: Stream) -> Index {
+        if !ctx.map.retired.contains(&stream.origin) {
+            return Index::MAX;
+        }
+        let admitted = Self::admitted(ctx, stream).max(RemoteRegions::admitted_here(ctx)[stream.origin]);
+        let ranges = Self::holdings(ctx, stream).flat_map(|(_, holding)| &holding.ranges);
+        let ends = ranges.filter(|(_, state)| state.is_verified()).map(|(range, _)| &range.end);
+        let whole = ends.chain([&ctx.store.trim(stream).through]).filter(|end| end.closed >= admitted);
+        whole.map(|end| end.position.index + 1).min().unwrap_or(Index::MAX)
+    }
+
+    /// Whether readers and operators should be told of the damage. The node itself heeds the rest too, or it would
+    /// wait for ever to fill a hole among [unneeded](Self::first_unneeded) records.
+    pub fn is_loss(ctx: &NodeContext, damage: &Damage) -> bool {
+        damage.first < Self::first_unneeded(ctx, damage.stream)
+    }
+
     pub fn update_admitted(ctx: &mut NodeContext) {
         let (stream, mut admitted) = (ctx.local(ctx.layout.epoch_lane()), EpochVector::default());
         let ranges = Self::holdings(ctx, stream).flat_map(|(_, holding)| &holding.ranges);
@@ -168,7 +186,8 @@ impl RangeMap {
     /// What to tell a reader whose seek this node cannot answer.
     pub fn redirect(ctx: &mut NodeContext, stream: Stream, seek: Seek) -> ReadAnswer {
         let index = Self::first_lacking(ctx, stream, seek);
-        match (damage_at(ctx, stream, index), Self::holders(ctx, stream, index)) {
+        let loss = damage_at(ctx, stream, index).filter(|damage| Self::is_loss(ctx, damage));
+        match (loss, Self::holders(ctx, stream, index)) {
             (Some(damage), _) => ReadAnswer::Damaged(damage),
             (None, holders) if holders.is_empty() => ReadAnswer::Elsewhere,
             (None, holders) => ReadAnswer::HeldBy(holders),

@@ -115,7 +115,7 @@ impl StreamPlanner<'_> {
         let growing = self.all_ranges().filter(|(.., state)| *state == RangeState::Growing);
         // With no member serving, nothing says how far the history should reach.
         let frontier = growing.map(|(_, range, _)| range.first).max().unwrap_or(0);
-        let frontier = frontier.min(self.first_unneeded());
+        let frontier = frontier.min(RangeMap::first_unneeded(self.ctx, stream));
         let is_open = |(node, _, state): &(NodeId, _, _)| {
             *node == me && matches!(state, RangeState::Growing | RangeState::Unverified)
         };
@@ -160,19 +160,6 @@ impl StreamPlanner<'_> {
         let leaving = self.all_ranges().filter(|it| it.0 == me && it.2 == RangeState::Leaving);
         let blocked = leaving.filter(|(_, held, _)| !self.can_merge(me, held, &ranges));
         plan.blocked_merges.extend(blocked.map(|(_, held, _)| (stream, held.indexes())));
-    }
-
-    /// What a retired region had sent in part is never admitted, so it is no loss if nobody has some of that.
-    fn first_unneeded(&self) -> Index {
-        let Self { ctx, stream, .. } = *self;
-        if !ctx.map.retired.contains(&stream.origin) {
-            return Index::MAX;
-        }
-        let admitted = RangeMap::admitted(ctx, stream).max(RemoteRegions::admitted_here(ctx)[stream.origin]);
-        let ends =
-            self.all_ranges().filter(|(.., state)| state.is_verified()).map(|(_, range, _)| &range.end);
-        let whole = ends.chain([&ctx.store.trim(stream).through]).filter(|end| end.closed >= admitted);
-        whole.map(|end| end.position.index + 1).min().unwrap_or(Index::MAX)
     }
 
     fn all_ranges(&self) -> impl Iterator<Item = (NodeId, &HeldRange, RangeState)> {

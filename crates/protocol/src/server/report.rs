@@ -6,7 +6,7 @@ use sennit_storage::Store;
 use sennit_wire::{DiskReport, Epoch, Index, Lane, PROTOCOL_VERSION, ReplicaReport, Report, Stream};
 
 use super::{Lifecycle, Server};
-use crate::context::{ReadClass, RemoteRegions};
+use crate::context::{RangeMap, ReadClass, RemoteRegions};
 use crate::diagnostics::QueueSize;
 use crate::messages::NodeHealth;
 use crate::replica::Replica;
@@ -85,9 +85,13 @@ impl Server {
         let regions = RemoteRegions::reports(ctx);
         let admitted = regions.iter().filter(|region| !region.retired).map(|region| region.admitted);
         let admitted_by_all = admitted.min().unwrap_or(Epoch(u64::MAX));
+        let losses = |lane| {
+            let damaged = ctx.damaged.get(&lane).into_iter().flatten().copied();
+            damaged.filter(|damage| RangeMap::is_loss(ctx, damage)).collect()
+        };
         let describe = |replica: &Replica| ReplicaReport {
             learner: !Mirrors::is_whole(ctx, replica.log()),
-            damaged: ctx.damaged.get(&replica.log().lane).cloned().unwrap_or_default(),
+            damaged: losses(replica.log().lane),
             copies: self.mirrors.reports(&ctx.store, replica.log().lane),
             unshipped: replica.log().state.entry_times.0.report(admitted_by_all, ctx.wall_ms),
             ..replica.report(ctx)

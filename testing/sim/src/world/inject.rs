@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use sennit_checker::Event as Mark;
 use sennit_protocol::{ConnectionId, Input};
-use sennit_storage::{MemoryDisk, Space};
+use sennit_storage::{Disk, MemoryDisk, Space};
 use sennit_wire::{AdminCommand, NodeId, Origin, Principal, Request, Time};
 
 use super::{AppendId, Event, NodeRole, Party, ReaderId, Trigger, World};
@@ -180,6 +180,18 @@ impl World {
         let flipped = node.disk.flip_bit(self.random.u64(..));
         trace!("n{id} has a bit flipped: {flipped:?}");
         node.process.iter_mut().for_each(|process| process.is_undermined = true);
+    }
+
+    /// Overwrites a few bytes half-way through the first segment of a node that is down.
+    pub fn damage_middle_of_log(&mut self, id: NodeId) {
+        self.checks.holdings.record_flipped(id);
+        let disk = self.disk(id);
+        let files = disk.list().expect("the disk has power");
+        let (name, length) = files.iter().find(|(name, _)| name.ends_with(".log")).expect("it has a log");
+        disk.write_at(name, length / 2, b"damage")
+            .and_then(|()| disk.sync(name))
+            .expect("the disk has power");
+        trace!("n{id} has damage in the middle of {name}");
     }
 
     #[track_caller]
