@@ -61,10 +61,15 @@ impl Load {
         let append = world.append_sized(self.session, &shards[..=self.is_atomic.into()], self.bytes);
         self.sent.push(append);
         self.pending.push((append, world.now()));
-        world.run_for(self.every);
-        for (append, sent_at) in self.pending.extract_if(.., |(append, _)| world.result(*append).is_some()) {
-            world.result(append).unwrap().expect("no append is refused");
-            self.latencies.push((sent_at, world.now() - sent_at));
+        // Looking only once a step would round every latency up to a whole step.
+        for _ in 0..20 {
+            world.run_for(self.every / 20);
+            for (append, sent_at) in
+                self.pending.extract_if(.., |(append, _)| world.result(*append).is_some())
+            {
+                world.result(append).unwrap().expect("no append is refused");
+                self.latencies.push((sent_at, world.now() - sent_at));
+            }
         }
     }
 
