@@ -58,6 +58,7 @@ Older entries use earlier words:
 | 99 | [A slow node loses all its lanes, and probes decide when it returns](99-slow-nodes-are-set-aside-and-probed.md) | Corrected by [134](134-fewer-and-cheaper-moves.md) |
 | 133 | [Each origin writes a shard in another lane](133-origins-are-staggered.md) | In use |
 | 134 | [A slightly late node gets less work, and moves are made together](134-fewer-and-cheaper-moves.md) | In use |
+| 135 | [The first runs at full scale were limited by packets and by moves](135-first-runs-at-full-scale.md) | Open |
 
 ## Shipping between regions
 
