@@ -140,12 +140,14 @@ async fn a_disk_that_fills_with_a_topic_refuses_appends_until_it_is_trimmed() {
     let ledger = rig.client(EAST).create_topic_with("ledger", 1, Retain::Forever).await.unwrap();
     let mut poured = 0;
     until("the disk to fill", async || {
-        poured += 1;
-        pour(&rig, EAST, &ledger).await.is_err_and(|error| error.to_string().contains("disk is full"))
+        let outcome = pour(&rig, EAST, &ledger).await;
+        poured += usize::from(outcome.is_ok());
+        outcome.is_err_and(|error| error.to_string().contains("disk is full"))
     })
     .await;
-    assert!(poured > 16, "it took only {poured} MiB");
-    assert!(rig.shell.run("read --topic ledger --json --bookmark all").await.json().len() > 16 * 64);
+    assert!(poured >= 16, "it took only {poured} MiB");
+    let read = rig.shell.run("read --topic ledger --json --bookmark all").await.json().len();
+    assert!(read >= poured * 64, "{read} entries are left of {poured} MiB");
 
     rig.shell.run("trim --topic ledger --before all").await.succeeds();
     until("the disks to shrink", async || largest_disk_bytes(&rig, EAST) <= 4 * MIB).await;
