@@ -72,3 +72,19 @@ has version 0.2's data path. **Only one target is met, and latency under load is
   48 lanes a batch has about four entries. Closing the gap needs one request and one receipt for all of a node's lanes.
 - **An idle cluster still wakes 4,000 times a second,** at about 100 µs each on this VM. Ticks are 600 of those. The rest are heartbeats, and
   pulses and pulls on some 300 connections, whose periods are the times in which a failure or a cut is found.
+
+## With aligned group commits
+
+Three alternating runs of 5 s on one 32-core VM. "Before" is 7b4f7f8d, and "after" is 33e77a0f.
+
+| Workload | Before | After |
+|---|---|---|
+| `cost-1m`, cores | 5.0, 3.6, 3.7 | 3.6, 3.9, 3.5 |
+| `cost-1m`, p99 (ms) | 15.8, 9.9, 10.2 | 9.3, 9.5, 9.1 |
+| `cost-3m`, cores | 8.7, 8.3, 8.3 | 11.9, 11.8, 11.8 |
+| `cost-3m`, p99 (ms) | 1,163, 12.4, 12.1 | 9.6, 9.9, 12.5 |
+| `cost-3m`, atomic p99 (ms) | 627, 30, 30 | 21, 22, 30 |
+| `cost-3m`, delivery p99 (ms) | 1,319, 32, 32 | 21, 23, 31 |
+| `connections`, p99 (ms) | 33, 26, 27 | 20, 49, 39 |
+
+At 3 million a second, the lower latency costs 40% more CPU.
