@@ -580,9 +580,7 @@ A seed is a weak test, because [any change to the code changes what it does](24-
 - **BUG-192, high** (stopped a reader, never released). **A read failed as damaged, though all that it needed was intact** (seed 45003680). The damage was to records that a retired region
   had sent in part, which are never admitted, and `status` called them lost too. Neither is now told of those.
   Test: `damage_to_what_a_retired_region_shipped_only_in_part_fails_no_read`, and mutant 290.
-- **Misleading, never released: `status` showed nothing wrong with a group that a trim had stopped.** A trim applies in one region, and `status` gave another region's view
+- **BUG-193, medium** (misleading, never released). **`status` showed nothing wrong with a group that a trim had stopped.** A trim applies in one region, and `status` gave another region's view
   in place of the error. Test: `status_warns_of_a_group_that_a_trim_has_overtaken_in_its_own_region`.
-- **B2 (data loss, never released): a folder that only a lane's head had passed for a bucket,** and the other replicas evicted their copies (mutant 202).
-- **B3 (misleading, never released): `status` showed no upload lag while the manifest lacked a trim that had overtaken the uploads** (seed 91, mutant 203).
-- **B4 (outage, never released): one full disk had thousands of appends refused while other nodes had room.** Plain appends waited for the lane to move, but atomic ones
+- **BUG-194, high** (outage, never released, was B4). **One full disk had thousands of appends refused while other nodes had room.** Plain appends waited for the lane to move, but atomic ones
   were refused at once, and their clients then paused the whole lane. Found with `targets/sick-disks.toml` (mutant 204).
